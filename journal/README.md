@@ -79,6 +79,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [api-for-scripts.md](api-for-scripts.md): the manager fences an owner itself, a standby redirects, and one layer makes every error JSON.
 - [guards.md](guards.md): `ok-to-stop` believes only reports that follow the question, and used space is a running count.
 - [audit-log.md](audit-log.md): an event is one more record in its change's transaction, in a ring for each kind.
+- [revocation.md](revocation.md): a list that nodes store, one verifier for every door, and when a renewed credential is believed.
 - [health.md](health.md): one assessment of chunks and gateways decides every view of health.
 - [measuring.md](measuring.md): metrics are taken on the event loop and travel in the reports that exist.
 

@@ -714,3 +714,9 @@ The other two tests of bug 267 moved there with their faults. All now also switc
 The scenarios' stand-in for the manager confirmed new nodes while it was meant to be down, cut off from them, or while they were paused. It no longer does, and its sessions are the real manager's code.
 
 The known issue of bug 265 with two writes for one slot depended on which connection the leader read first. It now tries the fourth write on each.
+
+## Revoked credentials
+
+| Test | The change | Verdict of an independent review |
+|---|---|---|
+| `a_node`, in `node/src/saved/v3/tests.rs` | Version 4 of a node's state, which no release has written, ends with the revoked credentials. Its golden bytes have two more. Version 3's are unchanged. | None yet. |

@@ -86,7 +86,7 @@ pub enum Command {
         #[arg(long)]
         port: Option<u16>,
     },
-    /// Make a cluster's authority, and issue credentials
+    /// Make a cluster's authority, and issue and revoke credentials
     #[command(subcommand)]
     Tls(TlsCommand),
     /// Print a shell's completion script
@@ -470,6 +470,27 @@ pub enum TlsCommand {
     },
     /// Issue a credential, or renew one
     Issue(Issue),
+    /// List the credentials that are in use or revoked
+    List {
+        /// Also those that this authority has issued
+        #[arg(long, env = "PARVOL_AUTHORITY", value_name = "DIR")]
+        authority: Option<PathBuf>,
+    },
+    /// Refuse credentials for good, everywhere, and close their connections
+    Revoke(Revoke),
+}
+
+#[derive(Debug, Args)]
+pub struct Revoke {
+    /// Each by its id, its directory or its certificate's file
+    #[arg(value_name = "CREDENTIAL", required_unless_present = "name")]
+    pub credentials: Vec<PathBuf>,
+    /// All that the authority has issued under this name, the latest included
+    #[arg(long, requires = "authority")]
+    pub name: Option<String>,
+    /// The directory that `parvol tls init` made
+    #[arg(long, env = "PARVOL_AUTHORITY", value_name = "DIR")]
+    pub authority: Option<PathBuf>,
 }
 
 #[derive(Debug, Args)]

@@ -69,6 +69,15 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("manager recover", &["parvol manager recover --config manager.toml"]),
     ("manager open-file", &["parvol manager open-file manager.redb"]),
     ("dashboard", &["parvol dashboard --port 8080"]),
+    ("tls list", &["parvol tls list --authority ca"]),
+    (
+        "tls revoke",
+        &[
+            "parvol tls revoke 5c1f0e9a47d2b386",
+            "parvol tls revoke db-tls",
+            "parvol tls revoke --name alice --authority ca",
+        ],
+    ),
     ("tls init", &["parvol tls init ca"]),
     (
         "tls issue",

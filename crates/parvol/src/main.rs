@@ -82,6 +82,8 @@ fn run(cli: &Cli) -> Result<()> {
         Command::Dashboard { port } => admin()?.dashboard(*port),
         Command::Tls(TlsCommand::Init { dir }) => security::init(global, dir),
         Command::Tls(TlsCommand::Issue(options)) => security::issue(global, options),
+        Command::Tls(TlsCommand::List { authority }) => admin()?.list_credentials(authority.as_deref()),
+        Command::Tls(TlsCommand::Revoke(options)) => admin()?.revoke(options),
         Command::Completions { shell } => {
             clap_complete::generate(*shell, &mut Cli::command(), "parvol", &mut std::io::stdout());
             Ok(())

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use humantime::format_rfc3339_seconds;
-use parvol_tls::{Authority, Credential, Identity, RENEW_WITHIN, Role, Terms};
+use parvol_tls::{Authority, Credential, Identity, RENEW_WITHIN, Revocations, Role, Terms};
 use parvol_types::NodeId;
 use parvol_types::access::VolumeKey;
 use parvol_types::limits::{MAX_CREDENTIAL_NAME_BYTES, SERVER_DISKS};
@@ -45,8 +45,7 @@ pub fn issue(global: &Global, options: &Issue) -> Result<()> {
     let expires = SystemTime::now() + options.valid_for.unwrap_or(YEAR).min(20 * YEAR);
     let name = name_for(&role, options, out)?;
     authority.issue(&Terms { role, name, hosts: options.host.clone(), expires }, out)?;
-    let issued =
-        Identity::of(Credential::load(out)?.certificate()).context("the credential states no role")?;
+    let issued = Identity::read(out)?;
     let (Identity { id, role, name, .. }, expires) = (&issued, format_rfc3339_seconds(expires).to_string());
     let outcome =
         json!({ "credential": out, "id": id, "role": role.to_string(), "name": name, "expires": expires });
@@ -85,8 +84,13 @@ fn volume_key(global: &Global, volume: &str) -> Result<VolumeKey> {
 /// The credential that a configuration names, if any. Others would refuse one that has expired, and
 /// say less about why.
 pub fn load(base: &Path, dir: Option<&Path>) -> Result<Option<Credential>> {
+    load_with(base, dir, Revocations::default())
+}
+
+/// See [`Credential::load_with`].
+pub fn load_with(base: &Path, dir: Option<&Path>, revocations: Revocations) -> Result<Option<Credential>> {
     let Some(dir) = dir.map(|dir| base.join(dir)) else { return Ok(None) };
-    let credential = Credential::load(&dir)?;
+    let credential = Credential::load_with(&dir, revocations)?;
     let (dir, expires) = (dir.display(), format_rfc3339_seconds(credential.expires()));
     let left = credential.expires().duration_since(SystemTime::now()).ok().with_context(|| {
         format!("the credential {dir} expired at {expires}; renew it with `parvol tls issue`")
@@ -97,7 +101,12 @@ pub fn load(base: &Path, dir: Option<&Path>) -> Result<Option<Credential>> {
     Ok(Some(credential))
 }
 
-/// The same for a process that must be just this.
+/// Has the process take up each renewal of its credential. A gateway does that by itself, since it needs a grant first.
+pub fn watch(credential: Option<&Credential>) -> Result<()> {
+    credential.map_or(Ok(()), Credential::watch).context("cannot watch the credential for renewals")
+}
+
+/// As [`load`], for a process that must be just this.
 pub fn load_as(role: &Role, base: &Path, dir: Option<&Path>) -> Result<Option<Credential>> {
     let credential = load(base, dir)?;
     ensure!(

@@ -1,7 +1,7 @@
 //! A cluster's certificate authority. No running process needs its key.
 
 use std::net::IpAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use rcgen::{
@@ -10,11 +10,14 @@ use rcgen::{
 };
 use rustls::pki_types::DnsName;
 
-use crate::Role;
 use crate::files::{self, AUTHORITY_CERTIFICATE, AUTHORITY_KEY, CERTIFICATE, FileError, KEY};
-use crate::identity::NAME_ATTRIBUTE;
+use crate::identity::{NAME_ATTRIBUTE, id_of};
+use crate::material::certificates;
 use crate::role::DOMAIN;
+use crate::{Identity, Role};
 
+/// Where an authority keeps a copy of each certificate, so that one can be revoked after its holder has lost it.
+const ISSUED: &str = "issued";
 const DAY: Duration = Duration::from_secs(24 * 3600);
 const AUTHORITY_LIFE: Duration = DAY.saturating_mul(20 * 365);
 
@@ -36,6 +39,7 @@ pub struct Authority {
     issuer: Issuer<'static, KeyPair>,
     /// Its own certificate, followed by any others that credentials are to trust.
     trusted: String,
+    dir: PathBuf,
 }
 
 impl Authority {
@@ -63,7 +67,17 @@ impl Authority {
         let trusted = files::read(&dir.join(AUTHORITY_CERTIFICATE))?;
         let issuer = KeyPair::from_pem(&files::read_key(&dir.join(AUTHORITY_KEY))?)
             .and_then(|key| Issuer::from_ca_cert_pem(&trusted, key));
-        Ok(Self { issuer: issuer.map_err(FileError::unsound(dir))?, trusted })
+        Ok(Self { issuer: issuer.map_err(FileError::unsound(dir))?, trusted, dir: dir.into() })
+    }
+
+    /// The credentials that the authority in a directory has issued, other than with 0.1.0. This needs no key.
+    pub fn issued(dir: &Path) -> Result<Vec<Identity>, FileError> {
+        certificates(&dir.join(AUTHORITY_CERTIFICATE))?;
+        let paths = files::list(&dir.join(ISSUED))?.into_iter();
+        paths
+            .filter(|path| path.extension().is_some_and(|it| it == "pem"))
+            .map(|path| Identity::read(&path))
+            .collect()
     }
 
     /// Writes a credential with a new key to a directory, in place of any that is there.
@@ -88,8 +102,12 @@ impl Authority {
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256).map_err(FileError::unsound(dir))?;
-        let certificate = params.signed_by(&key, &self.issuer).map_err(FileError::unsound(dir))?.pem();
-        let key = key.serialize_pem();
+        let certificate = params.signed_by(&key, &self.issuer).map_err(FileError::unsound(dir))?;
+        let id = id_of(certificate.der()).expect("it has just been made");
+        let (key, certificate) = (key.serialize_pem(), certificate.pem());
+        if let Err(error) = files::write(&self.dir.join(ISSUED), &[(&format!("{id}.pem"), &certificate)]) {
+            tracing::warn!("the authority keeps no copy of this certificate, so note its id: {error}");
+        }
         files::write(dir, &[(AUTHORITY_CERTIFICATE, &self.trusted), (KEY, &key), (CERTIFICATE, &certificate)])
     }
 }

@@ -49,6 +49,14 @@ pub fn read(path: &Path) -> Result<String, FileError> {
     Ok(text)
 }
 
+/// A directory that is missing is empty.
+pub fn list(dir: &Path) -> Result<Vec<PathBuf>, FileError> {
+    match fs::read_dir(dir).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect()) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        paths => paths.map_err(FileError::io(dir)),
+    }
+}
+
 pub fn read_key(path: &Path) -> Result<String, FileError> {
     if fs::metadata(path).map_err(FileError::io(path))?.mode() & 0o077 != 0 {
         return Err(FileError::Exposed(path.to_owned()));

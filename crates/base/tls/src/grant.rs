@@ -4,11 +4,12 @@
 //! over with every manager down (C12). It is of no use to anyone who lacks the holder's key.
 
 use parvol_types::Epoch;
-use parvol_types::access::{Principal, VolumeKey};
+use parvol_types::access::{CredentialId, Principal, VolumeKey};
 use rustls::SignatureScheme;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use serde::{Deserialize, Serialize};
 
+use crate::identity::id_of;
 use crate::{Credential, Role};
 
 /// Keeps the signature from meaning anything else, in TLS or in a later version.
@@ -47,14 +48,19 @@ impl Grant {
         epoch: Epoch,
         holder: &CertificateDer,
     ) -> Option<Self> {
-        let signer = manager.identity.key.choose_scheme(&[SCHEME])?;
+        let signer = manager.material.key.key.choose_scheme(&[SCHEME])?;
         let signature = signer.sign(&statement(volume, epoch, holder)).ok()?;
         Some(Self { volume, epoch, manager: manager.certificate().to_vec(), signature })
     }
 
     /// Whether [`Self::sign`] works with this credential.
     pub fn can_sign(manager: &Credential) -> bool {
-        manager.identity.key.choose_scheme(&[SCHEME]).is_some()
+        manager.material.key.key.choose_scheme(&[SCHEME]).is_some()
+    }
+
+    /// The manager's credential that signed it.
+    pub(crate) fn signer(&self) -> Option<CredentialId> {
+        id_of(&self.manager[..].into())
     }
 
     /// Whether a manager that `checker` trusts, and whose certificate is still valid, made it for `holder`.
@@ -64,7 +70,7 @@ impl Grant {
         let has_signed = |manager: webpki::EndEntityCert| {
             manager.verify_signature(webpki::aws_lc_rs::ECDSA_P256_SHA256, &statement, &self.signature)
         };
-        checker.verifier.verify_client_cert(&manager, &[], UnixTime::now()).is_ok()
+        checker.material.verifier.verify_client_cert(&manager, &[], UnixTime::now()).is_ok()
             && Role::of(&manager) == Some(Role::Manager)
             && webpki::EndEntityCert::try_from(&manager).and_then(has_signed).is_ok()
     }

@@ -1,6 +1,7 @@
 //! Whose a certificate is.
 
 use std::fmt;
+use std::path::Path;
 use std::time::SystemTime;
 
 use parvol_types::access::CredentialId;
@@ -9,6 +10,8 @@ use parvol_types::text::printable;
 use rustls::pki_types::CertificateDer;
 use x509_parser::oid_registry::Oid;
 
+use crate::files::{CERTIFICATE, FileError};
+use crate::material::certificates;
 use crate::{Role, expiry};
 
 /// The attribute of the subject that holds the name: UID, of RFC 4519.
@@ -29,6 +32,12 @@ pub struct Identity {
 }
 
 impl Identity {
+    /// From a credential's directory, or from its certificate's file.
+    pub fn read(path: &Path) -> Result<Self, FileError> {
+        let path = if path.is_dir() { &path.join(CERTIFICATE) } else { path };
+        Self::of(&certificates(path)?[0]).ok_or("it states no role").map_err(FileError::unsound(path))
+    }
+
     /// `None` if it states no role.
     pub fn of(certificate: &CertificateDer) -> Option<Self> {
         let (_, parsed) = x509_parser::parse_x509_certificate(certificate).ok()?;

@@ -9,6 +9,8 @@ mod credential;
 mod files;
 mod grant;
 mod identity;
+mod material;
+mod revocation;
 mod role;
 mod tls_transport;
 
@@ -17,5 +19,6 @@ pub use credential::{Credential, RENEW_WITHIN, expiry};
 pub use files::FileError;
 pub use grant::Grant;
 pub use identity::Identity;
+pub use revocation::Revocations;
 pub use role::{Role, manager_name, node_name};
 pub use tls_transport::{Callers, Detached, TlsNet, TlsTransport};

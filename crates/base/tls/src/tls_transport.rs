@@ -41,8 +41,10 @@ pub struct TlsTransport {
     holding: BTreeSet<Conn>,
     /// Unauthenticated callers whose handshakes wait for a turn, so that a crowd of them cannot hold up the loop.
     queue: VecDeque<Conn>,
-    /// Sessions to be closed, because a renewal has withdrawn the trust in their other ends.
+    /// Sessions to be closed, because a renewal or a revocation has withdrawn the trust in their other ends.
     distrusted: Vec<Conn>,
+    /// How many revocations there were when the sessions were last checked.
+    revocations_seen: usize,
     blocks: Blocks,
     handshakes_this_turn: usize,
     events: VecDeque<NetEvent>,
@@ -61,14 +63,35 @@ impl TlsTransport {
         self.callers
     }
 
-    /// Changes what later connections show. Those that are open go on, unless an authority is no longer trusted
-    /// and they have not shown a certificate of one that is. The next poll closes those.
+    /// Changes what later connections show. Those that are open go on, unless the credential
+    /// [shuts them out](Credential::shuts_out). The next poll closes those.
     pub fn renew(&mut self, credential: Credential, grant: Grant) {
-        if self.credential.as_ref().is_some_and(|old| !credential.trusts_all_of(old)) {
-            let distrusted = self.sessions.iter().filter(|(_, session)| !session.is_trusted_by(&credential));
+        self.grant = Some(grant);
+        self.switch_to(credential);
+    }
+
+    /// Whether [`Self::refresh`] has anything to do.
+    pub fn is_outdated(&self) -> bool {
+        self.credential.as_ref().is_some_and(|credential| {
+            credential.revocations().count() != self.revocations_seen
+                || self.grant.is_none() && credential.is_superseded()
+        })
+    }
+
+    /// Closes the connections of revoked credentials, and takes up a renewed one unless a grant is tied to the old.
+    pub fn refresh(&mut self) {
+        let Some(present) = &self.credential else { return };
+        self.switch_to(if self.grant.is_some() { present.clone() } else { present.latest() });
+    }
+
+    fn switch_to(&mut self, credential: Credential) {
+        self.revocations_seen = credential.revocations().count();
+        if let Some(earlier) = &self.credential {
+            let distrusted =
+                self.sessions.iter().filter(|(_, session)| session.is_shut_out(&credential, earlier));
             self.distrusted.extend(distrusted.map(|(&conn, _)| conn));
         }
-        (self.credential, self.grant) = (Some(credential), Some(grant));
+        self.credential = Some(credential);
     }
 
     /// The network to use in place of `net`, which must be the same one each time.
@@ -363,7 +386,7 @@ impl<N: Net> Net for TlsNet<'_, N> {
             let tls_transport = &mut *self.tls_transport;
             // What has arrived is decrypted first, since the socket's `Closed` takes it away.
             let event = if let Some(conn) = tls_transport.distrusted.pop() {
-                tls_transport.sessions.contains_key(&conn).then(|| self.refuse(conn, &Refused::Authority))
+                tls_transport.sessions.contains_key(&conn).then(|| self.refuse(conn, &Refused::Distrusted))
             } else if let Some(event) = tls_transport.events.pop_front() {
                 tls_transport.sessions.contains_key(&event.conn()).then_some(event)
             } else if let Some(&conn) =

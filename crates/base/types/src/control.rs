@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::access::CredentialId;
 use crate::meters::NodeMeters;
 use crate::set_back::Testimony;
 use crate::{
@@ -87,6 +88,8 @@ pub struct NodeSpec {
     /// Whether clients' writes may use the reserve: the part of the capacity that the node otherwise
     /// keeps from them, so that an operator can end a stall in a full cluster.
     pub reserve_released: bool,
+    /// Every credential that has been revoked.
+    pub revoked: Vec<CredentialId>,
 }
 
 /// One replica that a node should hold.
@@ -251,6 +254,8 @@ pub struct Inventory {
     pub record: Vec<u8>,
     /// The last [`NodeSpec::peers`].
     pub peers: Vec<NodeAddress>,
+    /// The last [`NodeSpec::revoked`].
+    pub revoked: Vec<CredentialId>,
     /// One for each replica in the report, in the same order.
     pub replicas: Vec<ReplicaInventory>,
 }

@@ -318,6 +318,8 @@ pub const HISTORY_SECONDS: usize = 300;
 pub const RECENT_EVENTS: usize = 100;
 /// How many events of each kind the audit log keeps in the metadata.
 pub const AUDIT_EVENTS_PER_KIND: u64 = 4096;
+/// The most credentials that can be revoked and not yet expired. Every node stores their ids.
+pub const MAX_REVOCATIONS: usize = 1024;
 /// The longest name of a credential.
 pub const MAX_CREDENTIAL_NAME_BYTES: usize = 64;
 /// How many health checks a gateway may have unanswered.

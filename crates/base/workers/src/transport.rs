@@ -51,8 +51,12 @@ impl ThreadedTransport {
         }
     }
 
-    /// In place of [`Reactor::wait`].
+    /// In place of [`Reactor::wait`]. It also [refreshes](TlsTransport::refresh) the credential.
     pub fn wait(&mut self, reactor: &mut Reactor, deadline: Option<Time>) {
+        if self.tls.is_outdated() {
+            self.recall_all(reactor.net());
+            self.tls.refresh();
+        }
         let now = now();
         if now >= self.reviewed_at + self.policy.period && self.policy.process_threads > 0 {
             self.offload_streaming_connections(now, reactor);

@@ -33,7 +33,7 @@ pub fn server_expiry(credential: &Credential, url: &str, timeout: Duration) -> O
     let mut addresses = (&*host.to_str(), uri.port_u16().unwrap_or(443)).to_socket_addrs().ok()?;
     let mut socket = addresses.find_map(|address| TcpStream::connect_timeout(&address, timeout).ok())?;
     socket.set_read_timeout(Some(timeout)).ok()?;
-    let mut tls = ClientConnection::new(credential.client_config(), host).ok()?;
+    let mut tls = ClientConnection::new(credential.latest().client_config(), host).ok()?;
     tls.complete_io(&mut socket).ok()?;
     Some(parvol_tls::expiry(tls.peer_certificates()?.first()?))
 }
@@ -54,8 +54,9 @@ impl<Tcp: Transport> Connector<Tcp> for Mutual {
     fn connect(&self, details: &ConnectionDetails, tcp: Option<Tcp>) -> Result<Option<Self::Out>, Error> {
         let Some(tcp) = tcp else { return Ok(None) };
         let name = self.name.clone().or_else(|| host_of(details.uri)).ok_or(Error::HostNotFound)?;
+        let credential = self.credential.latest();
         let mut tls =
-            ClientConnection::new(self.credential.client_config(), name).map_err(std::io::Error::other)?;
+            ClientConnection::new(credential.client_config(), name).map_err(std::io::Error::other)?;
         let mut socket = TransportAdapter::new(tcp, details.current_time.clone());
         // The short limit on connecting is for a machine that is down. This one is up, and a crowd may be ahead
         // of us in its queue, where a new attempt would start from the back.
@@ -63,12 +64,13 @@ impl<Tcp: Transport> Connector<Tcp> for Mutual {
         socket.set_timeout(NextTimeout { after, ..details.timeout });
         tls.complete_io(&mut socket)?;
         let buffers = LazyBuffers::new(BUFFER_BYTES, BUFFER_BYTES);
-        Ok(Some(Encrypted { buffers, stream: StreamOwned::new(tls, socket) }))
+        Ok(Some(Encrypted { buffers, credential, stream: StreamOwned::new(tls, socket) }))
     }
 }
 
 struct Encrypted<Tcp: Transport> {
     buffers: LazyBuffers,
+    credential: Credential,
     stream: StreamOwned<ClientConnection, TransportAdapter<Tcp>>,
 }
 
@@ -90,8 +92,12 @@ impl<Tcp: Transport> Transport for Encrypted<Tcp> {
         Ok(read > 0)
     }
 
+    /// Asked before a connection is used again.
     fn is_open(&mut self) -> bool {
-        self.stream.sock.get_mut().is_open()
+        let server = self.stream.conn.peer_certificates().unwrap_or_default();
+        !self.credential.is_superseded()
+            && !self.credential.shuts_out(&self.credential, server)
+            && self.stream.sock.get_mut().is_open()
     }
 
     fn is_tls(&self) -> bool {

@@ -4,6 +4,7 @@
 
 mod audit;
 pub mod checksum;
+mod credentials;
 mod health;
 pub mod https;
 mod overview;
@@ -17,6 +18,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use parvol_tls::Grant;
+use parvol_types::access::CredentialId;
 use parvol_types::control::{IoLimits, Layout, NodeCounters, NodeReport};
 use parvol_types::limits::{DEFAULT_CHUNK_BYTES, MAX_NAME_BYTES};
 use parvol_types::set_back::Cookie;
@@ -26,6 +28,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 pub use self::audit::{AuditEvent, AuditQuery};
+pub use self::credentials::{CredentialState, CredentialView, Revoke, Revoked};
 pub use self::health::{GatewayState, Health, Obstacle};
 pub use self::overview::{Event, GatewayReport, NodeRow, Overview, Rate, Repair, Sample, Tone, VolumeRow};
 pub use self::preconditions::{NodeSeen, VolumeIdentity, VolumeSeen};
@@ -257,6 +260,12 @@ pub struct Attachment {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub grant: Option<Grant>,
+    /// The credential that the manager signs grants with now. An owner asks for a new grant when this changes.
+    #[schema(value_type = Option<String>)]
+    pub signer: Option<CredentialId>,
+    /// Every credential that has been revoked.
+    #[schema(value_type = Vec<String>)]
+    pub revoked: Vec<CredentialId>,
 }
 
 /// A volume's layout, and the tag to wait for the next one with.

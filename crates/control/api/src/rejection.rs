@@ -2,8 +2,8 @@
 
 use parvol_types::NodeId;
 use parvol_types::limits::{
-    CAPACITY_PER_REPLICA_BYTES, GIB, KIB, MAX_CHUNK_BYTES, MAX_NAME_BYTES, MAX_VOLUME_CHUNKS, MIB,
-    MIN_BANDWIDTH_LIMIT, MIN_CHUNK_BYTES, NODE_REPLICAS,
+    CAPACITY_PER_REPLICA_BYTES, GIB, KIB, MAX_CHUNK_BYTES, MAX_NAME_BYTES, MAX_REVOCATIONS,
+    MAX_VOLUME_CHUNKS, MIB, MIN_BANDWIDTH_LIMIT, MIN_CHUNK_BYTES, NODE_REPLICAS,
 };
 
 /// A request that cannot be granted. Repeating it unchanged will not help, unless it is answered with 425.
@@ -97,6 +97,18 @@ pub enum Rejection {
          each machine's nodes their own `host`, or set `allow_shared_hosts = true` for the managers"
     )]
     TooFewHosts,
+    #[error("this cluster runs without TLS, so it has no credentials to revoke")]
+    NoCredentials,
+    #[error("that is the credential of this very request; issue another admin's, and revoke it with that")]
+    RevokesItself,
+    #[error(
+        "the active manager uses that credential; issue it a new one, and revoke this once that is in use"
+    )]
+    RevokesManager,
+    #[error(
+        "{MAX_REVOCATIONS} credentials are revoked and have not expired, which is the most; replace the authority"
+    )]
+    TooManyRevocations,
     #[error("there is no node {0}; `parvol node list` shows those that exist")]
     NoSuchNode(NodeId),
     #[error("node {0} is not reporting; start it and try again")]

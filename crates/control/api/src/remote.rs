@@ -7,6 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use parvol_tls::{Credential, Grant};
+use parvol_types::access::CredentialId;
 use parvol_types::control::{Inventory, NodeSpec};
 use parvol_types::limits::{MAX_CONTROL_BYTES, MAX_MESSAGE_BYTES};
 use parvol_types::ownership::{OwnerQuery, OwnerReply};
@@ -17,10 +18,11 @@ use serde::de::DeserializeOwned;
 use ureq::http::{HeaderMap, Method, Request, Response, StatusCode, header};
 
 use crate::{
-    AdminState, Attach, Attachment, AuditEvent, AuditQuery, CUT_OFF, Create, Edition, Failure, GatewayReport,
-    Heartbeat, HeartbeatReply, LONG_POLL, Location, NodeView, Overview, Owner, Rejection, Release, Reserve,
-    Resize, SetLimits, Status, StopCheck, VERSION, VERSION_HEADER, VolumeIdentity, VolumeSummary, VolumeView,
-    WatchCursor, check_name, checksum, https, other_version,
+    AdminState, Attach, Attachment, AuditEvent, AuditQuery, CUT_OFF, Create, CredentialView, Edition,
+    Failure, GatewayReport, Heartbeat, HeartbeatReply, LONG_POLL, Location, NodeView, Overview, Owner,
+    Rejection, Release, Reserve, Resize, Revoke, Revoked, SetLimits, Status, StopCheck, VERSION,
+    VERSION_HEADER, VolumeIdentity, VolumeSummary, VolumeView, WatchCursor, check_name, checksum, https,
+    other_version,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -136,6 +138,16 @@ impl Managers {
     pub fn events(&self, query: &AuditQuery) -> Result<Vec<AuditEvent>, CallError> {
         let query = serde_urlencoded::to_string(query).expect("requests serialise");
         self.get(format!("events?{query}").trim_end_matches('?'))
+    }
+
+    /// The credentials that are in use or revoked.
+    pub fn credentials(&self) -> Result<Vec<CredentialView>, CallError> {
+        self.get("credentials")
+    }
+
+    /// Revokes a credential. The manager gives the nodes a moment to store that.
+    pub fn revoke(&self, id: CredentialId, request: &Revoke) -> Result<Revoked, CallError> {
+        self.with_timeout(self.timeout + LONG_POLL).post(&format!("credentials/{id}/revoke"), request)
     }
 
     /// Every volume.

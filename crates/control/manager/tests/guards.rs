@@ -4,9 +4,10 @@ mod world;
 
 use std::time::Duration;
 
-use parvol_api::{AdminState, Location, Rejection, StopCheck};
+use parvol_api::{AdminState, CredentialState, CredentialView, Location, Rejection, StopCheck};
 use parvol_types::NodeId;
-use parvol_types::limits::GIB;
+use parvol_types::access::CredentialId;
+use parvol_types::limits::{GIB, MAX_REVOCATIONS};
 use world::{World, location};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -90,6 +91,23 @@ fn the_empty_disk_that_a_drain_depends_on_cannot_be_drained_too() {
     world.settle();
     assert_eq!(world.chunks("db")[0].replicas, [1, 2, 4].map(NodeId));
     set_admin_state(&mut world, 3, AdminState::Leave).unwrap();
+}
+
+#[test]
+fn a_full_list_of_revocations_gives_up_only_a_credential_that_has_expired() {
+    let mut world = World::new(3);
+    let mut revoke = |id, unix_seconds| {
+        let (id, expires_unix_seconds) = (CredentialId(id), (id == 7).then_some(100));
+        let credential =
+            CredentialView { id, holder: None, expires_unix_seconds, state: CredentialState::Issued };
+        world.decide(|cluster, _| cluster.revoke(credential, unix_seconds))
+    };
+    let limit = MAX_REVOCATIONS as u64;
+    (0..limit).for_each(|id| revoke(id, 200).unwrap());
+    assert_eq!(revoke(limit, 50), Err(Rejection::TooManyRevocations));
+    revoke(limit, 200).unwrap();
+    let revoked = world.cluster.node_spec(NodeId(1), 0).unwrap().revoked;
+    assert!(revoked.iter().map(|id| id.0).eq((0..=limit).filter(|&id| id != 7)));
 }
 
 #[test]

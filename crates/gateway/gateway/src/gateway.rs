@@ -123,7 +123,7 @@ impl Gateway {
         let owner = Owner { name: config.owner.clone(), token, process: config.process };
         let is_stopped = || messages.try_iter().any(|message| matches!(message, Message::Stop));
         let Some(Taken {
-            attachment: Attachment { epoch, layout, limits, grant, reserve_bytes, .. },
+            attachment: Attachment { epoch, layout, limits, grant, reserve_bytes, revoked, .. },
             is_takeover,
         }) = ownership::take(&managers, &config, &owner, is_stopped, TAKEOVER_TIMEOUT)?
         else {
@@ -132,6 +132,7 @@ impl Gateway {
         tell(Event::Attached(AttachmentId { cluster: layout.cluster, volume: layout.volume, epoch }));
         let key = VolumeKey { cluster: layout.cluster, volume: layout.volume };
         let callers = if front_end.requires_tls() { Callers::UsersOf(key) } else { Callers::Anyone };
+        managers.credential().inspect(|credential| credential.revocations().extend(&revoked));
         let tls = TlsTransport::new(managers.credential().cloned(), grant, callers);
         let transport = ThreadedTransport::new(tls, Policy::for_this_machine());
         // An earlier owner may go on working until every chunk is fenced, so the volume must not be left with none.

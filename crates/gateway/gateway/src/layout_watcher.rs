@@ -23,12 +23,12 @@ pub(crate) struct LayoutWatcher {
 impl LayoutWatcher {
     /// Passes on each new layout and owner, until the event loop has gone.
     pub fn run(mut self) {
-        let (mut seen, mut granted_in) = (WatchCursor::default(), 0);
+        let (mut seen, mut signer, mut granted_by) = (WatchCursor::default(), None, None);
         loop {
-            // A grant lasts only as long as its signer's certificate, so each new manager signs afresh.
+            // A grant lasts only as long as its signer's certificate, so each new one signs afresh.
             let renewed = self.managers.credential().and_then(Credential::renewed);
-            if (renewed.is_some() || granted_in != seen.manager_term) && self.renew(renewed) {
-                granted_in = seen.manager_term;
+            if (renewed.is_some() || granted_by != signer) && self.renew(renewed) {
+                granted_by = signer;
             }
             let message = match self.managers.layout(self.volume.volume, seen) {
                 Ok(None) => continue,
@@ -36,6 +36,10 @@ impl LayoutWatcher {
                     seen = tag;
                     if attachment.layout.cluster != self.volume.cluster {
                         continue;
+                    }
+                    signer = attachment.signer;
+                    if let Some(credential) = self.managers.credential() {
+                        credential.revocations().extend(&attachment.revoked);
                     }
                     Message::Layout(Box::new(attachment))
                 }
@@ -61,16 +65,13 @@ impl LayoutWatcher {
 
     /// A new credential is used only once there is a grant for it. Gives whether that has come.
     fn renew(&mut self, renewed: Option<Credential>) -> bool {
-        let is_new = renewed.is_some();
         let managers =
             renewed.map_or_else(|| self.managers.clone(), |new| self.managers.with_credential(Some(new)));
         let Some(credential) = managers.credential() else { return true };
         let Ok(Some(grant)) = managers.renew_grant(self.volume.volume, &self.owner) else { return false };
         self.mailbox.send(Message::Renewed(credential.clone(), Box::new(grant)));
+        credential.adopt();
         self.managers = managers;
-        if is_new {
-            tracing::info!("the renewed credential is in use");
-        }
         true
     }
 }

@@ -4,7 +4,6 @@ use std::sync::mpsc::Receiver;
 
 use parvol_api::remote::Managers;
 use parvol_io::mailbox::Mailbox;
-use parvol_tls::Credential;
 use parvol_types::VolumeId;
 use parvol_types::ownership::OwnerQuery;
 use tracing::debug;
@@ -13,15 +12,12 @@ use crate::event_loop::Message;
 
 /// Runs until the event loop has gone. The volume itself tells from the replies whether its session is unbroken.
 pub(crate) fn run(
-    mut managers: Managers,
+    managers: Managers,
     volume: VolumeId,
     queries: Receiver<OwnerQuery>,
     mailbox: &Mailbox<Message>,
 ) {
     for query in queries {
-        if let Some(renewed) = managers.credential().and_then(Credential::renewed) {
-            managers = managers.with_credential(Some(renewed));
-        }
         let reply = managers.query_as_owner(volume, &query);
         mailbox.send(Message::ManagerReply(
             reply.inspect_err(|error| debug!("no session with a manager: {error}")).ok(),

@@ -5,18 +5,14 @@ use std::thread;
 use parvol_api::HEARTBEAT;
 use parvol_api::remote::Managers;
 use parvol_io::mailbox::Mailbox;
-use parvol_tls::Credential;
 use parvol_types::VolumeId;
 
 use crate::event_loop::Message;
 
 /// Reports for a gateway each second, until its event loop has gone.
 /// The next report makes up for a lost one.
-pub(crate) fn run(mut managers: Managers, volume: VolumeId, mailbox: &Mailbox<Message>) {
+pub(crate) fn run(managers: Managers, volume: VolumeId, mailbox: &Mailbox<Message>) {
     while let Some(report) = mailbox.ask(Message::Measure) {
-        if let Some(renewed) = managers.credential().and_then(Credential::renewed) {
-            managers = managers.with_credential(Some(renewed));
-        }
         if let Ok(Some(unseen_chunk)) = managers.report(volume, &report) {
             mailbox.send(Message::CheckHealth(unseen_chunk));
         }

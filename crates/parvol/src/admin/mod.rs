@@ -1,5 +1,6 @@
 //! The commands that ask a manager something and print its answer.
 
+mod credentials;
 mod detach;
 mod events;
 mod guards;
@@ -44,6 +45,7 @@ impl Admin {
 
     pub fn dashboard(self, port: Option<u16>) -> Result<()> {
         self.managers.status()?;
+        security::watch(self.managers.credential())?;
         let mut signals = process::stop_signals(false)?;
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port.unwrap_or(0)));
         let dashboard_proxy = DashboardProxy::open(

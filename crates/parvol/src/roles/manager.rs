@@ -79,6 +79,7 @@ pub fn run(global: &Global) -> Result<()> {
     if let Err(error @ StoreError::OtherVersion { .. }) = check_version(&*store) {
         bail!(error);
     }
+    security::watch(credential.as_ref())?;
     let _server = Server::start(listener, address, store, config.policy(), credential)?;
     signals.forever().next();
     Ok(())
@@ -213,5 +214,6 @@ fn etcd(config: &ManagerConfig, base: &Path, own: Option<&Credential>) -> Result
         "an etcd that trusts the cluster's authority lets every client change the metadata; give etcd an \
          authority of its own"
     );
+    security::watch(credential.as_ref())?;
     Ok(Etcd::new(&config.etcd, config.etcd_prefix.as_deref().unwrap_or("/parvol"), credential.as_ref()))
 }

@@ -78,6 +78,8 @@ call("post", "/v1/layouts/{volume}/session", b"", 400, volume=volume)
 call("post", "/v1/layouts/{volume}/release", {"epoch": epoch}, volume=volume)
 assert call("post", "/v1/volumes/{name}/detach", name="db")["owner"] is None
 
+call("get", "/v1/credentials")
+call("post", "/v1/credentials/{id}/revoke", {}, 409, id="0123456789abcdef")
 call("get", "/v1/ok-to-stop", nodes="1,2")
 call("get", "/v1/ok-to-stop", status=400, nodes="one")
 call("post", "/v1/nodes/{id}/trust", id=1)

@@ -7,6 +7,8 @@ mod events;
 mod guards;
 #[path = "../harness/mod.rs"]
 mod harness;
+mod renewal;
+mod revocation;
 
 use harness::Cluster;
 
@@ -29,6 +31,19 @@ impl Cluster {
         config["credential"] = name.into();
         std::fs::write(format!("{out}.toml"), config.to_string()).unwrap();
         (issued["id"].as_str().unwrap().into(), format!("--config {out}.toml"))
+    }
+
+    /// Waits until the manager lists the credential as in use, or no longer does.
+    fn wait_until_in_use(&self, id: &str, is_in_use: bool) {
+        harness::wait_until(&format!("{id} is in use: {is_in_use}"), || {
+            let listed = self.json("tls list");
+            listed.as_array().unwrap().iter().any(|it| it["id"] == id && it["state"] == "in_use") == is_in_use
+        });
+    }
+
+    /// What a process that `parvol dev` started has logged.
+    fn log_of(&self, name: &str) -> String {
+        std::fs::read_to_string(self.path(&format!("{name}.log"))).unwrap()
     }
 
     fn listen(&self, name: &str) -> String {

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use parvol_consensus::HardState;
 use parvol_types::ReplicaId;
+use parvol_types::access::CredentialId;
 use parvol_types::control::{Assignment, Inventory, Newness, NodeReport, NodeSpec};
-use parvol_types::limits::{MAX_ASSIGNED_MEMBERS, MAX_CHUNK_BYTES, MAX_RECORD_BYTES};
+use parvol_types::limits::{MAX_ASSIGNED_MEMBERS, MAX_CHUNK_BYTES, MAX_RECORD_BYTES, MAX_REVOCATIONS};
 use parvol_types::set_back::{Cookie, Testimony};
 
 use crate::Node;
@@ -54,6 +55,7 @@ impl Node {
             disks,
             registered_as,
             scrub: self.saved.as_ref().map(|saved| saved.scrub).unwrap_or_default(),
+            revoked: node_spec.revoked.into_iter().take(MAX_REVOCATIONS).collect(),
         };
         if self.saved.as_ref() != Some(&saved) {
             // The store keeps changes in order, so the version is durable before anything below is.
@@ -182,7 +184,12 @@ impl Node {
         let (record, peers) =
             self.saved.as_ref().map(|saved| (saved.record.clone(), saved.peers.clone())).unwrap_or_default();
         let replicas = self.replicas.iter().map(Replica::inventory).collect();
-        Inventory { report: self.report(), record, peers, replicas }
+        Inventory { report: self.report(), record, peers, revoked: self.revoked().into(), replicas }
+    }
+
+    /// The credentials that its transport must refuse, also when it starts without a manager.
+    pub fn revoked(&self) -> &[CredentialId] {
+        self.saved.as_ref().map_or(&[], |saved| &saved.revoked)
     }
 
     /// What its first replicas wait for.

@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use parvol_consensus::{HardState, Recovered, V3, V4};
 use parvol_store::RecoveredChunk;
+use parvol_types::access::CredentialId;
 use parvol_types::control::NodeAddress;
 use parvol_types::format::{Codec, decode_all, encode_after};
 use parvol_types::{ClusterId, MetadataVersion, NodeId, ReplicaId, TrustId};
@@ -32,6 +33,7 @@ pub(crate) struct SavedNode {
     /// The address and the trust id under which it obeyed those orders.
     pub registered_as: (Option<SocketAddr>, TrustId),
     pub scrub: ScrubProgress,
+    pub revoked: Vec<CredentialId>,
 }
 
 /// What a replica keeps of its last assignment, to serve without a manager and so that the metadata can be

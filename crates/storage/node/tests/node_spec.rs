@@ -21,6 +21,7 @@ fn node_spec(node: &Node, version: (u64, u64), ancestor: (u64, u64)) -> NodeSpec
         trusted: None,
         trusted_at: 0,
         reserve_released: false,
+        revoked: Vec::new(),
         keep_peers: false,
         is_first: false,
         contact: None,

@@ -31,8 +31,10 @@ pub enum Refused {
     Tls(#[from] rustls::Error),
     #[error("TLS failed ({0})")]
     Record(#[from] std::io::Error),
-    #[error("its credential is of an authority that is no longer trusted")]
-    Authority,
+    #[error(
+        "its credential or its grant's has been revoked, or is of an authority that is no longer trusted"
+    )]
+    Distrusted,
     #[error("its credential gives it no business here")]
     Role,
     #[error("its grant was not made for it by a manager whose credential is still valid")]
@@ -40,7 +42,7 @@ pub enum Refused {
 }
 
 pub fn preamble(credential: &Credential, grant: Option<&Grant>) -> Vec<u8> {
-    let claim = match (credential.node, grant) {
+    let claim = match (credential.node(), grant) {
         (Some(node), _) => node.0.to_le_bytes().to_vec(),
         (None, Some(grant)) => postcard::to_stdvec(grant).expect("it is plain data"),
         (None, None) => Vec::new(),
@@ -61,6 +63,11 @@ impl Callers {
     /// The caller stays an unauthenticated caller while its handshake or its preamble is incomplete.
     pub(super) fn admit(self, session: &mut Session, credential: &Credential) -> Result<Principal, Refused> {
         let Some(certificate) = session.certificate() else { return Ok(Principal::Unauthenticated) };
+        // A handshake can be drawn out past a revocation.
+        if credential.revocations().covers(certificate) {
+            return Err(Refused::Distrusted);
+        }
+        let mut signer = None;
         let role = Role::of(certificate).ok_or(Refused::Role)?;
         if let Self::UsersOf(volume) = self {
             return if role.may_use(volume) { Ok(Principal::Guest) } else { Err(Refused::Role) };
@@ -79,11 +86,13 @@ impl Callers {
                 // A manager grants itself a volume in order to detach it.
                 let may_use = |volume| role == Role::Manager || role.may_use(volume);
                 let grant = grant.filter(|it| may_use(it.volume) && it.is_for(certificate, credential));
+                signer = grant.as_ref().and_then(Grant::signer);
                 grant.map(|grant| grant.principal()).ok_or(Refused::Grant)?
             }
         };
         let preamble_bytes = size_of::<u16>() + grant.len();
         session.inbox.advance(preamble_bytes);
+        session.signer = signer;
         Ok(principal)
     }
 }

@@ -5,9 +5,9 @@ use std::io::{BufRead, IoSlice, Write};
 
 use bytes::{Buf, Bytes, BytesMut};
 use parvol_io::Blocks;
-use parvol_types::access::Principal;
+use parvol_types::access::{CredentialId, Principal};
 use parvol_types::limits::{INBOX_BYTES, SEAL_BYTES};
-use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConnection, Connection, ServerConnection};
 
 use super::admission::{Callers, Refused};
@@ -20,8 +20,9 @@ const FRAMING_BYTES: usize = 512;
 
 pub struct Session {
     tls: Connection,
-    began: UnixTime,
     pub principal: Principal,
+    /// Who signed the caller's grant.
+    pub signer: Option<CredentialId>,
     pub inbox: BytesMut,
     /// The inbox as it is shown until the caller has been admitted.
     pub nothing: BytesMut,
@@ -59,7 +60,7 @@ impl Session {
         tls.set_buffer_limit(None);
         Self {
             tls,
-            began: UnixTime::now(),
+            signer: None,
             principal,
             inbox: BytesMut::new(),
             nothing: BytesMut::new(),
@@ -78,12 +79,11 @@ impl Session {
         self.tls.peer_certificates().filter(|_| !self.tls.is_handshaking())?.first()
     }
 
-    /// Whether the other end has shown a certificate that `credential` would have accepted. It may have expired since.
-    pub fn is_trusted_by(&self, credential: &Credential) -> bool {
-        let chain = self.tls.peer_certificates().filter(|_| !self.tls.is_handshaking());
-        chain.and_then(<[_]>::split_first).is_some_and(|(certificate, intermediates)| {
-            credential.verifier.verify_client_cert(certificate, intermediates, self.began).is_ok()
-        })
+    /// See [`Credential::shuts_out`]. A handshake that has shown nothing yet would still go by `earlier`.
+    pub fn is_shut_out(&self, credential: &Credential, earlier: &Credential) -> bool {
+        let Some(chain) = self.tls.peer_certificates() else { return !credential.trusts_all_of(earlier) };
+        credential.shuts_out(earlier, chain)
+            || self.signer.is_some_and(|id| credential.revocations().contains(id))
     }
 
     pub fn push_copy(&mut self, bytes: &[u8]) {

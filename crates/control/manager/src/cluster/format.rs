@@ -4,7 +4,9 @@
 
 use std::net::SocketAddr;
 
-use parvol_api::{AdminState, AuditEvent, Location, Owner, OwnerProcess, Reserve};
+use parvol_api::{
+    AdminState, AuditEvent, CredentialState, CredentialView, Location, Owner, OwnerProcess, Reserve,
+};
 use parvol_types::access::CredentialId;
 use parvol_types::control::{InitialConfig, IoLimits};
 use parvol_types::format::{Codec, decode_all, encode_after};
@@ -14,7 +16,7 @@ use parvol_types::{
 };
 
 use super::records::{ChunkCopy, Member, NodeCopy};
-use super::{Change, ChunkRecord, NodeRecord, Timeline, VolumeRecord};
+use super::{Change, ChunkRecord, NodeRecord, RevocationList, Timeline, VolumeRecord};
 use crate::metadata::schema::{Head, Holder};
 
 /// The oldest version that is read.
@@ -139,6 +141,7 @@ layout!([V3, V4] {
         5 => Timeline(timeline: Timeline),
         6 => Outdated(node: NodeId),
         7 => Audited(ordinal: u64, event: AuditEvent),
+        8 => Revoked(list: RevocationList),
     };
     struct AuditEvent {
         id: u64,
@@ -149,6 +152,12 @@ layout!([V3, V4] {
         subject: String,
         detail: String,
     };
+    struct RevocationList { revision: u64, credentials: Vec<CredentialView> };
+    struct CredentialView {
+        id: CredentialId,
+        holder: Option<String>,
+        expires_unix_seconds: Option<u64>,
+    } without { state: CredentialState::Revoked };
     struct Timeline { id: TimelineId, first_revision: u64, is_recovery: bool };
 
     struct Location { address: SocketAddr, host: String, rack: Option<String> };

@@ -23,6 +23,7 @@ mod records;
 mod recovery;
 mod repair;
 mod reserve;
+mod revocations;
 mod space;
 mod staleness;
 mod status;
@@ -51,6 +52,7 @@ use self::handovers::Handovers;
 use self::nodes::Node;
 pub use self::records::{Change, ChunkRecord, NodeRecord, VolumeRecord};
 pub use self::recovery::{Findings, Rebuilt, Survey};
+pub use self::revocations::RevocationList;
 use self::staleness::Staleness;
 pub(crate) use self::status::{plural, roughly};
 pub use self::timelines::Timeline;
@@ -122,6 +124,7 @@ pub struct Cluster {
     owner_sessions: Sessions,
     handovers: Handovers,
     audit_log: AuditLog,
+    revocations: RevocationList,
     /// Each with the token of the request that made it.
     deleted: BTreeMap<VolumeId, u64>,
     /// The chunks with a member leaving.
@@ -155,6 +158,7 @@ impl Cluster {
             owner_sessions: Sessions::new(Default::default(), None, now),
             handovers: Handovers::default(),
             audit_log: AuditLog::default(),
+            revocations: RevocationList::default(),
             deleted: BTreeMap::new(),
             moving: BTreeSet::new(),
             moved: 0,
@@ -178,6 +182,7 @@ impl Cluster {
                 Change::Timeline(timeline) => self.timelines.push(timeline),
                 Change::Outdated(node) => self.staleness.outdated = Some(node),
                 Change::Audited(ordinal, event) => self.audit_log.insert(ordinal, event),
+                Change::Revoked(list) => self.put_revocations(list),
             }
         }
         if self.timelines.starts_at(revision) {

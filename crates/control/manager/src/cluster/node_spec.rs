@@ -65,6 +65,7 @@ impl Cluster {
             trusted: node.record.trusted,
             trusted_at: node.record.trusted_at,
             reserve_released: node.record.reserve == Reserve::Released,
+            revoked: self.revocations.ids(),
         })
     }
 
@@ -103,6 +104,8 @@ impl Cluster {
             layout,
             limits: volume.limits,
             grant: None,
+            signer: None,
+            revoked: self.revocations.ids(),
         })
     }
 

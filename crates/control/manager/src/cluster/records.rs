@@ -6,9 +6,9 @@ use parvol_types::limits::{EARLIER_TRUST_IDS, MAX_CHUNK_BYTES, MAX_COUNTER, MIN_
 use parvol_types::text::escape;
 use parvol_types::{ChunkId, DiskId, Epoch, NodeId, ReplicaId, Term, TrustId, VolumeId};
 
-use super::format;
 use super::recovery::NO_TRUST;
 use super::timelines::Timeline;
+use super::{RevocationList, format};
 
 /// One step of a decision. A decision's changes are stored together or not at all.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,6 +31,8 @@ pub enum Change {
     Outdated(NodeId),
     /// Who asked for this decision, and how many events of that kind came before.
     Audited(u64, AuditEvent),
+    /// These credentials are revoked.
+    Revoked(RevocationList),
 }
 
 /// A node.

@@ -115,8 +115,8 @@ impl Survey {
 
     /// Gives `None` if no node belongs to a cluster. `timeline` must be random.
     ///
-    /// Of the `old` metadata only the audit log is kept, and deletions, which are never undone. With
-    /// `is_complete` the operator says that no other node has data, so replicas that were not found are made again, empty.
+    /// Of the `old` metadata only the audit log is kept, and deletions and revocations, which are never undone.
+    /// With `is_complete` the operator says that no other node has data, so replicas that were not found are made again, empty.
     pub fn rebuild(&self, timeline: TimelineId, old: Option<&Cluster>, is_complete: bool) -> Option<Rebuilt> {
         let cluster = self.cluster()?;
         let old = old.filter(|old| old.id == cluster);
@@ -131,6 +131,10 @@ impl Survey {
             vec![Change::Timeline(Timeline { id: timeline, first_revision: revision, is_recovery: true })];
         changes.extend(deleted.into_iter().map(|(id, token)| Change::Deleted(id, token)));
         changes.extend(old.iter().flat_map(|old| old.audit_log.records()));
+        let revoked = self.members().flat_map(|(_, inventory)| inventory.revoked.iter().copied());
+        changes.extend(
+            old.map(|old| old.revocations.clone()).unwrap_or_default().merged_with(revision, revoked),
+        );
         changes.extend(nodes.iter().map(|(&id, record)| Change::Node(id, record.clone())));
         let missing = old.iter().flat_map(|old| &old.names).filter(|(_, id)| !volumes.contains_key(id));
         let mut findings = Findings {

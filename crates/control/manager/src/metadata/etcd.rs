@@ -113,7 +113,7 @@ impl Etcd {
 fn watch_certificates(credential: &Credential, endpoints: &[String], expiries: &Weak<Expiries>) {
     while let Some(known) = expiries.upgrade() {
         let note = |holder, at| known.lock().expect("a panic ends the manager").insert(holder, at);
-        note("the active manager for etcd".into(), credential.expires());
+        note("the active manager for etcd".into(), credential.latest().expires());
         for endpoint in endpoints {
             if let Some(at) = https::server_expiry(credential, endpoint, TIMEOUT) {
                 note(format!("etcd at {endpoint}"), at);

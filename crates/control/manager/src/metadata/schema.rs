@@ -8,6 +8,7 @@
 //! state/event/KIND/SLOT             the audit log, a ring for each kind
 //! state/node/NODE
 //! state/outdated                    present once a node has shown that the metadata is old
+//! state/revoked                     the revoked credentials
 //! state/timeline/FIRST_REVISION
 //! state/volume/VOLUME/0             the volume
 //! state/volume/VOLUME/1/FIRST       a run of chunks, as founded
@@ -28,6 +29,7 @@ use crate::cluster::format::{self, CURRENT, OLDEST, Record};
 pub const MANAGER_LOCK: &str = "seat";
 pub const CHALLENGE: &str = "challenge";
 pub const STATE: &str = "state/";
+pub const REVOKED: &str = "state/revoked";
 pub const HEAD: &str = "head";
 
 /// Up to this format, the checksum left out the format byte.
@@ -105,6 +107,7 @@ pub fn ops(changes: &[Change]) -> Vec<Op> {
             Change::Chunk(chunk, _) => format!("{}2/{:010}", under(chunk.volume), chunk.index),
             Change::Timeline(timeline) => format!("{STATE}timeline/{:020}", timeline.first_revision),
             Change::Outdated(_) => format!("{STATE}outdated"),
+            Change::Revoked(_) => REVOKED.into(),
             Change::Audited(ordinal, event) => {
                 format!("{STATE}event/{}/{:05}", event.kind, ordinal % AUDIT_EVENTS_PER_KIND)
             }

@@ -100,7 +100,9 @@ pub(super) async fn keep_to_roles(
     next: Next,
 ) -> Response {
     let node = parameters.iter().next().and_then(|(_, id)| id.parse().ok()).map(NodeId);
-    if caller.role().is_some_and(|role| !allows(role, request.method(), route.as_str(), node)) {
+    // Its connection is closed only at the listener's next look.
+    let is_revoked = matches!(&caller, Caller::Holder(holder) if holder.is_revoked());
+    if is_revoked || caller.role().is_some_and(|role| !allows(role, request.method(), route.as_str(), node)) {
         return failure(StatusCode::FORBIDDEN, Rejection::Forbidden);
     }
     next.run(request).await

@@ -4,7 +4,6 @@
 
 use std::net::TcpListener;
 use std::sync::Arc;
-use std::time::Duration;
 use std::{io, thread};
 
 use axum::http::StatusCode;
@@ -17,9 +16,6 @@ use super::access::{Caller, keep_out_web_pages};
 use super::listener;
 use super::routes::{exposition, failure};
 use crate::metrics::Page;
-
-/// How often it looks for a renewed credential. A gateway is not restarted for one.
-const RENEWAL_CHECK: Duration = Duration::from_secs(5);
 
 /// Serves `/metrics` for as long as the process lives, and under TLS to viewers and admins only.
 /// `measure` may block: scrapes then wait their turn, and one of a stuck process fails.
@@ -40,34 +36,7 @@ pub fn export(
     let router = Router::new().route("/metrics", get(scrape)).layer(guard);
     listener.set_nonblocking(true)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    thread::Builder::new().name("metrics".into()).spawn(move || {
-        if let Err(error) = runtime.block_on(serve(&listener, &router, credential)) {
-            tracing::error!("the port for metrics has closed: {error}");
-        }
-    })?;
-    Ok(())
-}
-
-async fn serve(
-    listener: &TcpListener,
-    router: &Router,
-    mut credential: Option<Credential>,
-) -> io::Result<()> {
-    loop {
-        let listener = tokio::net::TcpListener::from_std(listener.try_clone()?)?;
-        credential = tokio::select! {
-            () = listener::serve(listener, router.clone(), credential.clone(), Arc::default()) => return Ok(()),
-            renewed = renewal(credential.as_ref()) => Some(renewed),
-        };
-    }
-}
-
-async fn renewal(credential: Option<&Credential>) -> Credential {
-    let Some(credential) = credential else { return std::future::pending().await };
-    loop {
-        tokio::time::sleep(RENEWAL_CHECK).await;
-        if let Some(renewed) = credential.renewed() {
-            return renewed;
-        }
-    }
+    let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
+    let serve = move || runtime.block_on(listener::serve(listener, router, credential, Arc::default()));
+    thread::Builder::new().name("metrics".into()).spawn(serve).map(drop)
 }

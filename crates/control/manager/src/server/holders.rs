@@ -14,7 +14,7 @@ use axum::Extension;
 use axum::extract::Request;
 use axum::middleware::Next;
 use axum::response::Response;
-use parvol_tls::{Identity, Role};
+use parvol_tls::{Identity, Revocations, Role};
 use rustls::pki_types::CertificateDer;
 use tokio::sync::{Mutex as Queue, OwnedMutexGuard};
 
@@ -28,11 +28,16 @@ const REMEMBERED: Duration = Duration::from_secs(5);
 pub(super) struct Holder {
     pub identity: Identity,
     pub certificate: CertificateDer<'static>,
+    revocations: Revocations,
     running: Queue<()>,
     blocking: Arc<Queue<()>>,
 }
 
 impl Holder {
+    pub fn is_revoked(&self) -> bool {
+        self.revocations.contains(self.identity.id)
+    }
+
     /// Waits until none of this holder's other requests has a blocking thread.
     pub async fn turn_to_block(&self) -> OwnedMutexGuard<()> {
         self.blocking.clone().lock_owned().await
@@ -48,10 +53,15 @@ pub(super) struct Holders(Mutex<BTreeMap<Vec<u8>, Visit>>);
 
 impl Holders {
     /// The holder of a certificate that has just been verified, unless that gives no role.
-    pub fn admit(&self, certificate: &CertificateDer<'static>) -> Option<Arc<Holder>> {
+    pub fn admit(
+        &self,
+        certificate: &CertificateDer<'static>,
+        revocations: &Revocations,
+    ) -> Option<Arc<Holder>> {
         let new = Arc::new(Holder {
             identity: Identity::of(certificate)?,
             certificate: certificate.clone(),
+            revocations: revocations.clone(),
             running: Queue::default(),
             blocking: Arc::default(),
         });
@@ -70,9 +80,13 @@ impl Holders {
             }
             _ => identity.to_string(),
         };
+        self.in_use().iter().map(|identity| (identity.expires, name(identity))).collect()
+    }
+
+    pub fn in_use(&self) -> Vec<Identity> {
         let holders = lock(&self.0);
-        let in_use = holders.values().filter(|(holder, at)| is_in_use(holder, *at));
-        in_use.map(|(holder, _)| (holder.identity.expires, name(&holder.identity))).collect()
+        let in_use = holders.values().filter(|(holder, at)| is_in_use(holder, *at) && !holder.is_revoked());
+        in_use.map(|(holder, _)| holder.identity.clone()).collect()
     }
 }
 

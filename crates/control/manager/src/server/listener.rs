@@ -26,6 +26,8 @@ use super::json_errors::as_json;
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 /// How long a connection may take over a request's head. Our own clients drop an idle one sooner.
 const HEAD_TIME: Duration = Duration::from_secs(30);
+/// How often the connections are checked against renewals and revocations.
+const TRUST_CHECK: Duration = Duration::from_millis(250);
 /// The pause when the process has no descriptor to accept with.
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 
@@ -34,13 +36,33 @@ enum Party {
     /// Those that have yet to make a request, or under TLS to show a credential.
     Strangers,
     Anonymous,
-    /// The holder of this certificate.
-    Holder(Vec<u8>),
+    /// The holder of this chain of certificates.
+    Holder(Vec<Vec<u8>>),
 }
 
 /// Each party's connections by age. Dropping a sender closes its connection.
 #[derive(Default)]
 struct Crowd(Mutex<BTreeMap<Party, BTreeMap<u64, oneshot::Sender<()>>>>);
+
+impl Crowd {
+    /// Closes the connections of those whom the latest credential shuts out, whenever that may have changed.
+    async fn expel_the_distrusted(self: Arc<Self>, mut earlier: Credential) {
+        let mut revocations_seen = 0;
+        loop {
+            tokio::time::sleep(TRUST_CHECK).await;
+            let revocations = earlier.revocations().count();
+            if std::mem::replace(&mut revocations_seen, revocations) != revocations || earlier.is_superseded()
+            {
+                let latest = earlier.latest();
+                lock(&self.0).retain(|party, _| {
+                    let Party::Holder(chain) = party else { return true };
+                    !latest.shuts_out(&earlier, &Vec::from_iter(chain.iter().map(|it| it[..].into())))
+                });
+                earlier = latest;
+            }
+        }
+    }
+}
 
 /// One connection's place in the crowd. A party with too many loses its own oldest, and no other's.
 struct Place {
@@ -83,7 +105,7 @@ impl Place {
     }
 }
 
-/// Serves for ever, and under mutual TLS if there is a credential.
+/// Serves for ever, and under mutual TLS with the latest renewal of the credential, if there is one.
 pub(super) async fn serve(
     listener: TcpListener,
     router: Router,
@@ -92,7 +114,9 @@ pub(super) async fn serve(
 ) {
     let router = router.layer(middleware::map_response(as_json));
     let crowd = Arc::<Crowd>::default();
-    let tls = credential.map(|credential| TlsAcceptor::from(credential.server_config()));
+    if let Some(credential) = &credential {
+        tokio::spawn(crowd.clone().expel_the_distrusted(credential.clone()));
+    }
     for serial in 0.. {
         let Ok((stream, _)) = listener.accept().await else {
             tokio::time::sleep(ACCEPT_RETRY).await;
@@ -101,10 +125,11 @@ pub(super) async fn serve(
         let (lifeline, cut) = oneshot::channel();
         let place = Place { crowd: crowd.clone(), serial, party: Mutex::new(Party::Strangers) };
         place.enter(Party::Strangers, lifeline);
-        let (router, tls, holders) = (router.clone(), tls.clone(), holders.clone());
+        let (router, credential, holders) =
+            (router.clone(), credential.as_ref().map(Credential::latest), holders.clone());
         tokio::spawn(async move {
             tokio::select! {
-                _ = converse(stream, router, tls, &holders, &place) => {}
+                _ = converse(stream, router, credential, &holders, &place) => {}
                 _ = cut => {}
             }
             place.leave();
@@ -117,19 +142,24 @@ pub(super) async fn serve(
 async fn converse(
     stream: TcpStream,
     router: Router,
-    tls: Option<TlsAcceptor>,
+    credential: Option<Credential>,
     holders: &Holders,
     place: &Place,
 ) -> Option<()> {
     stream.set_nodelay(true).ok()?;
-    let Some(tls) = tls else {
+    let Some(credential) = credential else {
         return answer(stream, router, Caller::Anonymous, || place.become_one_of(Party::Anonymous)).await;
     };
+    let tls = TlsAcceptor::from(credential.server_config());
     let shaken = tokio::time::timeout(HANDSHAKE_TIME, tls.accept(stream)).await.ok()?;
     let stream = shaken.inspect_err(|error| tracing::debug!("refusing a caller: {error}")).ok()?;
-    let certificate = stream.get_ref().1.peer_certificates()?.first()?.clone();
-    let caller = Caller::Holder(holders.admit(&certificate)?);
-    place.become_one_of(Party::Holder(certificate.to_vec()));
+    let chain = stream.get_ref().1.peer_certificates()?;
+    let caller = Caller::Holder(holders.admit(chain.first()?, credential.revocations())?);
+    place.become_one_of(Party::Holder(chain.iter().map(|it| it.to_vec()).collect()));
+    // The handshake may have lasted past the last check of the crowd.
+    if credential.latest().shuts_out(&credential, chain) {
+        return None;
+    }
     answer(stream, router, caller, || ()).await
 }
 

@@ -31,7 +31,8 @@ pub use self::dashboard_proxy::DashboardProxy;
 pub use self::exporter::export;
 use self::manager_lock::{ManagerLock, VIGIL};
 pub use self::recovery::{Recovery, RecoveryError};
-use crate::cluster::Policy;
+use crate::cluster::{Change, Policy, RevocationList};
+use crate::metadata::schema::{self, REVOKED};
 use crate::metadata::{MetadataStore, StoreError};
 
 /// A running manager. Dropping it stops it.
@@ -46,6 +47,7 @@ struct Manager {
     policy: Policy,
     /// Where others reach it.
     address: String,
+    /// The one that it started with. See [`Self::credential`].
     credential: Option<Credential>,
     holders: Arc<holders::Holders>,
     /// Its tenure, or why it has none.
@@ -117,6 +119,25 @@ impl Manager {
         if active_manager.has_ended() { Err(active_manager::deposed()) } else { Ok(active_manager) }
     }
 
+    fn credential(&self) -> Option<Credential> {
+        self.credential.as_ref().map(Credential::latest)
+    }
+
+    /// Refuses these credentials from now on, and closes their connections.
+    fn refuse(&self, revoked: &RevocationList) {
+        self.credential.iter().for_each(|own| own.revocations().extend(&revoked.ids()));
+    }
+
+    /// Nobody would listen to a manager whose credential is revoked, so it must leave the seat to another.
+    fn check_credential(&self) -> Result<(), Denial> {
+        match self.credential().is_some_and(|own| own.is_revoked()) {
+            true => {
+                Err(Denial::Unavailable("this manager's credential is revoked; issue it a new one".into()))
+            }
+            false => Ok(()),
+        }
+    }
+
     /// The start of the URLs of the manager at this address.
     fn origin(&self, address: &str) -> String {
         format!("{}://{address}", if self.credential.is_some() { "https" } else { "http" })
@@ -125,7 +146,7 @@ impl Manager {
     /// When each credential in use expires, and whose it is, the earliest first.
     fn expiries(&self) -> Vec<(SystemTime, String)> {
         let mut expiries = self.holders.expiries();
-        expiries.extend(self.credential.as_ref().map(|own| (own.expires(), "the active manager".into())));
+        expiries.extend(self.credential().map(|own| (own.expires(), "the active manager".into())));
         expiries.extend(self.store.expiries());
         expiries.sort();
         expiries
@@ -152,6 +173,15 @@ impl Manager {
 
     /// Serves for as long as this manager can hold the seat, and then says why it does not.
     fn take_a_turn(&self) -> Result<Denial, StoreError> {
+        // Damage is left for the whole load to report.
+        if self.credential.is_some()
+            && let Some(Ok(Change::Revoked(revoked))) = self.store.get(REVOKED)?.as_ref().map(schema::decode)
+        {
+            self.refuse(&revoked);
+        }
+        if let Err(denial) = self.check_credential() {
+            return Ok(denial);
+        }
         let manager_lock = match ManagerLock::seek(&*self.store, &self.address, self.credential.as_ref())? {
             Ok(manager_lock) => manager_lock,
             Err(holder) => return Ok(Denial::Standby { location: self.origin(&holder), holder }),
@@ -161,6 +191,8 @@ impl Manager {
             ActiveManager::load(self.store.clone(), manager_lock, self.policy, nudge)?
         {
             let active_manager = Arc::new(active_manager);
+            active_manager.read(|cluster, _| self.refuse(cluster.revocations()));
+            let mut signer = self.credential();
             *lock(&self.state) = Ok(active_manager.clone());
             tracing::info!(cluster = %manager_lock.cluster, "active at {}", self.address);
             thread::scope(|scope| {
@@ -170,8 +202,14 @@ impl Manager {
                 // With the store out of reach it goes on describing the cluster, which needs no store.
                 while !self.stopping.load(Ordering::SeqCst)
                     && !active_manager.has_ended()
+                    && self.check_credential().is_ok()
                     && self.may_hold(manager_lock)
                 {
+                    // A grant lasts only as long as its signer's credential, so the owners must ask for new ones.
+                    if signer.as_ref().is_some_and(Credential::is_superseded) {
+                        signer = self.credential();
+                        active_manager.update(|cluster, _| cluster.announce_layouts());
+                    }
                     thread::sleep(VIGIL);
                 }
                 active_manager.end();

@@ -120,6 +120,9 @@ impl Recovery {
             Some((_, Err(StoreError::Damaged(_)))) | None => None,
             Some((_, Err(error))) => return Err(error.into()),
         };
+        if let Some((own, old)) = credential.as_ref().zip(old.as_ref()) {
+            own.revocations().extend(&old.revocations().ids());
+        }
         let survey = survey(listener, credential, wait, old.as_ref())?;
         if let Some((node, format)) = survey.later_format() {
             return Err(RecoveryError::LaterFormat(node, format));

@@ -2,6 +2,7 @@
 //!
 //! A handler's attribute makes both its route and its part of the OpenAPI description.
 
+mod credentials;
 mod detach;
 mod nodes;
 mod status_routes;
@@ -52,6 +53,7 @@ type Routes = OpenApiRouter<Arc<Manager>>;
         (name = "cluster", description = "Looking at the cluster"),
         (name = "volumes", description = "What `parvol volume` does"),
         (name = "nodes", description = "What `parvol node` does"),
+        (name = "credentials", description = "What `parvol tls` asks"),
         (name = "gateways", description = "What an attachment asks"),
         (name = "internal", description = "What nodes ask, in postcard. It may change with any version."),
     ),
@@ -61,7 +63,13 @@ struct Api;
 
 pub(super) fn router(manager: Arc<Manager>, on_loopback: bool) -> Router {
     let own = Routes::with_openapi(Api::openapi()).routes(routes!(ping)).routes(routes!(identity));
-    let parts = [status_routes::routes(), volumes::routes(), detach::routes(), nodes::routes()];
+    let parts = [
+        status_routes::routes(),
+        volumes::routes(),
+        detach::routes(),
+        nodes::routes(),
+        credentials::routes(),
+    ];
     let (router, mut description) = parts.into_iter().fold(own, Routes::merge).split_for_parts();
     describe_failures(&mut description);
     let paths = Arc::new(description.paths.clone());

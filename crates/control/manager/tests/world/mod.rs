@@ -236,7 +236,7 @@ impl World {
         let replicas = vec![ReplicaInventory { record, generation, members }];
         survey.insert(
             node.location.clone(),
-            Inventory { report, record: Vec::new(), peers: Vec::new(), replicas },
+            Inventory { report, record: Vec::new(), peers: Vec::new(), revoked: Vec::new(), replicas },
         );
         let rebuilt = survey.rebuild(TimelineId(9), None, false).unwrap();
         self.cluster = Cluster::new(rebuilt.cluster, self.policy, self.now);

@@ -23,7 +23,7 @@ use parvol_api::HeartbeatReply;
 use parvol_api::reporter::Reporter;
 use parvol_io::{Reactor, now};
 use parvol_node::{Node, SpecError};
-use parvol_tls::{Callers, TlsTransport};
+use parvol_tls::{Callers, Credential, TlsTransport};
 use parvol_types::Incarnation;
 use parvol_workers::{Policy, ThreadedTransport};
 use rand::TryRngCore;
@@ -35,6 +35,7 @@ pub use self::format::format;
 use self::handle::NodeHandle;
 use self::plan::NodePlan;
 pub use self::server::{has_ended, run};
+use crate::security;
 
 /// Why a node whose disk is sound has stopped serving.
 enum End {
@@ -51,6 +52,8 @@ fn run_node(handle: &NodeHandle, requests: Receiver<Request>) -> Result<()> {
     // However this ends, the sockets close before the node is dropped, which waits for its disk.
     let (mut reactor, requests) = (reactor, requests);
     handle.note_opened();
+    plan.shared.revocations.extend(node.revoked());
+    security::watch(plan.credential.as_ref())?;
     if handle.is_stopping() {
         return Ok(());
     }
@@ -73,7 +76,7 @@ fn run_node(handle: &NodeHandle, requests: Receiver<Request>) -> Result<()> {
     let control = Control::start(managers.clone(), reporter, handle.mailbox())?;
 
     let failed = |error| plan.shared.retired.note(&label, &error);
-    let tls = TlsTransport::new(plan.credential.clone(), None, Callers::Cluster);
+    let tls = TlsTransport::new(plan.credential.as_ref().map(Credential::latest), None, Callers::Cluster);
     let transport = ThreadedTransport::new(tls, Policy::for_this_machine());
     let end = serve(&mut node, &mut reactor, transport, &requests, &control, handle).map_err(failed)?;
     if let End::Duplicate(address) = end {
@@ -133,7 +136,8 @@ fn serve(
         }
         if let Some((node_spec, _sender)) = pending_node_spec.take_if(|_| node.is_ready_for_node_spec()) {
             match node.reconcile(*node_spec) {
-                Ok(()) | Err(SpecError::Stale) => {}
+                Ok(()) => handle.plan.shared.revocations.extend(node.revoked()),
+                Err(SpecError::Stale) => {}
                 Err(spec_error) => error!("{spec_error}"),
             }
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use parvol_api::Location;
 use parvol_api::remote::Managers;
-use parvol_tls::{Credential, Role};
+use parvol_tls::{Credential, Revocations, Role};
 use parvol_types::ServerId;
 
 use super::retirement::RetiredDisks;
@@ -19,6 +19,7 @@ pub struct Shared {
     pub id: ServerId,
     pub config: ServerConfig,
     pub retired: RetiredDisks,
+    pub revocations: Revocations,
     host: String,
 }
 
@@ -28,6 +29,7 @@ impl Shared {
             id: ServerId(rand::random()),
             config: config.fixed_keys(),
             retired: RetiredDisks::new(retired_dir),
+            revocations: Revocations::default(),
             host: config.host.clone().unwrap_or_else(process::host_name),
         })
     }
@@ -54,7 +56,7 @@ impl NodePlan {
         base: &Path,
     ) -> Result<Vec<Self>> {
         let disks = config.disks(base)?;
-        let credential = security::load(base, config.credential.as_deref())?;
+        let credential = security::load_with(base, config.credential.as_deref(), shared.revocations.clone())?;
         let role = Role::Node(disks.iter().map(|disk| disk.id).collect());
         let plan = |disk: DiskConfig| {
             let narrow = |credential: &Credential| {

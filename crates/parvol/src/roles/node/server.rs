@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use parvol_io::mailbox;
+use parvol_tls::Credential;
 use parvol_types::NodeId;
 use signal_hook::consts::SIGHUP;
 use tracing::{error, error_span, info, warn};
@@ -22,7 +23,7 @@ use crate::cli::Global;
 use crate::config::ServerConfig;
 use crate::process::{self, PidFile};
 use crate::roles::metrics;
-use crate::{log, output};
+use crate::{log, output, security};
 
 /// A node that crashes twice within this long is not restarted again.
 const CRASH_LOOP: Duration = Duration::from_secs(60);
@@ -62,7 +63,9 @@ pub fn run(global: &Global, replace: bool, retired_dir: Option<&Path>) -> Result
     })?;
     if let Some(address) = config.metrics {
         let events = server.sender.clone();
-        metrics::export(global, address, plans[0].credential.as_ref(), move || {
+        let credential = plans[0].credential.as_ref().map(Credential::acting_as_server);
+        security::watch(credential.as_ref())?;
+        metrics::export(global, address, credential.as_ref(), move || {
             let (reply, nodes) = mpsc::sync_channel(1);
             events.send(Event::Measure(reply)).ok()?;
             nodes.recv().ok().map(handle::measure)

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use parvol_consensus::{HardState, V3, V4};
+use parvol_types::access::CredentialId;
 use parvol_types::control::NodeAddress;
 use parvol_types::{ChunkId, ClusterId, DiskId, MetadataVersion, NodeId, ReplicaId, TrustId, layout};
 
@@ -23,7 +24,7 @@ layout!([V3] {
         record: Vec<u8>,
         disks: DiskHistory,
         registered_as: (Option<SocketAddr>, TrustId),
-    } without { scrub: ScrubProgress::default() };
+    } without { scrub: ScrubProgress::default(), revoked: Vec::new() };
 });
 
 layout!([V4] {
@@ -36,6 +37,7 @@ layout!([V4] {
         disks: DiskHistory,
         registered_as: (Option<SocketAddr>, TrustId),
         scrub: ScrubProgress,
+        revoked: Vec<CredentialId>,
     };
     enum ScrubProgress { 0 => Pausing { seconds: u64 }, 1 => Reading { chunk: ChunkId, offset: u64 } };
 });

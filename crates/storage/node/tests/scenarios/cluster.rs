@@ -472,6 +472,7 @@ impl Cluster {
             trusted: machine.trusted,
             trusted_at: machine.trusted_at,
             reserve_released: false,
+            revoked: Vec::new(),
             keep_peers: false,
             is_first: machine.is_new,
             contact: None,

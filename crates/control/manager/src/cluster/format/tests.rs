@@ -66,6 +66,9 @@ fn records_of_who_did_what() {
     let event =
         AuditEvent { id: 2, unix_millis: 3, by, credential: Some(CredentialId(4)), kind, subject, detail };
     assert_golden(V4, Change::Audited(1, event), "0701020301610104016b01730164");
+    let (id, holder, state) = (CredentialId(2), Some("a".into()), CredentialState::Revoked);
+    let credentials = vec![CredentialView { id, holder, expires_unix_seconds: Some(3), state }];
+    assert_golden(V4, Change::Revoked(RevocationList { revision: 1, credentials }), "080101020101610103");
 }
 
 #[test]

@@ -17,7 +17,7 @@ use parvol_api::{
 };
 use parvol_client::{Options, Volume};
 use parvol_io::Reactor;
-use parvol_tls::{Callers, Grant, TlsTransport};
+use parvol_tls::{Callers, Credential, Grant, TlsTransport};
 use parvol_types::access::VolumeKey;
 use parvol_types::{Epoch, Time, VolumeId};
 use tokio::runtime::Handle;
@@ -168,15 +168,18 @@ impl Job {
     fn fence(&self, attachment: Attachment, runtime: &Handle) -> Result<(), Box<dyn Error>> {
         let active_manager: &ActiveManager = &self.active.0;
         let Attachment { layout, epoch, .. } = attachment;
-        let (id, credential) = (layout.volume, self.manager.credential.clone());
+        let (id, credential) = (layout.volume, self.manager.credential());
         let key = VolumeKey { cluster: layout.cluster, volume: id };
         let grant = credential.as_ref().and_then(|own| Grant::sign(own, key, epoch, own.certificate()));
-        let (mut reactor, mut tls) = (Reactor::new()?, TlsTransport::new(credential, grant, Callers::Anyone));
+        let (mut reactor, mut tls) =
+            (Reactor::new()?, TlsTransport::new(credential.clone(), grant, Callers::Anyone));
         let mut volume = Volume::attach(layout, epoch, Options::default())?;
         let (began, mut refresh_at) = (parvol_io::now(), parvol_io::now());
         while !active_manager.has_ended() {
             let now = parvol_io::now();
-            if now >= refresh_at {
+            if credential.as_ref().is_some_and(Credential::is_superseded) {
+                return Err("the manager's credential was renewed meanwhile".into());
+            } else if now >= refresh_at {
                 let meters = volume.meters(now);
                 let report = GatewayReport { epoch, uptime: now - began, meters, ..GatewayReport::default() };
                 active_manager.update(|cluster, now| cluster.hear_gateway(now, id, &report));

@@ -229,7 +229,7 @@ async fn renew_grant(
 }
 
 fn grant(manager: &Manager, caller: &Caller, volume: VolumeKey, epoch: Epoch) -> Option<Grant> {
-    Grant::sign(manager.credential.as_ref()?, volume, epoch, caller.certificate()?)
+    Grant::sign(&manager.credential()?, volume, epoch, caller.certificate()?)
 }
 
 /// Give a volume up
@@ -252,6 +252,7 @@ async fn release(
     responses((status = OK, body = Option<Edition>)))]
 async fn layout(
     active: Active,
+    State(manager): State<Arc<Manager>>,
     Extension(caller): Extension<Caller>,
     Path(volume): Path<VolumeId>,
     Query(seen): Query<WatchCursor>,
@@ -261,10 +262,9 @@ async fn layout(
     let exists = active.0.read(|cluster, _| cluster.has(Topic::Layout(volume)));
     let tag = if exists { active.news(Topic::Layout(volume), seen).await? } else { Some(seen) };
     let Some(tag) = tag else { return json(()) };
-    json(Edition {
-        tag,
-        attachment: active.0.read(|cluster, now| cluster.confirmed_attachment(now, volume))?,
-    })
+    let attachment = active.0.read(|cluster, now| cluster.confirmed_attachment(now, volume))?;
+    let signer = manager.credential().and_then(|own| own.id());
+    json(Edition { tag, attachment: Attachment { signer, ..attachment } })
 }
 
 /// Report an attachment's measurements, in postcard

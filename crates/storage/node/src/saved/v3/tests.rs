@@ -18,14 +18,15 @@ fn a_node() {
         disks: DiskHistory([(NodeId(301), vec![(DiskId(304), TrustId(305))])].into()),
         registered_as: ("127.0.0.1:7000".parse().ok(), TrustId(306)),
         scrub: ScrubProgress::default(),
+        revoked: Vec::new(),
     };
     let scrub = ScrubProgress::Reading { chunk: ChunkId { volume: VolumeId(5), index: 6 }, offset: 307 };
     assert_golden(V4, ScrubProgress::Pausing { seconds: 308 }, "00b402");
     assert_golden(
         V4,
-        SavedNode { scrub, ..node.clone() },
+        SavedNode { scrub, revoked: vec![CredentialId(9)], ..node.clone() },
         "ac02ffffffffffffffffff0102ad02007f000002d936ae020100000000000000000000000000000001da36808080\
-         8080808002af0202aabb01ad0201b002b10201007f000001d836b202010506b302",
+         8080808002af0202aabb01ad0201b002b10201007f000001d836b202010506b3020109",
     );
     assert_golden(
         V3,

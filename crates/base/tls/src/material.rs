@@ -1,0 +1,114 @@
+//! What a credential's three files held at one moment, ready for use.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use rustls::client::{Resumption, WebPkiServerVerifier};
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::version::{TLS12, TLS13};
+use rustls::{ClientConfig, RootCertStore, ServerConfig, SupportedProtocolVersion};
+
+use crate::expiry;
+use crate::files::{self, AUTHORITY_CERTIFICATE, CERTIFICATE, FileError, KEY};
+use crate::revocation::{Revocations, Unrevoked};
+
+const CLUSTER_VERSIONS: &[&SupportedProtocolVersion] = &[&TLS13];
+/// The NBD specification requires a server to support TLS 1.2.
+const NBD_VERSIONS: &[&SupportedProtocolVersion] = &[&TLS13, &TLS12];
+
+pub(crate) struct Material {
+    pub authorities: Vec<CertificateDer<'static>>,
+    pub key: Arc<CertifiedKey>,
+    /// It knows nothing of revocations.
+    issuers: Arc<dyn ClientCertVerifier>,
+    pub verifier: Arc<dyn ClientCertVerifier>,
+    pub client: Arc<ClientConfig>,
+    pub server: Arc<ServerConfig>,
+    pub nbd_server: Arc<ServerConfig>,
+}
+
+impl Material {
+    pub fn load(dir: &Path, revocations: &Revocations) -> Result<Self, FileError> {
+        let authorities = certificates(&dir.join(AUTHORITY_CERTIFICATE))?;
+        let chain = certificates(&dir.join(CERTIFICATE))?;
+        let key = PrivateKeyDer::from_pem_slice(files::read_key(&dir.join(KEY))?.as_bytes());
+        let key = key.map_err(|_| "it holds no key").map_err(FileError::unsound(&dir.join(KEY)))?;
+        Self::assemble(authorities, chain, key, revocations).map_err(FileError::unsound(dir))
+    }
+
+    /// Sessions are never resumed, so every connection shows a certificate that is valid now.
+    fn assemble(
+        authorities: Vec<CertificateDer<'static>>,
+        chain: Vec<CertificateDer<'static>>,
+        key: PrivateKeyDer<'static>,
+        revocations: &Revocations,
+    ) -> Result<Self, Box<dyn std::error::Error>> {
+        let provider = Arc::new(provider());
+        let mut roots = RootCertStore::empty();
+        authorities.iter().try_for_each(|authority| roots.add(authority.clone()))?;
+        let roots = Arc::new(roots);
+        let key = Arc::new(CertifiedKey::from_der(chain, key, &provider)?);
+        let resolver = Arc::new(SingleCertAndKey::from(key.clone()));
+        let issuers = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+        let verifier = Arc::new(Unrevoked(issuers.clone(), revocations.clone()));
+        let servers = WebPkiServerVerifier::builder_with_provider(roots, provider.clone()).build()?;
+
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(CLUSTER_VERSIONS)?
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(Unrevoked(servers, revocations.clone())))
+            .with_client_cert_resolver(resolver.clone());
+        client.resumption = Resumption::disabled();
+        let server_for = |versions| {
+            let mut server = ServerConfig::builder_with_provider(provider.clone())
+                .with_protocol_versions(versions)?
+                .with_client_cert_verifier(verifier.clone())
+                .with_cert_resolver(resolver.clone());
+            server.session_storage = Arc::new(NoServerSessionStorage {});
+            server.send_tls13_tickets = 0;
+            Ok::<_, rustls::Error>(Arc::new(server))
+        };
+        let (server, nbd_server) = (server_for(CLUSTER_VERSIONS)?, server_for(NBD_VERSIONS)?);
+        Ok(Self { authorities, key, issuers, verifier, client: Arc::new(client), server, nbd_server })
+    }
+
+    pub fn certificate(&self) -> &CertificateDer<'static> {
+        &self.key.cert[0]
+    }
+
+    /// Whether one of its authorities issued the first of the chain, and that has begun. It may have expired since.
+    pub fn trusts(&self, chain: &[CertificateDer]) -> bool {
+        chain.split_first().is_some_and(|(certificate, intermediates)| {
+            let at = SystemTime::now().min(expiry(certificate)).duration_since(SystemTime::UNIX_EPOCH);
+            let at = UnixTime::since_unix_epoch(at.unwrap_or(Duration::ZERO));
+            self.issuers.verify_client_cert(certificate, intermediates, at).is_ok()
+        })
+    }
+}
+
+/// The cheapest cipher comes first, since every byte of a volume passes through it six times.
+fn provider() -> CryptoProvider {
+    use aws_lc_rs::cipher_suite as suite;
+    let cipher_suites = vec![
+        suite::TLS13_AES_128_GCM_SHA256,
+        suite::TLS13_AES_256_GCM_SHA384,
+        suite::TLS13_CHACHA20_POLY1305_SHA256,
+        // For TLS 1.2. An authority issues only ECDSA keys.
+        suite::TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256,
+        suite::TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384,
+        suite::TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256,
+    ];
+    CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() }
+}
+
+pub(crate) fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, FileError> {
+    let found: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(files::read(path)?.as_bytes()).collect();
+    let found = found.ok().filter(|found| !found.is_empty());
+    found.ok_or("it holds no certificate").map_err(FileError::unsound(path))
+}
