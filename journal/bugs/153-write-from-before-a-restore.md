@@ -25,10 +25,8 @@ A command is sent twice if it meets a new term, if a late copy of a read overtak
 | TCP as the counter | The second life can use a connection that the first never touched. |
 | Refuse whatever is older than the kept ranges, and no more | A large write on a slow link would starve beside fast reads. So the ranges of the oldest refused commands stay watched. |
 
-## What cannot be told apart
-The restored gateway may issue a write W with the same number, range and bytes as one that it forgot. A forgotten write X that names W can then land on W, even after W's answer.
-The nodes receive just what they would from a gateway that was never restored, sent W and then X, and died after W's answer. That run must be served, with X last.
-The result is the order in which the first life issued the two. Once the restored gateway has read that range, or changed it again, X is refused. If X came first, the gateway stops at its next read.
+## What it left
+A forgotten write could still follow a later one that had the bytes of its predecessor. That was [281](281-repeated-write-after-a-restore.md).
 
 ## Test
 The last six tests of `sim/tests/rollbacks.rs`. Each gives a wrong answer with the planted fault `AdmitOutdated` or `ReadPastUndecided`. `node/src/replica/recent/tests.rs` has

@@ -9,7 +9,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use parvol_types::limits::MAX_INDEX_SET_SPAN;
 use parvol_types::request::{Applied, Command, Op};
-use parvol_types::{Fingerprint, IndexSet, Seq};
+use parvol_types::{Fingerprint, IndexSet, Seq, Time};
 use parvol_wire::Payload;
 use twox_hash::XxHash3_64;
 
@@ -17,9 +17,10 @@ use twox_hash::XxHash3_64;
 const RECENT_ANSWERS: usize = 1024;
 
 /// The payload's CRC would not do: it is the same for all blocks that end with their own, such as ext4's superblocks.
-pub(crate) fn fingerprint(seq: Seq, op: Op, payload: &Payload) -> Fingerprint {
+/// The nanosecond tells it from a forgotten command with the same bytes, whose successors must not take it for theirs.
+pub(crate) fn fingerprint(now: Time, seq: Seq, op: Op, payload: &Payload) -> Fingerprint {
     let mut hasher = DefaultHasher::new();
-    (seq, op, XxHash3_64::oneshot(payload.bytes())).hash(&mut hasher);
+    (now, seq, op, XxHash3_64::oneshot(payload.bytes())).hash(&mut hasher);
     Fingerprint(hasher.finish())
 }
 

@@ -15,6 +15,8 @@ pub enum Fault {
     VouchWithoutTestimony,
     /// A duplicate's answer counts unless the chunk has applied a number that the owner has yet to issue.
     IgnoreFingerprints,
+    /// Two commands with the same number and contents have the same fingerprint.
+    TimelessFingerprints,
     /// An owner never compares the chunk's commands with its own.
     IgnoreForeignCommands,
     /// A write that follows a snapshot does not wait for its chunk's freeze.

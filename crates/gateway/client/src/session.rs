@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use parvol_types::limits::{SESSION_COMMANDS, SESSION_WRITES};
 use parvol_types::request::{Command, Op};
-use parvol_types::{Epoch, Range, Seq};
+use parvol_types::{Epoch, Range, Seq, Time};
 use parvol_wire::{Payload, RequestBody};
 
 use crate::RequestId;
@@ -46,6 +46,8 @@ struct Session {
 #[derive(Debug)]
 pub(crate) struct Sessions {
     pub router: Router,
+    /// The time of the volume's present step.
+    pub now: Time,
     epoch: Epoch,
     sessions: Vec<Session>,
     /// The chunks in which some claim may have become clear.
@@ -55,7 +57,14 @@ pub(crate) struct Sessions {
 
 impl Sessions {
     pub fn new(router: Router, epoch: Epoch) -> Self {
-        Self { router, epoch, sessions: Vec::new(), ready: VecDeque::new(), has_short_windows: false }
+        Self {
+            router,
+            now: Time::default(),
+            epoch,
+            sessions: Vec::new(),
+            ready: VecDeque::new(),
+            has_short_windows: false,
+        }
     }
 
     /// Starts the session with one more chunk. An owner fences it.
@@ -184,8 +193,9 @@ impl Sessions {
         if let (Some(id), Op::Write(_) | Op::Zero(_)) = (id, op) {
             session.overlaps.numbered(id, seq);
         }
+        let now = if planted!(self.router, TimelessFingerprints) { Time::default() } else { self.now };
         let command =
-            Command { epoch: self.epoch, seq, after, op, fingerprint: fingerprint(seq, op, &payload) };
+            Command { epoch: self.epoch, seq, after, op, fingerprint: fingerprint(now, seq, op, &payload) };
         self.router.call(id, chunk, RequestBody::Command(command), payload)
     }
 

@@ -382,6 +382,7 @@ impl Volume {
 
     /// Takes one piece of news. News of connections that are not the volume's is ignored.
     pub fn handle(&mut self, now: Time, net: &mut impl Transport, event: NetEvent) {
+        self.sessions.now = now;
         self.sessions.router.handle(now, net, event);
         while let Some(answered) = self.sessions.router.poll() {
             self.answered(now, answered);
@@ -396,6 +397,7 @@ impl Volume {
 
     /// Does all that is due, and queues what there is to send. The caller flushes.
     pub fn advance(&mut self, now: Time, net: &mut impl Transport) {
+        self.sessions.now = now;
         self.age_jobs(now);
         self.sessions.set_short_windows(self.overdue.requests >= OVERDUE_LOADS * GATEWAY_REQUESTS);
         self.throttle.release(now, &mut self.sessions);

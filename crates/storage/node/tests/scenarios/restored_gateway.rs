@@ -7,6 +7,7 @@ use parvol_io::SharedMemory;
 use parvol_types::Range;
 use parvol_types::limits::{MIB, MIN_CHUNK_BYTES};
 
+use crate::SECOND;
 use crate::cluster::{Cluster, PAGE};
 use crate::full_and_failed::{answers, idle};
 
@@ -58,6 +59,7 @@ fn a_change_with_the_number_of_a_forgotten_one_is_not_acknowledged() {
     let zero = |page| Request::Zero(Range::new(page * PAGE, PAGE));
     for (forgotten, new) in [
         (write(0, 2), write(0, 3)),
+        (write(0, 2), write(0, 2)),
         (write(0, 2), write(PAGE, 2)),
         (zero(1), zero(0)),
         (across(2), across(3)),
@@ -129,6 +131,51 @@ fn a_gateway_that_has_forgotten_only_an_answer_goes_on() {
     assert_eq!(next_result(&mut cluster), Ok(Reply::Done));
     cluster.submit(Request::Read(Range::new(0, PAGE)));
     assert!(next_result(&mut cluster) == Ok(Reply::Data(vec![2; PAGE as usize].into())));
+}
+
+/// Bug 281. A write is lost, and the next waits for it at the leader. The restored gateway sends the first one again.
+fn repeat_a_forgotten_write(until_snapshot: fn() -> Cluster) {
+    let mut cluster = until_snapshot();
+    let (gateway, leader) = (cluster.gateway(), cluster.machines[0].host.clone());
+    gateway.cut_large_packets_to(&leader);
+    cluster.submit(write(0, 2));
+    cluster.submit(Request::Write { offset: 0, data: vec![3; 512].into() });
+    cluster.run_within(SECOND / 200, |_| false);
+    cluster.volume = until_snapshot().volume;
+    gateway.reset_all();
+    gateway.reconnect_to(&leader);
+    answers(&mut cluster, write(0, 2), "the repeated write");
+    idle(&mut cluster, 1);
+    cluster.take_over();
+    cluster.submit(Request::Read(Range::new(0, PAGE)));
+    let read = next_result(&mut cluster);
+    assert!(
+        read == Ok(Reply::Data(vec![2; PAGE as usize].into())),
+        "a forgotten write has landed on a later one"
+    );
+}
+
+/// The small write's connection is open, and the last answer on it is recent.
+fn after_a_small_write() -> Cluster {
+    let mut cluster = in_use();
+    answers(&mut cluster, Request::Write { offset: MIB, data: vec![1; 512].into() }, "a small write");
+    cluster
+}
+
+#[test]
+fn a_forgotten_write_does_not_follow_a_later_one_with_the_bytes_of_its_predecessor() {
+    repeat_a_forgotten_write(after_a_small_write);
+}
+
+#[test]
+#[cfg(feature = "planted-faults")]
+#[should_panic(expected = "a forgotten write has landed")]
+fn it_does_if_fingerprints_leave_out_the_time() {
+    repeat_a_forgotten_write(|| {
+        let mut cluster = after_a_small_write();
+        cluster.volume.plant(parvol_client::Fault::TimelessFingerprints);
+        cluster
+    });
 }
 
 /// Starts a mount's next gateway, and gives how its takeover ends.
