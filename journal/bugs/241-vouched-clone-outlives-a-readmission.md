@@ -17,7 +17,7 @@ A copy votes only once every other voter has stored its trust id, so that all of
 A pong names the latest trust id of the caller's disk that the caller has not named. If the caller never ran under it, it belongs to another copy. The caller then announces it to all its peers as
 *displaced*, and takes no `Readmit` until every voter has stored that. If it wins by the votes of all instead, the announcement precedes its new term on each connection. A plain restart sends nothing more.
 
-A run names at most two such ids, newest first. One is enough unless three or more copies of a disk take turns.
+At first a run named at most two such ids, which was [too few](283-clone-that-had-run-before.md).
 
 ## What did not work
 These were judged on paper.

@@ -281,8 +281,9 @@ pub const MAX_NAME_BYTES: usize = 128;
 pub const EARLIER_TRUST_IDS: usize = 32;
 /// How many of its trust ids a node names when it calls a peer, for the same purpose.
 pub const HELLO_TRUST_IDS: usize = 8;
-/// How many trust ids of other copies of its disk it names too.
-pub const DISPLACED_TRUST_IDS: usize = 2;
+/// How many trust ids of other copies of its disk it names too. With its own, they push all but the last two out of a
+/// peer's history.
+pub const DISPLACED_TRUST_IDS: usize = PEER_TRUST_IDS - HELLO_TRUST_IDS - 2;
 /// How many trust ids of one peer a node keeps. A disk that is restored from an old image may name only
 /// forgotten ones, and those must not displace the latest.
 pub const PEER_TRUST_IDS: usize = 2 * HELLO_TRUST_IDS;

@@ -23,6 +23,7 @@ pub struct Hello {
 
 /// Who opened a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "there is one for each connection")]
 pub enum Caller {
     /// Another node.
     Node {

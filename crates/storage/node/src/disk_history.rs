@@ -62,9 +62,11 @@ impl DiskHistory {
             && identity.displaced.iter().flatten().all(|&it| self.is_superseded(node, identity.disk, it))
     }
 
+    /// Only the last two of other copies count. Older ones would take the room that another peer's latest needs.
     fn latest_unnamed(&self, node: NodeId, identity: &DiskIdentity) -> Option<TrustId> {
-        let is_named = |trust| trust == identity.trust || past_of(identity).any(|it| it == trust);
-        self.trust_ids(node, identity.disk).rfind(|&trust| !is_named(trust))
+        let is_own = |&trust: &TrustId| trust == identity.trust || identity.earlier.contains(&Some(trust));
+        let others = self.trust_ids(node, identity.disk).rev().filter(|trust| !is_own(trust));
+        others.take(2).find(|&trust| !identity.displaced.contains(&Some(trust)))
     }
 
     fn is_too_long(&self) -> bool {

@@ -108,7 +108,7 @@ impl Inbound {
             Ok(Flow::Held { had_turn: false }) => drop(self.held.entry(conn).or_insert(turn.context.now)),
             Ok(Flow::Introduced(caller)) => {
                 self.unauthenticated_callers.remove(&conn);
-                if let Some(surplus) = self.quotas.enter(conn, turn.net.principal(conn), caller) {
+                if let Some(surplus) = self.quotas.enter(conn, turn.net.principal(conn), *caller) {
                     self.close(turn, surplus);
                 }
                 self.on_received(turn, replicas, cluster, conn);
@@ -188,7 +188,7 @@ impl Inbound {
 enum Flow {
     Drained,
     Held { had_turn: bool },
-    Introduced(Caller),
+    Introduced(Box<Caller>),
 }
 
 impl InboundState {
@@ -223,7 +223,7 @@ impl InboundState {
                             Self::Peer(caller, None)
                         }
                     };
-                    return Ok(Flow::Introduced(hello.from));
+                    return Ok(Flow::Introduced(Box::new(hello.from)));
                 }
                 // What a frame makes the node save must be durable no earlier than the caller's trust id.
                 Self::Peer(..) if turn.context.stale_disk_detector.is_unsaved => {

@@ -119,13 +119,17 @@ impl Peers {
         }
     }
 
-    /// Tells every peer of a trust id under which another copy of this disk has run.
-    fn displace(&mut self, net: &mut dyn Transport, now: Time, other: TrustId) {
-        if let Some(disk) = self.identity().filter(|disk| !disk.displaced.contains(&Some(other)))
-            && let Some(free) = disk.displaced.iter_mut().find(|place| place.is_none())
-        {
+    /// Tells every peer of a trust id under which another copy of this disk has run. If there is no room to, the peer
+    /// that named it does not count as knowing this copy, so nothing that it votes in is readmitted.
+    fn displace(&mut self, net: &mut dyn Transport, now: Time, other: TrustId, named_by: NodeId) {
+        let Some(disk) = self.identity().filter(|disk| !disk.displaced.contains(&Some(other))) else {
+            return;
+        };
+        if let Some(free) = disk.displaced.iter_mut().find(|place| place.is_none()) {
             *free = Some(other);
             self.announce_identity(net, now);
+        } else if let Some(peer) = self.peers.get_mut(&named_by) {
+            peer.has_stored_trust_id = false;
         }
     }
 
@@ -439,7 +443,7 @@ impl Peers {
             self.changed.extend(change.map(|change| (from, change)));
             self.next_due = Some(now);
             if let Some(other) = unnamed.filter(|&it| recognition != Recognition::Superseded && !is_own(it)) {
-                self.displace(net, now, other);
+                self.displace(net, now, other, from);
             }
         }
     }

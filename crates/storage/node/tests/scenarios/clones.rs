@@ -66,12 +66,28 @@ fn the_next_owner_reads_nothing_from_the_original_of_a_clone_that_was_vouched_fo
 /// Bug 241. Machine 0 meets the clone only after it has helped to readmit a later run of the original.
 #[test]
 fn a_clone_that_was_vouched_for_does_not_vote_once_its_original_has_been_readmitted() {
+    readmit_the_original_of_a_vouched_clone(0);
+}
+
+/// Bug 283. The original hears of the clone's earlier runs before it hears of the one that was vouched for.
+#[test]
+fn nor_does_one_that_had_run_before() {
+    [2, 9].into_iter().for_each(readmit_the_original_of_a_vouched_clone);
+}
+
+fn readmit_the_original_of_a_vouched_clone(earlier_runs: usize) {
     let mut cluster = written();
     // Each bystander keeps one side from being isolated.
     let (of_clone, of_others) = (3, 4);
     (0..2).for_each(|_| cluster.add_bystander());
     [0, 1].into_iter().for_each(|at| cluster.kill(at));
     let aside = cluster.start_clone(1);
+    for _ in 0..earlier_runs {
+        cluster.boot(0);
+        cluster.run_within(SECOND, |_| false);
+        [0, 1].into_iter().for_each(|at| cluster.kill(at));
+        cluster.boot(1);
+    }
     cut(&cluster, &[1, of_clone], &[0, of_others, aside]);
     cluster.write([0]);
     cluster.run_until(|cluster| !group(cluster, 1).is_untrusted());
@@ -81,6 +97,13 @@ fn a_clone_that_was_vouched_for_does_not_vote_once_its_original_has_been_readmit
     cluster.switch_copies(1, aside);
     cluster.machines[1].gets_node_spec = true;
     [0, 1].into_iter().for_each(|at| cluster.boot(at));
+    if earlier_runs > 0 {
+        let [original, third] = [1, 2].map(|at| cluster.machines[at].host.clone());
+        cut(&cluster, &[1], &[2]);
+        cluster.run_within(SECOND, |_| false);
+        original.reconnect_to(&third);
+        third.reconnect_to(&original);
+    }
     cluster.run_until(|cluster| (0..3).all(|at| !group(cluster, at).is_untrusted()) && cluster.is_whole());
     cut(&cluster, &[0], &[1, 2]);
     cluster.write([0]);
