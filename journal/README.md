@@ -266,6 +266,9 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [266](bugs/266-nodes-restored-together.md): Two nodes that are restored together prove each other.
 - [267](bugs/267-restored-gateway-and-manager.md): A gateway whose manager did not notice its restore vouched with old knowledge.
 - [280](bugs/280-new-node-restored-with-its-manager.md): A new node that was restored together with the manager was trusted.
+- [281](bugs/281-repeated-write-after-a-restore.md): A forgotten write landed on a restored gateway's repetition of its predecessor.
+- [282](bugs/282-replicas-differ-after-a-mistaken-trust.md): Replicas differed for good after the operator had trusted an old disk.
+- [283](bugs/283-clone-that-had-run-before.md): A vouched clone kept its vote if it had run twice before.
 - [268](bugs/268-restored-leader-ignores-its-follower.md): A restored leader ignored the follower that held what it had forgotten.
 - [250](bugs/250-scrub-starts-over.md): A node that restarted every few days never scrubbed its last chunks.
 - [139](bugs/139-metrics-after-a-pause.md): Just after a pause, a node's metrics said that it could vote.

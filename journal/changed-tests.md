@@ -720,3 +720,6 @@ The known issue of bug 265 with two writes for one slot depended on which connec
 | Test | The change | Verdict of an independent review |
 |---|---|---|
 | `a_node`, in `node/src/saved/v3/tests.rs` | Version 4 of a node's state, which no release has written, ends with the revoked credentials. Its golden bytes have two more. Version 3's are unchanged. | None yet. |
+## The replica that returns with abandoned writes
+`a_replica_that_returns_with_abandoned_writes_does_not_unseat_the_leader` demands that the term stays as it is. It passed only because that replica never caught up
+([282](bugs/282-replicas-differ-after-a-mistaken-trust.md)). Now it does, and was then handed the leadership, as the preferred leader. The test prefers another, keeps its demand, and also compares the replicas.

@@ -11,6 +11,8 @@ use crate::{Epoch, Incarnation, IndexSet, ReplicaId, Seq, Term};
 
 /// Terms are divided into *eras* of this many. Each vouch starts one.
 const ERA_TERMS: u64 = 1 << 20;
+/// Eras are divided into *periods* of this many. The operator's word for a replica starts one.
+const PERIOD_TERMS: u64 = 1 << 14;
 /// The most elections that a replica may have forgotten while neither the owner nor its partner heard of any.
 const UNHEARD_TERMS: u64 = ERA_TERMS / 2;
 /// Each epoch number has this many terms to vouch in, above those of all lower numbers.
@@ -21,6 +23,16 @@ const MAX_NAMED: usize = REPLICAS + 1;
 /// The era that a term is in.
 pub fn era(term: Term) -> u64 {
     term.0 / ERA_TERMS
+}
+
+/// The first term of the period that a term is in. Only an election in a later period can drop a committed entry.
+pub fn period(term: Term) -> Term {
+    Term(term.0 - term.0 % PERIOD_TERMS)
+}
+
+/// The first term of a period that is later than any election which a replica in this term may have forgotten.
+pub fn period_after(term: Term) -> Term {
+    period(Term(term.0.saturating_add(PERIOD_TERMS + PERIOD_TERMS / 2)))
 }
 
 /// The terms in which an epoch's owner may vouch. Half of all terms are left for elections, whatever it does.

@@ -1,4 +1,4 @@
-//! What a manager does when the nodes show that its machine, or a gateway's, has been set back (C8).
+//! What a manager does when the nodes show that a machine or a disk may have been set back (C5, C8).
 
 mod world;
 
@@ -8,7 +8,8 @@ use parvol_api::{Attach, HeartbeatReply, Owner};
 use parvol_types::control::Newness;
 use parvol_types::ownership::{OwnerQuery, SessionToken};
 use parvol_types::set_back::{Holder, SetBack, Testimony};
-use parvol_types::{BootId, NodeId, TimelineId};
+use parvol_types::vouch::period_after;
+use parvol_types::{BootId, NodeId, Term, TimelineId};
 use world::World;
 
 const NODE: NodeId = NodeId(1);
@@ -121,5 +122,28 @@ fn a_manager_that_has_been_set_back_confirms_no_new_node() {
             vec![Testimony { node: NodeId(2), set_back: None, manager: holder.show(peers_clock) }];
         world.cluster.hear(world.now, beat);
         assert_eq!(world.cluster.node_spec(NODE, 0).unwrap().is_first, !is_set_back);
+    }
+}
+
+/// Bug 282.
+#[test]
+fn a_chunks_floor_follows_the_period_of_its_leader() {
+    let next = period_after(Term(1));
+    for (term, leads, floor) in [
+        (Term(5), true, Term(0)),
+        (next.next(), false, Term(0)),
+        (Term(1 << 58), true, Term(0)),
+        (next.next(), true, next),
+    ] {
+        let mut world = World::new(3);
+        world.create("db", 1).unwrap();
+        world.settle();
+        let mut beats = [1, 2, 3].map(|id| world.heartbeat(NodeId(id))).into_iter();
+        let mut beat = beats.find(|it| it.report.replicas[0].leading.is_some() == leads).unwrap();
+        beat.report.replicas[0].term = term;
+        world.cluster.hear(world.now, beat);
+        world.decide(|cluster, now| Ok(cluster.repair(now))).unwrap();
+        assert_eq!(world.cluster.node_spec(NODE, 0).unwrap().assignments[0].floor, floor);
+        assert!(world.cluster.repair(world.now).is_empty());
     }
 }

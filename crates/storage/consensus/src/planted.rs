@@ -83,6 +83,8 @@ pub enum Fault {
     KeepSilentConnections,
     /// A node keeps its connections although it was held up for longer than its peers wait.
     ForgiveHoldUp,
+    /// A replica that the operator trusts votes in the terms that it may have forgotten.
+    TrustInSamePeriod,
     /// A pong shows no cookie.
     HidePeersCookies,
     /// A node shows none of the managers'.

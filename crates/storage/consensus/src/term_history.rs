@@ -4,7 +4,7 @@ use parvol_types::limits::{MAX_COUNTER, TERM_HISTORY_TERMS};
 use parvol_types::{EntryId, Index, Term};
 use serde::{Deserialize, Serialize};
 
-use crate::vouch::era;
+use crate::vouch::period;
 use crate::{IndexSet, Provenance};
 
 /// One leader's account of the log: where each recent term began, and which slots are no-ops.
@@ -76,9 +76,9 @@ impl TermHistory {
         source.last.index == Index(0) || found.is_ok_and(|at| self.is_unchanged_since(at, source.last.index))
     }
 
-    /// Whether it may drop one of those entries although that was applied. No election in the entry's own era can.
+    /// Whether it may drop one of those entries although that was applied. No election in the entry's own period can.
     pub(crate) fn may_drop(&self, source: Provenance) -> bool {
-        era(source.last.term) < era(self.term()) && !self.continues(source)
+        period(source.last.term) < period(self.term()) && !self.continues(source)
     }
 
     /// Whether both term histories are known to fill these slots alike. Two that share a term agree on all before it.
@@ -120,10 +120,10 @@ impl TermHistory {
         self.forget_through(surplus_end.min(unneeded).max(beyond_margin));
     }
 
-    /// Forgets the terms that end at this slot or before it. Once an owner has vouched, the slot's own term stays:
+    /// Forgets the terms that end at this slot or before it. After the first period, the slot's own term stays:
     /// a replica that has applied just that far needs it to tell that it has not diverged.
     pub(crate) fn forget_through(&mut self, slot: Index) {
-        let slot = Index(slot.0.saturating_sub(era(self.term()).min(1)));
+        let slot = Index(slot.0.saturating_sub(period(self.term()).0.min(1)));
         let ended = self.terms[1..].partition_point(|&(_, end)| end <= slot);
         self.terms.drain(..ended);
         let base = self.base();

@@ -17,6 +17,7 @@ mod node_spec;
 mod nodes;
 mod obstacles;
 mod owners;
+mod periods;
 mod placement;
 mod preconditions;
 mod records;
@@ -43,7 +44,7 @@ use std::time::Duration;
 
 use parvol_types::limits::CAPACITY_PER_REPLICA_BYTES;
 use parvol_types::ownership::Sessions;
-use parvol_types::{BootId, ChunkId, ClusterId, Epoch, NodeId, Time, VolumeId};
+use parvol_types::{BootId, ChunkId, ClusterId, Epoch, NodeId, Term, Time, VolumeId};
 
 use self::audit_log::AuditLog;
 pub use self::cluster_summary::{Backlog, ClusterSummary, VolumeSummary};
@@ -131,6 +132,8 @@ pub struct Cluster {
     moving: BTreeSet<ChunkId>,
     /// How many of those have lost it since this manager started.
     moved: usize,
+    /// The floors that leaders have reported and that are yet to be stored.
+    new_periods: BTreeMap<ChunkId, Term>,
     news: BTreeSet<Topic>,
     stirs: u64,
 }
@@ -162,6 +165,7 @@ impl Cluster {
             deleted: BTreeMap::new(),
             moving: BTreeSet::new(),
             moved: 0,
+            new_periods: BTreeMap::new(),
             news: BTreeSet::new(),
             stirs: 0,
         }
@@ -185,6 +189,7 @@ impl Cluster {
                 Change::Revoked(list) => self.put_revocations(list),
             }
         }
+        self.forget_stored_periods();
         if self.timelines.starts_at(revision) {
             self.owner_sessions = Sessions::new(self.timelines.current(), self.machine, self.started);
             self.staleness.unconfirmed = self.volumes.keys().map(|&volume| (volume, revision)).collect();

@@ -266,6 +266,7 @@ impl Cluster {
         node.heard = Some(heard);
         self.note_handovers(now, served);
         self.note_epochs(id, &changed);
+        self.note_periods(&changed);
         self.note_usage(id, &changed);
         for chunk in chunks {
             self.review(id, chunk);

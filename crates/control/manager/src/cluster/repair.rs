@@ -36,6 +36,10 @@ impl Cluster {
     /// The next steps of repair, at most one transaction's worth. Ask again once they are applied, after
     /// each report with news, and now and then.
     pub fn repair(&self, now: Time) -> Vec<Change> {
+        let floors = self.store_periods();
+        if !floors.is_empty() {
+            return floors;
+        }
         let found = self.correct_guessed_disks(now);
         if !found.is_empty() {
             return found;

@@ -1,9 +1,9 @@
 //! A replica *diverges* when a term history drops an entry that its blocks or its chunk state show.
 //!
-//! Only a vouched election can do that: the entry was committed with the help of a disk that was then restored, and
-//! its answer never counted. So only entries of an earlier [era] than the term history's are in question. A replica that
-//! cannot rule it out does not join. At the leader's word it drops all that it has, takes the leader's checkpoint
-//! as a log-only untrusted replica, and is sent every block.
+//! The entry was committed with the help of a disk that was then restored. An owner has vouched for that disk because the
+//! answer never counted, or the operator has trusted it by mistake. Both start a [period], so only entries of an earlier one
+//! than the term history's are in question. A replica that cannot rule it out does not join.
+//! At the leader's word it drops all that it has, takes the leader's checkpoint as a log-only untrusted replica, and is sent every block.
 //!
 //! | A replica may show | It knows them by |
 //! |---|---|
@@ -18,7 +18,7 @@ use super::apply::is_unblocked;
 use super::leadership::Progress;
 use super::{Group, Role};
 use crate::log::Log;
-use crate::vouch::era;
+use crate::vouch::period;
 use crate::{
     Action, Body, Effect, Entry, IndexSet, Links, PeerCopies, Provenance, Reset, TermHistory, Voter,
 };
@@ -43,7 +43,7 @@ impl Group {
     /// The same for the applied prefix alone.
     pub(super) fn applied_provenance(&self) -> Provenance {
         let (index, accepted) = (self.log.applied.prefix(), &self.log.accepted.term_history);
-        match self.foreign.filter(|&foreign| !accepted.continues(foreign) && era(self.term) > 0) {
+        match self.foreign.filter(|&foreign| !accepted.continues(foreign) && period(self.term) > Term(0)) {
             // The prefix may have come with a copy, from a term history that it has not accepted.
             Some(foreign) if foreign.last.index == index => foreign,
             Some(_) => Provenance::default(),
@@ -54,9 +54,9 @@ impl Group {
     /// Returns whether blocks from a replica of this [provenance](Self::provenance) may repair this one's.
     /// If so, the host carries out the effects so far before it installs them.
     pub fn admit_repair(&mut self, source: Provenance) -> bool {
-        let is_of_this_era = |it: Provenance| era(it.last.term) == era(self.term);
+        let is_of_this_period = |it: Provenance| period(it.last.term) == period(self.term);
         let agrees = self.log.accepted.term_history.continues(source)
-            || is_of_this_era(source) && is_of_this_era(self.provenance());
+            || is_of_this_period(source) && is_of_this_period(self.provenance());
         let is_admitted = source.is_well_formed() && agrees;
         if is_admitted {
             self.note_foreign(source);
@@ -122,7 +122,7 @@ impl Group {
     /// Whether `term_history` may drop something that this replica shows. It is known to agree with the accepted
     /// term history through `agreed`.
     fn diverges_after(&self, mut agreed: Index, term_history: &TermHistory) -> bool {
-        if era(term_history.term()) == 0 || planted!(self.settings, JoinDespiteDivergence) {
+        if period(term_history.term()) == Term(0) || planted!(self.settings, JoinDespiteDivergence) {
             return false;
         }
         let (mut shown, accepted) = (self.maybe_applied(), &self.log.accepted.term_history);
@@ -150,7 +150,7 @@ impl Group {
 
     /// Whether it must compare its past with the leader's term history before it takes any of the leader's blocks.
     pub(super) fn could_diverge(&self) -> bool {
-        era(self.provenance().last.term) < era(self.term)
+        period(self.provenance().last.term) < period(self.term)
     }
 
     pub(super) fn on_diverged(&mut self, from: ReplicaId, voter: Voter) {

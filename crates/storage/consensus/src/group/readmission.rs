@@ -5,6 +5,7 @@ use parvol_types::{Incarnation, Index, ReplicaId};
 
 use super::leadership::{Leader, Progress};
 use super::{Group, Role, send};
+use crate::vouch::period_after;
 use crate::{Body, Round, Stage};
 
 /// What an untrusted replica must see happen, fixed when the leader first hears of it.
@@ -49,7 +50,16 @@ impl Leader {
 }
 
 impl Group {
-    /// The operator vouches for this replica's disk.
+    /// The operator vouches for this replica's disk, and may be wrong. So it votes only in a new period, where a
+    /// replica that has applied what this one has forgotten finds that it has diverged.
+    pub fn take_operators_word(&mut self) {
+        if self.untrusted && !planted!(self.settings, TrustInSamePeriod) {
+            self.raise_term(period_after(self.term));
+        }
+        self.trust();
+    }
+
+    /// Its disk is known to have forgotten nothing that matters.
     pub fn trust(&mut self) {
         if std::mem::take(&mut self.untrusted) {
             self.save(true);

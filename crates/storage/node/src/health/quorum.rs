@@ -72,7 +72,7 @@ impl QuorumWatch {
             // It now counts, so the attempt that failed for want of its vote may succeed.
             (self.is_newly_trusted, self.attempt) = (true, Attempt::None);
         }
-        group.trust();
+        group.take_operators_word();
     }
 
     /// A candidate may be in a long wait for a hung voter, whom it no longer needs. The message only states the

@@ -10,6 +10,7 @@ mod idle_checkpoint;
 mod interrupted_copies;
 mod load;
 mod missed_moves;
+mod mistaken_trust;
 mod old_copies;
 mod outrun_copies;
 mod partial_faults;

@@ -128,7 +128,7 @@ fn an_old_copy_does_not_vote_although_nobody_knows_of_the_later_one() {
     }
 }
 
-/// The operator has given up the writes that only machine 0 holds. Its acks then name slots beyond the leader's last.
+/// The operator has given up the writes that only machine 0 holds, in slots beyond the leader's last.
 #[test]
 fn a_replica_that_returns_with_abandoned_writes_does_not_unseat_the_leader() {
     let mut cluster = Cluster::start(1, |_| {});
@@ -140,6 +140,7 @@ fn a_replica_that_returns_with_abandoned_writes_does_not_unseat_the_leader() {
     cluster.run_within(10 * SECOND, |_| false);
     (0..2).for_each(|at| cluster.kill(at));
     cluster.machines[1].drive.restore(&old);
+    cluster.prefer_leader(0, 1);
     // Several elections leave every term that machine 0 knows behind.
     for _ in 0..3 {
         (1..3).for_each(|at| cluster.kill(at));
@@ -155,4 +156,5 @@ fn a_replica_that_returns_with_abandoned_writes_does_not_unseat_the_leader() {
     cluster.run_within(30 * SECOND, |_| false);
     assert_eq!(term(&cluster), before);
     cluster.write([0]);
+    cluster.compare_replicas();
 }

@@ -1,0 +1,41 @@
+//! Each chunk's floor follows the period in which its leader serves.
+//!
+//! A replica that the operator trusts starts a period above its own term. If its disk is old, that term may be from
+//! before an earlier such period, which it must not start again. The floor comes with its orders, before that word (C5).
+
+use parvol_types::control::ReplicaReport;
+use parvol_types::limits::TRANSACTION_OPS;
+use parvol_types::vouch::{period, terms_of};
+use parvol_types::{ChunkId, Term};
+
+use super::{Change, ChunkRecord, Cluster};
+
+impl Cluster {
+    pub(super) fn note_periods(&mut self, reports: &[ReplicaReport]) {
+        for report in reports.iter().filter(|it| it.leading.is_some()) {
+            let floor = period(report.term);
+            if self.record_below(report.chunk, floor).is_some() {
+                self.new_periods.entry(report.chunk).and_modify(|it| *it = floor.max(*it)).or_insert(floor);
+            }
+        }
+    }
+
+    /// Follows each change of the records.
+    pub(super) fn forget_stored_periods(&mut self) {
+        let mut periods = std::mem::take(&mut self.new_periods);
+        periods.retain(|&chunk, &mut floor| self.record_below(chunk, floor).is_some());
+        self.new_periods = periods;
+    }
+
+    pub(super) fn store_periods(&self) -> Vec<Change> {
+        let store =
+            |(&chunk, &floor)| Change::Chunk(chunk, ChunkRecord { floor, ..self.chunk(chunk).clone() });
+        self.new_periods.iter().map(store).take(TRANSACTION_OPS).collect()
+    }
+
+    /// No owner could ask for a floor beyond the terms of its epoch.
+    fn record_below(&self, chunk: ChunkId, floor: Term) -> Option<&ChunkRecord> {
+        let volume = self.volumes.get(&chunk.volume).filter(|it| floor < terms_of(it.record.epoch).end)?;
+        volume.chunks.get(chunk.index as usize).filter(|record| record.floor < floor && !record.unverified)
+    }
+}

@@ -1,0 +1,102 @@
+//! The operator trusts a disk that is in fact old. That loses the writes that it has forgotten, but no later one, and
+//! the replica that held them must end with the same blocks as the others (bug 282, C5).
+
+use parvol_client::{Reply, Request};
+use parvol_node::Config;
+use parvol_types::Range;
+use parvol_types::vouch::period;
+
+use crate::SECOND;
+use crate::cluster::{Cluster, PAGE};
+use crate::full_and_failed::{answers, group, idle};
+
+const A: usize = 0;
+const B: usize = 1;
+const C: usize = 2;
+
+/// What A and B do, beside their writes, while C is down.
+#[derive(Clone, Copy, Debug)]
+enum Forgotten {
+    Nothing,
+    Elections,
+    AnEarlierTrust,
+}
+
+/// Pages 0 to 7 are written before B's backup, and pages 0 to 3 again after the mistake.
+fn trust_an_old_disk(forgotten: Forgotten, later_writes: u64, tune: fn(&mut Config)) {
+    let mut cluster = Cluster::start(1, tune);
+    cluster.gateway_has_manager = false;
+    cluster.write(0..8);
+    cluster.settle();
+    let backup = cluster.machines[B].drive.snapshot();
+    cluster.kill(C);
+    match forgotten {
+        Forgotten::Nothing => {}
+        Forgotten::Elections => {
+            for at in [B, A].repeat(3) {
+                cluster.prefer_leader(0, at);
+                cluster.run_until(|cluster| group(cluster, at, 0).is_serving());
+            }
+        }
+        Forgotten::AnEarlierTrust => {
+            cluster.kill(B);
+            cluster.boot_trusted(B);
+            idle(&mut cluster, 1);
+            cluster.trust(A);
+        }
+    }
+    for page in 2..10 {
+        let data = vec![9; PAGE as usize].into();
+        answers(&mut cluster, Request::Write { offset: page * PAGE, data }, "a write that will be lost");
+    }
+    idle(&mut cluster, 5);
+    cluster.store_floors(&[(0, period(group(&cluster, A, 0).term()))]);
+
+    [A, B].into_iter().for_each(|at| cluster.kill(at));
+    cluster.machines[B].drive.restore(&backup);
+    [B, C].into_iter().for_each(|at| cluster.boot_trusted(at));
+    cluster.take_over();
+    cluster.write((0..later_writes).map(|n| n % 4));
+    cluster.read_back();
+    cluster.boot(A);
+    idle(&mut cluster, 10);
+    cluster.compare_replicas();
+    cluster.check();
+    cluster.submit(Request::Read(Range::new(9 * PAGE, PAGE)));
+    assert!(
+        cluster.reply_within(SECOND) == Some(Reply::Data(vec![0; PAGE as usize].into())),
+        "{forgotten:?}"
+    );
+}
+
+#[test]
+fn the_replica_that_returns_after_the_mistake_gives_up_what_was_lost() {
+    for forgotten in [Forgotten::Nothing, Forgotten::Elections, Forgotten::AnEarlierTrust] {
+        for later_writes in [0, 4, 200] {
+            trust_an_old_disk(forgotten, later_writes, |config| config.group.retain_entries = 64);
+        }
+    }
+}
+
+#[test]
+#[cfg(feature = "planted-faults")]
+#[should_panic(expected = "Difference")]
+fn without_a_new_period_it_keeps_other_blocks() {
+    trust_an_old_disk(Forgotten::Nothing, 200, |config| {
+        config.group.planted = Some(parvol_consensus::Fault::TrustInSamePeriod);
+    });
+}
+
+#[test]
+fn after_a_trust_that_was_right_it_needs_no_copy() {
+    let mut cluster = Cluster::start(1, |_| {});
+    cluster.gateway_has_manager = false;
+    cluster.write(0..64);
+    cluster.settle();
+    (0..3).for_each(|at| cluster.kill(at));
+    [B, C].into_iter().for_each(|at| cluster.boot_trusted(at));
+    cluster.write(0..4);
+    cluster.boot(A);
+    cluster.check();
+    assert!((0..3).all(|at| cluster.counters(at).copy_bytes == 0));
+}
