@@ -38,7 +38,9 @@ impl<'a> Cluster<'a> {
     pub fn mount(&self, arguments: &str) -> Result<Host> {
         let (point, options) = (MountPoint(self.site.fresh("mount")), &self.site.options.mount_options);
         let mut mount = self.dev.command(&format!("mount db --driver fuse --options {options} {arguments}"));
-        let mut process = Process::start(mount.arg(&point.0), &self.site.fresh("mount.log"))?;
+        // The gateway ends with the mount, and the other child must live to free the loop device.
+        let mut process =
+            Process::start(mount.arg(&point.0), &self.site.fresh("mount.log"))?.sparing_children();
         process.await_that("the volume is mounted", |it| it.log().contains("is mounted at"))?;
         Ok(Host { process, point })
     }
@@ -118,9 +120,8 @@ impl Drop for Host {
 }
 
 impl Host {
-    /// The gateway ends with the mount. The mount's other child is spared, to free the loop device.
     pub fn kill(&mut self) {
-        self.process.signal(Signal::KILL).and_then(|()| self.process.wait()).ok();
+        self.process.kill();
     }
 
     pub fn path(&self) -> &Path {

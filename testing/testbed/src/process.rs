@@ -85,6 +85,12 @@ impl Process {
         self
     }
 
+    /// When it is killed, its children are left to end by themselves.
+    pub fn sparing_children(mut self) -> Self {
+        self.kills_children = false;
+        self
+    }
+
     /// Its id.
     pub fn pid(&self) -> Pid {
         Pid::from_child(&self.child)
