@@ -723,3 +723,9 @@ The known issue of bug 265 with two writes for one slot depended on which connec
 ## The replica that returns with abandoned writes
 `a_replica_that_returns_with_abandoned_writes_does_not_unseat_the_leader` demands that the term stays as it is. It passed only because that replica never caught up
 ([282](bugs/282-replicas-differ-after-a-mistaken-trust.md)). Now it does, and was then handed the leadership, as the preferred leader. The test prefers another, keeps its demand, and also compares the replicas.
+## The lock on a device, and the wait for a name
+
+| Test | The change | Verdict of an independent review |
+|---|---|---|
+| `a_killed_nodes_disk_stays_locked_while_one_of_its_writes_is_in_flight` | It tried a `flock` on the device, which a node no longer takes ([325](bugs/325-device-lock-holds-up-udev.md)). It now tries the exclusive open that a successor would, and demands `EBUSY`. | Not yet reviewed. |
+| `a_name_server_that_does_not_answer_holds_up_a_call_no_longer_than_a_manager_would` | Only its name, which now ends `for_less_than_the_resolvers_timeout`. A command waits about 12 s for a name, where it waited 6 ([320](bugs/320-silent-name-server.md)). | Not yet reviewed. |

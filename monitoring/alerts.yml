@@ -73,7 +73,7 @@ groups:
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: "The active manager cannot reach its metadata. Attached volumes work on, but nothing is attached or repaired."
+          summary: "The active manager cannot reach or change its metadata. Attached volumes work on, but nothing is attached or repaired."
 
       - alert: ParvolNodeDown
         expr: max by (node) (parvol_cluster_node_down) == 1

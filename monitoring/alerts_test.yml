@@ -315,4 +315,4 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical }
             exp_annotations:
-              summary: "The active manager cannot reach its metadata. Attached volumes work on, but nothing is attached or repaired."
+              summary: "The active manager cannot reach or change its metadata. Attached volumes work on, but nothing is attached or repaired."

@@ -11,7 +11,7 @@ use parvol_types::limits::{DEFAULT_CHUNK_BYTES, SERVER_DISKS};
 
 use crate::config::{self, Ordering};
 use crate::examples;
-use crate::size::Size;
+use crate::size::{NewSize, Size};
 
 /// A replicated block volume for databases
 #[derive(Debug, Parser)]
@@ -93,6 +93,11 @@ pub enum Command {
     Completions {
         /// The shell
         shell: clap_complete::Shell,
+    },
+    /// Write a manual page for each command
+    ManPages {
+        /// Where to put them; it is made if it is missing
+        dir: PathBuf,
     },
 }
 
@@ -305,9 +310,9 @@ pub enum VolumeCommand {
     Resize {
         /// The volume
         name: String,
-        /// Its new size
+        /// Its new size, or how much to add, as in +500G
         #[arg(long)]
-        size: Size,
+        size: NewSize,
     },
     /// Limit a volume's reads and writes; it may be in use meanwhile
     #[command(group = clap::ArgGroup::new("limits").required(true).multiple(true))]

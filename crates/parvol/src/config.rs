@@ -221,7 +221,10 @@ pub fn managers(addresses: Vec<String>, credential: Option<Credential>) -> Resul
     let has_port =
         |address: &String| address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
     ensure!(
-        !addresses.is_empty() && addresses.iter().all(|address| has_port(address) && !address.contains('/')),
+        !addresses.is_empty()
+            && addresses
+                .iter()
+                .all(|address| has_port(address) && !address.contains(['/', '?', '#', '@', ' '])),
         "`managers` must list at least one address, each written as \"host:port\""
     );
     Ok(Managers::new(addresses).with_credential(credential))

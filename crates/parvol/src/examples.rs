@@ -38,7 +38,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ),
     ("volume list", &["parvol volume list --json"]),
     ("volume show", &["parvol volume show db"]),
-    ("volume resize", &["parvol volume resize db --size 3T"]),
+    ("volume resize", &["parvol volume resize db --size 3T", "parvol volume resize db --size +500G"]),
     ("volume set", &["parvol volume set db --iops 20000 --bandwidth 200M", "parvol volume set db --iops 0"]),
     ("volume verify", &["parvol volume verify db"]),
     ("volume detach", &["parvol volume detach db"]),
@@ -88,6 +88,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
             "parvol tls issue client db --authority ca --out db-tls",
         ],
     ),
+    ("man-pages", &["parvol man-pages ~/.local/share/man/man1"]),
     (
         "completions",
         &[

@@ -1,5 +1,6 @@
 //! `parvol`: one binary for every role, and the commands that operate a cluster.
 
+mod address;
 mod admin;
 mod cli;
 mod config;
@@ -16,7 +17,7 @@ mod systemd;
 
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::CommandFactory;
 use parvol_manager::metadata::Embedded;
 
@@ -84,6 +85,9 @@ fn run(cli: &Cli) -> Result<()> {
         Command::Tls(TlsCommand::Issue(options)) => security::issue(global, options),
         Command::Tls(TlsCommand::List { authority }) => admin()?.list_credentials(authority.as_deref()),
         Command::Tls(TlsCommand::Revoke(options)) => admin()?.revoke(options),
+        Command::ManPages { dir } => std::fs::create_dir_all(dir)
+            .and_then(|()| clap_mangen::generate_to(examples::add(Cli::command()), dir))
+            .with_context(|| format!("cannot write in {}", dir.display())),
         Command::Completions { shell } => {
             clap_complete::generate(*shell, &mut Cli::command(), "parvol", &mut std::io::stdout());
             Ok(())

@@ -1,15 +1,17 @@
-//! Sizes as people write them. They are binary: 10G is 10 GiB.
+//! Sizes as people write them. They are binary: 10G is 10 GiB. A fraction is rounded up to whole sectors.
 
 use std::fmt;
 use std::str::FromStr;
 
+use parvol_types::limits::SECTOR_BYTES;
 use serde::{Deserialize, Serialize};
 
+const ADVICE: &str = "write a size as a number and a unit, like 512M, 10Gi or 1.5T";
 const UNITS: [&str; 6] = ["", "K", "M", "G", "T", "P"];
 
 /// A number of bytes. It prints exactly.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
+#[serde(try_from = "toml::Value", into = "String")]
 pub struct Size(pub u64);
 
 impl Size {
@@ -25,16 +27,28 @@ impl FromStr for Size {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let upper = text.trim().to_ascii_uppercase();
-        let (digits, unit) = upper.split_at(upper.find(|c: char| !c.is_ascii_digit()).unwrap_or(upper.len()));
-        let unit = unit.trim_start();
-        let unit = unit.strip_suffix("IB").or(unit.strip_suffix('B')).unwrap_or(unit);
-        let power = UNITS.iter().position(|&known| known == unit);
-        let bytes =
-            digits.parse::<u64>().ok().zip(power).and_then(|(n, power)| n.checked_mul(1 << (10 * power)));
-        bytes
-            .map(Self)
-            .ok_or_else(|| "write a size as a whole number and a unit, like 512M, 10G or 2T".into())
+        // The library overflows on a number with more digits than any size has.
+        let text = Some(text.trim()).filter(|text| text.matches(char::is_numeric).count() <= 20);
+        let bytes = text.and_then(|text| {
+            let bytes = parse_size::Config::new().with_binary().parse_size(text).ok()?;
+            if text.contains('.') { bytes.checked_next_multiple_of(SECTOR_BYTES) } else { Some(bytes) }
+        });
+        bytes.map(Self).ok_or_else(|| ADVICE.into())
+    }
+}
+
+/// What a volume is to grow to, or with a `+`, by.
+#[derive(Clone, Copy, Debug)]
+pub enum NewSize {
+    To(Size),
+    By(Size),
+}
+
+impl FromStr for NewSize {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        text.strip_prefix('+').map_or_else(|| text.parse().map(Self::To), |more| more.parse().map(Self::By))
     }
 }
 
@@ -45,11 +59,15 @@ impl fmt::Display for Size {
     }
 }
 
-impl TryFrom<String> for Size {
+impl TryFrom<toml::Value> for Size {
     type Error = String;
 
-    fn try_from(text: String) -> Result<Self, String> {
-        text.parse()
+    fn try_from(value: toml::Value) -> Result<Self, String> {
+        match value {
+            toml::Value::String(text) => text.parse(),
+            toml::Value::Integer(bytes) => bytes.to_string().parse(),
+            _ => Err(ADVICE.into()),
+        }
     }
 }
 

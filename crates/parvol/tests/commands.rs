@@ -247,7 +247,7 @@ fn a_gateway_outlives_a_log_that_cannot_be_written() {
 }
 
 #[test]
-fn a_name_server_that_does_not_answer_holds_up_a_call_no_longer_than_a_manager_would() {
+fn a_name_server_that_does_not_answer_holds_up_a_call_for_less_than_the_resolvers_timeout() {
     let dir = tempfile::tempdir().unwrap();
     fs::write(dir.path().join("client.toml"), "managers = ['manager.invalid:7100']").unwrap();
     fs::write(dir.path().join("resolv.conf"), "nameserver 127.0.0.1\noptions timeout:20 attempts:1\n")

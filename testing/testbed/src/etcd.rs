@@ -56,6 +56,8 @@ impl EtcdConfig {
 
 /// An etcd on loopback for a test, which panics if it cannot be run. Dropping it ends it and deletes its data.
 pub struct Etcd {
+    /// Further flags, for each member that is started from now on.
+    pub flags: Vec<String>,
     members: Vec<Option<Process>>,
     config: EtcdConfig,
     dir: TempDir,
@@ -69,12 +71,22 @@ impl Etcd {
 
     /// With a credential, it serves only clients that show one of the same authority.
     pub fn start_with(members: usize, credential: Option<&Path>) -> Self {
+        Self::launch(members, credential, &[])
+    }
+
+    /// One member, with these further flags.
+    pub fn start_with_flags(flags: &[&str]) -> Self {
+        Self::launch(1, None, flags)
+    }
+
+    fn launch(members: usize, credential: Option<&Path>, flags: &[&str]) -> Self {
         let dir = memory_dir("etcd").expect("/dev/shm is writable");
         let addresses =
             (0..members).map(|_| [(); 2].map(|()| format!("127.0.0.1:{}", free_port()))).collect();
         let config =
             EtcdConfig { addresses, credential: credential.map(Path::to_owned), dir: dir.path().into() };
-        let mut etcd = Self { members: (0..members).map(|_| None).collect(), config, dir };
+        let flags = flags.iter().map(ToString::to_string).collect();
+        let mut etcd = Self { flags, members: (0..members).map(|_| None).collect(), config, dir };
         (0..members).for_each(|member| etcd.restart(member));
         etcd
     }
@@ -92,7 +104,8 @@ impl Etcd {
     /// Starts a member that is not running.
     pub fn restart(&mut self, member: usize) {
         let log = self.dir.path().join(format!("etcd-{member}.log"));
-        let process = Process::spawn(self.config.add_arguments(member, &mut Command::new("etcd")), &log);
+        let process =
+            Process::spawn(self.config.add_arguments(member, Command::new("etcd").args(&self.flags)), &log);
         self.members[member] = Some(process.expect("Debian's etcd-server is installed"));
     }
 }

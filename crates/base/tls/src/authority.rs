@@ -98,7 +98,7 @@ impl Authority {
         }
         params.is_ca = IsCa::ExplicitNoCa;
         params.use_authority_key_identifier_extension = true;
-        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        // There is no key usage: QEMU up to 7.2.18 refuses one without keyEncipherment, which RFC 8813 forbids for ECDSA.
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256).map_err(FileError::unsound(dir))?;

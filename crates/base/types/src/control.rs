@@ -165,8 +165,8 @@ pub struct NodeReport {
     pub capacity_bytes: u64,
     /// How much of that cannot be reused.
     pub used_bytes: u64,
-    /// How much more clients' writes may add before it is full. This leaves out the reserve, unless
-    /// that is released.
+    /// How much more clients' writes may add before it or its file system is full. This leaves out the
+    /// reserve, unless that is released.
     pub room_bytes: u64,
     /// How much of the reserve it still keeps from clients' writes. Zero while the reserve is released.
     pub reserve_bytes: u64,

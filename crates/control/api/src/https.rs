@@ -8,12 +8,13 @@ use parvol_tls::Credential;
 use rustls::pki_types::ServerName;
 use rustls::{ClientConnection, StreamOwned};
 use ureq::http::Uri;
-use ureq::unversioned::resolver::DefaultResolver;
 use ureq::unversioned::transport::{
-    Buffers, ConnectionDetails, Connector, LazyBuffers, NextTimeout, TcpConnector, Transport,
-    TransportAdapter,
+    Buffers, ConnectionDetails, Connector, DefaultConnector, LazyBuffers, NextTimeout, TcpConnector,
+    Transport, TransportAdapter,
 };
 use ureq::{Agent, Error};
+
+use crate::names::Cached;
 
 const BUFFER_BYTES: usize = 16 << 10;
 
@@ -21,9 +22,11 @@ const BUFFER_BYTES: usize = 16 << 10;
 pub fn agent(credential: Option<&Credential>, name: Option<ServerName<'static>>) -> Agent {
     let config = Agent::config_builder().proxy(None).http_status_as_error(false).max_redirects(0);
     let config = config.input_buffer_size(BUFFER_BYTES).output_buffer_size(BUFFER_BYTES).build();
-    let Some(credential) = credential.cloned() else { return config.into() };
+    let Some(credential) = credential.cloned() else {
+        return Agent::with_parts(config, DefaultConnector::default(), Cached);
+    };
     let connector = Connector::<()>::chain(TcpConnector::default(), Mutual { credential, name });
-    Agent::with_parts(config, connector, DefaultResolver::default())
+    Agent::with_parts(config, connector, Cached)
 }
 
 /// When the certificate of the server at this URL expires, if it shows one that is valid now.

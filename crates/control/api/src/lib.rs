@@ -7,6 +7,7 @@ pub mod checksum;
 mod credentials;
 mod health;
 pub mod https;
+pub mod names;
 mod overview;
 mod preconditions;
 mod rejection;
@@ -42,7 +43,7 @@ pub const GATEWAY_SILENCE: Duration = HEARTBEAT.saturating_mul(4);
 /// How long a manager holds a long poll that has no news.
 pub const LONG_POLL: Duration = Duration::from_secs(5);
 
-/// A response header: the manager cannot reach its metadata, so it may have been deposed without knowing.
+/// A response header: the manager cannot use its metadata, so it may have been deposed without knowing.
 /// The caller should try the other managers first next time.
 pub const CUT_OFF: &str = "parvol-cut-off";
 

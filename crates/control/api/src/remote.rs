@@ -1,6 +1,5 @@
 //! Calling the managers, from an ordinary thread. It needs no runtime, so an idle node stays small.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread;
@@ -22,11 +21,13 @@ use crate::{
     Failure, GatewayReport, Heartbeat, HeartbeatReply, LONG_POLL, Location, NodeView, Overview, Owner,
     Rejection, Release, Reserve, Resize, Revoke, Revoked, SetLimits, Status, StopCheck, VERSION,
     VERSION_HEADER, VolumeIdentity, VolumeSummary, VolumeView, WatchCursor, check_name, checksum, https,
-    other_version,
+    names, other_version,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a caller that retries waits for a name. The resolver takes 10 s to pass over two silent servers.
+const NAME_TIMEOUT: Duration = Duration::from_secs(11);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// How often a request is sent while what it is about keeps changing under it.
 const RACES: usize = 8;
@@ -168,6 +169,14 @@ impl Managers {
     /// Grows a volume.
     pub fn resize(&self, name: &str, size: u64) -> Result<VolumeView, CallError> {
         self.post(&format!("{}/resize?id={}", volume_path(name)?, self.identify(name)?.id), &Resize { size })
+    }
+
+    /// Adds to the size that it has now. The request names the sum, so a repeat of it adds nothing.
+    pub fn grow_by(&self, name: &str, bytes: u64) -> Result<VolumeView, CallError> {
+        let seen = self.volume(name)?.summary;
+        let size =
+            seen.size.checked_add(bytes).ok_or(CallError::Rejected("no volume is that large".into()))?;
+        self.post(&format!("{}/resize?id={}", volume_path(name)?, seen.id), &Resize { size })
     }
 
     /// Changes those of a volume's limits that are given. Zero lifts one.
@@ -347,10 +356,10 @@ impl Managers {
         let response = self.exchange(method, &format!("/v1/{path}"), body)?;
         match response.status() {
             StatusCode::OK => Ok(response.into_body()),
-            StatusCode::NOT_FOUND => Err(CallError::NotFound(reason(response.body()))),
-            StatusCode::TOO_EARLY => Err(CallError::TooEarly(reason(response.body()))),
-            StatusCode::PRECONDITION_FAILED => Err(CallError::Changed(reason(response.body()))),
-            _ => Err(CallError::Rejected(reason(response.body()))),
+            StatusCode::NOT_FOUND => Err(CallError::NotFound(reason(&response))),
+            StatusCode::TOO_EARLY => Err(CallError::TooEarly(reason(&response))),
+            StatusCode::PRECONDITION_FAILED => Err(CallError::Changed(reason(&response))),
+            _ => Err(CallError::Rejected(reason(&response))),
         }
     }
 
@@ -360,8 +369,11 @@ impl Managers {
         path: &str,
         body: Option<(&str, &[u8])>,
     ) -> Result<Response<Vec<u8>>, CallError> {
-        let deadline = Instant::now() + self.retry_for;
+        let began = Instant::now();
+        let deadline = began + self.retry_for;
         'rounds: loop {
+            let unresolved = self.addresses.iter().filter(|address| names::is_pending(address)).count();
+            let name_deadline = (unresolved > 0 && !self.retry_for.is_zero()).then(|| began + NAME_TIMEOUT);
             let (first, count) = (self.active.load(Ordering::Relaxed), self.addresses.len());
             // A manager of another version or cluster is believed only if no other answers.
             let (mut excuses, mut refusal) = (Vec::new(), None);
@@ -370,10 +382,10 @@ impl Managers {
                 match self.attempt_if_compatible(turn, method, path, body) {
                     Ok(None) => refusal = Some(other_version(&format!("the server at {address}"))),
                     Ok(Some(response)) if response.status() == StatusCode::MISDIRECTED_REQUEST => {
-                        refusal = Some(reason(response.body()))
+                        refusal = Some(reason(&response))
                     }
                     Ok(Some(response)) if NOT_ACTIVE.contains(&response.status()) => {
-                        excuses.push(format!("{address}: {}", reason(response.body())))
+                        excuses.push(format!("{address}: {}", reason(&response)))
                     }
                     Err(error) => {
                         excuses.push(format!("{address}: {}", error.to_string().trim_start_matches("io: ")))
@@ -389,7 +401,7 @@ impl Managers {
                     }
                 }
             }
-            if Instant::now() >= deadline || excuses.is_empty() {
+            if Instant::now() >= name_deadline.map_or(deadline, |it| it.max(deadline)) || excuses.is_empty() {
                 return Err(
                     refusal.map_or_else(|| CallError::Unreachable(excuses.join("; ")), CallError::Rejected)
                 );
@@ -433,12 +445,10 @@ impl Managers {
             .header(VERSION_HEADER, VERSION)
             .header(checksum::HEADER, checksum::of_request(method, path, body))
             .body(body)?;
-        // A timeout that covers the look-up costs a thread, so only a name gets one.
-        let is_name = address.parse::<SocketAddr>().is_err();
         let request = self
             .agent
             .configure_request(request)
-            .timeout_resolve(is_name.then_some(self.timeout))
+            .timeout_resolve(Some(self.timeout))
             .timeout_connect(Some(CONNECT_TIMEOUT.min(self.timeout)))
             .timeout_send_request(Some(self.timeout))
             .timeout_send_body(Some(self.timeout))
@@ -449,6 +459,10 @@ impl Managers {
         let body = response.body_mut().with_config().limit(MAX_CONTROL_BYTES as u64).read_to_vec()?;
         if checksum::is_damaged(response.headers(), &checksum::of_answer(response.status(), &body)) {
             return Err(std::io::Error::other("its answer was damaged on the way").into());
+        }
+        // A proxy answers so for a manager that is down, which says nothing of that one's version.
+        if response.status().is_server_error() && from_json::<Failure>(&body).is_err() {
+            return Err(std::io::Error::other(format!("it answered {}", response.status())).into());
         }
         // A damaged path matches no route, so nothing has checked it. That must not pass for a missing volume.
         let is_unchecked = path.starts_with("/v1/") && !response.headers().contains_key(checksum::HEADER);
@@ -468,9 +482,11 @@ fn volume_path(name: &str) -> Result<String, CallError> {
     Ok(format!("volumes/{name}"))
 }
 
-fn reason(body: &[u8]) -> String {
-    from_json::<Failure>(body)
-        .map_or_else(|error| error.to_string(), |failure| printable(&failure.error, MAX_MESSAGE_BYTES))
+fn reason(response: &Response<Vec<u8>>) -> String {
+    match from_json::<Failure>(response.body()) {
+        Ok(failure) => printable(&failure.error, MAX_MESSAGE_BYTES),
+        Err(_) => format!("the manager answered {}, and gave no reason", response.status()),
+    }
 }
 
 fn from_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, CallError> {

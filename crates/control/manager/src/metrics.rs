@@ -38,7 +38,7 @@ pub struct Page {
 pub struct ManagerFigures {
     /// Whether it is the active one.
     pub is_active: bool,
-    /// Whether it is active and cannot reach its metadata.
+    /// Whether it is active and cannot reach or change its metadata.
     pub is_cut_off: bool,
     /// When the first of the credentials that it uses or is shown expires, in seconds since 1970.
     pub first_expiry: Option<u64>,
@@ -160,7 +160,7 @@ const CLUSTER: &[Metric<ClusterFigures>] = &[
 #[rustfmt::skip]
 const MANAGER: &[Metric<ManagerFigures>] = &[
     ("manager_active", "Whether this manager is the active one", Gauge(|m| m.is_active.into())),
-    ("manager_cut_off", "Whether it is active and cannot reach its metadata", Gauge(|m| m.is_cut_off.into())),
+    ("manager_cut_off", "Whether it is active and cannot reach or change its metadata", Gauge(|m| m.is_cut_off.into())),
     ("cluster_credential_expiry_timestamp_seconds", "When the first credential in use expires", Gauge(|m| known(m.first_expiry))),
 ];
 

@@ -410,3 +410,38 @@ fn an_attach_that_waits_for_confirmation_is_woken_by_it(store: Arc<dyn MetadataS
         answer.is_ok() && waited < LONGEST_WAIT
     });
 }
+
+/// etcd answers "database space exceeded" to a transaction that it has applied, if its quota was reached
+/// between its two checks. Writers that run side by side bring that about.
+#[test]
+fn a_transaction_at_etcds_quota_is_refused_only_if_it_had_no_effect() {
+    let etcd = parvol_testbed::Etcd::start_with_flags(&["--quota-backend-bytes=20000000"]);
+    let store = Etcd::new(&[etcd.urls()], "/test", None);
+    wait_until(|| store.get("anything").is_ok());
+    store.check_writable().unwrap();
+    let fill = |key: String| {
+        let mut revision = 0;
+        loop {
+            let ops = vec![Op::Put(key.clone(), revision.to_string().repeat(50_000).into())];
+            match store.commit(&Transaction { guards: vec![(key.clone(), revision)], ops }) {
+                Ok(next) => revision = next.unwrap(),
+                Err(StoreError::Refused(_)) => break,
+                Err(error) => panic!("{error}"),
+            }
+        }
+        assert_eq!(store.get(&key).unwrap().map_or(0, |entry| entry.revision), revision);
+    };
+    thread::scope(|scope| (0..32).for_each(|writer| _ = scope.spawn(move || fill(format!("k{writer}")))));
+    wait_until(|| store.check_writable().is_err());
+}
+
+#[test]
+fn a_transaction_goes_to_the_next_member_if_one_refuses_the_connection() {
+    let etcd = parvol_testbed::Etcd::start(1);
+    wait_until(|| Etcd::new(&[etcd.urls()], "/test", None).get("anything").is_ok());
+    let dead = format!("http://127.0.0.1:{}", free_port());
+    let transaction = Transaction { guards: vec![("a".into(), 0)], ops: vec![Op::Put("a".into(), vec![1])] };
+    let commit = |endpoints: &[String]| Etcd::new(endpoints, "/test", None).commit(&transaction);
+    assert!(matches!(commit(std::slice::from_ref(&dead)), Err(StoreError::Refused(_))));
+    assert!(commit(&[dead, etcd.urls()]).unwrap().is_some());
+}

@@ -31,6 +31,8 @@ const SILENT_AFTER: Duration = Duration::from_millis(200);
 const HANG_UP_AFTER: Duration = Duration::from_secs(2);
 const SHORTEST_REDIAL: Duration = Duration::from_millis(5);
 const LONGEST_REDIAL: Duration = Duration::from_millis(200);
+/// After a new connection has failed, the open ones stand in for this long, and for four times what the failure took.
+const STAND_IN_FOR: Duration = Duration::from_secs(1);
 
 /// A connection to a node. Urgent transfers have their own, and so has each size of the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +64,8 @@ struct Link {
     moved: bool,
     channels: [Option<Conn>; 4],
     spare: Option<Conn>,
+    /// Until then a channel that has no connection uses another's.
+    stands_in_until: Time,
     /// Since when the node has owed an answer and said nothing.
     quiet_since: Option<Time>,
     pinged: Option<Time>,
@@ -81,6 +85,8 @@ struct Outage {
 #[derive(Debug)]
 struct Connection {
     node: NodeId,
+    /// When it was dialled, until the node has answered on it.
+    new_since: Option<Time>,
     /// When bytes were last seen to arrive or to leave the queue, and what was queued at the last look.
     moved_at: Time,
     unsent_bytes: usize,
@@ -115,6 +121,7 @@ impl Links {
                 moved: false,
                 channels: [None; 4],
                 spare: None,
+                stands_in_until: Time::default(),
                 quiet_since: None,
                 pinged: None,
                 outage: None,
@@ -225,15 +232,19 @@ impl Links {
     ) -> Conn {
         let link = self.links.get_mut(&node).expect("a reachable node has an address");
         link.quiet_since.get_or_insert(now);
-        let conn = *link.channels[channel as usize].get_or_insert_with(|| {
+        let may_dial = link.channels[channel as usize].is_some() || link.stands_in_until <= now;
+        let stand_in = if may_dial { None } else { link.working_conn(&self.nodes) };
+        let dial = || {
             let conn = net.connect_node(node, link.address);
             if channel == Channel::Urgent {
                 net.set_class(conn, TrafficClass::Urgent);
             }
             wire::send(net, conn, &self.hello);
-            self.nodes.insert(conn, Connection { node, moved_at: now, unsent_bytes: 0 });
+            self.nodes
+                .insert(conn, Connection { node, new_since: Some(now), moved_at: now, unsent_bytes: 0 });
             conn
-        });
+        };
+        let conn = stand_in.unwrap_or_else(|| *link.channels[channel as usize].get_or_insert_with(dial));
         wire::send_with(net, conn, request, payload);
         conn
     }
@@ -269,7 +280,7 @@ impl Links {
                 let link = self.links.get_mut(&node).expect("a connection has a link");
                 (link.quiet_since, link.pinged) = (None, None);
                 if frame.is_some() {
-                    link.outage = None;
+                    (link.outage, connection.new_since) = (None, None);
                 }
                 Some((node, frame?))
             }
@@ -279,6 +290,23 @@ impl Links {
                 None
             }
         }
+    }
+
+    /// The loss of a connection that has worked takes the node's others with it. The failure of a new one does not,
+    /// because they could not be replaced: a credential may have expired since they were opened.
+    pub fn on_closed(&mut self, now: Time, net: &mut impl Transport, conn: Conn) {
+        let Some(&Connection { node, new_since, .. }) = self.nodes.get(&conn) else { return };
+        let link = self.links.get_mut(&node).expect("a connection has a link");
+        let Some(since) = new_since.filter(|_| link.working_conn(&self.nodes).is_some()) else {
+            return self.hang_up(now, net, node);
+        };
+        link.stands_in_until = now + STAND_IN_FOR + 4 * (now - since);
+        link.pinged.take_if(|_| link.channels[Channel::Control as usize] == Some(conn));
+        for slot in link.channels.iter_mut().chain([&mut link.spare]) {
+            slot.take_if(|open| *open == conn);
+        }
+        self.nodes.remove(&conn);
+        net.close(conn);
     }
 
     /// Closes all of a node's connections. What they carried is lost.
@@ -318,6 +346,12 @@ impl Links {
 }
 
 impl Link {
+    /// One that the node has answered on. The one for pings is the last choice, since data would hold them up.
+    fn working_conn(&self, connections: &BTreeMap<Conn, Connection>) -> Option<Conn> {
+        let open = self.channels.into_iter().chain([self.spare]).flatten();
+        open.rev().find(|conn| connections[conn].new_since.is_none())
+    }
+
     fn advance_path_check(
         &mut self,
         now: Time,

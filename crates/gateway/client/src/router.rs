@@ -275,10 +275,8 @@ impl Router {
                 }
             }
             NetEvent::Closed(conn) => {
-                if let Some(node) = self.links.node_of(conn) {
-                    self.links.hang_up(now, net, node);
-                    self.sweep_by(now);
-                }
+                self.links.on_closed(now, net, conn);
+                self.sweep_by(now);
             }
             NetEvent::Accepted(_) | NetEvent::Drained(_) => {}
         }

@@ -193,11 +193,7 @@ impl Verifier {
                     self.scans.iter_mut().for_each(|scan| scan.response(now, node, &frame.header));
                 }
             }
-            NetEvent::Closed(conn) => {
-                if let Some(node) = self.shared.links.node_of(conn) {
-                    self.shared.links.hang_up(now, net, node);
-                }
-            }
+            NetEvent::Closed(conn) => self.shared.links.on_closed(now, net, conn),
             NetEvent::Accepted(_) | NetEvent::Drained(_) => {}
         }
     }

@@ -228,6 +228,7 @@ impl Connection {
         let choice = parse::choice(head.code, &data);
         let next = match net.principal(self.conn) {
             Principal::Unauthenticated => replies.demand_tls(&choice),
+            Principal::Guest if choice == parse::Choice::StartTls => replies.refuse_second_tls(),
             _ => self.terms.answer(&choice, export, &mut replies),
         };
         self.end_option(net, &replies, next);

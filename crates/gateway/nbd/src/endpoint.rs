@@ -1,6 +1,7 @@
 //! Where NBD clients connect.
 
 use std::net::SocketAddr;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileTypeExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
@@ -8,6 +9,7 @@ use std::time::Duration;
 use std::{fs, io, thread};
 
 use parvol_io::Sockets;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
 use rustix::net::{AddressFamily, SocketType};
 
 /// How often, and how many times, an address that is in use is looked at again.
@@ -47,16 +49,24 @@ impl Endpoint {
     /// Gives the URI of the export `name`.
     pub(crate) fn listen(&self, net: &mut Sockets, name: &str) -> io::Result<String> {
         let uri = match self {
-            Self::Unix(path) => {
-                net.listen_unix(path).map(|()| format!("nbd+unix:///{name}?socket={}", path.display()))
-            }
+            Self::Unix(path) => net.listen_unix(path).map(|()| socket_uri(name, path)),
             Self::Tcp { address, tls } => {
                 let scheme = if *tls { "nbds" } else { "nbd" };
-                net.listen_tcp_for_clients(*address).map(|bound| format!("{scheme}://{bound}/{name}"))
+                net.listen_tcp_for_clients(*address).map(|bound| {
+                    // That introduces the zone of an IPv6 address.
+                    format!("{scheme}://{}/{name}", bound.to_string().replace('%', "%25"))
+                })
             }
         };
         uri.map_err(cannot_listen)
     }
+}
+
+/// The URI of the export `name` on a Unix socket. A volume's name needs no escaping.
+pub fn socket_uri(name: &str, socket: &Path) -> String {
+    const ESCAPED: &AsciiSet =
+        &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'.').remove(b'_').remove(b'~');
+    format!("nbd+unix:///{name}?socket={}", percent_encode(socket.as_os_str().as_bytes(), ESCAPED))
 }
 
 fn check_socket(path: &Path) -> io::Result<()> {

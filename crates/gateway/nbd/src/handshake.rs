@@ -206,11 +206,21 @@ impl Replies {
                 self.add(Kind::Ack, &[]);
                 if *choice == Choice::Abort { Next::Close } else { Next::Tls }
             }
+            Choice::Malformed if crate::parse::choice(self.code, &[]) == Choice::StartTls => {
+                self.add(Kind::Invalid, &[b"this option takes no data"]);
+                Next::Option
+            }
             _ => {
                 self.add(Kind::TlsRequired, &[b"this gateway needs TLS and a credential for its volume"]);
                 Next::Option
             }
         }
+    }
+
+    /// Answers `STARTTLS` under TLS.
+    pub fn refuse_second_tls(&mut self) -> Next {
+        self.add(Kind::Invalid, &[b"this connection has TLS already"]);
+        Next::Option
     }
 
     /// Refuses an option whose data was thrown away unread.

@@ -17,6 +17,6 @@ mod reply;
 mod server;
 mod writers;
 
-pub use endpoint::Endpoint;
+pub use endpoint::{Endpoint, socket_uri};
 pub use server::Server;
 pub use writers::Writers;

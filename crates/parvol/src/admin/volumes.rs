@@ -11,7 +11,7 @@ use serde_json::json;
 
 use super::Admin;
 use crate::output::{list, report, table, with_sentences, word};
-use crate::size::Size;
+use crate::size::{NewSize, Size};
 
 /// How long a command that makes chunks waits for them to elect their first leaders.
 const FIRST_ELECTIONS: Duration = Duration::from_secs(3);
@@ -24,8 +24,11 @@ impl Admin {
         report(self.json, &self.once_led(name)?, |volume| format!("Created {}.", outline(volume)))
     }
 
-    pub fn resize(&self, name: &str, size: Size) -> Result<()> {
-        self.managers.resize(name, size.0)?;
+    pub fn resize(&self, name: &str, size: NewSize) -> Result<()> {
+        match size {
+            NewSize::To(size) => self.managers.resize(name, size.0)?,
+            NewSize::By(more) => self.managers.grow_by(name, more.0)?,
+        };
         report(self.json, &self.once_led(name)?, |volume| format!("Resized {}.", outline(volume)))
     }
 

@@ -95,8 +95,8 @@ impl Launcher {
         println!("  Dashboard  {}", dashboard.unwrap_or_else(|error| error.to_string()));
         println!(
             "  Commands   PARVOL_CONFIG={} {} status",
-            client.display(),
-            std::env::current_exe()?.display()
+            shlex::try_quote(&client.to_string_lossy())?,
+            shlex::try_quote(&std::env::current_exe()?.to_string_lossy())?
         );
         if let Some(uri) = uri {
             println!("  Volume     {uri}");
@@ -184,7 +184,7 @@ impl Launcher {
             let is_awaited = awaits_socket && UnixStream::connect(socket).is_err();
             Ok(is_awaited.then(|| format!("{name} is not ready; see {GATEWAY}.log")))
         })?;
-        Ok(format!("nbd+unix:///{name}?socket={socket}"))
+        Ok(parvol_nbd::socket_uri(name, socket.as_ref()))
     }
 
     /// Waits until `awaited` gives nothing. Fails if it takes too long or a signal comes.

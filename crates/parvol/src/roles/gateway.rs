@@ -15,10 +15,16 @@ use super::metrics;
 use crate::admin::Admin;
 use crate::cli::{Attach, Global};
 use crate::process::{self, PidFile};
-use crate::{output, systemd};
+use crate::{address, output, systemd};
 
 pub fn run(global: &Global, options: &Attach) -> Result<()> {
     let (name, mut signals) = (&options.name, process::stop_signals(global.supervised)?);
+    if let Some(listen) = options.listen.filter(|&listen| address::is_missing(listen)) {
+        global.check_exposure(listen, Admin::connect(global)?.managers.credential())?;
+        if !address::wait_for(listen, || signals.pending().next().is_none()) {
+            return Ok(());
+        }
+    }
     let stops = std::iter::from_fn(move || signals.forever().next().map(drop));
     serve(global, options, stops, &|event| match event {
         Event::Ready { uri, .. } => {

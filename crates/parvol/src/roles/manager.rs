@@ -21,7 +21,7 @@ use crate::cli::{Global, Recover};
 use crate::config::{self, ManagerConfig};
 use crate::output::{list, report};
 use crate::process::{self, PidFile};
-use crate::security;
+use crate::{address, security};
 
 /// How a Rust program ends after a panic, unless it aborts.
 const PANIC_EXIT_CODE: i32 = 101;
@@ -45,7 +45,8 @@ struct Setup {
 }
 
 impl Setup {
-    fn new(global: &Global) -> Result<Self> {
+    /// Waits for its address, and gives `None` if `go_on` ends that wait.
+    fn new(global: &Global, go_on: impl FnMut() -> bool) -> Result<Option<Self>> {
         let (config, base) = global.load::<ManagerConfig>()?;
         let credential = security::load_as(&Role::Manager, base, config.credential.as_deref())?;
         ensure!(
@@ -60,17 +61,21 @@ impl Setup {
             (None, [_, ..]) => Place::Etcd(etcd(&config, base, credential.as_ref())?),
             _ => bail!("a manager keeps its metadata in one place; set either `metadata` or `etcd`"),
         };
+        if !address::wait_for(config.listen, go_on) {
+            return Ok(None);
+        }
         let listener = TcpListener::bind(config.listen)
             .with_context(|| format!("cannot listen on {}", config.listen))?;
         // The usual backlog of 128 would let a burst of callers cost each other a second.
         rustix::net::listen(&listener, i32::MAX)?;
-        Ok(Self { config, credential, address, place, listener, _pid_file })
+        Ok(Some(Self { config, credential, address, place, listener, _pid_file }))
     }
 }
 
 pub fn run(global: &Global) -> Result<()> {
     let mut signals = process::stop_signals(global.supervised)?;
-    let Setup { config, credential, address, place, listener, _pid_file } = Setup::new(global)?;
+    let Some(setup) = Setup::new(global, || signals.pending().next().is_none())? else { return Ok(()) };
+    let Setup { config, credential, address, place, listener, _pid_file } = setup;
     let store: Arc<dyn MetadataStore> = match place {
         Place::File(path) => Arc::new(open_file(&path)?),
         Place::Etcd(etcd) => Arc::new(etcd),
@@ -86,7 +91,8 @@ pub fn run(global: &Global) -> Result<()> {
 }
 
 pub fn recover(global: &Global, options: &Recover) -> Result<()> {
-    let Setup { credential, address, place, listener, _pid_file, .. } = Setup::new(global)?;
+    let setup = Setup::new(global, || true)?.expect("nothing ends its wait");
+    let Setup { credential, address, place, listener, _pid_file, .. } = setup;
     let recovery = match &place {
         Place::Etcd(etcd) => Recovery::gather(listener, address, credential, Some(etcd), options.wait)?,
         Place::File(path) => {

@@ -4,12 +4,14 @@
 use std::net::{SocketAddr, TcpListener};
 
 use anyhow::{Context, Result};
+use parvol_io::mailbox;
 use parvol_manager::metrics::Page;
 use parvol_tls::Credential;
 
+use crate::address;
 use crate::cli::Global;
 
-/// Opens a port for Prometheus, under the same rule as every other (C14).
+/// Opens a port for Prometheus, under the same rule as every other (C14). Nothing waits if its address is late.
 pub fn export(
     global: &Global,
     address: SocketAddr,
@@ -17,8 +19,18 @@ pub fn export(
     measure: impl Fn() -> Option<Page> + Send + Sync + 'static,
 ) -> Result<()> {
     global.check_exposure(address, credential)?;
-    let listener =
-        TcpListener::bind(address).with_context(|| format!("cannot serve metrics on {address}"))?;
-    tracing::info!("serving metrics on {}", listener.local_addr()?);
-    Ok(parvol_manager::server::export(listener, credential.cloned(), measure)?)
+    let credential = credential.cloned();
+    let serve = move || -> Result<()> {
+        let listener =
+            TcpListener::bind(address).with_context(|| format!("cannot serve metrics on {address}"))?;
+        tracing::info!("serving metrics on {}", listener.local_addr()?);
+        Ok(parvol_manager::server::export(listener, credential, measure)?)
+    };
+    if !address::is_missing(address) {
+        return serve();
+    }
+    Ok(mailbox::spawn("metrics address", move || {
+        address::wait_for(address, || true);
+        serve().unwrap_or_else(|error| tracing::error!("{error:#}"));
+    })?)
 }

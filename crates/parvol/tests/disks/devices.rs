@@ -221,3 +221,14 @@ fn a_missing_device_or_a_plain_file_is_not_taken_for_a_directory() {
         assert!(cluster.refuses("run", "mistake").contains("correct `data`"));
     }
 }
+
+/// udev puts a device's events off until it can take this lock.
+#[test]
+fn udev_can_lock_a_device_that_a_node_uses() {
+    let mut cluster = without_node_3();
+    let device = Device::attach(&cluster, "node-3", "image");
+    format(&cluster, "node-3", "");
+    cluster.restart("node-3");
+    wait_until("it serves", || cluster.log("node-3").matches("listens on").count() == 2);
+    File::open(&device.path).unwrap().try_lock_shared().unwrap();
+}

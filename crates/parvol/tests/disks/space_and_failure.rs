@@ -1,12 +1,14 @@
 //! A disk that lacks space is never taken for one that has failed (C11), and one that has failed is retired (C10).
 
-use std::fs::{self, File};
+use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
 use parvol_types::limits::{MIB, STORE_MARGIN_BYTES};
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
 use rustix::process::kill_process;
 
 use crate::devices::{Device, format, without_node_3};
@@ -190,7 +192,9 @@ fn a_killed_nodes_disk_stays_locked_while_one_of_its_writes_is_in_flight() {
     cluster.reconfigure("node-3", "node-3", &[("capacity", "16M".into())]);
     format(&cluster, "node-3", "");
     let (node, attachment) = serve_from_node_3(&cluster);
-    let lock = File::open(&device.path).unwrap();
+    let claim = || {
+        rustix::fs::open(&device.path, OFlags::RDWR | OFlags::EXCL | OFlags::CLOEXEC, Mode::empty()).map(drop)
+    };
     // Declared last, so that a failure thaws the file system before anything waits for it.
     let small = small;
     small.run("fsfreeze --freeze $0");
@@ -202,11 +206,11 @@ fn a_killed_nodes_disk_stays_locked_while_one_of_its_writes_is_in_flight() {
     wait_until("its other files are closed", || cluster.pid("node-3").is_none());
     let start = Instant::now();
     wait_until("a second has passed", || {
-        assert!(lock.try_lock().is_err(), "a successor could write now");
+        assert_eq!(claim(), Err(Errno::BUSY), "a successor could write now");
         start.elapsed() > Duration::from_secs(1)
     });
     small.run("fsfreeze --unfreeze $0");
-    wait_until("the lock is free", || lock.try_lock().is_ok());
+    wait_until("the lock is free", || claim().is_ok());
 }
 
 #[test]

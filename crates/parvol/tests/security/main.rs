@@ -4,9 +4,11 @@
 mod clients;
 mod credentials;
 mod crowds;
+mod expiry;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod intruder;
 mod nonsense;
 mod roles;
 mod secrecy;
+mod standards;

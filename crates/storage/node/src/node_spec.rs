@@ -225,7 +225,7 @@ impl Node {
             is_volatile: self.context.config.is_volatile,
             capacity_bytes: usage.capacity_bytes,
             used_bytes: usage.used_bytes,
-            room_bytes: self.context.space.writable_bytes(&self.context.store),
+            room_bytes: self.context.space.expected_writable_bytes(&self.context.store),
             reserve_bytes: self.context.space.reserve_bytes(&self.context.store),
             full: self.context.is_full(),
             replicas: self.replicas.iter().map(|replica| replica.report(&self.context)).collect(),

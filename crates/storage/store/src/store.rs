@@ -272,6 +272,11 @@ impl<D: Disk> Store<D> {
         self.growth.limit_blocks(&self.space) * BLOCK_BYTES
     }
 
+    /// As much of [`Store::capacity_bytes`] as its file system had room for a moment ago.
+    pub fn attainable_bytes(&self) -> u64 {
+        self.growth.attainable_blocks(&self.space) * BLOCK_BYTES
+    }
+
     /// About how much space the blocks of a chunk and its snapshots take, without the entries that it holds.
     /// It lags changes to leaves that are not in memory.
     pub fn data_bytes(&self, chunk: ChunkId) -> u64 {

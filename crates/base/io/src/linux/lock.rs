@@ -16,11 +16,15 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 ///
 /// The lock belongs to the open file, and each operation in the kernel holds that open. So a killed
 /// process's lock lasts until the last of its writes has ended, and none can land on top of ours.
+///
+/// With `EXCL`, the kernel's claim on a block device is the lock, and lasts as long. An exclusive `flock`
+/// on a device would make udev put off all its events.
 pub fn open_exclusive(path: &Path, flags: OFlags) -> Result<File, OpenError> {
+    let flock = |fd| rustix::fs::flock(&fd, FlockOperation::NonBlockingLockExclusive).map(|()| fd);
     let start = Instant::now();
     loop {
         let locked = rustix::fs::open(path, flags | OFlags::RDWR | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)
-            .and_then(|fd| rustix::fs::flock(&fd, FlockOperation::NonBlockingLockExclusive).map(|()| fd));
+            .and_then(|fd| if flags.contains(OFlags::EXCL) { Ok(fd) } else { flock(fd) });
         match locked {
             Ok(fd) => return Ok(fd.into()),
             Err(Errno::WOULDBLOCK | Errno::BUSY) if start.elapsed() < TIMEOUT => {

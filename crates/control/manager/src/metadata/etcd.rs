@@ -1,6 +1,8 @@
 //! The store for a cluster: etcd, through the JSON form of its v3 API.
 //!
-//! Two calls are all that is needed, which does not repay a gRPC stack and `protoc` in every build.
+//! Three calls are all that is needed, which does not repay a gRPC stack and `protoc` in every build.
+
+mod answer;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -10,11 +12,11 @@ use std::time::{Duration, SystemTime};
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use parvol_api::https;
+use parvol_api::{https, names};
 use parvol_tls::Credential;
-use parvol_types::limits::MAX_CONTROL_BYTES;
 use serde_json::{Value, json};
 
+use self::answer::{Effect, Fault, OUT_OF_SPACE, read_answer};
 use super::{Entry, MetadataStore, Op, StoreError, Transaction, prefix_end};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -46,6 +48,7 @@ impl Etcd {
             format!("{scheme}{}", endpoint.trim_end_matches('/'))
         };
         let (endpoints, expiries) = (endpoints.iter().map(url).collect::<Vec<_>>(), Arc::default());
+        names::look_up_hosts(&endpoints);
         if let Some(credential) = credential.cloned() {
             let (endpoints, expiries) = (endpoints.clone(), Arc::downgrade(&expiries));
             thread::spawn(move || watch_certificates(&credential, &endpoints, &expiries));
@@ -60,35 +63,48 @@ impl Etcd {
     }
 
     /// One attempt. A failure moves on to the next endpoint for the next call.
-    fn call(&self, method: &str, body: &Value) -> Result<Value, StoreError> {
+    fn attempt(&self, path: &str, body: &Value) -> Result<Value, Fault> {
         let turn = self.current.load(Ordering::Relaxed);
         let endpoint = &self.endpoints[turn % self.endpoints.len()];
-        let attempt = || -> Result<Value, Box<dyn std::error::Error>> {
-            let request = self.agent.post(format!("{endpoint}/v3/kv/{method}"));
-            let mut response =
-                request.config().timeout_global(Some(TIMEOUT)).build().send(body.to_string())?;
-            let bytes =
-                response.body_mut().with_config().limit(4 * MAX_CONTROL_BYTES as u64).read_to_vec()?;
-            let answer: Value = serde_json::from_slice(&bytes)?;
-            if response.status().is_success() && answer["header"].is_object() {
-                return Ok(answer);
-            }
-            Err(answer["message"].as_str().unwrap_or("its answer is not etcd's").into())
-        };
-        attempt().map_err(|error| {
+        let url = format!("{endpoint}/v3/{path}");
+        names::await_host(&url);
+        let request = self.agent.post(url).config().timeout_global(Some(TIMEOUT)).build();
+        read_answer(request.send(body.to_string())).map_err(|Fault(effect, reason)| {
             self.current.store(turn + 1, Ordering::Relaxed);
-            StoreError::Failed(format!("etcd at {endpoint} failed: {error}"))
+            Fault(effect, format!("etcd at {endpoint} failed: {reason}"))
         })
     }
 
-    /// Reads may be repeated, so they try every endpoint. Gives whether there are more keys.
+    /// Tries each endpoint once, for as long as the call may be repeated.
+    fn call(&self, path: &str, body: &Value, may_repeat: impl Fn(Effect) -> bool) -> Result<Value, Fault> {
+        let mut answer = self.attempt(path, body);
+        for _ in 1..self.endpoints.len() {
+            if answer.as_ref().is_err_and(|fault| may_repeat(fault.0)) {
+                answer = self.attempt(path, body);
+            }
+        }
+        answer
+    }
+
+    /// etcd applies the transaction that takes it past its quota, and answers as if it had refused it. A key that
+    /// the transaction both guards and writes shows which it was, since no two writers give such a key one value.
+    fn settle(&self, transaction: &Transaction, reason: String) -> Result<Option<u64>, StoreError> {
+        let witness = transaction.ops.iter().find_map(|op| {
+            let Op::Put(key, value) = op else { return None };
+            transaction.guards.iter().find(|guard| guard.0 == *key).map(|guard| (key, value, guard.1))
+        });
+        let Some((key, value, before)) = witness else { return Err(StoreError::Failed(reason)) };
+        match self.get(key)? {
+            now if now.as_ref().map_or(0, |now| now.revision) == before => Err(StoreError::Refused(reason)),
+            Some(now) if now.value == *value => Ok(Some(now.revision)),
+            _ => Err(StoreError::Failed(reason)),
+        }
+    }
+
+    /// Gives whether there are more keys.
     fn range(&self, start: &str, end: &str, into: &mut Vec<Entry>) -> Result<bool, StoreError> {
         let body = json!({ "key": self.key(start), "range_end": self.key(end), "limit": PAGE_KEYS });
-        let mut answer = self.call("range", &body);
-        for _ in 1..self.endpoints.len() {
-            answer = answer.or_else(|_| self.call("range", &body));
-        }
-        let answer = answer?;
+        let answer = self.call("kv/range", &body, |_| true).map_err(|fault| StoreError::Failed(fault.1))?;
         for pair in answer["kvs"].as_array().into_iter().flatten() {
             into.push(self.entry(pair).ok_or_else(garbled)?);
         }
@@ -134,6 +150,15 @@ impl MetadataStore for Etcd {
         known.iter().map(|(holder, &at)| (at, holder.clone())).collect()
     }
 
+    fn check_writable(&self) -> Result<(), StoreError> {
+        let status = self.attempt("maintenance/status", &json!({})).unwrap_or_default();
+        let mut alarms = status["errors"].as_array().into_iter().flatten().filter_map(Value::as_str);
+        if alarms.any(|alarm| alarm.contains("NOSPACE")) {
+            return Err(StoreError::Refused(format!("etcd refuses writes: {OUT_OF_SPACE}")));
+        }
+        Ok(())
+    }
+
     fn get(&self, key: &str) -> Result<Option<Entry>, StoreError> {
         let mut entries = Vec::new();
         self.range(key, &format!("{key}\0"), &mut entries)?;
@@ -164,7 +189,12 @@ impl MetadataStore for Etcd {
             "compare": transaction.guards.iter().map(guard).collect::<Value>(),
             "success": transaction.ops.iter().map(step).collect::<Value>(),
         });
-        let answer = self.call("txn", &body)?;
+        let answer = match self.call("kv/txn", &body, |effect| effect == Effect::None) {
+            Ok(answer) => answer,
+            Err(Fault(Effect::None, reason)) => return Err(StoreError::Refused(reason)),
+            Err(Fault(Effect::Ended, reason)) => return self.settle(transaction, reason),
+            Err(Fault(Effect::Unknown, reason)) => return Err(StoreError::Failed(reason)),
+        };
         if answer["succeeded"] != true {
             return Ok(None);
         }

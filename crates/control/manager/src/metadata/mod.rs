@@ -14,12 +14,15 @@ pub use self::etcd::Etcd;
 pub use self::schema::check_version;
 use crate::cluster::format::{CURRENT, OLDEST};
 
-/// The store could not be used. If a transaction was under way, it may or may not take effect.
+/// The store could not be used. Unless it [refused](Self::Refused) a transaction, that may or may not take effect.
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
     /// It could not be opened, reached, read or written. What it holds may be sound.
     #[error("{0}")]
     Failed(String),
+    /// It takes no such change at present. The transaction has had no effect, and never will.
+    #[error("{0}")]
+    Refused(String),
     /// It was read, and what it holds cannot be used.
     #[error("the metadata is damaged ({0}); stop every manager and run `parvol manager recover`")]
     Damaged(String),
@@ -80,7 +83,7 @@ impl Transaction {
         if self.ops.len() > TRANSACTION_OPS + 1
             || self.ops.iter().map(size).sum::<usize>() > TRANSACTION_BYTES
         {
-            return Err(StoreError::Failed("the change is too large for one metadata transaction".into()));
+            return Err(StoreError::Refused("the change is too large for one metadata transaction".into()));
         }
         Ok(())
     }
@@ -98,6 +101,11 @@ pub trait MetadataStore: Send + Sync {
 
     /// Gives the transaction's revision once it is durable, or `None` if a guard failed. Revisions rise.
     fn commit(&self, transaction: &Transaction) -> Result<Option<u64>, StoreError>;
+
+    /// Fails if the store is known to refuse every change. It writes nothing to find out.
+    fn check_writable(&self) -> Result<(), StoreError> {
+        Ok(())
+    }
 
     /// When each certificate that the store depends on expires, and whose it is. This does not block.
     fn expiries(&self) -> Vec<(SystemTime, String)> {

@@ -30,7 +30,7 @@ impl Scan {
         let Self(head, entries) = self;
         let changes = entries.iter().map(schema::decode).collect::<Result<_, _>>()?;
         let mut stored = Stored::empty(cluster, 0, head.as_ref().map_or(0, |head| head.revision));
-        entries.iter().for_each(|entry| stored.put(&entry.key, &entry.value));
+        entries.iter().for_each(|entry| _ = stored.set(&entry.key, Some(checksum(&entry.value))));
         let expected = match &head {
             Some(head) => schema::decode(head)?,
             None => Head { cluster, revision: 0, digest: 0 },
@@ -52,19 +52,25 @@ impl Stored {
         self.head.revision
     }
 
-    /// Stores one decision, if `manager_lock` and the head are unchanged, and gives its revision. After any other
-    /// result this no longer describes the store.
+    /// Stores one decision, if `manager_lock` and the head are unchanged, and gives its revision. After
+    /// [`StoreError::Refused`] this is as it was, and after any other result it no longer describes the store.
     pub fn commit(
         &mut self,
         store: &dyn MetadataStore,
         manager_lock: (String, u64),
         changes: &[Change],
     ) -> Result<Option<u64>, StoreError> {
-        let mut ops = self.stage(changes);
+        let (mut ops, head) = (schema::ops(changes), self.head.clone());
+        let replaced = self.apply(&ops);
         self.head.revision += 1;
         ops.push(schema::put(HEAD.into(), &self.head));
         let guards = vec![manager_lock, (HEAD.into(), self.guard)];
-        let Some(guard) = store.commit(&Transaction { guards, ops })? else { return Ok(None) };
+        let committed = store.commit(&Transaction { guards, ops });
+        if let Err(StoreError::Refused(_)) = committed {
+            replaced.into_iter().rev().for_each(|(key, checksum)| _ = self.set(&key, checksum));
+            self.head = head;
+        }
+        let Some(guard) = committed? else { return Ok(None) };
         self.guard = guard;
         Ok(Some(self.head.revision))
     }
@@ -72,26 +78,40 @@ impl Stored {
     /// Counts changes as stored, and gives the steps that store them. The head follows with the next commit.
     pub fn stage(&mut self, changes: &[Change]) -> Vec<Op> {
         let ops = schema::ops(changes);
-        for op in &ops {
-            match op {
-                Op::Put(key, value) => self.put(key, value),
-                Op::Clear(prefix) => self.clear(prefix),
-            }
-        }
+        self.apply(&ops);
         ops
     }
 
-    fn put(&mut self, key: &str, value: &[u8]) {
-        // Not the record's own CRC: that is linear, so equal changes to two records would cancel out.
-        let hash = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, value);
-        let checksum = u64::from_le_bytes(*hash.as_ref().first_chunk().expect("a hash has 32 bytes"));
-        self.head.digest ^= checksum ^ self.checksums.insert(key.to_owned(), checksum).unwrap_or(0);
+    /// Gives each key that it has changed, with its checksum before.
+    fn apply(&mut self, ops: &[Op]) -> Vec<(String, Option<u64>)> {
+        let mut replaced = Vec::new();
+        for op in ops {
+            match op {
+                Op::Put(key, value) => replaced.push((key.clone(), self.set(key, Some(checksum(value))))),
+                Op::Clear(prefix) => {
+                    let under = self.checksums.range(prefix.clone()..super::prefix_end(prefix));
+                    for key in Vec::from_iter(under.map(|(key, _)| key.clone())) {
+                        replaced.push((key.clone(), self.set(&key, None)));
+                    }
+                }
+            }
+        }
+        replaced
     }
 
-    fn clear(&mut self, prefix: &str) {
-        let under = self.checksums.range(prefix.to_owned()..super::prefix_end(prefix));
-        for key in under.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
-            self.head.digest ^= self.checksums.remove(&key).expect("it was just listed");
-        }
+    /// Gives the checksum that it replaces. A key that is absent has none.
+    fn set(&mut self, key: &str, checksum: Option<u64>) -> Option<u64> {
+        let before = match checksum {
+            Some(checksum) => self.checksums.insert(key.to_owned(), checksum),
+            None => self.checksums.remove(key),
+        };
+        self.head.digest ^= checksum.unwrap_or(0) ^ before.unwrap_or(0);
+        before
     }
+}
+
+/// Not the record's own CRC: that is linear, so equal changes to two records would cancel out.
+fn checksum(value: &[u8]) -> u64 {
+    let hash = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, value);
+    u64::from_le_bytes(*hash.as_ref().first_chunk().expect("a hash has 32 bytes"))
 }

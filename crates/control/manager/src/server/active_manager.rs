@@ -226,6 +226,9 @@ impl ActiveManager {
     }
 
     fn or_end<T>(&self, result: Result<Option<T>, StoreError>) -> Result<T, Denial> {
+        if let Err(StoreError::Refused(reason)) = result {
+            return Err(Denial::Unavailable(format!("nothing was changed, because {reason}")));
+        }
         let result = result.map_err(|error| Denial::Unavailable(error.to_string()));
         result.and_then(|held| held.ok_or_else(deposed)).inspect_err(|denial| {
             tracing::warn!("giving up the seat: {denial}");

@@ -52,7 +52,7 @@ struct Manager {
     holders: Arc<holders::Holders>,
     /// Its tenure, or why it has none.
     state: Mutex<Result<Arc<ActiveManager>, Denial>>,
-    /// Why its last look at the seat failed, if it did.
+    /// The problem, if it last found its metadata out of reach or refusing changes.
     cut_off: Mutex<Option<String>>,
     stopping: AtomicBool,
 }
@@ -167,7 +167,14 @@ impl Manager {
 
     fn may_hold(&self, manager_lock: ManagerLock) -> bool {
         let held = manager_lock.defend(&*self.store);
-        *lock(&self.cut_off) = held.as_ref().err().map(StoreError::to_string);
+        let problem = |verb, error: &StoreError| {
+            format!("This manager cannot {verb} its metadata, so nothing is attached or repaired: {error}.")
+        };
+        let cut_off = match &held {
+            Ok(_) => self.store.check_writable().err().map(|error| problem("change", &error)),
+            Err(error) => Some(problem("reach", error)),
+        };
+        *lock(&self.cut_off) = cut_off;
         held.unwrap_or(true)
     }
 

@@ -74,3 +74,20 @@ fn a_caller_waits_for_its_own_manager_beside_one_of_another_cluster() {
     ));
     assert!(relay.damage.lock().unwrap().is_none());
 }
+
+#[test]
+fn a_proxy_whose_manager_is_down_is_not_taken_for_another_version() {
+    let (listener, proxy) = listen();
+    thread::spawn(move || {
+        for mut caller in listener.incoming().flatten().map(BufReader::new) {
+            while read_message(&mut caller).is_some() {
+                caller
+                    .get_mut()
+                    .write_all(b"HTTP/1.1 502 Bad Gateway\r\ncontent-length: 6\r\n\r\n<html>")
+                    .ok();
+            }
+        }
+    });
+    let error = parvol_api::remote::Managers::new(vec![proxy]).status().unwrap_err();
+    assert!(matches!(&error, CallError::Unreachable(why) if why.contains("502")), "{error}");
+}

@@ -51,6 +51,8 @@ pub struct Script {
     pub term: Term,
     pub untrusted_replicas: BTreeSet<NodeId>,
     pub paused: BTreeSet<NodeId>,
+    /// Whether the nodes close each new connection, as when the owner's grant has expired.
+    pub refuses_connections: bool,
     /// Every request that has arrived.
     pub log: Vec<Arrival>,
     rule: Rule,
@@ -69,6 +71,7 @@ impl Script {
             term: Term(1),
             untrusted_replicas: BTreeSet::new(),
             paused: BTreeSet::new(),
+            refuses_connections: false,
             log: Vec::new(),
             rule: Box::new(|_, _| None),
             nets: BTreeMap::new(),
@@ -135,6 +138,10 @@ impl Script {
         let Some(net) = self.nets.get_mut(&node) else { return };
         while let Some(event) = net.poll() {
             let NetEvent::Received(conn) = event else { continue };
+            if self.refuses_connections && !self.greeted.contains(&conn) {
+                net.close(conn);
+                continue;
+            }
             if !self.greeted.contains(&conn) && wire::receive_hello(net, conn).unwrap().is_none() {
                 continue;
             }

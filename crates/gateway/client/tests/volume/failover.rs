@@ -182,3 +182,21 @@ fn an_answer_that_does_not_fit_is_never_passed_on() {
     assert_eq!(rig.ask(read(0, 16384)), data(16384, 0));
     assert_eq!(rig.count(|it| matches!(it.ask, RequestBody::Read { .. })), 4);
 }
+
+#[test]
+fn open_connections_carry_every_size_while_new_ones_are_refused() {
+    let mut rig = Rig::new(1, 1, None);
+    let write_each_size = |rig: &mut Rig| {
+        rig.script.log.clear();
+        for (fill, len) in (1..).zip([512, 64 << 10, 4 * MIB]) {
+            assert_eq!(rig.ask(write(0, len, fill)), DONE);
+            assert_eq!(rig.ask(read(0, len)), data(len, fill));
+        }
+        rig.pass(millis(2000));
+        BTreeSet::from_iter(rig.script.log.iter().map(|arrival| arrival.conn)).len()
+    };
+    rig.script.refuses_connections = true;
+    (0..3).for_each(|_| assert_eq!(write_each_size(&mut rig), 1));
+    rig.script.refuses_connections = false;
+    assert!(write_each_size(&mut rig) > 1, "the sizes have their own connections again");
+}

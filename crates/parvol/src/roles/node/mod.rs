@@ -35,7 +35,7 @@ pub use self::format::format;
 use self::handle::NodeHandle;
 use self::plan::NodePlan;
 pub use self::server::{has_ended, run};
-use crate::security;
+use crate::{address, security};
 
 /// Why a node whose disk is sound has stopped serving.
 enum End {
@@ -47,6 +47,10 @@ enum End {
 /// Runs one disk on this thread, until it fails or is asked to stop.
 fn run_node(handle: &NodeHandle, requests: Receiver<Request>) -> Result<()> {
     let plan @ NodePlan { disk: config, location, managers, .. } = &handle.plan;
+    let go_on = || !handle.is_stopping();
+    if !address::wait_for(config.listen, go_on) {
+        return Ok(());
+    }
     let mut reactor = Reactor::with_waker(handle.waker()).context("cannot start the event loop")?;
     let (_lock, mut node, label) = start::open(plan, &mut reactor)?;
     // However this ends, the sockets close before the node is dropped, which waits for its disk.
@@ -57,7 +61,6 @@ fn run_node(handle: &NodeHandle, requests: Receiver<Request>) -> Result<()> {
     if handle.is_stopping() {
         return Ok(());
     }
-    let go_on = || !handle.is_stopping();
     let incarnation = Incarnation(rand::random());
     start::check_not_refused(&mut node, plan.replace)?;
     let listening = reactor.net().listen_tcp(config.listen);

@@ -82,6 +82,14 @@ impl Space {
         store.room_bytes().saturating_sub(self.write_floor_bytes(store))
     }
 
+    /// What that would be if the capacity were only as much as the file system has room for.
+    pub fn expected_writable_bytes(&self, store: &Store) -> u64 {
+        let attainable_bytes = store.attainable_bytes();
+        let reserve_bytes = self.reserve_bytes(store).min(reserve_bytes(attainable_bytes));
+        let unattainable_bytes = store.capacity_bytes() - attainable_bytes;
+        store.room_bytes().saturating_sub(unattainable_bytes + reserve_bytes + headroom_of(attainable_bytes))
+    }
+
     /// Whether writes or resyncs are being refused.
     pub fn is_full(&self, store: &Store, now: Time) -> bool {
         self.has_lately_refused(now) || self.writable_bytes(store) < space_for_entry(SECTOR_BYTES)
@@ -212,7 +220,11 @@ pub(crate) fn has_room_for_replica(store: &Store) -> bool {
 }
 
 fn headroom_bytes(store: &Store) -> u64 {
-    (store.capacity_bytes() / HEADROOM_DIVISOR).min(HEADROOM_BYTES)
+    headroom_of(store.capacity_bytes())
+}
+
+fn headroom_of(capacity_bytes: u64) -> u64 {
+    (capacity_bytes / HEADROOM_DIVISOR).min(HEADROOM_BYTES)
 }
 
 /// The room for a [`Demand::Headroom`]. It is not set aside for anyone, so leaders that use it at the

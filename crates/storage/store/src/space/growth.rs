@@ -54,6 +54,9 @@ pub struct Growth {
     asked_at: Time,
     /// When to ask again whether the file system has room to spare.
     spread_at: Time,
+    /// The file's size together with its file system's free space, and when to read that again.
+    attainable: u64,
+    measure_at: Time,
 }
 
 impl Growth {
@@ -70,6 +73,8 @@ impl Growth {
             starved: false,
             asked_at: Time::default(),
             spread_at: Time::default(),
+            attainable: u64::MAX,
+            measure_at: Time::default(),
         }
     }
 
@@ -84,6 +89,11 @@ impl Growth {
     /// How large the file can get, as far as is known.
     pub fn limit_blocks(&self, space: &Space) -> u64 {
         if self.starved { space.total() } else { self.capacity.max(space.total()) }
+    }
+
+    /// The same, if its file system gains no free space. That is a forecast: only a refusal limits the store.
+    pub fn attainable_blocks(&self, space: &Space) -> u64 {
+        self.attainable.clamp(space.total(), self.limit_blocks(space))
     }
 
     /// Whether it counts on growth although its file system shows no room for one more segment.
@@ -115,6 +125,10 @@ impl Growth {
         self.lately_refused.take_if(|(blocks, when)| *blocks <= room || now - *when >= MEMORY);
         if self.in_flight.is_some() {
             return;
+        }
+        if space.total() < self.capacity && self.measure_at <= now {
+            self.attainable = space.total() + device.disk.available_bytes() / BLOCK_BYTES;
+            self.measure_at = now + REST;
         }
         let resting = self.starved && now - self.asked_at < REST;
         let shortfall = if resting { 0 } else { self.shortfall(room, wanted, space, &device.disk, now) };

@@ -130,10 +130,8 @@ fn describe(manager: &Manager, active_manager: &ActiveManager) -> Status {
     let (now, backlog, mut status) =
         active_manager.read(|cluster, now| (now, cluster.backlog(now), cluster.status(now, dashboard)));
     lock(&active_manager.watch.monitor).annotate(now, backlog, &mut status);
-    if let Some(error) = &*lock(&manager.cut_off) {
+    if let Some(problem) = lock(&manager.cut_off).clone() {
         status.health = status.health.max(Health::Degraded);
-        let problem =
-            format!("This manager cannot reach its metadata, so nothing is attached or repaired: {error}.");
         status.problems.insert(0, problem);
     }
     status.problems.extend(expiry_warning(manager));

@@ -1,0 +1,63 @@
+//! An etcd that runs, and says no.
+
+use std::fs;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, Etcd, Process, Signal, qemu_io, wait_until};
+
+fn post(etcd: &Etcd, path: &str, body: &Value) -> Option<Value> {
+    let request = ureq::post(format!("{}/v3/{path}", etcd.urls())).config().proxy(None).build();
+    serde_json::from_slice(&request.send(body.to_string()).ok()?.body_mut().read_to_vec().ok()?).ok()
+}
+
+#[test]
+fn at_its_quota_status_says_so_and_changes_are_refused_until_there_is_room() {
+    let mut etcd = Etcd::start_with_flags(&["--quota-backend-bytes=4000000"]);
+    let mut cluster = Cluster::start(&format!("--etcd {}", etcd.urls()));
+    cluster.run("volume create db --size 64M");
+    let disk = cluster.attach("db", "");
+    let ballast = json!({ "key": "b3RoZXI=", "value": BASE64_STANDARD.encode([0; 500_000]) });
+    wait_until("etcd is full", || post(&etcd, "kv/put", &ballast).is_none());
+    let says_so = |status: &Value| {
+        status["health"] == "degraded" && status["problems"].to_string().contains("reached its quota")
+    };
+    cluster.wait_for_status("status says so", says_so);
+
+    for change in ["volume create other --size 64M", "volume delete db --force --yes"] {
+        let complaint = cluster.fail(change);
+        assert!(complaint.contains("nothing was changed") && complaint.contains("quota"), "{complaint}");
+        assert!(says_so(&cluster.json("status")));
+    }
+    qemu_io(&disk.uri, &["write 0 4k"]);
+
+    etcd.kill(0);
+    etcd.flags.clear();
+    etcd.restart(0);
+    wait_until("its alarm is off", || {
+        let Some(found) = post(&etcd, "maintenance/alarm", &json!({})) else { return false };
+        let member = &found["alarms"][0]["memberID"];
+        let disarm = json!({ "action": "DEACTIVATE", "alarm": "NOSPACE", "memberID": member });
+        post(&etcd, "maintenance/alarm", &disarm).is_some()
+    });
+    cluster.wait_healthy();
+    cluster.run("volume create later --size 64M");
+    // A manager that starts checks the digest of all the records, which the refusals must have left alone.
+    cluster.signal("manager", Signal::KILL);
+    cluster.restart("manager");
+    cluster.wait_healthy();
+    assert_eq!(cluster.json("volume list").as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn without_its_json_gateway_the_manager_names_the_setting() {
+    let etcd = Etcd::start_with_flags(&["--enable-grpc-gateway=false"]);
+    let cluster = Cluster::start("");
+    let config = cluster.path("other.toml");
+    let port = crate::harness::free_port();
+    fs::write(&config, format!("listen = '127.0.0.1:{port}'\netcd = ['{}']", etcd.urls())).unwrap();
+    let mut command = cluster.command(&format!("manager run --config {}", config.display()));
+    let mut manager = Process::spawn(&mut command, cluster.path("other.log"));
+    manager.await_that("it names the setting", |it| it.log().contains("enable-grpc-gateway")).unwrap();
+}
