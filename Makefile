@@ -22,10 +22,18 @@ run: ## A local cluster of three nodes with a volume attached, until Ctrl-C
 	$(RELEASE)
 	exec target/release/parvol dev --dir target/demo --attach demo
 
-##@ Test it
-.PHONY: test check lint crates short-faults need-test-tools
+##@ Install it
+.PHONY: package
 
-test: lint crates short-faults ## Everything: the last three below
+package: ## A Debian package, in target/package/
+	$(RELEASE)
+	rm -rf target/package
+	scripts/package target/release/parvol target/package
+
+##@ Test it
+.PHONY: test check lint crates short-faults try-install need-test-tools
+
+test: lint crates short-faults try-install ## Everything: the last four below
 
 check: lint need-test-tools ## For each commit: lint, and all but the longest tests           ARGS="a_test_name"
 	cargo nextest run $(TESTED) --profile check $(ARGS)
@@ -44,11 +52,15 @@ short-faults: ## The brief part of `make faults`
 	cargo test $(TESTED) --no-run --quiet
 	target/debug/parvol-faults run --short
 
+try-install: ## `cargo install --git`, from a repository made of this tree
+	scripts/need git
+	scripts/try-cargo-install
+
 need-test-tools:
 	scripts/need-nextest
 	scripts/need-s3
-	scripts/need curl etcd-server fio libnbd-bin python3-libnbd qemu-utils xz-utils
-	scripts/need binutils bsdutils busybox-static e2fsprogs mount qemu-system-x86
+	scripts/need curl etcd-server fio libnbd-bin openssl python3-libnbd qemu-utils xz-utils
+	scripts/need binutils bsdutils busybox-static dpkg-dev e2fsprogs mount qemu-system-x86
 	scripts/need btrfs-progs fdisk iproute2 util-linux xfsprogs
 	scripts/need chromium chromium-driver python3-jsonschema
 	scripts/unpack prometheus prometheus
@@ -121,6 +133,6 @@ need-databases:
 	$(RELEASE) --package parvol-databases
 
 # Rust links with the C compiler, and the TLS library has parts in C.
-run lint need-test-tools short-faults faults audit soak prove bench failover scale need-databases: need-compiler
+run package try-install lint need-test-tools short-faults faults audit soak prove bench failover scale need-databases: need-compiler
 need-compiler:
 	scripts/need gcc libc6-dev

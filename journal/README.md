@@ -5,6 +5,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 
 ## The code
 - [names-and-layout.md](names-and-layout.md): standard terms in place of private ones, and the old names that older pages use.
+- [debian-package.md](debian-package.md): the package starts and stops nothing, and a disk is given to it by its serial number.
 - [running-tests.md](running-tests.md): one build, a process for each test, and clusters in memory.
 
 ## The protocol
@@ -270,6 +271,18 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [282](bugs/282-replicas-differ-after-a-mistaken-trust.md): Replicas differed for good after the operator had trusted an old disk.
 - [283](bugs/283-clone-that-had-run-before.md): A vouched clone kept its vote if it had run twice before.
 - [268](bugs/268-restored-leader-ignores-its-follower.md): A restored leader ignored the follower that held what it had forgotten.
+- [320](bugs/320-silent-name-server.md): One silent name server took away the whole control plane.
+- [321](bugs/321-new-connection-takes-the-old.md): A refused new connection closed the working ones.
+- [322](bugs/322-address-comes-late.md): A role whose address came late at boot stayed down.
+- [323](bugs/323-etcd-at-its-quota.md): With etcd at its quota there was no warning, and then no status.
+- [324](bugs/324-capacity-beyond-the-file-system.md): A node believed its capacity over its file system.
+- [325](bugs/325-device-lock-holds-up-udev.md): A node on a block device hung `udevadm settle`.
+- [326](bugs/326-body-before-status.md): An error page was parsed as an answer.
+- [327](bugs/327-unescaped-uri.md): The printed NBD URI was not escaped.
+- [328](bugs/328-size-spellings.md): Common spellings of a size were refused.
+- [329](bugs/329-key-usage.md): QEMU 7.2.18 refused our certificates.
+- [330](bugs/330-second-starttls.md): A second STARTTLS got the wrong error.
+- [332](bugs/332-expired-nodes-open-no-channel.md): Nodes whose credentials have expired do not use the connections that they have.
 - [250](bugs/250-scrub-starts-over.md): A node that restarted every few days never scrubbed its last chunks.
 - [139](bugs/139-metrics-after-a-pause.md): Just after a pause, a node's metrics said that it could vote.
 - [152](bugs/152-vouched-pair-waits-for-a-hung-voter.md): A vouched pair waited for the entries of a voter whose reads hang.

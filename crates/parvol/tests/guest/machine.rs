@@ -19,7 +19,7 @@ pub struct Guest {
 impl Guest {
     /// `disk` is an NBD URI, which becomes `/dev/vda`.
     pub fn boot(cluster: &Cluster, disk: Option<&str>) -> Self {
-        Self::start(cluster, disk.map(|uri| format!("file={uri},cache=none")), "-m 512")
+        Self::start(cluster, disk.map(|uri| format!("file={uri},cache=none")), "-m 512", &[])
     }
 
     /// Boots a Debian system with systemd, PostgreSQL, MariaDB and parvol's units. No database is running.
@@ -29,10 +29,15 @@ impl Guest {
 
     /// Guests with the same id are boots of one host, although nothing stays on its own disk.
     pub fn boot_systemd_as(cluster: &Cluster, machine_id: u128) -> Self {
+        Self::boot_systemd_with(cluster, machine_id, &[])
+    }
+
+    /// The same with further disks, each a serial number and a file.
+    pub fn boot_systemd_with(cluster: &Cluster, machine_id: u128, disks: &[(&str, &Path)]) -> Self {
         let image = Path::new(HERE).join("../../target/debian/systemd.img");
         let image = image.canonicalize().expect("`make test` makes the guest's image");
         let drive = format!("file={},snapshot=on", image.display());
-        let mut guest = Self::start(cluster, Some(drive), "-m 1536 -smp 2");
+        let mut guest = Self::start(cluster, Some(drive), "-m 1536 -smp 2", disks);
         guest.run(&format!("exec sh /start-systemd {machine_id:032x}"));
         guest
     }
@@ -43,7 +48,7 @@ impl Guest {
         wait_until("its power is off", || !self.qemu.is_running());
     }
 
-    fn start(cluster: &Cluster, drive: Option<String>, size: &str) -> Self {
+    fn start(cluster: &Cluster, drive: Option<String>, size: &str, disks: &[(&str, &Path)]) -> Self {
         let packages = Path::new(HERE).join("../../target/debian/guest");
         let packages = packages.canonicalize().expect("`make test` unpacks the guest's kernel");
         let mut boot = fs::read_dir(packages.join("boot")).unwrap().map(|entry| entry.unwrap().path());
@@ -66,6 +71,11 @@ impl Guest {
         qemu.arg("-kernel").arg(kernel).arg("-initrd").arg(initramfs);
         if let Some(drive) = drive {
             qemu.args(["-drive", &format!("{drive},format=raw,if=virtio")]);
+        }
+        // In late slots, so that the first drive stays /dev/vda.
+        for (slot, (serial, file)) in (0x10..).zip(disks) {
+            qemu.args(["-drive", &format!("file={},format=raw,if=none,id={serial}", file.display())]);
+            qemu.args(["-device", &format!("virtio-blk-pci,drive={serial},serial={serial},addr={slot:x}")]);
         }
         let mut qemu = Process::spawn(&mut qemu, cluster.path("qemu.log"));
         let mut serial = None;

@@ -5,6 +5,7 @@
 #[path = "../harness/mod.rs"]
 mod harness;
 mod machine;
+mod package;
 mod postgresql;
 mod units;
 
