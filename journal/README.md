@@ -51,6 +51,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 
 ## Copies of a volume
 - [backup-format.md](backup-format.md): packs and an index for each GiB, and how deleting is safe beside a running backup without locks or clocks.
+- [filling-a-volume.md](filling-a-volume.md): one resumable way to fill a new volume, and how a salvage reads a replica that has no majority.
 
 ## Speed
 - [baseline.md](baseline.md): the commit that later work is measured against.

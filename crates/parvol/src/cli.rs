@@ -331,6 +331,18 @@ pub enum VolumeCommand {
         /// The volume
         name: String,
     },
+    /// Copy a volume that has lost majorities into a new one, from whichever replicas are left
+    ///
+    /// It lists the ranges that may lack acknowledged writes, and leaves the volume as it is. Repeat it to resume.
+    Salvage {
+        /// The volume
+        name: String,
+        /// The name of the copy
+        new: String,
+        /// Do not ask first; without a terminal, nothing is copied unless this is given
+        #[arg(long, short)]
+        yes: bool,
+    },
     /// Fence an owner that has died, and leave the volume with none
     Detach {
         /// The volume

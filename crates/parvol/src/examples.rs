@@ -41,6 +41,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("volume resize", &["parvol volume resize db --size 3T", "parvol volume resize db --size +500G"]),
     ("volume set", &["parvol volume set db --iops 20000 --bandwidth 200M", "parvol volume set db --iops 0"]),
     ("volume verify", &["parvol volume verify db"]),
+    ("volume salvage", &["parvol volume salvage db db-salvaged --yes"]),
     ("volume detach", &["parvol volume detach db"]),
     ("volume delete", &["parvol volume delete db", "parvol volume delete db --force --yes"]),
     (

@@ -60,6 +60,7 @@ fn run(cli: &Cli) -> Result<()> {
             VolumeCommand::Show { name } => admin()?.show(name),
             VolumeCommand::Resize { name, size } => admin()?.resize(name, *size),
             VolumeCommand::Set { name, iops, bandwidth } => admin()?.set_limits(name, *iops, *bandwidth),
+            VolumeCommand::Salvage { name, new, yes } => admin()?.salvage(name, new, *yes),
             VolumeCommand::Detach { name, force } => admin()?.detach(name, *force),
             VolumeCommand::Delete { name, force, yes } => admin()?.delete(name, *force, *yes),
         },

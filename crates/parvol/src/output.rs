@@ -1,9 +1,9 @@
 //! What commands print: text for people, or JSON for programs.
 
-use std::io::{self, Write};
+use std::io::{self, IsTerminal, Write};
 use std::time::{Duration, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use comfy_table::{Table, presets};
 use serde::Serialize;
 
@@ -60,4 +60,16 @@ pub fn with_sentences(text: String, sentences: impl IntoIterator<Item = String>)
 /// The JSON of a command that usually has one subject: a list only if it has several.
 pub fn one_or_list(reports: Vec<serde_json::Value>) -> serde_json::Value {
     <[_; 1]>::try_from(reports).map_or_else(Into::into, |[only]| only)
+}
+
+/// Asks whether to do something, such as "delete db". `refusal` says what has then not happened.
+pub fn confirm(refusal: &str, action: &str) -> Result<()> {
+    ensure!(
+        io::stdin().is_terminal() && io::stderr().is_terminal(),
+        "{refusal}, since there is no terminal to ask at; add --yes to {action}"
+    );
+    eprint!("{}{}? [y/N] ", action[..1].to_uppercase(), &action[1..]);
+    let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
+    ensure!(matches!(answer.trim(), "y" | "Y" | "yes"), "{refusal}");
+    Ok(())
 }

@@ -12,6 +12,7 @@ pub mod meters;
 pub mod ownership;
 mod range;
 pub mod request;
+pub mod salvage;
 pub mod set_back;
 pub mod text;
 mod time;

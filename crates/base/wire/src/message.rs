@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use parvol_types::freshness::{Freshness, Tick};
 use parvol_types::limits::{DISPLACED_TRUST_IDS, HELLO_TRUST_IDS};
 use parvol_types::request::{Applied, Command, Outcome, RequestError};
+use parvol_types::salvage::{Holdings, Patch, SalvageRequest};
 use parvol_types::set_back::Testimony;
 use parvol_types::vouch::{ChunkStatus, Expected, Identity, Vouch};
 use parvol_types::{
@@ -123,6 +124,8 @@ pub enum RequestBody {
     /// The owner's word that some replicas may elect without the others. Each of them answers at once, by
     /// [`ResponseBody::Identity`].
     Vouch(Box<Vouch>),
+    /// Any replica answers this from its own data, which may be old.
+    Salvage(SalvageRequest),
     /// A question about a snapshot, which needs no epoch. It may be answered by [`ResponseBody::NoSuchSnapshot`].
     Snapshot(SnapshotId, SnapshotQuery),
 }
@@ -151,7 +154,12 @@ impl RequestBody {
             | Self::Extents { epoch, .. } => Some(epoch),
             Self::Command(ref command) => Some(command.epoch),
             Self::Vouch(ref vouch) => Some(vouch.epoch),
-            Self::Digest { .. } | Self::Snapshot(..) | Self::Ping | Self::Lead | Self::Identify => None,
+            Self::Digest { .. }
+            | Self::Snapshot(..)
+            | Self::Salvage(_)
+            | Self::Ping
+            | Self::Lead
+            | Self::Identify => None,
         }
     }
 }
@@ -208,6 +216,12 @@ pub enum ResponseBody {
         /// The first written offset at or after the range's end.
         next_written: Option<u64>,
     },
+    /// What a replica holds, for a salvage.
+    Holdings(Box<Holdings>),
+    /// Some of its patches, in order. Fewer than `MAX_PATCHES` are the last.
+    Patches(Vec<Patch>),
+    /// The first parts of a salvage's read that are damaged.
+    Damaged(Vec<Range>),
     /// Answers a ping.
     Pong,
     /// The chunk serves this owner.

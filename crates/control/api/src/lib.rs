@@ -5,6 +5,7 @@
 mod audit;
 pub mod checksum;
 mod credentials;
+mod fill;
 mod health;
 pub mod https;
 pub mod names;
@@ -24,12 +25,13 @@ use parvol_types::control::{IoLimits, Layout, NodeCounters, NodeReport};
 use parvol_types::limits::{DEFAULT_CHUNK_BYTES, MAX_NAME_BYTES};
 use parvol_types::set_back::Cookie;
 use parvol_types::text::escape;
-use parvol_types::{ChunkId, ClusterId, Epoch, Incarnation, NodeId, ReplicaId, VolumeId};
+use parvol_types::{ChunkId, ClusterId, Epoch, Incarnation, NodeId, ReplicaId, Term, VolumeId};
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 pub use self::audit::{AuditEvent, AuditQuery};
 pub use self::credentials::{CredentialState, CredentialView, Revoke, Revoked};
+pub use self::fill::{BeginFill, FillProgress, FillView};
 pub use self::health::{GatewayState, Health, Obstacle};
 pub use self::overview::{Event, GatewayReport, NodeRow, Overview, Rate, Repair, Sample, Tone, VolumeRow};
 pub use self::preconditions::{NodeSeen, VolumeIdentity, VolumeSeen};
@@ -460,6 +462,8 @@ pub struct VolumeSummary {
     pub epoch: Epoch,
     /// Its owner, if it is attached.
     pub owner: Option<String>,
+    /// Present until the command that fills it has finished. Nothing else can attach it meanwhile.
+    pub fill: Option<FillView>,
     /// What its owner says of its I/O, if it is attached.
     pub gateway: Option<GatewayState>,
     /// The worst of its chunks' health and its gateway's.
@@ -501,6 +505,9 @@ pub struct ChunkView {
     pub leaving: Vec<NodeId>,
     /// The replicas that vote. While one is being replaced and no leader reports, all that may.
     pub voters: Vec<ReplicaId>,
+    /// The term of the last vouch of any owner. No answer from a lower term counts.
+    #[schema(value_type = u64)]
+    pub floor: Term,
 }
 
 /// The body of every answer that is not a success.

@@ -40,6 +40,18 @@ pub enum Rejection {
     ChunkUnknown(u32),
     #[error("a volume named {0} exists already; choose another name")]
     NameTaken(String),
+    #[error(
+        "volume {volume} is not yet filled from {origin}; let that command finish, repeat it if it was interrupted, \
+         or delete the volume"
+    )]
+    Unfilled { volume: String, origin: String },
+    #[error("another command has taken over filling volume {0}")]
+    FillTakenOver(String),
+    #[error(
+        "volume {0} has had an owner that the metadata lacks, so it is unknown whether it was ever filled; delete \
+         it, or first copy it with `parvol volume salvage`"
+    )]
+    FillUnknown(String),
     #[error("a request with this token made a volume that has since been deleted; send a new token")]
     TokenUsed,
     #[error("this token was used by a request with other contents, so nothing was changed; send a new token")]

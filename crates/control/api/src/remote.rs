@@ -17,11 +17,11 @@ use serde::de::DeserializeOwned;
 use ureq::http::{HeaderMap, Method, Request, Response, StatusCode, header};
 
 use crate::{
-    AdminState, Attach, Attachment, AuditEvent, AuditQuery, CUT_OFF, Create, CredentialView, Edition,
-    Failure, GatewayReport, Heartbeat, HeartbeatReply, LONG_POLL, Location, NodeView, Overview, Owner,
-    Rejection, Release, Reserve, Resize, Revoke, Revoked, SetLimits, Status, StopCheck, VERSION,
-    VERSION_HEADER, VolumeIdentity, VolumeSummary, VolumeView, WatchCursor, check_name, checksum, https,
-    names, other_version,
+    AdminState, Attach, Attachment, AuditEvent, AuditQuery, BeginFill, CUT_OFF, Create, CredentialView,
+    Edition, Failure, FillProgress, GatewayReport, Heartbeat, HeartbeatReply, LONG_POLL, Location, NodeView,
+    Overview, Owner, Rejection, Release, Reserve, Resize, Revoke, Revoked, SetLimits, Status, StopCheck,
+    VERSION, VERSION_HEADER, VolumeIdentity, VolumeSummary, VolumeView, WatchCursor, check_name, checksum,
+    https, names, other_version,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -164,6 +164,16 @@ impl Managers {
     /// Makes a volume.
     pub fn create(&self, request: &Create) -> Result<VolumeView, CallError> {
         self.post("volumes", request)
+    }
+
+    /// Makes a volume that is to be filled, or resumes filling one.
+    pub fn begin_fill(&self, request: &BeginFill) -> Result<VolumeIdentity, CallError> {
+        self.post("fills", request)
+    }
+
+    /// Says how far a fill has come, or ends it.
+    pub fn note_fill(&self, volume: VolumeId, progress: FillProgress) -> Result<(), CallError> {
+        self.post(&format!("fills/{volume}"), &progress)
     }
 
     /// Grows a volume.

@@ -1,6 +1,6 @@
 //! The volume library: routing, overlap order, retries, cross-chunk writes and fencing.
 //!
-//! [`Volume`] is one attachment, and [`Verifier`] compares replicas. Both are state machines over a
+//! [`Volume`] is one attachment, [`Verifier`] compares replicas, and [`ReplicaCalls`] asks single ones. All are state machines over a
 //! [`parvol_wire::Transport`] that are told the time.
 //!
 //! A write's path, from the top:
@@ -34,6 +34,7 @@ mod layout;
 mod links;
 mod manager_session;
 mod overlap;
+mod replica_calls;
 mod request;
 mod router;
 mod session;
@@ -47,6 +48,7 @@ pub use command_record::COMMAND_RECORD_BYTES;
 pub use layout::LayoutError;
 #[cfg(feature = "planted-faults")]
 pub use planted::Fault;
+pub use replica_calls::{CallResult, ReplicaCalls};
 pub use request::{Completion, Failure, Reply, Request, RequestId};
 pub use verify::{Finding, Progress, Verifier};
 pub use volume::{Options, State, Volume};

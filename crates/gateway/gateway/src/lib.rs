@@ -9,6 +9,7 @@
 //! | `event_loop` | runs the data path on real sockets, between the messages of the other threads |
 //! | `data_path` | [`DataPath`]: a volume and its front end as one state machine, which is told the time |
 //! | [`kernel`] | the front end of a mount, whose unanswered requests outlive the gateway |
+//! | `blocking` | [`BlockingVolume`]: an attachment that the program calls itself |
 //! | `blank_check` | finds out whether the volume may be formatted |
 //! | `layout_watcher` | the thread that follows the layout and the owner, and renews the credential |
 //! | `manager_session` | the thread that has the managers confirm the epoch, for the takeover and for vouching |
@@ -17,6 +18,7 @@
 //! | `wait_log` | the thread that asks a manager why the attachment waits |
 
 mod blank_check;
+mod blocking;
 mod data_path;
 mod error;
 mod event_loop;
@@ -32,6 +34,7 @@ mod resume;
 mod stall_log;
 mod wait_log;
 
+pub use blocking::{BlockingVolume, CallFailure};
 pub use data_path::DataPath;
 pub use error::{Error, Loss};
 pub use front_end::FrontEnd;

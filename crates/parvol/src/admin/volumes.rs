@@ -1,16 +1,15 @@
 //! `parvol volume`.
 
-use std::io::{self, IsTerminal};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use parvol_api::{Create, VolumeSummary, VolumeView};
 use parvol_types::control::IoLimits;
 use serde_json::json;
 
 use super::Admin;
-use crate::output::{list, report, table, with_sentences, word};
+use crate::output::{confirm, list, report, table, with_sentences, word};
 use crate::size::{NewSize, Size};
 
 /// How long a command that makes chunks waits for them to elect their first leaders.
@@ -43,14 +42,8 @@ impl Admin {
         if yes {
             self.managers.delete(name, force)?;
         } else {
-            ensure!(
-                io::stdin().is_terminal() && io::stderr().is_terminal(),
-                "nothing was deleted, since there is no terminal to ask at; add --yes to delete {name} and all its data"
-            );
             let volume = self.managers.volume(name)?;
-            eprint!("Delete {} and all its data? [y/N] ", outline(&volume));
-            let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
-            ensure!(matches!(answer.trim(), "y" | "Y" | "yes"), "nothing was deleted");
+            confirm("nothing was deleted", &format!("delete {} and all its data", outline(&volume)))?;
             self.managers.delete_exactly(name, volume.summary.id, force)?;
         }
         report(self.json, &json!({ "name": name, "deleted": true }), |_| format!("Deleted {name}."))
@@ -60,7 +53,8 @@ impl Admin {
         report(self.json, &self.managers.volumes()?, |volumes| {
             let worst =
                 |volume: &VolumeSummary| Some(format!("{}: {}", volume.name, volume.problems.first()?));
-            with_sentences(summaries(volumes), volumes.iter().filter_map(worst))
+            let fills = volumes.iter().filter_map(describe_fill);
+            with_sentences(summaries(volumes), volumes.iter().filter_map(worst).chain(fills))
         })
     }
 
@@ -75,6 +69,7 @@ impl Admin {
             let chunks = table(["CHUNK", "LEADER", "REPLICAS", "IN SYNC", "LEAVING", "HEALTH"], rows);
             let summary = summaries(std::slice::from_ref(&volume.summary));
             let sentences = volume.summary.problems.iter().cloned().chain(describe_limits(&volume.summary));
+            let sentences = sentences.chain(describe_fill(&volume.summary));
             format!("{}\n\n{chunks}", with_sentences(summary, sentences))
         })
     }
@@ -106,6 +101,13 @@ fn describe_limits(volume: &VolumeSummary) -> Option<String> {
         IoLimits { iops, bandwidth } => format!("{iops} IOPS and {} a second", Size(bandwidth)),
     };
     Some(format!("{} is limited to {limits}.", volume.name))
+}
+
+/// A sentence, until the command that fills the volume has finished.
+fn describe_fill(volume: &VolumeSummary) -> Option<String> {
+    let fill = volume.fill.as_ref()?;
+    let percent = fill.filled_bytes * 100 / volume.size;
+    Some(format!("{} is {percent}% filled from {}, and cannot be attached yet.", volume.name, fill.source))
 }
 
 fn summaries(volumes: &[VolumeSummary]) -> String {

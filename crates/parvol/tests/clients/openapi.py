@@ -80,6 +80,11 @@ assert call("post", "/v1/volumes/{name}/detach", name="db")["owner"] is None
 
 call("get", "/v1/credentials")
 call("post", "/v1/credentials/{id}/revoke", {}, 409, id="0123456789abcdef")
+copy = {"name": "copy", "size": 1 << 30, "chunk_size": 1 << 30, "token": 3}
+copy = call("post", "/v1/fills", {"volume": copy, "source": "a script", "contents": 1})["id"]
+epoch = call("post", "/v1/volumes/{name}/attach", {"owner": {**owner, "token": 3}, "force": False}, name="copy")["epoch"]
+call("post", "/v1/fills/{volume}", {"token": 3, "epoch": epoch, "filled_bytes": 1 << 30}, volume=copy)
+
 call("get", "/v1/ok-to-stop", nodes="1,2")
 call("get", "/v1/ok-to-stop", status=400, nodes="one")
 call("post", "/v1/nodes/{id}/trust", id=1)

@@ -11,6 +11,7 @@ use parvol_node::PeerMessage;
 use parvol_tls::{Grant, Role};
 use parvol_types::control::NodeReport;
 use parvol_types::request::{Command, Op, RequestError};
+use parvol_types::salvage::SalvageRequest;
 use parvol_types::{Epoch, Incarnation, NodeId, Range, Seq};
 use parvol_wire::{Caller, Hello, Payload, RequestBody};
 
@@ -110,6 +111,7 @@ fn an_owner_cannot_invent_an_epoch_or_touch_another_volume() {
         assert_eq!(owner.ask(mine.volume, in_another_timeline), invalid);
     }
     assert_eq!(owner.ask(mine.volume, RequestBody::Digest { range }), invalid);
+    assert_eq!(owner.ask(mine.volume, RequestBody::Salvage(SalvageRequest::Blocks(range))), invalid);
 
     let admin = load(&cluster.path("tls/admin"));
     let mut admin = Intruder::call(&cluster, admin.client_config(), None, as_user_of(mine));

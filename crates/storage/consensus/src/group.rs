@@ -22,6 +22,7 @@ mod reads;
 mod redundancy;
 mod replication;
 mod resync;
+mod salvage;
 mod snapshots;
 mod space;
 mod succession;

@@ -21,8 +21,8 @@ pub(crate) fn may_greet(principal: Principal, hello: &Hello) -> bool {
     }
 }
 
-/// Whether a client may ask this about its volume. A digest gives away data and is not fenced, so no
-/// owner gets one.
+/// Whether a client may ask this about its volume. A digest or a salvage gives away data and is not
+/// fenced, so no owner gets one.
 pub(crate) fn may_ask(principal: Principal, ask: &RequestBody) -> bool {
     match (principal, ask) {
         (Principal::Unchecked, _)
@@ -30,6 +30,7 @@ pub(crate) fn may_ask(principal: Principal, ask: &RequestBody) -> bool {
             Principal::Admin,
             RequestBody::Digest { .. } | RequestBody::Snapshot(_, SnapshotQuery::Digest(_)),
         )
+        | (Principal::Admin, RequestBody::Salvage(_) | RequestBody::Check(_))
         | (Principal::Owner(..), RequestBody::Lead | RequestBody::Identify) => true,
         (Principal::Reader(_), RequestBody::Snapshot(_, query)) => !matches!(query, SnapshotQuery::Digest(_)),
         (Principal::Owner(_, granted), ask) => ask.epoch() == Some(granted),

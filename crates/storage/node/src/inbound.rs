@@ -424,6 +424,8 @@ fn from_client(
         parvol_wire::send_with(turn.net, conn, &client.response(answer), &frame.payload);
     } else if chunk.volume != volume || !access::may_ask(turn.net.principal(conn), &ask) {
         client.answer(turn, Err(RequestError::Invalid));
+    } else if let RequestBody::Salvage(ask) = ask {
+        crate::salvage::on_request(turn, replicas.get(chunk), client, ask);
     } else if !turn.context.peers.continuity.is_isolated()
         && let Some(replica) = replicas.touch(chunk)
     {

@@ -435,6 +435,10 @@ fn on_store_event(
             match &reading.purpose {
                 ReadPurpose::Entry { to, .. } => turn.context.peers.unreserve(to.node, reading.bytes),
                 ReadPurpose::Scrub(range) => scrub.on_read(turn.context, *range),
+                ReadPurpose::Salvage(client) => {
+                    crate::salvage::on_read(turn, *client, result);
+                    return Ok(());
+                }
                 _ => {}
             }
             // An isolated node refuses its clients when it stops its replicas.

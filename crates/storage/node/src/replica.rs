@@ -34,6 +34,7 @@ use self::assignment::AssignmentCheck;
 use self::block_repair::BlockRepair;
 pub(crate) use self::client::Client;
 pub(crate) use self::info::ReplicaInfo;
+pub(crate) use self::reads::extents_answer;
 use self::report::ReportCache;
 use self::spec::ReplicaSpec;
 use crate::context::{NodeContext, Turn};
@@ -587,7 +588,7 @@ impl Replica {
             (ReadPurpose::Repair { to, request, stamp }, bytes) => {
                 self.repair.reply(turn, &self.group, to, request, bytes.map(|bytes| (stamp, bytes)))
             }
-            (ReadPurpose::Entry { .. }, None) | (ReadPurpose::Scrub(_), _) => {}
+            (ReadPurpose::Entry { .. }, None) | (ReadPurpose::Scrub(_) | ReadPurpose::Salvage(_), _) => {}
         }
     }
 

@@ -15,6 +15,7 @@ use parvol_types::{
     layout,
 };
 
+use super::fills::Fill;
 use super::records::{ChunkCopy, Member, NodeCopy};
 use super::{Change, ChunkRecord, NodeRecord, RevocationList, Timeline, VolumeRecord};
 use crate::metadata::schema::{Head, Holder};
@@ -59,7 +60,7 @@ layout!([V3] {
         owner: Option<Owner>,
         token: u64,
         created: u64,
-    } without { grown_from_bytes: None, limits: IoLimits::default(), limits_revision: 0 };
+    } without { grown_from_bytes: None, limits: IoLimits::default(), limits_revision: 0, fill: None };
     struct NodeRecord {
         location: Location,
         cell: u32,
@@ -98,7 +99,9 @@ layout!([V4] {
         grown_from_bytes: Option<u64>,
         limits: IoLimits,
         limits_revision: u64,
+        fill: Option<Fill>,
     };
+    struct Fill { source: String, contents: u64, token: u64, epoch: Epoch, filled_bytes: u64 };
     struct IoLimits { iops: u64, bandwidth: u64 };
     struct NodeRecord {
         location: Location,

@@ -137,11 +137,13 @@ impl Cluster {
     pub(super) fn gateway(&self, now: Time, volume: VolumeId) -> Option<(GatewayState, Duration)> {
         let record = self.with_reported_owner(volume);
         record.owner.as_ref()?;
+        // A command that was filling the volume leaves nobody waiting when it dies.
+        let silent = |since| record.fill.is_none().then(|| (GatewayState::Silent, now - since));
         let Some(last) = self.gateways.0.get(&volume).filter(|last| last.epoch == record.epoch) else {
-            return Some((GatewayState::Silent, now - self.started));
+            return silent(self.started);
         };
         if now - last.at >= GATEWAY_SILENCE {
-            return Some((GatewayState::Silent, now - last.at));
+            return silent(last.at);
         }
         let state = if last.broken {
             GatewayState::Broken

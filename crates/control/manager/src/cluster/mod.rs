@@ -8,6 +8,7 @@ mod balance;
 mod cells;
 mod claims;
 mod cluster_summary;
+mod fills;
 pub(crate) mod format;
 mod gateways;
 mod groups;
@@ -250,10 +251,11 @@ impl Cluster {
         if old.as_ref().is_some_and(|old| old.record.size_bytes < record.size_bytes) {
             self.staleness.unconfirmed.insert(id, self.revision);
         }
+        let is_progress = old.as_ref().is_some_and(|old| record.is_progress_of(&old.record));
         let (chunks, reported_epoch, usage) =
             old.map(|old| (old.chunks, old.reported_epoch, old.usage)).unwrap_or_default();
         // Every replica keeps a copy of the record.
-        for (index, chunk) in (0..).zip(&chunks) {
+        for (index, chunk) in (0..).zip(&chunks).filter(|_| !is_progress) {
             for node in chunk.members().map(|member| member.replica.node) {
                 let held = &mut self.nodes.get_mut(&node).expect("nodes are never forgotten").chunks;
                 held.insert(ChunkId { volume: id, index }, self.revision);

@@ -6,6 +6,7 @@ use parvol_types::limits::{EARLIER_TRUST_IDS, MAX_CHUNK_BYTES, MAX_COUNTER, MIN_
 use parvol_types::text::escape;
 use parvol_types::{ChunkId, DiskId, Epoch, NodeId, ReplicaId, Term, TrustId, VolumeId};
 
+use super::fills::Fill;
 use super::recovery::NO_TRUST;
 use super::timelines::Timeline;
 use super::{RevocationList, format};
@@ -118,6 +119,8 @@ pub struct VolumeRecord {
     pub(super) limits: IoLimits,
     /// How often they have been set.
     pub(super) limits_revision: u64,
+    /// Present until the command that fills it has finished.
+    pub(super) fill: Option<Fill>,
 }
 
 impl VolumeRecord {
@@ -215,6 +218,7 @@ impl ChunkCopy {
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let Self { mut volume, chunk } = decode_copy(bytes)?;
         volume.name = escape(&volume.name);
+        volume.fill.iter_mut().for_each(|fill| fill.source = escape(&fill.source));
         volume.owner.iter_mut().for_each(|owner| owner.name = escape(&owner.name));
         let is_valid = (MIN_CHUNK_BYTES..=MAX_CHUNK_BYTES).contains(&volume.chunk_bytes)
             && volume.size_bytes > 0

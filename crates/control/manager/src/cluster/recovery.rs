@@ -13,6 +13,7 @@ use parvol_types::limits::{MAX_NAME_BYTES, MAX_VOLUME_CHUNKS, REPLICAS, TRANSACT
 use parvol_types::{ChunkId, ClusterId, DiskId, NodeId, ReplicaId, Time, TimelineId, TrustId, VolumeId};
 use serde::Serialize;
 
+use super::fills::Fill;
 use super::records::{ChunkCopy, Member, NodeCopy, split_copy};
 use super::timelines::Timeline;
 use super::{Change, ChunkRecord, Cluster, NodeRecord, VolumeRecord, format};
@@ -276,6 +277,9 @@ fn volume_record(chunks: &Chunks) -> VolumeRecord {
     record.assigned_chunks = copies().map(|copy| copy.assigned_chunks).fold(0, u32::max);
     let last_limited = copies().max_by_key(|copy| copy.limits_revision).unwrap_or(latest);
     (record.limits, record.limits_revision) = (last_limited.limits, last_limited.limits_revision);
+    // A fill that has ended never begins again. One that has not starts over, since the copies lack its progress.
+    let is_filled = copies().any(|copy| copy.fill.is_none());
+    record.fill = record.fill.filter(|_| !is_filled).map(|fill| Fill { filled_bytes: 0, ..fill });
     record.with_epochs(found().map(|found| found.report.newest.epoch))
 }
 

@@ -42,6 +42,7 @@ impl Cluster {
         if findings.chunks.moving > 0 {
             problems.push(format!("Copying {} to new nodes.", plural(findings.chunks.moving, "chunk")));
         }
+        problems.extend(abridge(self.explain_fills(now, true), |sentence| sentence));
         let mut status = Status {
             health: findings.health(),
             dashboard,
@@ -62,6 +63,7 @@ impl Cluster {
             warnings: self.warnings(now),
             waiting: waiting::awaited_nodes(&findings),
         };
+        status.warnings.extend(abridge(self.explain_fills(now, false), |sentence| sentence));
         self.add_metadata_problem(now, &mut status);
         status
     }
@@ -99,7 +101,8 @@ impl Cluster {
         Some(match fault {
             Fault::NotFound => format!("{which} on no node that reported to the last recovery."),
             Fault::Lost(lost) => format!(
-                "{which} stalled: two nodes run on other disks now, and one of the old disks must come back: {}.",
+                "{which} stalled: two nodes run on other disks now, and one of the old disks must come back: {}. \
+                 If both are destroyed, `parvol volume salvage` copies what is left.",
                 name_disks(lost)
             ),
             Fault::BothDisks(node) => format!(

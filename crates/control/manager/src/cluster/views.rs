@@ -38,6 +38,7 @@ impl Cluster {
                 leader: serving.map(|serving| serving.leader),
                 replicas: nodes_of(&record.target),
                 in_sync: nodes_of(serving.iter().flat_map(|serving| self.in_sync(record, serving.report))),
+                floor: record.floor,
                 leaving: nodes_of(&record.leaving),
                 voters: match serving {
                     Some(serving) => serving.report.voters.clone(),
@@ -71,6 +72,7 @@ impl Cluster {
             limits_revision: record.limits_revision,
             epoch: record.epoch,
             owner: record.owner.as_ref().map(|owner| owner.name.clone()),
+            fill: record.fill_view(),
             gateway: self.gateway(assessment.now, id).map(|(state, _)| state),
             health,
             problems,

@@ -9,6 +9,7 @@ use parvol_types::limits::{
 use parvol_types::text::printable;
 use parvol_types::{ChunkId, Epoch, Time, VolumeId};
 
+use super::fills::Fill;
 use super::placement::Placer;
 use super::{Change, Cluster, VolumeRecord};
 
@@ -20,6 +21,15 @@ impl Cluster {
 
     /// Makes a volume.
     pub fn create(&self, now: Time, request: &Create) -> Result<Vec<Change>, Rejection> {
+        self.create_with(now, request, None)
+    }
+
+    pub(super) fn create_with(
+        &self,
+        now: Time,
+        request: &Create,
+        fill: Option<Fill>,
+    ) -> Result<Vec<Change>, Rejection> {
         let Create { name, size, chunk_size, token } = request.clone();
         if self.deleted.values().any(|&used| used == token) {
             return Err(Rejection::TokenUsed);
@@ -46,6 +56,7 @@ impl Cluster {
             grown_from_bytes: None,
             limits: IoLimits::default(),
             limits_revision: 0,
+            fill,
         };
         self.grow(now, self.next_volume_id(), record, 0)
     }
@@ -67,6 +78,7 @@ impl Cluster {
     pub fn resize(&self, now: Time, name: &str, size_bytes: u64) -> Result<Vec<Change>, Rejection> {
         let id = self.lookup(name)?;
         let volume = &self.volumes[&id];
+        volume.record.check_filled(None)?;
         if size_bytes < volume.record.size_bytes {
             return Err(Rejection::Shrinks(volume.record.size_bytes));
         }
@@ -101,7 +113,10 @@ impl Cluster {
     /// Deletes a volume. Nodes destroy its replicas as they report them.
     pub fn delete(&self, name: &str, force: bool) -> Result<Vec<Change>, Rejection> {
         let id = self.lookup(name)?;
-        match &self.with_reported_owner(id).owner {
+        let record = self.with_reported_owner(id);
+        // A volume that is being filled has no data of its own.
+        let is_unfilled = matches!(record.check_filled(None), Err(Rejection::Unfilled { .. }));
+        match &record.owner.filter(|_| !is_unfilled) {
             Some(owner) if !force => Err(Rejection::Owned { volume: name.into(), owner: owner.name.clone() }),
             None if !force && self.check_confirmed(id) == Err(Rejection::Unconfirmed) => {
                 Err(Rejection::Unconfirmed)
@@ -120,15 +135,17 @@ impl Cluster {
         }
         self.check_owner_token(id, &request.owner)?;
         self.check_confirmed(id)?;
+        record.check_filled(Some(&request.owner))?;
         match &record.owner {
             Some(owner) if *owner == request.owner => Ok(Vec::new()),
-            Some(owner) if !request.force => {
+            Some(owner) if !request.force && record.fill.is_none() => {
                 Err(Rejection::Owned { volume: name.into(), owner: owner.name.clone() })
             }
             _ => {
                 let epoch = Epoch { timeline: self.timelines.current(), ..record.epoch.next() };
                 let owner = Some(request.owner.clone());
-                Ok(vec![Change::Volume(id, VolumeRecord { epoch, owner, ..record.clone() })])
+                let fill = record.fill.clone().map(|fill| Fill { epoch, ..fill });
+                Ok(vec![Change::Volume(id, VolumeRecord { epoch, owner, fill, ..record.clone() })])
             }
         }
     }

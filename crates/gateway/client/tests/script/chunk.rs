@@ -86,6 +86,7 @@ impl Chunk {
                 }
             },
             RequestBody::Digest { .. }
+            | RequestBody::Salvage(_)
             | RequestBody::Ping
             | RequestBody::Lead
             | RequestBody::Identify

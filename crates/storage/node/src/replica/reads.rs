@@ -300,7 +300,7 @@ impl ClientReads {
 }
 
 /// The answer that one step of a walk over `range` gives. There is none while the store reads its index.
-fn extents_answer(range: Range, walk: Walk<Range>) -> Result<ResponseBody, RequestError> {
+pub(crate) fn extents_answer(range: Range, walk: Walk<Range>) -> Result<ResponseBody, RequestError> {
     if walk.resume == Some(range.offset) {
         return Err(RequestError::Busy);
     }

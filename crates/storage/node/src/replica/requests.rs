@@ -118,6 +118,7 @@ impl Replica {
                 .reads
                 .start_snapshot_query(turn.context, &info, &mut self.group, &self.repair, (id, query))
                 .map(Some),
+            RequestBody::Salvage(_) => unreachable!("the node answers it"),
             RequestBody::Check(epoch) => {
                 self.requests.reads.start_check(turn.context, &mut self.group, epoch).map(Some)
             }

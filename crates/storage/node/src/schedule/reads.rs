@@ -4,6 +4,7 @@ use parvol_consensus::Message;
 use parvol_types::{ChunkId, EntryId, Index, Range, ReplicaId};
 
 use crate::Piece;
+use crate::replica::Client;
 
 pub(crate) struct PendingRead {
     pub chunk: ChunkId,
@@ -44,4 +45,6 @@ pub(crate) enum ReadPurpose {
         stamp: Index,
     },
     Scrub(Range),
+    /// The node answers it itself, and the replica hears nothing of it.
+    Salvage(Client),
 }

@@ -7,8 +7,8 @@ use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use parvol_api::{
-    Attach, Attachment, Create, Delete, Edition, GatewayReport, Owner, Rejection, Release, Resize, SetLimits,
-    VolumeIdentity, VolumeSeen, VolumeSummary, VolumeView, WatchCursor,
+    Attach, Attachment, BeginFill, Create, Delete, Edition, FillProgress, GatewayReport, Owner, Rejection,
+    Release, Resize, SetLimits, VolumeIdentity, VolumeSeen, VolumeSummary, VolumeView, WatchCursor,
 };
 use parvol_tls::Grant;
 use parvol_types::access::VolumeKey;
@@ -30,6 +30,8 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(list_volumes, create))
         .routes(routes!(show, delete))
         .routes(routes!(identify))
+        .routes(routes!(begin_fill))
+        .routes(routes!(note_fill))
         .routes(routes!(resize))
         .routes(routes!(set_limits))
         .routes(routes!(attach))
@@ -93,6 +95,34 @@ async fn change(
         )
     };
     json(active.informed()?.block(change).await?)
+}
+
+/// Make a volume that only the caller can attach until it has filled it, or resume filling one
+#[utoipa::path(post, path = "/v1/fills", tag = "volumes", responses((status = OK, body = VolumeIdentity)))]
+async fn begin_fill(
+    active: Active,
+    Extension(caller): Extension<Caller>,
+    Json(request): Json<BeginFill>,
+) -> Answer {
+    let begin = move |active_manager: &ActiveManager| {
+        let (name, detail) = (&request.volume.name, format!("from {}", request.source));
+        let begin = |cluster: &Cluster, now| {
+            Ok(cluster.audited(cluster.begin_fill(now, &request)?, caller.did("fill", name, &detail)))
+        };
+        active_manager.decide(begin, |cluster, _| cluster.identify(name))
+    };
+    json(active.informed()?.block(begin).await?)
+}
+
+/// Say how far a fill has come, or end it
+#[utoipa::path(post, path = "/v1/fills/{volume}", tag = "volumes", params(("volume" = VolumeId, Path)),
+    responses((status = OK, description = "Done.")))]
+async fn note_fill(
+    active: Active,
+    Path(volume): Path<VolumeId>,
+    Json(request): Json<FillProgress>,
+) -> Answer {
+    active.informed()?.decide(move |cluster, _| cluster.note_fill(volume, request)).await
 }
 
 /// Grow a volume

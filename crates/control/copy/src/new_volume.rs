@@ -1,0 +1,100 @@
+//! Fills a new volume. The managers let nobody else attach it until it is full, and keep the offset to resume at.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use parvol_api::remote::{CallError, Managers};
+use parvol_api::{BeginFill, Create, FillProgress, Rejection};
+use parvol_backup::{Sink, VolumeError};
+use parvol_client::Request;
+use parvol_gateway::{AttachmentId, BlockingVolume, Config};
+use parvol_types::Range;
+use tracing::warn;
+
+/// What a new volume is filled from.
+#[derive(Clone, Debug)]
+pub struct Origin {
+    /// For people, as in "filled from backup db@monday".
+    pub description: String,
+    /// Equal only for equal contents.
+    pub contents: String,
+    /// The volume's size.
+    pub size_bytes: u64,
+    /// The size of its chunks.
+    pub chunk_bytes: u64,
+}
+
+/// A volume that this process owns, and fills.
+pub struct NewVolume {
+    managers: Managers,
+    volume: BlockingVolume,
+    attachment: AttachmentId,
+    token: u64,
+    size_bytes: u64,
+    filled_bytes: AtomicU64,
+}
+
+impl NewVolume {
+    /// Makes the volume, or takes an unfinished one of the same origin from whoever was filling it.
+    /// `owner` is how an operator would find this process.
+    pub fn open(
+        managers: &Managers,
+        name: &str,
+        origin: &Origin,
+        owner: String,
+    ) -> Result<Self, VolumeError> {
+        let resumes = match managers.identify(name) {
+            Err(CallError::NotFound(_)) => None,
+            identity => Some(identity?.id),
+        };
+        let (token, size_bytes) = (rand::random(), origin.size_bytes);
+        let hash = blake3::hash(origin.contents.as_bytes());
+        let begun = managers.begin_fill(&BeginFill {
+            volume: Create { name: name.into(), size: size_bytes, chunk_size: origin.chunk_bytes, token },
+            source: origin.description.clone(),
+            contents: u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")),
+            resumes,
+        })?;
+        let config = Config { name: name.into(), owner, token: Some(token), ..Config::default() };
+        let volume = BlockingVolume::attach(managers.clone(), config)?;
+        let attachment = volume.attachment().expect("it owns the volume");
+        let summary = managers.volume(name)?.summary;
+        // It may have been finished, or deleted and made again, before this process attached it.
+        let fill = summary.fill.filter(|_| [summary.id, attachment.volume] == [begun.id; 2]);
+        let filled_bytes = fill.ok_or_else(|| Rejection::FillTakenOver(name.into()))?.filled_bytes;
+        if resumes.is_some() && filled_bytes < size_bytes {
+            volume.call([Request::Zero(Range::new(filled_bytes, size_bytes - filled_bytes))])?;
+        }
+        Ok(Self {
+            managers: managers.clone(),
+            volume,
+            attachment,
+            token,
+            size_bytes,
+            filled_bytes: filled_bytes.into(),
+        })
+    }
+}
+
+impl Sink for NewVolume {
+    fn filled_bytes(&self) -> u64 {
+        self.filled_bytes.load(Ordering::Relaxed)
+    }
+
+    fn write(&self, pieces: Vec<(u64, Bytes)>) -> Result<(), VolumeError> {
+        self.volume.call(pieces.into_iter().map(|(offset, data)| Request::Write { offset, data }))?;
+        Ok(())
+    }
+
+    fn set_filled_bytes(&self, filled_bytes: u64) -> Result<(), VolumeError> {
+        let progress = FillProgress { token: self.token, epoch: self.attachment.epoch, filled_bytes };
+        match self.managers.note_fill(self.attachment.volume, progress) {
+            Err(error @ CallError::Unreachable(_)) if filled_bytes < self.size_bytes => {
+                warn!("an interruption would now cost more: {error}");
+            }
+            noted => noted?,
+        }
+        self.filled_bytes.store(filled_bytes, Ordering::Relaxed);
+        Ok(())
+    }
+}

@@ -1,0 +1,114 @@
+//! Blocking calls of particular replicas, over an event loop on a thread of its own.
+
+use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parvol_backup::VolumeError;
+use parvol_client::{CallResult, ReplicaCalls};
+use parvol_io::mailbox::{self, Mailbox};
+use parvol_io::{Reactor, now};
+use parvol_tls::{Callers, Credential, TlsTransport};
+use parvol_types::control::Layout;
+use parvol_types::salvage::SalvageRequest;
+use parvol_types::{ChunkId, NodeId, VolumeId};
+use parvol_wire::{Request, RequestBody, ResponseBody};
+
+/// For a node that answers pings and not the request, as with a hung disk.
+const TIMEOUT: Duration = Duration::from_secs(60);
+/// How many requests one caller has in flight.
+const WINDOW: usize = 256;
+
+pub(super) type Answer = (ResponseBody, Bytes);
+/// Where a result goes, and its place among the others.
+type Caller = (Sender<(usize, CallResult)>, usize);
+
+struct Batch {
+    requests: Vec<(NodeId, Request)>,
+    timeout: Duration,
+    results: Sender<(usize, CallResult)>,
+}
+
+pub(super) struct Nodes {
+    volume: VolumeId,
+    batches: Mailbox<Batch>,
+}
+
+impl Nodes {
+    pub fn connect(layout: &Layout, credential: Option<Credential>) -> Result<Self, VolumeError> {
+        let (calls, (started, starting)) = (ReplicaCalls::new(layout), mpsc::channel());
+        mailbox::spawn("salvage", move || match Reactor::new() {
+            Ok(reactor) => {
+                let (mailbox, batches) = Mailbox::of(&reactor);
+                started.send(Ok(mailbox)).ok();
+                run(reactor, TlsTransport::new(credential, None, Callers::Anyone), calls, &batches);
+            }
+            Err(error) => _ = started.send(Err(error)),
+        })?;
+        Ok(Self { volume: layout.volume, batches: starting.recv()?? })
+    }
+
+    pub fn request(&self, chunk: u32, ask: RequestBody) -> Request {
+        Request::new(0, ChunkId { volume: self.volume, index: chunk }, ask)
+    }
+
+    pub fn call_all(&self, requests: Vec<(NodeId, Request)>, timeout: Duration) -> Vec<CallResult> {
+        let mut all = vec![None; requests.len()];
+        for (requests, window) in requests.chunks(WINDOW).zip(all.chunks_mut(WINDOW)) {
+            let (results, received) = mpsc::channel();
+            self.batches.send(Batch { requests: requests.to_vec(), timeout, results });
+            received.into_iter().for_each(|(at, result)| window[at] = result);
+        }
+        all
+    }
+
+    pub fn ask_all(
+        &self,
+        asks: impl Iterator<Item = (NodeId, u32, SalvageRequest)>,
+    ) -> Vec<Result<Answer, VolumeError>> {
+        let requests = Vec::from_iter(
+            asks.map(|(node, chunk, ask)| (node, self.request(chunk, RequestBody::Salvage(ask)))),
+        );
+        let nodes = Vec::from_iter(requests.iter().map(|(node, _)| *node));
+        let answer = |(node, result): (NodeId, CallResult)| {
+            let gone = || format!("node {node} no longer serves its replica; repeat the command to go on");
+            let (response, payload) = result.ok_or_else(gone)?;
+            Ok((response.answer.map_err(|_| gone())?, payload))
+        };
+        nodes.into_iter().zip(self.call_all(requests, TIMEOUT)).map(answer).collect()
+    }
+
+    pub fn ask(&self, node: NodeId, chunk: u32, ask: SalvageRequest) -> Result<Answer, VolumeError> {
+        self.ask_all([(node, chunk, ask)].into_iter()).pop().expect("each request has a result")
+    }
+}
+
+pub(super) fn nonsense(node: NodeId) -> VolumeError {
+    format!("node {node} gave an answer that makes no sense; check that it runs this version of parvol")
+        .into()
+}
+
+fn run(
+    mut reactor: Reactor,
+    mut tls: TlsTransport,
+    mut calls: ReplicaCalls<Caller>,
+    batches: &Receiver<Batch>,
+) {
+    loop {
+        loop {
+            let Batch { requests, timeout, results } = match batches.try_recv() {
+                Ok(batch) => batch,
+                Err(TryRecvError::Empty) => break,
+                Err(TryRecvError::Disconnected) => return,
+            };
+            for (at, (node, request)) in requests.into_iter().enumerate() {
+                calls.submit((results.clone(), at), node, request, now() + timeout);
+            }
+        }
+        calls.step(now(), &mut tls.over(reactor.net()));
+        while let Some(((results, at), result)) = calls.poll() {
+            results.send((at, result)).ok();
+        }
+        tls.wait(&mut reactor, calls.deadline());
+    }
+}

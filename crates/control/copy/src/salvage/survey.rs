@@ -1,0 +1,106 @@
+//! Finds each chunk's replicas, ranks them, and decides the writes that were crossing borders.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use parvol_backup::VolumeError;
+use parvol_types::control::Layout;
+use parvol_types::request::Decision;
+use parvol_types::salvage::{Holdings, MAX_PATCHES, Patch, SalvageRequest};
+use parvol_types::vouch::Expected;
+use parvol_types::{Epoch, Fingerprint, Index, NodeId};
+use parvol_wire::{Request, RequestBody, ResponseBody};
+
+use super::nodes::{Nodes, nonsense};
+
+/// A leader that has a majority confirms it in a round trip.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(super) struct Replica {
+    pub node: NodeId,
+    holdings: Holdings,
+    pub patches: Vec<Patch>,
+}
+
+impl Replica {
+    pub fn version(&self) -> (Epoch, Fingerprint, bool) {
+        version(&self.holdings)
+    }
+}
+
+/// Equal for replicas with the same data.
+pub(super) fn version(holdings: &Holdings) -> (Epoch, Fingerprint, bool) {
+    (holdings.epoch, holdings.commands, holdings.is_log_only)
+}
+
+#[derive(Default)]
+pub(super) struct Chunk {
+    /// The best first.
+    pub replicas: Vec<Replica>,
+    /// Whether the first is a leader that a majority has confirmed, as for any read (C2).
+    pub is_current: bool,
+}
+
+pub(super) fn survey(nodes: &Nodes, layout: &Layout) -> Result<Vec<Chunk>, VolumeError> {
+    let mut chunks = Vec::from_iter(layout.chunks.iter().map(|_| Chunk::default()));
+    let members =
+        (0..).zip(&layout.chunks).flat_map(|(chunk, nodes)| nodes.iter().map(move |&node| (node, chunk)));
+    let answers = nodes.ask_all(members.clone().map(|(node, chunk)| (node, chunk, SalvageRequest::Holdings)));
+    for ((node, chunk), answer) in members.zip(answers) {
+        if let Ok((ResponseBody::Holdings(holdings), _)) = answer {
+            let patches = if holdings.has_patches { patches(nodes, node, chunk)? } else { Vec::new() };
+            chunks[chunk as usize].replicas.push(Replica { node, holdings: *holdings, patches });
+        }
+    }
+    for chunk in &mut chunks {
+        let rank = |it: Holdings| (!it.is_log_only, it.term, it.is_serving, it.last);
+        chunk.replicas.sort_by_key(|replica| Reverse(rank(replica.holdings)));
+    }
+    confirm_leaders(nodes, layout, &mut chunks);
+    for upper in 1..chunks.len() {
+        resolve_intent(&mut chunks[upper - 1..=upper]);
+    }
+    Ok(chunks)
+}
+
+fn patches(nodes: &Nodes, node: NodeId, chunk: u32) -> Result<Vec<Patch>, VolumeError> {
+    let mut all: Vec<Patch> = Vec::new();
+    loop {
+        let after = all.last().map_or(Index(0), |patch| patch.index);
+        let (ResponseBody::Patches(more), _) = nodes.ask(node, chunk, SalvageRequest::Patches(after))? else {
+            return Err(nonsense(node));
+        };
+        all.extend(&more);
+        if more.len() < MAX_PATCHES {
+            return Ok(all);
+        }
+    }
+}
+
+fn confirm_leaders(nodes: &Nodes, layout: &Layout, chunks: &mut [Chunk]) {
+    let mut checks = Vec::new();
+    for (chunk, &(index, floor)) in chunks.iter().zip(&layout.floors) {
+        let leader = chunk.replicas.first().filter(|it| it.holdings.is_serving && !it.holdings.is_log_only);
+        if let Some(Replica { node, holdings, .. }) = leader.filter(|it| it.holdings.term >= floor) {
+            let request = nodes.request(index, RequestBody::Check(holdings.epoch));
+            checks.push((*node, Request { expected: Expected { floor, ..Expected::default() }, ..request }));
+        }
+    }
+    let indexes: Vec<_> = checks.iter().map(|(_, request)| request.chunk.index).collect();
+    for (index, result) in indexes.into_iter().zip(nodes.call_all(checks, CONFIRMATION_TIMEOUT)) {
+        let chunk = &mut chunks[index as usize];
+        chunk.is_current =
+            result.is_some_and(|(it, _)| it.answer.is_ok() && it.term == chunk.replicas[0].holdings.term);
+    }
+}
+
+/// A write across a border is whole in the copy, or absent, as after a takeover (C4).
+fn resolve_intent(pair: &mut [Chunk]) {
+    let [lower, upper] = pair else { unreachable!("a border has two sides") };
+    let decision = upper.replicas.first().and_then(|replica| replica.holdings.decision);
+    for replica in &mut lower.replicas {
+        let committed =
+            replica.holdings.intent.filter(|&(border, _)| decision == Some((border, Decision::Commit)));
+        replica.patches.extend(committed.map(|(_, patch)| patch));
+    }
+}

@@ -1,0 +1,93 @@
+//! The commands that fill a new volume from another: `parvol volume salvage`.
+
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, ensure};
+use indicatif::{BinaryBytes, ProgressBar, ProgressStyle};
+use parvol_api::GatewayState;
+use parvol_backup::Progress;
+use parvol_copy::{Doubts, NewVolume, Origin, Salvage};
+use parvol_tls::Role;
+use parvol_types::Range;
+use serde_json::json;
+use tracing::warn;
+
+use super::Admin;
+use crate::output::{confirm, report, table};
+use crate::roles::gateway::owner_name;
+use crate::size::Size;
+
+const REDRAW: Duration = Duration::from_millis(100);
+
+impl Admin {
+    pub fn salvage(&self, name: &str, new: &str, yes: bool) -> Result<()> {
+        ensure!(
+            self.managers.credential().is_none_or(|credential| credential.role() == Some(Role::Admin)),
+            "nodes let only an admin read single replicas; use an admin's credential"
+        );
+        parvol_api::check_name(new)?;
+        let volume = self.managers.volume(name)?;
+        if !yes {
+            let action = format!("copy {name} to {new}, although the copy may lack acknowledged writes");
+            confirm("nothing was copied", &action)?;
+        }
+        if let Some(fill) = &volume.summary.fill {
+            warn!("{name} may be only partly filled from {}, and so may its copy be", fill.source);
+        }
+        if volume.summary.gateway.is_some_and(|state| state != GatewayState::Silent) {
+            warn!("{name} is attached, and the copy will fail if it is written meanwhile");
+        }
+        let salvage = Salvage::survey(&self.managers, &volume).map_err(|error| anyhow!(error))?;
+        let target = self.new_volume(new, &salvage.origin())?;
+        let copied = with_bar(volume.summary.size, |progress| salvage.copy_to(&target, progress));
+        let (doubts, _) = copied.map_err(|error| anyhow!(error))?;
+        let value =
+            json!({ "name": new, "source": name, "may_be_old": doubts.may_be_old, "lost": doubts.lost });
+        report(self.json, &value, |_| format!("Copied {name} to {new}. {}", describe(&doubts)))
+    }
+
+    pub(super) fn new_volume(&self, name: &str, origin: &Origin) -> Result<NewVolume> {
+        NewVolume::open(&self.managers, name, origin, owner_name()).map_err(|error| anyhow!(error))
+    }
+}
+
+/// Shows the progress of work on a volume of this size, if there is a terminal. Also gives how much data was moved.
+pub(super) fn with_bar<T, E>(
+    size_bytes: u64,
+    work: impl FnOnce(&Progress) -> Result<T, E>,
+) -> Result<(T, u64), E> {
+    let style = ProgressStyle::with_template("{bar:40} {percent}%, {msg}").expect("the template is sound");
+    let (bar, progress) = (ProgressBar::new(size_bytes).with_style(style), Progress::default());
+    let result = thread::scope(|scope| {
+        let drawing = scope.spawn(|| {
+            while !bar.is_finished() {
+                let moved = progress.transferred_bytes();
+                let rate = (moved as f64 / bar.elapsed().as_secs_f64()) as u64;
+                bar.set_message(format!("{} at {}/s", BinaryBytes(moved), BinaryBytes(rate)));
+                bar.set_position(progress.covered_bytes());
+                thread::park_timeout(REDRAW);
+            }
+        });
+        let result = work(&progress);
+        bar.finish_and_clear();
+        drawing.thread().unpark();
+        result
+    });
+    Ok((result?, progress.transferred_bytes()))
+}
+
+fn describe(doubts: &Doubts) -> String {
+    let old = doubts.may_be_old.iter().map(|range| (range, "may be old"));
+    let mut all: Vec<(&Range, _)> =
+        old.chain(doubts.lost.iter().map(|range| (range, "lost, now zeroes"))).collect();
+    if all.is_empty() {
+        return "A majority confirmed every chunk, so nothing is missing.".into();
+    }
+    all.sort();
+    let rows = all.iter().map(|(range, state)| {
+        [Size(range.offset).to_string(), Size(range.len).to_string(), state.to_string()]
+    });
+    let advice = "These ranges may lack acknowledged writes, so check the file system and the database before you rely on them.";
+    format!("{advice}\n\n{}", table(["OFFSET", "LENGTH", "STATE"], rows))
+}

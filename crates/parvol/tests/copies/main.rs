@@ -1,0 +1,12 @@
+//! The commands that fill a new volume.
+
+#[path = "../clients/mod.rs"]
+mod clients;
+#[path = "../harness/mod.rs"]
+mod harness;
+
+mod fills;
+mod salvage;
+
+const MIB: u64 = 1 << 20;
+const GIB: u64 = 1 << 30;

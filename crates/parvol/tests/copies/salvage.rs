@@ -1,0 +1,172 @@
+//! `parvol volume salvage`.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+
+use serde_json::{Value, json};
+
+use crate::MIB;
+use crate::clients::Load;
+use crate::harness::{Cluster, Signal, qemu_io};
+
+fn ranges(ranges: impl IntoIterator<Item = (u64, u64)>) -> Value {
+    ranges.into_iter().map(|(offset, len)| json!({ "offset": offset, "len": len })).collect()
+}
+
+/// Each is stopped already.
+fn replace_disks(cluster: &mut Cluster, nodes: &[&str]) {
+    for node in nodes {
+        fs::remove_dir_all(cluster.path(node)).unwrap();
+        cluster.restart(node);
+    }
+}
+
+fn wait_until_up(cluster: &Cluster, nodes: u64) {
+    cluster.wait_for_status("the nodes are up", |status| status["nodes"]["up"] == nodes);
+}
+
+/// Flips a byte in each block of the node's store that holds only this one.
+fn damage(cluster: &Cluster, node: &str, byte: u8) {
+    let files = fs::read_dir(cluster.path(node)).unwrap().map(|entry| entry.unwrap().path());
+    let path = files.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+    let (bytes, file) = (fs::read(&path).unwrap(), fs::File::options().write(true).open(&path).unwrap());
+    let blocks =
+        Vec::from_iter((0..).step_by(4096).zip(bytes.chunks(4096)).filter(|(_, it)| *it == [byte; 4096]));
+    assert!(!blocks.is_empty());
+    blocks.iter().for_each(|&(at, _)| file.write_all_at(&[!byte], at + 100).unwrap());
+}
+
+#[test]
+fn the_last_replica_gives_every_write_that_it_acknowledged_and_tears_none() {
+    let mut cluster = Cluster::start("");
+    cluster.run("volume create db --size 256M --chunk-size 64M");
+    let mut disk = cluster.attach("db", "");
+    cluster.wait_healthy();
+    // So node 1 has stored each write that is acknowledged. It dies before it has applied the last ones.
+    cluster.signal("node-3", Signal::KILL);
+    let mut load = Load::start(&cluster, &disk);
+    load.wait_for_progress();
+    ["node-1", "node-2"].into_iter().for_each(|node| cluster.signal(node, Signal::KILL));
+    disk.process.kill();
+    load.wait_for_failure();
+    // A manager that has restarted hands out no layout of such a volume.
+    cluster.signal("manager", Signal::KILL);
+    ["manager", "node-1"].into_iter().for_each(|name| cluster.restart(name));
+    replace_disks(&mut cluster, &["node-2", "node-3"]);
+    cluster.wait_for_status("status advises it", |it| {
+        it["problems"].to_string().contains("parvol volume salvage")
+    });
+    wait_until_up(&cluster, 3);
+
+    assert!(cluster.fail("volume salvage db new").contains("add --yes"));
+    assert!(cluster.fail("volume salvage db db --yes").contains("exists already"));
+    assert!(cluster.fail("volume salvage missing new --yes").contains("no volume named missing"));
+    let report = cluster.json("volume salvage db new --yes");
+    assert_eq!((&report["may_be_old"], &report["lost"]), (&ranges([(0, 256 * MIB)]), &ranges([])));
+    load.check(&cluster.attach("new", ""));
+    cluster.run("volume delete db --force --yes");
+    cluster.wait_healthy();
+}
+
+#[test]
+fn each_chunk_is_called_current_old_or_lost_by_the_replicas_that_it_has_left() {
+    let cluster = Cluster::start("--nodes 6 --tls --rebalance false");
+    cluster.run("volume create db --size 1536M --chunk-size 64M");
+    let mut disk = cluster.attach("db", "");
+    let io = |verb: &str, chunk: u64, byte: u64| format!("{verb} -P {byte} {}M 1M", chunk * 64 + 3);
+    let writes = Vec::from_iter((0..24).map(|chunk| io("write", chunk, chunk + 1)));
+    qemu_io(&disk.uri, &Vec::from_iter(writes.iter().map(String::as_str)));
+    disk.process.stop();
+    cluster.wait_healthy();
+    cluster.run("volume verify db");
+    assert!(cluster.run("volume salvage db whole --yes").contains("nothing is missing"));
+
+    let chunks = cluster.json("volume show db")["chunks"].as_array().unwrap().clone();
+    let gone = chunks[0]["replicas"].as_array().unwrap().clone();
+    gone.iter().for_each(|node| cluster.signal(&format!("node-{node}"), Signal::KILL));
+    wait_until_up(&cluster, 3);
+    let left =
+        |chunk: &Value| chunk["replicas"].as_array().unwrap().iter().filter(|it| !gone.contains(it)).count();
+    let without_majority = chunks.iter().filter(|chunk| left(chunk) < 2).count();
+    crate::harness::wait_until("the chunks with a majority have leaders", || {
+        let now = cluster.json("volume show db")["chunks"].as_array().unwrap().clone();
+        let is_led = |chunk: &&Value| !chunk["leader"].is_null() && !gone.contains(&chunk["leader"]);
+        now.iter().filter(is_led).count() == 24 - without_majority
+    });
+    let report = cluster.json("volume salvage db new --yes");
+    let covers = |list: &Value, offset: u64| {
+        let bounds = |it: &Value| {
+            it["offset"].as_u64().unwrap()..it["offset"].as_u64().unwrap() + it["len"].as_u64().unwrap()
+        };
+        list.as_array().unwrap().iter().any(|range| bounds(range).contains(&offset))
+    };
+    let mut reads = Vec::new();
+    for (index, chunk) in (0..).zip(&chunks) {
+        let said = [&report["lost"], &report["may_be_old"]].map(|list| covers(list, index * 64 * MIB));
+        assert_eq!(said, [left(chunk) == 0, left(chunk) == 1], "chunk {index}: {report}");
+        reads.push(io("read", index, if left(chunk) == 0 { 0 } else { index + 1 }));
+    }
+    assert!(chunks.iter().any(|chunk| left(chunk) == 1) && without_majority < 24);
+    qemu_io(&cluster.attach("new", "").uri, &Vec::from_iter(reads.iter().map(String::as_str)));
+}
+
+#[test]
+fn damage_is_read_from_another_replica_or_listed() {
+    let mut cluster = Cluster::start("--node-capacity 256M --rebalance false");
+    cluster.run("volume create db --size 64M --chunk-size 64M");
+    let mut disk = cluster.attach("db", "");
+    qemu_io(
+        &disk.uri,
+        &["write -P 0x61 0 1M", "write -P 0x62 1M 1M", "write -P 0x63 2M 1M", "write -P 0x64 3M 1M"],
+    );
+    disk.process.stop();
+    cluster.run("volume verify db");
+    ["node-1", "node-2", "node-3"].into_iter().for_each(|node| cluster.signal(node, Signal::TERM));
+    for (node, byte) in [("node-1", 0x61), ("node-2", 0x62), ("node-1", 0x63), ("node-2", 0x63)] {
+        damage(&cluster, node, byte);
+    }
+    ["node-1", "node-2"].into_iter().for_each(|name| cluster.restart(name));
+    replace_disks(&mut cluster, &["node-3"]);
+    wait_until_up(&cluster, 3);
+    let report = cluster.json("volume salvage db new --yes");
+    assert_eq!(report["lost"], ranges([(2 * MIB, MIB)]), "{report}");
+    let reads = ["read -P 0x61 0 1M", "read -P 0x62 1M 1M", "read -P 0 2M 1M", "read -P 0x64 3M 1M"];
+    qemu_io(&cluster.attach("new", "").uri, &reads);
+}
+
+#[test]
+fn a_node_that_has_lost_every_peer_is_read_and_one_that_is_down_is_no_empty_volume() {
+    let mut cluster = Cluster::start("--rebalance false");
+    cluster.run("volume create db --size 64M --chunk-size 64M");
+    qemu_io(&cluster.attach("db", "").uri, &["write -P 7 1M 5M"]);
+    cluster.run("volume verify db");
+    cluster.stop();
+    cluster.start_again("--nodes 6");
+    ["node-1", "node-2", "node-3"].into_iter().for_each(|node| cluster.signal(node, Signal::TERM));
+    let output = cluster.command("volume salvage db new --yes").output().unwrap();
+    assert!(
+        !output.status.success()
+            && String::from_utf8_lossy(&output.stderr).contains("no replica of db answers")
+    );
+    cluster.restart("node-1");
+    wait_until_up(&cluster, 4);
+    assert!(cluster.run("volume salvage db new --yes").contains("may be old"));
+    qemu_io(&cluster.attach("new", "").uri, &["read -P 0 0 1M", "read -P 7 1M 5M"]);
+}
+
+#[test]
+fn a_volume_that_is_being_written_is_not_salvaged() {
+    let cluster = Cluster::start("");
+    cluster.run("volume create db --size 256M --chunk-size 64M");
+    let disk = cluster.attach("db", "");
+    let mut load = Load::start(&cluster, &disk);
+    let output = cluster.command("volume salvage db new --yes").output().unwrap();
+    assert!(
+        !output.status.success()
+            && String::from_utf8_lossy(&output.stderr).contains("changed while it was copied")
+    );
+    assert!(!cluster.json("volume show new")["fill"].is_null());
+    load.stop();
+    cluster.run("volume salvage db new --yes");
+    load.check(&cluster.attach("new", ""));
+}

@@ -1,0 +1,57 @@
+//! What a replica holds, for copying a chunk whose majority is lost.
+
+use parvol_types::EntryId;
+use parvol_types::request::Op;
+use parvol_types::salvage::{Holdings, Patch};
+
+use super::Group;
+use crate::{Action, Effect, Entry};
+
+impl Group {
+    /// Also gives what must be applied to the blocks, in order. A follower hears of a commit only after the owner, and
+    /// applies nothing after a restart until it has a leader, so its last acknowledged writes are only there.
+    pub fn holdings(&self) -> (Holdings, Vec<Patch>) {
+        let (mut state, mut patches) = (self.chunk_state.clone(), Vec::new());
+        for entry in self.log.after(self.blocks_through()) {
+            let index = entry.id.index;
+            let change = match entry.action {
+                Action::Command(_, Op::Write(range), _) if index <= self.log.applied.prefix() => {
+                    Some((range, Some(entry.id)))
+                }
+                Action::Command(_, Op::Zero(range), _) if index <= self.log.applied.prefix() => {
+                    Some((range, None))
+                }
+                _ if index <= self.log.applied.prefix() => None,
+                _ => match state.apply(entry) {
+                    Some(Effect::Store { entry, range, .. }) => Some((range, Some(entry))),
+                    Some(Effect::Zero { range, .. }) => Some((range, None)),
+                    _ => None,
+                },
+            };
+            patches.extend(change.map(|(range, payload)| Patch { index, range, payload }));
+        }
+        let intent = state.intent.map(|intent| {
+            (
+                intent.border,
+                Patch { index: intent.entry.index, range: intent.range, payload: Some(intent.entry) },
+            )
+        });
+        let holdings = Holdings {
+            is_serving: self.is_serving(),
+            is_log_only: self.is_log_only(),
+            term: self.log.accepted.term_history.term(),
+            last: self.log.accepted.known.last(),
+            epoch: state.epoch,
+            commands: state.digest.sum,
+            has_patches: !patches.is_empty(),
+            intent,
+            decision: state.decision,
+        };
+        (holdings, patches)
+    }
+
+    /// The length of an entry's payload, if the entry is here and not known to be damaged.
+    pub fn payload_bytes_of(&self, id: EntryId) -> Option<u64> {
+        self.log.sound(id).map(Entry::payload_bytes)
+    }
+}
