@@ -11,7 +11,7 @@ Every failed transaction counted as in doubt. The manager settles a doubt by giv
 The manager asks etcd for its alarms whenever it looks at the seat, so `status` and the alert tell before any change is tried.
 
 **"Database space exceeded" is not a refusal,** though it reads as one. etcd checks its quota before it proposes a transaction and again when it applies it. If only the second check fails, it applies the transaction and answers with that error.
-So after this error the manager reads back a key that the transaction both guards and writes.
+With etcd 3.4.23 and 32 writers, one of the 32 transactions that got this error had been applied. So after this error the manager reads back a key that the transaction both guards and writes.
 
 A manager that starts while etcd is full still cannot become active, and says why. A failed write to the metadata file stays in doubt.
 
