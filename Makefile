@@ -89,12 +89,8 @@ audit: ## An independent recorder and checker, through every fault    ARGS="--se
 soak: ## New seeds for the simulator, on all cores                   SEEDS=1000
 	cargo run --locked --package parvol-sim -- soak --seeds $(SEEDS)
 
-prove: ## The model check's deep searches and long walks
-	cargo run --release --package parvol-model --example prove --locked
-	cargo run --release --package parvol-model --example walk --locked 0 100000
-	cargo run --release --package parvol-model --example walk --locked 1000000000 1000020000
-	cargo run --release --package parvol-model --example walk --locked 2000000000 2000020000
-	cargo run --release --package parvol-model --example walk --locked 3000000000 3000040000
+prove: ## The model check's deep searches and long walks              ARGS="--list", or some of those names
+	cargo run --release --package parvol-model --example prove --locked -- $(ARGS)
 
 ##@ Measure it
 .PHONY: bench bench-databases bench-files trace-databases failover scale need-databases need-compiler

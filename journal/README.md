@@ -289,7 +289,10 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [152](bugs/152-vouched-pair-waits-for-a-hung-voter.md): A vouched pair waited for the entries of a voter whose reads hang.
 - [153](bugs/153-write-from-before-a-restore.md): A write from before a gateway's restore landed on a later one.
 - [255](bugs/255-forgotten-decision.md): A gateway's two lives could decide a cross-chunk write both ways.
-- [256](bugs/256-resync-among-equally-full-nodes.md): A follower is resynced although the others are as full.
+- [256](bugs/256-resync-among-equally-full-nodes.md): A follower was resynced although the others were as full.
+- [290](bugs/290-write-cancelled-for-a-blocked-trim.md): A write was cancelled for a trim that another full chunk held up.
+- [291](bugs/291-trust-announced-during-a-save.md): `node trust` took minutes to help if it covered both voters at once.
+- [292](bugs/292-needless-divergence-beside-a-log-only-leader.md): A replica took itself for diverged, and its leader could not reset it.
 - [154](bugs/154-lease-without-slack.md): An idle node with a slow clock kept losing all its peers.
 - [155](bugs/155-vouch-names-a-hung-disk.md): A vouch that named a hung disk held up a moving chunk.
 - [156](bugs/156-recovered-chunk-without-a-leader.md): After a recovery, two voters never heard of the third.

@@ -696,7 +696,7 @@ It read the sections that follow, and their diffs, in a second pass.
 |---|---|---|
 | `large_overwrites_on_nodes_that_are_nearly_full_need_no_copy` | It demanded no resync, with one timing, and failed once bug 153's fix moved that. Without the fix it fails on 3 of 16 timings, which is the open bug 256. It is now an expected failure, and a test that allows 5 resyncs in 16 timings. **That is looser.** | The old test may go, since it hides no wrong answer. The review proposed this bound, from the author's counts, and did not read the resulting code. The fix's two other changes of tests are stricter. |
 
-A second review read that code. It found the old test lucky but not wrong, so the new one does not meet the rule that a replacement be as strict. Bug 256 must be fixed, and the bound set to none.
+A second review read that code. It found the old test lucky but not wrong, so the new one does not meet the rule that a replacement be as strict. Bug 256 has since been fixed. The test has its old name again, and allows no resync in any of 16 timings.
 
 ## Restarts with no manager
 

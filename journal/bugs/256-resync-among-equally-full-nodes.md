@@ -1,17 +1,26 @@
-# 256. A follower is resynced although the others are as full
-
-**This bug is open.** It costs a resync of some MiB, and no answer.
+# 256. A follower was resynced although the others were as full
 
 ## How it showed
-`large_overwrites_on_nodes_that_are_nearly_full_need_no_copy` failed when the fix of [153](153-write-from-before-a-restore.md) made frames a few bytes longer. No command was refused in it.
-Of 16 seeds of the network it failed on 2 with that fix, and on 3 without. So that test had passed by the luck of its timing.
+`large_overwrites_on_nodes_that_are_nearly_full_need_no_copy` failed when the fix of [153](153-write-from-before-a-restore.md) made frames a few bytes longer.
+It had passed by the luck of its timing: of 16 timings it failed on 1 to 3, depending on the build. That cost a resync of some MiB, and no answer.
 
 ## Cause
-1. A follower is left behind once it has been full for four timeouts, even if the leader found no majority with room in any of them.
-2. A leader can have released entries that both followers lack. This was seen and not traced. A guess is that it released them as a follower that was short of room, and was then handed the lead.
+1. A follower was left behind once it had been full for four timeouts. Among nearly full nodes, two chunks compete for what each release frees, and one can go without for that long.
+   No majority had room meanwhile, so leaving the follower behind gained nothing.
+2. A leader handed over to the preferred replica while the third waited for room. The successor had released, as a follower, the entries that the third lacked.
 
-## What did not work
-Counting such a timeout half, or not at all, left 1 of the 16 seeds failing. Where that was traced, it was by the second cause. Neither change was kept.
+## Fix
+1. A timeout in which no majority had room counts an eighth. It must count, since only a resync brings a full follower the trims that follow what it lacks.
+2. A transfer that the group can do without does not begin while a voter waits for room.
+
+| Rule | Timings with a resync |
+|---|---|
+| Before | 1 of 16 |
+| Such a timeout counts half, or not at all (in an earlier build) | 1 of 16, by the second cause |
+| It counts an eighth | 2 of 150, both just after such a transfer |
+| Both fixes | 0 of 16 |
+
+An election after a failure can still cost such a resync, since followers do not know what the others lack.
 
 ## Test
-`known_issue_with_some_timings_those_overwrites_need_a_resync` in `node/tests/scenarios/space.rs`. The test before it allows 5 resyncs in 16 timings, and must allow none once this is fixed.
+That test, now with 16 timings and no resync allowed. `a_leader_does_not_hand_over_while_a_voter_waits_for_room` in `model/tests/scenarios/full.rs` has the second cause.

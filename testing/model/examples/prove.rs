@@ -1,28 +1,61 @@
-//! Runs the large searches, or those that are named.
+//! Runs the large searches and the long walks, or those that are named. A quick search may be named too.
 
+use std::ops::Range;
 use std::process::ExitCode;
 
-use parvol_model::search::{large, quick};
+use parvol_model::search::{Search, large, quick};
 use parvol_model::snapshots::{self, Cut, Layers};
+use parvol_model::threads;
+use parvol_model::walk::{ONE_SMALL_DISK, SHORT_OF_SPACE, VOUCHING, walk_all};
+
+const SNAPSHOTS: &str = "snapshots";
+const WALKS: [(&str, Range<u64>); 4] = [
+    ("walks", 0..100_000),
+    ("walks-short-of-space", SHORT_OF_SPACE..SHORT_OF_SPACE + 20_000),
+    ("walks-one-small-disk", ONE_SMALL_DISK..ONE_SMALL_DISK + 20_000),
+    ("walks-vouching", VOUCHING..VOUCHING + 40_000),
+];
 
 fn main() -> ExitCode {
-    let names: Vec<String> = std::env::args().skip(1).collect();
-    let mut searches = large();
-    if !names.is_empty() {
-        searches.extend(quick());
-        searches.retain(|search| names.iter().any(|name| name == search.name));
+    let (searches, mut names) = ([large(), quick()].concat(), Vec::from_iter(std::env::args().skip(1)));
+    let all: Vec<&str> = large().iter().map(|search| search.name).chain([SNAPSHOTS]).chain(WALKS.map(|walk| walk.0)).collect();
+    if names == ["--list"] {
+        println!("{}", all.join("\n"));
+        return ExitCode::SUCCESS;
     }
-    if searches.len() < names.len() {
-        eprintln!("no such search: docs/proof.md lists their names");
+    let search = |name: &str| searches.iter().find(|search| search.name == name);
+    if let Some(name) = names.iter().find(|name| search(name).is_none() && !all.contains(&name.as_str())) {
+        eprintln!("there is no check called {name}: --list names them");
         return ExitCode::FAILURE;
     }
-    let mut passed = true;
-    for search in searches {
-        let searched = search.run(parvol_model::threads());
-        println!("{}: {searched}", search.name);
-        passed &= searched.passed();
-    }
     if names.is_empty() {
+        names.extend(all.into_iter().map(String::from));
+    }
+    let failed = names.iter().filter(|name| !match search(name) {
+        Some(search) => run(search),
+        None if *name == SNAPSHOTS => search_snapshots(),
+        None => walk(name),
+    });
+    if failed.count() == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn run(search: &Search) -> bool {
+    let searched = search.run(threads());
+    println!("{}: {searched}", search.name);
+    searched.passed()
+}
+
+fn walk(name: &str) -> bool {
+    let (_, seeds) = WALKS.into_iter().find(|walk| walk.0 == name).expect("the name was checked");
+    let walks = walk_all(seeds, threads(), |_| {}, |_| false);
+    let failed = walks.iter().filter_map(|walk| Some((walk.seed, walk.violation.as_ref()?)));
+    let failed = failed.inspect(|(seed, violation)| println!("seed {seed}: {violation}")).count();
+    println!("{name}: {} walks, {failed} failed", walks.len());
+    failed == 0
+}
+
+fn search_snapshots() -> bool {
+    let mut passed = true;
         let layers = |entries, replicas, upsets| Layers { entries, replicas, upsets, mistake: None };
         for (name, verdict) in [
             ("snapshot layers, two replicas", snapshots::search(layers(5, 2, 3))),
@@ -32,6 +65,5 @@ fn main() -> ExitCode {
             println!("{name}: {verdict:?}");
             passed &= verdict.counterexample.is_none();
         }
-    }
-    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    passed
 }

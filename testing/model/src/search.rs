@@ -83,6 +83,8 @@ pub struct Search {
     pub script: Vec<Deed>,
     /// What may go wrong.
     pub budget: Budget,
+    /// If so, only this host's disk is rolled back. That splits a search which is too long for one run.
+    pub imaged: Option<HostId>,
     /// Whether anything may happen next, at no cost. That includes never delivering a packet.
     pub any_order: bool,
     /// What it must reach to be worth anything.

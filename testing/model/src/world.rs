@@ -7,6 +7,7 @@ mod heal;
 mod loss;
 mod manager;
 mod play;
+mod reductions;
 mod two_faults;
 mod vouching;
 mod watch;

@@ -7,9 +7,14 @@
 //!
 //! A short trim needs space too, and is treated as a write here. It may also cover earlier writes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::RequestId;
+use crate::job::Job;
+use crate::overlap::Access;
+use crate::session::Sessions;
+
+type Jobs = BTreeMap<RequestId, Job>;
 
 /// One chunk's piece of a write, and the trim that covers it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,16 +28,55 @@ pub(crate) struct Cover {
 pub(crate) struct Covers(BTreeSet<Cover>);
 
 impl Covers {
+    /// The trims for which a write that has stalled in `chunk` may be cancelled.
+    ///
+    /// From then on it waits for them, even once it has room. So they must not need room in any other chunk (C7):
+    /// each cross-chunk write in their way must be covered too, and so must all that it waits for beyond the border.
+    pub fn choose(
+        &self,
+        id: RequestId,
+        chunk: usize,
+        jobs: &Jobs,
+        sessions: &Sessions,
+    ) -> Option<Vec<Cover>> {
+        let covers_of =
+            |write: RequestId, chunk| match jobs[&write].needs_space() && self.is_needed(write, jobs) {
+                true => jobs[&write].covers(chunk, sessions, |later, chunk| jobs[&later].can_cover(chunk)),
+                false => Some(Vec::new()),
+            };
+        let covers = jobs[&id].covers(chunk, sessions, |later, chunk| jobs[&later].can_cover(chunk))?;
+        let is_own = |other| covers.iter().any(|cover| cover.chunk == other);
+        let (mut unvisited, mut visited) = (covers.clone(), BTreeSet::new());
+        while let Some(Cover { trim, chunk, .. }) = unvisited.pop() {
+            if !visited.insert((trim, chunk)) {
+                continue;
+            }
+            for (across, access) in sessions.overlaps(chunk).obstacles(trim) {
+                if access != Access::Exclusive || !jobs[&across].is_cross_chunk_write() {
+                    continue;
+                }
+                unvisited.extend(covers_of(across, chunk)?);
+                for beyond in jobs[&across].chunks().filter(|&it| !is_own(it) && visited.insert((across, it)))
+                {
+                    for (write, _) in sessions.overlaps(beyond).obstacles(across) {
+                        unvisited.extend(covers_of(write, beyond)?);
+                    }
+                }
+            }
+        }
+        Some(covers)
+    }
+
     pub fn add(&mut self, cover: Cover) {
         assert!(cover.write < cover.trim && self.0.insert(cover), "a write is cancelled once");
     }
 
     /// Whether the request has a caller, or one that has was cancelled for it, perhaps through other trims.
-    pub fn is_needed(&self, id: RequestId, has_caller: impl Fn(RequestId) -> bool) -> bool {
+    pub fn is_needed(&self, id: RequestId, jobs: &Jobs) -> bool {
         let mut unvisited = BTreeSet::from([id]);
         // The latest comes first, so each is visited once.
         while let Some(id) = unvisited.pop_last() {
-            if has_caller(id) {
+            if jobs[&id].has_caller() {
                 return true;
             }
             unvisited.extend(self.of(id).map(|cover| cover.write));

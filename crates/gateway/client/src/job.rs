@@ -287,13 +287,12 @@ impl Job {
     ) -> Option<Vec<Cover>> {
         let cover = |chunk| {
             // A short trim may well go through by itself, so it must not come to wait for some other write.
-            let is_safe = |later| !self.is_trim() || sessions.covers_all_before(chunk, later);
-            let trim =
-                sessions.covering_trim(chunk, self.id, |later| can_cover(later, chunk) && is_safe(later))?;
+            let overlaps = sessions.overlaps(chunk);
+            let is_safe = |later| !self.is_trim() || overlaps.covers_all_before(later);
+            let trim = overlaps.covering_trim(self.id, |later| can_cover(later, chunk) && is_safe(later))?;
             Some(Cover { trim, chunk, write: self.id })
         };
-        let chunks = self.first_chunk..self.first_chunk + self.pieces.len();
-        chunks.filter(|&chunk| !self.is_trim() || chunk == stalled_chunk).map(cover).collect()
+        self.chunks().filter(|&chunk| !self.is_trim() || chunk == stalled_chunk).map(cover).collect()
     }
 
     /// Replaces its stalled command in `chunk` with the cancelled one.
@@ -366,6 +365,14 @@ impl Job {
     /// Whether a caller waits for its completion.
     pub fn has_caller(&self) -> bool {
         !self.overdue && !self.abandoned
+    }
+
+    pub fn chunks(&self) -> std::ops::Range<usize> {
+        self.first_chunk..self.first_chunk + self.pieces.len()
+    }
+
+    pub fn is_cross_chunk_write(&self) -> bool {
+        self.kind == Kind::CrossChunkWrite
     }
 
     pub fn is_trim(&self) -> bool {

@@ -135,13 +135,18 @@ impl Overlaps {
         overlapped.all(|earlier| earlier.access != Access::Read && range.covers(earlier.range))
     }
 
-    /// The cross-chunk write at the head of the line in which a claim waits, if that is one.
-    pub fn cross_chunk_write_before(&self, id: RequestId) -> Option<RequestId> {
-        let mut claim = &self.claims[self.find(id).expect("an unfinished claim is held")];
-        while let Stage::Behind(obstacle) = claim.stage {
-            claim = &self.claims[self.find(obstacle).expect("a claim that ends wakes those behind it")];
-        }
-        ((claim.access, claim.stage) == (Access::Exclusive, Stage::Open)).then_some(claim.id)
+    /// The earlier claims that a claim may have to wait for, also by way of others.
+    pub fn obstacles(&self, id: RequestId) -> impl Iterator<Item = (RequestId, Access)> {
+        let at = self.find(id).expect("an unfinished claim is held");
+        let mut span = self.claims[at].range;
+        self.claims.range(..at).rev().filter_map(move |earlier| {
+            if !span.overlaps(earlier.range) {
+                return None;
+            }
+            let start = span.offset.min(earlier.range.offset);
+            span = Range::new(start, span.end().max(earlier.range.end()) - start);
+            Some((earlier.id, earlier.access))
+        })
     }
 
     fn find(&self, id: RequestId) -> Option<usize> {

@@ -109,25 +109,9 @@ impl Sessions {
         session.overlaps.remove(id);
     }
 
-    /// The trim for which a stalled write may be cancelled in this chunk. One that waits for another write
-    /// across a border does not count, since the other chunk may hold that up for good. It does count while
-    /// this chunk's window is full, because the write across the border may then be waiting for this one.
-    pub fn covering_trim(
-        &self,
-        chunk: usize,
-        id: RequestId,
-        is_trim: impl Fn(RequestId) -> bool,
-    ) -> Option<RequestId> {
-        let session = &self.sessions[chunk];
-        session.overlaps.covering_trim(id, is_trim).filter(|&trim| {
-            session.is_window_full(WriteKind::Data)
-                || session.overlaps.cross_chunk_write_before(trim).is_none_or(|first| first == id)
-        })
-    }
-
-    /// Whether a trim covers all that it waits for in this chunk.
-    pub fn covers_all_before(&self, chunk: usize, trim: RequestId) -> bool {
-        self.sessions[chunk].overlaps.covers_all_before(trim)
+    /// The claims in a chunk.
+    pub fn overlaps(&self, chunk: usize) -> &Overlaps {
+        &self.sessions[chunk].overlaps
     }
 
     /// Whether `next_clear` has anything to look at.

@@ -485,11 +485,9 @@ impl Volume {
 
     /// A stalled write holds up all that overlaps it, so it is cancelled if its data is not needed (C11).
     fn cancel_if_unneeded(&mut self, id: RequestId, chunk: usize) {
-        let job = &self.jobs[&id];
-        let can_cover = |later, chunk| self.jobs[&later].can_cover(chunk);
         if !self.is_needed(id) {
             debug!("cancelling a stalled write that nobody waits for");
-        } else if let Some(covers) = job.covers(chunk, &self.sessions, can_cover) {
+        } else if let Some(covers) = self.covers.choose(id, chunk, &self.jobs, &self.sessions) {
             debug!("cancelling a stalled write that a trim covers");
             for cover in covers {
                 self.jobs.get_mut(&id).expect("it was just seen").await_cover();
@@ -516,7 +514,7 @@ impl Volume {
     }
 
     fn is_needed(&self, id: RequestId) -> bool {
-        self.covers.is_needed(id, |id| self.jobs[&id].has_caller())
+        self.covers.is_needed(id, &self.jobs)
     }
 
     fn stop(&mut self, state: State) {

@@ -81,6 +81,12 @@ impl TermHistory {
         period(source.last.term) < period(self.term()) && !self.continues(source)
     }
 
+    /// Whether it comes from an election after `term` and in the era of `entry_term`. That election has kept
+    /// every entry of this era that had been committed.
+    pub(crate) fn has_election_after(&self, term: Term, entry_term: Term) -> bool {
+        self.terms.iter().any(|&(later, _)| later > term && era(later) == era(entry_term))
+    }
+
     /// Whether both term histories are known to fill these slots alike. Two that share a term agree on all before it.
     pub(crate) fn agrees_on(&self, slots: &IndexSet<Index>, other: &Self) -> bool {
         let last = slots.last();

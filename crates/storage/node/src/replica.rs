@@ -209,7 +209,7 @@ impl Replica {
         self.timer.note_saving(turn.context.now, !self.urgent_saves.is_empty());
         let is_reachable = |peer: &ReplicaId| turn.context.peers.is_reachable(peer.node);
         let reachable = self.group.awaits_votes().then(|| self.group.peers().filter(is_reachable).count());
-        self.timer.note_reachable_peers(turn.context.now, reachable);
+        self.timer.note_reachable_peers(reachable);
         let due = self.timer.set(turn.context, waits_for, self.group.term());
         if due.is_none() {
             self.fresh.shrink_to_fit();
@@ -491,7 +491,7 @@ impl Replica {
         if stands {
             self.quorum.update(context, self.chunk, &self.group);
         }
-        self.timer.note_message(context.now, from, &message);
+        self.timer.note_message(from, &message);
         let may_hold_up = stands || self.timer.distrusts(&message.body, self.group.has_vouch());
         if (leads || may_hold_up && context.peers.is_stalled(from.node))
             && !context.is_up_for(self.chunk, from.node)

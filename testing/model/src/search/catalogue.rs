@@ -5,7 +5,7 @@ use parvol_types::limits::SECTOR_BYTES;
 use parvol_types::{Epoch, Index, Term, TimelineId};
 
 use super::{ANY, Budget, Deed, Search};
-use crate::{Job, Setup, Sight, Step, Violation, World, sectors};
+use crate::{HostId, Job, Setup, Sight, Step, Violation, World, sectors};
 
 const NONE: Budget = Budget {
     elections: 0,
@@ -90,11 +90,9 @@ pub fn large() -> Vec<Search> {
         rollback("rollback-large", Budget { elections: 2, cuts: 1, delays: 1, rollbacks: 1, ..NONE }),
         vouching("vouching-large", &WRITES[..2], Budget { cuts: 3, rollbacks: 1, ..VOUCH }),
         vouching("vouching-terms", &WRITES[..1], Budget { elections: 2, cuts: 3, rollbacks: 1, ..VOUCH }),
-        vouching(
-            "vouching-twice",
-            &WRITES[..1],
-            Budget { vouches: 2, elections: 2, cuts: 2, rollbacks: 1, crashes: 1, ..NONE },
-        ),
+        vouching_twice("vouching-twice-0", 0),
+        vouching_twice("vouching-twice-1", 1),
+        vouching_twice("vouching-twice-2", 2),
         vouching(
             "vouching-takeover",
             &[WRITES[0], Deed::TakeOver],
@@ -128,6 +126,7 @@ fn search(name: &'static str, script: &[Deed], budget: Budget, sights: &[Sight])
         opening: |_| Ok(()),
         script: script.to_vec(),
         budget,
+        imaged: None,
         any_order: false,
         sights: sights.to_vec(),
         quarry: None,
@@ -208,6 +207,12 @@ fn rollback(name: &'static str, budget: Budget) -> Search {
 fn vouching(name: &'static str, script: &[Deed], budget: Budget) -> Search {
     let sights = [Sight::Forgot, Sight::Vouched, Sight::BelowFloor, Sight::Reset];
     Search { opening: arm_the_owner, ..search(name, script, budget, &sights) }
+}
+
+/// A rollback and a crash give the owner cause for two vouches.
+fn vouching_twice(name: &'static str, imaged: HostId) -> Search {
+    let budget = Budget { vouches: 2, elections: 2, cuts: 2, rollbacks: 1, crashes: 1, ..NONE };
+    Search { imaged: Some(imaged), ..vouching(name, &WRITES[..1], budget) }
 }
 
 fn setback(name: &'static str, script: &[Deed], budget: Budget) -> Search {

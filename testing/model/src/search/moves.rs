@@ -157,7 +157,9 @@ impl Search {
             prods.push((Prod::Release(n), Some(world.hosts[envelope.to].chunk)));
         }
         for (at, host) in world.hosts.iter().enumerate() {
-            prods.extend(game.prods_at(at).into_iter().map(|prod| (prod, Some(host.chunk))));
+            let is_imaged = self.imaged.is_none_or(|only| only == at);
+            let own = game.prods_at(at).into_iter().filter(|&prod| is_imaged || prod != Prod::Backup(at));
+            prods.extend(own.map(|prod| (prod, Some(host.chunk))));
         }
         prods
     }
@@ -180,12 +182,18 @@ impl Search {
             let mut world = Box::new(game.world.clone());
             world.network.extend_from_slice(&game.delayed);
             world.sights = Sights::default();
+            world.discard_images();
+            world.discard_vouches();
+            if !world.has_log_only_replica() {
+                world.land_unawaited();
+            }
             return Some(Position::Healing(world));
         }
-        let mut turn = Turn { search: self, game: game.clone(), transcript };
+        let mut turn = Turn { search: self, game: game.clone(), has_cut_a_packet: false, transcript };
         turn.game.world.sights = Sights::default();
         Some(match turn.make(next).and_then(|()| turn.run_on()) {
             Err(violation) => Position::Broken(violation),
+            Ok(()) if turn.is_wasted(next, game) => return None,
             Ok(()) => Position::Open(turn.game),
         })
     }
@@ -295,6 +303,7 @@ impl Game {
 struct Turn<'a> {
     search: &'a Search,
     game: Box<Game>,
+    has_cut_a_packet: bool,
     transcript: Option<&'a mut Vec<String>>,
 }
 
@@ -406,8 +415,22 @@ impl Turn<'_> {
         world.step(step)?;
         // Anyone may stand at any time, so a pre-vote could add no election.
         let is_pre_vote = |envelope: &Envelope| matches!(envelope.body(), Some(Body::PreVote(_)));
-        world.network.retain(|it| !is_pre_vote(it) && *cut >> it.from & 1 == *cut >> it.to & 1);
+        world.network.retain(|it| !is_pre_vote(it));
+        let crosses = |it: &mut Shared<Envelope>| *cut >> it.from & 1 != *cut >> it.to & 1;
+        self.has_cut_a_packet |= world.network.extract_if(.., crosses).count() > 0;
         Ok(())
+    }
+
+    /// Whether the move has spent a cut, a vouch or an election for nothing. The same world is then reached with
+    /// more left of the budget, which allows every run that this one does.
+    fn is_wasted(&self, made: Move, before: &Game) -> bool {
+        let Move::Prod(prod, cut) = made else { return false };
+        let (world, digest) = (&self.game.world, |world: &World| {
+            Shared::new((&world.hosts, &world.network, &world.vouching)).digest()
+        });
+        cut != 0 && self.game.cut == 0 && !self.has_cut_a_packet
+            || matches!(prod, Prod::Vouch(..) | Prod::Stand(..) | Prod::StandVouched(..))
+                && digest(world) == digest(&before.world)
     }
 
     /// Runs up to the next choice, and then removes differences that make none.
@@ -429,11 +452,11 @@ impl Turn<'_> {
         }
         game.delayed.sort_by_key(Shared::digest);
         // Only a crash or an image can tell whether a change that nobody awaits has landed.
-        for host in game.world.hosts.iter_mut().filter(|_| (crashes, rollbacks) == (0, 0)) {
-            let awaited = host.disk.awaited().next().unwrap_or(usize::MAX);
-            if let Some(n) = host.disk.unsynced().take_while(|&n| n < awaited).last() {
-                host.disk.land(n);
-            }
+        if (crashes, rollbacks) == (0, 0) {
+            game.world.land_unawaited();
+        }
+        if game.left.elections == 0 {
+            game.world.discard_vouches();
         }
         game.world.sights = game.world.sights & self.search.sights.iter().copied().collect();
         Ok(())

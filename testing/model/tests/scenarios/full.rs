@@ -53,6 +53,22 @@ pub fn crash_b_and_pause_the_copy_to_c(world: &mut World) -> Result<(), Violatio
     Ok(())
 }
 
+/// Bug 256. B could release the second write as soon as it is applied.
+#[test]
+fn a_leader_does_not_hand_over_while_a_voter_waits_for_room() -> Result<(), Violation> {
+    for (payloads, leader) in [(1, A), (2, B)] {
+        let mut world = world_with_room_on_c(payloads)?;
+        for page in [P, Q] {
+            world.write(A, page)?;
+            world.drain()?;
+        }
+        world.step(Step::Transfer(A, B))?;
+        world.drain()?;
+        assert!(serves(&world, leader));
+    }
+    Ok(())
+}
+
 #[test]
 fn a_log_only_leader_gives_way_when_no_untrusted_can_be_cleared_without_a_copy() -> Result<(), Violation> {
     let mut world = world_with_room_on_c(1)?;

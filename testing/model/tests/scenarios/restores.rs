@@ -167,6 +167,26 @@ fn one_that_cannot_tell_whether_it_applied_an_orphan_is_reset() -> Run {
     Ok(())
 }
 
+/// Bug 292. Its leader could be log-only, and then unable to reset it.
+#[test]
+fn one_whose_orphan_was_dropped_before_the_vouch_is_not() -> Run {
+    let mut world = attached(|_| {})?;
+    write(&mut world, A, P, &[A])?;
+    world.write(A, Q)?;
+    world.run_if(|envelope| envelope.slot().is_none_or(|slot| slot.0 == 2))?;
+    world.flush(A)?;
+    world.step(Step::Crash(A))?;
+    world.elect(B, 2, &[B, C])?;
+    write(&mut world, B, Q, &[B, C])?;
+    world.step(Step::Crash(B))?;
+    world.step(Step::Start(A))?;
+    vouch(&mut world, FIRST, &[A, C])?;
+    assert!(serves(&world, C));
+    world.heal()?;
+    assert!(!world.sights().contains(Sight::Reset));
+    Ok(())
+}
+
 #[test]
 fn a_leaving_voter_counts_while_its_successor_is_far_behind() -> Run {
     let mut world = attached(|_| {})?;

@@ -80,6 +80,33 @@ fn a_write_is_not_cancelled_for_a_trim_that_another_chunk_holds_up() {
     assert!(is_waiting(&mut rig, &[across, trim]));
 }
 
+/// Bug 290. The trim meets the write across the border only after the others, or by way of them.
+#[test]
+fn nor_is_it_if_the_trim_has_yet_to_meet_what_holds_it_up() {
+    let across = || write(CHUNK - 512, 1024, 2);
+    let read_between = vec![across(), read(CHUNK, 512)];
+    let by_way_of_another = vec![across(), write(CHUNK, MIB, 4)];
+    let beyond_the_border = vec![write(CHUNK - 2 * MIB, 2 * MIB, 4), across()];
+    let whole = (CHUNK - MIB, 4 * MIB);
+    for (earlier, (offset, len)) in
+        [(read_between, whole), (by_way_of_another, (CHUNK + 512, 2 * MIB)), (beyond_the_border, whole)]
+    {
+        let mut rig = Rig::new(1, 2, None);
+        assert_eq!(rig.ask(write(0, 4096, 1)), DONE);
+        fill(&mut rig, &[0, 1], |_| false);
+        earlier.into_iter().for_each(|request| _ = rig.submit(request));
+        let within = rig.submit(write(CHUNK + MIB, 512, 3));
+        rig.submit(write(CHUNK + MIB + 4096, 512, 5));
+        rig.submit(read(CHUNK + MIB + 4096, 512));
+        let trim = rig.submit(trim(offset, len));
+        assert!(is_waiting(&mut rig, &[within, trim]));
+
+        fill(&mut rig, &[0], |_| false);
+        assert_eq!(rig.ending(within), DONE);
+        assert!(is_waiting(&mut rig, &[trim]));
+    }
+}
+
 #[test]
 fn a_covered_write_is_answered_only_after_its_own_chunks_part_of_the_trim() {
     let mut rig = Rig::new(1, 2, None);

@@ -125,7 +125,12 @@ impl Group {
         if period(term_history.term()) == Term(0) || planted!(self.settings, JoinDespiteDivergence) {
             return false;
         }
-        let (mut shown, accepted) = (self.maybe_applied(), &self.log.accepted.term_history);
+        let (prefix, accepted) = (self.log.applied.prefix(), &self.log.accepted.term_history);
+        // The prefix may have come with a copy. Any other slot was applied on the word of a leader that it had joined.
+        let keeps_the_rest = accepted
+            .term_at(prefix.next())
+            .is_some_and(|oldest| term_history.has_election_after(accepted.term(), oldest));
+        let mut shown = if keeps_the_rest { IndexSet::through(prefix) } else { self.maybe_applied() };
         match self.foreign {
             Some(foreign) if accepted.continues(foreign) => {
                 shown.extend(&IndexSet::through(foreign.last.index))

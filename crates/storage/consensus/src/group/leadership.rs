@@ -63,9 +63,9 @@ pub(super) struct Progress {
     pub reserved: Index,
     /// Whether its node has refused room for the next one.
     pub is_full: bool,
-    /// Whether it has been full since the last timeout, and in how many timeouts in a row.
+    /// Whether it has been full since the last timeout, and for how long in a row, in fractions of a timeout.
     pub was_full: bool,
-    pub full_timeouts: u8,
+    pub full_for: u8,
     /// Entries through this slot have been sent.
     pub sent: Index,
     pub in_transit: InTransit,
@@ -254,7 +254,7 @@ impl Group {
                 peer.resend_if_stuck(self.settings.timeout);
                 peer.in_transit.count_timeout(self.settings.timeout);
             }
-            peer.count_full_timeout(self.settings.timeout);
+            peer.count_full_timeout(self.settings.timeout, leader.was_short);
             if let Some(readmission) = &mut peer.readmission {
                 readmission.told = false;
             }

@@ -20,6 +20,10 @@ use crate::{Body, Demand, Links, Message, Room, Stage};
 /// than this fraction of it. What it stores there stays, and the next failure needs the rest.
 const CATCH_UP_DIVISOR: u64 = 8;
 
+/// A full follower is waited for this many times as long while no majority has room either. Going on without it
+/// would gain nothing then, but in the end only a resync brings it the trims that follow what it lacks.
+const SHORTAGE_PATIENCE: u8 = 8;
+
 impl Progress {
     /// Whether it will come to hold the whole log, and then count.
     pub(super) fn can_finish(&self, log: &Log, links: &impl Links) -> bool {
@@ -48,14 +52,16 @@ impl Progress {
 
     /// Whether its node has refused it room for so long that the group goes on without it.
     pub(super) fn has_stayed_full(&self, timeout: u8) -> bool {
-        self.is_full && self.full_timeouts > timeout
+        self.is_full && self.full_for > timeout.saturating_mul(SHORTAGE_PATIENCE)
     }
 
     /// Counts a timeout. Only a whole one without a refusal starts the count again, or a follower
     /// with room for a few entries would set the pace of the group for good.
-    pub(super) fn count_full_timeout(&mut self, timeout: u8) {
+    pub(super) fn count_full_timeout(&mut self, timeout: u8, was_majority_short: bool) {
         let was_full = std::mem::take(&mut self.was_full) || self.is_full;
-        self.full_timeouts = if was_full { self.full_timeouts.min(timeout) + 1 } else { 0 };
+        let step = if was_majority_short { 1 } else { SHORTAGE_PATIENCE };
+        let limit = timeout.saturating_mul(SHORTAGE_PATIENCE).saturating_add(1);
+        self.full_for = if was_full { self.full_for.saturating_add(step).min(limit) } else { 0 };
     }
 
     /// Whether a new entry with this demand could commit with its help, if its node has the room.
@@ -245,6 +251,17 @@ impl Group {
             && !links.has_spare_room(peer.id.node, lacking_bytes())
     }
 
+    /// Whether a voter has no room yet for some entry, and is still expected to get it from the log.
+    pub(super) fn is_waiting_for_room_of_a_voter(&self) -> bool {
+        let Role::Leader(leader) = &self.role else { return false };
+        leader.voters().any(|peer| {
+            peer.heard
+                && peer.stored.prefix() >= self.log.base
+                && !(peer.resyncing || peer.has_stayed_full(self.settings.timeout))
+                && peer.unreserved(&self.log, leader.last, self.settings.window).1 > 0
+        })
+    }
+
     /// The room that a full voter would need for this leader's entries in flight if another voter failed.
     pub fn standby_bytes(&self) -> u64 {
         match &self.role {
@@ -264,7 +281,7 @@ impl Group {
             let room = if takes_log { peer.reserve(log, window, links) } else { Room::Yes };
             if leader.was_short && peer.reserved > reserved {
                 // The others are as slow to make room, so going on without it would gain nothing.
-                peer.full_timeouts = 0;
+                peer.full_for = 0;
             }
             // Credit that comes too slowly would cost it a copy just as surely.
             let is_starved = || peer.unreserved(log, leader.last, window).1 > self.settings.retain_bytes / 4;
@@ -289,7 +306,7 @@ impl Group {
                 let Role::Leader(leader) = &mut self.role else { return };
                 let peer = &mut leader.followers[at];
                 // The group cannot go on without it, so there is no point in waiting to copy.
-                peer.full_timeouts = u8::MAX;
+                peer.full_for = u8::MAX;
                 let room = match (may_cut, peer.log_only_after) {
                     (true, None) => peer.reserve_headroom(log, leader.last, window, CATCH_UP_DIVISOR, links),
                     // It would have no use for the writes that it lacks.

@@ -59,9 +59,12 @@ impl Leader {
 }
 
 impl Group {
-    /// Starts to hand the leadership to a voter, if this replica serves and that one is close behind.
+    /// Starts to hand the leadership to a voter, if this replica serves and that one is close behind. It does not
+    /// while another waits for room: the successor may have released what that one lacks, and would have to resync it.
     pub fn transfer(&mut self, to: ReplicaId) {
-        self.start_transfer(to, false);
+        if !self.is_waiting_for_room_of_a_voter() {
+            self.start_transfer(to, false);
+        }
     }
 
     /// Starts a transfer that the group needs, to the first of these voters that is fit to lead. They take

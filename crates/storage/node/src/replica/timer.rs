@@ -37,6 +37,10 @@ pub(super) struct GroupTimer {
     rival_term: Option<Term>,
     /// How many peers answer pings, while it waits for votes.
     reachable_peers: Option<usize>,
+    /// Whether a peer has returned, or become trusted, since the timer was last set.
+    has_new_voter: bool,
+    /// The candidacy that this has cut short, and to how long. It outlasts a save, which starts the timer again.
+    shortened: Option<(Term, Duration)>,
     /// How many waits for votes a returning peer has cut short in this election.
     shortened_waits: u32,
     saving_since: Option<Time>,
@@ -62,7 +66,7 @@ impl GroupTimer {
     }
 
     /// A voter announces with [`Body::Stale`] that it is no longer untrusted, so its vote may now suffice.
-    pub fn note_message(&mut self, now: Time, from: ReplicaId, message: &Message) {
+    pub fn note_message(&mut self, from: ReplicaId, message: &Message) {
         let body = &message.body;
         match body {
             Body::RequestVote(_) => self.rival_term = Some(message.term),
@@ -72,9 +76,7 @@ impl GroupTimer {
             }
             _ => {}
         }
-        if matches!(body, Body::Stale) && self.reachable_peers.is_some() {
-            self.shorten_wait_for_votes(now);
-        }
+        self.has_new_voter |= matches!(body, Body::Stale) && self.reachable_peers.is_some();
     }
 
     /// Whether to do without this message if its sender is stalled. Such a peer can back a candidate and then
@@ -90,19 +92,21 @@ impl GroupTimer {
     }
 
     /// A peer that returns has not been asked for its vote, so a long wait for another's is cut short.
-    pub fn note_reachable_peers(&mut self, now: Time, count: Option<usize>) {
+    pub fn note_reachable_peers(&mut self, count: Option<usize>) {
         let before = std::mem::replace(&mut self.reachable_peers, count);
-        if before.is_some_and(|before| Some(before) < count) {
-            self.shorten_wait_for_votes(now);
-        }
+        self.has_new_voter |= before.is_some_and(|before| Some(before) < count);
     }
 
     /// Each time it is left twice as long, or a peer that keeps returning would let no slow voter finish.
     fn shorten_wait_for_votes(&mut self, now: Time) {
-        if let Some((Timer::Election, _, due)) = &mut self.running
-            && *due > now + LONGEST * (1 << self.shortened_waits)
-        {
-            *due = now + LONGEST * (1 << self.shortened_waits);
+        let has_new_voter = std::mem::take(&mut self.has_new_voter);
+        let Some((Timer::Election, term, due)) = &mut self.running else { return };
+        if let Some((_, wait)) = self.shortened.filter(|it| it.0 == *term) {
+            *due = (*due).min(now + wait);
+        }
+        let wait = LONGEST * (1 << self.shortened_waits);
+        if has_new_voter && *due > now + wait {
+            (*due, self.shortened) = (now + wait, Some((*term, wait)));
             self.shortened_waits = (self.shortened_waits + 1).min(MOST_DOUBLINGS);
         }
     }
@@ -133,6 +137,7 @@ impl GroupTimer {
             self.running =
                 resumed.or_else(|| wanted.map(|timer| (timer, term, context.jittered(self.wait(timer)))));
         }
+        self.shorten_wait_for_votes(context.now);
         // If the only peer that answers stands in the same term, no vote can come.
         if let Some((Timer::Election, _, due)) = &mut self.running
             && self.rival_term == Some(term)

@@ -234,6 +234,20 @@ fn an_election_beside_a_hung_voter_ends_once_the_untrusted_replica_is_trusted() 
     }
 }
 
+/// Bug 291. Each announces its trust while the other saves its own.
+#[test]
+fn an_election_beside_a_hung_voter_ends_once_both_others_are_trusted_at_once() {
+    for hung in 0..3 {
+        let mut cluster = stop_and_read(None);
+        cluster.gateway_has_manager = false;
+        (0..3).for_each(|at| cluster.boot(at));
+        cluster.machines[hung].drive.stall(true);
+        assert!(cluster.reply_within(200 * SECOND).is_none());
+        (0..3).filter(|&at| at != hung).for_each(|at| cluster.trust(at));
+        assert!(cluster.reply_within(15 * SECOND).is_some(), "no leader with {hung} hung");
+    }
+}
+
 /// The voter that returns has the longest log, and cannot vote for the former untrusted replica.
 #[test]
 fn a_former_untrusted_that_only_a_hung_voter_backs_gives_way() {

@@ -163,14 +163,10 @@ fn overwrites_need_a_resync(idle_seconds: u32) -> bool {
     (0..3).any(|at| cluster.counters(at).copy_bytes > 0)
 }
 
-#[test]
-fn large_overwrites_on_nodes_that_are_nearly_full_seldom_need_a_resync() {
-    let resyncs = (0..16).filter(|&idle_seconds| overwrites_need_a_resync(idle_seconds)).count();
-    assert!(resyncs <= 5, "{resyncs} of 16 timings needed one");
-}
-
 /// Bug 256.
 #[test]
-fn known_issue_with_some_timings_those_overwrites_need_a_resync() {
-    assert!((0..40).any(overwrites_need_a_resync));
+fn large_overwrites_on_nodes_that_are_nearly_full_need_no_copy() {
+    for idle_seconds in 0..16 {
+        assert!(!overwrites_need_a_resync(idle_seconds), "after {idle_seconds} s");
+    }
 }
