@@ -261,7 +261,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [241](bugs/241-vouched-clone-outlives-a-readmission.md): A clone that was vouched for kept its vote after its original had been readmitted.
 - [260](bugs/260-new-node-restored-beside-a-stranger.md): A node that was restored to when it was new voted beside a peer that had never heard of it.
 - [261](bugs/261-vouch-for-four-across-a-cut.md): A vouch for all four members of a move was useless if the two that stay were cut apart.
-- [262](bugs/262-restarted-voter-missed-a-move.md): No vouch names a restarted voter that has missed a whole move.
+- [262](bugs/262-restarted-voter-missed-a-move.md): No vouch named a restarted voter that had missed a whole move.
 - [263](bugs/263-leader-gives-up-a-resync.md): A leader beside a full follower kept giving up the resync of one with room.
 - [264](bugs/264-long-wait-outlives-a-vouch.md): A wait for votes that had grown to minutes outlived a vouch.
 - [265](bugs/265-one-peer-hides-a-restore.md): One peer that notices nothing hides a node's restore.
@@ -293,10 +293,13 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [290](bugs/290-write-cancelled-for-a-blocked-trim.md): A write was cancelled for a trim that another full chunk held up.
 - [291](bugs/291-trust-announced-during-a-save.md): `node trust` took minutes to help if it covered both voters at once.
 - [292](bugs/292-needless-divergence-beside-a-log-only-leader.md): A replica took itself for diverged, and its leader could not reset it.
+- [293](bugs/293-status-names-an-unlogged-target.md): A target that the leader had never logged voided every vouch.
+- [294](bugs/294-vouch-for-four-beside-a-damaged-candidate.md): A vouch for four kept waiting for a voter that stood and could not win.
+- [295](bugs/295-removed-voter-answers-for-a-clone.md): A voter that had been removed could answer for a clone.
 - [154](bugs/154-lease-without-slack.md): An idle node with a slow clock kept losing all its peers.
 - [155](bugs/155-vouch-names-a-hung-disk.md): A vouch that named a hung disk held up a moving chunk.
 - [156](bugs/156-recovered-chunk-without-a-leader.md): After a recovery, two voters never heard of the third.
-- [157](bugs/157-moves-that-no-vouch-covers.md): Two kinds of move that no vouch covers.
+- [157](bugs/157-moves-that-no-vouch-covers.md): Two kinds of move that no vouch covered.
 - [160](bugs/160-late-write-of-a-replaced-client.md): A replaced client's late write undid its successor's.
 - [161](bugs/161-order-after-many-segments.md): After 4,096 TCP segments, an earlier write won.
 - [165](bugs/165-delete-without-a-terminal.md): `volume delete` asked nothing when there was no terminal.

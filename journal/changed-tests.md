@@ -729,3 +729,14 @@ The known issue of bug 265 with two writes for one slot depended on which connec
 |---|---|---|
 | `a_killed_nodes_disk_stays_locked_while_one_of_its_writes_is_in_flight` | It tried a `flock` on the device, which a node no longer takes ([325](bugs/325-device-lock-holds-up-udev.md)). It now tries the exclusive open that a successor would, and demands `EBUSY`. | Not yet reviewed. |
 | `a_name_server_that_does_not_answer_holds_up_a_call_no_longer_than_a_manager_would` | Only its name, which now ends `for_less_than_the_resolvers_timeout`. A command waits about 12 s for a name, where it waited 6 ([320](bugs/320-silent-name-server.md)). | Not yet reviewed. |
+## Moves that no vouch covered
+
+These await an independent review.
+
+| Test | What it asserted | What asserts as much |
+|---|---|---|
+| `known_issue_a_resize_keeps_the_newcomer_from_the_owner`, `known_issue_no_vouch_names_a_restarted_voter_that_missed_a_whole_move` | The wait | The same runs demand an answer within 5 s, and read everything back. |
+| `known_issue_no_vouch_holds_once_the_target_has_changed_again` | The wait | It loses a voter that stays and the newcomer, which is a listed wait. So it keeps its run and its assertions as `the_operator_is_needed_if_the_newcomer_is_lost_too`. A new run changes the target and loses nobody else. |
+| `a_growth_that_one_node_has_stored_is_not_used_and_pins_the_first_chunk` | An attached gateway gets no layout | It gets the old size and the old chunks. A new attachment is still refused. |
+| The simulator's operator | It ended the two waits of bug 157 | It ends neither, which is stricter. |
+| The planted fault `VouchOutsideTarget` | It let a voter that may have been removed count in an election | The fix of bug 295 is a second guard against that, which hid it in `sim/tests/rollbacks.rs`. On a node the fault now removes both. No test changed. |

@@ -28,8 +28,8 @@ data (wiped, rolled back, lost), and only one is ever damaged. After each storm 
 if the others can vote, every request must be answered, half of the time without a manager. 
 
 **The operator ends only the waits of C9.** It runs `node trust` if one voter is missing, another is untrusted, and the owner cannot vouch: there is no manager,
-or the chunk has not answered in the owner's present session. After an audit the owner must be able to, whatever it says itself. The two waits of
-[157](bugs/157-moves-that-no-vouch-covers.md) are excused too, and counted. Some seeds also demand service within 5 s of a second node's return beside a dead one.
+or the chunk has not answered in the owner's present session. After an audit the owner must be able to, whatever it says itself.
+Some seeds also demand service within 5 s of a second node's return beside a dead one.
 
 **A sixth of the seeds begin with a rollback**: of a disk, of a disk with its memory, its gateways or the metadata, or to a machine or disk that was replaced.
 Storms restore disks, nodes and gateways too. Memory is restored by replaying a process's recorded inputs, so no shipping type needs to be copied.
@@ -111,7 +111,8 @@ a peer that never heard from the node's first life cannot notice. With two more 
 but the manager can tell the two lives apart ([260](bugs/260-new-node-restored-beside-a-stranger.md)).
 
 The last two rows have four stalls in 8,554 seeds, where 0.1.0 had one in 10,000. Of the last three, [261](bugs/261-vouch-for-four-across-a-cut.md) and
-[263](bugs/263-leader-gives-up-a-resync.md) are fixed, and [262](bugs/262-restarted-voter-missed-a-move.md) is open.
+[263](bugs/263-leader-gives-up-a-resync.md) were fixed first, and then [262](bugs/262-restarted-voter-missed-a-move.md).
+The 10,000 seeds from 20,000,000 had four more stalls, each of its own kind: bugs [290](bugs/290-write-cancelled-for-a-blocked-trim.md) to [293](bugs/293-status-names-an-unlogged-target.md).
 
 ## Can it fail?
 

@@ -1,19 +1,20 @@
-# 262. No vouch names a restarted voter that has missed a whole move
-
-**This bug is open.**
+# 262. No vouch named a restarted voter that had missed a whole move
 
 ## How it showed
-In seed 10,004,381, a chunk stalled with its owner and the manager up. A voter was away while another was replaced, and the third died before it had caught up. Nothing is lost.
+In seed 10,004,381, a chunk stalled with its owner and the manager up. A voter was away while another was replaced, and the third died before it had caught up. Nothing was lost.
 
 ## Cause
-An untrusted voter identifies itself only once another voter *that its log names* has stored its trust id. Of those, one has been removed and the other is down.
+An untrusted voter identified itself only once another voter *that its log names* had stored its trust id. Of those, one had been removed and the other was down.
+The newcomer had stored that id, but the laggard could not know that it was a voter yet. If it was not, it would not keep the original of a clone from being readmitted ([135](135-clone-beside-its-original.md)).
 
-## Why it is not fixed
-The newcomer has stored that id, but the laggard cannot know that it is a voter yet. If it is not, it would not keep the original of a clone from being readmitted
-([135](135-clone-beside-its-original.md)). Two earlier changes of this kind gave stale reads ([240](240-repeated-vouch-elects-two-pairs.md), [241](241-vouched-clone-outlives-a-readmission.md)), so this one needs the model first.
+## Fix
+The owner decides, since it hears both. Each replica says which nodes have stored its trust id, and which voters it knows to be committed. The owner names an untrusted replica if
+one of those voters knows it and is in every target, or if all the other named replicas know it and one of them is such a voter. That also closes [295](295-removed-voter-answers-for-a-clone.md).
 
-## What to do
-Start the missing node, or run `parvol node trust --without` it.
+| Rejected | Why |
+|---|---|
+| The laggard counts the voters of its assignment | The newest may still be a learner. The manager learns otherwise only from a leader. |
+| The candidate checks that whoever met the clone is a voter | It may have been promoted after the original was readmitted. |
 
 ## Test
-`known_issue_no_vouch_names_a_restarted_voter_that_missed_a_whole_move` in `sim/tests/scenarios.rs`. Seeds do not excuse it.
+`a_restarted_voter_that_missed_a_whole_move_is_vouched_for` in `sim/tests/scenarios.rs`, and `a_newcomer_does_once_it_is_a_voter` in `model/tests/scenarios/clones.rs`.

@@ -8,7 +8,7 @@ The restarted voter held an entry that an ordinary election had made a no-op whi
 The offered term history was of a later era and dropped that entry, so it refused to join. Only a complete leader can reset a replica.
 
 ## Fix
-An election in an entry's own era keeps it if it was committed. So if the offered term history shows one that follows the replica's own term, the replica has applied
+An election in an entry's own period, so with no vouch or `node trust` since, keeps it if it was committed. So if the offered term history shows one that follows the replica's own term, the replica has applied
 nothing that is dropped. Its applied prefix and its foreign blocks are still checked, since a later leader may have sent them.
 
 A voter that has really diverged still waits for a complete leader. So does one whose doubtful entry a vouched election has dropped, or whose ordinary election left no entry and so no trace.

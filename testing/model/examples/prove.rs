@@ -18,7 +18,8 @@ const WALKS: [(&str, Range<u64>); 4] = [
 
 fn main() -> ExitCode {
     let (searches, mut names) = ([large(), quick()].concat(), Vec::from_iter(std::env::args().skip(1)));
-    let all: Vec<&str> = large().iter().map(|search| search.name).chain([SNAPSHOTS]).chain(WALKS.map(|walk| walk.0)).collect();
+    let all: Vec<&str> =
+        large().iter().map(|search| search.name).chain([SNAPSHOTS]).chain(WALKS.map(|walk| walk.0)).collect();
     if names == ["--list"] {
         println!("{}", all.join("\n"));
         return ExitCode::SUCCESS;
@@ -56,14 +57,14 @@ fn walk(name: &str) -> bool {
 
 fn search_snapshots() -> bool {
     let mut passed = true;
-        let layers = |entries, replicas, upsets| Layers { entries, replicas, upsets, mistake: None };
-        for (name, verdict) in [
-            ("snapshot layers, two replicas", snapshots::search(layers(5, 2, 3))),
-            ("snapshot layers, three replicas", snapshots::search(layers(4, 3, 3))),
-            ("snapshot cut", snapshots::search(Cut { writes: 3, mistake: None })),
-        ] {
-            println!("{name}: {verdict:?}");
-            passed &= verdict.counterexample.is_none();
-        }
+    let layers = |entries, replicas, upsets| Layers { entries, replicas, upsets, mistake: None };
+    for (name, verdict) in [
+        ("snapshot layers, two replicas", snapshots::search(layers(5, 2, 3))),
+        ("snapshot layers, three replicas", snapshots::search(layers(4, 3, 3))),
+        ("snapshot cut", snapshots::search(Cut { writes: 3, mistake: None })),
+    ] {
+        println!("{name}: {verdict:?}");
+        passed &= verdict.counterexample.is_none();
+    }
     passed
 }

@@ -68,6 +68,8 @@ pub enum Deed {
     TakeOverFromBackup(u64),
     /// The manager wants this host replaced.
     Replace(HostId),
+    /// It wants the one back that this host was to replace.
+    Reinstate(HostId),
 }
 
 /// One configuration of the model check.

@@ -163,8 +163,9 @@ impl Bedlam {
         let (group, mut receipts) = (&self.groups[at], Receipts::default());
         let members = group.chunk_state().members.clone();
         let target = Target { generation: members.generation, voters: members.voters[..3].to_vec() };
-        let identities: Vec<_> =
-            self.groups.iter().map(|it| Identity { untrusted: true, ..it.identity() }).collect();
+        let known_to = Vec::from_iter(members.all().map(|member| member.node));
+        let identify = |it: &Group| Identity { untrusted: true, known_to: known_to.clone(), ..it.identity() };
+        let identities: Vec<_> = self.groups.iter().map(identify).collect();
         let (epoch, term, status, source, identities) = self.tamper((
             group.chunk_state().epoch,
             group.term(),
@@ -174,7 +175,7 @@ impl Bedlam {
         ))?;
         let _ = (receipts.accept(term), self.groups.choose_mut(&mut self.random)?.admit_repair(source));
         receipts.acknowledge_all(&status);
-        let vouch = receipts.vouch(epoch, &identities, &target)?;
+        let vouch = receipts.vouch(epoch, &identities, &target, std::slice::from_ref(&target))?;
         let (vouch, expected) = self.tamper((vouch, receipts.expected()))?;
         let _ = (self.groups[at].check_owner(epoch, &expected), self.groups[at].vouch(vouch));
         Some(())

@@ -3,14 +3,11 @@
 //! A chunk may wait if one voter is missing, another is untrusted, and its owner cannot vouch. The operator runs
 //! `parvol node trust` in that case alone, so any other wait is reported as a stall.
 
-use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use parvol_api::Rejection;
 use parvol_consensus::Group;
 use parvol_types::control::ReplicaReport;
-use parvol_types::limits::REPLICAS;
 use parvol_types::{ChunkId, NodeId, ReplicaId};
 
 use crate::audit::TIMEOUT;
@@ -116,36 +113,8 @@ impl Simulation {
         untrusted_replicas
     }
 
-    /// Whether the target has changed again since the move that the voters know of. An untrusted voter may then
-    /// have forgotten members that nobody can name, so no vouch holds (`docs/protocol.md`).
-    fn has_unknown_members(&self, chunk: ChunkId) -> bool {
-        let replicas = self.groups().remove(&chunk).unwrap_or_default();
-        let target = replicas.iter().map(|it| it.newest.generation).max().unwrap_or(0);
-        let sound = replicas.iter().filter(|it| Some(it.replica.node) != self.broken);
-        let groups = sound.filter_map(|it| self.group(it.replica.node, chunk));
-        groups
-            .max_by_key(|group| (group.latest_members().index, Reverse(group.applied().prefix())))
-            .is_some_and(|group| {
-                let members = group.latest_members();
-                let is_moving = members.all().count() > REPLICAS;
-                target > members.generation + u64::from(!is_moving)
-            })
-    }
-
     fn must_owner_vouch(&self, chunk: ChunkId) -> bool {
         let owner = self.gateways.iter().rfind(|gateway| gateway.id == chunk.volume);
-        let Some((owner, cluster)) =
-            owner.filter(|it| it.must_vouch_for(chunk)).zip(self.control.cluster.as_ref())
-        else {
-            return false;
-        };
-        let nodes = &owner.layout().chunks[chunk.index as usize];
-        let lacks_newcomer = cluster.confirmed_attachment(self.now(), chunk.volume)
-            == Err(Rejection::Unconfirmed)
-            && self.holders()[&chunk].iter().any(|node| !nodes.contains(node));
-        let has_unknown_members = self.has_unknown_members(chunk);
-        count("limit of C9: replicas whose owner had not been told of a move", lacks_newcomer.into());
-        count("limit of C9: replicas whose target had changed again", has_unknown_members.into());
-        !lacks_newcomer && !has_unknown_members
+        owner.is_some_and(|it| it.must_vouch_for(chunk)) && self.control.cluster.is_some()
     }
 }

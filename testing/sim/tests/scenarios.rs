@@ -699,7 +699,7 @@ fn restarted_voters_serve_during_a_move_although_the_two_that_stay_are_cut_apart
 
 /// Bug 262. Of the voters that the laggard knows, one has been replaced and the other is down.
 #[test]
-fn known_issue_no_vouch_names_a_restarted_voter_that_missed_a_whole_move() -> Outcome {
+fn a_restarted_voter_that_missed_a_whole_move_is_vouched_for() -> Outcome {
     let mut plan = Plan::plain(1);
     plan.policy.repair_wait = 100 * LONG;
     let (mut cluster, [leader, leaving, laggard, _]) = common::start(plan)?;
@@ -712,11 +712,9 @@ fn known_issue_no_vouch_names_a_restarted_voter_that_missed_a_whole_move() -> Ou
     cluster.inflict(Fault::Kill, leader);
     cluster.cure(Fault::Kill, laggard);
     cluster.write(VOLUME, PAGE)?;
-    assert!(!cluster.run_until(LONG, |cluster| cluster.is_idle())?, "the write was answered");
-
-    cluster.trust_node(laggard)?;
-    assert!(cluster.run_until(LONG, |cluster| cluster.is_idle())?, "`node trust` did not help");
-    Ok(())
+    assert!(cluster.run_until(Duration::from_secs(5), |cluster| cluster.is_idle())?, "the write waited");
+    cluster.heal()?;
+    cluster.read_everything()
 }
 
 /// Bug 154.
@@ -761,7 +759,9 @@ fn a_chunk_serves_after_a_recovery_although_only_its_newcomer_knows_of_a_move() 
 }
 
 /// Bug 157. The leader dies as a move begins, `change` follows, and the other voters restart.
-fn only_the_operator_ends_the_wait(change: impl FnOnce(&mut Simulation, NodeId) -> Outcome) -> Outcome {
+fn restart_amid_a_move(
+    change: impl FnOnce(&mut Simulation, NodeId) -> Outcome,
+) -> Result<(Simulation, [NodeId; 2]), Violation> {
     let mut plan = Plan::plain(1);
     plan.policy.repair_wait = 100 * LONG;
     let (mut cluster, [leader, staying, leaving, spare @ ..]) = common::start::<5>(plan)?;
@@ -776,26 +776,57 @@ fn only_the_operator_ends_the_wait(change: impl FnOnce(&mut Simulation, NodeId) 
     cluster.withhold_layouts(false);
     [staying, leaving].into_iter().for_each(|node| cluster.cure(Fault::Kill, node));
     cluster.write(VOLUME, PAGE)?;
-    assert!(!cluster.run_until(LONG, |cluster| cluster.is_idle())?, "the write was answered");
+    Ok((cluster, [staying, leaving]))
+}
 
-    [staying, leaving].into_iter().try_for_each(|node| cluster.trust_node(node))?;
-    assert!(cluster.run_until(LONG, |cluster| cluster.is_idle())?, "`node trust` did not help");
-    Ok(())
+fn serves_without_an_operator(mut cluster: Simulation) -> Outcome {
+    assert!(cluster.run_until(Duration::from_secs(5), |cluster| cluster.is_idle())?, "the write waited");
+    cluster.heal()?;
+    cluster.read_everything()
+}
+
+/// The manager gives up on the newcomer just after the leader has died.
+#[test]
+fn a_vouch_holds_although_the_target_has_changed_again() -> Outcome {
+    let mut plan = Plan::plain(1);
+    plan.policy.repair_wait = 100 * LONG;
+    let (mut cluster, [leader, staying, leaving, spare @ ..]) = common::start::<5>(plan)?;
+    cluster.delete(VolumeId(2));
+    cluster.run_for(LONG)?;
+    spare.into_iter().for_each(|node| cut(&cluster, leader, node));
+    cluster.inflict(Fault::Drain, leaving);
+    cluster.run_for(Duration::from_millis(300))?;
+    let newcomer = spare.into_iter().find(|&node| cluster.group(node, CHUNK).is_some()).unwrap();
+    [Fault::Kill, Fault::Drain].into_iter().for_each(|fault| cluster.inflict(fault, newcomer));
+    cluster.run_for(Duration::from_millis(1500))?;
+    [leader, staying, leaving].into_iter().for_each(|node| cluster.inflict(Fault::Kill, node));
+    cluster.demand("the next target", |cluster| {
+        spare.iter().any(|&node| cluster.group(node, CHUNK).is_some())
+    })?;
+    [staying, leaving, newcomer].into_iter().for_each(|node| cluster.cure(Fault::Kill, node));
+    cluster.write(VOLUME, PAGE)?;
+    serves_without_an_operator(cluster)
 }
 
 #[test]
-fn known_issue_no_vouch_holds_once_the_target_has_changed_again() -> Outcome {
-    only_the_operator_ends_the_wait(|cluster, newcomer| {
+fn a_resize_does_not_keep_the_newcomer_from_the_owner() -> Outcome {
+    let (cluster, _) = restart_amid_a_move(|cluster, newcomer| {
+        cluster.inflict(Fault::Grow, newcomer);
+        Ok(())
+    })?;
+    serves_without_an_operator(cluster)
+}
+
+/// The dead leader and the lost newcomer would be a majority after a move that the others have forgotten (C9).
+#[test]
+fn the_operator_is_needed_if_the_newcomer_is_lost_too() -> Outcome {
+    let (mut cluster, restarted) = restart_amid_a_move(|cluster, newcomer| {
         cluster.inflict(Fault::Wipe, newcomer);
         cluster.cure(Fault::Wipe, newcomer);
         cluster.run_for(Duration::from_secs(1))
-    })
-}
-
-#[test]
-fn known_issue_a_resize_keeps_the_newcomer_from_the_owner() -> Outcome {
-    only_the_operator_ends_the_wait(|cluster, newcomer| {
-        cluster.inflict(Fault::Grow, newcomer);
-        Ok(())
-    })
+    })?;
+    assert!(!cluster.run_until(LONG, |cluster| cluster.is_idle())?, "the write was answered");
+    restarted.into_iter().try_for_each(|node| cluster.trust_node(node))?;
+    assert!(cluster.run_until(LONG, |cluster| cluster.is_idle())?, "`node trust` did not help");
+    Ok(())
 }

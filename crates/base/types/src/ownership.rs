@@ -68,6 +68,8 @@ pub struct OwnerReply {
     pub is_continued: bool,
     /// The target of each chunk that was asked about, unless the manager cannot be sure of it.
     pub targets: Vec<(u32, Target)>,
+    /// The targets that those chunks had before, oldest first, if their moves are unfinished and this manager saw them begin.
+    pub earlier_targets: Vec<(u32, Vec<Target>)>,
     /// The stored floor of each chunk that the query gave one for.
     pub floors: Vec<(u32, Term)>,
     /// The chunks that seem to have no leader with a majority. The owner checks them even if it is idle.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::control::Target;
 use crate::limits::{MAX_COUNTER, MAX_INDEX_SET_SPAN, REPLICAS};
-use crate::{Epoch, Incarnation, IndexSet, ReplicaId, Seq, Term};
+use crate::{Epoch, Incarnation, IndexSet, NodeId, ReplicaId, Seq, Term};
 
 /// Terms are divided into *eras* of this many. Each vouch starts one.
 const ERA_TERMS: u64 = 1 << 20;
@@ -19,6 +19,8 @@ const UNHEARD_TERMS: u64 = ERA_TERMS / 2;
 const EPOCH_TERMS: u64 = 1 << 36;
 /// The most replicas that one vouch names: the voters, while one of them is being replaced.
 const MAX_NAMED: usize = REPLICAS + 1;
+/// The most targets before a chunk's present one that a manager remembers, and a vouch carries.
+pub const MAX_EARLIER_TARGETS: usize = 4;
 
 /// The era that a term is in.
 pub fn era(term: Term) -> u64 {
@@ -41,13 +43,8 @@ pub fn terms_of(epoch: Epoch) -> std::ops::Range<Term> {
     start(epoch.number)..start(epoch.number.saturating_add(1))
 }
 
-/// Whether some replicas include a majority of a target's voters. Every later majority then includes one of them.
-pub fn covers(target: &Target, includes: impl Fn(ReplicaId) -> bool) -> bool {
-    target.voters.iter().filter(|&&id| includes(id)).count() > REPLICAS / 2
-}
-
 /// What a replica tells an owner that may vouch for it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Identity {
     /// The replica that answered.
     pub replica: ReplicaId,
@@ -57,6 +54,12 @@ pub struct Identity {
     pub term: Term,
     /// Whether it may have forgotten something.
     pub untrusted: bool,
+    /// Whether it leads.
+    pub is_leader: bool,
+    /// The voters whose promotion it knows to be committed, and whose removal it does not know of.
+    pub voters: Vec<ReplicaId>,
+    /// The nodes that have stored its node's present trust id.
+    pub known_to: Vec<NodeId>,
 }
 
 /// An owner's permission for some replicas to count as trusted in an election, if they hold all that it was promised.
@@ -76,18 +79,33 @@ pub struct Vouch {
     pub trusted: Vec<(ReplicaId, Incarnation)>,
     /// The voters that the same manager wanted the chunk to have.
     pub target: Target,
-    /// The latest generation of targets that the chunk itself has told the owner of.
+    /// The targets before that, oldest first, as far as the manager remembers them.
+    pub earlier: Vec<Target>,
+    /// The members must be of this generation at least. The chunk has logged it, or has had a target of it that the
+    /// manager does not confirm.
     pub generation: u64,
 }
 
 impl Vouch {
     /// Whether an owner may send it, whatever the state of the chunk.
     pub fn is_well_formed(&self) -> bool {
-        let voters = &self.target.voters;
+        let has_three_voters = |Target { voters, .. }: &Target| {
+            voters.len() == REPLICAS && (1..REPLICAS).all(|at| !voters[..at].contains(&voters[at]))
+        };
         terms_of(self.epoch).contains(&self.term)
             && self.replicas.len().max(self.trusted.len()) <= MAX_NAMED
-            && voters.len() == REPLICAS
-            && (1..REPLICAS).all(|at| !voters[..at].contains(&voters[at]))
+            && self.earlier.len() <= MAX_EARLIER_TARGETS
+            && self.targets().all(has_three_voters)
+    }
+
+    /// The earlier targets, and then the present one.
+    pub fn targets(&self) -> impl Iterator<Item = &Target> {
+        self.earlier.iter().chain([&self.target])
+    }
+
+    /// Whether it is for some incarnation of this replica.
+    pub fn names(&self, replica: ReplicaId) -> bool {
+        self.replicas.iter().any(|it| it.0 == replica)
     }
 }
 
@@ -105,8 +123,10 @@ pub struct Expected {
 pub struct ChunkStatus {
     /// The owner's commands that are done.
     pub done: IndexSet<Seq>,
-    /// The generation of the latest target that the leader knows.
+    /// The generation of the latest members in the leader's log.
     pub generation: u64,
+    /// A later target, which it has been given and has yet to log.
+    pub unlogged: Option<Target>,
 }
 
 /// What an owner remembers of one chunk's answers within its epoch.
@@ -114,7 +134,9 @@ pub struct ChunkStatus {
 pub struct Receipts {
     expected: Expected,
     heard: Term,
+    /// The latest of the chunk's [statuses](ChunkStatus) say this.
     generation: u64,
+    unlogged: Option<Target>,
     /// The replicas of the vouch that set the floor, and those of them that were [trusted](Vouch::trusted).
     named: Vec<(ReplicaId, Incarnation)>,
     trusted: Vec<(ReplicaId, Incarnation)>,
@@ -155,6 +177,8 @@ impl Receipts {
     pub fn acknowledge_all(&mut self, status: &ChunkStatus) {
         self.expected.acked.extend(&status.done);
         self.generation = self.generation.max(status.generation);
+        let unlogged = [status.unlogged.clone(), self.unlogged.take()].into_iter().flatten();
+        self.unlogged = unlogged.filter(|it| it.generation > self.generation).max_by_key(|it| it.generation);
     }
 
     /// Makes a vouch for these replicas, and raises the floor to its term. There is none if the chunk has never
@@ -163,12 +187,16 @@ impl Receipts {
     /// The caller has collected the identities, and *then* had a manager confirm the epoch and name the target, on a
     /// connection that was already open when the chunk last gave its [status](ChunkStatus). It sends the vouch only
     /// once the manager has stored its term, and has confirmed the epoch and the target again.
-    pub fn vouch(&mut self, epoch: Epoch, identities: &[Identity], target: &Target) -> Option<Vouch> {
-        let mut identities = identities.to_vec();
-        identities.sort_by_key(|it| (!target.voters.contains(&it.replica), it.replica));
-        identities.truncate(MAX_NAMED);
-        let could_help = identities.iter().any(|it| it.untrusted)
-            && covers(target, |id| identities.iter().any(|it| it.replica == id));
+    pub fn vouch(
+        &mut self,
+        epoch: Epoch,
+        identities: &[Identity],
+        target: &Target,
+        earlier: &[Target],
+    ) -> Option<Vouch> {
+        let identities = choose_named(identities, target, earlier);
+        let wanted = identities.iter().filter(|it| target.voters.contains(&it.replica));
+        let could_help = identities.iter().any(|it| it.untrusted) && wanted.count() > REPLICAS / 2;
         if !could_help || self.heard == Term(0) {
             return None;
         }
@@ -188,6 +216,8 @@ impl Receipts {
         };
         let unheard = highest.max(terms_of(epoch).start).0.checked_add(UNHEARD_TERMS)?;
         let term = if is_repeat { floor } else { Term(unheard.checked_next_multiple_of(ERA_TERMS)?) };
+        // The metadata may have been restored to before a target that a leader has.
+        let unconfirmed = self.unlogged.as_ref().filter(|&it| it != target && !earlier.contains(it));
         let vouch = Vouch {
             epoch,
             acked,
@@ -196,7 +226,8 @@ impl Receipts {
             replicas,
             trusted,
             target: target.clone(),
-            generation: self.generation,
+            earlier: if unconfirmed.is_some() { Vec::new() } else { earlier.to_vec() },
+            generation: unconfirmed.map_or(self.generation, |it| it.generation),
         };
         if !vouch.is_well_formed() {
             return None;
@@ -207,4 +238,28 @@ impl Receipts {
         }
         Some(vouch)
     }
+}
+
+/// The replicas that a vouch may name.
+///
+/// An untrusted one may be a clone. Its original must not regain its vote in the vouch's era, and cannot while some
+/// voter has stored the clone's trust id. The voters may be changing, so that takes one that every target keeps, or
+/// else all the others that are named, with a voter among them.
+fn choose_named<'a>(identities: &'a [Identity], target: &Target, earlier: &[Target]) -> Vec<&'a Identity> {
+    let mut named = Vec::from_iter(identities);
+    named.sort_by_key(|it| (!target.voters.contains(&it.replica), it.replica));
+    named.truncate(MAX_NAMED);
+    let is_voter = |id: &ReplicaId| identities.iter().any(|it| it.voters.contains(id));
+    let stays = |id: &&ReplicaId| is_voter(id) && earlier.iter().all(|it| it.voters.contains(id));
+    let may_be_named = |it: &Identity, named: &[&Identity]| {
+        let knows = |id: &ReplicaId| *id != it.replica && it.known_to.contains(&id.node);
+        let others = || named.iter().map(|other| &other.replica).filter(|&&other| other != it.replica);
+        !it.untrusted
+            || target.voters.iter().filter(stays).any(knows)
+            || others().all(knows) && others().any(is_voter)
+    };
+    while let Some(at) = named.iter().rposition(|it| !may_be_named(it, &named)) {
+        named.remove(at);
+    }
+    named
 }

@@ -227,7 +227,7 @@ pub enum ResponseBody {
     /// The chunk serves this owner.
     Checked(Box<ChunkStatus>),
     /// The replica that answers, and its node's testimony for the manager.
-    Identity(Identity, Box<Testimony>),
+    Identity(Box<Identity>, Box<Testimony>),
     /// The chunk does not hold the snapshot.
     NoSuchSnapshot,
 }

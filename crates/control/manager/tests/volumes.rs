@@ -126,6 +126,7 @@ fn a_growth_that_one_node_has_stored_is_not_used_and_pins_the_first_chunk() {
     world.create("db", 1).unwrap();
     world.settle();
     let (id, before) = (world.cluster.lookup("db").unwrap(), world.chunks("db")[0].replicas.clone());
+    let size_bytes = world.cluster.confirmed_attachment(world.now, id).unwrap().layout.size_bytes;
     world.decide(|cluster, now| cluster.resize(now, "db", 20 * GIB)).unwrap();
     world.decide(|cluster, _| cluster.set_admin_state(before[0], AdminState::Drain)).unwrap();
     let mut beat = world.heartbeat(before[1]);
@@ -133,7 +134,8 @@ fn a_growth_that_one_node_has_stored_is_not_used_and_pins_the_first_chunk() {
     world.cluster.hear(world.now, beat);
 
     assert_eq!(attach(&mut world, "ann", true), Err(Rejection::Unconfirmed));
-    assert_eq!(world.cluster.confirmed_attachment(world.now, id), Err(Rejection::Unconfirmed));
+    let layout = world.cluster.confirmed_attachment(world.now, id).unwrap().layout;
+    assert_eq!((layout.size_bytes, layout.chunks.len()), (size_bytes, 1));
     assert_eq!(world.cluster.repair(world.now), []);
     world.settle();
     assert!(attach(&mut world, "ann", true).is_ok());

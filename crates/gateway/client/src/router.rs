@@ -323,9 +323,9 @@ impl Router {
         if tag & IDENTIFY_TAG != 0 {
             let identity = match answer {
                 Ok(ResponseBody::Identity(identity, _)) if planted!(self, VouchWithoutTestimony) => {
-                    Some((identity, Default::default()))
+                    Some((*identity, Default::default()))
                 }
-                Ok(ResponseBody::Identity(identity, testimony)) => Some((identity, *testimony)),
+                Ok(ResponseBody::Identity(identity, testimony)) => Some((*identity, *testimony)),
                 _ => None,
             };
             return self.vouching.identified((tag & !IDENTIFY_TAG) as usize, node, identity);

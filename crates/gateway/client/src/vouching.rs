@@ -244,6 +244,11 @@ impl Vouching {
         let targets: BTreeMap<_, _> =
             reply.iter().flat_map(|it| &it.targets).map(|(chunk, target)| (*chunk, target)).collect();
         let floors: BTreeMap<_, _> = reply.iter().flat_map(|it| &it.floors).copied().collect();
+        let earlier: BTreeMap<_, _> = reply
+            .iter()
+            .flat_map(|it| &it.earlier_targets)
+            .map(|(chunk, targets)| (*chunk, &targets[..]))
+            .collect();
         let mut vouches = Vec::new();
         for (&chunk, attempt) in &mut self.attempts {
             let (state, index) = (&mut self.chunks[chunk], chunk as u32);
@@ -254,7 +259,8 @@ impl Vouching {
                     .and_then(|target| {
                         let floor = state.receipts.expected().floor;
                         attempt.selection.narrow(attempt.began, &mut attempt.identities, target, floor);
-                        state.receipts.vouch(self.epoch, &attempt.identities, target)
+                        let earlier = earlier.get(&index).copied().unwrap_or_default();
+                        state.receipts.vouch(self.epoch, &attempt.identities, target, earlier)
                     })
                     .map_or(Stage::Ended, |vouch| Stage::Confirmed(Box::new(vouch))),
                 Stage::Storing(vouch) => {

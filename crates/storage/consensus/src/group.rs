@@ -10,6 +10,7 @@ mod damage;
 mod divergence;
 mod election;
 mod following;
+mod forgotten_moves;
 mod in_transit;
 mod invariants;
 mod leadership;

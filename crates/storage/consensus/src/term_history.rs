@@ -81,10 +81,10 @@ impl TermHistory {
         period(source.last.term) < period(self.term()) && !self.continues(source)
     }
 
-    /// Whether it comes from an election after `term` and in the era of `entry_term`. That election has kept
-    /// every entry of this era that had been committed.
+    /// Whether it comes from an election after `term` and in the period of `entry_term`. That election has kept
+    /// every entry of this period that had been committed.
     pub(crate) fn has_election_after(&self, term: Term, entry_term: Term) -> bool {
-        self.terms.iter().any(|&(later, _)| later > term && era(later) == era(entry_term))
+        self.terms.iter().any(|&(later, _)| later > term && period(later) == period(entry_term))
     }
 
     /// Whether both term histories are known to fill these slots alike. Two that share a term agree on all before it.

@@ -220,10 +220,3 @@ fn is_known_to_voters(turn: &Turn, group: &Group) -> bool {
     let knows = |voter: &ReplicaId| *voter == me || turn.context.peers.has_stored_trust_id(voter.node);
     !members.has_voter(me) || members.voters.iter().all(knows)
 }
-
-/// An untrusted voter may be a clone. Once any other voter has stored its trust id, the original cannot regain its vote.
-pub(crate) fn may_be_vouched_for(turn: &Turn, group: &Group) -> bool {
-    let (members, me) = (group.latest_members(), group.id());
-    let knows = |voter: &ReplicaId| turn.context.peers.has_stored_trust_id(voter.node);
-    !group.is_untrusted() || !members.has_voter(me) || members.voters.iter().any(knows)
-}

@@ -103,6 +103,8 @@ pub fn large() -> Vec<Search> {
             &[Deed::Replace(2), WRITES[0]],
             Budget { cuts: 2, rollbacks: 1, ..VOUCH },
         ),
+        redirected("vouching-redirected", Deed::Replace(3), Budget { cuts: 2, rollbacks: 1, ..VOUCH }),
+        redirected("vouching-taken-back", Deed::Reinstate(3), Budget { cuts: 2, rollbacks: 1, ..VOUCH }),
         vouching_copies("vouching-copies", Budget { cuts: 2, losses: 1, rollbacks: 1, ..VOUCH }),
         setback("setback-large", &WRITES[..2], Budget { cuts: 2, setbacks: 1, ..VOUCH }),
         clone("clone-large", Budget { cuts: ANY, switches: 1, reads: 1, ..VOUCH }),
@@ -213,6 +215,14 @@ fn vouching(name: &'static str, script: &[Deed], budget: Budget) -> Search {
 fn vouching_twice(name: &'static str, imaged: HostId) -> Search {
     let budget = Budget { vouches: 2, elections: 2, cuts: 2, rollbacks: 1, crashes: 1, ..NONE };
     Search { imaged: Some(imaged), ..vouching(name, &WRITES[..1], budget) }
+}
+
+/// The manager changes its mind during a move.
+fn redirected(name: &'static str, second: Deed, budget: Budget) -> Search {
+    Search {
+        sights: vec![Sight::Forgot, Sight::Vouched, Sight::Replaced],
+        ..vouching(name, &[Deed::Replace(2), second, WRITES[0]], budget)
+    }
 }
 
 fn setback(name: &'static str, script: &[Deed], budget: Budget) -> Search {

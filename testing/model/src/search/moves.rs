@@ -2,7 +2,7 @@
 
 use parvol_consensus::{Body, Group, Timer};
 use parvol_types::limits::REPLICAS;
-use parvol_types::{EntryId, Epoch, Range, Term};
+use parvol_types::{EntryId, Epoch, Range, ReplicaId, Term};
 
 use super::{ANY, Budget, Deed, Search};
 use crate::shared::Shared;
@@ -61,7 +61,8 @@ pub enum Prod {
     SwitchCopies,
     BackUpMetadata,
     RestoreMetadata,
-    Vouch(Epoch, HostId, HostId),
+    /// With one bit for each host that it is for.
+    Vouch(Epoch, u64),
     /// One of the vouches reaches a host, which stands.
     StandVouched(usize, HostId),
     SubmitLate(RequestId, HostId),
@@ -145,7 +146,9 @@ impl Search {
                 // Its first answer may be lost.
                 prods.extend(world.vouching.is_some().then_some((Prod::Play(None), None)));
             }
-            Some(&Deed::Replace(at)) => prods.push((Prod::Play(None), Some(world.hosts[at].chunk))),
+            Some(&(Deed::Replace(at) | Deed::Reinstate(at))) => {
+                prods.push((Prod::Play(None), Some(world.hosts[at].chunk)))
+            }
             Some(Deed::TakeOver | Deed::TakeOverFromBackup(_)) => prods.push((Prod::Play(None), None)),
             None => {}
         }
@@ -226,12 +229,12 @@ impl Game {
                 );
                 continue;
             }
-            let untrusted_replicas =
-                hosts.iter().filter(|&&at| world.group(at).is_some_and(Group::is_untrusted));
-            for &untrusted in untrusted_replicas {
-                let others = hosts.iter().filter(|&&other| other != untrusted);
-                prods.extend(others.map(|&other| (Prod::Vouch(epoch, untrusted, other), None)));
-            }
+            let is_untrusted = |&&at: &&HostId| world.group(at).is_some_and(Group::is_untrusted);
+            let untrusted: u64 = hosts.iter().filter(is_untrusted).copied().map(bit).sum();
+            let most = if hosts.len() == REPLICAS { 2 } else { hosts.len() as u32 };
+            let sets = subsets(hosts.iter().copied().map(bit).sum());
+            let sets = sets.filter(|set| set & untrusted != 0 && (2..=most).contains(&set.count_ones()));
+            prods.extend(sets.map(|set| (Prod::Vouch(epoch, set), None)));
         }
         for (n, (_, vouch)) in world.vouches().iter().enumerate().filter(|_| left.elections > 0) {
             prods.extend(
@@ -355,6 +358,7 @@ impl Turn<'_> {
                     Deed::TakeOver => Step::TakeOver,
                     Deed::TakeOverFromBackup(forgotten) => Step::TakeOverFromBackup(forgotten),
                     Deed::Replace(at) => Step::Replace(at),
+                    Deed::Reinstate(at) => Step::Reinstate(at),
                 };
                 let id = world.owners.requests.len();
                 self.step(step)?;
@@ -380,18 +384,23 @@ impl Turn<'_> {
             Prod::SwitchCopies => (Some(&mut left.switches), vec![Step::SwitchCopies]),
             Prod::BackUpMetadata => (Some(&mut left.metadata_rollbacks), vec![Step::BackUpMetadata]),
             Prod::RestoreMetadata => (None, vec![Step::RestoreMetadata]),
-            Prod::Vouch(epoch, first, second) => {
-                let steps = vec![
-                    Step::Identify(epoch, first),
-                    Step::Identify(epoch, second),
-                    Step::AskManager(epoch, 0),
-                ];
-                (Some(&mut left.vouches), steps)
+            Prod::Vouch(epoch, hosts) => {
+                let identify = (0..64).filter(|at| hosts >> at & 1 == 1).map(|at| Step::Identify(epoch, at));
+                (Some(&mut left.vouches), identify.chain([Step::AskManager(epoch, 0)]).collect())
             }
             Prod::StandVouched(n, at) => {
                 let next = world.group(at).map_or(Term(1), |group| group.term().next());
                 let term = next.max(world.vouches()[n].1.term);
-                (Some(&mut left.elections), vec![Step::Vouch(n, at), Step::Stand(at, term)])
+                // A learner answers whatever its log only if it has the vouch too.
+                let named = world.vouches()[n].1.replicas.iter().map(|it| it.0);
+                let is_learner = |id: &ReplicaId| {
+                    world.group(id.serial as usize).is_some_and(|it| !it.latest_members().has_voter(*id))
+                };
+                let told = named.filter(is_learner).map(|id| id.serial as usize).chain([at]);
+                (
+                    Some(&mut left.elections),
+                    told.map(|to| Step::Vouch(n, to)).chain([Step::Stand(at, term)]).collect(),
+                )
             }
             Prod::SubmitLate(id, at) => (None, vec![Step::SubmitLate(id, at)]),
             Prod::SubmitUnheard(id, at) => (None, vec![Step::SubmitUnheard(id, at)]),

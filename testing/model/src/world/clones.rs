@@ -3,7 +3,7 @@
 //! The node's `disk_history` is modelled here. A peer that has met the clone hears nothing from the original, and
 //! neither copy is readmitted without a vouch unless every other voter takes it for the latest.
 
-use parvol_consensus::Body;
+use parvol_consensus::{Body, Identity};
 use parvol_types::vouch::era;
 
 use super::{Envelope, HostId, Step, World};
@@ -88,11 +88,14 @@ impl World {
         })
     }
 
-    /// Whether a host tells an owner its incarnation. A clone does so only once another voter has met it.
-    pub(super) fn may_identify(&self, at: HostId) -> bool {
+    /// What a host tells an owner. Every node has stored its trust id, unless it is a clone.
+    pub(super) fn identity(&self, at: HostId) -> Option<Identity> {
         let clone = self.cloned.as_ref().filter(|it| it.at == at && it.is_original_hidden);
-        clone.is_none_or(|it| self.other_voters(at).iter().any(|peer| it.known_to >> peer & 1 == 1))
-            || planted!(self.setup, VouchForUnknownClone)
+        let has_met = |peer: &HostId| {
+            clone.is_none_or(|it| it.known_to >> peer & 1 == 1) || planted!(self.setup, VouchForUnknownClone)
+        };
+        let known_to = (0..self.hosts.len()).filter(has_met).map(|peer| self.hosts[peer].id.node).collect();
+        Some(Identity { known_to, ..self.group(at)?.identity() })
     }
 
     fn other_voters(&self, at: HostId) -> Vec<HostId> {

@@ -10,6 +10,7 @@ impl World {
     /// Sets the next target of the first host's chunk.
     pub fn set_target(&mut self, voters: &[HostId]) -> Result<(), Violation> {
         let chunk = self.hosts[voters[0]].chunk;
+        self.remember_target(chunk);
         let target = &mut self.targets[chunk];
         (target.voters, target.generation) =
             (voters.iter().map(|&at| self.hosts[at].id).collect(), target.generation + 1);

@@ -25,7 +25,7 @@ impl World {
         let highest = self.vouches().iter().max_by_key(|(_, vouch)| vouch.term).cloned();
         let highest = highest.filter(|_| self.cloned.is_none() && self.setup.chunks == 1);
         if let (Some((chunk, mut vouch)), Some(vouching)) = (highest, &mut self.vouching) {
-            (vouch.replicas, vouch.trusted, vouch.acked, vouch.heard) = Default::default();
+            (vouch.replicas, vouch.trusted, vouch.acked, vouch.heard, vouch.earlier) = Default::default();
             vouching.vouches = vec![(chunk, vouch)];
         }
     }

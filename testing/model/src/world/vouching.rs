@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use parvol_consensus::{Asked, ChunkStatus, Expected, Identity, Receipts, Vouch};
 use parvol_types::control::Target;
 use parvol_types::request::{Outcome, RequestError};
-use parvol_types::vouch::terms_of;
+use parvol_types::vouch::{MAX_EARLIER_TARGETS, terms_of};
 use parvol_types::{Epoch, Term};
 
 use super::{HostId, Step, World};
@@ -45,6 +45,8 @@ pub(crate) struct Vouching {
     after_rollback: BTreeMap<usize, Term>,
     metadata: Metadata,
     backup: Option<Metadata>,
+    /// The targets that each chunk had before its present one. Only the manager's memory holds them.
+    earlier_targets: [Vec<Target>; 2],
     /// Numbers the owners' sessions with the manager. A restore ends them all.
     pub session: u64,
 }
@@ -69,6 +71,7 @@ impl World {
             after_rollback: BTreeMap::new(),
             metadata: Metadata { owner: self.owners.latest(), targets: None, floors: Default::default() },
             backup: None,
+            earlier_targets: Default::default(),
             session: 0,
         }));
     }
@@ -79,9 +82,7 @@ impl World {
     }
 
     pub(super) fn take_vouching_step(&mut self, step: Step) -> Result<(), Violation> {
-        if matches!(step, Step::Identify(_, at) if !self.may_identify(at)) {
-            return Ok(());
-        }
+        let identity = if let Step::Identify(_, at) = step { self.identity(at) } else { None };
         let Some(vouching) = &mut self.vouching else { return Ok(()) };
         match step {
             Step::TellFloor(at) => {
@@ -89,8 +90,7 @@ impl World {
                 return self.on_process(at, |process| process.group.raise_term(floor));
             }
             Step::Identify(epoch, at) => {
-                let identity = self.hosts[at].group().map(|group| (at, group.identity()));
-                vouching.of(epoch, self.hosts[at].chunk).identities.extend(identity);
+                vouching.of(epoch, self.hosts[at].chunk).identities.extend(identity.map(|it| (at, it)));
             }
             Step::AskManager(epoch, chunk) => self.ask_manager(epoch, chunk),
             Step::Vouch(n, at) => {
@@ -104,6 +104,7 @@ impl World {
             Step::RestoreMetadata => {
                 if let Some(backup) = vouching.backup.take() {
                     (vouching.metadata, vouching.session) = (backup, vouching.session + 1);
+                    vouching.earlier_targets = Default::default();
                 }
             }
             _ => unreachable!("{step:?} has nothing to do with vouching"),
@@ -115,9 +116,10 @@ impl World {
         let may_vouch = self.may_vouch(epoch, chunk);
         let Some(vouching) = &mut self.vouching else { return };
         let target = vouching.metadata.targets.as_ref().unwrap_or(&self.targets)[chunk].clone();
+        let earlier = vouching.earlier_targets[chunk].clone();
         let knowledge = vouching.of(epoch, chunk);
         let identities: Vec<_> = std::mem::take(&mut knowledge.identities).into_values().collect();
-        if may_vouch && let Some(vouch) = knowledge.receipts.vouch(epoch, &identities, &target) {
+        if may_vouch && let Some(vouch) = knowledge.receipts.vouch(epoch, &identities, &target, &earlier) {
             knowledge.highest_named =
                 identities.iter().map(|it| it.term).fold(knowledge.highest_named, Term::max);
             let term = vouch.term;
@@ -170,6 +172,15 @@ impl World {
 
     pub(super) fn stored_floor(&self, chunk: usize) -> Term {
         self.vouching.as_ref().map_or(Term(0), |vouching| vouching.metadata.floors[chunk])
+    }
+
+    /// The manager is about to replace this chunk's target.
+    pub(super) fn remember_target(&mut self, chunk: usize) {
+        if let Some(vouching) = &mut self.vouching {
+            let earlier = &mut vouching.earlier_targets[chunk];
+            earlier.push(self.targets[chunk].clone());
+            earlier.drain(..earlier.len().saturating_sub(MAX_EARLIER_TARGETS));
+        }
     }
 
     /// The manager learns the latest targets from the nodes.

@@ -60,6 +60,41 @@ guards!(VouchForUnknownClone, Fresh, fn the_original_is_not_readmitted_in_the_er
     take_over(&mut world, 1, &[B, C])?;
 });
 
+/// B has missed a move from C to D, or the move has yet to promote D. Its clone meets one peer, and the owner vouches for
+/// it and some others. The vouch arrives only after the move has ended, and the original has taken a write with A.
+fn vouch_late_for_a_laggard(world: &mut World, has_moved: bool, met: usize, named: &[usize]) -> Run {
+    then(world, &[Step::Replace(C)], if has_moved { &[A, C, D] } else { &[A, C] })?;
+    world.step(Step::StartClone(B, Some(met)))?;
+    prepare_vouch(world, FIRST, named)?;
+    world.step(Step::SwitchCopies)?;
+    let old = if has_moved { [A, B, D] } else { [A, B, C] };
+    then(world, &[Step::Check(FIRST, A)], &old)?;
+    for hosts in [&old[..], &[A, B, C, D]] {
+        hosts.repeat(4).into_iter().try_for_each(|at| then(world, &[Step::Timeout(at)], hosts))?;
+    }
+    write_at_either(world, 0, &[A, B])?;
+    world.step(Step::SwitchCopies)?;
+    elect_among(world, &[B, D])?;
+    take_over(world, 1, &[B, D])
+}
+
+// Bug 295.
+guards!(VouchForUnknownClone, Fresh, fn a_removed_voter_does_not_keep_the_original_out(world) {
+    vouch_late_for_a_laggard(&mut world, true, C, &[B, C, D])?;
+});
+
+/// Bug 262.
+#[test]
+fn a_newcomer_does_once_it_is_a_voter() -> Run {
+    for has_moved in [false, true] {
+        let mut world = attached(|_| {})?;
+        vouch_late_for_a_laggard(&mut world, has_moved, D, &[B, D])?;
+        assert_eq!(world.vouches().len(), usize::from(has_moved));
+        world.heal()?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_vouch_that_was_stored_and_never_sent_does_not_make_a_later_failure_need_an_operator() -> Run {
     let mut world = attached(|_| {})?;

@@ -11,6 +11,8 @@ pub(super) type Run = Result<(), Violation>;
 
 pub(super) const FIRST: Epoch = Epoch::new(1);
 pub(super) const SECOND: Epoch = Epoch::new(2);
+/// The second host that joins.
+const E: usize = D + 1;
 const BOTH: Range = Range::new(0, Q.end());
 
 /// Makes a test of a run, given the fault that removes its condition and the promise that then breaks.
@@ -241,6 +243,43 @@ fn they_wait_if_the_next_target_takes_the_removed_voter_back() -> Run {
     Ok(())
 }
 
+/// Bug 157. No leader logs the second target, and the voters have any part of the first move.
+#[test]
+fn two_serve_although_the_target_has_changed_again() -> Run {
+    for second in [Step::Replace(D), Step::Reinstate(D), Step::Replace(A)] {
+        for last_slot in 0..3 {
+            let mut world = attached(|_| {})?;
+            world.step(Step::Replace(C))?;
+            world.run_if(|envelope| envelope.slot().is_none_or(|slot| slot.0 <= last_slot))?;
+            then(&mut world, &[Step::Crash(A), second], &[])?;
+            let hosts = if second == Step::Reinstate(D) { &[B, C, D][..] } else { &[B, C, D, E] };
+            hosts.iter().try_for_each(|&at| restart(&mut world, at))?;
+            vouch(&mut world, FIRST, hosts)?;
+            assert!(
+                hosts.iter().any(|&at| serves(&world, at)),
+                "stalled after slot {last_slot} and {second:?}"
+            );
+            world.heal()?;
+        }
+    }
+    Ok(())
+}
+
+/// Bug 293.
+#[test]
+fn two_serve_although_their_leader_had_told_the_owner_of_a_target_that_it_never_logged() -> Run {
+    let mut world = attached(|_| {})?;
+    // The window is full, so the leader cannot log the target.
+    (0..4).try_for_each(|_| write(&mut world, A, P, &[A]))?;
+    [Step::Replace(A), Step::Check(FIRST, A)].into_iter().try_for_each(|step| world.step(step))?;
+    world.run_if(|envelope| envelope.slot().is_none())?;
+    world.step(Step::Crash(A))?;
+    restart(&mut world, B)?;
+    vouch(&mut world, FIRST, &[B, C])?;
+    assert!(serves(&world, B) || serves(&world, C));
+    world.heal()
+}
+
 /// Bug 201.
 #[test]
 fn two_serve_although_the_learner_has_a_longer_log() -> Run {
@@ -463,6 +502,17 @@ guards!(VouchForAnyGeneration, Fresh, fn nor_does_one_that_the_manager_took_back
     replace_c(&mut world, &[A, B, D])?;
     then(&mut world, &[Step::Reinstate(D)], &[A, B, D])?;
     vouch_for_the_old_members(&mut world)?;
+});
+
+guards!(VouchForAnyGeneration, Fresh, fn nor_does_one_whose_first_successor_is_not_asked(world) {
+    world.step(Step::Backup(B))?;
+    replace_c(&mut world, &[A, B, D])?;
+    then(&mut world, &[Step::Replace(D)], &[A, D])?;
+    restore(&mut world, B)?;
+    forget_floor(&mut world, |world| vouch(world, FIRST, &[B, C, E]))?;
+    write(&mut world, B, P, &[B, C, E])?;
+    [C, E].into_iter().try_for_each(|at| then(&mut world, &[Step::Submit(0, at)], &[B, C, E]))?;
+    take_over(&mut world, 1, &[A, D])?;
 });
 
 guards!(VouchForAnyGeneration, Fresh, fn nor_does_one_in_the_target_of_restored_metadata(world) {

@@ -21,6 +21,7 @@ mod owners;
 mod periods;
 mod placement;
 mod preconditions;
+mod recent;
 mod records;
 mod recovery;
 mod repair;
@@ -52,6 +53,7 @@ pub use self::cluster_summary::{Backlog, ClusterSummary, VolumeSummary};
 use self::gateways::Gateways;
 use self::handovers::Handovers;
 use self::nodes::Node;
+use self::recent::Recent;
 pub use self::records::{Change, ChunkRecord, NodeRecord, VolumeRecord};
 pub use self::recovery::{Findings, Rebuilt, Survey};
 pub use self::revocations::RevocationList;
@@ -105,6 +107,7 @@ struct Volume {
     /// The latest epoch that any of its replicas has reported. It is not stored.
     reported_epoch: Epoch,
     usage: Usage,
+    recent: Recent,
 }
 
 /// All that the active manager knows.
@@ -192,6 +195,7 @@ impl Cluster {
         }
         self.forget_stored_periods();
         if self.timelines.starts_at(revision) {
+            self.volumes.values_mut().for_each(|volume| volume.recent = Recent::default());
             self.owner_sessions = Sessions::new(self.timelines.current(), self.machine, self.started);
             self.staleness.unconfirmed = self.volumes.keys().map(|&volume| (volume, revision)).collect();
         }
@@ -247,13 +251,17 @@ impl Cluster {
 
     fn put_volume(&mut self, id: VolumeId, record: VolumeRecord) {
         self.names.insert(record.name.clone(), id);
-        let old = self.volumes.remove(&id);
-        if old.as_ref().is_some_and(|old| old.record.size_bytes < record.size_bytes) {
+        let was_confirmed = self.volumes.contains_key(&id) && self.check_confirmed(id).is_ok();
+        let mut old = self.volumes.remove(&id);
+        if let Some(old) = old.as_mut().filter(|old| old.record.size_bytes < record.size_bytes) {
+            if was_confirmed {
+                old.recent.confirmed_bytes = Some(old.record.size_bytes);
+            }
             self.staleness.unconfirmed.insert(id, self.revision);
         }
         let is_progress = old.as_ref().is_some_and(|old| record.is_progress_of(&old.record));
-        let (chunks, reported_epoch, usage) =
-            old.map(|old| (old.chunks, old.reported_epoch, old.usage)).unwrap_or_default();
+        let (chunks, reported_epoch, usage, recent) =
+            old.map(|old| (old.chunks, old.reported_epoch, old.usage, old.recent)).unwrap_or_default();
         // Every replica keeps a copy of the record.
         for (index, chunk) in (0..).zip(&chunks).filter(|_| !is_progress) {
             for node in chunk.members().map(|member| member.replica.node) {
@@ -262,7 +270,7 @@ impl Cluster {
                 self.news.insert(Topic::NodeSpec(node));
             }
         }
-        self.volumes.insert(id, Volume { record, chunks, reported_epoch, usage });
+        self.volumes.insert(id, Volume { record, chunks, reported_epoch, usage, recent });
         self.news.insert(Topic::Layout(id));
     }
 
@@ -278,6 +286,7 @@ impl Cluster {
     fn put_chunk(&mut self, id: ChunkId, record: ChunkRecord) {
         let volume = self.volumes.get_mut(&id.volume).expect("a chunk has a volume");
         let old = mem::replace(&mut volume.chunks[id.index as usize], record.clone());
+        volume.recent.note_chunk(id.index, &old, &record);
         self.moved += usize::from(!old.leaving.is_empty() && record.leaving.is_empty());
         self.unlink(id, &old);
         self.link(id, &record);

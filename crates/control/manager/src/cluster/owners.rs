@@ -73,6 +73,12 @@ impl Cluster {
                 Some((index, record.target()))
             };
             reply.targets = query.chunks.iter().take(OWNER_QUERY_CHUNKS).filter_map(target).collect();
+            let earlier = &self.volumes[&volume].recent.earlier_targets;
+            reply.earlier_targets = reply
+                .targets
+                .iter()
+                .filter_map(|(index, _)| Some((*index, earlier.get(index)?.clone())))
+                .collect();
             let leaderless =
                 self.chunks_of(volume).filter(|&(chunk, it)| self.seems_leaderless(now, chunk, it));
             reply.leaderless = leaderless.map(|(chunk, _)| chunk.index).collect();

@@ -71,11 +71,20 @@ impl Cluster {
         }
     }
 
-    /// [`Self::attachment`], if a gateway that is attached may be told of it.
+    /// [`Self::attachment`], as far as a gateway that is attached may be told of it. Until a growth is confirmed,
+    /// it still follows the moves of the chunks that it has.
     pub fn confirmed_attachment(&self, now: Time, volume: VolumeId) -> Result<Attachment, Rejection> {
         self.check_metadata(now)?;
-        self.check_confirmed(volume)?;
-        self.attachment(now, volume)
+        let Err(rejection) = self.check_confirmed(volume) else { return self.attachment(now, volume) };
+        let confirmed_bytes = self.volumes.get(&volume).and_then(|it| it.recent.confirmed_bytes);
+        let size_bytes = confirmed_bytes.ok_or(rejection)?;
+        let mut attachment = self.attachment(now, volume)?;
+        let layout = &mut attachment.layout;
+        let chunks = size_bytes.div_ceil(layout.chunk_bytes) as usize;
+        layout.size_bytes = size_bytes;
+        layout.chunks.truncate(chunks);
+        layout.floors.retain(|&(chunk, _)| (chunk as usize) < chunks);
+        Ok(attachment)
     }
 
     /// Notes that a heartbeat was rejected because the node's disk belongs to another cluster.

@@ -1,7 +1,7 @@
 //! Which members of a moving chunk a vouch names.
 //!
-//! A vouch for all four needs the two voters that stay, which may not reach each other. So if nobody stands, each of
-//! those is left out in turn. To the protocol, that is only a replica whose identity was lost on the way.
+//! A vouch for all four needs the two voters that stay, which may not reach each other. So if nobody stands, or nobody
+//! wins, each of those is left out in turn. To the protocol, that is only a replica whose identity was lost on the way.
 
 use std::time::Duration;
 
@@ -13,6 +13,8 @@ use parvol_types::{Term, Time};
 /// How long each choice is tried at first. It doubles with each round, so that a slow election can end.
 const FIRST_TURN: Duration = Duration::from_secs(3);
 const MOST_DOUBLINGS: usize = 12;
+/// An election that is merely slow needs fewer terms, since each is given twice as long.
+const MOST_CANDIDACIES: u64 = 8;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Selection {
@@ -29,7 +31,9 @@ impl Selection {
             return;
         }
         let (round, turn) = (self.turns / REPLICAS, self.turns % REPLICAS);
-        if turn == 0 && identities.iter().any(|it| it.term > floor) {
+        let is_promising =
+            |it: &Identity| it.term > floor && (it.is_leader || it.term.0 - floor.0 <= MOST_CANDIDACIES);
+        if turn == 0 && identities.iter().any(is_promising) {
             self.since = None;
         } else if now - *self.since.get_or_insert(now) >= FIRST_TURN * (1 << round.min(MOST_DOUBLINGS)) {
             *self = Self { turns: self.turns + 1, since: Some(now) };
@@ -38,5 +42,35 @@ impl Selection {
         oldest_first.sort_by_key(|id| id.serial);
         let left_out = (self.turns % REPLICAS).checked_sub(1).and_then(|at| oldest_first.get(at));
         identities.retain(|it| Some(&it.replica) != left_out);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use parvol_types::{Incarnation, NodeId, ReplicaId};
+
+    use super::*;
+
+    /// Bug 294.
+    #[test]
+    fn a_voter_is_left_out_if_election_after_election_gives_no_leader() {
+        let replicas = [1, 2, 3, 4].map(|serial| ReplicaId { node: NodeId(serial), serial });
+        let target = Target { generation: 1, voters: replicas[1..].to_vec() };
+        for (terms, is_leader, named) in [(0, false, 3), (2, false, 4), (50, true, 4), (50, false, 3)] {
+            let identities = replicas.map(|replica| Identity {
+                replica,
+                incarnation: Incarnation(1),
+                term: Term(100 + terms),
+                untrusted: true,
+                is_leader,
+                voters: Vec::new(),
+                known_to: Vec::new(),
+            });
+            let (mut selection, mut identities) = (Selection::default(), identities.to_vec());
+            for now in [Time::default(), Time::default() + FIRST_TURN] {
+                selection.narrow(now, &mut identities, &target, Term(100));
+            }
+            assert_eq!(identities.len(), named, "after {terms} terms");
+        }
     }
 }

@@ -181,8 +181,11 @@ impl Script {
                         incarnation: Incarnation(1),
                         term: self.term,
                         untrusted: is_untrusted,
+                        is_leader: leader == Some(*node),
+                        voters: NODES.map(replica_on).into(),
+                        known_to: NODES.into(),
                     };
-                    (Ok(ResponseBody::Identity(identity, Box::default())), Vec::new())
+                    (Ok(ResponseBody::Identity(Box::new(identity), Box::default())), Vec::new())
                 }
                 None if leader != Some(*node) => (Err(RequestError::NotLeader { leader }), Vec::new()),
                 None => match self.chunks[chunk].serve(ask, payload.bytes()) {

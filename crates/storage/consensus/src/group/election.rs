@@ -3,6 +3,7 @@
 use parvol_types::{Index, ReplicaId, Term};
 
 use super::{Group, Role, send};
+use crate::vouch::era;
 use crate::{Action, Body, Links, LogPosition, Members, RequestVote, Vote, Voter};
 
 /// Timeouts enough for another replica to stand and withdraw, and for a third to stand.
@@ -183,7 +184,10 @@ impl Group {
     /// A vote is given only on entering a term, so there is at most one for each, and none to save.
     pub(super) fn on_request_vote(&mut self, from: ReplicaId, term: Term, request_vote: Box<RequestVote>) {
         self.enter_term(term);
-        let ignores_logs = !request_vote.is_to_voter && self.is_vouched_learner();
+        // A removed voter may have been elected with the same vouch, by replicas that this candidate has never known as voters.
+        let joined = self.log.accepted.term_history.term();
+        let has_rival = era(joined) == era(term) && joined > request_vote.log_position.term_history;
+        let ignores_logs = !request_vote.is_to_voter && self.is_vouched_learner() && !has_rival;
         if !ignores_logs && !self.would_elect(request_vote.log_position) {
             return self.start_pre_vote();
         }

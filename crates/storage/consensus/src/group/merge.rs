@@ -87,7 +87,10 @@ impl Group {
             if candidate.members.has_voter(from) {
                 candidate.votes.insert(from, vote);
             } else if candidate.members.learners.contains(&from)
-                || self.vouch.as_ref().is_some_and(|vouch| vouch.target.voters.contains(&from))
+                || self
+                    .vouch
+                    .as_ref()
+                    .is_some_and(|vouch| vouch.target.voters.contains(&from) || vouch.names(from))
             {
                 candidate.learners.insert(from, vote.voter);
             }

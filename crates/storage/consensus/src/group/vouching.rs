@@ -5,33 +5,37 @@
 //! untrusted when it enters a new era, unless that era's vouch says otherwise. Those two can then serve only below
 //! the floor, where no owner listens.
 
-use parvol_types::control::Target;
 use parvol_types::limits::{MAX_COUNTER, REPLICAS};
 use parvol_types::request::RequestError;
 use parvol_types::{Epoch, ReplicaId, Term};
 
 use super::{Group, Role};
-use crate::vouch::{covers, era, terms_of};
+use crate::vouch::{era, terms_of};
 use crate::{ChunkStatus, Expected, Identity, Members, TermHistory, Voter, Vouch};
 
 impl Group {
-    /// What an owner needs to know to vouch for this replica.
+    /// What an owner needs to know to vouch for this replica. The host adds whom it is known to.
     pub fn identity(&self) -> Identity {
+        // Only the last change can be in doubt, unless the operator has settled it. A fourth voter may yet go back to learning.
+        let (before, logged) = self.last_change();
+        let last = self.counted(logged);
+        let is_settled = |&id: &ReplicaId| before.has_voter(id) || last != logged;
         Identity {
             replica: self.me,
             incarnation: self.incarnation,
             term: self.term,
             untrusted: self.untrusted,
+            is_leader: self.is_leader(),
+            voters: last.voters[..REPLICAS].iter().copied().filter(is_settled).collect(),
+            known_to: Vec::new(),
         }
     }
 
     /// What an owner must have heard before it vouches. It counts only in the answer to a confirmed read.
     pub fn status(&self) -> ChunkStatus {
-        let ordered = self.target.as_ref().map_or(0, |target| target.generation);
-        ChunkStatus {
-            done: self.chunk_state.done.clone(),
-            generation: self.latest_members().generation.max(ordered),
-        }
+        let generation = self.latest_members().generation;
+        let unlogged = self.target.as_ref().filter(|target| target.generation > generation).cloned();
+        ChunkStatus { done: self.chunk_state.done.clone(), generation, unlogged }
     }
 
     /// Takes an owner's vouch, and keeps it until an election has made use of it.
@@ -154,65 +158,26 @@ impl Group {
         // Otherwise anyone could take the group into the terms of an epoch that has yet to be issued.
         let is_owner_known = voters.iter().any(|voter| voter.latest_epoch >= vouch.epoch);
         let is_named = |id| named.contains(&id) && members.has_voter(id);
-        // A voter may have forgotten a change of members, after which two others would be a majority.
-        let is_unchanged =
-            vouch.target.generation == members.generation && self.has_promoted_nobody(members, answers);
-        // Only named replicas count in this era, and any two pairs among three of them meet.
-        let named_peers =
-            self.electorate(members).into_iter().filter(|id| vouch.replicas.iter().any(|it| it.0 == *id));
-        let has_no_rival = covers(&vouch.target, |id| named.contains(&id))
-            && (named_peers.count() < REPLICAS || planted!(self.settings, VouchForTwoPairs));
-        let meets_every_majority = (covers(&vouch.target, is_named) || is_unchanged || has_no_rival)
-            && self.has_no_other_target(vouch, members)
-            || planted!(self.settings, VouchOutsideTarget);
         // Otherwise the election could make the only complete replica diverge, with none left to resync it.
         let could_serve = answers.iter().any(|&(id, voter)| is_named(id) && !voter.is_log_only);
-        (is_owner_known && could_serve && members.majority(is_named) && meets_every_majority)
-            .then_some((vouch.term, named))
+        (is_owner_known
+            && could_serve
+            && members.majority(is_named)
+            && self.meets_every_majority(vouch, members, &named, answers))
+        .then_some((vouch.term, named))
     }
 
     /// Whom a candidate asks. With a vouch that includes every replica that a forgotten entry may have promoted.
     pub(super) fn electorate(&self, members: &Members) -> Vec<ReplicaId> {
-        let newcomers = self.vouch.iter().flat_map(|vouch| {
-            let unknown = vouch.target.voters.iter().filter(|&&id| members.all().all(|member| member != id));
-            members.learners.iter().chain(unknown)
-        });
-        members.voters.iter().chain(newcomers).copied().filter(|&id| id != self.me).collect()
-    }
-
-    /// Whether these are still the voters, whatever one of them has forgotten: a learner is promoted only
-    /// once it is close to the end of the log.
-    fn has_promoted_nobody(&self, members: &Members, answers: &[(ReplicaId, Voter)]) -> bool {
-        let is_behind = |id| {
-            answers.iter().any(|(other, it)| other == id && self.is_far_behind(it.prefix, members.index))
-        };
-        *members == self.chunk_state.members
-            && members.voters.len() == REPLICAS
-            && members.learners.iter().all(is_behind)
-    }
-
-    /// Whether the vouch's target is the only one that can have changed these members since. An earlier target may
-    /// have removed a voter that the manager then took back, and restored metadata may have forgotten a later one.
-    fn has_no_other_target(&self, vouch: &Vouch, members: &Members) -> bool {
-        let mut newcomers = members.voters[REPLICAS..].iter().chain(&members.learners);
-        let is_only_target = match vouch.target.generation.checked_sub(members.generation) {
-            Some(0) => members.learners.iter().all(|id| vouch.target.voters.contains(id)),
-            Some(1) => newcomers.next().is_none() && self.is_start_of_move(members, &vouch.target),
-            _ => false,
-        };
-        is_only_target && members.generation >= vouch.generation
-            || planted!(self.settings, VouchForAnyGeneration)
-    }
-
-    /// Whether the next target's move begins with these voters, even if their entry was never committed.
-    ///
-    /// Only the last change can be in doubt, and a crash may have undone its apply. If it ended a move, any leader
-    /// makes it again, unless the next target takes a voter back. A target changes one voter, so one with a new replica does not.
-    fn is_start_of_move(&self, members: &Members, target: &Target) -> bool {
-        let (before, last) = self.last_change();
-        let is_new = |id: &ReplicaId| before.all().all(|member| member.serial < id.serial);
-        *members == self.chunk_state.members
-            || members == last && before.generation == last.generation && target.voters.iter().any(is_new)
+        let mut asked = members.voters.clone();
+        if let Some(vouch) = &self.vouch {
+            let named = vouch.replicas.iter().map(|it| &it.0);
+            for &id in members.learners.iter().chain(&vouch.target.voters).chain(named) {
+                asked.extend((!asked.contains(&id)).then_some(id));
+            }
+        }
+        asked.retain(|&id| id != self.me);
+        asked
     }
 
     /// Whether a candidate that needs the vouch to win may lead with this term history.

@@ -1,6 +1,6 @@
 //! Bug 191: two log-only replicas could never serve, and their election could make the only complete one diverge.
 
-use parvol_consensus::{Body, Group, HardState, Message, Ordering, Receipts, Settings, Voter};
+use parvol_consensus::{Body, Group, HardState, Identity, Message, Ordering, Receipts, Settings, Voter};
 use parvol_types::control::{InitialConfig, Target};
 use parvol_types::{Epoch, Incarnation, Index, NodeId, ReplicaId, Term};
 
@@ -23,9 +23,9 @@ fn a_vouch_elects_only_if_one_of_its_voters_has_its_blocks() {
         let (mut group, mut receipts) = (open(0), Receipts::default());
         assert!(receipts.accept(Term(1)));
         let target = Target { generation: 0, voters: voters.clone() };
-        group
-            .vouch(receipts.vouch(epoch, &[group.identity(), open(1).identity()], &target).unwrap())
-            .unwrap();
+        let known_to = Vec::from_iter(voters.iter().map(|voter| voter.node));
+        let identities = [0, 1].map(|at| Identity { known_to: known_to.clone(), ..open(at).identity() });
+        group.vouch(receipts.vouch(epoch, &identities, &target, &[]).unwrap()).unwrap();
         let voter =
             Voter { incarnation, untrusted: true, is_log_only, latest_epoch: epoch, prefix: Index(0) };
         group.handle_message(voters[1], Message { term: Term(0), body: Body::PreVoteReply(voter) });

@@ -1,6 +1,6 @@
 //! What gateways ask of a replica: commands, fences and reads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,7 +10,7 @@ use parvol_types::access::Principal;
 use parvol_types::freshness::Freshness;
 use parvol_types::limits::{REPLICA_REQUESTS, REPLICAS};
 use parvol_types::request::{Command, Op, Outcome, RequestError};
-use parvol_types::vouch::era;
+use parvol_types::vouch::{Identity, era};
 use parvol_types::{Epoch, Incarnation, NodeId, Time};
 use parvol_wire::{Payload, RequestBody, ResponseBody};
 
@@ -20,10 +20,10 @@ use super::parked::ParkedRequests;
 use super::reads::ClientReads;
 use super::recent::RecentAccesses;
 use crate::context::{NodeContext, Turn};
+use crate::layers;
 use crate::peers::Channel;
 use crate::schedule::Scheduler;
 use crate::space::allowance;
-use crate::{disk_history, layers};
 
 /// How long after a fence was turned away the commands of earlier owners yield to it. It is repeated sooner.
 const FENCE_PRIORITY: Duration = Duration::from_secs(1);
@@ -202,9 +202,6 @@ impl Replica {
                 self.timer.forget_failures();
                 Ok(self.identify(turn.context))
             }
-            RequestBody::Identify if !disk_history::may_be_vouched_for(turn, &self.group) => {
-                Err(RequestError::Busy)
-            }
             RequestBody::Identify if self.is_hung_during_a_move(turn.context) => Err(RequestError::Busy),
             RequestBody::Identify => Ok(self.identify(turn.context)),
             _ => Ok(ResponseBody::Pong),
@@ -212,7 +209,17 @@ impl Replica {
     }
 
     fn identify(&self, context: &NodeContext) -> ResponseBody {
-        ResponseBody::Identity(self.group.identity(), Box::new(context.peers.cookies.testimony(context.now)))
+        let members = self.metadata().members.iter().copied().chain(self.group.peers());
+        let nodes = BTreeSet::from_iter(members.map(|member| member.node));
+        // Being known only to a voter that may be leaving would keep this replica out of a vouch too.
+        let knows = |&node: &NodeId| {
+            context.peers.has_stored_trust_id(node) || planted!(context.config.group, VouchOutsideTarget)
+        };
+        let known_to = nodes.into_iter().filter(knows).collect();
+        ResponseBody::Identity(
+            Box::new(Identity { known_to, ..self.group.identity() }),
+            Box::new(context.peers.cookies.testimony(context.now)),
+        )
     }
 
     /// A vouch that names all four members of a move would make the others wait for this one.

@@ -1,0 +1,31 @@
+//! What a volume's records said a short while ago, which its owner needs in order to vouch (C9).
+//!
+//! It is not stored. An owner vouches only for a chunk that has served under this manager, and so has left the
+//! decisions of earlier ones behind.
+
+use std::collections::BTreeMap;
+
+use parvol_types::control::Target;
+use parvol_types::vouch::MAX_EARLIER_TARGETS;
+
+use super::ChunkRecord;
+
+#[derive(Debug, Default)]
+pub(super) struct Recent {
+    /// The last size that was confirmed, if the volume has grown since.
+    pub confirmed_bytes: Option<u64>,
+    /// For each moving chunk, the targets before its present one, oldest first.
+    pub earlier_targets: BTreeMap<u32, Vec<Target>>,
+}
+
+impl Recent {
+    pub fn note_chunk(&mut self, index: u32, old: &ChunkRecord, new: &ChunkRecord) {
+        if new.leaving.is_empty() || old.unverified {
+            self.earlier_targets.remove(&index);
+        } else if new.generation != old.generation {
+            let earlier = self.earlier_targets.entry(index).or_default();
+            earlier.push(old.target());
+            earlier.drain(..earlier.len().saturating_sub(MAX_EARLIER_TARGETS));
+        }
+    }
+}
