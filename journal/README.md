@@ -13,6 +13,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [space-in-the-protocol.md](space-in-the-protocol.md): a write gets a slot only when a majority has room, and what a full replica can still do.
 - [restored-disks.md](restored-disks.md): only a process that has run without a break counts, unless the owner vouches for it.
 - [evidence-of-a-restore.md](evidence-of-a-restore.md): how nodes show a gateway or a manager that it was restored, where a partition shows nothing.
+- [roll-calls.md](roll-calls.md): why elections and fences ask all three replicas, and how forked logs are repaired.
 - [restore-review.md](restore-review.md): an independent review of the rule for restored disks, and why a manager stores each vouch's term.
 - [look-behind.md](look-behind.md): how an entry says which earlier ones it must wait for.
 
@@ -264,8 +265,11 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [262](bugs/262-restarted-voter-missed-a-move.md): No vouch named a restarted voter that had missed a whole move.
 - [263](bugs/263-leader-gives-up-a-resync.md): A leader beside a full follower kept giving up the resync of one with room.
 - [264](bugs/264-long-wait-outlives-a-vouch.md): A wait for votes that had grown to minutes outlived a vouch.
-- [265](bugs/265-one-peer-hides-a-restore.md): One peer that notices nothing hides a node's restore.
-- [266](bugs/266-nodes-restored-together.md): Two nodes that are restored together prove each other.
+- [265](bugs/265-one-peer-hides-a-restore.md): One peer that notices nothing hid a node's restore.
+- [266](bugs/266-nodes-restored-together.md): Two nodes that are restored together proved each other.
+- [270](bugs/270-fork-with-commands-on-both-sides.md): A chunk waits if each branch of a fork has a command of its own.
+- [271](bugs/271-owner-restored-with-its-leader.md): An owner that is restored with its leader is served until the third replica is heard.
+- [272](bugs/272-restored-follower-is-not-sent-what-it-forgot.md): A restored follower was never sent what it had forgotten.
 - [267](bugs/267-restored-gateway-and-manager.md): A gateway whose manager did not notice its restore vouched with old knowledge.
 - [280](bugs/280-new-node-restored-with-its-manager.md): A new node that was restored together with the manager was trusted.
 - [281](bugs/281-repeated-write-after-a-restore.md): A forgotten write landed on a restored gateway's repetition of its predecessor.

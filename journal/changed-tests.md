@@ -740,3 +740,11 @@ These await an independent review.
 | `a_growth_that_one_node_has_stored_is_not_used_and_pins_the_first_chunk` | An attached gateway gets no layout | It gets the old size and the old chunks. A new attachment is still refused. |
 | The simulator's operator | It ended the two waits of bug 157 | It ends neither, which is stricter. |
 | The planted fault `VouchOutsideTarget` | It let a voter that may have been removed count in an election | The fix of bug 295 is a second guard against that, which hid it in `sim/tests/rollbacks.rs`. On a node the fault now removes both. No test changed. |
+## Roll calls
+
+| Test | The change | Verdict of an independent review |
+|---|---|---|
+| The four in `unnoticed_restores.rs` | Three expected wrong answers. They are now in `roll_calls.rs`, and demand the right one and equal replicas, at more timings. | Not yet reviewed |
+| `a_new_owner_takes_over_when_a_node_and_the_gateway_fail_together` | It allowed 2 s. It allows 6 s where the node has only just fallen silent, since a fence now waits for its leases. **That is looser.** | Not yet reviewed |
+| `a_replica_that_returns_with_abandoned_writes_does_not_unseat_the_leader` | That replica is now repaired, and was then handed the lead as the preferred one. The test prefers another, and also compares the replicas. | Not yet reviewed |
+| `read_from_a_deposed_leader`, in the simulator | The takeover now outlasts the 2 s after which a paused leader notices, so its planted fault escaped. The leader's clock now stands still, and the old owner sleeps too. | Not yet reviewed |

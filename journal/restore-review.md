@@ -67,11 +67,8 @@ A second review found two more holes in the fix of bug 135 ([240](bugs/240-repea
 
 ## What else remains
 
-Each needs a restore with memory that the machine's own clock does not show. They were written down as limits, from reading. A scenario then reproduced each,
-and none falls under C8's exception, so they are open bugs.
-
-- **One peer that notices nothing hides a restore** ([265](bugs/265-one-peer-hides-a-restore.md)).
-- **Nodes that are restored together prove each other** ([266](bugs/266-nodes-restored-together.md)).
+Each needs a restore with memory that the machine's own clock does not show. [Roll calls](roll-calls.md) have since closed two: one peer that noticed nothing hid a restore
+([265](bugs/265-one-peer-hides-a-restore.md)), and nodes that were restored together proved each other ([266](bugs/266-nodes-restored-together.md)). That page lists what is left.
 
 [Cookies](evidence-of-a-restore.md) have since closed two more: "armed" rested on the session alone ([267](bugs/267-restored-gateway-and-manager.md)), and a new node
 was trusted if the manager was restored with it ([280](bugs/280-new-node-restored-with-its-manager.md)).

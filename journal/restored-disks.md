@@ -96,4 +96,4 @@ Scenarios that need a trusted survivor therefore add a fourth node without repli
 ## What remains
 A peer cannot notice a restore with memory that takes under about 5 s with no ping in between, nor one during which it was frozen with its clock, if the restored clock is set back too.
 An owner that lives on is then refused by any leader that lacks one of its answered writes. If the owner and the other holder of a write are lost as well, the next owner may not see that write.
-No protocol that acknowledges on two disks avoids this: what is left looks exactly like one failure, which must be outlasted. [restore-review.md](restore-review.md#what-else-remains) lists what else remains.
+No protocol that acknowledges on two disks avoids this: what is left looks exactly like one failure, which must be outlasted. [roll-calls.md](roll-calls.md) makes sure that the other holder is asked, and lists what else remains.

@@ -1,6 +1,4 @@
-# 265. One peer that notices nothing hides a node's restore
-
-**This bug is open.**
+# 265. One peer that notices nothing hid a node's restore
 
 ## How it showed
 By reading, and then in two scenarios. A leads, and a snapshot of its memory is taken. It is cut off from C, and commits a write with B. It is resumed at once, and the cut heals.
@@ -17,20 +15,12 @@ That takes 5 s by C's clock: 2 between pings, 2 for an answer and 1 of slack. B 
 B's first acknowledgement [does show the restore](268-restored-leader-ignores-its-follower.md), but too late if A has filled a slot again.
 By reading, a restored follower can likewise elect a leader with C while the holder of the write is out of reach.
 
-## Why no rule was built
-Let B and the old owner be slow. All that A, C and a new owner then see is the same as after the death of one machine with B and the gateway, and no restore.
-C9 makes them serve in that case, and C8 forbids a timeout to tell the two apart. So no rule on messages closes the second scenario. These were judged on paper.
+## Fix
+An election and a fence wait for every voter that is not lost, and replicas compare their logs ([roll-calls.md](../roll-calls.md)). The second scenario ends with B's election.
+In the first, the branch that lacks commands is rebuilt from the other. What is left is [270](270-fork-with-commands-on-both-sides.md) and [271](271-owner-restored-with-its-leader.md).
 
-| Option | Verdict |
-|---|---|
-| Both followers echo each challenge | Exact, but one dead follower stops all writes (C7). |
-| A node is untrusted when any peer resets a connection | One crash would leave all three untrusted (C9). |
-| One witness for each term, and an election to change it | No slot gets two entries. But A and C elect without the write, so it is lost all the same, and a follower's failure costs an election. |
-| After losing a peer, a node admits nothing and votes for nobody until an owner has answered a challenge | It would close the first scenario only. A chunk with no owner could not be repaired. |
-| A counter that the hypervisor raises at each restore, such as a generation id | Exact where there is one. It would close 266 too, and is the one to build. |
-
-## What to do
-Boot a restored machine. Or leave it off for 5 s while its peers run.
+## What did not work
+This page first said that no rule on messages could help, because A, C and a new owner see the same as after the death of B's machine. That holds only while B is silent on a new connection too.
 
 ## Test
-The two `known_issue_a_restored_leader_...` in `node/tests/scenarios/unnoticed_restores.rs`.
+`node/tests/scenarios/roll_calls.rs`, `model/tests/scenarios/roll_calls.rs`, and the simulator's seeds that begin with an unnoticed restore.

@@ -1,6 +1,4 @@
-# 266. Two nodes that are restored together prove each other
-
-**This bug is open.**
+# 266. Two nodes that are restored together proved each other
 
 ## How it showed
 By reading, and then in a scenario. A and B share a host, as `allow_shared_hosts` permits. After a snapshot of it, a write reaches all three replicas.
@@ -12,17 +10,12 @@ The connection between A and B is restored at both ends, so it still works. A pe
 Two replicas that forget at once are outside what the guarantees allow, but here that takes only one machine, of which C8 speaks.
 If A or B leads, and hears from C before it fills a slot, [nothing is lost](268-restored-leader-ignores-its-follower.md).
 
-## Why no rule was built
-Until C speaks, A and B see the same as when C's machine has died with the gateway on it, and C9 makes them serve then. These were judged on paper.
+## Fix
+The two still prove each other, but neither admits a fence nor wins an election until C has answered or is lost ([roll-calls.md](../roll-calls.md)). C then leads, and overwrites whatever they have admitted since.
+If a move has replaced C since the snapshot, they do not know whom to ask. A gateway on the same host is [bug 271](271-owner-restored-with-its-leader.md).
 
-| Option | Verdict |
-|---|---|
-| A peer on the same host never counts | Exact for one host. On two hosts, C's death would need an operator. On one, nothing would ever serve. |
-| A node is untrusted when its last peer elsewhere returns without having restarted | A and B can serve before C returns. And a link to C that fails twice would leave the chunk waiting. |
-| A hypervisor's counter | As in [bug 265](265-one-peer-hides-a-restore.md). |
-
-## What to do
-Boot restored machines.
+## What did not work
+Never counting a peer on the same host would make one death need an operator on two hosts, and let nothing serve on one.
 
 ## Test
-`known_issue_two_nodes_that_are_restored_together_prove_each_other` in `node/tests/scenarios/unnoticed_restores.rs`.
+`with_a_forgetful_host` in `node/tests/scenarios/roll_calls.rs`, and a third of the simulator's unnoticed restores.

@@ -16,4 +16,4 @@ The first version believed any follower. An independent review trusted an old di
 that the operator had given up, and the owner stalled. By reading, it still can if it was only cut off, and stayed trusted.
 
 ## Test
-`a_restored_leader_gives_way_to_a_follower_that_holds_what_it_has_forgotten` in `node/tests/scenarios/unnoticed_restores.rs`.
+`the_owner_is_served_again_once_the_replica_that_holds_its_write_is_heard` in `node/tests/scenarios/roll_calls.rs`.

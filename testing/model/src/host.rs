@@ -4,7 +4,7 @@ mod copy;
 
 use parvol_consensus::{
     Admission, Asked, Body, ChunkStatus, Demand, Effect, Expected, Group, HardState, IndexSet, Links,
-    Message, Recovered, Room, Round, Settings,
+    Message, Recovered, RollCall, Room, Round, Settings,
 };
 use parvol_types::limits::{SECTOR_BYTES, space_for_entry};
 use parvol_types::request::{Outcome, RequestError};
@@ -17,6 +17,9 @@ use crate::oracle::{Reading, WriteId};
 use crate::owners::Request;
 use crate::shared::Shared;
 use crate::{Sight, Sights};
+
+/// How long a roll call waits for a host that seems to be up.
+const LOST_AFTER_TIMEOUTS: u64 = 8;
 
 /// What one host sends another.
 #[derive(Clone, Debug, Hash)]
@@ -51,6 +54,8 @@ pub struct Beliefs {
     /// For how many more payloads each has room. It is empty if no disk can fill.
     pub rooms: Vec<usize>,
     pub is_unconfirmed: bool,
+    /// How many timeouts it has had. Absent where every peer notices a restore.
+    pub clock: Option<u64>,
 }
 
 /// How many payloads this much reserved space stands for. A trim takes no space here.
@@ -59,6 +64,10 @@ pub fn payloads_in(bytes: u64) -> usize {
 }
 
 impl Beliefs {
+    pub fn reset(&mut self) {
+        *self = Self { clock: self.clock, ..Self::default() };
+    }
+
     pub fn set(&mut self, node: NodeId, link: Link) {
         self.down = self.down & !(1 << node.0) | u64::from(link == Link::Down) << node.0;
         self.full = self.full & !(1 << node.0) | u64::from(link == Link::Full) << node.0;
@@ -68,6 +77,14 @@ impl Beliefs {
 impl Links for Beliefs {
     fn is_confirmed(&self, _decision: u64) -> bool {
         !self.is_unconfirmed
+    }
+
+    fn clock(&self) -> Option<u64> {
+        self.clock
+    }
+
+    fn is_lost(&mut self, node: NodeId, call: RollCall) -> bool {
+        !self.is_up(node) || self.clock >= Some(call.began + LOST_AFTER_TIMEOUTS)
     }
 
     fn is_up(&self, node: NodeId) -> bool {
@@ -312,7 +329,9 @@ impl Host {
             Packet::Message(message, payload) => {
                 process.arrived.extend(message.entry().map(|entry| (entry.id, payload)));
                 let was_untrusted = process.group.is_untrusted();
-                let (is_reset, before) = (matches!(message.body, Body::Reset(_)), process.group.identity());
+                let (is_reset, before) =
+                    (matches!(message.body, Body::Reset(_) | Body::Supersede(_)), process.group.identity());
+                out.sights.note(Sight::Fork, matches!(message.body, Body::Supersede(_)));
                 process.group.handle_message(from, message);
                 out.sights.note(Sight::Readmitted, was_untrusted && !process.group.is_untrusted());
                 if is_reset && process.group.identity().incarnation != before.incarnation {
@@ -346,7 +365,7 @@ impl Host {
         let admission =
             process.group.check_owner(request.epoch, expected).and_then(|()| match &request.command {
                 Some(command) => process.group.submit(command, &mut process.links),
-                None => process.group.fence(request.epoch),
+                None => process.group.fence(request.epoch, &mut process.links),
             });
         let term = process.group.term();
         let (asked, repeated) = (request.asked(), matches!(admission, Ok(Admission::Answered(_))));
@@ -544,6 +563,7 @@ fn send(disk: &Disk, to: ReplicaId, message: Message, out: &mut Outbox) -> Optio
         }
     }
     match &message.body {
+        Body::Compare(_, it) | Body::CompareReply(_, Some(it)) => out.sights.note(Sight::Fork, it.has_forked),
         Body::Ack(ack) => out.sights.note(Sight::Hole, ack.stored.last() > ack.stored.prefix()),
         body => out.sights.note(Sight::HandedOver, *body == Body::TimeoutNow),
     }

@@ -67,6 +67,7 @@ sights! {
     BelowFloor: "an owner ignores an answer from below its floor",
     Reset: "a replica that has diverged is reset",
     NeedlessReset: "a replica is reset although no vouch has followed a rollback",
+    Fork: "two replicas find that their logs have forked",
     OutlastedTwoFaults: "a group serves with one host dead and another restarted",
 }
 

@@ -15,7 +15,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Envelope, HostId, Job, Link, Setup, Sight, Sights, Step, Violation, World, sectors};
+use crate::{Envelope, HostId, Job, Link, Promise, Setup, Sight, Sights, Step, Violation, World, sectors};
 
 const IN_FLIGHT: usize = 64;
 const MAX_HOSTS: usize = 16;
@@ -26,6 +26,8 @@ pub const ONE_SMALL_DISK: u64 = 2_000_000_000;
 /// From this seed on, every start makes an untrusted replica, more kinds of things are restored, and owners vouch.
 /// The seed's remainder by four chooses among the three kinds of space above.
 pub const VOUCHING: u64 = 3_000_000_000;
+/// From this seed on, replicas also compare their logs. No peer misses a restore, so they must never find a fork.
+pub const ROLL_CALLS: u64 = 4_000_000_000;
 /// Such a walk tries the death of one host and the restart of others after this many turns.
 const TURNS_BETWEEN_TWO_FAULTS: u32 = 2_000;
 /// While a replica is log-only, such a walk tries the loss of each disk after this many turns.
@@ -199,6 +201,9 @@ impl Walk {
         if seed >= VOUCHING {
             world.distrust_every_start();
         }
+        if seed >= ROLL_CALLS {
+            world.call_rolls();
+        }
         Self {
             seed,
             random,
@@ -215,7 +220,10 @@ impl Walk {
 
     /// Walks, then heals.
     pub fn run(mut self) -> Walked {
-        let violation = self.wander().and_then(|()| self.world.heal()).err();
+        let violation = self.wander().and_then(|()| self.world.heal());
+        let has_forked = self.world.sights.contains(Sight::Fork);
+        let violation =
+            Promise::Invariant.require(!has_forked, || "a false fork".into()).and(violation).err();
         if self.verbose {
             (0..self.world.hosts.len()).for_each(|at| {
                 println!(

@@ -186,6 +186,8 @@ pub struct World {
     histories: Shared<Vec<History>>,
     /// Whether events wait for a [`Step::Poll`], and so share one.
     pub(crate) batching: bool,
+    /// Whether replicas compare their logs.
+    calls_rolls: bool,
     pub(crate) sights: Sights,
 }
 
@@ -222,10 +224,17 @@ impl World {
             vouching: None,
             cloned: None,
             batching: false,
+            calls_rolls: false,
             sights: Sights::default(),
         };
         (0..chunks * REPLICAS).for_each(|host| world.add_host(host / REPLICAS));
         world
+    }
+
+    /// From now on replicas compare their logs, as they must if [`Step::ResumeUnnoticed`] can happen. Until then
+    /// every roll call ends at once, as if all who have not answered were lost.
+    pub fn call_rolls(&mut self) {
+        self.calls_rolls = true;
     }
 
     /// Takes a step. A panic in a group is a violation too.
@@ -412,6 +421,7 @@ impl World {
         match step {
             Step::Poll(at) => self.poll(at, Outbox::default()),
             Step::Timeout(at) => self.on_process(at, |Process { group, links, .. }| {
+                links.clock = links.clock.map(|clock| clock + 1);
                 if group.timer(links).is_some() {
                     group.handle_timeout(links);
                 }
@@ -450,6 +460,7 @@ impl World {
     fn on_host(&mut self, at: HostId, act: impl FnOnce(&mut Host, &mut Outbox)) -> Result<(), Violation> {
         let mut out = Outbox::default();
         self.tell_rooms(at);
+        self.start_clock(at);
         act(&mut self.hosts[at], &mut out);
         if self.batching { self.take_outbox(at, out) } else { self.poll(at, out) }
     }
@@ -460,10 +471,19 @@ impl World {
 
     fn poll(&mut self, at: HostId, mut out: Outbox) -> Result<(), Violation> {
         self.tell_rooms(at);
+        self.start_clock(at);
         self.hosts[at].poll(&mut out);
         self.take_outbox(at, out)?;
         self.watch_follower(at)?;
         self.watch_leader(at)
+    }
+
+    fn start_clock(&mut self, at: HostId) {
+        if self.calls_rolls
+            && let Some(process) = &mut self.hosts[at].process
+        {
+            process.links.clock.get_or_insert(0);
+        }
     }
 
     fn add_host(&mut self, chunk: usize) {

@@ -155,7 +155,8 @@ impl Bedlam {
         })?;
         let (epoch, range) = self.tamper((epoch, range))?;
         let group = &mut self.groups[at];
-        let _ = (group.submit(&command, &mut AllUp), group.read(epoch, range), group.fence(epoch));
+        let _ =
+            (group.submit(&command, &mut AllUp), group.read(epoch, range), group.fence(epoch, &mut AllUp));
         Some(())
     }
 

@@ -1,7 +1,7 @@
 //! The model check and the random walks, at the size that every change can afford.
 
 use parvol_model::search::quick;
-use parvol_model::walk::{ONE_SMALL_DISK, SHORT_OF_SPACE, VOUCHING, walk_all};
+use parvol_model::walk::{ONE_SMALL_DISK, ROLL_CALLS, SHORT_OF_SPACE, VOUCHING, walk_all};
 use parvol_model::{Sight, threads};
 
 #[test]
@@ -21,6 +21,7 @@ fn no_random_walk_breaks_a_promise() {
         SHORT_OF_SPACE..SHORT_OF_SPACE + 1_000,
         ONE_SMALL_DISK..ONE_SMALL_DISK + 1_000,
         VOUCHING..VOUCHING + 1_000,
+        ROLL_CALLS..ROLL_CALLS + 1_000,
     ];
     let walks = seeds.map(walk).concat();
     for walk in &walks {
@@ -28,7 +29,8 @@ fn no_random_walk_breaks_a_promise() {
         assert_eq!(walk.violation, None, "`{replay}` prints every step");
     }
     // About one vouching walk in a thousand has a needless reset, so `scenarios/restores.rs` spells one out.
-    for &sight in Sight::ALL.iter().filter(|&&sight| sight != Sight::NeedlessReset) {
+    // No walk may have a fork.
+    for &sight in Sight::ALL.iter().filter(|sight| ![Sight::NeedlessReset, Sight::Fork].contains(sight)) {
         assert!(walks.iter().any(|walk| walk.sights.contains(sight)), "never reached: {}", sight.text());
     }
 }

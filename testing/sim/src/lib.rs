@@ -34,6 +34,7 @@ mod snapshot;
 mod soak;
 mod storm;
 mod trust;
+mod unnoticed_restore;
 mod verification;
 mod violation;
 mod workload;

@@ -68,7 +68,7 @@ fn main() -> ExitCode {
             let is_wanted = |plan: &Plan| {
                 (!short_of_space || plan.is_short_of_space())
                     && (!partial_failures || plan.partial_failure.is_some())
-                    && (!rollbacks || plan.rollback.is_some())
+                    && (!rollbacks || plan.rollback.is_some() || plan.has_unnoticed_restore)
             };
             soak(from..from + seeds, or_all_cores(threads), most_failures, is_wanted)
         }

@@ -47,6 +47,8 @@ pub struct Plan {
     pub partial_failure: Option<PartialFailure>,
     /// What is set back before the first storm.
     pub rollback: Option<Rollback>,
+    /// Whether that is a restore with memory which only some peers notice.
+    pub has_unnoticed_restore: bool,
     /// Whether one node of the healthy cluster fails before the first storm, and another fails and returns.
     pub fails_over: bool,
     /// The faults that are switched on. With all of them at once, each would hide the others' bugs.
@@ -110,6 +112,7 @@ impl Plan {
             volumes,
             partial_failure: None,
             rollback: None,
+            has_unnoticed_restore: false,
             fails_over: false,
             faults,
             hold_up_chance: one_of(rng, [0.0, 0.3, 0.9]),
@@ -126,7 +129,8 @@ impl Plan {
             0 => plan.short_of_space(rng),
             1 if rng.random() => plan.with_partial_failure(one_of(rng, PartialFailure::ALL)),
             2 if rng.random() => Self { rollback: Some(one_of(rng, Rollback::ALL)), ..plan },
-            _ => Self { fails_over: rng.random(), ..plan },
+            _ if rng.random() => Self { fails_over: true, ..plan },
+            _ => Self { has_unnoticed_restore: rng.random_ratio(1, 3), ..plan },
         }
     }
 
@@ -172,7 +176,9 @@ impl Plan {
 
     /// Whether processes must be recorded, so that their memory can be restored.
     pub(crate) fn restores_memory(&self) -> bool {
-        self.rollback.is_some_and(Rollback::includes_memory) || self.faults.contains(&Fault::RestoreMemory)
+        self.rollback.is_some_and(Rollback::includes_memory)
+            || self.has_unnoticed_restore
+            || self.faults.contains(&Fault::RestoreMemory)
     }
 
     /// The same for gateways.
@@ -208,6 +214,7 @@ impl Plan {
             io_timeout: None,
             partial_failure: None,
             rollback: None,
+            has_unnoticed_restore: false,
             fails_over: false,
             faults: Vec::new(),
             hold_up_chance: 0.0,

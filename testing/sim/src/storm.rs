@@ -48,6 +48,9 @@ impl Simulation {
         if let Some(rollback) = self.plan.rollback {
             self.roll_back(rollback)?;
         }
+        if self.plan.has_unnoticed_restore && !self.restore_unnoticed()? {
+            return Ok(());
+        }
         if self.plan.fails_over {
             self.fail_over()?;
         } else if self.rng.random_ratio(1, 3) && !self.plan.is_short_of_space() {

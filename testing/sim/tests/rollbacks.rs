@@ -587,3 +587,24 @@ fn the_requests_of_a_gateways_two_lives_may_arrive_in_any_order() {
     let is_caught = |seed| run(seed, Some(NodeFault::AdmitOutdated)).is_err_and(|it| it.is_wrong_answer());
     assert!((0..200).any(is_caught));
 }
+
+/// Bugs 265 and 266.
+#[test]
+fn restores_that_a_peer_does_not_notice_give_no_wrong_answer() {
+    let play = |planted, seeds| {
+        let plans =
+            (0..).map(Plan::draw).filter(|plan| plan.has_unnoticed_restore).take(seeds).map(|mut plan| {
+                (plan.rounds, plan.node.group.planted) = (0, planted);
+                plan
+            });
+        soak(plans, 4, |soak| planted.is_none() || soak.failed.iter().all(|it| !it.1.is_wrong_answer()))
+    };
+    let played = play(None, 200);
+    assert!(played.failed.is_empty(), "{}", played.failed[0]);
+    for fault in [NodeFault::FenceWithoutRollCall, NodeFault::IgnoreForks, NodeFault::ResyncAfterApplied] {
+        assert!(
+            play(Some(fault), 1000).failed.iter().any(|it| it.1.is_wrong_answer()),
+            "{fault:?} was missed"
+        );
+    }
+}

@@ -63,16 +63,18 @@ fn three_old_disks_fail_the_audit() -> Outcome {
 
 /// The leader sleeps through a takeover, and wakes to the old owner's reads and to no other news.
 fn read_from_a_deposed_leader(mut plan: Plan) -> Outcome {
-    plan.workload.kinds = [0, 1, 0, 0];
+    (plan.workload.kinds, plan.faults) = ([0, 1, 0, 0], vec![Fault::RestoreMemory]);
     let (mut cluster, [leader, followers @ ..]) = start(plan)?;
     followers.into_iter().for_each(|follower| cut(&cluster, leader, follower));
     cluster.inflict(Fault::Pause, leader);
-    cluster.attach(VOLUME, None);
+    // The takeover waits for seconds. The leader's clock stands still meanwhile, or it would notice.
+    cluster.inflict(Fault::SaveMemory, leader);
+    cluster.inflict(Fault::TakeOverFromPaused, leader);
     write(&mut cluster, PAGE)?;
 
     cluster.burst(10);
-    cluster.run_for(Duration::from_millis(1))?;
-    cluster.cure(Fault::Pause, leader);
+    cluster.resume(leader, true);
+    cluster.cure(Fault::TakeOverFromPaused, leader);
     cluster.demand_answers()
 }
 

@@ -208,7 +208,16 @@ pub enum Room {
     No,
 }
 
-/// What the host knows of other nodes and of the way to them. Only the first two methods affect safety.
+/// A wait for word from every voter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RollCall {
+    /// The host's [clock](Links::clock) at its start.
+    pub began: u64,
+    /// Whether it is for a fence. Otherwise it is for an election, which all I/O waits for.
+    pub is_for_fence: bool,
+}
+
+/// What the host knows of other nodes and of the way to them. Only the first four methods affect safety.
 pub trait Links {
     /// A candidate has decided how a term ends. Returns a number for [`is_confirmed`](Self::is_confirmed).
     fn note_decision(&mut self) -> u64 {
@@ -218,6 +227,18 @@ pub trait Links {
     /// Whether a peer has since shown that the host was not set back with its memory. The host polls the group when
     /// that changes. By default no host is ever set back.
     fn is_confirmed(&self, _decision: u64) -> bool {
+        true
+    }
+
+    /// The time, in any unit, for [`is_lost`](Self::is_lost). It is absent on a host whose restores every peer
+    /// notices, and replicas there compare no logs.
+    fn clock(&self) -> Option<u64> {
+        None
+    }
+
+    /// Whether a roll call may end without a node, because a fresh attempt to reach it has failed. That must become
+    /// true in the end. Until it does, the host polls the group again soon.
+    fn is_lost(&mut self, _node: NodeId, _call: RollCall) -> bool {
         true
     }
 

@@ -11,6 +11,7 @@ mod divergence;
 mod election;
 mod following;
 mod forgotten_moves;
+mod forks;
 mod in_transit;
 mod invariants;
 mod leadership;
@@ -23,6 +24,7 @@ mod reads;
 mod redundancy;
 mod replication;
 mod resync;
+mod roll_call;
 mod salvage;
 mod snapshots;
 mod space;
@@ -37,6 +39,7 @@ use parvol_types::{EntryId, Incarnation, Index, NodeId, ReplicaId, SnapshotId, T
 use self::following::Follower;
 use self::leadership::Leader;
 use self::merge::Candidate;
+use self::roll_call::Roll;
 use self::succession::Waiver;
 use crate::log::Log;
 use crate::{
@@ -82,6 +85,9 @@ pub struct Group {
     deleted_snapshots: Box<[SnapshotId]>,
     waiver: Option<Box<Waiver>>,
     vouch: Option<Box<Vouch>>,
+    roll: Roll,
+    /// Every voter has had the same entries through this slot. After a restart that is assumed of the released ones.
+    unforked_through: Index,
     /// Urgent saves in flight. No vote, request for one, or ack leaves until they are done.
     unsaved: u32,
     /// The applied prefix in the last save, and the payload applied since.
@@ -121,6 +127,8 @@ impl Group {
             deleted_snapshots: Box::default(),
             waiver: None,
             vouch: None,
+            roll: Roll::default(),
+            unforked_through: state.base,
             unsaved: 0,
             saved_index: state.checkpoint.index,
             unsaved_bytes: 0,
@@ -141,6 +149,11 @@ impl Group {
         match body {
             Body::PreVote(log_position) => self.on_pre_vote(from, log_position),
             Body::PreVoteReply(voter) => self.on_pre_vote_reply(from, term, voter),
+            Body::Compare(question, theirs) => self.on_compare(from, question, &theirs),
+            Body::CompareReply(question, theirs) => {
+                self.on_compare_reply(from, question, theirs.map(|it| *it))
+            }
+            Body::Supersede(supersede) => self.on_supersede(*supersede),
             Body::RequestVote(request_vote) if term > self.term => {
                 self.on_request_vote(from, term, request_vote)
             }
@@ -163,6 +176,7 @@ impl Group {
         match body {
             Body::Vote(vote) => self.on_vote(from, *vote),
             Body::FetchReply(entry) if self.wants(entry.id) => self.append(entry),
+            Body::FetchReply(_) if self.roll.doubts(from) => {}
             Body::FetchReply(entry) => self.on_fetch_reply(entry),
             Body::Fetch(id) => self.on_fetch(from, id),
             Body::NewTerm(term_history) => self.on_new_term(from, term_history),
@@ -177,6 +191,7 @@ impl Group {
             Body::TransferLeader => self.transfer(from),
             Body::TimeoutNow => self.on_take_over(from),
             Body::PreVote(_) | Body::PreVoteReply(_) | Body::RequestVote(_) | Body::Stale => {}
+            Body::Compare(..) | Body::CompareReply(..) | Body::Supersede(_) => {}
         }
     }
 
@@ -196,6 +211,7 @@ impl Group {
 
     /// Messages to or from a node may have been lost, or it has restarted.
     pub fn handle_disconnect(&mut self, node: NodeId) {
+        self.roll.repeat(Some(node));
         match &mut self.role {
             Role::Follower(follower) if follower.leader.is_some_and(|leader| leader.node == node) => {
                 self.wake()
@@ -223,6 +239,7 @@ impl Group {
     /// The [timer](Self::timer) has run out.
     pub fn handle_timeout(&mut self, links: &impl Links) {
         self.withdrawn = self.withdrawn.saturating_sub(1);
+        self.roll.repeat(None);
         match &self.role {
             Role::Follower(follower) if follower.leader.is_some() && !follower.doubting => self.wake(),
             Role::Follower(_) => self.start_pre_vote(),
@@ -238,6 +255,7 @@ impl Group {
     /// Draws the conclusions from all events so far, and moves the effects to `effects`.
     pub fn poll(&mut self, links: &mut impl Links, effects: &mut Vec<Effect>) {
         self.advance_follower(links);
+        self.advance_comparisons(links);
         self.advance_candidate(links);
         self.advance_leader(links);
         self.take_effects(effects);
@@ -320,6 +338,7 @@ impl Group {
     }
 
     fn step_down(&mut self) {
+        self.roll.drop_comparisons();
         if let Role::Leader(_) = std::mem::replace(&mut self.role, Role::Follower(Follower::default())) {
             self.effects.push(Effect::Deposed);
         }

@@ -15,6 +15,7 @@ mod effect;
 mod entry;
 mod group;
 mod log;
+mod log_summary;
 mod look_behind;
 mod members;
 mod message;
@@ -28,13 +29,15 @@ mod v4;
 
 pub use chunk_state::{Checkpoint, ChunkState, Intent};
 pub use command_digest::CommandDigest;
-pub use effect::{Admission, Asked, Demand, Effect, HardState, Links, Room, Timer};
+pub use effect::{Admission, Asked, Demand, Effect, HardState, Links, RollCall, Room, Timer};
 pub use entry::{Action, Entry};
 pub use group::{Group, Recovered};
+pub use log_summary::{Commands, LogSummary, SharedEntries};
 pub use look_behind::LookBehind;
 pub use members::Members;
 pub use message::{
-    Ack, Body, CommitInfo, LogPosition, Message, RequestVote, Reset, Round, Stage, Vote, Voter,
+    Ack, Body, CommitInfo, Comparison, LogPosition, Message, Question, RequestVote, Reset, Round, Stage,
+    Supersede, Vote, Voter,
 };
 pub use parvol_types::IndexSet;
 use parvol_types::vouch;

@@ -4,7 +4,7 @@ use parvol_types::limits::MAX_COUNTER;
 use parvol_types::{EntryId, Epoch, Incarnation, Index, ReplicaId, Term};
 use serde::{Deserialize, Serialize};
 
-use crate::{Checkpoint, Entry, IndexSet, Provenance, TermHistory};
+use crate::{Checkpoint, Entry, IndexSet, LogSummary, Provenance, SharedEntries, TermHistory};
 
 /// One message. The host carries the sender, the receiver and any payload.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -59,6 +59,43 @@ pub enum Body {
     Diverged(Voter),
     /// From the leader: then drop all that you have.
     Reset(Box<Reset>),
+    /// From a candidate or a leader: this is my log, and what is yours? It changes nobody's term, nor do the next two.
+    Compare(Question, Box<Comparison>),
+    /// This is mine. A host that does not have the replica answers with none.
+    CompareReply(Question, Option<Box<Comparison>>),
+    /// Our logs have forked, and mine has all your commands. Drop yours.
+    Supersede(Box<Supersede>),
+}
+
+/// Names a [`Body::Compare`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Question {
+    /// The asker's.
+    pub incarnation: Incarnation,
+    /// It rises with each.
+    pub number: u64,
+}
+
+/// One side of a comparison of two logs.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Comparison {
+    /// The sender's.
+    pub summary: LogSummary,
+    /// Whether the sender has seen that the two fill a slot differently.
+    pub has_forked: bool,
+    /// In a reply: the entries that both have.
+    pub shared: Option<SharedEntries>,
+    /// From a leader to a follower that has joined: what this incarnation of it has acknowledged.
+    pub acknowledged: Option<(Incarnation, IndexSet<Index>)>,
+}
+
+/// What takes the place of a log that has forked.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Supersede {
+    /// Where the receiver starts again.
+    pub reset: Reset,
+    /// The sender's.
+    pub summary: LogSummary,
 }
 
 /// What decides whether a replica's word counts.
@@ -135,6 +172,8 @@ pub struct CommitInfo {
     pub committed: IndexSet<Index>,
     /// Entries through this slot need not be kept once they are applied.
     pub base: Index,
+    /// Every voter has acknowledged the entries through this slot.
+    pub stored_by_all: Index,
     /// No member needs to know the terms of the slots through this one.
     pub forgotten: Index,
     /// For a log-only follower: every other voter holds the entries through this slot.
@@ -186,6 +225,12 @@ pub enum Stage {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Round(pub u64);
 
+impl Reset {
+    fn is_well_formed(&self, chunk_bytes: u64) -> bool {
+        self.checkpoint.is_well_formed(chunk_bytes) && self.source.is_well_formed()
+    }
+}
+
 impl Message {
     /// The entry whose payload goes with this message.
     pub fn entry(&self) -> Option<&Entry> {
@@ -205,8 +250,11 @@ impl Message {
                     term_history.is_well_formed() && term_history.term() == self.term
                 }
                 Body::RequestVote(request_vote) => request_vote.log_position.term_history < self.term,
-                Body::Reset(reset) => {
-                    reset.checkpoint.is_well_formed(chunk_bytes) && reset.source.is_well_formed()
+                Body::Reset(reset) => reset.is_well_formed(chunk_bytes),
+                Body::Supersede(supersede) => supersede.reset.is_well_formed(chunk_bytes),
+                Body::Compare(_, it) | Body::CompareReply(_, Some(it)) => {
+                    it.summary.is_well_formed(self.term)
+                        && it.shared.as_ref().is_none_or(|it| it.base.0 <= MAX_COUNTER)
                 }
                 _ => true,
             }

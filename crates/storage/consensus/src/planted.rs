@@ -107,6 +107,18 @@ pub enum Fault {
     VouchForUnknownClone,
     /// A newcomer's answer counts although the vouch names a voter with which it could elect another leader.
     VouchForTwoPairs,
+    /// A leader admits a fence without word from every voter that it can reach.
+    FenceWithoutRollCall,
+    /// A candidate wins without that.
+    ElectWithoutRollCall,
+    /// Replicas do not notice that they fill a slot differently.
+    IgnoreForks,
+    /// A replica gives up its branch of a fork for one that lacks some of its commands.
+    SupersedeAnyFork,
+    /// A resync leaves the blocks of applied entries as they are, although some voter never had those.
+    ResyncAfterApplied,
+    /// A follower does not notice that it lacks entries which it has acknowledged.
+    ForgetAcksUnnoticed,
 }
 
 /// Whether the settings have this [`Fault`] switched on.

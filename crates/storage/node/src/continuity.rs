@@ -123,6 +123,11 @@ impl Continuity {
         }
     }
 
+    /// How long a peer's connections outlast its last ping.
+    pub fn lease(&self) -> Duration {
+        self.leases.length()
+    }
+
     pub fn is_isolated(&self) -> bool {
         self.state == State::Isolated
     }

@@ -16,6 +16,7 @@ use crate::context::{NodeContext, Turn};
 use crate::disk_history;
 use crate::replica::Client;
 use crate::replicas::Replicas;
+use crate::roll_call;
 use crate::{CreditGrant, GroupMessage, PeerMessage, Recognition};
 
 const HELLO_WITHIN: Duration = Duration::from_secs(10);
@@ -89,8 +90,7 @@ impl Inbound {
         self.quotas.leave(conn);
         turn.context.peers.continuity.on_closed(conn);
         if let Some(InboundState::Peer((node, ..), _)) = self.connections.remove(&conn) {
-            turn.context.peers.continuity.end_lease(conn, node);
-            turn.context.peers.note_lost_messages(node);
+            turn.context.peers.on_call_ended(conn, node);
         }
     }
 
@@ -234,6 +234,10 @@ impl InboundState {
                     if frame.header == PeerMessage::Echo {
                         parvol_wire::send_with(turn.net, conn, &frame.header, &frame.payload);
                         turn.context.peers.continuity.end_lease(conn, caller.0);
+                        // A probe says that the caller hears nothing, so this node's connections to it may be dead.
+                        if frame.payload.is_empty() {
+                            turn.context.peers.ping_now(caller.0, turn.context.now);
+                        }
                         *self = Self::Echoed;
                         return Ok(Flow::Drained);
                     }
@@ -241,7 +245,7 @@ impl InboundState {
                         frame.header,
                         PeerMessage::Group { group_message: GroupMessage::Resync(..), .. }
                     );
-                    let may_change = matches!(frame.header, PeerMessage::Group { .. });
+                    let may_change = frame.header.may_change_a_replica();
                     if may_change && is_journal_behind(turn)
                         || !turn.context.scheduler.admits(&turn.context.store, &frame.payload, is_repair)
                     {
@@ -343,6 +347,9 @@ fn from_peer(
     let (node, disk, trust) = *caller;
     let recognition = turn.context.stale_disk_detector.recognise(node, disk, trust);
     let is_old_copy = recognition == Recognition::Superseded;
+    if !is_old_copy {
+        roll_call::answer_if_unable(turn, replicas, (conn, node), &frame.header);
+    }
     match frame.header {
         PeerMessage::Ping { .. } | PeerMessage::Prove
             if turn.net.unsent_bytes(conn) as u64 > SMALL_WRITE_BYTES =>
@@ -351,7 +358,7 @@ fn from_peer(
         }
         PeerMessage::Ping { claim, cookie, is_new } => {
             let context = &mut *turn.context;
-            context.peers.continuity.on_ping(conn, node, context.now);
+            context.peers.on_ping(conn, node, context.now);
             let grant = if context.peers.knows(node) && !is_old_copy {
                 context.space.grant(&context.store, node, claim, context.peers.count(), context.now)
             } else {

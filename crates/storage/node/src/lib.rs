@@ -29,6 +29,7 @@ mod reopen;
 mod replica;
 mod replicas;
 mod resync;
+mod roll_call;
 mod salvage;
 mod saved;
 mod schedule;

@@ -1,6 +1,6 @@
 //! What a group is told about other nodes and about disk space.
 
-use parvol_consensus::{Demand, Links, Room};
+use parvol_consensus::{Demand, Links, RollCall, Room};
 use parvol_types::limits::QUEUE_SHARE_BYTES;
 use parvol_types::{ChunkId, NodeId};
 use parvol_wire::Transport;
@@ -22,6 +22,18 @@ impl Links for GroupLinks<'_> {
 
     fn is_confirmed(&self, decision: u64) -> bool {
         self.context.peers.continuity.is_confirmed(decision)
+    }
+
+    fn clock(&self) -> Option<u64> {
+        Some(self.context.now.nanos)
+    }
+
+    fn is_lost(&mut self, node: NodeId, call: RollCall) -> bool {
+        let is_lost = self.context.peers.is_lost(node, call, self.context.now);
+        if !is_lost {
+            self.context.scheduler.block(self.chunk);
+        }
+        is_lost
     }
 
     fn is_up(&self, node: NodeId) -> bool {

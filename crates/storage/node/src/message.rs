@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::HostId;
 
-/// The header of a frame between nodes. Only a `Pong`, a `Proved` or an `Echo` goes back along the caller's connection.
+/// The header of a frame between nodes. Only a `Pong`, a `Proved`, an `Echo` or the answer to a roll call goes back along the caller's connection.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PeerMessage {
     /// Are you there?
@@ -58,7 +58,7 @@ pub enum PeerMessage {
         /// What is said.
         group_message: GroupMessage,
     },
-    /// Send this payload back, for a [`PathCheck`](parvol_wire::PathCheck). Nothing follows on the connection.
+    /// Send this payload back, for a [`PathCheck`](parvol_wire::PathCheck) or a probe. Nothing follows on the connection.
     Echo,
     /// Say when you have proved that this connection was opened to the process that your peers know.
     Prove,
@@ -100,6 +100,25 @@ pub enum DiskLoad {
 }
 
 impl PeerMessage {
+    /// A comparison of logs does not, so a roll call need not wait for a journal.
+    pub(crate) fn may_change_a_replica(&self) -> bool {
+        let Self::Group { group_message, .. } = self else { return false };
+        !matches!(
+            group_message,
+            GroupMessage::Consensus(Message { body: Body::Compare(..) | Body::CompareReply(..), .. })
+        )
+    }
+
+    pub(crate) fn is_roll_call_answer(&self) -> bool {
+        matches!(
+            self,
+            Self::Group {
+                group_message: GroupMessage::Consensus(Message { body: Body::CompareReply(..), .. }),
+                ..
+            }
+        )
+    }
+
     pub(crate) fn is_ack(&self) -> bool {
         matches!(
             self,

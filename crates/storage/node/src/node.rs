@@ -24,6 +24,7 @@ use crate::reopen::Activity;
 use crate::replica::Replica;
 use crate::replicas::Replicas;
 use crate::resync::ResyncPacer;
+use crate::roll_call;
 use crate::saved::{self, SavedNode};
 use crate::schedule::{ReadPurpose, Scheduler, Scrub};
 use crate::space::{allowance, spare_bytes};
@@ -397,6 +398,7 @@ fn on_net_event(
             let NodeContext { peers, stale_disk_detector, .. } = &mut *turn.context;
             peers.on_received(turn.net, now, conn, own_wait, |trust| stale_disk_detector.is_own(trust));
             disk_history::deliver_delayed(turn, replicas);
+            roll_call::deliver_answers(turn, replicas);
         }
         NetEvent::Received(conn) | NetEvent::Drained(conn) => {
             inbound.on_received(turn, replicas, cluster, conn)

@@ -5,6 +5,7 @@
 
 mod channels;
 mod pings;
+mod probes;
 mod spare_route;
 mod turns;
 
@@ -13,7 +14,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use parvol_consensus::{Body, Message};
+use parvol_consensus::{Body, Message, RollCall};
 use parvol_io::Conn;
 use parvol_types::control::{Newness, NodeAddress};
 use parvol_types::limits::PEER_BACKLOG_BYTES;
@@ -23,6 +24,7 @@ use parvol_wire::{Caller, DiskIdentity, Hello, Payload, Transport};
 pub(crate) use self::channels::Channel;
 use self::channels::PeerChannels;
 use self::pings::{IDLE_PING, PingSchedule, hang_up_after};
+use self::probes::Probes;
 use crate::continuity::{Continuity, Cookies};
 use crate::health::{PeerChange, PeerHealth};
 use crate::space::Credit;
@@ -48,6 +50,8 @@ struct Peer {
     /// Whether the unanswered ping left before this node drew that id, or had it rechecked.
     was_asked_too_early: bool,
     may_reconnect_at: Time,
+    /// The connection on which it last pinged this node, while that seems to be open.
+    pinged_on: Option<Conn>,
 }
 
 pub(crate) struct Peers {
@@ -61,27 +65,36 @@ pub(crate) struct Peers {
     dialled: BTreeMap<Conn, NodeId>,
     /// The connections of the path checks, as of the last [`Self::advance`].
     checked: Vec<Conn>,
+    probes: Probes,
+    /// The same for the probes.
+    probing: Vec<Conn>,
     unwanted: Vec<Conn>,
     next_due: Option<Time>,
     /// Peers whose health has changed, or to which messages may have been lost.
     pub changed: Vec<(NodeId, PeerChange)>,
+    /// Those that have come back on connections which this node has dialled.
+    pub roll_call_answers: Vec<(NodeId, PeerMessage)>,
     /// Whether a peer has said that this is an old copy of the disk.
     pub is_superseded: bool,
 }
 
 impl Peers {
     pub fn new(config: &Config, trust: TrustId, now: Time) -> Self {
+        let continuity = Continuity::new(config, IDLE_PING, hang_up_after(config.peer_timeout));
         Self {
-            continuity: Continuity::new(config, IDLE_PING, hang_up_after(config.peer_timeout)),
+            probes: Probes::new(config.peer_timeout, continuity.lease()),
+            continuity,
             cookies: Cookies::new(config, trust, now),
             hello: None,
             peers: BTreeMap::new(),
             unknown: PeerHealth::unknown(),
             dialled: BTreeMap::new(),
             checked: Vec::new(),
+            probing: Vec::new(),
             unwanted: Vec::new(),
             next_due: None,
             changed: Vec::new(),
+            roll_call_answers: Vec::new(),
             is_superseded: false,
         }
     }
@@ -149,6 +162,48 @@ impl Peers {
     pub fn note_lost_messages(&mut self, node: NodeId) {
         if self.is_reachable(node) {
             self.changed.push((node, PeerChange::Disrupted));
+        }
+    }
+
+    /// A peer that pings on a new connection has given up its old ones, even if this node has not seen them close.
+    pub fn on_ping(&mut self, conn: Conn, node: NodeId, now: Time) {
+        self.continuity.on_ping(conn, node, now);
+        if self
+            .peers
+            .get_mut(&node)
+            .and_then(|peer| peer.pinged_on.replace(conn))
+            .is_some_and(|old| old != conn)
+        {
+            self.note_lost_messages(node);
+        }
+    }
+
+    /// A connection that a peer had dialled is closed.
+    pub fn on_call_ended(&mut self, conn: Conn, node: NodeId) {
+        self.continuity.end_lease(conn, node);
+        self.peers.get_mut(&node).and_then(|peer| peer.pinged_on.take_if(|it| *it == conn));
+        self.note_lost_messages(node);
+    }
+
+    /// Whether a roll call may end without a peer's answer.
+    pub fn is_lost(&mut self, node: NodeId, call: RollCall, now: Time) -> bool {
+        let is_silent = !self.is_reachable(node);
+        let is_lost = !self.knows(node) || self.probes.is_lost(node, call, is_silent, now);
+        self.need_news_of(node, now);
+        if is_silent && !is_lost {
+            self.next_due = Some(now);
+        }
+        is_lost
+    }
+
+    /// Has a peer that seems to answer pinged soon.
+    pub fn need_news_of(&mut self, node: NodeId, now: Time) {
+        if self
+            .peers
+            .get_mut(&node)
+            .is_some_and(|peer| peer.health.is_reachable() && peer.pings.need_news(now))
+        {
+            self.next_due = Some(now);
         }
     }
 
@@ -364,7 +419,7 @@ impl Peers {
     }
 
     pub fn has_dialled(&self, conn: Conn) -> bool {
-        self.dialled.contains_key(&conn) || self.checked.contains(&conn)
+        self.dialled.contains_key(&conn) || self.checked.contains(&conn) || self.probing.contains(&conn)
     }
 
     /// Reads the answers on a connection that this node dialled. `own_wait` is how long its own disk takes, and
@@ -378,6 +433,7 @@ impl Peers {
         is_own: impl Fn(TrustId) -> bool,
     ) {
         let Some(&from) = self.dialled.get(&conn) else {
+            self.probes.end(net, conn, true);
             if let Some(peer) = self.checked_on(conn)
                 && let Ok(Some(echo)) = parvol_wire::receive::<PeerMessage>(net, conn)
             {
@@ -389,6 +445,10 @@ impl Peers {
             let message = frame.map(|frame| frame.header);
             if let Ok(PeerMessage::ChallengeReply(number)) = message {
                 self.continuity.on_challenge_reply(from, number);
+                continue;
+            }
+            if message.as_ref().is_ok_and(PeerMessage::is_roll_call_answer) {
+                self.roll_call_answers.extend(message.map(|answer| (from, answer)));
                 continue;
             }
             if matches!(message, Ok(PeerMessage::Proved)) {
@@ -417,6 +477,7 @@ impl Peers {
                 return self.hang_up(net, now, from);
             }
             peer.credit.on_grant(grant);
+            self.probes.on_pong(from, now);
             if !peer.was_asked_too_early {
                 peer.has_stored_trust_id = recognition == Recognition::Stored;
                 self.is_superseded |= recognition == Recognition::Superseded;
@@ -449,6 +510,9 @@ impl Peers {
     }
 
     pub fn on_closed(&mut self, net: &mut dyn Transport, now: Time, conn: Conn) {
+        if self.probing.contains(&conn) {
+            self.probes.end(net, conn, false);
+        }
         if self.checked.contains(&conn)
             && let Some(peer) = self.checked_on(conn)
         {
@@ -498,11 +562,13 @@ impl Peers {
             }
         }
         self.advance_path_checks(net, now);
+        self.advance_probes(net, now);
         self.checked = self.peers.values().filter_map(|peer| peer.health.path_check.conn()).collect();
         self.next_due = self
             .peers
             .values()
             .flat_map(|peer| peer.health.path_check.deadline().into_iter().chain([peer.due(timeout)]))
+            .chain(self.probes.deadline())
             .min();
     }
 
@@ -557,6 +623,7 @@ impl Peers {
             let is_new = self.continuity.newness() != Newness::None;
             parvol_wire::send(net, conn, &PeerMessage::Ping { claim, cookie, is_new });
             peer.pings.on_ping_sent(now);
+            self.probes.on_ping_sent(node, peer.health.is_reachable(), now);
             peer.was_asked_too_early = false;
             self.continuity.on_ping_sent(node);
         }
@@ -623,17 +690,23 @@ impl Peers {
                 peer.health.path_check.cancel(net);
             }
             let had_failed = peer.health.path_check.has_failed();
-            peer.health.path_check.advance(now, net, |net, payload| {
-                let conn = net.connect_node(node, peer.address);
-                parvol_wire::send(net, conn, hello);
-                parvol_wire::send_with(net, conn, &PeerMessage::Echo, payload);
-                conn
-            });
+            peer.health
+                .path_check
+                .advance(now, net, |net, payload| echo(net, hello, (node, peer.address), payload));
             if peer.health.path_check.has_failed() && !had_failed {
                 tracing::warn!(peer = %node, "a peer answers pings, but no large message on a new connection");
                 peer.pings.hurry(now);
             }
         }
+    }
+
+    fn advance_probes(&mut self, net: &mut dyn Transport, now: Time) {
+        let Some(hello) = &self.hello else { return };
+        let dial = |net: &mut dyn Transport, node| {
+            self.peers.get(&node).map(|peer| echo(net, hello, (node, peer.address), &Payload::EMPTY))
+        };
+        self.probes.advance(net, now, dial);
+        self.probing = self.probes.conns().collect();
     }
 
     /// The peer whose path check uses a connection.
@@ -672,6 +745,7 @@ impl Peer {
             is_asked_for_proof: false,
             was_asked_too_early: false,
             may_reconnect_at: now,
+            pinged_on: None,
         }
     }
 
@@ -683,6 +757,19 @@ impl Peer {
     fn due(&self, timeout: Duration) -> Time {
         self.pings.due(timeout, self.health.is_reachable())
     }
+}
+
+/// Asks a peer to send a payload back, on a new connection.
+fn echo(
+    net: &mut dyn Transport,
+    hello: &Hello,
+    (node, address): (NodeId, SocketAddr),
+    payload: &Payload,
+) -> Conn {
+    let conn = net.connect_node(node, address);
+    parvol_wire::send(net, conn, hello);
+    parvol_wire::send_with(net, conn, &PeerMessage::Echo, payload);
+    conn
 }
 
 /// Whether the sender is checking on its leader, or has given up on it.

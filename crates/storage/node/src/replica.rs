@@ -156,6 +156,7 @@ impl Replica {
         });
         let saved = saved::decode(&found.state).expect("it has been read or written by this process");
         let old = std::mem::replace(self, Self::open(context, self.chunk, saved, entries.collect()));
+        self.group.recall_unforked_prefix(&old.group);
         if let Some(target) = old.spec.target() {
             self.steer(target.clone(), old.preferred_leader.get());
         }
@@ -340,6 +341,9 @@ impl Replica {
     fn send_message(&mut self, turn: &mut Turn, to: ReplicaId, message: Message) {
         if matches!(message.body, Body::TimeoutNow) {
             self.transfer.begin(to, message.term);
+        }
+        if matches!(message.body, Body::Supersede(_)) {
+            tracing::warn!(chunk = %self.chunk, replica = %to, "a replica's log has forked, so it is rebuilt from this one");
         }
         let Some((id, bytes)) =
             message.entry().map(|entry| (entry.id, entry.payload_bytes())).filter(|&(_, bytes)| bytes > 0)
@@ -653,6 +657,8 @@ impl Replica {
     pub fn trust(&mut self, revision: u64) {
         self.spec.trusted_at = Some(revision);
         self.quorum.trust(&mut self.group);
+        // The pre-votes that failed for want of this have backed off to seconds.
+        self.timer.forget_failures();
     }
 
     pub fn was_trusted_at(&self, revision: u64) -> bool {

@@ -48,7 +48,7 @@ impl World {
         self.recover_targets();
         for at in 0..self.hosts.len() {
             self.step(Step::Start(at))?;
-            self.on_process(at, |process| process.links = Default::default())?;
+            self.on_process(at, |process| process.links.reset())?;
         }
         for at in 0..self.hosts.len() {
             if self.hosts[at].unannounced {

@@ -9,6 +9,7 @@ mod known_issues;
 mod old_terms;
 mod readmission;
 mod restores;
+mod roll_calls;
 mod two_copies;
 
 use parvol_consensus::{Ack, Body, Ordering, Settings, Stage};

@@ -85,8 +85,8 @@ impl Group {
         fences.fold(self.chunk_state.epoch, Epoch::max)
     }
 
-    /// Takes a new owner's fence.
-    pub fn fence(&mut self, epoch: Epoch) -> Result<Admission, RequestError> {
+    /// Takes a new owner's fence. It is put off until every voter that is not lost has answered a roll call.
+    pub fn fence(&mut self, epoch: Epoch, links: &mut impl Links) -> Result<Admission, RequestError> {
         let leader = self.serving_leader()?;
         if planted!(self.settings, EpochIsItsNumber) && epoch.number == self.chunk_state.epoch.number {
             Ok(Admission::Answered(self.chunk_state.owned()))
@@ -98,8 +98,10 @@ impl Group {
             Err(RequestError::Busy)
         } else if epoch == leader.epoch {
             Ok(Admission::Pending)
-        } else {
+        } else if self.has_called_roll_for(epoch, links) {
             self.propose(Action::Fence(epoch)).map(Admission::Appended)
+        } else {
+            Err(RequestError::Busy)
         }
     }
 

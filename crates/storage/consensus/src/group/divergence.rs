@@ -211,6 +211,11 @@ impl Group {
         let is_meant = reset.incarnation == self.incarnation;
         let Some(follower) = self.hear_leader(from).filter(|it| it.has_diverged && is_meant) else { return };
         (follower.has_diverged, follower.owes_ack, follower.resync) = (false, true, None);
+        self.start_again_from(reset);
+    }
+
+    /// Drops all that a follower has.
+    pub(super) fn start_again_from(&mut self, reset: Reset) {
         // After a crash between these steps nothing reads its blocks, and it still knows that it has diverged.
         (self.untrusted, self.log_only_after) = (true, Some(Index(0)));
         self.save(false);

@@ -57,6 +57,8 @@ pub(super) struct Progress {
     pub heard: bool,
     /// Whether it has been asked to.
     pub asked: bool,
+    /// Whether a comparison of their logs has been started since then, and since it joined.
+    pub is_compared: bool,
     /// How far the leader's own disk had come when it was last asked.
     pub told_stored: Index,
     /// It has room reserved for the entries that it lacks through this slot.
@@ -106,6 +108,7 @@ impl Progress {
     /// Asks where it stands, and then sends again whatever it lacks.
     pub fn start_over(&mut self) {
         (self.heard, self.asked, self.sent, self.stuck) = (false, false, Index(0), None);
+        self.is_compared = false;
     }
 }
 
@@ -206,6 +209,7 @@ impl Group {
             is_sent_log(peer) && lacks(peer)
                 || !peer.in_transit.is_empty()
                 || leader.awaits_confirmation(peer)
+                || self.roll.awaits(peer.id)
         };
         let may_withdraw = || self.is_log_only() || self.holds_unstorable_entries(links);
         if leader.is_timing_transfer() || reachable().any(owes) || may_withdraw() {

@@ -16,6 +16,7 @@ use crate::{
 pub(super) struct Candidate {
     /// Fixed at the start, whatever the voters go on to supply.
     members: Members,
+    has_called_roll: bool,
     asked_to_vote: bool,
     votes: BTreeMap<ReplicaId, Vote>,
     /// What learners and other newcomers have answered, which counts for a vouch alone.
@@ -61,6 +62,7 @@ impl Group {
             self.save(true);
             self.role = Role::Candidate(Box::new(Candidate {
                 members,
+                has_called_roll: false,
                 asked_to_vote: false,
                 votes: BTreeMap::new(),
                 learners: BTreeMap::new(),
@@ -97,7 +99,7 @@ impl Group {
         }
     }
 
-    /// Any entry of the accepted term history is welcome, whoever sends it and however late.
+    /// Any entry of the accepted term history is welcome, however late.
     pub(super) fn on_fetch_reply(&mut self, mut entry: Entry) {
         if planted!(self.settings, NoSeal) && self.log.at(entry.id.index).is_none() {
             entry.id = self.log.accepted.term_history.entry_at(entry.id.index).unwrap_or(entry.id);
@@ -115,12 +117,23 @@ impl Group {
     }
 
     pub(super) fn advance_candidate(&mut self, links: &mut impl Links) {
+        if let Role::Candidate(candidate) = &mut self.role
+            && !std::mem::replace(&mut candidate.has_called_roll, true)
+        {
+            let voters = candidate.members.voters.clone();
+            self.call_roll_for_election(&voters, links);
+            self.advance_comparisons(links);
+        }
+        if matches!(self.role, Role::Candidate(_)) {
+            self.give_way_if_outdone(links);
+        }
         let Role::Candidate(candidate) = &self.role else { return };
+        let may_merge = self.may_merge(|id| candidate.votes.contains_key(&id), links);
         if !candidate.asked_to_vote {
             return self.request_vote();
         }
         if candidate.decided.is_none() {
-            let Some((verdict, needs_vouch)) = self.decide(candidate) else { return };
+            let Some((verdict, needs_vouch)) = self.decide(candidate).filter(|_| may_merge) else { return };
             if needs_vouch && !self.honours_vouch(&self.term_history_after(&verdict)) {
                 // Something was really forgotten, so the election needs the voter that remembers it.
                 self.vouch = None;
@@ -152,6 +165,7 @@ impl Group {
             verdict.end,
             IndexSet::through(verdict.applied),
         )));
+        self.roll.note_elected(self.term, links);
         self.lead_with_vouch();
     }
 

@@ -136,6 +136,7 @@ impl Group {
     }
 
     pub(super) fn note_copies_in(&mut self, leader: ReplicaId, commit_info: &CommitInfo) {
+        self.note_unforked_prefix(commit_info);
         let voter = commit_info.stored_by_voter.map(|(id, through)| (id, Some(through)));
         let voter = voter.filter(|&(id, _)| id != self.me && self.chunk_state.members.has_voter(id));
         for (id, through) in voter.into_iter().chain([(leader, commit_info.stored_by_leader)]) {

@@ -15,6 +15,9 @@ impl Group {
         let (log, term) = (&self.log, self.term);
         let is_complete = self.log_only_after.is_none();
         let seal_lacks_room = !leader.serving && !leader.can_finish(self.untrusted, log, links);
+        let stored_by_all = leader.voters().map(|peer| peer.stored.prefix()).min();
+        let stored_by_all = links.clock().and(stored_by_all).unwrap_or_default();
+        self.unforked_through = self.unforked_through.max(stored_by_all);
         let mut unreadable = None;
         for at in 0..leader.followers.len() {
             let stored_by_others = leader.stored_by_others(&leader.followers[at], log, &self.peer_copies);
@@ -24,6 +27,7 @@ impl Group {
             let commit_info = || CommitInfo {
                 committed: committed.clone(),
                 base: log.base,
+                stored_by_all,
                 forgotten: log.accepted.term_history.base(),
                 stored_by_others,
                 stored_by_leader: is_complete.then_some(stored_here),
@@ -116,6 +120,7 @@ impl Group {
                 let commit_info = CommitInfo {
                     committed: leader.committed.clone(),
                     base: self.log.base,
+                    stored_by_all: Index(0),
                     forgotten: self.log.accepted.term_history.base(),
                     stored_by_others: Index(0),
                     stored_by_leader: Some(leader.stored_here(&self.log)),
@@ -135,13 +140,14 @@ impl Group {
     pub(super) fn on_ack(&mut self, from: ReplicaId, ack: &Ack) {
         let Role::Leader(leader) = &mut self.role else { return };
         let last = leader.last;
-        let Some(peer) = leader.follower(from) else { return };
+        let Some(peer) = leader.follower(from).filter(|_| !self.roll.ignores_acks_of(from)) else { return };
         if ack.stored.last() > last {
-            // Only this replica fills its term's slots, so it has been restored with its memory. But an untrusted
-            // follower may still show a history that the operator has given up.
+            // Only this replica fills its term's slots. But an untrusted follower may show a history that the operator
+            // has given up, which a comparison tells.
             if !ack.untrusted {
-                self.untrusted = true;
-                self.retract_acks();
+                self.note_own_restore();
+            } else if ack.stage == Stage::Joined && !self.roll.awaits(from) {
+                self.roll.open(from, true);
             }
             return;
         }

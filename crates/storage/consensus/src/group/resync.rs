@@ -6,9 +6,30 @@
 use parvol_types::{EntryId, Index, ReplicaId, Term};
 
 use super::{Group, Role};
-use crate::{Checkpoint, IndexSet, Stage};
+use crate::{Checkpoint, CommitInfo, IndexSet, Stage};
 
 impl Group {
+    /// The slot after which a resync must bring this replica every change. Entries that some voter lacks may be on
+    /// a branch of a fork, and a leader that has released its own cannot compare them.
+    pub fn resync_since(&self) -> Index {
+        if !self.repairs_forks() || planted!(self.settings, ResyncAfterApplied) {
+            return self.blocks_through();
+        }
+        self.blocks_through().min(self.unforked_through)
+    }
+
+    /// Keeps what the replica knew of that before it was reopened.
+    pub fn recall_unforked_prefix(&mut self, earlier: &Self) {
+        self.unforked_through = earlier.unforked_through;
+    }
+
+    /// A leader's word holds only for a follower whose log it can compare with its own.
+    pub(super) fn note_unforked_prefix(&mut self, commit_info: &CommitInfo) {
+        if self.log.accepted.known.prefix() >= commit_info.base {
+            self.unforked_through = self.unforked_through.max(commit_info.stored_by_all);
+        }
+    }
+
     /// Agrees to take the blocks that changed after `since` from a leader whose checkpoint is at
     /// `through`. It replaces any copy under way, and nothing is applied until it ends.
     pub fn begin_resync(&mut self, from: ReplicaId, term: Term, since: Index, through: Index) -> bool {
@@ -70,6 +91,9 @@ impl Group {
         (self.chunk_state, self.log_only_after) = (checkpoint.chunk_state, log_only_after);
         (self.log.applied, self.log.base) = (IndexSet::through(checkpoint.index), checkpoint.index);
         self.log.review();
+        if log_only_after.is_none() {
+            self.unforked_through = checkpoint.index;
+        }
         if let Some(intent) = self.chunk_state.intent.filter(|_| log_only_after.is_none()) {
             self.append(intent.to_entry());
         }

@@ -58,7 +58,12 @@ impl PingSchedule {
     /// A message is sent to the peer. Returns whether the next ping is now due sooner.
     pub fn note_message(&mut self, needs_news: bool, now: Time) -> bool {
         self.cold_at = (self.cold_at.max(now) + MESSAGE_HEAT).min(now + HOTTEST);
-        let is_sooner = (self.is_hot(now) || needs_news) && self.next_ping > now + BUSY_PING;
+        (self.is_hot(now) || needs_news) && self.need_news(now)
+    }
+
+    /// Something waits for the peer. Returns the same.
+    pub fn need_news(&mut self, now: Time) -> bool {
+        let is_sooner = self.next_ping > now + BUSY_PING;
         if is_sooner {
             self.next_ping = on_the_beat(now, BUSY_PING);
         }

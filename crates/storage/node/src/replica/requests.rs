@@ -292,7 +292,7 @@ impl Replica {
             self.requests.waiting_fence = (epoch, turn.context.now + FENCE_PRIORITY);
             allowance::check_next_entry(turn, &self.info(), &mut self.group, &Action::Fence(epoch))?;
         }
-        let admission = self.group.fence(epoch)?;
+        let admission = self.group.fence(epoch, &mut turn.links(self.chunk))?;
         if let Admission::Appended(_) = admission {
             self.requests.recent.note_fence();
         }

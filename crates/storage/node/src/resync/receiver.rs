@@ -52,7 +52,7 @@ impl ResyncReceiver {
         snapshots: &[Index],
         resumes: Option<ResumePoint>,
     ) -> ResyncMessage {
-        let (chunk, since) = (self.replica.chunk, group.blocks_through());
+        let (chunk, since) = (self.replica.chunk, group.resync_since());
         let is_well_formed = snapshots.len() <= MAX_CHUNK_SNAPSHOTS
             && snapshots.is_sorted_by(|earlier, later| earlier < later)
             && snapshots.iter().all(|&slot| slot <= through && through.0 <= MAX_COUNTER);
@@ -60,7 +60,7 @@ impl ResyncReceiver {
             return ResyncMessage::Refused;
         }
         // A replica that was reset has no blocks worth keeping, and has frozen only the layers that came later.
-        if since == Index(0) && layers::has_skipped(&context.store, chunk, snapshots) {
+        if group.blocks_through() == Index(0) && layers::has_skipped(&context.store, chunk, snapshots) {
             context.store.erase(chunk);
             self.record = None;
         }

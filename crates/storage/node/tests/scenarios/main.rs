@@ -20,6 +20,7 @@ mod restarts;
 mod restored_gateway;
 mod restored_machines;
 mod restored_owners;
+mod roll_calls;
 mod scrub;
 mod slow_disks;
 mod slow_links;
@@ -27,7 +28,6 @@ mod snapshots;
 mod space;
 mod split_votes;
 mod stalls;
-mod unnoticed_restores;
 mod untrusted_and_full;
 
 use std::time::Duration;

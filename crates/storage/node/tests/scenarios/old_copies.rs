@@ -149,6 +149,9 @@ fn a_replica_that_returns_with_abandoned_writes_does_not_unseat_the_leader() {
         cluster.write([0]);
     }
 
+    // Machine 0 is repaired, and would then be handed the lead.
+    cluster.prefer_leader(0, 1);
+    cluster.run_until(|cluster| cluster.report(1).replicas[0].leading.is_some());
     let chunk = cluster.report(1).replicas[0].chunk;
     let term = |cluster: &Cluster| cluster.node(1).group(chunk).unwrap().term();
     let before = term(&cluster);

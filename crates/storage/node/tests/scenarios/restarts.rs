@@ -86,7 +86,10 @@ fn a_new_owner_takes_over_when_a_node_and_the_gateway_fail_together() {
             idle(&mut cluster, seconds);
             cluster.take_over();
             let took = time_to_serve(&mut cluster);
-            assert!(took < 2 * SECOND, "{took:?}, {seconds} s after {fault:?} of {at}");
+            // A fence waits until a node has been silent for 5 s, unless it refuses connections (C8).
+            let is_just_silent = seconds == 0 && !matches!(fault, Fault::Crash);
+            let most = if is_just_silent { 6 * SECOND } else { 2 * SECOND };
+            assert!(took < most, "{took:?}, {seconds} s after {fault:?} of {at}");
         }
     }
 }

@@ -1,0 +1,179 @@
+//! Two logs have *forked* if they fill one slot of one term history differently.
+//!
+//! Only a leader that is restored with its memory can cause that, by filling its slots again with the help of a follower
+//! that has noticed nothing. Both branches hold real commands, and either may have been answered. So a replica gives
+//! its branch up only for one that has all its commands, or a later owner. It then starts again as one that has diverged.
+
+use std::collections::BTreeSet;
+
+use parvol_types::limits::{MAX_COUNTER, MAX_INDEX_SET_SPAN};
+use parvol_types::{Index, ReplicaId};
+
+use super::Group;
+use crate::{Action, Body, Commands, Entry, IndexSet, LogSummary, Reset, SharedEntries, Supersede};
+
+impl Group {
+    pub(super) fn summary(&self) -> LogSummary {
+        let (log, term_history) = (&self.log, &self.log.accepted.term_history);
+        let unapplied = log.applied.prefix();
+        let answerable =
+            if self.roll.has_led(term_history.term()) { &log.applied } else { &log.accepted.known };
+        LogSummary {
+            incarnation: self.incarnation,
+            position: self.log_position().0,
+            is_comparable: self.foreign.is_none_or(|foreign| term_history.continues(foreign)),
+            has_led: self.roll.has_led(term_history.term()),
+            base: log.base,
+            known: log.accepted.known.clone(),
+            answerable: answerable.clone(),
+            answerable_term: term_history.term_at(answerable.last()).unwrap_or_default(),
+            applied: term_history.provenance(unapplied).last,
+            held: Commands::of(&self.chunk_state, log.after(unapplied)),
+            kept: Commands::of(&self.chunk_state, self.entries_before_any_hole(unapplied)),
+        }
+    }
+
+    fn entries_before_any_hole(&self, after: Index) -> impl Iterator<Item = &Entry> {
+        let prefix = self.log.accepted.known.prefix();
+        self.log.after(after).take_while(move |entry| entry.id.index <= prefix)
+    }
+
+    /// The retained ones of those that follow the last fence among them.
+    fn entries_of_last_owner(&self) -> impl Iterator<Item = &Entry> {
+        let fences =
+            self.entries_before_any_hole(self.log.base).filter(|it| matches!(it.action, Action::Fence(_)));
+        self.entries_before_any_hole(fences.last().map_or(self.log.base, |fence| fence.id.index))
+    }
+
+    /// Whether the two logs have forked, and each has a command that the other lacks.
+    pub fn is_on_a_rival_branch_to(&self, other: &Self) -> bool {
+        let (mine, theirs) = (self.summary(), other.summary());
+        self.has_forked_from(&mine, &theirs, Some(&other.shared_entries(mine.base, &mine.known)))
+            && !mine.covers(&theirs)
+            && !theirs.covers(&mine)
+    }
+
+    /// Always, but for planted faults. Some of those are of other rules, whose harm this would often repair.
+    pub(super) fn repairs_forks(&self) -> bool {
+        ![
+            planted!(self.settings, IgnoreForks),
+            planted!(self.settings, WriteUnconfirmed),
+            planted!(self.settings, JoinDespiteDivergence),
+            planted!(self.settings, TrustInSamePeriod),
+        ]
+        .contains(&true)
+    }
+
+    /// Whether this side can see a fork. The side with the longer log usually is the one that can.
+    pub(super) fn has_forked_from(
+        &self,
+        mine: &LogSummary,
+        theirs: &LogSummary,
+        shared: Option<&SharedEntries>,
+    ) -> bool {
+        mine.is_comparable
+            && theirs.is_comparable
+            && mine.position.term_history == theirs.position.term_history
+            && self.repairs_forks()
+            && (shared.is_some_and(|shared| self.differs_in(shared))
+                || self.fills_their_slots_otherwise(mine, theirs)
+                || self.lacks_their_commands(mine, theirs)
+                || self.has_other_commands(mine, theirs))
+    }
+
+    /// Its entries in those of these slots that come after `base` and its own base.
+    pub(super) fn shared_entries(&self, base: Index, wanted: &IndexSet<Index>) -> SharedEntries {
+        let base = base.max(self.log.base).min(Index(MAX_COUNTER));
+        let mut slots = IndexSet::through(base);
+        let near = self.log.after(base).take_while(|entry| entry.id.index.0 - base.0 <= MAX_INDEX_SET_SPAN);
+        let shared = near.filter(|entry| wanted.contains(entry.id.index));
+        let sum = SharedEntries::sum_of(shared.inspect(|entry| slots.insert(entry.id.index)));
+        SharedEntries { base, slots, sum }
+    }
+
+    fn differs_in(&self, theirs: &SharedEntries) -> bool {
+        let mine = self.shared_entries(theirs.base, &theirs.slots);
+        (mine.base, &mine.slots) == (theirs.base, &theirs.slots) && mine.sum != theirs.sum
+    }
+
+    /// Whether it has a command or a fence in a slot that they have too, and they lack it.
+    fn fills_their_slots_otherwise(&self, mine: &LogSummary, theirs: &LogSummary) -> bool {
+        if theirs.known.prefix() < self.log.base {
+            return false;
+        }
+        let mut is_any_missing = false;
+        for entry in self.entries_before_any_hole(self.log.base) {
+            let is_shared = theirs.known.contains(entry.id.index);
+            match entry.action {
+                Action::Fence(epoch) if epoch > theirs.held.epoch => {
+                    return is_any_missing || is_shared;
+                }
+                Action::Fence(_) => is_any_missing = false,
+                Action::Command(seq, ..) => is_any_missing |= is_shared && !theirs.held.numbers.contains(seq),
+                Action::Members(_) | Action::DeleteSnapshot(_) => {}
+            }
+        }
+        mine.kept.epoch > theirs.held.epoch && self.log.base > Index(0)
+            || mine.kept.epoch == theirs.held.epoch && is_any_missing
+    }
+
+    /// Whether it has all their slots, and not all their commands. After a resync, a chunk state may show commands from
+    /// up to a window further on, which only a serving leader is sure to have.
+    fn lacks_their_commands(&self, mine: &LogSummary, theirs: &LogSummary) -> bool {
+        let margin = if self.is_serving() { 0 } else { self.settings.window };
+        theirs.known.last().0 + margin <= mine.known.prefix().0
+            && mine.kept.epoch == theirs.held.epoch
+            && !mine.kept.includes(&theirs.held)
+    }
+
+    /// Adds its own later commands to theirs. The result must be all of its own, with the same contents.
+    fn has_other_commands(&self, mine: &LogSummary, theirs: &LogSummary) -> bool {
+        if !mine.kept.includes(&theirs.kept) || theirs.known.prefix() < self.log.base {
+            return false;
+        }
+        let mut completed = theirs.kept.clone();
+        for entry in self.entries_of_last_owner() {
+            if let Action::Command(seq, _, fingerprint) = entry.action {
+                completed.add(seq, fingerprint);
+            }
+        }
+        if completed.numbers == mine.kept.numbers {
+            completed.sum != mine.kept.sum
+        } else {
+            self.is_serving()
+        }
+    }
+
+    /// Tells a replica that has forked from this one to give its branch up, if that loses nothing.
+    pub(super) fn supersede_if_covered(&mut self, peer: ReplicaId, mine: &LogSummary, theirs: &LogSummary) {
+        let is_better =
+            mine.covers(theirs) && (!theirs.covers(mine) || (mine.has_led, self.me) > (theirs.has_led, peer));
+        if (is_better || planted!(self.settings, SupersedeAnyFork))
+            && !self.is_log_only()
+            && !self.holds_a_command_twice()
+        {
+            let (checkpoint, source) = (self.checkpoint(), self.provenance());
+            let reset = Reset { incarnation: theirs.incarnation, checkpoint, source };
+            self.send(peer, Body::Supersede(Box::new(Supersede { reset, summary: mine.clone() })));
+        }
+    }
+
+    /// It has then taken entries from both branches, and may apply them in the wrong order.
+    fn holds_a_command_twice(&self) -> bool {
+        let mut seen = BTreeSet::new();
+        self.entries_of_last_owner()
+            .any(|it| matches!(it.action, Action::Command(seq, ..) if !seen.insert(seq)))
+    }
+
+    /// It may have taken more commands since it was compared.
+    pub(super) fn on_supersede(&mut self, Supersede { reset, summary }: Supersede) {
+        let mine = self.summary();
+        if reset.incarnation == self.incarnation
+            && summary.position.term_history == mine.position.term_history
+            && (summary.covers(&mine) || planted!(self.settings, SupersedeAnyFork))
+        {
+            self.step_down();
+            self.start_again_from(reset);
+        }
+    }
+}

@@ -1,0 +1,305 @@
+//! Two replicas can agree on a past that is too short: one was restored with its memory, and the other has noticed
+//! nothing, or was restored too. The third knows better. So before a step that would make that past final, a replica
+//! compares its log with *every* other voter's, except those that its host calls [lost](Links::is_lost) (C8).
+//!
+//! | Step | Without the roll call |
+//! |---|---|
+//! | A candidate ends a term. | The third voter drops the forgotten entries as orphans. |
+//! | A leader admits a fence. | The new owner, who knows of no write, reads the old data. |
+//!
+//! A leader also compares its log with that of each follower that joins or returns, which finds `forks`.
+
+use parvol_types::{EntryId, Epoch, Incarnation, Index, NodeId, ReplicaId, Term};
+
+use super::leadership::Progress;
+use super::{Group, Role, send};
+use crate::{Body, Comparison, IndexSet, Links, LogPosition, LogSummary, Question, RollCall, Stage};
+
+/// The comparisons that a candidate or a leader waits for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Roll {
+    /// The fence that it is for, if any, and when it began. That of an election outlasts each candidacy.
+    call: Option<(Option<Epoch>, u64)>,
+    /// Whether a forked voter has just answered. It does not become lost for as long as it does so.
+    must_begin_again: bool,
+    open: Vec<Open>,
+    last_number: u64,
+    /// The last term that this process has led.
+    led: Option<Term>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Open {
+    peer: ReplicaId,
+    /// Answers to earlier questions do not count.
+    first_number: u64,
+    is_asked: bool,
+    /// Whether a leader ignores the peer's acks meanwhile, and so sends it no entry.
+    ignores_acks: bool,
+    has_forked: bool,
+    /// What a voter has that the candidate lacked when it answered.
+    ahead: Option<Box<LogSummary>>,
+}
+
+impl Roll {
+    pub fn has_led(&self, term: Term) -> bool {
+        self.led == Some(term)
+    }
+
+    pub fn awaits(&self, peer: ReplicaId) -> bool {
+        self.open.iter().any(|open| open.peer == peer)
+    }
+
+    /// Whether the peer's entries may be of another branch.
+    pub fn doubts(&self, peer: ReplicaId) -> bool {
+        self.open.iter().any(|open| open.peer == peer && open.ahead.is_none())
+    }
+
+    pub fn ignores_acks_of(&self, peer: ReplicaId) -> bool {
+        self.open.iter().any(|open| open.peer == peer && open.ignores_acks)
+    }
+
+    /// Has the questions to one node, or to all, asked again.
+    pub fn repeat(&mut self, node: Option<NodeId>) {
+        let lost = self.open.iter_mut().filter(|open| node.is_none_or(|node| node == open.peer.node));
+        lost.for_each(|open| open.is_asked = false);
+    }
+
+    /// The replica has a leader, or has become one.
+    pub fn end_call(&mut self) {
+        self.call = None;
+    }
+
+    /// Its role has changed.
+    pub fn drop_comparisons(&mut self) {
+        self.open = Vec::new();
+    }
+
+    pub fn note_elected(&mut self, term: Term, links: &impl Links) {
+        *self = Self { last_number: self.last_number, led: links.clock().map(|_| term), ..Self::default() };
+    }
+
+    pub fn open(&mut self, peer: ReplicaId, ignores_acks: bool) {
+        let (first_number, ignores_acks) = (self.last_number + 1, ignores_acks || self.ignores_acks_of(peer));
+        self.open.retain(|open| open.peer != peer);
+        self.open.push(Open {
+            peer,
+            first_number,
+            is_asked: false,
+            ignores_acks,
+            has_forked: false,
+            ahead: None,
+        });
+    }
+
+    /// Whether each of these voters has been compared, or is lost. The host is asked about every one.
+    fn is_settled(&self, is_awaited: impl Fn(&Open) -> bool, links: &mut impl Links) -> bool {
+        let Some((fence, began)) = self.call else { return true };
+        let call = RollCall { began, is_for_fence: fence.is_some() };
+        let awaited = self.open.iter().filter(|open| is_awaited(open));
+        awaited.filter(|open| !links.is_lost(open.peer.node, call)).count() == 0 && !self.must_begin_again
+    }
+}
+
+impl Group {
+    /// Starts a new candidate's roll call.
+    pub(super) fn call_roll_for_election(&mut self, voters: &[ReplicaId], links: &impl Links) {
+        let Some(now) = links.clock().filter(|_| !planted!(self.settings, ElectWithoutRollCall)) else {
+            return;
+        };
+        self.roll.call.take_if(|(fence, _)| fence.is_some());
+        self.roll.call.get_or_insert((None, now));
+        voters.iter().filter(|&&id| id != self.me).for_each(|&id| self.roll.open(id, false));
+    }
+
+    /// A candidate gives way to a better one that has what it lacks, since that one would not vote for it.
+    pub(super) fn give_way_if_outdone(&mut self, links: &mut impl Links) {
+        let mine = self.log_position().0;
+        let is_better = |open: &Open| open.ahead.as_ref().is_some_and(|it| it.position > mine);
+        if self.roll.open.iter().any(is_better) && !self.roll.is_settled(is_better, links) {
+            let none = LogPosition { term_history: Term(0), prefix: Index(0) };
+            let better = self.roll.open.iter().filter(|open| is_better(open));
+            self.effects.extend(better.map(|open| send(self.term, open.peer, Body::PreVote(none))));
+            self.withdraw_for(1);
+        }
+    }
+
+    /// Whether a candidate may merge although only some have voted.
+    pub(super) fn may_merge(&self, has_voted: impl Fn(ReplicaId) -> bool, links: &mut impl Links) -> bool {
+        let is_needed =
+            |open: &Open| open.ahead.as_ref().is_none_or(|it| !has_voted(open.peer) && self.is_behind(it));
+        self.roll.is_settled(is_needed, links)
+    }
+
+    /// Whether a voter has an entry that may have been answered, and that this replica lacks.
+    fn is_behind(&self, theirs: &LogSummary) -> bool {
+        let view = &self.log.accepted;
+        let has_other_term = theirs.position.term_history > view.term_history.term()
+            && view
+                .term_history
+                .term_at(theirs.answerable.last())
+                .is_some_and(|it| it < theirs.answerable_term);
+        theirs.position.term_history >= view.term_history.term()
+            && (has_other_term || !view.known.includes(&theirs.answerable))
+    }
+
+    /// Whether a leader may admit this fence. The first call starts the roll call.
+    pub(super) fn has_called_roll_for(&mut self, fence: Epoch, links: &mut impl Links) -> bool {
+        let Role::Leader(leader) = &self.role else { return false };
+        let Some(now) = links.clock().filter(|_| !planted!(self.settings, FenceWithoutRollCall)) else {
+            return true;
+        };
+        if self.roll.call.is_none_or(|(called, _)| called < Some(fence)) {
+            self.roll.call = Some((Some(fence), now));
+            leader.voters().for_each(|peer| self.roll.open(peer.id, false));
+        }
+        self.roll.is_settled(|open| leader.members.has_voter(open.peer), links)
+    }
+
+    /// Asks the questions that are due.
+    pub(super) fn advance_comparisons(&mut self, links: &impl Links) {
+        let Some(now) = links.clock() else { return self.roll.drop_comparisons() };
+        if let Role::Leader(leader) = &mut self.role {
+            for peer in leader.followers.iter_mut().filter(|peer| !peer.is_compared) {
+                if peer.stage == Stage::Joined && links.is_up(peer.id.node) {
+                    peer.is_compared = true;
+                    self.roll.open(peer.id, !peer.heard);
+                }
+            }
+            self.roll.open.retain(|open| leader.progress(open.peer).is_some());
+        }
+        if std::mem::take(&mut self.roll.must_begin_again) {
+            self.roll.call = self.roll.call.map(|(fence, _)| (fence, now));
+        }
+        while let Some(open) = self.roll.open.iter_mut().find(|open| !open.is_asked) {
+            (open.is_asked, self.roll.last_number) = (true, self.roll.last_number + 1);
+            let question = Question { incarnation: self.incarnation, number: self.roll.last_number };
+            let (to, has_forked) = (open.peer, open.has_forked);
+            let comparison = Comparison {
+                summary: self.summary(),
+                has_forked,
+                shared: None,
+                acknowledged: self.acknowledged_by(to),
+            };
+            self.send(to, Body::Compare(question, Box::new(comparison)));
+        }
+    }
+
+    fn acknowledged_by(&self, follower: ReplicaId) -> Option<(Incarnation, IndexSet<Index>)> {
+        let Role::Leader(leader) = &self.role else { return None };
+        let peer = leader.progress(follower).filter(|peer| peer.stage == Stage::Joined)?;
+        Some((peer.incarnation?, peer.stored.clone()))
+    }
+
+    /// Whether this follower has acknowledged more than it has, and so has been restored with its memory.
+    fn has_forgotten_acks(&self, theirs: &Comparison) -> bool {
+        let (view, term) = (&self.log.accepted, theirs.summary.position.term_history);
+        theirs.acknowledged.as_ref().is_some_and(|(incarnation, slots)| {
+            *incarnation == self.incarnation
+                && !planted!(self.settings, ForgetAcksUnnoticed)
+                && (view.term_history.term() < term
+                    || view.term_history.term() == term && !view.known.includes(slots))
+        })
+    }
+
+    /// This replica's side of a comparison. It changes nothing, so a host may give it for a replica that is stopped.
+    pub fn compared_with(&self, theirs: &Comparison) -> Comparison {
+        let summary = self.summary();
+        Comparison {
+            has_forked: self.has_forked_from(&summary, &theirs.summary, theirs.shared.as_ref()),
+            shared: Some(self.shared_entries(theirs.summary.base, &theirs.summary.known)),
+            acknowledged: None,
+            summary,
+        }
+    }
+
+    /// Either side may be the one that sees a fork, and either the one whose branch is kept.
+    fn compare(&mut self, peer: ReplicaId, theirs: &Comparison) -> Comparison {
+        let mine = self.compared_with(theirs);
+        let is_same_history = mine.summary.position.term_history == theirs.summary.position.term_history;
+        if mine.has_forked || theirs.has_forked && is_same_history {
+            self.supersede_if_covered(peer, &mine.summary, &theirs.summary);
+        }
+        mine
+    }
+
+    pub(super) fn on_compare(&mut self, from: ReplicaId, question: Question, theirs: &Comparison) {
+        if self.has_forgotten_acks(theirs) {
+            self.note_own_restore();
+        }
+        let mine = self.compare(from, theirs);
+        self.send(from, Body::CompareReply(question, Some(Box::new(mine))));
+    }
+
+    pub(super) fn on_compare_reply(
+        &mut self,
+        from: ReplicaId,
+        question: Question,
+        theirs: Option<Comparison>,
+    ) {
+        let is_answer = |open: &Open| open.peer == from && open.first_number <= question.number;
+        let Some(at) = self.roll.open.iter().position(is_answer) else { return };
+        if question.incarnation != self.incarnation {
+            return;
+        }
+        let Some(theirs) = theirs else { return self.close_comparison(at) };
+        if self.compare(from, &theirs).has_forked || theirs.has_forked {
+            return self.note_fork(at);
+        }
+        let (theirs, term) = (theirs.summary, self.term);
+        match &self.role {
+            _ if theirs.position.term_history > term => self.enter_term(theirs.position.term_history),
+            Role::Leader(leader)
+                if theirs.position.term_history == term && theirs.known.last() > leader.last =>
+            {
+                self.note_own_restore()
+            }
+            // It was lost when this term began. The logs can be compared once it has joined, so it is asked again.
+            Role::Leader(leader)
+                if theirs.position.term_history < term && self.drops(theirs.applied, leader.last) =>
+            {
+                self.roll.open[at].ignores_acks = false;
+            }
+            Role::Candidate(_) if self.is_behind(&theirs) => {
+                let open = &mut self.roll.open[at];
+                (open.ahead, open.has_forked) = (Some(Box::new(theirs)), false);
+            }
+            _ => self.close_comparison(at),
+        }
+    }
+
+    /// Whether this leader's term history leaves out an entry that another replica has applied.
+    fn drops(&self, applied: EntryId, last: Index) -> bool {
+        let term = self.log.accepted.term_history.term_at(applied.index);
+        applied.index > last || applied.term > Term(0) && term.is_some_and(|term| term != applied.term)
+    }
+
+    fn close_comparison(&mut self, at: usize) {
+        let open = self.roll.open.remove(at);
+        self.roll.open.shrink_to_fit();
+        if let Role::Leader(leader) = &mut self.role
+            && let Some(peer) = leader.follower(open.peer).filter(|peer| open.ignores_acks && !peer.heard)
+        {
+            peer.asked = false;
+        }
+    }
+
+    /// The comparison stays open. It is repeated at once, so that the peer hears of the fork, and then at each timeout.
+    fn note_fork(&mut self, at: usize) {
+        let open = &mut self.roll.open[at];
+        open.is_asked &= std::mem::replace(&mut open.has_forked, true);
+        (open.ignores_acks, open.ahead, self.roll.must_begin_again) = (true, None, true);
+        if let Role::Leader(leader) = &mut self.role
+            && let Some(peer) = leader.follower(open.peer)
+        {
+            *peer = Progress { id: peer.id, asked: true, resyncing: peer.resyncing, ..Progress::default() };
+            self.has_unsaved_copies |= self.peer_copies.note(open.peer, None);
+        }
+    }
+
+    /// A peer has shown that this replica was restored with its memory. A leader then steps down.
+    pub(super) fn note_own_restore(&mut self) {
+        self.untrusted = true;
+        self.retract_acks();
+    }
+}

@@ -1,0 +1,144 @@
+//! Whether a peer that has not answered a roll call is *lost* (C8).
+//!
+//! Silence on the old connections does not show that: it is just what a node meets that was restored with its memory.
+//! So the peer is also *probed*, with an echo on a new connection. If that is answered, the old ones are replaced within
+//! seconds, and the roll call waits.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parvol_consensus::RollCall;
+use parvol_io::Conn;
+use parvol_types::{NodeId, Time};
+use parvol_wire::Transport;
+
+use super::pings::{IDLE_PING, hang_up_after};
+
+/// How long a probe is awaited.
+const PROBE_WAIT: Duration = Duration::from_secs(1);
+/// A peer that has answered one may have died since, so a roll call probes it again this much later.
+const PROBE_AGAIN_AFTER: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Outcome {
+    Awaited(Conn),
+    Answered,
+    Refused,
+    Unanswered,
+}
+
+#[derive(Default)]
+struct PeerProbes {
+    /// The latest, and when it began.
+    last: Option<(Time, Outcome)>,
+    due: Option<Time>,
+    last_pong: Option<Time>,
+}
+
+pub(super) struct Probes {
+    peer_timeout: Duration,
+    /// By then a peer has closed the connections of a node that it does not hear.
+    lease: Duration,
+    peers: BTreeMap<NodeId, PeerProbes>,
+}
+
+impl Probes {
+    pub fn new(peer_timeout: Duration, lease: Duration) -> Self {
+        Self { peer_timeout, lease, peers: BTreeMap::new() }
+    }
+
+    /// A late pong starts a probe, so that an election for want of this peer has no second timeout to wait for.
+    pub fn on_ping_sent(&mut self, node: NodeId, is_reachable: bool, now: Time) {
+        let late = now + self.peer_timeout / 4;
+        let peer = self.peers.entry(node).or_default();
+        if is_reachable && peer.last.is_none_or(|(began, _)| began + PROBE_WAIT <= late) {
+            peer.due.get_or_insert(late);
+        }
+    }
+
+    pub fn on_pong(&mut self, node: NodeId, now: Time) {
+        let peer = self.peers.entry(node).or_default();
+        (peer.due, peer.last_pong) = (None, Some(now));
+    }
+
+    /// It asks for a probe if it has none that is recent enough, and the peer `is_suspected`.
+    pub fn is_lost(&mut self, node: NodeId, call: RollCall, is_suspected: bool, now: Time) -> bool {
+        let (called, lease, election_wait) =
+            (Time { nanos: call.began }, self.lease, self.peer_timeout * 3 / 4);
+        // By the shorter time both sides have pinged, hung up and dialled again. The peer takes no part all the same.
+        if now
+            >= called + if call.is_for_fence { lease } else { IDLE_PING + hang_up_after(self.peer_timeout) }
+        {
+            return true;
+        }
+        let peer = self.peers.entry(node).or_default();
+        let allowed_age = if call.is_for_fence { Duration::ZERO } else { PROBE_WAIT };
+        let recent =
+            peer.last.filter(|&(began, _)| began + allowed_age >= called && Some(began) >= peer.last_pong);
+        match recent {
+            Some((_, Outcome::Refused)) => true,
+            // Until its lease has ended, the peer could help a restored leader to serve the owner that is being fenced.
+            Some((_, Outcome::Unanswered)) => {
+                !call.is_for_fence || peer.last_pong.is_none_or(|pong| now >= pong + lease)
+            }
+            Some((began, Outcome::Awaited(_))) => !call.is_for_fence && now >= began + election_wait,
+            Some((began, Outcome::Answered)) if now < began + PROBE_AGAIN_AFTER => false,
+            Some((_, Outcome::Answered)) | None => {
+                peer.due = is_suspected.then_some(now).or(peer.due);
+                false
+            }
+        }
+    }
+
+    pub fn conns(&self) -> impl Iterator<Item = Conn> {
+        self.peers.values().filter_map(PeerProbes::conn)
+    }
+
+    /// Something has arrived on a connection, or it has closed.
+    pub fn end(&mut self, net: &mut dyn Transport, conn: Conn, is_answered: bool) {
+        if let Some(peer) = self.peers.values_mut().find(|peer| peer.conn() == Some(conn)) {
+            peer.end(net, if is_answered { Outcome::Answered } else { Outcome::Refused });
+        }
+    }
+
+    /// `dial` sends the echo, unless the node is no longer a peer.
+    pub fn advance(
+        &mut self,
+        net: &mut dyn Transport,
+        now: Time,
+        mut dial: impl FnMut(&mut dyn Transport, NodeId) -> Option<Conn>,
+    ) {
+        for (&node, peer) in &mut self.peers {
+            if peer.expiry().is_some_and(|expiry| expiry <= now) {
+                peer.end(net, Outcome::Unanswered);
+            }
+            if peer.due.take_if(|due| *due <= now).is_some() {
+                peer.end(net, Outcome::Unanswered);
+                peer.last = dial(net, node).map(|conn| (now, Outcome::Awaited(conn)));
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.peers.values().flat_map(|peer| peer.due.into_iter().chain(peer.expiry())).min()
+    }
+}
+
+impl PeerProbes {
+    fn conn(&self) -> Option<Conn> {
+        if let (_, Outcome::Awaited(conn)) = self.last? { Some(conn) } else { None }
+    }
+
+    fn expiry(&self) -> Option<Time> {
+        self.last.filter(|it| matches!(it.1, Outcome::Awaited(_))).map(|(began, _)| began + PROBE_WAIT)
+    }
+
+    fn end(&mut self, net: &mut dyn Transport, how: Outcome) {
+        if let Some((_, outcome)) = &mut self.last
+            && let Outcome::Awaited(conn) = *outcome
+        {
+            net.close(conn);
+            *outcome = how;
+        }
+    }
+}

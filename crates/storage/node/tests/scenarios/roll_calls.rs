@@ -1,0 +1,234 @@
+//! Restores with memory and clock that one replica does not notice, while another knows better (C8, bugs 265 and 266).
+
+use parvol_client::{Reply, Request};
+use parvol_node::{Config, HostId};
+use parvol_types::Range;
+use parvol_types::limits::MIB;
+
+use crate::SECOND;
+use crate::cluster::{Cluster, PAGE};
+use crate::full_and_failed::{group, idle};
+use crate::restored_machines::{Clock, Snapshot, cut_apart};
+
+/// It leads at first.
+const A: usize = 0;
+const B: usize = 1;
+const C: usize = 2;
+
+type Tune = fn(&mut Config);
+
+fn with_a_page(tune: Tune) -> Cluster {
+    let mut cluster = Cluster::with_snapshots(tune);
+    cluster.write([0]);
+    idle(&mut cluster, 2);
+    cluster
+}
+
+/// Page 0 is read, and in the end all replicas are equal.
+#[track_caller]
+fn assert_recovers(mut cluster: Cluster) {
+    cluster.submit(Request::Read(Range::new(0, PAGE)));
+    let reply = cluster.reply_within(20 * SECOND).expect("the read got no answer");
+    assert!(reply == Reply::Data(cluster.page(0)), "a stale page was read");
+    cluster.check();
+}
+
+fn restore(cluster: &mut Cluster, at: usize, snapshot: &Snapshot) {
+    cluster.cut_power(at);
+    snapshot.resume(cluster, Clock::SetBack);
+    cluster.world.heal_net();
+}
+
+/// Three writes wait unread in A's snapshot. Its first life admits a fourth among them, and tells only B.
+fn with_a_fork(tune: Tune, late: usize) -> (Cluster, Range) {
+    let lengths = [512, PAGE, 16 * PAGE];
+    let mut cluster = with_a_page(tune);
+    let range = |n: usize, byte: u8| Range::new((u64::from(byte) * 8 + n as u64) * MIB, lengths[n]);
+    // Each length has its own connection.
+    let submit = |cluster: &mut Cluster, n: usize, byte: u8| {
+        let data = vec![byte; lengths[n] as usize].into();
+        cluster.submit(Request::Write { offset: range(n, byte).offset, data });
+        cluster.run_within(SECOND / 200, |_| false);
+    };
+    (0..lengths.len()).for_each(|n| submit(&mut cluster, n, 1));
+    cluster.machines[A].is_paused = true;
+    (0..lengths.len()).for_each(|n| submit(&mut cluster, n, 2));
+    let snapshot = Snapshot::of(&mut cluster, A);
+    cut_apart(&cluster, A, C);
+    submit(&mut cluster, late, 3);
+    cluster.machines[A].is_paused = false;
+    (0..7).for_each(|_| assert_eq!(cluster.reply_within(SECOND), Some(Reply::Done)));
+    restore(&mut cluster, A, &snapshot);
+    (cluster, range(late, 3))
+}
+
+#[test]
+fn a_restored_leader_that_fills_its_slots_again_with_another_peer_loses_no_write() {
+    let events: [fn(&mut Cluster); 5] = [
+        |_| {},
+        Cluster::take_over,
+        |cluster| idle(cluster, 10),
+        // Only the disks show the fork.
+        |cluster| {
+            cluster.run_within(SECOND / 1000, |_| false);
+            [A, B, C].into_iter().for_each(|at| cluster.kill(at));
+            [A, B, C].into_iter().for_each(|at| cluster.boot(at));
+            cluster.take_over();
+        },
+        |cluster| {
+            cluster.machines[B].host.isolate(true);
+            idle(cluster, 30);
+            cluster.world.heal_net();
+        },
+    ];
+    for (late, event) in (0..3).flat_map(|late| events.map(|event| (late, event))) {
+        let (mut cluster, range) = with_a_fork(|_| {}, late);
+        event(&mut cluster);
+        cluster.submit(Request::Read(range));
+        assert!(cluster.reply_within(20 * SECOND) == Some(Reply::Data(vec![3; range.len as usize].into())));
+        assert_recovers(cluster);
+    }
+}
+
+/// A has just forgotten a write that only B holds. Every node runs, and reaches the others.
+fn with_a_forgetful_leader(tune: Tune) -> Cluster {
+    let mut cluster = with_a_page(tune);
+    let snapshot = Snapshot::of(&mut cluster, A);
+    cut_apart(&cluster, A, C);
+    cluster.write([0]);
+    restore(&mut cluster, A, &snapshot);
+    cluster
+}
+
+/// B has just forgotten a write that only A holds, and C hears nothing from A for a while yet.
+fn with_a_forgetful_follower(tune: Tune) -> Cluster {
+    let mut cluster = with_a_page(tune);
+    let snapshot = Snapshot::of(&mut cluster, B);
+    cut_apart(&cluster, A, C);
+    cluster.write([0]);
+    restore(&mut cluster, B, &snapshot);
+    cluster.prefer_leader(0, B);
+    cluster.machines[A].is_paused = true;
+    cluster.run_within(SECOND / 10, |_| false);
+    cluster.machines[A].is_paused = false;
+    cluster.prefer_leader(0, A);
+    cluster
+}
+
+/// The host of A and B has just forgotten a write that C holds. C has run all the while, and has long hung up on them.
+fn with_a_forgetful_host(tune: Tune) -> Cluster {
+    let mut cluster = with_a_page(tune);
+    for (at, host) in ["one", "one", "two", "two"].into_iter().enumerate() {
+        cluster.kill(at);
+        cluster.config.host = Some(HostId::of(host));
+        cluster.boot(at);
+    }
+    idle(&mut cluster, 5);
+    let snapshots = [A, B].map(|at| Snapshot::of(&mut cluster, at));
+    cluster.write([0]);
+    cluster.settle();
+    [A, B].into_iter().for_each(|at| cluster.cut_power(at));
+    idle(&mut cluster, 10);
+    snapshots.iter().for_each(|it| it.resume(&mut cluster, Clock::SetBack));
+    cluster
+}
+
+const RESTORES: [fn(Tune) -> Cluster; 3] =
+    [with_a_forgetful_leader, with_a_forgetful_follower, with_a_forgetful_host];
+
+/// Bug 268.
+#[test]
+fn the_owner_is_served_again_once_the_replica_that_holds_its_write_is_heard() {
+    RESTORES.into_iter().for_each(|restored| assert_recovers(restored(|_| {})));
+}
+
+#[test]
+fn a_new_owner_reads_the_write_whenever_it_attaches() {
+    for (restored, millis) in RESTORES.into_iter().flat_map(|it| [0, 1, 300, 1900, 5000].map(|ms| (it, ms))) {
+        let mut cluster = restored(|_| {});
+        cluster.run_within(millis * SECOND / 1000, |_| false);
+        cluster.take_over();
+        assert_recovers(cluster);
+    }
+}
+
+#[test]
+fn so_it_does_if_the_holder_restarts_or_is_silent_for_half_a_second() {
+    for is_restarted in [false, true] {
+        let mut cluster = with_a_forgetful_leader(|_| {});
+        if is_restarted {
+            cluster.kill(B);
+            cluster.boot(B);
+        }
+        cluster.machines[B].is_paused = true;
+        cluster.take_over();
+        cluster.run_within(SECOND / 2, |_| false);
+        cluster.machines[B].is_paused = false;
+        assert_recovers(cluster);
+    }
+}
+
+/// A hands the lead to C, and neither has heard from B.
+fn hand_over_without_the_holder(tune: Tune) {
+    let mut cluster = with_a_forgetful_leader(tune);
+    let term = group(&cluster, C, 0).term();
+    cluster.prefer_leader(0, C);
+    cluster.run_until(|cluster| group(cluster, C, 0).term() > term);
+    idle(&mut cluster, 10);
+    cluster.prefer_leader(0, A);
+    cluster.take_over();
+    assert_recovers(cluster);
+}
+
+#[test]
+fn an_election_keeps_the_write() {
+    hand_over_without_the_holder(|_| {});
+}
+
+#[test]
+fn a_silent_node_holds_a_takeover_up_once_and_not_for_each_chunk() {
+    let mut cluster = Cluster::start(32, |_| {});
+    cluster.cut_power(C);
+    for most in [6 * SECOND, 2 * SECOND] {
+        let start = cluster.world.now();
+        cluster.take_over();
+        cluster.write([0]);
+        assert!(cluster.world.now() - start < most);
+    }
+}
+
+/// Bug 271. The gateway runs on A's machine.
+#[test]
+#[should_panic(expected = "a stale page was read")]
+fn known_issue_an_owner_that_is_restored_with_the_leader_is_served_until_the_holder_is_heard() {
+    // Runs are deterministic, so the twin has what the gateway knew at the snapshot.
+    let (mut cluster, twin) = (with_a_forgetful_leader(|_| {}), with_a_page(|_| {}));
+    cluster.volume = twin.volume;
+    cluster.gateway().reset_all();
+    assert_recovers(cluster);
+}
+
+#[cfg(feature = "planted-faults")]
+mod planted {
+    use parvol_consensus::Fault;
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "a stale page was read")]
+    fn without_a_roll_call_a_new_owner_reads_old_data() {
+        let mut cluster = with_a_forgetful_leader(|it| it.group.planted = Some(Fault::FenceWithoutRollCall));
+        cluster.take_over();
+        assert_recovers(cluster);
+    }
+
+    #[test]
+    #[should_panic(expected = "Difference")]
+    fn without_comparisons_a_fork_stays() {
+        for late in 0..3 {
+            let (mut cluster, _) = with_a_fork(|it| it.group.planted = Some(Fault::IgnoreForks), late);
+            idle(&mut cluster, 10);
+            cluster.compare_replicas();
+        }
+    }
+}

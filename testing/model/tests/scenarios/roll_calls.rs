@@ -1,0 +1,120 @@
+//! Restores with memory that C does not notice, while the third replica knows better (bugs 265 and 266).
+
+use parvol_model::{Job, Link, Sight, Step, World};
+
+use super::restores::{FIRST, Run, attached, guards, take_over, then, write};
+use super::{A, B, C, P, Q};
+
+const ALL: [usize; 3] = [A, B, C];
+
+fn snapshot(world: &mut World, at: usize) -> Run {
+    world.call_rolls();
+    then(world, &[Step::Poll(A)], &ALL)?;
+    world.step(Step::Snapshot(at))
+}
+
+/// A answers a write with B's help, and then one of them forgets it.
+fn forget_a_write(world: &mut World, restored: usize) -> Run {
+    snapshot(world, restored)?;
+    write(world, A, P, &[A, B])?;
+    world.step(Step::ResumeUnnoticed(restored))
+}
+
+guards!(FenceWithoutRollCall, Fresh, fn a_restored_leader_admits_no_fence_without_its_other_follower(world) {
+    forget_a_write(&mut world, A)?;
+    take_over(&mut world, 1, &[A, C])?;
+});
+
+guards!(ElectWithoutRollCall, Fresh, fn nor_does_it_end_the_term(world) {
+    forget_a_write(&mut world, A)?;
+    world.elect(C, 2, &[A, C])?;
+    then(&mut world, &[Step::Announce(B)], &ALL)?;
+    take_over(&mut world, 1, &ALL)?;
+    then(&mut world, &[Step::Submit(1, C), Step::Read(super::restores::SECOND, P, C)], &ALL)?;
+});
+
+#[test]
+fn nor_does_a_restored_follower() -> Run {
+    for candidate in [B, C] {
+        let mut world = attached(|_| {})?;
+        forget_a_write(&mut world, B)?;
+        world.elect(candidate, 2, &[B, C])?;
+        take_over(&mut world, 1, &[B, C])?;
+        assert!(!world.is_answered(1));
+        world.heal()?;
+    }
+    Ok(())
+}
+
+guards!(ForgetAcksUnnoticed, Live, fn a_restored_follower_is_sent_again_what_it_had_acknowledged(world) {
+    forget_a_write(&mut world, B)?;
+    then(&mut world, &[Step::Announce(B)], &ALL)?;
+});
+
+#[test]
+fn two_take_over_once_the_third_is_lost() -> Run {
+    let mut world = attached(|_| {})?;
+    world.call_rolls();
+    then(&mut world, &[Step::Crash(A), Step::Link(C, A, Link::Down), Step::Link(B, A, Link::Down)], &[B, C])?;
+    world.elect(B, 2, &[B, C])?;
+    take_over(&mut world, 0, &[B, C])?;
+    then(&mut world, &[Step::Submit(0, B)], &[B, C])?;
+    assert!(world.is_answered(0));
+    world.heal()
+}
+
+/// The writes of P and Q are requests 0 and 1. A gives some of them slots beside B, and after its restore beside C.
+fn fork(world: &mut World, first_life: &[Step], second_life: &[Step]) -> Run {
+    snapshot(world, A)?;
+    then(world, &[P, Q].map(|page| Step::Issue(FIRST, Job::Write(page))), &[])?;
+    then(world, first_life, &[A, B])?;
+    world.step(Step::ResumeUnnoticed(A))?;
+    then(world, second_life, &[A, C])
+}
+
+guards!(IgnoreForks, Final, fn a_follower_whose_commands_the_leader_has_in_other_slots_is_reset(world) {
+    fork(&mut world, &[Step::SubmitUnheard(0, A)], &[Step::Submit(1, A), Step::Submit(0, A)])?;
+    then(&mut world, &[Step::Announce(B)], &ALL)?;
+});
+
+guards!(IgnoreForks, Fresh, fn both_others_are_reset_if_the_follower_has_more(world) {
+    fork(&mut world, &[Step::Submit(0, A), Step::Submit(1, A)], &[Step::SubmitLate(1, A)])?;
+    then(&mut world, &[Step::Announce(B)], &ALL)?;
+    world.elect(B, 9, &ALL)?;
+    then(&mut world, &[Step::Transfer(B, C)], &ALL)?;
+    take_over(&mut world, 2, &ALL)?;
+});
+
+/// Each branch has an answered write that the other lacks.
+fn fork_both_ways(world: &mut World) -> Run {
+    fork(world, &[Step::Submit(0, A)], &[Step::SubmitLate(1, A)])?;
+    then(world, &[Step::Announce(B)], &ALL)?;
+    assert!(world.sights().contains(Sight::Fork));
+    take_over(world, 2, &ALL)
+}
+
+#[test]
+fn neither_branch_is_given_up_if_each_has_a_command_of_its_own() -> Run {
+    #[cfg(feature = "planted-faults")]
+    {
+        let fault = Some(parvol_consensus::Fault::SupersedeAnyFork);
+        let mut world = attached(|setup| (setup.settings.planted, setup.black_box) = (fault, true))?;
+        let violation =
+            fork_both_ways(&mut world).and_then(|()| world.heal()).expect_err("the fault escaped");
+        assert_eq!(violation.promise, parvol_model::Promise::Fresh, "{violation}");
+    }
+    let mut world = attached(|_| {})?;
+    fork_both_ways(&mut world)?;
+    assert_eq!(world.heal().err().map(|it| it.promise).filter(|&it| it != parvol_model::Promise::Live), None);
+    assert_eq!(ALL.map(|at| world.blocks(at)[1]), [2, 0, 2]);
+    Ok(())
+}
+
+/// Bug 270.
+#[test]
+#[should_panic(expected = "Live")]
+fn known_issue_a_chunk_waits_if_each_branch_has_a_command_of_its_own() {
+    let mut world = attached(|_| {}).unwrap();
+    fork_both_ways(&mut world).unwrap();
+    world.heal().unwrap();
+}
