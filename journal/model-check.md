@@ -19,6 +19,17 @@ start from logs with holes.
 Healing from every calm state was much of the cost. Making it a state of its own, without the budgets,
 lets runs share it: `terms` went from 7.3 s to 4.7 s on one core.
 
+`vouching-twice` once never finished: a crash multiplies its states by 50, and the first cut by 17. Healing was two thirds of the time, and no function of ours took over 2%.
+
+| Change, with one cut and no crash | States |
+|---|---|
+| None | 342,803 |
+| Wasted cuts, vouches and elections are dropped, and so are images when healing | 335,239 |
+| Spent vouches are forgotten, and unawaited changes land before healing | 269,772 |
+
+We had hoped for a factor of ten. The two followers are not symmetric, since their rank decides elections. So the search is also split by the host that is rolled back.
+The three parts have 44 million states together, and each takes about 13 minutes of one core.
+
 ## What was found
 
 No check has found a wrong answer in the unmodified code. The walks found these stalls, and each has
