@@ -608,3 +608,43 @@ fn restores_that_a_peer_does_not_notice_give_no_wrong_answer() {
         );
     }
 }
+
+/// Bug 284. A is resumed at once to before a takeover. The old owner's writes then take the slots of the fence and those
+/// after it, and reach the followers on connections that the first life did not use.
+fn write_behind_a_forgotten_fence(planted: Option<NodeFault>) -> Outcome {
+    for (seed, is_c_slow, is_b_lost) in (0..16).map(|n| (n / 4, n % 2 == 1, n % 4 >= 2)) {
+        let mut plan = Plan { faults: vec![Fault::RestoreMemory], ..Plan::plain(seed) };
+        (plan.workload.kinds, plan.node.group.planted) = ([100, 0, 0, 0], planted);
+        let (mut cluster, [a, b, c]) = start(plan)?;
+        (0..4).try_for_each(|_| write(&mut cluster, PAGE))?;
+        cluster.burst(40);
+        cluster.run_for(A_WHILE)?;
+        is_c_slow.then(|| cluster.inflict(Fault::StallDisk, c));
+        cluster.inflict(Fault::SaveMemory, a);
+        cluster.inflict(Fault::TakeOverFromPaused, a);
+        write(&mut cluster, PAGE)?;
+        is_b_lost.then(|| cluster.inflict(Fault::Kill, b));
+        cluster.inflict(Fault::PowerLoss, a);
+        cluster.resume(a, seed % 2 == 0);
+        cluster.cure(Fault::TakeOverFromPaused, a);
+        cluster.burst(20);
+        cluster.run_for(MOMENT)?;
+        cluster.cure(Fault::StallDisk, c);
+        cluster.run_for(A_WHILE)?;
+        heal_and_audit(&mut cluster)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_ack_for_a_leaders_first_life_commits_nothing_in_its_second() -> Outcome {
+    let planted = write_behind_a_forgotten_fence(Some(NodeFault::CountAcksBySlot));
+    assert!(planted.is_err_and(|it| it.is_wrong_answer()));
+    write_behind_a_forgotten_fence(None)
+}
+
+#[test]
+#[should_panic(expected = "commands that its owner did not send")]
+fn a_follower_that_stored_those_writes_would_apply_them_as_the_next_owners() {
+    write_behind_a_forgotten_fence(Some(NodeFault::AppendPastForgottenFence)).ok();
+}

@@ -184,7 +184,9 @@ impl Group {
             Body::Commit(commit_info) => self.on_commit(from, &commit_info),
             Body::Ack(ack) => self.on_ack(from, &ack),
             Body::ReadIndex(round) => self.on_confirm(from, round),
-            Body::ReadIndexReply { round, untrusted } => self.on_confirmed(from, round, untrusted),
+            Body::ReadIndexReply { round, untrusted, epoch } => {
+                self.on_confirmed(from, round, untrusted, epoch)
+            }
             Body::Readmit(incarnation) => self.on_readmit(from, incarnation),
             Body::Diverged(voter) => self.on_diverged(from, voter),
             Body::Reset(reset) => self.on_reset(from, *reset),

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use parvol_types::limits::MAX_INDEX_SET_SPAN;
-use parvol_types::{EntryId, Index};
+use parvol_types::{EntryId, Index, Term};
 
-use crate::{Action, Effect, Entry, IndexSet, TermHistory};
+use crate::{Action, Effect, Entry, IndexSet, SharedEntries, TermHistory};
 
 /// How an entry stands on this replica's disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -117,6 +117,14 @@ impl Log {
             .range(from..)
             .map(|(_, (entry, _))| entry)
             .filter(|entry| self.accepted.term_history.keeps(entry.id))
+    }
+
+    /// The checksum of one term's entries in those of these slots that come after `after`.
+    pub fn checksum(&self, term: Term, slots: &IndexSet<Index>, after: Index) -> u64 {
+        let from = EntryId { index: Index(after.0.saturating_add(1)), ..EntryId::default() };
+        let held = self.entries.range(from..).take_while(|(id, _)| id.index <= slots.last());
+        let wanted = held.filter(|(id, _)| id.term == term && slots.contains(id.index));
+        SharedEntries::sum_of(wanted.map(|(_, (entry, _))| entry))
     }
 
     /// The slot of the last entry through `slot`, sound or not, that the leader's term history does not rule out.

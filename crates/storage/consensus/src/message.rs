@@ -44,6 +44,8 @@ pub enum Body {
         round: Round,
         /// Whether the sender may have forgotten a later term.
         untrusted: bool,
+        /// The latest whose fence it has applied, or has been sent in this term.
+        epoch: Epoch,
     },
     /// From the leader: you have made up for whatever you forgot.
     Readmit(Incarnation),
@@ -172,6 +174,8 @@ pub struct CommitInfo {
     pub committed: IndexSet<Index>,
     /// Entries through this slot need not be kept once they are applied.
     pub base: Index,
+    /// The latest epoch that the leader has admitted, if it serves.
+    pub epoch: Option<Epoch>,
     /// Every voter has acknowledged the entries through this slot.
     pub stored_by_all: Index,
     /// No member needs to know the terms of the slots through this one.
@@ -187,7 +191,7 @@ pub struct CommitInfo {
 /// All that a follower holds, so that any later ack makes up for a lost one.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ack {
-    /// Within one incarnation and term, the other fields but the last two only move forward.
+    /// Within one incarnation and term, the other fields but the checksum and the last two only move forward.
     pub incarnation: Incarnation,
     /// How far it has come with the leader's term history.
     pub stage: Stage,
@@ -195,6 +199,10 @@ pub struct Ack {
     pub untrusted: bool,
     /// The slots of that term history that it has synced and sound, or applied.
     pub stored: IndexSet<Index>,
+    /// It knows that the slots through this one are committed.
+    pub committed: Index,
+    /// Of the later entries of this term in `stored`. They may be from before the leader was restored.
+    pub checksum: u64,
     /// Its applied prefix.
     pub applied: Index,
     /// An applied prefix that would survive a crash.

@@ -85,6 +85,12 @@ pub enum Fault {
     ForgiveHoldUp,
     /// A replica that the operator trusts votes in the terms that it may have forgotten.
     TrustInSamePeriod,
+    /// A leader counts an ack without asking which entries its slots hold.
+    CountAcksBySlot,
+    /// A follower stores an entry although its leader has forgotten an earlier fence.
+    AppendPastForgottenFence,
+    /// Such a leader's reads are confirmed.
+    ReadPastForgottenFence,
     /// A pong shows no cookie.
     HidePeersCookies,
     /// A node shows none of the managers'.

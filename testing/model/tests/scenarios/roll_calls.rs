@@ -25,6 +25,16 @@ guards!(FenceWithoutRollCall, Fresh, fn a_restored_leader_admits_no_fence_withou
     take_over(&mut world, 1, &[A, C])?;
 });
 
+// Bug 284.
+guards!(ReadPastForgottenFence, OneWriter, fn nor_does_it_serve_the_owner_before_a_fence_that_it_has_forgotten(world) {
+    snapshot(&mut world, A)?;
+    take_over(&mut world, 0, &ALL)?;
+    then(&mut world, &[Step::Submit(0, A)], &ALL)?;
+    assert!(world.is_answered(0));
+    world.step(Step::ResumeUnnoticed(A))?;
+    then(&mut world, &[Step::Read(FIRST, P, A)], &[A, C])?;
+});
+
 guards!(ElectWithoutRollCall, Fresh, fn nor_does_it_end_the_term(world) {
     forget_a_write(&mut world, A)?;
     world.elect(C, 2, &[A, C])?;

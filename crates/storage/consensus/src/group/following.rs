@@ -1,10 +1,12 @@
 //! A follower joins the leader's term history, then stores and acknowledges entries as they come.
 
-use parvol_types::{Index, ReplicaId};
+use parvol_types::{Epoch, Index, ReplicaId};
 
 use super::election::PreVote;
 use super::{Group, Role};
-use crate::{Ack, Body, CommitInfo, Effect, Entry, IndexSet, Links, RequestVote, Stage, TermHistory, Timer};
+use crate::{
+    Ack, Action, Body, CommitInfo, Effect, Entry, IndexSet, Links, RequestVote, Stage, TermHistory, Timer,
+};
 
 /// What a follower knows within one term.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -21,6 +23,8 @@ pub(super) struct Follower {
     /// Whether it has refused the leader's term history, and waits to be reset.
     pub has_diverged: bool,
     pub committed: IndexSet<Index>,
+    /// The latest fence of this term that it has been sent, and its slot.
+    pub fence: (Epoch, Index),
     pub leader_base: Index,
     pub leader_forgot: Index,
     pub stored_by_others: Index,
@@ -51,12 +55,33 @@ impl Group {
             && view.term_history.keeps(entry.id)
             && view.known.reaches(index, self.settings.window)
             && !view.stored.contains(index);
+        let is_fenced = wanted
+            && commit_info.epoch.is_some_and(|epoch| epoch < self.epoch_before(index))
+            && !planted!(self.settings, AppendPastForgottenFence);
+        let is_of_this_term = entry.id.term == self.term;
         let Some(follower) = self.hear_leader(from) else { return };
+        follower.owes_ack |= !wanted || is_fenced;
+        // The leader has been restored to before a fence. Its entry would pass for one of the later owner's.
+        if is_fenced {
+            return;
+        }
+        if let (Action::Fence(epoch), true) = (&entry.action, wanted && is_of_this_term) {
+            follower.fence = follower.fence.max((*epoch, index));
+        }
         follower.take_commit_info(commit_info);
-        follower.owes_ack |= !wanted;
         self.note_copies_in(from, commit_info);
         if wanted {
             self.append(entry);
+        }
+    }
+
+    /// The latest epoch that a follower knows its leader to have admitted before a slot that it has not applied.
+    pub(super) fn epoch_before(&self, index: Index) -> Epoch {
+        match self.role {
+            Role::Follower(Follower { fence: (epoch, slot), .. }) if slot < index => {
+                epoch.max(self.chunk_state.epoch)
+            }
+            _ => self.chunk_state.epoch,
         }
     }
 
@@ -144,6 +169,7 @@ impl Group {
         let Role::Follower(follower) = &mut self.role else { return };
         let Some(leader) = follower.leader.filter(|_| std::mem::take(&mut follower.owes_ack)) else { return };
         let refused_for = follower.refused_for;
+        let committed = follower.committed.prefix().max(self.log.applied.prefix());
         let stored = match (stage, &self.log.offered) {
             (Stage::Unaware, _) => IndexSet::default(),
             (_, Some(offered)) => offered.stored.clone(),
@@ -153,6 +179,8 @@ impl Group {
             incarnation: self.incarnation,
             stage,
             untrusted: self.untrusted,
+            committed,
+            checksum: self.log.checksum(self.term, &stored, committed),
             stored,
             applied: self.log.applied.prefix(),
             synced: self.synced,

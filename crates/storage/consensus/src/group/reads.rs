@@ -98,13 +98,20 @@ impl Group {
 
     pub(super) fn on_confirm(&mut self, from: ReplicaId, round: Round) {
         if self.hear_leader(from).is_some() {
-            self.send(from, Body::ReadIndexReply { round, untrusted: self.untrusted });
+            let epoch = self.epoch_before(Index(u64::MAX));
+            self.send(from, Body::ReadIndexReply { round, untrusted: self.untrusted, epoch });
         }
     }
 
-    pub(super) fn on_confirmed(&mut self, from: ReplicaId, round: Round, untrusted: bool) {
-        if let Role::Leader(leader) = &mut self.role
-            && round <= leader.rounds.sent
+    /// A voter that knows a later owner confirms nothing, since this leader may have been restored to before that fence.
+    /// A comparison tells.
+    pub(super) fn on_confirmed(&mut self, from: ReplicaId, round: Round, untrusted: bool, epoch: Epoch) {
+        let Role::Leader(leader) = &mut self.role else { return };
+        if leader.serving && epoch > leader.epoch && !planted!(self.settings, ReadPastForgottenFence) {
+            if leader.progress(from).is_some() && !self.roll.awaits(from) {
+                self.roll.open(from, true);
+            }
+        } else if round <= leader.rounds.sent
             && let Some(peer) = leader.follower(from)
         {
             peer.confirmed = peer.confirmed.max(round);

@@ -23,10 +23,11 @@ impl Group {
             let stored_by_others = leader.stored_by_others(&leader.followers[at], log, &self.peer_copies);
             let stored_here = leader.stored_here(log);
             let stored_by_voter = leader.voter_ahead(leader.followers[at].id, log, &self.peer_copies);
-            let committed = &leader.committed;
+            let (committed, epoch) = (&leader.committed, leader.serving.then_some(leader.epoch));
             let commit_info = || CommitInfo {
                 committed: committed.clone(),
                 base: log.base,
+                epoch,
                 stored_by_all,
                 forgotten: log.accepted.term_history.base(),
                 stored_by_others,
@@ -120,6 +121,7 @@ impl Group {
                 let commit_info = CommitInfo {
                     committed: leader.committed.clone(),
                     base: self.log.base,
+                    epoch: Some(leader.epoch),
                     stored_by_all: Index(0),
                     forgotten: self.log.accepted.term_history.base(),
                     stored_by_others: Index(0),
@@ -139,9 +141,15 @@ impl Group {
 
     pub(super) fn on_ack(&mut self, from: ReplicaId, ack: &Ack) {
         let Role::Leader(leader) = &mut self.role else { return };
-        let last = leader.last;
+        // Every slot through this one is filled for good.
+        let settled = leader.committed.prefix().max(self.log.accepted.term_history.sealed());
+        let can_compare = ack.committed >= self.log.base;
+        let is_of_another_life = ack.stored.last() > leader.last
+            || (ack.committed.min(ack.stored.last()) > settled
+                || can_compare && ack.checksum != self.log.checksum(self.term, &ack.stored, ack.committed))
+                && !planted!(self.settings, CountAcksBySlot);
         let Some(peer) = leader.follower(from).filter(|_| !self.roll.ignores_acks_of(from)) else { return };
-        if ack.stored.last() > last {
+        if is_of_another_life {
             // Only this replica fills its term's slots. But an untrusted follower may show a history that the operator
             // has given up, which a comparison tells.
             if !ack.untrusted {
@@ -165,7 +173,12 @@ impl Group {
         peer.heard = true;
         peer.stage = peer.stage.max(ack.stage);
         peer.untrusted &= ack.untrusted;
-        peer.stored.extend(&ack.stored);
+        if can_compare {
+            peer.stored.extend(&ack.stored);
+        } else {
+            // The next message tells it how much is committed.
+            peer.stored.extend(&IndexSet::through(ack.stored.prefix().min(settled)));
+        }
         peer.in_transit.remove_stored(&peer.stored);
         // Becoming log-only raises the applied prefix, so no overtaken ack can hide that.
         if ack.applied >= peer.applied {
