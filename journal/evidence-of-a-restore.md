@@ -26,7 +26,7 @@ All but the last were judged on paper.
 
 ## What shaped it
 - **The evidence must survive a lost answer.** If each ping replaced the held cookie, the second life's first ping would erase it. So the next cookie is issued only once the last
-  has been shown. That also bounds the state: one cookie at the issuer, and two at the holder, whose earlier one keeps its age until the issuer has seen it.
+  has been shown. That also bounds the state: one cookie at the issuer, and three at the holder. Its first gives the clock's pace, and its last but one keeps its age until the issuer has seen it.
 - **The second life must not draw the same cookie.** Pings leave on a beat of the clock, which is restored too. Without the nonce, the scenario with one ping reads old data.
 - **The clock is needed as well.** The likeliest reason why the third voter lacks a write is that it was cut off. It then has no cookie from after the snapshot, but knows how old its last one is.
   The clock also serves a node that has restarted since the restore.
@@ -37,7 +37,7 @@ All but the last were judged on paper.
 
 ## What it costs
 A machine that is frozen with its clock for over 1 s cannot be told from one that was restored. If it runs the gateway or the active manager, and a chunk needs a vouch before it has
-answered again, the chunk waits. Before, that took a freeze of 5 s. A clock that runs over 0.1% slow does the same after a long cut. Every other crash, power cut, pause, cut and reset beside a dead
+answered again, the chunk waits. Before, that took a freeze of 5 s. A clock that merely runs slow [did the same](bugs/285-slow-clock-taken-for-a-restore.md) at first. Every other crash, power cut, pause, cut and reset beside a dead
 node is still served within 5 s, also with the gateway, the manager and a node on one machine (`restored_owners.rs`).
 
 ## What remains

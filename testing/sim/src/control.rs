@@ -277,7 +277,8 @@ impl Control {
                 heard => heard,
             };
             if let Some(HeartbeatReply::Current(Some(cookie))) = heard {
-                running.node.call(move |node, _| node.keep_cookie(cookie));
+                let clock = running.process.clock(now);
+                running.node.call(move |node, _| node.keep_cookie(clock, cookie));
             }
             running.is_superseded |= heard == Some(HeartbeatReply::Superseded);
             let is_refused = matches!(heard, Some(HeartbeatReply::Duplicate(_) | HeartbeatReply::Wait(_)));

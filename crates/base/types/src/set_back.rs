@@ -16,8 +16,10 @@ mod tests;
 
 /// How far a clock may fall behind between two cookies. It is less than any silence after which a peer hangs up.
 const CLOCK_SLACK: Duration = Duration::from_secs(1);
-/// A holder's clock may gain one part in this many on the issuer's.
+/// The pace of a clock may change by one part in this many.
 const CLOCK_DRIFT: u32 = 1000;
+/// Allowed for the first cookie's way to its holder, when that pace is measured.
+const DELAY: Duration = Duration::from_millis(50);
 
 /// Marks a moment in its issuer's life.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,7 +38,7 @@ pub struct Cookie {
 pub struct Sighting {
     /// The latest that it has taken.
     pub cookie: Cookie,
-    /// The least that the cookie's clock can read by now, if it has kept pace with the holder's.
+    /// The least that the cookie's clock can read by now, if it has kept its pace.
     pub least_nanos: u64,
 }
 
@@ -123,25 +125,46 @@ impl Issuer {
     }
 }
 
-/// The last two cookies that a node has taken from one issuer, each with the time of its arrival. An issuer has seen the
-/// earlier one's age before it can displace it.
+#[derive(Clone, Copy, Debug)]
+struct Held {
+    cookie: Cookie,
+    taken_at: Time,
+}
+
+/// The cookies that a node has taken from one issuer. All are of one clock.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Holder([Option<(Cookie, Time)>; 2]);
+pub struct Holder {
+    /// The last two. An issuer has seen the earlier one's age before it can displace it.
+    last: [Option<Held>; 2],
+    /// It gives the pace of the issuer's clock, so that a skewed one does not seem to lose time.
+    first: Option<Held>,
+}
 
 impl Holder {
-    /// Takes a cookie that has arrived by `now`, if its issuer has seen the one before.
+    /// Takes a cookie that has just arrived, if its issuer has seen the one before.
     pub fn take(&mut self, now: Time, cookie: Cookie) {
-        if self.0[0].is_none_or(|(held, _)| held.serial < cookie.serial) {
-            self.0 = [Some((cookie, now)), self.0[0].filter(|(held, _)| held.clock == cookie.clock)];
+        if self.last[0].is_none_or(|held| held.cookie.serial < cookie.serial) {
+            let (new, is_same_clock) =
+                (Held { cookie, taken_at: now }, |it: &Held| it.cookie.clock == cookie.clock);
+            self.last = [Some(new), self.last[0].filter(is_same_clock)];
+            self.first = self.first.filter(is_same_clock).or(Some(new));
         }
     }
 
     /// What to show the issuer.
     pub fn show(&self, now: Time) -> Option<Sighting> {
-        let least = |&(cookie, taken_at): &(Cookie, Time)| {
-            let age = now - taken_at;
-            (Time { nanos: cookie.nanos } + (age - age / CLOCK_DRIFT)).nanos
+        let first = self.first?;
+        let least = |held: &Held| {
+            let [since, at] = [first.cookie, held.cookie].map(|it| Time { nanos: it.nanos });
+            let own = (held.taken_at - first.taken_at).as_nanos();
+            let theirs = (at - since).saturating_sub(DELAY).as_nanos().min(own);
+            let age = now - held.taken_at;
+            let passed = (age - age / CLOCK_DRIFT).as_nanos() * theirs / own.max(1);
+            at.nanos.saturating_add(passed as u64)
         };
-        Some(Sighting { cookie: self.0[0]?.0, least_nanos: self.0.iter().flatten().map(least).max()? })
+        Some(Sighting {
+            cookie: self.last[0]?.cookie,
+            least_nanos: self.last.iter().flatten().map(least).max()?,
+        })
     }
 }

@@ -109,12 +109,16 @@ fn a_manager_that_has_been_set_back_confirms_no_new_node() {
     for is_set_back in [false, true] {
         let (mut world, mut holder) = (World::new(3), Holder::default());
         world.create("db", 1).unwrap();
-        let mut beat = world.heartbeat(NodeId(2));
-        beat.report.testimonies = vec![Testimony { node: NodeId(2), ..Testimony::default() }];
-        let HeartbeatReply::Current(Some(cookie)) = world.cluster.hear(world.now, beat) else {
-            panic!("no cookie")
-        };
-        holder.take(world.now, cookie);
+        for _ in 0..2 {
+            world.now = world.now + Duration::from_secs(1);
+            let mut beat = world.heartbeat(NodeId(2));
+            beat.report.testimonies =
+                vec![Testimony { node: NodeId(2), set_back: None, manager: holder.show(world.now) }];
+            let HeartbeatReply::Current(Some(cookie)) = world.cluster.hear(world.now, beat) else {
+                panic!("no cookie")
+            };
+            holder.take(world.now, cookie);
+        }
         let peers_clock = world.now + Duration::from_secs(if is_set_back { 10 } else { 0 });
         let mut beat = world.heartbeat(NODE);
         beat.report.newness = Newness::Contact(7);

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use parvol_consensus::HardState;
-use parvol_types::ReplicaId;
 use parvol_types::access::CredentialId;
 use parvol_types::control::{Assignment, Inventory, Newness, NodeReport, NodeSpec};
 use parvol_types::limits::{MAX_ASSIGNED_MEMBERS, MAX_CHUNK_BYTES, MAX_RECORD_BYTES, MAX_REVOCATIONS};
 use parvol_types::set_back::{Cookie, Testimony};
+use parvol_types::{ReplicaId, Time};
 
 use crate::Node;
 use crate::replica::Replica;
@@ -202,9 +202,9 @@ impl Node {
         self.context.peers.cookies.testimonies(self.context.now, self.newness() != Newness::None)
     }
 
-    /// Takes the cookie in a manager's reply to a report. Its age counts from the next step.
-    pub fn keep_cookie(&mut self, cookie: Cookie) {
-        self.context.peers.cookies.on_managers_cookie(cookie);
+    /// Takes the cookie in a manager's reply to a report.
+    pub fn keep_cookie(&mut self, now: Time, cookie: Cookie) {
+        self.context.peers.cookies.on_managers_cookie(now, cookie);
     }
 
     /// Changes whenever the report has news other than counters, space used or a copy's progress.

@@ -102,7 +102,6 @@ impl Peers {
     /// Hangs up on every peer if this process has been held up for as long as they wait. It may have been
     /// restored meanwhile.
     pub fn begin_step(&mut self, net: &mut dyn Transport, now: Time) {
-        self.cookies.begin_step(now);
         if self.continuity.begin_step(net, now) {
             for node in Vec::from_iter(self.peers.keys().copied()) {
                 self.hang_up(net, now, node);

@@ -84,17 +84,29 @@ fn so_does_a_cookie_of_a_later_boot_or_of_a_run_that_had_met_nobody() {
 #[test]
 fn a_clock_that_has_lost_time_is_noticed_by_any_run_however_late() {
     for (lag, now, evidence) in [
-        (900, 2000, None),
-        (1100, 2000, Some(Evidence::LostTime)),
+        (900, 102_000, None),
+        (1100, 102_000, Some(Evidence::LostTime)),
         (3000, 3_600_000, None),
         (10_000, 3_600_000, Some(Evidence::LostTime)),
     ] {
         for has_restarted in [false, true] {
             let (mut life, mut holder) = (Life::start(1, 0), Holder::default());
-            (1..3).for_each(|now| assert_eq!(life.exchange(now, &mut holder), None));
-            let mut life = Life { lag, ..if has_restarted { Life::start(1, 3) } else { life } };
+            [1, 2, 100_000].into_iter().for_each(|now| assert_eq!(life.exchange(now, &mut holder), None));
+            let mut life = Life { lag, ..if has_restarted { Life::start(1, 100_001) } else { life } };
             life.send(now, &mut holder);
             assert_eq!(life.exchange(now, &mut holder), evidence, "{lag} ms in {now}");
         }
     }
+}
+
+/// Bug 285.
+#[test]
+fn a_clock_that_always_runs_slow_has_lost_no_time_until_it_is_set_back() {
+    let (mut life, mut holder) = (Life::start(1, 0), Holder::default());
+    for now in [10, 20, 5000, 7000, 60_000, 3_600_000, 3_602_000] {
+        life.lag = now / 2;
+        assert_eq!(life.exchange(now, &mut holder), None, "at {now}");
+    }
+    life.lag = 3_606_000 / 2 + 1500;
+    assert_eq!(life.exchange(3_606_000, &mut holder), Some(Evidence::LostTime));
 }

@@ -131,7 +131,7 @@ fn serve(
                 Request::Reconcile(node_spec, sender) => pending_node_spec = Some((node_spec, sender)),
                 Request::Report => control.deliver(node.report()),
                 Request::Measure(reply) => measurements.push(reply),
-                Request::Keep(cookie) => node.keep_cookie(cookie),
+                Request::Keep(cookie) => node.keep_cookie(now(), cookie),
                 Request::Inventory(reply) => _ = reply.send(node.inventory()),
                 Request::Replaced => return Ok(End::Replaced),
                 Request::Duplicate(address) => return Ok(End::Duplicate(address)),

@@ -22,8 +22,6 @@ pub(crate) struct Cookies {
     issuer: Issuer,
     of_peers: BTreeMap<NodeId, Holder>,
     of_managers: Holder,
-    /// A manager's that has arrived since the last step, at a time that only the next one knows.
-    arrived: Option<Cookie>,
     set_back: Option<SetBack>,
     /// Whether that has changed since the last step.
     pub has_news: bool,
@@ -41,21 +39,14 @@ impl Cookies {
             issuer: Issuer::new(config.boot.map_or(trust.0, |boot| boot.0), now),
             of_peers: BTreeMap::new(),
             of_managers: Holder::default(),
-            arrived: None,
             set_back: None,
             has_news: false,
             relayed: BTreeMap::new(),
         }
     }
 
-    pub fn begin_step(&mut self, now: Time) {
-        if let Some(cookie) = self.arrived.take() {
-            self.of_managers.take(now, cookie);
-        }
-    }
-
-    pub fn on_managers_cookie(&mut self, cookie: Cookie) {
-        self.arrived = Some(cookie);
+    pub fn on_managers_cookie(&mut self, now: Time, cookie: Cookie) {
+        self.of_managers.take(now, cookie);
     }
 
     /// The cookie for a ping.
@@ -82,9 +73,7 @@ impl Cookies {
     }
 
     pub fn testimony(&self, now: Time) -> Testimony {
-        let mut holder = self.of_managers;
-        self.arrived.into_iter().for_each(|cookie| holder.take(now, cookie));
-        let manager = show(&holder, now, &self.settings);
+        let manager = show(&self.of_managers, now, &self.settings);
         let manager = manager.filter(|_| !planted!(self.settings, HideManagersCookies));
         Testimony { node: self.me, set_back: self.set_back, manager }
     }

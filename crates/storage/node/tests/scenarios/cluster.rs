@@ -398,6 +398,7 @@ impl Cluster {
     /// reached a peer.
     fn hear_report(&mut self, at: usize) {
         let machine = &mut self.machines[at];
+        let clock = machine.clock(&self.world);
         let is_heard = self.has_manager && machine.gets_node_spec && !machine.is_paused;
         let Some(node) = machine.running.as_mut().filter(|_| is_heard) else { return };
         let contact = node.newness().contact();
@@ -408,7 +409,7 @@ impl Cluster {
         let (now, id) = (behind(&self.world, self.manager_lag), machine.member.node);
         let is_set_back = self.sessions.hear(now, id, &node.testimonies());
         if let Some(cookie) = self.sessions.cookie(now, id) {
-            node.call(move |node, _| node.keep_cookie(cookie));
+            node.call(move |node, _| node.keep_cookie(clock, cookie));
         }
         if is_set_back {
             self.machines.iter_mut().for_each(|machine| machine.first_contact = Some(0));
