@@ -276,6 +276,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [282](bugs/282-replicas-differ-after-a-mistaken-trust.md): Replicas differed for good after the operator had trusted an old disk.
 - [283](bugs/283-clone-that-had-run-before.md): A vouched clone kept its vote if it had run twice before.
 - [284](bugs/284-ack-for-another-life.md): A restored leader took acks of its first life for its second, and served a fenced owner.
+- [360](bugs/360-checkpoint-voids-acks.md): A leader's checkpoint made the acks in flight count for nothing.
 - [285](bugs/285-slow-clock-taken-for-a-restore.md): A skewed clock was taken for a restore, so the owner could not vouch.
 - [268](bugs/268-restored-leader-ignores-its-follower.md): A restored leader ignored the follower that held what it had forgotten.
 - [320](bugs/320-silent-name-server.md): One silent name server took away the whole control plane.

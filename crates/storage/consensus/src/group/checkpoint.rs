@@ -2,6 +2,7 @@
 
 use parvol_types::{Index, Range, ReplicaId};
 
+use super::leadership::Progress;
 use super::{Group, Role};
 use crate::{Body, Checkpoint, Demand, Effect, HardState, Links, Stage};
 
@@ -110,7 +111,13 @@ impl Group {
             Role::Follower(follower) if self.is_log_only() => follower.stored_by_others,
             _ if self.is_log_only() => Index(0),
             Role::Leader(leader) => {
-                let everywhere = leader.followers.iter().map(|peer| peer.stored.prefix()).min();
+                // The checksums in acks that are still to come may cover whatever their sender has not applied.
+                let awaits_acks = leader.committed.prefix() < leader.last;
+                let needed_after = |peer: &Progress| match awaits_acks {
+                    true => peer.stored.prefix().min(peer.applied),
+                    false => peer.stored.prefix(),
+                };
+                let everywhere = leader.followers.iter().map(needed_after).min();
                 let bound = self.log.base_within(self.settings.retain_entries, self.settings.retain_bytes);
                 everywhere.unwrap_or_default().max(bound)
             }

@@ -144,6 +144,7 @@ impl Group {
         // Every slot through this one is filled for good.
         let settled = leader.committed.prefix().max(self.log.accepted.term_history.sealed());
         let can_compare = ack.committed >= self.log.base;
+        let can_tell = ack.stage == Stage::Joined && leader.committed.prefix() >= self.log.base;
         let is_of_another_life = ack.stored.last() > leader.last
             || (ack.committed.min(ack.stored.last()) > settled
                 || can_compare && ack.checksum != self.log.checksum(self.term, &ack.stored, ack.committed))
@@ -176,8 +177,9 @@ impl Group {
         if can_compare {
             peer.stored.extend(&ack.stored);
         } else {
-            // The next message tells it how much is committed.
             peer.stored.extend(&IndexSet::through(ack.stored.prefix().min(settled)));
+            // The rest counts once it knows how much is committed, and no entry may be coming to tell it.
+            peer.asked &= !can_tell || peer.stored.includes(&ack.stored);
         }
         peer.in_transit.remove_stored(&peer.stored);
         // Becoming log-only raises the applied prefix, so no overtaken ack can hide that.

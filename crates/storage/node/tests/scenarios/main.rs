@@ -1,5 +1,6 @@
 //! Each way in which a node comes back or is repaired, and that it takes the cheapest. Times are virtual.
 
+mod bursts;
 mod clones;
 mod cluster;
 mod full_and_failed;
