@@ -240,3 +240,35 @@ fn a_merge_passes_over_an_unreadable_page_and_comes_back_to_it() {
     assert_eq!(stored_bytes(&mut rig), MIB + 2 * BLOCK);
     assert!(rig.read(CHUNK, 0, MIB) == Ok(written));
 }
+
+#[test]
+fn an_erasure_is_whole_or_absent_after_power_loss_and_frees_the_space() {
+    for turns in 0.. {
+        let (mut rig, _) = Rig::new(32 * MIB);
+        let empty_bytes = rig.store().usage().used_bytes;
+        let old: Vec<_> = (0..300).map(|at| rig.write(at * PAGE, PAGE)).collect();
+        let (held, held_payload) = rig.append(PAGE);
+        rig.settle();
+        // A checkpoint is under way, and repeats the layer that is dropped.
+        rig.store().scrub_metadata();
+        rig.turn();
+        rig.store().erase(CHUNK);
+        rig.store().apply(CHUNK, held, PAGE, held.index);
+        let is_idle = !(0..turns).all(|_| rig.turn());
+        rig.lose_power();
+        rig.reopen();
+        rig.settle();
+        let found = rig.read(CHUNK, 0, 300 * PAGE).unwrap();
+        if found == old.concat() {
+            assert!(!is_idle, "the erasure was lost");
+            continue;
+        }
+        let mut expected = vec![0; found.len()];
+        expected[PAGE as usize..][..PAGE as usize].copy_from_slice(&held_payload);
+        assert!(found == expected, "after {turns} turns");
+        assert!(rig.store().usage().used_bytes < empty_bytes + MIB);
+        if is_idle {
+            break;
+        }
+    }
+}
