@@ -88,6 +88,7 @@ audit: ## An independent recorder and checker, through every fault    ARGS="--se
 
 soak: ## New seeds for the simulator, on all cores                   SEEDS=1000
 	cargo run --locked --package parvol-sim -- soak --seeds $(SEEDS)
+	cargo run --locked --package parvol-sim -- soak --seeds $$(($(SEEDS) / 4)) --snapshots
 
 prove: ## The model check's deep searches and long walks              ARGS="--list", or some of those names
 	cargo run --release --package parvol-model --example prove --locked -- $(ARGS)

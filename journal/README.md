@@ -16,6 +16,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [roll-calls.md](roll-calls.md): why elections and fences ask all three replicas, and how forked logs are repaired.
 - [restore-review.md](restore-review.md): an independent review of the rule for restored disks, and why a manager stores each vouch's term.
 - [look-behind.md](look-behind.md): how an entry says which earlier ones it must wait for.
+- [snapshots.md](snapshots.md): a layer is named by the slot of its freeze, and the owner cuts each chunk without waiting for the others.
 
 ## The store
 - [store-layout.md](store-layout.md): an append is one synced write, and a mirrored journal follows behind.

@@ -748,3 +748,10 @@ These await an independent review.
 | `a_new_owner_takes_over_when_a_node_and_the_gateway_fail_together` | It allowed 2 s. It allows 6 s where the node has only just fallen silent, since a fence now waits for its leases. **That is looser.** | Not yet reviewed |
 | `a_replica_that_returns_with_abandoned_writes_does_not_unseat_the_leader` | That replica is now repaired, and was then handed the lead as the preferred one. The test prefers another, and also compares the replicas. | Not yet reviewed |
 | `read_from_a_deposed_leader`, in the simulator | The takeover now outlasts the 2 s after which a paused leader notices, so its planted fault escaped. The leader's clock now stands still, and the old owner sleeps too. | Not yet reviewed |
+
+## Snapshots
+
+| Test | The change | Verdict of an independent review |
+|---|---|---|
+| The store's `layers.rs`, `model.rs` and `twin.rs` | A layer is now named by a slot, and a freeze or a deletion takes effect with the next Save. The tests make the new calls, and demand the same contents. | None yet. |
+| The golden bytes of a replica's state and of a chunk's copy, in version 4 | No release has written that version. They now end with the snapshots. Version 3's are unchanged. | None yet. |

@@ -2,7 +2,7 @@
 
 **The problem.** A snapshot must keep a chunk's blocks as they were, at once and without copying. It must also say what changed since the
 snapshot before it, and give its space back when it is deleted. A chunk that has no snapshot must not pay for any of this.
-[The format](../docs/format.md#layers) describes the result. Only the store has it so far.
+[The format](../docs/format.md#layers) describes the result. [snapshots.md](snapshots.md) says how the node uses it.
 
 ## The choices
 | Question | Options | Choice |
@@ -49,10 +49,8 @@ beyond the journal's. `tests/store/layers.rs` has the named scenarios, and four 
 
 ## What is still missed
 - A trim of a whole chunk that has snapshots visits every leaf of every layer in one turn, and misses the goal of 1 ms.
-- Each leaf of each layer takes 256 bytes that cannot be paged out. Twenty snapshots that each touch every leaf of a 4 TB store would take 4.5 GiB. Nothing limits the number of snapshots.
+- Each leaf of each layer takes 256 bytes that cannot be paged out. Twenty snapshots that each touch every leaf of a 4 TB store would take 4.5 GiB.
 - A freeze and a trim need no room, and both add metadata. The caller must charge for them on a full disk.
 - A layer has one child, so there are no clones. The Parent record could name a shared layer, but deletion and removal would have to count its children.
-- `extents`, `changed_since` and so the node's scrub see the chunk as it is now. Blocks that only a snapshot holds are checked only if the caller lists and reads that snapshot.
-  The store's own scrub does check the pages of every layer.
 - Zero extents that are put while a merge is under way can outlive the parent that they hid. They go when they are next written or trimmed.
 - Nothing was measured with an index larger than its cache, or at 4 TB.

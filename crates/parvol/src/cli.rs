@@ -67,6 +67,9 @@ pub enum Command {
     /// Make, inspect and delete volumes
     #[command(subcommand)]
     Volume(VolumeCommand),
+    /// Take, list and delete snapshots
+    #[command(subcommand)]
+    Snapshot(crate::admin::SnapshotCommand),
     /// Own a volume and serve it over NBD, in the foreground
     Attach(Attach),
     /// Own a volume and mount its file system, in the foreground; a signal unmounts it
@@ -183,7 +186,7 @@ pub struct Dev {
 #[derive(Debug, Default, Args)]
 #[command(group(ArgGroup::new("endpoint").required(true)))]
 pub struct Attach {
-    /// The volume, which is also the name of the NBD export
+    /// The volume, or VOLUME@SNAPSHOT to read a snapshot; it is also the name of the NBD export
     pub name: String,
     /// Serve on this Unix socket, which accepts once the volume is ready
     #[arg(long, value_name = "PATH", group = "endpoint")]
@@ -213,7 +216,7 @@ pub struct Attach {
 
 #[derive(Debug, Args)]
 pub struct Mount {
-    /// The volume
+    /// The volume, or VOLUME@SNAPSHOT to mount a snapshot read-only
     pub name: String,
     /// Where to mount it: an empty directory, which is made if it is missing
     pub mountpoint: PathBuf,
@@ -355,7 +358,7 @@ pub enum VolumeCommand {
     Delete {
         /// The volume
         name: String,
-        /// Even if it is attached
+        /// Even if it is attached, or has snapshots
         #[arg(long)]
         force: bool,
         /// Do not ask first; without a terminal, nothing is deleted unless this is given

@@ -44,15 +44,26 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("volume salvage", &["parvol volume salvage db db-salvaged --yes"]),
     ("volume detach", &["parvol volume detach db"]),
     ("volume delete", &["parvol volume delete db", "parvol volume delete db --force --yes"]),
+    ("snapshot create", &["parvol snapshot create db@monday"]),
+    ("snapshot list", &["parvol snapshot list", "parvol snapshot list db --json"]),
+    ("snapshot delete", &["parvol snapshot delete db@monday --yes"]),
     (
         "attach",
         &[
             "parvol attach db --socket /run/db.sock",
             "parvol attach scratch --socket /run/scratch.sock --shared",
+            "parvol attach db@monday --socket /run/monday.sock",
             "parvol attach db --listen 127.0.0.1:10809 --force --metrics 127.0.0.1:7300",
         ],
     ),
-    ("mount", &["parvol mount db /var/lib/db --format", "parvol mount db /var/lib/db --force"]),
+    (
+        "mount",
+        &[
+            "parvol mount db /var/lib/db --format",
+            "parvol mount db /var/lib/db --force",
+            "parvol mount db@monday /mnt/monday",
+        ],
+    ),
     ("node run", &["parvol node run --config node-7.toml"]),
     (
         "node format",

@@ -64,6 +64,7 @@ fn run(cli: &Cli) -> Result<()> {
             VolumeCommand::Detach { name, force } => admin()?.detach(name, *force),
             VolumeCommand::Delete { name, force, yes } => admin()?.delete(name, *force, *yes),
         },
+        Command::Snapshot(command) => admin()?.snapshot(command),
         Command::Node(command) => match command {
             NodeCommand::Run { replace, retired_dir } => {
                 roles::node::run(global, *replace, retired_dir.as_deref())

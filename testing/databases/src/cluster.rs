@@ -36,8 +36,19 @@ impl<'a> Cluster<'a> {
 
     /// Always through FUSE, which every kernel has, so that figures from different machines compare.
     pub fn mount(&self, arguments: &str) -> Result<Host> {
+        self.mount_named("db", arguments)
+    }
+
+    /// Takes a snapshot, and gives its whole name.
+    pub fn snapshot(&self, name: &str) -> Result<String> {
+        parvol_testbed::run(&mut self.dev.command(&format!("snapshot create db@{name}")))?;
+        Ok(format!("db@{name}"))
+    }
+
+    pub fn mount_named(&self, name: &str, arguments: &str) -> Result<Host> {
         let (point, options) = (MountPoint(self.site.fresh("mount")), &self.site.options.mount_options);
-        let mut mount = self.dev.command(&format!("mount db --driver fuse --options {options} {arguments}"));
+        let mut mount =
+            self.dev.command(&format!("mount {name} --driver fuse --options {options} {arguments}"));
         // The gateway ends with the mount, and the other child must live to free the loop device.
         let mut process =
             Process::start(mount.arg(&point.0), &self.site.fresh("mount.log"))?.sparing_children();

@@ -12,7 +12,7 @@ use crate::cluster::{Cluster, Host};
 use crate::database::Database;
 use crate::engine::{Commits, Confirmed, Engine};
 use crate::probe::{self, Probe};
-use crate::site::Site;
+use crate::site::{Site, make_home};
 
 /// This many commits show that the database is going on.
 const PROGRESS: usize = 200;
@@ -84,6 +84,48 @@ pub fn run(site: &Site, engine: &dyn Engine, options: &Options) -> Result<()> {
     cluster.run_on_image(Command::new("/sbin/e2fsck").arg("-fn"))?;
     cluster.compare_replicas()?;
     println!("{}: its tables, the file system and the three replicas are sound", engine.name());
+    Ok(())
+}
+
+/// Takes a snapshot under load, and starts a second server on a copy of its files while the first goes on.
+pub fn start_from_snapshot(site: &Site, engine: &dyn Engine) -> Result<()> {
+    let cluster = Cluster::start(site, "64M")?;
+    let host = cluster.mount("--format")?;
+    Database::create(site, engine, host.path())?;
+    let database = Database::start(site, engine, host.path(), Commits::Durable)?;
+    let load = Process::start(&mut engine.recorded_load(&database.home, 0)?, &site.fresh("load.log"))?;
+    let probe = Probe::start(&database, 0)?;
+    let mut loaded = Loaded { host, database, load, probe, probe_commits: 0 };
+    loaded.goes_on()?;
+    let (before, snapshot) = (loaded.probe_commits, cluster.snapshot("now")?);
+    let longest = loaded.goes_on()?;
+
+    let (mounted, root) = (cluster.mount_named(&snapshot, "")?, site.fresh("copy"));
+    make_home(&root)?;
+    parvol_testbed::run(Command::new("cp").arg("-a").arg(mounted.path().join("data")).arg(&root))?;
+    mounted.unmount()?;
+    // It names the first server, which runs on this host too.
+    std::fs::remove_file(root.join("data/postmaster.pid")).ok();
+    let copy = Database::start(site, engine, &root, Commits::Durable)?;
+    let receipts = format!("SELECT count(*) FROM receipts WHERE client = {}", probe::CLIENT);
+    let count: usize = copy.query(&receipts)?.trim().parse()?;
+    ensure!(
+        count >= before,
+        "commits are lost: {before} were confirmed before the snapshot, and it has {count}"
+    );
+    ensure!(
+        count < loaded.probe_commits,
+        "the snapshot has {count} commits, some from long after it was made"
+    );
+    let gaps = copy.query("SELECT client FROM receipts GROUP BY client HAVING count(*) <> max(number)")?;
+    ensure!(gaps.trim().is_empty(), "commits are lost: the receipts of these clients have gaps: {gaps}");
+    copy.check()?;
+    loaded.goes_on()?;
+    cluster.compare_replicas()?;
+    println!(
+        "{}: sound from a snapshot with all {before} earlier commits; the longest beside it took {longest:.0?}",
+        engine.name()
+    );
     Ok(())
 }
 

@@ -36,6 +36,8 @@ struct Cli {
 enum Task {
     /// Kill and pause leaders, kill the gateway and then the database's host, and look for every confirmed commit
     Faults(faults::Options),
+    /// Take a snapshot under load, and start a second server from it
+    Snapshot,
     /// Measure on a local disk and on a volume, in turn
     Bench(bench::Options),
     /// The same with no database: fio appends to a log beside page writes, on files
@@ -104,6 +106,7 @@ fn run(Cli { task, options }: &Cli) -> Result<()> {
     };
     match task {
         Task::Faults(task) => with_each_engine(&|site, engine| faults::run(site, engine, task)),
+        Task::Snapshot => with_each_engine(&faults::start_from_snapshot),
         Task::Bench(task) => with_each_engine(&|site, engine| bench::run(site, engine, task)),
         Task::Files(task) => on_new_site(options, |site| files::run(site, task)),
         Task::Pages(task) => with_each_engine(&|site, engine| pages::run(site, engine, task)),

@@ -74,6 +74,17 @@ pub struct Exchange {
     pub answer: Answer,
 }
 
+/// One reading of a snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// Before it was asked for. This is also its name.
+    pub asked: Moment,
+    /// After it was reported as made.
+    pub made: Moment,
+    /// What was read, in order and without overlap.
+    pub runs: Vec<(Range<u64>, Content)>,
+}
+
 /// One line of the file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Record {
@@ -83,6 +94,8 @@ pub enum Record {
     Attached(Moment),
     /// A request ended.
     Ended(Exchange),
+    /// A snapshot was read.
+    Snapshot(Snapshot),
 }
 
 /// All that one load saw of one volume, which read as zeroes before.
@@ -94,6 +107,8 @@ pub struct History {
     pub owners: Vec<Moment>,
     /// In any order.
     pub exchanges: Vec<Exchange>,
+    /// A snapshot may have been read more than once.
+    pub snapshots: Vec<Snapshot>,
 }
 
 impl History {
@@ -106,6 +121,7 @@ impl History {
                 Record::Chunk(sectors) => history.chunk = sectors,
                 Record::Attached(at) => history.owners.push(at),
                 Record::Ended(exchange) => history.exchanges.push(exchange),
+                Record::Snapshot(snapshot) => history.snapshots.push(snapshot),
             }
         }
         anyhow::ensure!(history.chunk > 0, "{} does not give the size of a chunk", path.display());

@@ -52,10 +52,19 @@ pub fn round(seed: u64, faults: u64) -> Result<Tally> {
 
 /// The same, with the control plane of `base`.
 pub(crate) fn round_on(base: &Plan, seed: u64, faults: u64) -> Result<Tally> {
+    play(base, seed, faults, false)
+}
+
+/// A round during which snapshots are taken, read and deleted all the time.
+pub(crate) fn round_with_snapshots(seed: u64, faults: u64) -> Result<Tally> {
+    play(&Plan::default(), seed, faults, true)
+}
+
+fn play(base: &Plan, seed: u64, faults: u64, takes_snapshots: bool) -> Result<Tally> {
     let plan = Plan {
         nodes: if seed.is_multiple_of(3) { 3 } else { 5 },
         tls: seed.is_multiple_of(2),
-        capacity_mib: 256,
+        capacity_mib: if takes_snapshots { 1024 } else { 256 },
         repair_wait: Some(Duration::from_secs(4)),
         node_settings: "scrub_pause = '10s'",
         ..*base
@@ -70,6 +79,7 @@ pub(crate) fn round_on(base: &Plan, seed: u64, faults: u64) -> Result<Tally> {
         // Dealt like cards, so that a round meets every kind before it meets one again.
         let (mut deck, mut unsettled) = (Vec::new(), Vec::new());
         rig.load.set_rate(CRUISE);
+        let taker = takes_snapshots.then(|| rig.load.take_snapshots());
         while rig.tally.get("faults") < faults {
             if deck.is_empty() {
                 deck = [OUTAGES, LOSSES, NEW_OWNERS, OTHERS].concat();
@@ -80,6 +90,10 @@ pub(crate) fn round_on(base: &Plan, seed: u64, faults: u64) -> Result<Tally> {
             let second = partners(first).choose(&mut rng).copied().filter(|_| rng.random());
             let episode: Vec<_> = [first].into_iter().chain(second).collect();
             endure(rig, &episode, &mut unsettled, &mut rng).with_context(|| format!("with {episode:?}"))?;
+        }
+        if let Some(taker) = taker {
+            rig.tally.absorb(&taker.finish()?);
+            anyhow::ensure!(rig.tally.get("snapshots made") > 0, "C21: no snapshot was ever made");
         }
         Ok(())
     })

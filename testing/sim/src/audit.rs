@@ -7,7 +7,7 @@ use std::time::Duration;
 use parvol_client::Request;
 use parvol_types::control::ReplicaReport;
 use parvol_types::limits::{MIB, REPLICAS};
-use parvol_types::{ChunkId, NodeId, Range};
+use parvol_types::{ChunkId, NodeId};
 use parvol_wire::{RequestBody, ResponseBody};
 use rand::Rng as _;
 
@@ -140,6 +140,7 @@ impl Simulation {
             self.free_space()?;
         }
         self.compare_replicas()?;
+        self.audit_snapshots()?;
         self.expect_owners_to_vouch();
         // No audit finds all damage.
         self.victim.take_if(|victim| !self.machines[victim.0 as usize - 1].is_damaged);
@@ -221,18 +222,26 @@ impl Simulation {
             let mut probe = Probe::new(self, volume);
             for (&chunk, group) in groups.iter().filter(|(chunk, _)| chunk.volume == volume) {
                 for range in self.plan.workload.ends_of_a_chunk() {
-                    let mut digests = Vec::new();
-                    for report in group {
-                        digests.push((
-                            report.replica,
-                            self.digest(&mut probe, report.replica.node, chunk, range)?,
-                        ));
-                    }
-                    if digests.iter().any(|(_, digest)| *digest != digests[0].1) {
-                        return Err(Violation::Diverged(format!("chunk {chunk}, {range:?}: {digests:?}")));
-                    }
+                    self.compare_digests(&mut probe, chunk, group, &RequestBody::Digest { range })?;
                 }
             }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn compare_digests(
+        &mut self,
+        probe: &mut Probe,
+        chunk: ChunkId,
+        group: &[ReplicaReport],
+        ask: &RequestBody,
+    ) -> Result<(), Violation> {
+        let mut digests = Vec::new();
+        for report in group {
+            digests.push((report.replica, self.digest(probe, report.replica.node, chunk, ask)?));
+        }
+        if digests.iter().any(|(_, digest)| *digest != digests[0].1) {
+            return Err(Violation::Diverged(format!("chunk {chunk}, {ask:?}: {digests:?}")));
         }
         Ok(())
     }
@@ -243,18 +252,18 @@ impl Simulation {
         probe: &mut Probe,
         node: NodeId,
         chunk: ChunkId,
-        range: Range,
+        ask: &RequestBody,
     ) -> Result<u128, Violation> {
         let start = self.now();
         while self.now() - start < TIMEOUT {
             if let Some(Ok(ResponseBody::Digest { digest, .. })) =
-                probe.ask(self, node, chunk, RequestBody::Digest { range })?
+                probe.ask(self, node, chunk, ask.clone())?
             {
                 return Ok(digest);
             }
             self.run_for(LOOK_EVERY)?;
         }
-        let state = format!("node {node}, chunk {chunk}, {range:?}\n{}", self.describe());
+        let state = format!("node {node}, chunk {chunk}, {ask:?}\n{}", self.describe());
         Err(Violation::Stuck { awaited: "a replica to be repaired", state })
     }
 

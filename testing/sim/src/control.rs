@@ -35,6 +35,7 @@ impl Backup {
 pub(crate) struct Control {
     policy: Policy,
     mistake: Option<MetadataMistake>,
+    takes_snapshots: bool,
     stored: Backup,
     /// Absent while the manager is down.
     pub cluster: Option<Cluster>,
@@ -59,6 +60,7 @@ impl Control {
         let mut control = Self {
             policy: plan.policy,
             mistake: plan.metadata_mistake,
+            takes_snapshots: plan.takes_snapshots,
             stored: Backup { cluster: CLUSTER, commits: Vec::new() },
             cluster: Some(cluster),
             hidden: BTreeSet::new(),
@@ -231,6 +233,11 @@ impl Control {
 
     fn answer_owner(&mut self, now: Time, volume: VolumeId, query: &OwnerQuery) -> Option<OwnerReply> {
         self.decide(|cluster| Ok(cluster.raise_floors(volume, query)))?;
+        if self.takes_snapshots {
+            let report = parvol_api::GatewayReport { epoch: query.epoch, ..Default::default() };
+            self.decide(|cluster| Ok(cluster.finish_snapshot(volume, query)))?
+                .hear_gateway(now, volume, &report);
+        }
         let cluster = self.cluster.as_mut()?;
         let reply = cluster.answer_owner(now, volume, query).ok()?;
         Some(match self.mistake {

@@ -54,6 +54,8 @@ pub(crate) struct Gateway {
     workload: Workload,
     /// Whether the manager tells it of later owners. If not, only nodes do.
     hears_of_owners: bool,
+    /// What it takes a snapshot for in its next step.
+    wanted_snapshot: Option<parvol_types::SnapshotId>,
     /// The outcome of a query of the manager, on its way.
     late_reply: Option<Option<OwnerReply>>,
     in_flight: BTreeMap<RequestId, InFlight>,
@@ -114,6 +116,7 @@ impl Gateway {
             rng: Rng::from_rng(rng),
             workload: plan.workload,
             hears_of_owners: rng.random_ratio(1, 4),
+            wanted_snapshot: None,
             late_reply: None,
             in_flight: BTreeMap::new(),
             stalled: 0,
@@ -121,7 +124,11 @@ impl Gateway {
     }
 
     pub fn follow(&mut self, attachment: Attachment) {
-        let Attachment { epoch, layout, .. } = attachment;
+        let Attachment { epoch, layout, snapshot, .. } = attachment;
+        if snapshot.is_some() && epoch == self.epoch {
+            self.wanted_snapshot = snapshot;
+            self.process.wake();
+        }
         if layout != *self.volume.layout() {
             self.volume.call(|volume, _| volume.set_layout(layout)).expect("a volume only grows");
             self.process.wake();
@@ -339,6 +346,10 @@ impl Gateway {
                 Ok(id) => drop(self.in_flight.insert(id, in_flight)),
                 Err(failure) => self.record(history, turn, &Err(failure))?,
             }
+        }
+        if let Some(snapshot) = self.wanted_snapshot.take() {
+            history.cut(self.epoch, snapshot, self.is_restored);
+            self.volume.call(move |volume, _| volume.take_snapshot(snapshot));
         }
         self.volume.call(move |volume, net| volume.step(clock, net));
         match self.volume.state() {

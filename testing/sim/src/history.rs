@@ -6,12 +6,12 @@
 //! those outcomes, and no outcome may be settled both ways. A stale read, a lost or torn write, a
 //! swapped overlap and a revived write all come down to that.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use parvol_client::{Failure, Reply, Request};
 use parvol_types::limits::SECTOR_BYTES;
-use parvol_types::{Epoch, Range, VolumeId};
+use parvol_types::{Epoch, Range, SnapshotId, VolumeId};
 
 use crate::sectors::{self, Content};
 use crate::{Violation, WriteId};
@@ -109,12 +109,21 @@ pub struct History {
     changes: Vec<Change>,
     issued: u64,
     owner: Epoch,
+    /// The turn of each snapshot. There is none if a restored gateway took it, whose forgotten writes may be on either side.
+    cuts: BTreeMap<SnapshotId, Option<Turn>>,
 }
 
 impl History {
     /// The history of a new volume.
     pub fn new(volume: VolumeId, chunk_bytes: u64) -> Self {
-        Self { volume, chunk_bytes, changes: Vec::new(), issued: 0, owner: Epoch::new(0) }
+        Self {
+            volume,
+            chunk_bytes,
+            changes: Vec::new(),
+            issued: 0,
+            owner: Epoch::new(0),
+            cuts: BTreeMap::new(),
+        }
     }
 
     /// A takeover has returned.
@@ -152,6 +161,24 @@ impl History {
             Request::Read(_) | Request::Extents(_) | Request::Changes { .. } => {}
         }
         turn
+    }
+
+    /// An owner takes a snapshot, unless it has already.
+    pub(crate) fn cut(&mut self, epoch: Epoch, snapshot: SnapshotId, is_restored: bool) {
+        let turn = self.issue(epoch, &Request::Read(Range::default()));
+        self.cuts.entry(snapshot).or_insert(Some(turn)).take_if(|_| is_restored);
+    }
+
+    /// A read of a snapshot has its answer.
+    pub(crate) fn answer_in_snapshot(
+        &mut self,
+        snapshot: SnapshotId,
+        range: Range,
+        answer: &Result<Reply, Failure>,
+    ) -> Result<(), Violation> {
+        let cut = *self.cuts.get(&snapshot).expect("an owner has taken it");
+        crate::recorder::count("reads of snapshots checked", cut.is_some().into());
+        cut.map_or(Ok(()), |cut| self.answer(Turn { range, ..cut }, answer))
     }
 
     /// A request has its answer.

@@ -37,6 +37,7 @@ mod trust;
 mod unnoticed_restore;
 mod verification;
 mod violation;
+mod volume_snapshots;
 mod workload;
 
 pub use capacity::Capacity;

@@ -33,6 +33,9 @@ enum Command {
         /// Play only the seeds that begin with a partial failure.
         #[arg(long, conflicts_with = "short_of_space")]
         partial_failures: bool,
+        /// Play seeds that take snapshots of volumes.
+        #[arg(long)]
+        snapshots: bool,
         /// Play only the seeds that begin with a rollback.
         #[arg(long, conflicts_with_all = ["short_of_space", "partial_failures"])]
         rollbacks: bool,
@@ -56,6 +59,7 @@ enum Command {
 fn main() -> ExitCode {
     let passed = match Command::parse() {
         Command::Soak {
+            snapshots,
             seeds,
             from,
             threads,
@@ -70,6 +74,7 @@ fn main() -> ExitCode {
                     && (!partial_failures || plan.partial_failure.is_some())
                     && (!rollbacks || plan.rollback.is_some() || plan.has_unnoticed_restore)
             };
+            let from = from + if snapshots { Plan::FIRST_WITH_SNAPSHOTS } else { 0 };
             soak(from..from + seeds, or_all_cores(threads), most_failures, is_wanted)
         }
         Command::Replay { seed } => {

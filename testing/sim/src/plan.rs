@@ -63,6 +63,8 @@ pub struct Plan {
     pub fault_gap: Duration,
     /// Whether each storm is followed by old or lost metadata, and its recovery.
     pub sets_metadata_back: bool,
+    /// Whether snapshots of volumes are taken, read and deleted among the faults.
+    pub takes_snapshots: bool,
     /// Planted by a test.
     pub metadata_mistake: Option<MetadataMistake>,
     /// Planted by a test, in every gateway.
@@ -73,6 +75,10 @@ pub struct Plan {
 }
 
 impl Plan {
+    /// This seed and all later ones take snapshots of volumes. None of them is short of space, since the simulator's
+    /// account of who may stall does not know what snapshots hold.
+    pub const FIRST_WITH_SNAPSHOTS: u64 = 1_000_000_000_000;
+
     /// What a seed draws.
     pub fn draw(seed: u64) -> Self {
         let rng = &mut Rng::seed_from_u64(seed);
@@ -120,13 +126,14 @@ impl Plan {
             faults_per_round: one_of(rng, [12, 40, 100]) / rounds,
             fault_gap: Duration::from_millis(one_of(rng, [10, 100, 400, 1500])),
             sets_metadata_back: seed % 4 == 3,
+            takes_snapshots: seed >= Self::FIRST_WITH_SNAPSHOTS,
             metadata_mistake: None,
             #[cfg(feature = "planted-faults")]
             owner_mistake: None,
             witnessed_settings: None,
         };
         match rng.random_range(0..3) {
-            0 => plan.short_of_space(rng),
+            0 if !plan.takes_snapshots => plan.short_of_space(rng),
             1 if rng.random() => plan.with_partial_failure(one_of(rng, PartialFailure::ALL)),
             2 if rng.random() => Self { rollback: Some(one_of(rng, Rollback::ALL)), ..plan },
             _ if rng.random() => Self { fails_over: true, ..plan },
@@ -222,6 +229,7 @@ impl Plan {
             faults_per_round: 0,
             fault_gap: Duration::ZERO,
             sets_metadata_back: false,
+            takes_snapshots: false,
             metadata_mistake: None,
             #[cfg(feature = "planted-faults")]
             owner_mistake: None,

@@ -29,6 +29,7 @@ pub struct Simulation {
     pub(crate) histories: BTreeMap<VolumeId, History>,
     pub(crate) control: Control,
     pub(crate) verification: Option<Verification>,
+    pub(crate) snapshots: crate::volume_snapshots::Snapshots,
     /// The node that a lasting fault keeps from taking part, while answers are demanded of the others.
     pub(crate) broken: Option<NodeId>,
     pub(crate) is_broken_for_good: bool,
@@ -52,6 +53,7 @@ impl Simulation {
             histories: BTreeMap::new(),
             control: Control::new(&plan),
             verification: None,
+            snapshots: Default::default(),
             broken: None,
             is_broken_for_good: false,
             victim: None,
@@ -100,6 +102,7 @@ impl Simulation {
             let nodes = self.machines.iter_mut().filter_map(Machine::next_step);
             let steps = nodes.chain(self.gateways.iter_mut().filter_map(Gateway::next_step));
             let steps = steps.chain(self.verification.as_mut().and_then(Verification::next_step));
+            let steps = steps.chain(self.snapshots.next_step());
             self.world.wait(Some(steps.fold(end.min(self.next_control), Time::min)));
         }
     }
@@ -111,6 +114,7 @@ impl Simulation {
                 now + self.rng.random_range(Duration::from_millis(1)..=self.plan.control_pause);
             self.gateways.retain(|gateway| !(gateway.is_fenced() && gateway.is_idle()));
             self.replace_a_restored_gateway();
+            self.follow_snapshots(now);
         }
         for machine in &mut self.machines {
             if machine.next_step().is_some_and(|due| due <= now) {
@@ -127,6 +131,7 @@ impl Simulation {
                 gateway.step(now, self.histories.get_mut(&gateway.id).expect("a volume has a history"))?;
             }
         }
+        self.snapshots.step_readers(now, &mut self.histories)?;
         self.verification.as_mut().map_or(Ok(()), |verification| verification.step_if_due(now))
     }
 

@@ -111,6 +111,9 @@ impl Simulation {
             if self.rng.random_bool(self.plan.hold_up_chance) {
                 self.inflict(Fault::HoldUp, node);
             }
+            if self.plan.takes_snapshots {
+                self.use_snapshots_in_traffic(storm)?;
+            }
             // A fault in a quiet cluster finds little, and steady traffic would take too long.
             let requests = one_of(&mut self.rng, [8, 60, 60, 200]) / self.histories.len() as u64;
             self.burst(requests);
@@ -143,6 +146,16 @@ impl Simulation {
                 let gap = self.rng.random_range(Duration::ZERO..=self.plan.fault_gap);
                 self.run_with_cures(storm, gap)?;
             }
+        }
+        Ok(())
+    }
+
+    /// The owner hears of a snapshot with its next layout, so there must be requests for as long as that takes.
+    fn use_snapshots_in_traffic(&mut self, storm: &mut Storm) -> Result<(), Violation> {
+        self.use_snapshots();
+        for _ in 0..self.rng.random_range(0..6) {
+            self.burst(20 / self.histories.len() as u64);
+            self.run_with_cures(storm, self.plan.control_pause / 2)?;
         }
         Ok(())
     }

@@ -26,6 +26,8 @@ pub enum Violation {
     Lost { chunk: ChunkId, slot: Index },
     #[error("C5: the replicas differ: {0}")]
     Diverged(String),
+    #[error("C21: snapshot {0} cannot be read: {1}")]
+    SnapshotLost(parvol_types::SnapshotId, String),
     #[error("node {0} does not start: {1}")]
     Unstartable(NodeId, String),
     #[error("{0} keeps asking for a step, and no time passes")]

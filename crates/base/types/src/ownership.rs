@@ -45,7 +45,7 @@ pub struct OwnerQuery {
     pub snapshot: Option<(SnapshotId, Result<u64, SnapshotFailure>)>,
 }
 
-/// Why an owner has given a snapshot up. Each names a chunk.
+/// Why a snapshot was given up. A number names a chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SnapshotFailure {
     /// It kept refusing a write that the snapshot had to wait for, as it does when its nodes are full.
@@ -54,6 +54,21 @@ pub enum SnapshotFailure {
     Unanswered(u32),
     /// It would not make the snapshot.
     Refused(u32),
+    /// The owner that was to take it has died, detached or been replaced.
+    OwnerLost,
+}
+
+impl std::fmt::Display for SnapshotFailure {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::WriteStalled(chunk) => {
+                write!(f, "a write to chunk {chunk} is stalled, most likely for lack of space")
+            }
+            Self::Unanswered(chunk) => write!(f, "chunk {chunk} did not answer"),
+            Self::Refused(chunk) => write!(f, "chunk {chunk} refused it"),
+            Self::OwnerLost => write!(f, "the volume's owner stopped or was replaced meanwhile"),
+        }
+    }
 }
 
 /// From the manager to an owner.

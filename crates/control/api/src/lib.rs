@@ -14,6 +14,7 @@ mod preconditions;
 mod rejection;
 pub mod remote;
 pub mod reporter;
+mod snapshots;
 mod stop_check;
 
 use std::net::SocketAddr;
@@ -36,6 +37,9 @@ pub use self::health::{GatewayState, Health, Obstacle};
 pub use self::overview::{Event, GatewayReport, NodeRow, Overview, Rate, Repair, Sample, Tone, VolumeRow};
 pub use self::preconditions::{NodeSeen, VolumeIdentity, VolumeSeen};
 pub use self::rejection::Rejection;
+pub use self::snapshots::{
+    CreateSnapshot, SnapshotSeen, SnapshotState, SnapshotView, check_snapshot_name, split_snapshot_name,
+};
 pub use self::stop_check::StopCheck;
 
 /// How often a node reports when nothing changes.
@@ -259,6 +263,9 @@ pub struct Attachment {
     pub limits: IoLimits,
     /// The smallest reserve of the volume's nodes: how much more it can be sent once they are full.
     pub reserve_bytes: u64,
+    /// The snapshot that the owner of this epoch is to take.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub snapshot: Option<parvol_types::SnapshotId>,
     /// What nodes ask for under TLS. Only the owner is sent it, when it attaches.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
@@ -325,6 +332,8 @@ pub struct Status {
     pub nodes: NodeCounts,
     /// How many volumes it has.
     pub volumes: usize,
+    /// How many snapshots they have.
+    pub snapshots: usize,
     /// The capacity of the nodes that are up.
     pub capacity_bytes: u64,
     /// How much of that is in use.
@@ -454,6 +463,10 @@ pub struct VolumeSummary {
     pub chunk_size: u64,
     /// About how much space one copy of its data takes. The nodes hold three.
     pub used_bytes: u64,
+    /// How many snapshots it has.
+    pub snapshots: usize,
+    /// The part of `used_bytes` that was written before the last of them.
+    pub snapshot_bytes: u64,
     /// Its limits.
     pub limits: IoLimits,
     /// Changes whenever they are set. See [`SetLimits`].

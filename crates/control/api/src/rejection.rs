@@ -3,8 +3,10 @@
 use parvol_types::NodeId;
 use parvol_types::limits::{
     CAPACITY_PER_REPLICA_BYTES, GIB, KIB, MAX_CHUNK_BYTES, MAX_NAME_BYTES, MAX_REVOCATIONS,
-    MAX_VOLUME_CHUNKS, MIB, MIN_BANDWIDTH_LIMIT, MIN_CHUNK_BYTES, NODE_REPLICAS,
+    MAX_SNAPSHOT_NAME_BYTES, MAX_SNAPSHOTS, MAX_VOLUME_CHUNKS, MIB, MIN_BANDWIDTH_LIMIT, MIN_CHUNK_BYTES,
+    NODE_REPLICAS,
 };
+use parvol_types::ownership::SnapshotFailure;
 
 /// A request that cannot be granted. Repeating it unchanged will not help, unless it is answered with 425.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -121,6 +123,38 @@ pub enum Rejection {
         "{MAX_REVOCATIONS} credentials are revoked and have not expired, which is the most; replace the authority"
     )]
     TooManyRevocations,
+    #[error("there is no snapshot named {0}; `parvol snapshot list` shows those that exist")]
+    NoSuchSnapshot(String),
+    #[error("a snapshot named {0} exists; choose another name, or delete it first")]
+    SnapshotNameTaken(String),
+    #[error(
+        "a snapshot's name is 1 to {MAX_SNAPSHOT_NAME_BYTES} letters, digits, dots, dashes and underscores, and starts \
+         with a letter or a digit"
+    )]
+    BadSnapshotName,
+    #[error("{0} has {MAX_SNAPSHOTS} snapshots, which is the most that a volume can have; delete one first")]
+    TooManySnapshots(String),
+    #[error(
+        "too many snapshots of {0} are still being deleted; try again when `parvol snapshot list` shows fewer"
+    )]
+    SnapshotsBeingDeleted(String),
+    #[error(
+        "the nodes of chunk {0} are full, and beside a snapshot every overwrite would need new space; delete data or \
+         snapshots, or add nodes"
+    )]
+    NoRoomForSnapshot(u32),
+    #[error(
+        "only its owner can take a snapshot of {volume}, and {owner} does not answer; if it is dead, run `parvol volume detach {volume}`"
+    )]
+    SnapshotOwnerSilent { volume: String, owner: String },
+    #[error("{0} is still being taken; try again shortly, and see `parvol status` if that lasts")]
+    SnapshotUnderWay(String),
+    #[error("the snapshot was not taken, because {0}; check `parvol status`, and try again")]
+    SnapshotFailed(SnapshotFailure),
+    #[error("the snapshot was deleted while it was being taken")]
+    SnapshotWithdrawn,
+    #[error("{0} has snapshots, which would be lost with it; delete them first, or add --force")]
+    HasSnapshots(String),
     #[error("there is no node {0}; `parvol node list` shows those that exist")]
     NoSuchNode(NodeId),
     #[error("node {0} is not reporting; start it and try again")]

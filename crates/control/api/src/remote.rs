@@ -17,11 +17,11 @@ use serde::de::DeserializeOwned;
 use ureq::http::{HeaderMap, Method, Request, Response, StatusCode, header};
 
 use crate::{
-    AdminState, Attach, Attachment, AuditEvent, AuditQuery, BeginFill, CUT_OFF, Create, CredentialView,
-    Edition, Failure, FillProgress, GatewayReport, Heartbeat, HeartbeatReply, LONG_POLL, Location, NodeView,
-    Overview, Owner, Rejection, Release, Reserve, Resize, Revoke, Revoked, SetLimits, Status, StopCheck,
-    VERSION, VERSION_HEADER, VolumeIdentity, VolumeSummary, VolumeView, WatchCursor, check_name, checksum,
-    https, names, other_version,
+    AdminState, Attach, Attachment, AuditEvent, AuditQuery, BeginFill, CUT_OFF, Create, CreateSnapshot,
+    CredentialView, Edition, Failure, FillProgress, GatewayReport, Heartbeat, HeartbeatReply, LONG_POLL,
+    Location, NodeView, Overview, Owner, Rejection, Release, Reserve, Resize, Revoke, Revoked, SetLimits,
+    SnapshotView, Status, StopCheck, VERSION, VERSION_HEADER, VolumeIdentity, VolumeSummary, VolumeView,
+    WatchCursor, check_name, check_snapshot_name, checksum, https, names, other_version,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -241,6 +241,39 @@ impl Managers {
     pub fn detach(&self, name: &str, seen: VolumeIdentity, force: bool) -> Result<VolumeView, CallError> {
         let VolumeIdentity { id, epoch } = seen;
         self.post(&format!("{}/detach?id={id}&epoch={epoch}&force={force}&wait=1", volume_path(name)?), &())
+    }
+
+    /// The snapshots of one volume or of all, oldest first.
+    pub fn snapshots(&self, volume: Option<&str>) -> Result<Vec<SnapshotView>, CallError> {
+        let under = volume.map(volume_path).transpose()?;
+        self.get(&under.map_or("snapshots".into(), |under| format!("{under}/snapshots")))
+    }
+
+    /// One snapshot that can be read.
+    pub fn snapshot(&self, volume: &str, name: &str) -> Result<SnapshotView, CallError> {
+        self.get(&snapshot_path(volume, name)?)
+    }
+
+    /// Takes a snapshot of the volume with this id. Repeat it while it is too early.
+    pub fn create_snapshot(
+        &self,
+        volume: &str,
+        id: VolumeId,
+        request: &CreateSnapshot,
+    ) -> Result<SnapshotView, CallError> {
+        self.post(&format!("{}/snapshots?id={id}&wait=1", volume_path(volume)?), request)
+    }
+
+    /// Deletes a snapshot.
+    pub fn delete_snapshot(&self, snapshot: &SnapshotView) -> Result<(), CallError> {
+        let SnapshotView { volume, volume_id, name, id, .. } = snapshot;
+        let path = format!("{}?id={volume_id}&snapshot_id={id}", snapshot_path(volume, name)?);
+        from_json(&self.call(&Method::DELETE, &path, None)?)
+    }
+
+    /// What lets the caller's credential read a volume's snapshots under TLS.
+    pub fn read_grant(&self, volume: VolumeId) -> Result<Option<Grant>, CallError> {
+        self.post(&format!("layouts/{volume}/read-grant"), &())
     }
 
     /// A new grant for the caller's credential, if `owner` still owns the volume. It takes no epoch.
@@ -490,6 +523,11 @@ fn is_this_version(headers: &HeaderMap) -> bool {
 fn volume_path(name: &str) -> Result<String, CallError> {
     check_name(name).map_err(|rejection| CallError::Rejected(rejection.to_string()))?;
     Ok(format!("volumes/{name}"))
+}
+
+fn snapshot_path(volume: &str, name: &str) -> Result<String, CallError> {
+    check_snapshot_name(name).map_err(|rejection| CallError::Rejected(rejection.to_string()))?;
+    Ok(format!("{}/snapshots/{name}", volume_path(volume)?))
 }
 
 fn reason(response: &Response<Vec<u8>>) -> String {

@@ -177,6 +177,8 @@ const VOLUME: &[Metric<VolumeSummary>] = &[
     ("cluster_volume_used_bytes", "About how much space one copy of its data takes", Gauge(|v| v.used_bytes as f64)),
     ("cluster_volume_filled_ratio", "How much of it is in place, while a command has yet to finish filling it",
         Gauge(|v| v.fill.as_ref().map_or(f64::NAN, |fill| fill.filled_bytes as f64 / v.size as f64))),
+    ("cluster_volume_snapshots", "How many snapshots it has", Gauge(|v| v.snapshots as f64)),
+    ("cluster_volume_snapshot_bytes", "How much of its space was written before the last one", Gauge(|v| v.snapshot_bytes as f64)),
     ("cluster_volume_owner_silent", "Whether it has an owner that does not report",
         Gauge(|v| (v.gateway == Some(GatewayState::Silent)).into())),
 ];

@@ -155,14 +155,19 @@ impl<F: FrontEnd> EventLoop<F> {
         match message {
             Message::Layout(attachment) => {
                 volume.set_owner(attachment.epoch);
-                if self.stop_by.is_none() {
+                if self.stop_by.is_none() && !volume.is_read_only() {
                     volume.set_limits(attachment.limits);
                 }
                 let size_before = volume.layout().size_bytes;
                 if let Err(error) = volume.set_layout(attachment.layout) {
                     warn!("ignoring a layout from the manager: {error}");
-                } else if self.was_ready && volume.layout().size_bytes > size_before {
+                    return Ok(());
+                }
+                if self.was_ready && volume.layout().size_bytes > size_before {
                     tell(Event::Grown(volume.layout().size_bytes));
+                }
+                if let Some(snapshot) = attachment.snapshot.filter(|_| attachment.epoch == self.epoch) {
+                    volume.take_snapshot(snapshot);
                 }
             }
             Message::Renewed(credential, grant) => {

@@ -4,11 +4,11 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
 use parvol_api::remote::Managers;
-use parvol_api::{Attachment, GatewayReport, Owner, OwnerProcess};
+use parvol_api::{Attachment, GatewayReport, Owner, OwnerProcess, split_snapshot_name};
 use parvol_client::{Options, Volume};
 use parvol_io::mailbox::{self, Mailbox};
 use parvol_io::{Reactor, SharedMemory};
-use parvol_tls::{Callers, TlsTransport};
+use parvol_tls::{Callers, Grant, TlsTransport};
 use parvol_types::access::VolumeKey;
 use parvol_types::ownership::OwnerQuery;
 use parvol_workers::{Policy, ThreadedTransport};
@@ -17,12 +17,12 @@ use tracing::warn;
 use crate::event_loop::{EventLoop, Message};
 use crate::layout_watcher::LayoutWatcher;
 use crate::ownership::{self, TAKEOVER_TIMEOUT, Taken};
-use crate::{AttachmentId, DataPath, Error, FrontEnd, Loss, manager_session, reporter, wait_log};
+use crate::{AttachmentId, DataPath, Error, FrontEnd, Loss, manager_session, reporter, snapshot, wait_log};
 
 /// Which volume to attach, and how.
 #[derive(Clone, Debug, Default)]
 pub struct Config {
-    /// The volume's name.
+    /// The volume's name. With `VOLUME@SNAPSHOT` the gateway serves that snapshot, read-only, and owns nothing.
     pub name: String,
     /// How the managers describe this owner to whoever else wants the volume.
     pub owner: String,
@@ -113,9 +113,12 @@ impl Gateway {
 
     /// Attaches the volume and serves it until it is [stopped](Handle::stop) or lost. `tell` must not block.
     pub fn serve(self, front_end: impl FrontEnd, tell: &dyn Fn(Event)) -> Result<(), Error> {
-        let Self { managers, config, reactor, mailbox, messages, command_record } = self;
         // Without a credential, TLS would be off and every client would be admitted.
-        assert!(!front_end.requires_tls() || managers.credential().is_some(), "TLS needs a credential");
+        assert!(!front_end.requires_tls() || self.managers.credential().is_some(), "TLS needs a credential");
+        if let Some(names) = split_snapshot_name(&self.config.name.clone()) {
+            return self.serve_snapshot(names, front_end, tell);
+        }
+        let Self { managers, config, reactor, mailbox, messages, command_record } = self;
         if config.force {
             front_end.check().map_err(Error::FrontEnd)?;
         }
@@ -129,12 +132,15 @@ impl Gateway {
         else {
             return Ok(());
         };
-        tell(Event::Attached(AttachmentId { cluster: layout.cluster, volume: layout.volume, epoch }));
+        tell(Event::Attached(AttachmentId {
+            cluster: layout.cluster,
+            volume: layout.volume,
+            epoch,
+            snapshot: None,
+        }));
         let key = VolumeKey { cluster: layout.cluster, volume: layout.volume };
-        let callers = if front_end.requires_tls() { Callers::UsersOf(key) } else { Callers::Anyone };
         managers.credential().inspect(|credential| credential.revocations().extend(&revoked));
-        let tls = TlsTransport::new(managers.credential().cloned(), grant, callers);
-        let transport = ThreadedTransport::new(tls, Policy::for_this_machine());
+        let transport = transport(&managers, key, grant, &front_end);
         // An earlier owner may go on working until every chunk is fenced, so the volume must not be left with none.
         let mut may_release = !is_takeover;
         let served = start_threads(&managers, config.name.clone(), key, owner, mailbox).and_then(|queries| {
@@ -161,6 +167,48 @@ impl Gateway {
         }
         served
     }
+
+    fn serve_snapshot(
+        self,
+        names: (&str, &str),
+        front_end: impl FrontEnd,
+        tell: &dyn Fn(Event),
+    ) -> Result<(), Error> {
+        let Self { managers, config, reactor, mailbox, messages, .. } = self;
+        let is_stopped = || messages.try_iter().any(|message| matches!(message, Message::Stop));
+        let Some((found, attachment)) = snapshot::find(&managers, &config, names, is_stopped)? else {
+            return Ok(());
+        };
+        let id = snapshot::id_of(&found, &attachment);
+        tell(Event::Attached(id));
+        let Attachment { layout, grant, reserve_bytes, revoked, .. } = attachment;
+        let key = VolumeKey { cluster: id.cluster, volume: id.volume };
+        managers.credential().inspect(|credential| credential.revocations().extend(&revoked));
+        let transport = transport(&managers, key, grant, &front_end);
+        let watcher = LayoutWatcher {
+            managers: managers.with_retry_for(Duration::ZERO),
+            volume: key,
+            owner: None,
+            mailbox,
+        };
+        mailbox::spawn("layout", move || watcher.run()).map_err(Error::Start)?;
+        let volume =
+            Volume::open_snapshot(layout, found.id, found.size, Options { io_timeout: config.io_timeout })?;
+        let (no_queries, _) = mpsc::channel();
+        EventLoop::new(&config, id.epoch, reserve_bytes, reactor, transport, DataPath { volume, front_end })
+            .run(&messages, no_queries, tell)
+    }
+}
+
+fn transport(
+    managers: &Managers,
+    key: VolumeKey,
+    grant: Option<Grant>,
+    front_end: &impl FrontEnd,
+) -> ThreadedTransport {
+    let callers = if front_end.requires_tls() { Callers::UsersOf(key) } else { Callers::Anyone };
+    let tls = TlsTransport::new(managers.credential().cloned(), grant, callers);
+    ThreadedTransport::new(tls, Policy::for_this_machine())
 }
 
 /// Starts the threads that talk to the managers. Each ends when it finds that the event loop has gone.
@@ -173,7 +221,8 @@ fn start_threads(
     mailbox: Mailbox<Message>,
 ) -> Result<Sender<OwnerQuery>, Error> {
     let managers = managers.with_retry_for(Duration::ZERO);
-    let watcher = LayoutWatcher { managers: managers.clone(), volume, owner, mailbox: mailbox.clone() };
+    let watcher =
+        LayoutWatcher { managers: managers.clone(), volume, owner: Some(owner), mailbox: mailbox.clone() };
     mailbox::spawn("layout", move || watcher.run()).map_err(Error::Start)?;
     let (queries, to_carry) = mpsc::channel();
     let (callee, replies) = (managers.clone(), mailbox.clone());

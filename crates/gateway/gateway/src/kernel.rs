@@ -1,6 +1,7 @@
 //! Serves this machine's kernel through a connection that outlives the gateway (C23). FUSE and the NBD driver differ
 //! only in their [`Session`].
 
+mod overlay;
 mod scratch;
 mod server;
 
@@ -12,6 +13,7 @@ use parvol_client::{Reply, Request};
 use rustix::fs::MemfdFlags;
 use rustix::io::Errno;
 
+pub use self::overlay::Overlay;
 pub use self::scratch::serve_scratch_disk;
 pub use self::server::Server;
 

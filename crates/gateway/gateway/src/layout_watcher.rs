@@ -16,7 +16,8 @@ const RETRY: Duration = Duration::from_millis(250);
 pub(crate) struct LayoutWatcher {
     pub managers: Managers,
     pub volume: VolumeKey,
-    pub owner: Owner,
+    /// `None` for a reader.
+    pub owner: Option<Owner>,
     pub mailbox: Mailbox<Message>,
 }
 
@@ -68,7 +69,11 @@ impl LayoutWatcher {
         let managers =
             renewed.map_or_else(|| self.managers.clone(), |new| self.managers.with_credential(Some(new)));
         let Some(credential) = managers.credential() else { return true };
-        let Ok(Some(grant)) = managers.renew_grant(self.volume.volume, &self.owner) else { return false };
+        let grant = match &self.owner {
+            Some(owner) => managers.renew_grant(self.volume.volume, owner),
+            None => managers.read_grant(self.volume.volume),
+        };
+        let Ok(Some(grant)) = grant else { return false };
         self.mailbox.send(Message::Renewed(credential.clone(), Box::new(grant)));
         credential.adopt();
         self.managers = managers;

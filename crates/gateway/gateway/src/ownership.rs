@@ -8,7 +8,7 @@ use parvol_api::remote::{CallError, Managers};
 use parvol_api::{Attach, Attachment, Owner, VolumeIdentity, WatchCursor};
 use parvol_io::now;
 use parvol_tls::Credential;
-use parvol_types::{ClusterId, Epoch, VolumeId};
+use parvol_types::{ClusterId, Epoch, SnapshotId, VolumeId};
 use serde::{Deserialize, Serialize};
 use tracing::{info, warn};
 
@@ -24,6 +24,9 @@ pub struct AttachmentId {
     pub volume: VolumeId,
     /// No other attachment of the volume ever has this epoch.
     pub epoch: Epoch,
+    /// The snapshot that it reads. It then has no epoch.
+    #[serde(default)]
+    pub snapshot: Option<SnapshotId>,
 }
 
 /// How long a takeover waits for a manager. One that was forgotten must not fence an owner that came long after it.

@@ -6,6 +6,7 @@ mod detach;
 mod events;
 mod guards;
 mod nodes;
+mod snapshots;
 mod status;
 mod top;
 mod verify;
@@ -21,6 +22,7 @@ use parvol_manager::server::DashboardProxy;
 use serde_json::json;
 
 pub use self::guards::{Unhealthy, check_health};
+pub use self::snapshots::SnapshotCommand;
 use crate::cli::Global;
 use crate::config::{self, ClientConfig};
 use crate::output::report;

@@ -95,7 +95,11 @@ fn describe(status: &Status) -> String {
     let mut lines = vec![
         format!("health     {}", word(status.health)),
         format!("nodes      {} up, {} down{}", nodes.up, nodes.down, unknown(nodes.unknown)),
-        format!("volumes    {}", status.volumes),
+        match status.snapshots {
+            0 => format!("volumes    {}", status.volumes),
+            1 => format!("volumes    {}, with 1 snapshot", status.volumes),
+            snapshots => format!("volumes    {}, with {snapshots} snapshots", status.volumes),
+        },
         format!(
             "chunks     {}, of which {} degraded, {} leaderless{}",
             chunks.total,

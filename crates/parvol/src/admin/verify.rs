@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use parvol_api::WatchCursor;
-use parvol_api::remote::Managers;
+use parvol_api::remote::{CallError, Managers};
+use parvol_api::{SnapshotState, SnapshotView, WatchCursor};
 use parvol_client::{Finding, Verifier};
 use parvol_io::mailbox::{self, Mailbox};
 use parvol_io::{Reactor, now};
@@ -31,14 +31,40 @@ impl Admin {
             credential.is_none_or(|credential| credential.role() == Some(Role::Admin)),
             "nodes let only an admin compare replicas; use an admin's credential"
         );
-        let differs = |finding: &Finding| matches!(finding, Finding::Difference { .. });
-        let verifier = compare(&self.managers, name)?;
-        let (findings, equal_bytes) = (verifier.findings(), verifier.progress().equal_bytes);
-        let details: Vec<_> = findings.iter().map(detail).collect();
+        let differs = |(_, finding): &(_, Finding)| matches!(finding, Finding::Difference { .. });
+        let verifier = compare(&self.managers, name, None)?.expect("only a snapshot is given up");
+        let (mut findings, mut equal_bytes) = (Vec::new(), 0);
+        let mut add = |snapshot: Option<&SnapshotView>, verifier: Verifier| {
+            findings.extend(
+                verifier.findings().iter().map(|it| (snapshot.map(|it| it.name.clone()), it.clone())),
+            );
+            equal_bytes += verifier.progress().equal_bytes;
+        };
+        add(None, verifier);
+        for snapshot in
+            self.managers.snapshots(Some(name))?.iter().filter(|it| it.state == SnapshotState::Ready)
+        {
+            let verifier = compare(&self.managers, name, Some(snapshot))?;
+            verifier
+                .filter(|_| exists(&self.managers, snapshot))
+                .into_iter()
+                .for_each(|it| add(Some(snapshot), it));
+        }
+        let details: Vec<_> = findings
+            .iter()
+            .map(|(snapshot, finding)| {
+                let mut detail = detail(finding);
+                snapshot.iter().for_each(|snapshot| detail["snapshot"] = json!(snapshot));
+                detail
+            })
+            .collect();
+        let sentence = |(snapshot, finding): &(Option<String>, Finding)| {
+            snapshot.as_ref().map_or(String::new(), |it| format!("In {name}@{it}: ")) + &describe(finding)
+        };
         let verdict = json!({ "name": name, "ok": findings.is_empty(), "equal_bytes": equal_bytes, "findings": details });
-        report(self.json, &verdict, |_| match findings {
+        report(self.json, &verdict, |_| match findings[..] {
             [] => format!("The replicas of {name} are equal: {} compared.", Size(equal_bytes).roughly()),
-            _ => findings.iter().map(describe).collect::<Vec<_>>().join("\n"),
+            _ => findings.iter().map(sentence).collect::<Vec<_>>().join("\n"),
         })?;
         if findings.iter().any(differs) {
             bail!(
@@ -51,28 +77,45 @@ impl Admin {
     }
 }
 
-fn compare(managers: &Managers, name: &str) -> Result<Verifier> {
+/// False only if a manager says that it has been deleted.
+fn exists(managers: &Managers, snapshot: &SnapshotView) -> bool {
+    match managers.snapshot(&snapshot.volume, &snapshot.name) {
+        Ok(found) => found.id == snapshot.id,
+        Err(error) => !matches!(error, CallError::NotFound(_)),
+    }
+}
+
+/// Gives `None` if the snapshot is deleted meanwhile.
+fn compare(managers: &Managers, name: &str, snapshot: Option<&SnapshotView>) -> Result<Option<Verifier>> {
     let mut reactor = Reactor::new().context("cannot start the event loop")?;
     let mut tls_transport = TlsTransport::new(managers.credential().cloned(), None, Callers::Anyone);
     let (layout, first_voters) = voters(managers, name)?;
-    let mut verifier = Verifier::new(layout.clone())?;
+    let mut verifier = match snapshot {
+        Some(snapshot) => Verifier::for_snapshot(layout.clone(), snapshot.id, snapshot.size)?,
+        None => Verifier::new(layout.clone())?,
+    };
     verifier.set_voters(now(), &layout, &first_voters)?;
     let (mailbox, layouts) = Mailbox::of(&reactor);
-    let (managers, name) = (managers.clone(), name.to_owned());
+    let (managers, name, snapshot) = (managers.clone(), name.to_owned(), snapshot.cloned());
     mailbox::spawn("layout", move || {
-        while voters(&managers, &name).map_or(true, |news| mailbox.send(news)) {
+        while voters(&managers, &name).map_or(true, |news| {
+            mailbox.send(Some(news).filter(|_| snapshot.as_ref().is_none_or(|it| exists(&managers, it))))
+        }) {
             thread::sleep(REFRESH);
         }
     })?;
     let style = ProgressStyle::with_template("{bar:40} {binary_bytes} of {binary_total_bytes}")?;
     let bar = ProgressBar::new(verifier.progress().total_bytes).with_style(style);
     loop {
-        layouts.try_iter().try_for_each(|(layout, voters)| verifier.set_voters(now(), &layout, &voters))?;
+        for news in layouts.try_iter() {
+            let Some((layout, voters)) = news else { return Ok(None) };
+            verifier.set_voters(now(), &layout, &voters)?;
+        }
         verifier.step(now(), &mut tls_transport.over(reactor.net()));
         bar.set_position(verifier.progress().done_bytes);
         if verifier.is_done() {
             bar.finish_and_clear();
-            return Ok(verifier);
+            return Ok(Some(verifier));
         }
         tls_transport.wait(&mut reactor, verifier.deadline());
     }

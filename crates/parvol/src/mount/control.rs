@@ -26,7 +26,7 @@ const ANCILLARY_BYTES: usize = rustix::cmsg_space!(ScmRights(4));
 #[derive(Serialize, Deserialize)]
 pub enum Command {
     /// Follows [`Report::Prepared`], once the last gateway's process has ended. Its first descriptor is the memory
-    /// for [`parvol_gateway::Gateway::record_commands`].
+    /// for [`parvol_gateway::Gateway::record_commands`], or a snapshot's [`parvol_gateway::kernel::Overlay`].
     Start(Start),
     /// End the requests in progress, release the volume and exit. A second one does not wait for the requests.
     Stop,

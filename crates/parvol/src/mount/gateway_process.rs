@@ -3,8 +3,9 @@
 use std::io::stdin;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use parvol_api::split_snapshot_name;
 use parvol_client::COMMAND_RECORD_BYTES;
-use parvol_gateway::kernel::{Connection, Server};
+use parvol_gateway::kernel::{Connection, Overlay, Server};
 use parvol_gateway::{Config, Error, Event};
 use parvol_io::SharedMemory;
 use parvol_mount::Driver;
@@ -35,7 +36,7 @@ fn serve(global: &Global, options: &MountGateway) -> Result<()> {
     );
     let managers = Admin::connect(global)?.managers;
     if options.check_managers {
-        managers.identify(&options.name)?;
+        managers.identify(split_snapshot_name(&options.name).map_or(&options.name, |(volume, _)| volume))?;
     }
     report(&Report::Prepared);
     let Some((Command::Start(start), descriptors)) = control::receive(stdin()) else { return Ok(()) };
@@ -59,13 +60,18 @@ fn serve(global: &Global, options: &MountGateway) -> Result<()> {
         }
     });
     let mut gateway = gateway::prepare(global, managers, config, options.metrics, stops)?;
-    let [command_record, device, requests] =
+    let [memory, device, requests] =
         descriptors.try_into().map_err(|_| anyhow!("the mount's descriptors did not arrive"))?;
-    gateway.record_commands(SharedMemory::map(command_record, COMMAND_RECORD_BYTES)?);
+    let overlay = if split_snapshot_name(&options.name).is_some() {
+        Some(Overlay(memory.into()))
+    } else {
+        gateway.record_commands(SharedMemory::map(memory, COMMAND_RECORD_BYTES)?);
+        None
+    };
     let connection = Connection { device, requests };
     Ok(match driver {
-        Driver::Nbd => gateway.serve(Server::<parvol_nbd::kernel::Session>::new(connection)?, &tell),
-        Driver::Fuse => gateway.serve(Server::<parvol_fuse::Session>::new(connection)?, &tell),
+        Driver::Nbd => gateway.serve(Server::<parvol_nbd::kernel::Session>::new(connection, overlay)?, &tell),
+        Driver::Fuse => gateway.serve(Server::<parvol_fuse::Session>::new(connection, overlay)?, &tell),
     }?)
 }
 

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
 use parvol_client::COMMAND_RECORD_BYTES;
-use parvol_gateway::kernel::Connection;
+use parvol_gateway::kernel::{Connection, Overlay};
 use parvol_mount::{Driver, Message};
 use rustix::fs::{MemfdFlags, memfd_create};
 use tracing::{info, warn};
@@ -65,7 +65,8 @@ pub struct Gateways {
     inputs: Receiver<Input>,
     /// `None` once no further gateway may start.
     kernel_end: Option<Connection>,
-    command_record: File,
+    /// What each gateway leaves to the next: its record of commands, or a snapshot's overlay.
+    memory: File,
     /// What the next gateway is told.
     start: Start,
     /// The one that has been told to start.
@@ -85,6 +86,7 @@ impl Gateways {
         options: &cli::Mount,
         driver: Driver,
         kernel_end: Connection,
+        overlay: Option<&Overlay>,
     ) -> Result<Self> {
         let start = Start {
             owner: gateway::owner_name(),
@@ -96,15 +98,14 @@ impl Gateways {
             checks_blank: options.format,
             driver,
         };
-        let command_record = File::from(memfd_create("parvol-commands", MemfdFlags::CLOEXEC)?);
-        command_record.set_len(COMMAND_RECORD_BYTES as u64)?;
+        let memory = overlay.map_or_else(new_command_record, |overlay| overlay.0.try_clone())?;
         let (sender, inputs) = mpsc::channel();
         Ok(Self {
             launcher: Launcher::new(global, options)?,
             handle: Handle(sender),
             inputs,
             kernel_end: Some(kernel_end),
-            command_record,
+            memory,
             start,
             active: None,
             successor: None,
@@ -159,7 +160,7 @@ impl Gateways {
             self.kernel_end.as_ref().expect("closing it ends the successor");
         successor.send(
             &Command::Start(self.start.clone()),
-            &[self.command_record.as_fd(), device.as_fd(), requests.as_fd()],
+            &[self.memory.as_fd(), device.as_fd(), requests.as_fd()],
         );
         self.active = self.successor.take();
     }
@@ -273,4 +274,10 @@ impl Gateways {
             self.schedule_launch(&format!("{error:#}"), Duration::ZERO);
         }
     }
+}
+
+fn new_command_record() -> std::io::Result<File> {
+    let file = File::from(memfd_create("parvol-commands", MemfdFlags::CLOEXEC)?);
+    file.set_len(COMMAND_RECORD_BYTES as u64)?;
+    Ok(file)
 }

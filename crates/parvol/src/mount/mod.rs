@@ -9,6 +9,7 @@ pub mod gateway_process;
 mod gateways;
 mod launcher;
 mod signals;
+mod snapshot;
 
 use std::path::Path;
 use std::sync::mpsc;
@@ -28,6 +29,7 @@ use crate::process::PidFile;
 use crate::{output, systemd};
 
 pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
+    let overlay = snapshot::prepare(options)?;
     let driver = options.driver.map_or_else(Driver::best, Driver::from);
     driver.check()?;
     if options.format {
@@ -40,8 +42,9 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
     }
     let _pid_file = options.pid_file.as_deref().map(PidFile::claim).transpose()?;
     let (connection, export) = driver.open(&directory.path().join("volume"))?;
-    let gateways = Gateways::new(global, options, driver, connection)?;
-    let is_read_only = options.options.as_deref().is_some_and(parvol_mount::is_read_only);
+    let gateways = Gateways::new(global, options, driver, connection, overlay.as_ref())?;
+    let is_read_only =
+        overlay.is_some() || options.options.as_deref().is_some_and(parvol_mount::is_read_only);
     let handle = gateways.handle();
 
     let (supervisor, messages) = mpsc::channel();
@@ -69,7 +72,15 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
             let limit = DirtyLimit::new(device, reserve_bytes / 2);
             // A database that did not wait for the mount may have started in the directory meanwhile.
             point.check()?;
-            let mount = &Mount::new(device, &kind, point.path(), options.options.as_deref())?;
+            let of_snapshot =
+                overlay.as_ref().map(|_| snapshot::mount_options(options.options.as_deref(), &kind));
+            let mount = &Mount::new(
+                device,
+                &kind,
+                point.path(),
+                of_snapshot.as_deref().or(options.options.as_deref()),
+            )?;
+            overlay.iter().try_for_each(|overlay| snapshot::end_replay(overlay, device))?;
             drop(directory);
             let may_grow = !options.no_grow && !is_read_only;
             let growth = Growth::begin(driver, device, point.path(), may_grow.then_some(kind));
@@ -102,7 +113,9 @@ fn check_takeover(options: &cli::Mount, driver: Driver, point: &MountPoint, priv
 fn without_advice_to_force(error: Error) -> Error {
     match error.to_string().rsplit_once("; ") {
         Some((fact, advice)) if advice.contains("--force") => {
-            anyhow!("{fact}; even a read-only mount must be the volume's only owner, so read the files there")
+            anyhow!(
+                "{fact}; even a read-only mount must be the volume's only owner, so read the files there, or mount a snapshot"
+            )
         }
         _ => error,
     }
@@ -114,6 +127,7 @@ fn file_system(options: &cli::Mount, device: &mut dyn Device, is_blank: bool) ->
     if let Some(kind) = parvol_mount::probe(device)? {
         return Ok(kind);
     }
+    ensure!(!name.contains('@'), "{name} has no file system; look at it through `parvol attach`");
     ensure!(options.format, "{name} has no file system; if it is new, add --format to make one");
     // That no signature was found proves nothing: a raw database has none.
     ensure!(

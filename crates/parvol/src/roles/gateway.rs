@@ -46,6 +46,11 @@ fn serve(
     stops: impl Iterator<Item = ()> + Send + 'static,
     tell: &dyn Fn(Event),
 ) -> Result<()> {
+    anyhow::ensure!(
+        parvol_api::split_snapshot_name(&options.name).is_none() || !(options.force || options.resume),
+        "{} is a snapshot, which has no owner; leave out --force and --resume",
+        options.name
+    );
     let managers = Admin::connect(global)?.managers;
     options.listen.map(|address| global.check_exposure(address, managers.credential())).transpose()?;
     let _pid_file = options.pid_file.as_deref().map(PidFile::claim).transpose()?;

@@ -84,6 +84,16 @@ copy = {"name": "copy", "size": 1 << 30, "chunk_size": 1 << 30, "token": 3}
 copy = call("post", "/v1/fills", {"volume": copy, "source": "a script", "contents": 1})["id"]
 epoch = call("post", "/v1/volumes/{name}/attach", {"owner": {**owner, "token": 3}, "force": False}, name="copy")["epoch"]
 call("post", "/v1/fills/{volume}", {"token": 3, "epoch": epoch, "filled_bytes": 1 << 30}, volume=copy)
+snapshots = "/v1/volumes/{name}/snapshots"
+taken = call("post", snapshots, {"name": "first", "token": 7}, name="db")
+assert taken["state"] == "ready" and taken == call("post", snapshots, {"name": "first", "token": 7}, name="db")
+call("post", snapshots, {"name": "first", "token": 8}, 409, name="db")
+assert call("get", snapshots, name="db") == call("get", "/v1/snapshots") == [taken]
+assert call("get", snapshots + "/{snapshot}", name="db", snapshot="first") == taken
+call("post", "/v1/layouts/{volume}/read-grant", volume=volume)
+for _ in range(2):
+    call("delete", snapshots + "/{snapshot}", name="db", snapshot="first", snapshot_id=taken["id"])
+call("delete", snapshots + "/{snapshot}", status=404, name="db", snapshot="first")
 
 call("get", "/v1/ok-to-stop", nodes="1,2")
 call("get", "/v1/ok-to-stop", status=400, nodes="one")
@@ -103,4 +113,4 @@ assert not uncalled, uncalled
 
 for path, item in API["paths"].items():
     for method in {"get", "post", "put", "patch", "delete"} - set(item):
-        assert send(method, path.format(name="disk", id=1, volume=1))[0] == 405, (method, path)
+        assert send(method, path.format(name="disk", id=1, volume=1, snapshot="first"))[0] == 405, (method, path)

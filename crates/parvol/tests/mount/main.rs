@@ -9,6 +9,7 @@ mod harness;
 mod limits;
 mod loss;
 mod restart;
+mod snapshots;
 mod start;
 
 use std::fs::{self, File};
@@ -48,12 +49,16 @@ impl Mount {
         (Self::begin_with(command, cluster, arguments), waiting)
     }
 
-    fn begin_with(mut command: Command, cluster: &Cluster, arguments: &str) -> Self {
+    fn begin_with(command: Command, cluster: &Cluster, arguments: &str) -> Self {
+        Self::begin_named(command, cluster, "db", arguments)
+    }
+
+    fn begin_named(mut command: Command, cluster: &Cluster, volume: &str, arguments: &str) -> Self {
         let name = format!("mount {:08x}", rand::random::<u32>());
         let (point, pid_file) = (cluster.path(&name), cluster.path(&format!("{name}.id")));
         // If root made it, only root could read it.
         File::create(&pid_file).unwrap();
-        command.args(["mount", "db", "--driver=fuse"]).arg(&point).args(arguments.split_whitespace());
+        command.args(["mount", volume, "--driver=fuse"]).arg(&point).args(arguments.split_whitespace());
         command.arg("--config").arg(cluster.path("client.toml")).arg("--pid-file").arg(&pid_file);
         Self { process: Process::spawn(&mut command, cluster.path(&format!("{name}.log"))), point, pid_file }
     }

@@ -1,4 +1,4 @@
-//! docs/operate.md, run as it is written.
+//! Pages of the manual, run as they are written.
 
 use std::fs;
 use std::os::unix::process::CommandExt;
@@ -14,7 +14,16 @@ use crate::in_tree;
 
 #[test]
 fn every_recipe_works_as_written() {
-    let page = fs::read_to_string(in_tree("docs/operate.md")).unwrap();
+    run_page("docs/operate.md");
+}
+
+#[test]
+fn the_recipes_for_snapshots_work_as_written() {
+    run_page("docs/snapshots.md");
+}
+
+fn run_page(page: &str) {
+    let page = fs::read_to_string(in_tree(page)).unwrap();
     let recipes: Vec<_> =
         page.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap()).collect();
     assert_eq!(page.matches("```").count(), 2 * recipes.len(), "a block is not marked as a shell's");
@@ -41,7 +50,7 @@ fn every_recipe_works_as_written() {
     bash.wait();
     kill_process_group(bash.pid(), Signal::KILL).ok();
     // A recipe that fails may leave its file system mounted.
-    as_root("umount").arg("--lazy").arg(dir.path().join("mnt")).output().unwrap();
+    as_root("umount").arg("--lazy").args(["mnt", "old"].map(|it| dir.path().join(it))).output().unwrap();
     assert!(done == recipes.len(), "{}\nthis did not end well:\n{}", bash.log(), recipes[done]);
 }
 

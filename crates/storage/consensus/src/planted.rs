@@ -125,6 +125,8 @@ pub enum Fault {
     ResyncAfterApplied,
     /// A follower does not notice that it lacks entries which it has acknowledged.
     ForgetAcksUnnoticed,
+    /// A resync sends only the top layer.
+    ResyncIgnoresLayers,
 }
 
 /// Whether the settings have this [`Fault`] switched on.

@@ -17,11 +17,13 @@
 //! | `sightings` | turns what each read saw into demands on the order |
 //! | `order` | meets the demands, or finds the read that makes that impossible |
 //! | `replay` | runs the order on a plain array, so that a mistake above cannot let a history pass |
+//! | `snapshots` | holds each snapshot against the history, apart from all that |
 
 mod order;
 mod replay;
 mod sectors;
 mod sightings;
+mod snapshots;
 mod steps;
 
 use crate::Tally;
@@ -54,6 +56,9 @@ pub enum Breach {
     /// C10.
     #[error("C10: a read returned bytes that nobody had written there")]
     Garbage,
+    /// C21.
+    #[error("C21: a snapshot is not one instant of the volume")]
+    WrongSnapshot,
     /// The history is of no use, and so does not pass.
     #[error("the history cannot be judged")]
     Unjudgeable,
@@ -91,6 +96,7 @@ fn is_open_trim(exchange: &Exchange) -> bool {
 /// Whether a trim that was left open landed is a guess. One that stands in the way is tried as having
 /// vanished, which it may; the whole history must then still be put in order.
 pub fn judge(history: &History) -> Result<Tally, Violation> {
+    snapshots::judge(history)?;
     let mut vanished = Vec::new();
     loop {
         match judge_without(history, &vanished) {

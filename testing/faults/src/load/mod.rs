@@ -6,6 +6,7 @@
 mod recorder;
 mod sector;
 mod session;
+mod snapshots;
 mod workload;
 
 use std::path::Path;
@@ -21,6 +22,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub use self::recorder::Totals;
+pub use self::snapshots::SnapshotTaker;
 pub use self::workload::{Mix, Workload};
 use self::{recorder::Recorder, session::CONNECTIONS, session::Session};
 use crate::history::{Exchange, Moment, Record, Request, Verb};
@@ -136,6 +138,11 @@ impl Load {
         let volume = self.newest()?.sectors();
         let read = |mib| Request(Verb::Read, mib * MIB..volume.min((mib + 1) * MIB));
         self.perform(self.shared.recorder.touched().into_iter().map(read))
+    }
+
+    /// Starts to take snapshots of the lab's volume.
+    pub fn take_snapshots(&self) -> SnapshotTaker {
+        SnapshotTaker::start(self.shared.recorder.clone())
     }
 
     /// Disconnects, and completes the file.

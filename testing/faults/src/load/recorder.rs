@@ -63,7 +63,7 @@ impl Recorder {
             book.failure = Err(error);
         }
         match record {
-            Record::Chunk(_) => {}
+            Record::Chunk(_) | Record::Snapshot(_) => {}
             Record::Attached(_) => book.totals.owners += 1,
             Record::Ended(exchange) => {
                 book.totals.served += u64::from(exchange.answer.is_success());

@@ -46,6 +46,8 @@ pub const ALL: &[Scenario] = &[
     scenario("deposed-leader", true, owners::deposed_leader),
     scenario("longest-writes", false, owners::longest_writes),
     scenario("takeover-waits", true, owners::takeover_waits),
+    scenario("snapshots", true, || crate::nemesis::round_with_snapshots(2, 4)),
+    scenario("snapshots-under-every-fault", false, || crate::nemesis::round_with_snapshots(4, 30)),
     scenario("no-majority", true, majority::no_majority),
     scenario("dead-connections", true, majority::dead_connections),
     scenario("io-timeout", false, majority::io_timeout),

@@ -68,7 +68,7 @@ fn draw(rng: &mut impl Rng) -> History {
         }
         past.push(volume);
     }
-    History { chunk: SECTORS as u64, owners: vec![Moment(0)], exchanges }
+    History { chunk: SECTORS as u64, owners: vec![Moment(0)], exchanges, snapshots: Vec::new() }
 }
 
 #[test]

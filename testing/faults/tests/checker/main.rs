@@ -1,6 +1,7 @@
 //! The checker must be able to fail: each kind of wrong history is planted, and must be named.
 
 mod exhaustive;
+mod snapshots;
 
 use std::ops::Range;
 
@@ -13,7 +14,7 @@ struct Story(History);
 
 impl Story {
     fn new() -> Self {
-        Self(History { chunk: 8, owners: vec![Moment(0)], exchanges: Vec::new() })
+        Self(History { chunk: 8, owners: vec![Moment(0)], exchanges: Vec::new(), snapshots: Vec::new() })
     }
 
     fn add(mut self, during: Range<u64>, verb: Verb, span: Range<u64>, answer: Answer) -> Self {

@@ -48,6 +48,7 @@ impl Gateway {
         (self.noticed_restore_at, self.has_exited) = (None, false);
         self.in_flight.clear();
         self.overdue_trims.clear();
+        self.wanted_snapshot = None;
         (self.stalled, self.vouches_for_chunks, self.late_reply) = (0, 0, None);
     }
 

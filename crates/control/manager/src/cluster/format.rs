@@ -10,13 +10,15 @@ use parvol_api::{
 use parvol_types::access::CredentialId;
 use parvol_types::control::{InitialConfig, IoLimits};
 use parvol_types::format::{Codec, decode_all, encode_after};
+use parvol_types::ownership::SnapshotFailure;
 use parvol_types::{
-    ChunkId, ClusterId, DiskId, Epoch, Incarnation, NodeId, ReplicaId, Term, TimelineId, TrustId, VolumeId,
-    layout,
+    ChunkId, ClusterId, DiskId, Epoch, Incarnation, NodeId, ReplicaId, SnapshotId, Term, TimelineId, TrustId,
+    VolumeId, layout,
 };
 
 use super::fills::Fill;
 use super::records::{ChunkCopy, Member, NodeCopy};
+use super::snapshots::{SnapshotList, SnapshotRecord, Stage};
 use super::{Change, ChunkRecord, NodeRecord, RevocationList, Timeline, VolumeRecord};
 use crate::metadata::schema::{Head, Holder};
 
@@ -82,6 +84,7 @@ layout!([V3] {
         vouched_successor: Option<ReplicaId>,
         unverified: bool,
     } without { floor: Term(0) };
+    struct ChunkCopy { volume: VolumeRecord, chunk: ChunkRecord } without { snapshots: SnapshotList::default() };
 });
 
 layout!([V4] {
@@ -126,6 +129,7 @@ layout!([V4] {
         unverified: bool,
         floor: Term,
     };
+    struct ChunkCopy { volume: VolumeRecord, chunk: ChunkRecord, snapshots: SnapshotList };
 });
 
 /// What a node of 0.1.0 left at a clean shutdown. It is skipped.
@@ -145,6 +149,7 @@ layout!([V3, V4] {
         6 => Outdated(node: NodeId),
         7 => Audited(ordinal: u64, event: AuditEvent),
         8 => Revoked(list: RevocationList),
+        9 => Snapshots(id: VolumeId, list: SnapshotList),
     };
     struct AuditEvent {
         id: u64,
@@ -171,7 +176,20 @@ layout!([V3, V4] {
     struct Member { replica: ReplicaId, disk: DiskId, trust: TrustId };
 
     struct NodeCopy { cell: u32, admin_state: AdminState };
-    struct ChunkCopy { volume: VolumeRecord, chunk: ChunkRecord };
+
+    struct SnapshotList { revision: u64, records: Vec<SnapshotRecord> };
+    struct SnapshotRecord { id: SnapshotId, name: String, token: u64, unix_seconds: u64, size_bytes: u64, stage: Stage };
+    enum Stage {
+        0 => Creating { epoch: Epoch, is_by_manager: bool },
+        1 => Ready,
+        2 => Deleting(failure: Option<SnapshotFailure>),
+    };
+    enum SnapshotFailure {
+        0 => WriteStalled(chunk: u32),
+        1 => Unanswered(chunk: u32),
+        2 => Refused(chunk: u32),
+        3 => OwnerLost,
+    };
 });
 
 #[cfg(test)]

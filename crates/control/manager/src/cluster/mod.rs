@@ -27,6 +27,7 @@ mod recovery;
 mod repair;
 mod reserve;
 mod revocations;
+mod snapshots;
 mod space;
 mod staleness;
 mod status;
@@ -57,6 +58,7 @@ use self::recent::Recent;
 pub use self::records::{Change, ChunkRecord, NodeRecord, VolumeRecord};
 pub use self::recovery::{Findings, Rebuilt, Survey};
 pub use self::revocations::RevocationList;
+pub use self::snapshots::SnapshotList;
 use self::staleness::Staleness;
 pub(crate) use self::status::{plural, roughly};
 pub use self::timelines::Timeline;
@@ -104,6 +106,7 @@ pub enum Topic {
 struct Volume {
     record: VolumeRecord,
     chunks: Vec<ChunkRecord>,
+    snapshots: SnapshotList,
     /// The latest epoch that any of its replicas has reported. It is not stored.
     reported_epoch: Epoch,
     usage: Usage,
@@ -138,6 +141,8 @@ pub struct Cluster {
     moved: usize,
     /// The floors that leaders have reported and that are yet to be stored.
     new_periods: BTreeMap<ChunkId, Term>,
+    /// The volumes with a snapshot that is being taken or deleted.
+    unsettled_snapshots: BTreeSet<VolumeId>,
     news: BTreeSet<Topic>,
     stirs: u64,
 }
@@ -170,6 +175,7 @@ impl Cluster {
             moving: BTreeSet::new(),
             moved: 0,
             new_periods: BTreeMap::new(),
+            unsettled_snapshots: BTreeSet::new(),
             news: BTreeSet::new(),
             stirs: 0,
         }
@@ -187,6 +193,7 @@ impl Cluster {
                 Change::Founded(first, records) => self.found(first, records),
                 Change::Chunk(id, record) => self.put_chunk(id, record),
                 Change::Deleted(id, token) => self.drop_volume(id, token),
+                Change::Snapshots(id, list) => self.put_snapshots(id, list),
                 Change::Timeline(timeline) => self.timelines.push(timeline),
                 Change::Outdated(node) => self.staleness.outdated = Some(node),
                 Change::Audited(ordinal, event) => self.audit_log.insert(ordinal, event),
@@ -260,8 +267,9 @@ impl Cluster {
             self.staleness.unconfirmed.insert(id, self.revision);
         }
         let is_progress = old.as_ref().is_some_and(|old| record.is_progress_of(&old.record));
-        let (chunks, reported_epoch, usage, recent) =
-            old.map(|old| (old.chunks, old.reported_epoch, old.usage, old.recent)).unwrap_or_default();
+        let (chunks, snapshots, reported_epoch, usage, recent) = old
+            .map(|old| (old.chunks, old.snapshots, old.reported_epoch, old.usage, old.recent))
+            .unwrap_or_default();
         // Every replica keeps a copy of the record.
         for (index, chunk) in (0..).zip(&chunks).filter(|_| !is_progress) {
             for node in chunk.members().map(|member| member.replica.node) {
@@ -270,7 +278,7 @@ impl Cluster {
                 self.news.insert(Topic::NodeSpec(node));
             }
         }
-        self.volumes.insert(id, Volume { record, chunks, reported_epoch, usage, recent });
+        self.volumes.insert(id, Volume { record, chunks, snapshots, reported_epoch, usage, recent });
         self.news.insert(Topic::Layout(id));
     }
 
@@ -304,6 +312,7 @@ impl Cluster {
     fn drop_volume(&mut self, id: VolumeId, token: u64) {
         self.deleted.insert(id, token);
         self.staleness.unconfirmed.remove(&id);
+        self.unsettled_snapshots.remove(&id);
         self.gateways.forget(id);
         self.owner_sessions.forget(id);
         let Some(volume) = self.volumes.remove(&id) else { return };

@@ -33,6 +33,8 @@ impl Cluster {
             let volume = &self.volumes[&chunk.volume].record;
             let is_withheld = record.unverified || chunk.index >= volume.assigned_chunks;
             let Some(member) = mine.filter(|_| !is_withheld) else { continue };
+            let snapshots = &self.volumes[&chunk.volume].snapshots;
+            let copied = if chunk.index == 0 { snapshots.clone() } else { Default::default() };
             assignments.push(Assignment {
                 chunk,
                 chunk_bytes: volume.chunk_bytes,
@@ -44,9 +46,9 @@ impl Cluster {
                 leaving: record.leaving.iter().map(|member| member.replica).collect(),
                 preferred_leader: Some(record.preferred_leader),
                 vouched_successor: record.vouched_successor,
-                deleted_snapshots: Vec::new(),
+                deleted_snapshots: snapshots.deleted(),
                 volume_bytes: volume.size_bytes,
-                record: ChunkCopy::encode(volume, record),
+                record: ChunkCopy::encode(volume, record, copied),
             });
         }
         Some(NodeSpec {
@@ -103,6 +105,7 @@ impl Cluster {
             reserve_bytes: self.least_reserve_bytes(layout.nodes.iter().map(|each| &each.node)),
             layout,
             limits: volume.limits,
+            snapshot: self.wanted_snapshot(id, volume.epoch),
             grant: None,
             signer: None,
             revoked: self.revocations.ids(),

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use parvol_api::{AdminState, HEARTBEAT, Heartbeat, HeartbeatReply, Rejection};
 use parvol_types::control::{LeaderReport, Newness, NodeReport, ReplicaReport};
-use parvol_types::limits::{MAX_NAME_BYTES, NODE_CONNECTIONS, REPLICAS, REPORTED_MEMBERS, REPORTED_REPLICAS};
+use parvol_types::limits::{
+    MAX_CHUNK_SNAPSHOTS, MAX_NAME_BYTES, NODE_CONNECTIONS, REPLICAS, REPORTED_MEMBERS, REPORTED_REPLICAS,
+};
 use parvol_types::{ChunkId, DiskId, Incarnation, NodeId, ReplicaId, ServerId, Time};
 
 use super::claims::Claims;
@@ -183,8 +185,9 @@ impl Cluster {
         let kept = heard.filter(|heard| heard.is_continued_by(beat)).map(|heard| &heard.replicas);
         let is_new =
             |it: &&ReplicaReport| kept.is_none_or(|kept| !kept.contains_key(&(it.chunk, it.replica)));
-        let is_long = |LeaderReport { voters, learners, in_sync, stuck, .. }: &LeaderReport| {
-            [voters, learners, in_sync, stuck].iter().any(|list| list.len() > REPORTED_MEMBERS)
+        let is_long = |LeaderReport { voters, learners, in_sync, stuck, snapshots, .. }: &LeaderReport| {
+            snapshots.len() > MAX_CHUNK_SNAPSHOTS
+                || [voters, learners, in_sync, stuck].iter().any(|list| list.len() > REPORTED_MEMBERS)
         };
         kept.map_or(0, BTreeMap::len) + report.replicas.iter().filter(is_new).count() > REPORTED_REPLICAS
             || report.replicas.iter().filter_map(|replica| replica.leading.as_ref()).any(is_long)

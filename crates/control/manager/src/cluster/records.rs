@@ -8,6 +8,7 @@ use parvol_types::{ChunkId, DiskId, Epoch, NodeId, ReplicaId, Term, TrustId, Vol
 
 use super::fills::Fill;
 use super::recovery::NO_TRUST;
+use super::snapshots::SnapshotList;
 use super::timelines::Timeline;
 use super::{RevocationList, format};
 
@@ -26,6 +27,8 @@ pub enum Change {
     /// however late it returns, and it keeps the volume's number from being used again. With it goes the
     /// token of the request that made the volume.
     Deleted(VolumeId, u64),
+    /// A volume's snapshots are different.
+    Snapshots(VolumeId, SnapshotList),
     /// A manager has loaded the metadata.
     Timeline(Timeline),
     /// This node has seen a decision that the metadata lacks. No decision follows this one.
@@ -180,6 +183,8 @@ pub(super) struct NodeCopy {
 pub(super) struct ChunkCopy {
     pub volume: VolumeRecord,
     pub chunk: ChunkRecord,
+    /// Empty but in the first chunk.
+    pub snapshots: SnapshotList,
 }
 
 /// Begins each copy on a node: a zero, and the version.
@@ -210,20 +215,21 @@ impl NodeCopy {
 }
 
 impl ChunkCopy {
-    pub fn encode(volume: &VolumeRecord, chunk: &ChunkRecord) -> Vec<u8> {
-        format::encode(&COPY_PREFIX, &Self { volume: volume.clone(), chunk: chunk.clone() })
+    pub fn encode(volume: &VolumeRecord, chunk: &ChunkRecord, snapshots: SnapshotList) -> Vec<u8> {
+        format::encode(&COPY_PREFIX, &Self { volume: volume.clone(), chunk: chunk.clone(), snapshots })
     }
 
     /// The bytes come from a node, so they are checked, and the names in them are escaped.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let Self { mut volume, chunk } = decode_copy(bytes)?;
+        let Self { mut volume, chunk, mut snapshots } = decode_copy(bytes)?;
         volume.name = escape(&volume.name);
         volume.fill.iter_mut().for_each(|fill| fill.source = escape(&fill.source));
         volume.owner.iter_mut().for_each(|owner| owner.name = escape(&owner.name));
+        snapshots.records.iter_mut().for_each(|record| record.name = escape(&record.name));
         let is_valid = (MIN_CHUNK_BYTES..=MAX_CHUNK_BYTES).contains(&volume.chunk_bytes)
             && volume.size_bytes > 0
             && chunk.target.len() == REPLICAS;
-        is_valid.then_some(Self { volume, chunk })
+        is_valid.then_some(Self { volume, chunk, snapshots })
     }
 }
 

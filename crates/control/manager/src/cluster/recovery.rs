@@ -163,6 +163,11 @@ impl Survey {
             changes.push(Change::Volume(volume, record));
             let runs = (0..).step_by(RUN_CHUNKS).zip(records.chunks(RUN_CHUNKS));
             changes.extend(runs.map(|(index, run)| Change::Founded(ChunkId { volume, index }, run.to_vec())));
+            let lists =
+                chunks.values().flatten().map(|found| &found.copy.snapshots).filter(|it| it.revision > 0);
+            changes.extend(
+                lists.max_by_key(|list| list.revision).map(|list| Change::Snapshots(volume, list.clone())),
+            );
         }
         findings.volumes.sort();
         Some(Rebuilt { cluster, revision, changes, findings })

@@ -48,6 +48,10 @@ impl Cluster {
         if !released.is_empty() {
             return released;
         }
+        let settled = self.settle_snapshots(now);
+        if !settled.is_empty() {
+            return settled;
+        }
         let called_off = self.call_off_blocking_moves(now);
         if !called_off.is_empty() {
             return called_off;

@@ -161,7 +161,7 @@ impl Cluster {
     }
 
     /// Whether a majority of these replicas of a chunk 0 have stored the volume's size, as of `revision`.
-    fn has_majority_stored(&self, chunk: ChunkId, replicas: &[ReplicaId], revision: u64) -> bool {
+    pub(super) fn has_majority_stored(&self, chunk: ChunkId, replicas: &[ReplicaId], revision: u64) -> bool {
         let has_stored = |member: &&Member| {
             let Some(heard) = &self.nodes[&member.replica.node].heard else { return false };
             if heard.report.version.timeline == self.timelines.current() {

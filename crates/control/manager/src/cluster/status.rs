@@ -50,6 +50,7 @@ impl Cluster {
             chunks: findings.chunks,
             nodes: NodeCounts { total, up, down: total - up - unknown, unknown },
             volumes: self.volumes.len(),
+            snapshots: self.volumes.values().map(|volume| volume.snapshots.ready_count()).sum(),
             capacity_bytes: live().map(|heard| heard.report.capacity_bytes).fold(0, u64::saturating_add),
             used_bytes: live().map(|heard| heard.report.used_bytes).fold(0, u64::saturating_add),
             promised_bytes: self

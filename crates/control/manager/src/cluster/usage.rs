@@ -11,11 +11,18 @@ pub(super) struct Usage {
     /// Each chunk's size, and the term of the leader that reported it, if one has.
     chunks: Vec<(u64, Option<Term>)>,
     total_bytes: u128,
+    /// The part of each chunk's size that lies in snapshots, and the sum of those.
+    in_snapshots: Vec<u64>,
+    snapshot_bytes: u128,
 }
 
 impl Usage {
     pub fn bytes(&self) -> u64 {
         self.total_bytes.try_into().unwrap_or(u64::MAX)
+    }
+
+    pub fn snapshot_bytes(&self) -> u64 {
+        self.snapshot_bytes.try_into().unwrap_or(u64::MAX)
     }
 
     /// The latest leader is believed. Until one has reported, the largest replica is.
@@ -27,6 +34,11 @@ impl Usage {
         if leads_in >= *term && (leads_in.is_some() || report.data_bytes > *bytes) {
             self.total_bytes = self.total_bytes - u128::from(*bytes) + u128::from(report.data_bytes);
             (*bytes, *term) = (report.data_bytes, leads_in);
+            let snapshots = report.leading.iter().flat_map(|leading| &leading.snapshots);
+            let new = snapshots.map(|snapshot| snapshot.1).fold(0, u64::saturating_add);
+            self.in_snapshots.resize(self.chunks.len(), 0);
+            let old = std::mem::replace(&mut self.in_snapshots[index], new);
+            self.snapshot_bytes = self.snapshot_bytes - u128::from(old) + u128::from(new);
         }
     }
 }

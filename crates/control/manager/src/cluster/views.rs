@@ -68,6 +68,8 @@ impl Cluster {
             size: record.size_bytes,
             chunk_size: record.chunk_bytes,
             used_bytes: self.volumes[&id].usage.bytes(),
+            snapshots: self.volumes[&id].snapshots.ready_count(),
+            snapshot_bytes: self.volumes[&id].usage.snapshot_bytes(),
             limits: record.limits,
             limits_revision: record.limits_revision,
             epoch: record.epoch,

@@ -121,6 +121,9 @@ impl Cluster {
             None if !force && self.check_confirmed(id) == Err(Rejection::Unconfirmed) => {
                 Err(Rejection::Unconfirmed)
             }
+            None if !force && self.volumes[&id].snapshots.ready_count() > 0 => {
+                Err(Rejection::HasSnapshots(name.into()))
+            }
             _ => Ok(vec![Change::Deleted(id, self.volumes[&id].record.token)]),
         }
     }

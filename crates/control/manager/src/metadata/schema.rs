@@ -13,6 +13,7 @@
 //! state/volume/VOLUME/0             the volume
 //! state/volume/VOLUME/1/FIRST       a run of chunks, as founded
 //! state/volume/VOLUME/2/INDEX       a chunk that has changed since
+//! state/volume/VOLUME/3             its snapshots
 //! ```
 //! In key order, everything under `state/` follows what it refers to, so loading is applying.
 //!
@@ -105,6 +106,7 @@ pub fn ops(changes: &[Change]) -> Vec<Op> {
             Change::Volume(id, _) => format!("{}0", under(*id)),
             Change::Founded(first, _) => format!("{}1/{:010}", under(first.volume), first.index),
             Change::Chunk(chunk, _) => format!("{}2/{:010}", under(chunk.volume), chunk.index),
+            Change::Snapshots(id, _) => format!("{}3", under(*id)),
             Change::Timeline(timeline) => format!("{STATE}timeline/{:020}", timeline.first_revision),
             Change::Outdated(_) => format!("{STATE}outdated"),
             Change::Revoked(_) => REVOKED.into(),

@@ -116,6 +116,8 @@ fn allows(role: &Role, method: &Method, route: &str, node: Option<NodeId>) -> bo
         (_, Role::Admin) => true,
         ("/v1/volumes/{name}/attach" | "/v1/volumes/{name}/identity", Role::Client(_)) => true,
         ("/v1/volumes/{name}/detach", Role::Client(_)) => true,
+        ("/v1/volumes/{name}/snapshots", Role::Client(_)) => true,
+        ("/v1/volumes/{name}/snapshots/{snapshot}", Role::Client(_)) => method == Method::GET,
         ("/v1/volumes/{name}/identity", _) => false,
         (_, Role::Client(_)) if route.starts_with("/v1/layouts/{volume}") => true,
         ("/v1/volumes/{name}", Role::Client(_)) | (_, Role::Viewer | Role::Node(_)) => method == Method::GET,

@@ -5,6 +5,8 @@
 mod credentials;
 mod detach;
 mod nodes;
+mod own_attachment;
+mod snapshots;
 mod status_routes;
 mod volumes;
 
@@ -66,6 +68,7 @@ pub(super) fn router(manager: Arc<Manager>, on_loopback: bool) -> Router {
     let parts = [
         status_routes::routes(),
         volumes::routes(),
+        snapshots::routes(),
         detach::routes(),
         nodes::routes(),
         credentials::routes(),
@@ -101,7 +104,7 @@ fn describe_failures(description: &mut openapi::OpenApi) {
     let failure = ResponseBuilder::new()
         .description(
             "307: ask the active manager, at `Location`. 400: an unknown parameter, or a body where none is taken. \
-             403: not for this credential. 404: no such volume or node. 409: refused. 412: it has changed \
+             403: not for this credential. 404: no such volume, snapshot or node. 409: refused. 412: it has changed \
              since it was read. 421: this manager may have another cluster's metadata. 425: ask again shortly. \
              503: ask another manager. A request that cannot be parsed, or whose body has an unknown field, gets \
              another 4xx.",
@@ -240,12 +243,15 @@ impl IntoResponse for Denial {
                 let redirect = failure(StatusCode::TEMPORARY_REDIRECT, &self);
                 return ([(header::LOCATION, location)], redirect).into_response();
             }
-            Self::Rejected(NoSuchVolume(_) | NoSuchNode(_) | VolumeGone) => StatusCode::NOT_FOUND,
+            Self::Rejected(NoSuchVolume(_) | Rejection::NoSuchSnapshot(_) | NoSuchNode(_) | VolumeGone) => {
+                StatusCode::NOT_FOUND
+            }
             Self::Rejected(Rejection::Forbidden) => StatusCode::FORBIDDEN,
             Self::Rejected(
                 Rejection::Unconfirmed
                 | Rejection::NodeIsolated(_)
                 | Rejection::OwnerWatched
+                | Rejection::SnapshotUnderWay(_)
                 | Rejection::StillFencing(_),
             ) => StatusCode::TOO_EARLY,
             Self::Rejected(EpochChanged | Rejection::LimitsChanged | NodeChanged(_)) => {

@@ -20,7 +20,7 @@ use parvol_types::{Range, Time};
 use rustix::io::Errno;
 use tracing::{debug, info, trace};
 
-use super::{Connection, Session};
+use super::{Connection, Overlay, Session};
 use crate::FrontEnd;
 
 /// How soon it tries again to send replies that the kernel had no room for.
@@ -29,6 +29,8 @@ const FLUSH_RETRY: Duration = Duration::from_millis(1);
 /// Serves a volume through a [`Connection`].
 pub struct Server<S: Session> {
     session: S,
+    /// Takes the writes, if the volume is a snapshot.
+    overlay: Option<Overlay>,
     /// What the last server left unanswered.
     inherited: Vec<S::Slot>,
     /// `None` before the volume is ready, after a shutdown, and once the connection has ended.
@@ -103,7 +105,15 @@ impl<S: Session> FrontEnd for Server<S> {
 
     fn complete(&mut self, _: &mut impl Net, Completion { id, result }: Completion) {
         let at = self.pending.iter().position(|pending| pending.id == Some(id));
-        self.finish(at.expect("only this front end makes requests"), result);
+        let at = at.expect("only this front end makes requests");
+        let result = match (&self.overlay, result) {
+            (Some(overlay), Ok(Reply::Data(data))) => overlay
+                .cover(self.pending[at].range.offset, data)
+                .map(Reply::Data)
+                .map_err(|_| Failure::Refused),
+            (_, result) => result,
+        };
+        self.finish(at, result);
     }
 
     fn resume(&mut self, now: Time, _: &mut impl Net, volume: &mut Volume) -> bool {
@@ -132,10 +142,11 @@ impl<S: Session> FrontEnd for Server<S> {
 
 impl<S: Session> Server<S> {
     /// The process of the connection's last server must have ended.
-    pub fn new(connection: Connection) -> io::Result<Self> {
+    pub fn new(connection: Connection, overlay: Option<Overlay>) -> io::Result<Self> {
         let (session, inherited) = S::open(connection)?;
         Ok(Self {
             session,
+            overlay,
             inherited,
             input: None,
             has_unread_input: false,
@@ -191,15 +202,22 @@ impl<S: Session> Server<S> {
             let is_due = is_free && has_room();
             self.must_retry_held |= is_free && !is_due;
             any |= is_due;
-            match pending.held.take_if(|_| is_due).map(|request| volume.submit(now, request)) {
-                Some(Ok(id)) => pending.id = Some(id),
-                Some(Err(failure)) => {
-                    self.finish(at, Err(failure));
-                    continue;
+            let outcome = match (pending.held.take_if(|_| is_due), &self.overlay) {
+                (Some(Request::Write { offset, data }), Some(overlay)) => {
+                    Some(overlay.write(offset, &data).map_err(|_| Failure::ReadOnly))
                 }
-                None => {}
+                (Some(Request::Zero(range)), Some(overlay)) => {
+                    Some(overlay.zero(range).map_err(|_| Failure::ReadOnly))
+                }
+                (Some(request), _) => {
+                    volume.submit(now, request).map(|id| pending.id = Some(id)).err().map(Err)
+                }
+                (None, _) => None,
+            };
+            match outcome {
+                Some(result) => self.finish(at, result.map(|()| Reply::Done)),
+                None => at += 1,
             }
-            at += 1;
         }
         any
     }

@@ -31,7 +31,7 @@ impl Rig {
         let script = Script::new(seed, 1);
         let volume = Volume::attach(script.layout(1), Epoch::new(1), Options::default()).unwrap();
         let (connection, driver) = socket_pair().unwrap();
-        let gateway = DataPath { volume, front_end: Server::new(connection).unwrap() };
+        let gateway = DataPath { volume, front_end: Server::new(connection, None).unwrap() };
         let net = script.world.host([10, 0, 1, 1]).start();
         let mut rig = Self { script, gateway, net, driver: driver.into() };
         rig.run();

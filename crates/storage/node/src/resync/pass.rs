@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use parvol_consensus::{Checkpoint, Group};
+use parvol_consensus::{Checkpoint, Group, planted};
 use parvol_types::limits::{COPY_WINDOW_PIECES, EXTENT_BYTES, MIN_CHUNK_BYTES, REPAIR_PIECE_BYTES};
 use parvol_types::{Index, Range, ReplicaId, Time};
 use parvol_wire::Payload;
@@ -527,6 +527,9 @@ impl Pass {
         overwritten: Option<&[Range]>,
     ) {
         (self.since, self.plan) = (since, LayerPlan::new(&self.checkpoint, since));
+        if planted!(context.config.group, ResyncIgnoresLayers) {
+            self.plan.skip_to(self.checkpoint.index.next());
+        }
         let earlier = self.earlier.take().filter(|earlier| earlier.after <= since);
         self.record = shared.interrupted.resume(self.to, since, overwritten, self.replica.chunk_bytes);
         if let Some(record) = &self.record {

@@ -115,7 +115,7 @@ fn records_of_a_volume() {
     );
     assert_golden(
         V3,
-        ChunkCopy { volume: volume(), chunk: chunk() },
+        ChunkCopy { volume: volume(), chunk: chunk(), snapshots: Default::default() },
         "0264628080808080408080808028cd01ad02ae02010373716caf02b002b10203c90101ca0102cb0103ad02ae02b4\
          0203ca0102b202b302cb0103b202b302cc0104b202b30201c90101b202b302ca010201cc010401",
     );
@@ -161,8 +161,8 @@ fn records_of_a_volume() {
 
 #[test]
 fn copies_on_nodes_are_read_with_a_version_and_without() {
-    let copy = ChunkCopy { volume: volume(), chunk: chunk() };
-    let current = ChunkCopy::encode(&copy.volume, &copy.chunk);
+    let copy = ChunkCopy { volume: volume(), chunk: chunk(), snapshots: Default::default() };
+    let current = ChunkCopy::encode(&copy.volume, &copy.chunk, Default::default());
     assert_eq!(current, encode_after::<V4, _>(&[0, 4], &copy));
     assert_eq!(ChunkCopy::decode(&current), Some(copy.clone()));
     assert_eq!(ChunkCopy::decode(&encode_after::<V3, _>(&[], &copy)), Some(copy.clone()));
@@ -174,4 +174,28 @@ fn copies_on_nodes_are_read_with_a_version_and_without() {
         assert_eq!(NodeCopy::decode(&encode_after::<V3, _>(&[], &copy)), Some(copy));
         assert_eq!(NodeCopy::decode(&encode(&[0, CURRENT], &copy)), Some(copy));
     }
+}
+
+#[test]
+fn snapshots_in_each_stage() {
+    let record = |stage| SnapshotRecord {
+        id: SnapshotId(5),
+        name: "s".into(),
+        token: 6,
+        unix_seconds: 7,
+        size_bytes: 8,
+        stage,
+    };
+    let failures = [
+        SnapshotFailure::WriteStalled(9),
+        SnapshotFailure::Unanswered(9),
+        SnapshotFailure::Refused(9),
+        SnapshotFailure::OwnerLost,
+    ];
+    for (failure, hex) in failures.into_iter().zip(["02010009", "02010109", "02010209", "020103"]) {
+        assert_golden(V4, Stage::Deleting(Some(failure)), hex);
+    }
+    let stages = [Stage::Creating { epoch: Epoch::new(3), is_by_manager: true }, Stage::Ready];
+    let list = SnapshotList { revision: 4, records: stages.map(record).into() };
+    assert_golden(V4, Change::Snapshots(VolumeId(2), list), "090204020501730607080003000105017306070801");
 }

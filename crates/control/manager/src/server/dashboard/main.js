@@ -87,6 +87,7 @@ function showVolumes() {
       make("b", "", volume.name), health, make("span", "faint", volume.owner ?? "not attached"), bytes(volume.size),
       ...[writes, urgent_writes, reads].flatMap(rate => [whole(rate.per_second), micros(rate.p99_micros)]),
       bytes(writes.bytes_per_second + reads.bytes_per_second),
+      volume.snapshots ? `${whole(volume.snapshots)} (${bytes(volume.snapshot_bytes)})` : "",
     ];
     return make("tr", "", ...cells.map(cell => make("td", "", cell)));
   });

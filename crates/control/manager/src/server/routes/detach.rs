@@ -12,23 +12,17 @@ use std::time::{Duration, Instant};
 
 use axum::Extension;
 use axum::extract::{Path, Query, State};
-use parvol_api::{
-    Attach, Attachment, Detach, GATEWAY_SILENCE, GatewayReport, Owner, Rejection, VolumeSeen, VolumeView,
-};
-use parvol_client::{Options, Volume};
-use parvol_io::Reactor;
-use parvol_tls::{Callers, Credential, Grant, TlsTransport};
-use parvol_types::access::VolumeKey;
+use parvol_api::{Attach, Attachment, Detach, GATEWAY_SILENCE, Owner, Rejection, VolumeSeen, VolumeView};
+use parvol_client::Volume;
 use parvol_types::{Epoch, Time, VolumeId};
 use tokio::runtime::Handle;
 use utoipa_axum::routes;
 
-use super::volumes::continue_session;
-use super::{Active, Answer, Routes, json};
+use super::{Active, Answer, Routes, json, own_attachment};
 use crate::cluster::{Change, Cluster};
 use crate::server::Manager;
 use crate::server::access::Caller;
-use crate::server::active_manager::{ActiveManager, Denial, lock};
+use crate::server::active_manager::{Denial, lock};
 
 /// Owns a volume while it is fenced. Anyone may replace it, so a detach that a failover has cut short can be repeated.
 const OWNER: &str = "a manager that is detaching it";
@@ -166,46 +160,10 @@ impl Job {
 
     /// Returns once the volume is released, or is no longer this manager's to release.
     fn fence(&self, attachment: Attachment, runtime: &Handle) -> Result<(), Box<dyn Error>> {
-        let active_manager: &ActiveManager = &self.active.0;
-        let Attachment { layout, epoch, .. } = attachment;
-        let (id, credential) = (layout.volume, self.manager.credential());
-        let key = VolumeKey { cluster: layout.cluster, volume: id };
-        let grant = credential.as_ref().and_then(|own| Grant::sign(own, key, epoch, own.certificate()));
-        let (mut reactor, mut tls) =
-            (Reactor::new()?, TlsTransport::new(credential.clone(), grant, Callers::Anyone));
-        let mut volume = Volume::attach(layout, epoch, Options::default())?;
-        let (began, mut refresh_at) = (parvol_io::now(), parvol_io::now());
-        while !active_manager.has_ended() {
-            let now = parvol_io::now();
-            if credential.as_ref().is_some_and(Credential::is_superseded) {
-                return Err("the manager's credential was renewed meanwhile".into());
-            } else if now >= refresh_at {
-                let meters = volume.meters(now);
-                let report = GatewayReport { epoch, uptime: now - began, meters, ..GatewayReport::default() };
-                active_manager.update(|cluster, now| cluster.hear_gateway(now, id, &report));
-                match active_manager.read(|cluster, now| cluster.confirmed_attachment(now, id)) {
-                    Err(Rejection::Unconfirmed) => {}
-                    latest => volume.set_layout(latest?.layout)?,
-                }
-                refresh_at = now + parvol_api::HEARTBEAT;
-            }
-            if let Some(query) = volume.poll_manager_query(now) {
-                let reply = runtime.block_on(continue_session(&self.active, &self.manager, id, query));
-                volume.handle_manager_reply(parvol_io::now(), reply.ok());
-            }
-            volume.step(parvol_io::now(), &mut tls.over(reactor.net()));
-            match volume.state() {
-                parvol_client::State::Attaching => {}
-                parvol_client::State::Ready => {
-                    return Ok(
-                        active_manager.decide(|cluster, _| Ok(cluster.release(id, epoch)), |_, _| Ok(()))?
-                    );
-                }
-                parvol_client::State::Fenced { .. } => return Ok(()),
-                _ => return Err("a chunk refused the takeover".into()),
-            }
-            let deadlines = [volume.deadline(), volume.manager_deadline(), Some(refresh_at)];
-            tls.wait(&mut reactor, deadlines.into_iter().flatten().min());
+        let (id, epoch) = (attachment.layout.volume, attachment.epoch);
+        let is_fenced = |volume: &mut Volume| volume.state() == parvol_client::State::Ready;
+        if own_attachment::run(&self.active, &self.manager, attachment, runtime, is_fenced)? {
+            self.active.0.decide(|cluster, _| Ok(cluster.release(id, epoch)), |_, _| Ok(()))?;
         }
         Ok(())
     }

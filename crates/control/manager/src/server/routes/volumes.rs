@@ -258,7 +258,7 @@ async fn renew_grant(
     json(epoch.and_then(|epoch| grant(&manager, &caller, key, epoch)))
 }
 
-fn grant(manager: &Manager, caller: &Caller, volume: VolumeKey, epoch: Epoch) -> Option<Grant> {
+pub(super) fn grant(manager: &Manager, caller: &Caller, volume: VolumeKey, epoch: Epoch) -> Option<Grant> {
     Grant::sign(&manager.credential()?, volume, epoch, caller.certificate()?)
 }
 
@@ -346,6 +346,10 @@ pub(super) async fn continue_session(
     // Another manager may be granting a takeover, which a restore of the metadata could later hide from this one.
     if let Some(reason) = lock(&manager.cut_off).clone() {
         return Err(Denial::Unavailable(reason));
+    }
+    if active.0.read(|cluster, _| !cluster.finish_snapshot(volume, &query).is_empty()) {
+        let query = query.clone();
+        active.clone().decide(move |cluster, _| Ok(cluster.finish_snapshot(volume, &query))).await?;
     }
     if !query.floors.is_empty() {
         // A decision also proves that this manager is active.

@@ -1,0 +1,70 @@
+//! Snapshots, as operators see them (C21).
+
+use parvol_types::limits::MAX_SNAPSHOT_NAME_BYTES;
+use parvol_types::{SnapshotId, VolumeId};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::{Rejection, check_name};
+
+/// Splits `VOLUME@SNAPSHOT`. No volume's name has an `@`.
+pub fn split_snapshot_name(name: &str) -> Option<(&str, &str)> {
+    name.split_once('@')
+}
+
+/// Checks the part after the `@`.
+pub fn check_snapshot_name(name: &str) -> Result<(), Rejection> {
+    let is_valid = name.len() <= MAX_SNAPSHOT_NAME_BYTES && check_name(name).is_ok();
+    if is_valid { Ok(()) } else { Err(Rejection::BadSnapshotName) }
+}
+
+/// Takes a snapshot.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateSnapshot {
+    /// Its name among the volume's snapshots.
+    pub name: String,
+    /// A random number. A request that is repeated with it takes no second snapshot.
+    pub token: u64,
+}
+
+/// Which snapshot a deletion is about, in case its name has been used again.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct SnapshotSeen {
+    /// Its `id`. With this, deleting one that is already gone succeeds.
+    pub snapshot_id: Option<u64>,
+}
+
+/// How far a snapshot has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum SnapshotState {
+    /// It is being taken.
+    Creating,
+    /// It can be read.
+    Ready,
+    /// It was deleted or given up, and some chunk has yet to drop it. Its name is free.
+    Deleting,
+}
+
+/// One snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SnapshotView {
+    /// Its volume's name.
+    pub volume: String,
+    /// That volume's id.
+    pub volume_id: VolumeId,
+    /// Its name among the volume's snapshots.
+    pub name: String,
+    /// Later snapshots of a volume have greater ids, and none is used twice.
+    pub id: SnapshotId,
+    /// How far it has come.
+    pub state: SnapshotState,
+    /// When it was asked for, in seconds since 1970.
+    pub created: u64,
+    /// The volume's size then.
+    pub size: u64,
+    /// About how much space one copy takes of what was written between the snapshot before it and this one.
+    pub used_bytes: u64,
+}

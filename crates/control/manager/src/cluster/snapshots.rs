@@ -1,0 +1,350 @@
+//! Taking and deleting snapshots (C21).
+//!
+//! The volume's owner takes a snapshot, since only it knows the order of the writes. It is told with the layout, and
+//! reports in its session. A volume without an owner is given a new epoch, in which the manager does that work.
+//! A deletion goes to the nodes, whose leaders carry it out. Its record stays until every chunk is rid of it.
+
+use parvol_api::{CreateSnapshot, GatewayState, Rejection, SnapshotState, SnapshotView, check_snapshot_name};
+use parvol_types::control::LeaderReport;
+use parvol_types::limits::{
+    MAX_CHUNK_SNAPSHOTS, MAX_NAME_BYTES, MAX_SNAPSHOTS, REPLICAS, SECTOR_BYTES, TRANSACTION_OPS,
+};
+use parvol_types::ownership::{OwnerQuery, SnapshotFailure};
+use parvol_types::text::printable;
+use parvol_types::{ChunkId, Epoch, SnapshotId, Time, VolumeId};
+
+use super::{Change, Cluster, Topic, VolumeRecord};
+
+/// A volume's snapshots. The replicas of its first chunk keep a copy, for a recovery.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SnapshotList {
+    /// The metadata's revision at its last change.
+    pub(super) revision: u64,
+    /// Oldest first.
+    pub(super) records: Vec<SnapshotRecord>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct SnapshotRecord {
+    pub id: SnapshotId,
+    pub name: String,
+    /// Of the request that made it.
+    pub token: u64,
+    pub unix_seconds: u64,
+    pub size_bytes: u64,
+    pub stage: Stage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Stage {
+    /// Only in this epoch can it be taken. Writes of a later one would be on either side of it.
+    Creating {
+        epoch: Epoch,
+        is_by_manager: bool,
+    },
+    Ready,
+    Deleting(Option<SnapshotFailure>),
+}
+
+impl SnapshotRecord {
+    fn is_deleting(&self) -> bool {
+        matches!(self.stage, Stage::Deleting(_))
+    }
+
+    fn is_held_by(&self, leader: &LeaderReport) -> bool {
+        leader.snapshots.iter().any(|held| held.0 == self.id)
+    }
+}
+
+impl SnapshotList {
+    pub(super) fn ready_count(&self) -> usize {
+        self.records.iter().filter(|record| record.stage == Stage::Ready).count()
+    }
+
+    /// The one that the owner of this epoch is to take.
+    pub(super) fn wanted_in(&self, epoch: Epoch) -> Option<SnapshotId> {
+        let is_wanted =
+            |it: &&SnapshotRecord| matches!(it.stage, Stage::Creating { epoch: of, .. } if of == epoch);
+        self.records.iter().find(is_wanted).map(|record| record.id)
+    }
+
+    pub(super) fn deleted(&self) -> Vec<SnapshotId> {
+        self.records.iter().filter(|record| record.is_deleting()).map(|record| record.id).collect()
+    }
+
+    fn named(&self, name: &str) -> Option<&SnapshotRecord> {
+        self.records.iter().find(|record| record.name == name && !record.is_deleting())
+    }
+}
+
+impl Cluster {
+    /// Begins a snapshot, unless this request has already. If the volume is given a new epoch, the caller must take
+    /// the snapshot in it.
+    pub fn create_snapshot(
+        &self,
+        now: Time,
+        name: &str,
+        request: &CreateSnapshot,
+        unix_seconds: u64,
+    ) -> Result<Vec<Change>, Rejection> {
+        let volume = self.lookup(name)?;
+        check_snapshot_name(&request.name)?;
+        let list = &self.volumes[&volume].snapshots;
+        if let Some(made) = list.records.iter().find(|record| record.token == request.token) {
+            return if made.name == request.name { Ok(Vec::new()) } else { Err(Rejection::TokenReused) };
+        }
+        self.check_confirmed(volume)?;
+        self.volumes[&volume].record.check_filled(None)?;
+        if let Some(other) = list.records.iter().find(|it| matches!(it.stage, Stage::Creating { .. })) {
+            return Err(Rejection::SnapshotUnderWay(format!("{name}@{}", other.name)));
+        } else if list.named(&request.name).is_some() {
+            return Err(Rejection::SnapshotNameTaken(format!("{name}@{}", request.name)));
+        } else if list.ready_count() >= MAX_SNAPSHOTS {
+            return Err(Rejection::TooManySnapshots(name.into()));
+        } else if list.records.len() >= MAX_CHUNK_SNAPSHOTS {
+            return Err(Rejection::SnapshotsBeingDeleted(name.into()));
+        } else if let Some(chunk) = self.chunk_without_room(now, volume) {
+            return Err(Rejection::NoRoomForSnapshot(chunk.index));
+        }
+
+        let (record, mut changes) = (self.with_reported_owner(volume), Vec::new());
+        let stage = match &record.owner {
+            Some(owner) if !self.can_take_snapshots(now, volume) => {
+                return Err(Rejection::SnapshotOwnerSilent {
+                    volume: name.into(),
+                    owner: owner.name.clone(),
+                });
+            }
+            Some(_) => Stage::Creating { epoch: record.epoch, is_by_manager: false },
+            // The last owner's writes may still be on their way. No owner is recorded, so an attach need not wait.
+            None => {
+                let epoch = Epoch { timeline: self.timelines.current(), ..record.epoch.next() };
+                changes.push(Change::Volume(volume, VolumeRecord { epoch, ..record.clone() }));
+                Stage::Creating { epoch, is_by_manager: true }
+            }
+        };
+        // Old metadata can repeat a revision, though in another timeline.
+        let id =
+            SnapshotId((self.revision + 1).saturating_mul(1 << 16) | self.timelines.current().0 & 0xffff);
+        let (name, token, size_bytes) = (request.name.clone(), request.token, record.size_bytes);
+        let new = SnapshotRecord { id, name, token, unix_seconds, size_bytes, stage };
+        changes.extend(self.edit_snapshots(volume, |records| records.push(new)));
+        Ok(changes)
+    }
+
+    /// What has come of that request. A snapshot is reported only once the nodes would bring it back after a loss of
+    /// the metadata, and would stop older metadata that gives it up (C16).
+    pub fn created_snapshot(
+        &self,
+        now: Time,
+        name: &str,
+        request: &CreateSnapshot,
+    ) -> Result<SnapshotView, Rejection> {
+        let volume = self.lookup(name)?;
+        let list = &self.volumes[&volume].snapshots;
+        let found = list.records.iter().find(|record| record.token == request.token);
+        let record = found.ok_or(Rejection::SnapshotWithdrawn)?;
+        let first = ChunkId { volume, index: 0 };
+        match record.stage {
+            Stage::Ready
+                if self.has_majority_stored(first, &self.chunk(first).target().voters, list.revision) =>
+            {
+                Ok(self.snapshot_views(now, volume, [record]).remove(0))
+            }
+            Stage::Ready | Stage::Creating { .. } => {
+                Err(Rejection::SnapshotUnderWay(format!("{name}@{}", record.name)))
+            }
+            Stage::Deleting(failure) => {
+                Err(failure.map_or(Rejection::SnapshotWithdrawn, Rejection::SnapshotFailed))
+            }
+        }
+    }
+
+    /// Stores the outcome that an owner reports, if it is awaited.
+    pub fn finish_snapshot(&self, volume: VolumeId, query: &OwnerQuery) -> Vec<Change> {
+        let is_awaited = |(id, _): &(SnapshotId, _)| self.wanted_snapshot(volume, query.epoch) == Some(*id);
+        let Some((id, result)) = query.snapshot.filter(is_awaited) else { return Vec::new() };
+        let largest_bytes = self.volumes[&volume].record.size_bytes;
+        self.edit_snapshot(volume, id, |record| match result {
+            // The volume may have grown before the owner was told.
+            Ok(size_bytes)
+                if (record.size_bytes..=largest_bytes).contains(&size_bytes)
+                    && size_bytes.is_multiple_of(SECTOR_BYTES) =>
+            {
+                (record.size_bytes, record.stage) = (size_bytes, Stage::Ready)
+            }
+            Ok(_) => record.stage = Stage::Deleting(Some(SnapshotFailure::OwnerLost)),
+            Err(failure) => record.stage = Stage::Deleting(Some(failure)),
+        })
+    }
+
+    /// The snapshot that is to be taken in this epoch.
+    pub fn wanted_snapshot(&self, volume: VolumeId, epoch: Epoch) -> Option<SnapshotId> {
+        self.volumes.get(&volume)?.snapshots.wanted_in(epoch)
+    }
+
+    /// Deletes a snapshot, also one that is being taken. With `id` it does nothing if that one is gone.
+    pub fn delete_snapshot(
+        &self,
+        name: &str,
+        snapshot: &str,
+        id: Option<SnapshotId>,
+    ) -> Result<Vec<Change>, Rejection> {
+        let volume = self.lookup(name)?;
+        match self.volumes[&volume].snapshots.named(snapshot).filter(|it| id.is_none_or(|id| id == it.id)) {
+            Some(found) => {
+                Ok(self.edit_snapshot(volume, found.id, |record| record.stage = Stage::Deleting(None)))
+            }
+            None if id.is_some() => Ok(Vec::new()),
+            None => Err(no_such_snapshot(name, snapshot)),
+        }
+    }
+
+    /// A volume's snapshots, oldest first.
+    pub fn snapshots_of(&self, now: Time, name: &str) -> Result<Vec<SnapshotView>, Rejection> {
+        let volume = self.lookup(name)?;
+        Ok(self.snapshot_views(now, volume, &self.volumes[&volume].snapshots.records))
+    }
+
+    /// Those of every volume, by its name.
+    pub fn all_snapshots(&self, now: Time) -> Vec<SnapshotView> {
+        self.names
+            .values()
+            .flat_map(|id| self.snapshot_views(now, *id, &self.volumes[id].snapshots.records))
+            .collect()
+    }
+
+    /// One snapshot, unless it is being deleted.
+    pub fn snapshot(&self, now: Time, name: &str, snapshot: &str) -> Result<SnapshotView, Rejection> {
+        let volume = self.lookup(name)?;
+        let record = self.volumes[&volume]
+            .snapshots
+            .named(snapshot)
+            .ok_or_else(|| no_such_snapshot(name, snapshot))?;
+        Ok(self.snapshot_views(now, volume, [record]).remove(0))
+    }
+
+    /// Ends each snapshot whose owner has gone, and forgets the deletions that are over.
+    pub(super) fn settle_snapshots(&self, now: Time) -> Vec<Change> {
+        // Until a volume is confirmed, its snapshots may have come further than this metadata says.
+        let confirmed =
+            self.unsettled_snapshots.iter().filter(|&&volume| self.check_confirmed(volume).is_ok());
+        let settle = |&volume: &VolumeId| {
+            let leaders =
+                || self.chunks_of(volume).map(move |(id, chunk)| Some(self.serving(now, id, chunk)?.report));
+            self.edit_snapshots(volume, |records| {
+                records.retain(|record| {
+                    let is_rid =
+                        |it: &LeaderReport| it.last_deleted_snapshot >= record.id && !record.is_held_by(it);
+                    !record.is_deleting() || !leaders().all(|leader| leader.is_some_and(is_rid))
+                });
+                for record in records.iter_mut().filter(|record| self.has_lost_its_owner(now, volume, record))
+                {
+                    // If every chunk has it, the owner had finished, and may have said so to metadata that is lost.
+                    let has_grown = record.size_bytes != self.volumes[&volume].record.size_bytes;
+                    if has_grown || leaders().flatten().any(|leader| !record.is_held_by(leader)) {
+                        record.stage = Stage::Deleting(Some(SnapshotFailure::OwnerLost));
+                    } else if leaders().all(|leader| leader.is_some()) {
+                        record.stage = Stage::Ready;
+                    }
+                }
+            })
+        };
+        confirmed.flat_map(settle).take(TRANSACTION_OPS).collect()
+    }
+
+    pub(super) fn put_snapshots(&mut self, id: VolumeId, list: SnapshotList) {
+        let volume = self.volumes.get_mut(&id).expect("a snapshot has a volume");
+        let chunks = if list.deleted() == volume.snapshots.deleted() { 1 } else { volume.chunks.len() };
+        for (index, chunk) in (0..).zip(&volume.chunks).take(chunks) {
+            for node in chunk.members().map(|member| member.replica.node) {
+                let held = &mut self.nodes.get_mut(&node).expect("nodes are never forgotten").chunks;
+                held.insert(ChunkId { volume: id, index }, self.revision);
+                self.news.insert(Topic::NodeSpec(node));
+            }
+        }
+        self.unsettled_snapshots.remove(&id);
+        self.unsettled_snapshots.extend((list.ready_count() < list.records.len()).then_some(id));
+        volume.snapshots = list;
+        self.news.insert(Topic::Layout(id));
+    }
+
+    fn has_lost_its_owner(&self, now: Time, volume: VolumeId, record: &SnapshotRecord) -> bool {
+        let Stage::Creating { epoch, is_by_manager } = record.stage else { return false };
+        let is_running = if is_by_manager {
+            epoch.timeline == self.timelines.current()
+        } else {
+            self.can_take_snapshots(now, volume)
+        };
+        !is_running || self.latest_epoch(volume) != Some(epoch)
+    }
+
+    fn can_take_snapshots(&self, now: Time, volume: VolumeId) -> bool {
+        self.gateway(now, volume)
+            .is_some_and(|(state, _)| !matches!(state, GatewayState::Silent | GatewayState::Broken))
+    }
+
+    /// A chunk most of whose nodes turn writes away.
+    fn chunk_without_room(&self, now: Time, volume: VolumeId) -> Option<ChunkId> {
+        let is_full = |node| self.nodes[&node].live(now).is_some_and(|heard| heard.report.full);
+        let mut chunks = self.chunks_of(volume);
+        chunks
+            .find(|(_, it)| it.target.iter().filter(|it| is_full(it.replica.node)).count() > REPLICAS / 2)
+            .map(|it| it.0)
+    }
+
+    fn edit_snapshot(
+        &self,
+        volume: VolumeId,
+        id: SnapshotId,
+        edit: impl FnOnce(&mut SnapshotRecord),
+    ) -> Vec<Change> {
+        self.edit_snapshots(volume, |records| {
+            edit(records.iter_mut().find(|it| it.id == id).expect("it was just seen"))
+        })
+    }
+
+    fn edit_snapshots(&self, volume: VolumeId, edit: impl FnOnce(&mut Vec<SnapshotRecord>)) -> Vec<Change> {
+        let old = &self.volumes[&volume].snapshots.records;
+        let mut records = old.clone();
+        edit(&mut records);
+        let list = (records != *old).then_some(SnapshotList { revision: self.revision + 1, records });
+        list.map(|list| Change::Snapshots(volume, list)).into_iter().collect()
+    }
+
+    fn snapshot_views<'a>(
+        &self,
+        now: Time,
+        volume: VolumeId,
+        records: impl IntoIterator<Item = &'a SnapshotRecord>,
+    ) -> Vec<SnapshotView> {
+        let view = |record: &SnapshotRecord| SnapshotView {
+            volume: self.volumes[&volume].record.name.clone(),
+            volume_id: volume,
+            name: record.name.clone(),
+            id: record.id,
+            state: match record.stage {
+                Stage::Creating { .. } => SnapshotState::Creating,
+                Stage::Ready => SnapshotState::Ready,
+                Stage::Deleting(_) => SnapshotState::Deleting,
+            },
+            created: record.unix_seconds,
+            size: record.size_bytes,
+            used_bytes: 0,
+        };
+        let mut views: Vec<_> = records.into_iter().map(view).collect();
+        let chunks = self.chunks_of(volume).take(if views.is_empty() { 0 } else { usize::MAX });
+        for (id, bytes) in
+            chunks.filter_map(|(id, it)| self.serving(now, id, it)).flat_map(|it| &it.report.snapshots)
+        {
+            if let Ok(at) = views.binary_search_by_key(id, |view| view.id) {
+                views[at].used_bytes = views[at].used_bytes.saturating_add(*bytes);
+            }
+        }
+        views
+    }
+}
+
+fn no_such_snapshot(volume: &str, snapshot: &str) -> Rejection {
+    Rejection::NoSuchSnapshot(format!("{volume}@{}", printable(snapshot, MAX_NAME_BYTES)))
+}

@@ -1,0 +1,219 @@
+//! Snapshots.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use axum::extract::{Path, Query, State};
+use axum::{Extension, Json};
+use parvol_api::{Attachment, CreateSnapshot, Rejection, SnapshotSeen, SnapshotView, VolumeSeen};
+use parvol_tls::Grant;
+use parvol_types::access::VolumeKey;
+use parvol_types::ownership::{OwnerQuery, SnapshotFailure};
+use parvol_types::{SnapshotId, VolumeId};
+use serde::Deserialize;
+use tokio::runtime::Handle;
+use utoipa::IntoParams;
+use utoipa_axum::routes;
+
+use super::volumes::grant;
+use super::{Active, Answer, Routes, json, own_attachment};
+use crate::cluster::{Change, Cluster};
+use crate::server::Manager;
+use crate::server::access::Caller;
+use crate::server::active_manager::{ActiveManager, Denial};
+
+const DEFAULT_WAIT_SECONDS: u16 = 60;
+const POLL: Duration = Duration::from_millis(5);
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Wait {
+    /// How many seconds to wait before answering with 425. The default is 60.
+    wait: Option<u16>,
+}
+
+pub(super) fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(list_all_snapshots))
+        .routes(routes!(list_snapshots, create_snapshot))
+        .routes(routes!(show_snapshot, delete_snapshot))
+        .routes(routes!(read_grant))
+}
+
+/// The snapshots of every volume
+#[utoipa::path(get, path = "/v1/snapshots", tag = "snapshots", responses((status = OK, body = Vec<SnapshotView>)))]
+async fn list_all_snapshots(active: Active) -> Answer {
+    json(active.current()?.0.read(Cluster::all_snapshots))
+}
+
+/// A volume's snapshots, oldest first
+#[utoipa::path(get, path = "/v1/volumes/{name}/snapshots", tag = "snapshots",
+    responses((status = OK, body = Vec<SnapshotView>)))]
+async fn list_snapshots(
+    active: Active,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+) -> Answer {
+    json(active.current()?.0.read(|cluster, now| {
+        caller.check_name(cluster, &name).and_then(|()| cluster.snapshots_of(now, &name))
+    })?)
+}
+
+/// One snapshot
+#[utoipa::path(get, path = "/v1/volumes/{name}/snapshots/{snapshot}", tag = "snapshots",
+    responses((status = OK, body = SnapshotView)))]
+async fn show_snapshot(
+    active: Active,
+    Extension(caller): Extension<Caller>,
+    Path((name, snapshot)): Path<(String, String)>,
+) -> Answer {
+    // A reader acts on the answer, and a deposed manager may know an earlier snapshot by this name.
+    let show = move |active_manager: &ActiveManager| {
+        active_manager.confirm()?;
+        Ok(active_manager.read(|cluster, now| {
+            caller.check_name(cluster, &name).and_then(|()| cluster.snapshot(now, &name, &snapshot))
+        })?)
+    };
+    json(active.current()?.block(show).await?)
+}
+
+/// Take a snapshot
+///
+/// It holds every write that was answered before this request. After a 425, repeat the call with the same token.
+#[utoipa::path(post, path = "/v1/volumes/{name}/snapshots", tag = "snapshots",
+    params(Wait, VolumeSeen), responses((status = OK, body = SnapshotView)))]
+async fn create_snapshot(
+    active: Active,
+    State(manager): State<Arc<Manager>>,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    Query(Wait { wait }): Query<Wait>,
+    Query(seen): Query<VolumeSeen>,
+    Json(request): Json<CreateSnapshot>,
+) -> Answer {
+    let deadline = Instant::now() + Duration::from_secs(wait.unwrap_or(DEFAULT_WAIT_SECONDS).into());
+    let active = active.current()?;
+    let job = Arc::new(Job { active: Active(active.0.clone(), None), manager, caller, name, seen, request });
+    let mut has_begun = false;
+    loop {
+        let outcome = match has_begun {
+            true => active.0.read(|cluster, now| cluster.created_snapshot(now, &job.name, &job.request)),
+            false => {
+                let job = job.clone();
+                match active.block(move |_| job.begin()).await {
+                    Ok(()) => {
+                        has_begun = true;
+                        continue;
+                    }
+                    Err(Denial::Rejected(rejection)) => Err(rejection),
+                    Err(denial) => return Err(denial),
+                }
+            }
+        };
+        match outcome {
+            Err(Rejection::SnapshotUnderWay(_) | Rejection::Unconfirmed)
+                if Instant::now() < deadline && !active.0.has_ended() =>
+            {
+                tokio::time::sleep(if has_begun { POLL } else { 10 * POLL }).await
+            }
+            outcome => return json(outcome?),
+        }
+    }
+}
+
+/// Delete a snapshot
+///
+/// Its space is freed in the background.
+#[utoipa::path(delete, path = "/v1/volumes/{name}/snapshots/{snapshot}", tag = "snapshots",
+    params(SnapshotSeen, VolumeSeen), responses((status = OK, description = "Done.")))]
+async fn delete_snapshot(
+    active: Active,
+    Extension(caller): Extension<Caller>,
+    Path((name, snapshot)): Path<(String, String)>,
+    Query(SnapshotSeen { snapshot_id }): Query<SnapshotSeen>,
+    Query(seen): Query<VolumeSeen>,
+) -> Answer {
+    let delete = move |cluster: &Cluster, _| {
+        cluster.check_same_volume(&name, seen)?;
+        let changes = cluster.delete_snapshot(&name, &snapshot, snapshot_id.map(SnapshotId))?;
+        Ok(cluster.audited(changes, caller.did("snapshot", &format!("{name}@{snapshot}"), "deleted")))
+    };
+    active.informed()?.decide(delete).await
+}
+
+/// A grant that lets the caller's credential read the volume's snapshots
+///
+/// Null without TLS.
+#[utoipa::path(post, path = "/v1/layouts/{volume}/read-grant", tag = "gateways", params(("volume" = VolumeId, Path)),
+    responses((status = OK, body = Option<Object>)))]
+async fn read_grant(
+    active: Active,
+    State(manager): State<Arc<Manager>>,
+    Extension(caller): Extension<Caller>,
+    Path(volume): Path<VolumeId>,
+) -> Answer {
+    let key = VolumeKey { cluster: active.0.manager_lock.cluster, volume };
+    caller.check_volume(key.cluster, volume)?;
+    json(grant(&manager, &caller, key, Grant::READER))
+}
+
+struct Job {
+    active: Active,
+    manager: Arc<Manager>,
+    caller: Caller,
+    name: String,
+    seen: VolumeSeen,
+    request: CreateSnapshot,
+}
+
+impl Job {
+    /// Blocks.
+    fn begin(self: &Arc<Self>) -> Result<(), Denial> {
+        let Self { active, caller, name, seen, request, .. } = &**self;
+        let has_new_epoch = Cell::new(false);
+        let decide = |cluster: &Cluster, now| {
+            caller.check_name(cluster, name)?;
+            cluster.check_same_volume(name, *seen)?;
+            let event = caller.did("snapshot", &format!("{name}@{}", request.name), "asked for");
+            let changes = cluster.create_snapshot(now, name, request, event.unix_millis / 1000)?;
+            has_new_epoch.set(matches!(changes.first(), Some(Change::Volume(..))));
+            Ok(cluster.audited(changes, event))
+        };
+        let attachment = active.0.decide(decide, |cluster, now| {
+            has_new_epoch.get().then(|| cluster.attachment(now, cluster.lookup(name)?)).transpose()
+        })?;
+        let Some(attachment) = attachment else { return Ok(()) };
+        let (job, runtime, copy) = (self.clone(), Handle::current(), attachment.clone());
+        if thread::Builder::new().name("snapshot".into()).spawn(move || job.take(copy, &runtime)).is_err() {
+            self.give_up(&attachment);
+        }
+        Ok(())
+    }
+
+    /// Takes the snapshot of a volume that has no owner, as its gateway would.
+    fn take(&self, attachment: Attachment, runtime: &Handle) {
+        let (id, epoch) = (attachment.layout.volume, attachment.epoch);
+        let until_taken = |volume: &mut parvol_client::Volume| {
+            let wanted = self.active.0.read(|cluster, _| cluster.wanted_snapshot(id, epoch));
+            wanted.inspect(|&snapshot| volume.take_snapshot(snapshot)).is_none()
+        };
+        if let Err(error) =
+            own_attachment::run(&self.active, &self.manager, attachment.clone(), runtime, until_taken)
+        {
+            tracing::warn!("no snapshot of {} was taken: {error}", self.name);
+            self.give_up(&attachment);
+        }
+    }
+
+    fn give_up(&self, attachment: &Attachment) {
+        let snapshot = attachment.snapshot.map(|id| (id, Err(SnapshotFailure::OwnerLost)));
+        let query = OwnerQuery { epoch: attachment.epoch, snapshot, ..OwnerQuery::default() };
+        // If this fails, the manager is no longer active, and the next one gives the snapshot up.
+        self.active
+            .0
+            .decide(|cluster, _| Ok(cluster.finish_snapshot(attachment.layout.volume, &query)), |_, _| Ok(()))
+            .ok();
+    }
+}

@@ -1,0 +1,92 @@
+//! `parvol snapshot`.
+
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result};
+use clap::Subcommand;
+use parvol_api::remote::CallError;
+use parvol_api::{CreateSnapshot, SnapshotView, check_snapshot_name, split_snapshot_name};
+use serde_json::json;
+
+use super::Admin;
+use crate::output::{confirm, date, report, table, word};
+use crate::size::Size;
+
+/// An owner gives a snapshot up long before this.
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Debug, Subcommand)]
+pub enum SnapshotCommand {
+    /// Keep a volume as it is at this instant, whether or not it is in use
+    Create {
+        /// The volume and a name for the snapshot, such as db@monday
+        #[arg(value_name = "VOLUME@SNAPSHOT")]
+        name: String,
+    },
+    /// List snapshots, oldest first, with the space that each added to the one before
+    List {
+        /// Only this volume's
+        volume: Option<String>,
+    },
+    /// Delete a snapshot; its space is freed in the background
+    Delete {
+        /// The snapshot
+        #[arg(value_name = "VOLUME@SNAPSHOT")]
+        name: String,
+        /// Do not ask first; without a terminal, nothing is deleted unless this is given
+        #[arg(long, short)]
+        yes: bool,
+    },
+}
+
+impl Admin {
+    pub fn snapshot(&self, command: &SnapshotCommand) -> Result<()> {
+        match command {
+            SnapshotCommand::Create { name } => {
+                let (volume, snapshot) = split(name)?;
+                report(self.json, &self.create_snapshot(volume, snapshot)?, |_| format!("Created {name}."))
+            }
+            SnapshotCommand::List { volume } => {
+                report(self.json, &self.managers.snapshots(volume.as_deref())?, |list| listing(list))
+            }
+            SnapshotCommand::Delete { name, yes } => {
+                let (volume, snapshot) = split(name)?;
+                let found = self.managers.snapshot(volume, snapshot)?;
+                if !yes {
+                    confirm("nothing was deleted", &format!("delete {name}, taken at {}", created(&found)))?;
+                }
+                self.managers.delete_snapshot(&found)?;
+                report(self.json, &json!({ "name": name, "deleted": true }), |_| format!("Deleted {name}."))
+            }
+        }
+    }
+
+    /// Returns once it is ready.
+    pub fn create_snapshot(&self, volume: &str, name: &str) -> Result<SnapshotView> {
+        check_snapshot_name(name)?;
+        let request = CreateSnapshot { name: name.into(), token: rand::random() };
+        let (id, deadline) = (self.managers.identify(volume)?.id, Instant::now() + TIMEOUT);
+        loop {
+            match self.managers.create_snapshot(volume, id, &request) {
+                Err(CallError::TooEarly(_)) if Instant::now() < deadline => {}
+                outcome => return Ok(outcome?),
+            }
+        }
+    }
+}
+
+fn split(name: &str) -> Result<(&str, &str)> {
+    split_snapshot_name(name).context("a snapshot is named VOLUME@SNAPSHOT, such as db@monday")
+}
+
+fn created(snapshot: &SnapshotView) -> String {
+    date(SystemTime::UNIX_EPOCH + Duration::from_secs(snapshot.created.min(u32::MAX.into())))
+}
+
+fn listing(snapshots: &[SnapshotView]) -> String {
+    let rows = snapshots.iter().map(|it| {
+        let name = format!("{}@{}", it.volume, it.name);
+        [name, created(it), Size(it.size).to_string(), Size(it.used_bytes).roughly(), word(it.state)]
+    });
+    table(["NAME", "CREATED", "SIZE", "USED", "STATE"], rows)
+}

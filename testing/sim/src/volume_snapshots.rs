@@ -1,0 +1,213 @@
+//! Snapshots of volumes, taken, read and deleted among the faults (C21).
+//!
+//! A cut has a turn among its owner's requests, so a read of the snapshot is judged as if that owner had made it
+//! then. That is more than C21 promises.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use parvol_api::{CreateSnapshot, Rejection};
+use parvol_client::{Failure, Request, RequestId, Volume};
+use parvol_io::virt::VirtNet;
+use parvol_types::{Range, SnapshotId, Time, VolumeId};
+use parvol_wire::{RequestBody, SnapshotQuery};
+use rand::Rng as _;
+use rand::seq::IteratorRandom;
+
+use crate::probe::Probe;
+use crate::process::Process;
+use crate::recorder::{act_as, count};
+use crate::{History, Simulation, Violation};
+
+/// A volume with this many loses one before it gets another.
+const MOST_KEPT: usize = 5;
+const MOST_READERS: usize = 2;
+const READS_IN_FLIGHT: usize = 2;
+
+/// What the operator has asked for and been told.
+#[derive(Default)]
+pub(crate) struct Snapshots {
+    asked: Vec<(VolumeId, CreateSnapshot)>,
+    /// Those that were reported as made and have not been deleted, with their names and sizes.
+    ready: BTreeMap<(VolumeId, SnapshotId), (String, u64)>,
+    readers: Vec<Reader>,
+}
+
+struct Reader {
+    of: (VolumeId, SnapshotId),
+    volume: Volume,
+    net: VirtNet,
+    process: Process,
+    unread: VecDeque<Range>,
+    in_flight: BTreeMap<RequestId, Range>,
+}
+
+impl Reader {
+    fn step(&mut self, now: Time, history: &mut History, may_be_gone: bool) -> Result<(), Violation> {
+        act_as("reader", self.of.0.0);
+        let clock = self.process.clock(now);
+        loop {
+            while self.in_flight.len() < READS_IN_FLIGHT
+                && let Some(range) = self.unread.pop_front()
+            {
+                self.in_flight
+                    .extend(self.volume.submit(clock, Request::Read(range)).ok().map(|id| (id, range)));
+            }
+            self.volume.step(clock, &mut self.net);
+            let Some(completion) = self.volume.poll() else { break };
+            let range = self.in_flight.remove(&completion.id).expect("a read ends once");
+            match completion.result {
+                Err(Failure::SnapshotDeleted) if may_be_gone => count("reads of a deleted snapshot", 1),
+                Err(failure) => return Err(Violation::SnapshotLost(self.of.1, failure.to_string())),
+                answer => history.answer_in_snapshot(self.of.1, range, &answer)?,
+            }
+        }
+        self.process.stepped(now, self.volume.deadline());
+        Ok(())
+    }
+}
+
+impl Snapshots {
+    pub fn next_step(&mut self) -> Option<Time> {
+        self.readers.iter_mut().filter_map(|reader| reader.process.next_step(reader.net.has_news())).min()
+    }
+
+    pub fn step_readers(
+        &mut self,
+        now: Time,
+        histories: &mut BTreeMap<VolumeId, History>,
+    ) -> Result<(), Violation> {
+        self.readers.retain(|reader| histories.contains_key(&reader.of.0));
+        for reader in &mut self.readers {
+            if reader.process.next_step(reader.net.has_news()).is_some_and(|due| due <= now) {
+                let history = histories.get_mut(&reader.of.0).expect("it was just seen");
+                reader.step(now, history, !self.ready.contains_key(&reader.of))?;
+            }
+        }
+        self.readers.retain(|reader| !reader.unread.is_empty() || !reader.in_flight.is_empty());
+        Ok(())
+    }
+}
+
+impl Simulation {
+    /// Asks for a snapshot of a volume, unless the manager refuses.
+    pub fn ask_for_snapshot(&mut self, volume: VolumeId) {
+        let (now, token) = (self.now(), self.rng.random::<u64>());
+        let request = CreateSnapshot { name: format!("{token:x}"), token };
+        if self
+            .control
+            .decide(|cluster| cluster.create_snapshot(now, &volume.to_string(), &request, 0))
+            .is_some()
+        {
+            self.snapshots.asked.push((volume, request));
+        }
+    }
+
+    /// Takes, deletes or starts to read one.
+    pub(crate) fn use_snapshots(&mut self) {
+        let Some(volume) = self.volumes().into_iter().choose(&mut self.rng) else { return };
+        let kept = self.snapshots.ready.iter().filter(|(key, _)| key.0 == volume);
+        let (is_crowded, any) = (kept.clone().count() >= MOST_KEPT, kept.choose(&mut self.rng));
+        match (any.map(|(&key, (name, _))| (key, name.clone())), self.rng.random_range(0..5)) {
+            (Some((key, _)), 0) if self.snapshots.readers.len() < MOST_READERS => self.start_reader(key),
+            (Some((key, name)), draw) if draw == 1 || is_crowded => {
+                if self
+                    .control
+                    .decide(|cluster| cluster.delete_snapshot(&volume.to_string(), &name, None))
+                    .is_some()
+                {
+                    count("snapshots deleted", 1);
+                    self.snapshots.ready.remove(&key);
+                }
+            }
+            _ => self.ask_for_snapshot(volume),
+        }
+    }
+
+    /// Hears what has come of the requests, and gives the readers their layouts.
+    pub(crate) fn follow_snapshots(&mut self, now: Time) {
+        let (Snapshots { asked, ready, readers }, Some(cluster)) =
+            (&mut self.snapshots, &self.control.cluster)
+        else {
+            return;
+        };
+        if cluster.check_metadata(now).is_err() {
+            return;
+        }
+        ready.retain(|key, _| self.histories.contains_key(&key.0));
+        asked.retain(|(volume, request)| {
+            match cluster.created_snapshot(now, &volume.to_string(), request) {
+                Err(Rejection::SnapshotUnderWay(_)) => return true,
+                Err(_) => count("snapshots given up", 1),
+                Ok(view) => {
+                    count("snapshots made", 1);
+                    ready.insert((*volume, view.id), (view.name, view.size));
+                }
+            }
+            false
+        });
+        for reader in readers {
+            let latest = cluster.attachment(now, reader.of.0).ok().map(|attachment| attachment.layout);
+            if latest.is_some_and(|layout| reader.volume.set_layout(layout).is_ok()) {
+                reader.process.wake();
+            }
+        }
+    }
+
+    fn start_reader(&mut self, of: (VolumeId, SnapshotId)) {
+        let size_bytes = self.snapshots.ready[&of].1;
+        let layout = self.control.attachment(self.now(), of.0).map(|attachment| attachment.layout);
+        let Some(Ok(volume)) =
+            layout.map(|it| Volume::open_snapshot(it, of.1, size_bytes, Default::default()))
+        else {
+            return;
+        };
+        let (net, process) = (self.new_host().start(), Process::start(&self.plan, &mut self.rng));
+        let unread = self.plan.workload.arenas(size_bytes).collect();
+        self.snapshots.readers.push(Reader { of, volume, net, process, unread, in_flight: BTreeMap::new() });
+    }
+
+    /// Every snapshot that was made reads right, is the same on all replicas, and no other is left anywhere.
+    pub(crate) fn audit_snapshots(&mut self) -> Result<(), Violation> {
+        if !self.plan.takes_snapshots {
+            return Ok(());
+        }
+        self.demand("snapshots to be made or given up", |simulation| simulation.snapshots.asked.is_empty())?;
+        self.snapshots
+            .ready
+            .keys()
+            .copied()
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|of| self.start_reader(of));
+        self.demand("the reads of snapshots", |simulation| simulation.snapshots.readers.is_empty())?;
+        self.demand("deleted snapshots to go", |simulation| simulation.holds_only_listed_snapshots())?;
+        for (chunk, group) in self.groups() {
+            let start = u64::from(chunk.index) * self.plan.workload.chunk_bytes;
+            let held =
+                self.snapshots.ready.iter().filter(|(of, (_, size))| of.0 == chunk.volume && start < *size);
+            let (held, mut probe) =
+                (held.map(|(of, _)| of.1).collect::<Vec<_>>(), Probe::new(self, chunk.volume));
+            for (snapshot, range) in held.into_iter().flat_map({
+                let ranges = self.plan.workload.ends_of_a_chunk();
+                move |snapshot| ranges.map(|range| (snapshot, range))
+            }) {
+                let ask = RequestBody::Snapshot(snapshot, SnapshotQuery::Digest(range));
+                self.compare_digests(&mut probe, chunk, &group, &ask)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn holds_only_listed_snapshots(&self) -> bool {
+        let Some(cluster) = &self.control.cluster else { return false };
+        let listed = cluster.all_snapshots(self.now());
+        let is_listed = |id| listed.iter().any(|view| view.id == id);
+        let replicas = self.groups().into_values().flatten();
+        listed.iter().all(|view| view.state == parvol_api::SnapshotState::Ready)
+            && self.snapshots.ready.keys().all(|of| is_listed(of.1))
+            && replicas
+                .filter_map(|replica| replica.leading)
+                .flat_map(|it| it.snapshots)
+                .all(|held| is_listed(held.0))
+    }
+}

@@ -1,0 +1,44 @@
+//! Snapshots of volumes among the faults (C21).
+
+use parvol_sim::{Plan, soak};
+
+const SEEDS: u64 = 60;
+const THREADS: usize = 4;
+
+fn plans() -> impl Iterator<Item = Plan> + Send {
+    (Plan::FIRST_WITH_SNAPSHOTS..).take(SEEDS as usize).map(Plan::draw)
+}
+
+#[test]
+fn the_fixed_seeds_with_snapshots_keep_every_promise() {
+    let soak = soak(plans(), THREADS, |soak| soak.failed.is_empty());
+    if let Some(failed) = soak.failed.first() {
+        panic!("{failed}");
+    }
+    for what in ["snapshots made", "snapshots given up", "snapshots deleted", "reads of snapshots checked"] {
+        assert!(soak.reached.get(what).is_some_and(|&times| times > 0), "never reached: {what}");
+    }
+}
+
+#[cfg(feature = "planted-faults")]
+fn assert_caught(plant: fn(&mut Plan)) {
+    let planted = plans().map(|mut plan| {
+        plant(&mut plan);
+        plan
+    });
+    let soak = soak(planted, THREADS, |soak| soak.failed.is_empty());
+    let failed = soak.failed.first().expect("no seed noticed");
+    assert!(failed.1.is_wrong_answer(), "{failed}");
+}
+
+#[cfg(feature = "planted-faults")]
+#[test]
+fn a_resync_that_ignores_layers_is_caught() {
+    assert_caught(|plan| plan.node.group.planted = Some(parvol_consensus::Fault::ResyncIgnoresLayers));
+}
+
+#[cfg(feature = "planted-faults")]
+#[test]
+fn a_write_that_passes_the_freeze_is_caught() {
+    assert_caught(|plan| plan.owner_mistake = Some(parvol_client::Fault::WritePassesFreeze));
+}
