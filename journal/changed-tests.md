@@ -207,6 +207,7 @@ found the 2,000,000 turns needed. A loop that ends when the page is given up can
 ## Shared hosts must be asked for (bug 9)
 `replicas_share_a_host_only_where_there_are_fewer_than_three` now sets `allow_shared_hosts`, since its volume on one host is otherwise refused.
 Its assertions are unchanged. An independent review agreed: the refusal has a test of its own.
+
 ## Changed with keyed checksums and margins
 | Test | The change | Why |
 |---|---|---|
@@ -355,6 +356,7 @@ The test that replayed one seed and was expected to fail is gone, since the seed
 and demand an answer within 15 s where the simulator waited for 60 s ([bug 99](bugs/99-suspect-leader-that-cannot-copy.md)).
 An independent review found the replacement as strict: the seed passes, and the three scenarios in which a leader must give way fail without the fix.
 The one on saturated disks allows 20 s. Bug 98's test keeps its assertion and its limit, and fails without its fix too.
+
 ## Changed after a run by an ordinary user on a new machine
 | Test | The change | Why |
 |---|---|---|
@@ -367,6 +369,7 @@ The other change of that run only installs the C compiler.
 
 After a step has failed, `every_recipe_works_as_written` now also kills every parvol in its directory, as root. An ordinary user's signal did not reach the mount,
 which then held up every `sync` on the machine. This comes after the verdict, which it does not change.
+
 ## The calls of a dead node in the simulator
 A call that has not reached its peer when the node's process ends is now dropped, as TCP drops it ([bug 110](bugs/110-call-of-a-dead-process.md)).
 No assertion has changed. A seed in which a node dies during a handshake has another history than before.
@@ -375,24 +378,30 @@ No assertion has changed. A seed in which a node dies during a handshake has ano
 comes from the peer's listener of that time. So its hello cannot reach the peer's next process. Calls that were made still deliver after the caller's death.
 Neither version models a call whose last handshake packet is lost, so that the same listener accepts it after a call of the caller's successor. By a reading
 of the code, that successor would then stop and catch up at its next start, if it was restored from an image that predates the caller. TLS rules this out.
+
 ## The tests of bugs 70, 72 and 81
 Each `known_issue_` test became a plain one with the same assertions, and `successors.py` gained cases and a TLS mode. An independent review found
 all of them as strict as before. `successors.py` runs every earlier case unchanged without TLS.
+
 ## The audit's part `hot-rebuilds`
 As first written, it limited only the new replica's disk, to 30 and to 15 MiB/s, and the second failed. That is [open bug 114](bugs/114-copy-to-a-much-slower-disk.md),
 which has a test of its own. The audit provokes no known issue, so the other disks are now limited to three times that rate. This is less strict than the first version, and its bounds are unchanged.
 An independent review found that the first version was right, and that the second does not replace it. The case that it showed stays in `make test` as bug 114's
 expected failure, and [the audit's verdict](audit.md#the-last-runs) counts promise 57 as broken in that case.
+
 ## The test of bug 118
 `a_slow_leader_does_not_give_way_to_a_voter_whose_paths_are_down` now copies 32 pages instead of one, which [bug 120](bugs/120-copy-beside-a-high-latency.md) had prevented. Its limits and assertions are unchanged.
+
 ## The manager's test world after a recovery (bug 116)
 `recover_from` keeps the world's policy, where it used to take the default. An independent review found it as strict: the tests that called it before use the default policy.
 
 *Independent review: it is as strict as before.* It needs a longer copy within the same limits. It fails without the fix of bug 118, and also if the follower
 gives up its pass when the leader recovers. The version with one page was not wrong, and passes too.
+
 ## The tests of bugs 119 and 121
 The body of `a_node_that_restarts_on_a_full_file_system_promises_no_room` moved into a function that it shares with the test for a file system that cannot
 allocate. An independent review found it as strict: its one new line sets what was already the drive's default. Bug 121's setup likewise moved into a function, and another review confirmed that it is unchanged.
+
 ## The model's `take_room` (bug 123)
 A leader's belief of another node's room now stops at zero, where taking more than was left used to panic with an overflow.
 
@@ -481,6 +490,7 @@ so no data or request is affected. The old loop checked nothing there and could 
 ## Deleting a volume without a terminal (bug 165)
 `deleting_asks_at_a_terminal_and_nowhere_else` required the bug: it deleted a volume from a script without `--yes`. Its successor keeps its other checks, and requires a refusal.
 Every other test that deletes a volume, and `make scale`, now passes `--yes`.
+
 ## Three log lines that the simulator's seeds must reach
 `sim/tests/seeds.rs` names them by their text. They now say "resync" for "copy" and "repaired" for "mended". The same three places must be reached.
 
@@ -489,9 +499,11 @@ Every other test that deletes a volume, and `make scale`, now passes `--yes`.
 - `a_filling_cluster_warns_and_then_its_stalled_volume_is_unavailable` required no warnings and then at least three. It now leaves out the warning that the stores are in memory, and requires none and then exactly three.
 - `tmpfs_works_and_admits_that_it_is_not_durable` asks `volatile_backing`, which has replaced `DirectDisk::is_durable`.
 - The node configurations of `faults`, `scale`, `bench`, the audit and the recipes set `allow_volatile_store`.
+
 ## A mount that is taken over (bug 168)
 In `a_mount_that_is_taken_over_or_killed_loses_nothing_that_was_synced`, the test's own process holds a file open for writing, and the mount now kills such a process.
 Its first mount therefore has `--on-fence wait`. No check has changed. The default is tested in `parvol/tests/mount/loss.rs`.
+
 ## One NBD connection writes at a time
 
 C3 [changed](one-writer.md), so the tests of the order of arrival were replaced.
@@ -514,6 +526,7 @@ C3 [changed](one-writer.md), so the tests of the order of arrival were replaced.
 | `a_deposed_manager_gives_no_answer_that_stores_nothing` | Its two questions about marks are gone. A caller that knows both managers ended by taking a mark, and now ends by deleting the volume that the deposed one does not know. |
 | `a_mark_that_a_backup_brings_back_is_not_handed_out` | Now `a_backup_that_a_node_has_shown_to_be_old_stays_refused`. The decision that the backup lacks was the taking of a mark, and is now a new volume. |
 | `marks_left_and_taken_all_at_once_are_each_handed_out_once` | Deleted with the marks. |
+
 ## Every start is untrusted: the tests on real processes
 
 C9 and C12 changed: two voters serve alone only if neither has had a break, or if the owner vouches with a manager.
@@ -560,6 +573,7 @@ No checker of answers changed, and every history below is still judged whole.
 | `an_unmount_whose_writes_fail_...`, `a_device_that_cannot_be_read_...`, `the_loss_of_the_device_or_of_the_volume_...` | Their outcomes after nbdfuse is killed | The same | The same outcomes after that abort |
 | `a_takeover_that_cannot_succeed_leaves_the_owner_alone` | A broken nbdfuse or a missing `TMPDIR` stops a takeover; a bad `/dev/fuse` is blamed on nbdfuse | Neither is used | A broken `dd` or a read-only `/run` does; the complaint names `/dev/fuse` |
 | `databases`: `a_reply_completes_the_request_of_its_own_connection` | nbdkit's log is parsed | The gateway's own log is read instead | `only_an_answered_request_is_recorded` |
+
 ## The node's scenarios, now that every start is untrusted
 
 See [restored-disks.md](restored-disks.md). No limit and no seed changed. A *bystander* is a fourth node without replicas, which keeps the last voter from being isolated.
@@ -598,6 +612,7 @@ No check of an answer has changed, except that a gateway which was restored and 
 | A gateway's restore in seeds | It could follow at once, with requests in flight. | It is not wrong: it found [open bug 153](bugs/153-write-from-before-a-restore.md). | That bug's `known_issue_` test. Seeds now break such a gateway's connections and keep it off for 2 s, or replace it if a leader is then paused or has undecided entries. |
 | An outage without a manager | The manager was stopped in half of all outages. | A restored gateway's successor needs it to attach. | It stays up if a takeover is under way. |
 | `a_hot_page_is_pipelined_with_one_name_each`, and the twin in `client/src/overlap/tests.rs` | 64 writes to a page are in flight, and a chain of names is enough. | [Bug 151](bugs/151-order-around-a-forgotten-number.md). | `a_hot_page_is_pipelined`: still 64, with 63 names. The twin also demands a direct name, except between trims. |
+
 ## The floor of a vouch
 
 | Test | It asserted | Why that is now wrong | It now asserts |
@@ -682,6 +697,7 @@ It read the sections that follow, and their diffs, in a second pass.
 | Test | It asserted | Why that is now wrong | What asserts as much now |
 |---|---|---|---|
 | The harness of `node/tests/scenarios` | No assertion has changed | A new node now waits for a manager's echo ([260](bugs/260-new-node-restored-beside-a-stranger.md)) | Its stand-in for the manager confirms each disk's first contact, even in a test that has stopped the manager |
+
 ## Bug 153
 
 | Test | What it asserted | Why that is now wrong | What asserts as much |
@@ -711,6 +727,9 @@ Nothing that still runs can tell that from the same reset with no restore and no
 `restored_owners.rs` has three cases in its place: one real ping and no reset, with either clock, and the same reset after 2 s. Another test demands service after the reset alone.
 The other two tests of bug 267 moved there with their faults. All now also switch off the first life's gateway and manager, set their clocks back, and check the data once the lost node returns.
 
+An independent review accepted that, with one loss. The test of a gateway that its manager has answered since the snapshot now lets a ping pass, so a cookie can
+give the restore away in place of the token. `a_gateway_that_shows_a_token_again_begins_a_new_session` tests the token by itself.
+
 The scenarios' stand-in for the manager confirmed new nodes while it was meant to be down, cut off from them, or while they were paused. It no longer does, and its sessions are the real manager's code.
 
 The known issue of bug 265 with two writes for one slot depended on which connection the leader read first. It now tries the fourth write on each.
@@ -719,19 +738,22 @@ The known issue of bug 265 with two writes for one slot depended on which connec
 
 | Test | The change | Verdict of an independent review |
 |---|---|---|
-| `a_node`, in `node/src/saved/v3/tests.rs` | Version 4 of a node's state, which no release has written, ends with the revoked credentials. Its golden bytes have two more. Version 3's are unchanged. | None yet. |
+| `a_node`, in `node/src/saved/v3/tests.rs` | Version 4 of a node's state, which no release has written, ends with the revoked credentials. Its golden bytes have two more. Version 3's are unchanged. | As strict. |
+
 ## The replica that returns with abandoned writes
 `a_replica_that_returns_with_abandoned_writes_does_not_unseat_the_leader` demands that the term stays as it is. It passed only because that replica never caught up
 ([282](bugs/282-replicas-differ-after-a-mistaken-trust.md)). Now it does, and was then handed the leadership, as the preferred leader. The test prefers another, keeps its demand, and also compares the replicas.
+
 ## The lock on a device, and the wait for a name
 
 | Test | The change | Verdict of an independent review |
 |---|---|---|
-| `a_killed_nodes_disk_stays_locked_while_one_of_its_writes_is_in_flight` | It tried a `flock` on the device, which a node no longer takes ([325](bugs/325-device-lock-holds-up-udev.md)). It now tries the exclusive open that a successor would, and demands `EBUSY`. | Not yet reviewed. |
-| `a_name_server_that_does_not_answer_holds_up_a_call_no_longer_than_a_manager_would` | Only its name, which now ends `for_less_than_the_resolvers_timeout`. A command waits about 12 s for a name, where it waited 6 ([320](bugs/320-silent-name-server.md)). | Not yet reviewed. |
+| `a_killed_nodes_disk_stays_locked_while_one_of_its_writes_is_in_flight` | It tried a `flock` on the device, which a node no longer takes ([325](bugs/325-device-lock-holds-up-udev.md)). It now tries the exclusive open that a successor would, and demands `EBUSY`. | As strict, and nearer to what a successor does. |
+| `a_name_server_that_does_not_answer_holds_up_a_call_no_longer_than_a_manager_would` | Only its name, which now ends `for_less_than_the_resolvers_timeout`. A command waits about 12 s for a name, where it waited 6 ([320](bugs/320-silent-name-server.md)). | The assertion is the same. It never checked the 6 s that the old name claimed. |
+
 ## Moves that no vouch covered
 
-These await an independent review.
+An independent review read the first three changes, and found them as strict. It did not read the last two.
 
 | Test | What it asserted | What asserts as much |
 |---|---|---|
@@ -740,6 +762,7 @@ These await an independent review.
 | `a_growth_that_one_node_has_stored_is_not_used_and_pins_the_first_chunk` | An attached gateway gets no layout | It gets the old size and the old chunks. A new attachment is still refused. |
 | The simulator's operator | It ended the two waits of bug 157 | It ends neither, which is stricter. |
 | The planted fault `VouchOutsideTarget` | It let a voter that may have been removed count in an election | The fix of bug 295 is a second guard against that, which hid it in `sim/tests/rollbacks.rs`. On a node the fault now removes both. No test changed. |
+
 ## Roll calls
 
 | Test | The change | Verdict of an independent review |
@@ -755,3 +778,7 @@ These await an independent review.
 |---|---|---|
 | The store's `layers.rs`, `model.rs` and `twin.rs` | A layer is now named by a slot, and a freeze or a deletion takes effect with the next Save. The tests make the new calls, and demand the same contents. | None yet. |
 | The golden bytes of a replica's state and of a chunk's copy, in version 4 | No release has written that version. They now end with the snapshots. Version 3's are unchanged. | None yet. |
+| The four in `unnoticed_restores.rs` | Three expected wrong answers. They are now in `roll_calls.rs`, and demand the right one and equal replicas, at more timings. | Stricter. |
+| `a_new_owner_takes_over_when_a_node_and_the_gateway_fail_together` | It allowed 2 s. It allows 6 s where the node has only just fallen silent, since a fence now waits for its leases. **That is looser.** | Looser. The old test was not wrong: the takeover has become slower, as the price of C8, and the documents say so. |
+| `a_replica_that_returns_with_abandoned_writes_does_not_unseat_the_leader` | That replica is now repaired, and was then handed the lead as the preferred one. The test prefers another, and also compares the replicas. | Stricter. |
+| `read_from_a_deposed_leader`, in the simulator | The takeover now outlasts the 2 s after which a paused leader notices, so its planted fault escaped. The leader's clock now stands still, and the old owner sleeps too. | As strict, since its planted fault must still be caught. |

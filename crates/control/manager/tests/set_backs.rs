@@ -151,3 +151,13 @@ fn a_chunks_floor_follows_the_period_of_its_leader() {
         assert!(world.cluster.repair(world.now).is_empty());
     }
 }
+
+/// No cookie or clock shows this restore, so the token alone must.
+#[test]
+fn a_gateway_that_shows_a_token_again_begins_a_new_session() {
+    let (mut rig, _) = Rig::new();
+    let in_the_snapshot = rig.tokens[0];
+    assert_eq!(rig.continues(None), [true; 2]);
+    rig.tokens[0] = in_the_snapshot;
+    assert_eq!(rig.continues(None), [false, true]);
+}
