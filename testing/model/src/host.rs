@@ -56,6 +56,8 @@ pub struct Beliefs {
     pub is_unconfirmed: bool,
     /// How many timeouts it has had. Absent where every peer notices a restore.
     pub clock: Option<u64>,
+    /// One bit for each node that is gone for good. A probe finds that out, whatever else the host believes.
+    pub gone: u64,
 }
 
 /// How many payloads this much reserved space stands for. A trim takes no space here.
@@ -84,7 +86,9 @@ impl Links for Beliefs {
     }
 
     fn is_lost(&mut self, node: NodeId, call: RollCall) -> bool {
-        !self.is_up(node) || self.clock >= Some(call.began + LOST_AFTER_TIMEOUTS)
+        !self.is_up(node)
+            || self.gone >> node.0 & 1 == 1
+            || self.clock >= Some(call.began + LOST_AFTER_TIMEOUTS)
     }
 
     fn is_up(&self, node: NodeId) -> bool {

@@ -460,7 +460,7 @@ impl World {
     fn on_host(&mut self, at: HostId, act: impl FnOnce(&mut Host, &mut Outbox)) -> Result<(), Violation> {
         let mut out = Outbox::default();
         self.tell_rooms(at);
-        self.start_clock(at);
+        self.prepare_for_roll_calls(at);
         act(&mut self.hosts[at], &mut out);
         if self.batching { self.take_outbox(at, out) } else { self.poll(at, out) }
     }
@@ -471,18 +471,22 @@ impl World {
 
     fn poll(&mut self, at: HostId, mut out: Outbox) -> Result<(), Violation> {
         self.tell_rooms(at);
-        self.start_clock(at);
+        self.prepare_for_roll_calls(at);
         self.hosts[at].poll(&mut out);
         self.take_outbox(at, out)?;
         self.watch_follower(at)?;
         self.watch_leader(at)
     }
 
-    fn start_clock(&mut self, at: HostId) {
-        if self.calls_rolls
-            && let Some(process) = &mut self.hosts[at].process
-        {
+    fn prepare_for_roll_calls(&mut self, at: HostId) {
+        if !self.calls_rolls {
+            return;
+        }
+        let present = self.hosts.iter().filter(|host| !host.retired);
+        let gone = present.fold(u64::MAX, |gone, host| gone & !(1 << host.id.node.0));
+        if let Some(process) = &mut self.hosts[at].process {
             process.links.clock.get_or_insert(0);
+            process.links.gone = gone;
         }
     }
 
