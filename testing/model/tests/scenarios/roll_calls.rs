@@ -95,6 +95,29 @@ guards!(IgnoreForks, Fresh, fn both_others_are_reset_if_the_follower_has_more(wo
     take_over(&mut world, 2, &ALL)?;
 });
 
+/// A stores a write of the first owner in the slot that has the second one's fence elsewhere, and restarts.
+fn miss_a_fence(world: &mut World, meanwhile: &[Step]) -> Run {
+    snapshot(world, A)?;
+    then(world, &[Step::Issue(FIRST, Job::Write(P)), Step::TakeOver, Step::Submit(1, A)], &ALL)?;
+    then(world, &[Step::Submit(1, A)], &ALL)?;
+    assert!(world.is_answered(1));
+    then(world, &[Step::ResumeUnnoticed(A), Step::SubmitLate(0, A)], &[A])?;
+    then(world, &[Step::Crash(A), Step::Link(B, A, Link::Down)], &[])?;
+    world.elect(B, 2, &[B, C])?;
+    then(world, meanwhile, &[B, C])?;
+    then(world, &[Step::Start(A), Step::Link(B, A, Link::Up), Step::Announce(A)], &ALL)?;
+    then(world, &[Step::Transfer(B, A)], &ALL)?;
+    then(world, &[Step::SubmitLate(0, A)], &ALL)
+}
+
+guards!(IgnoreForks, Live, fn a_follower_that_has_a_write_in_place_of_a_fence_is_reset(world) {
+    miss_a_fence(&mut world, &[])?;
+});
+
+guards!(IgnoreForks, Live, fn so_it_is_if_the_leader_has_released_the_fence(world) {
+    miss_a_fence(&mut world, &[Step::Compact(B)])?;
+});
+
 /// Each branch has an answered write that the other lacks.
 fn fork_both_ways(world: &mut World) -> Run {
     fork(world, &[Step::Submit(0, A)], &[Step::SubmitLate(1, A)])?;
