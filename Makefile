@@ -94,7 +94,7 @@ prove: ## The model check's deep searches and long walks              ARGS="--li
 	cargo run --release --package parvol-model --example prove --locked -- $(ARGS)
 
 ##@ Measure it
-.PHONY: bench bench-databases bench-files trace-databases failover scale need-databases need-compiler
+.PHONY: bench bench-databases bench-files trace-databases failover scale scale-managers need-databases need-compiler
 
 # docs/performance.md has the command for each figure.
 # Beside Ceph, with a plot: make bench ARGS="--ceph --save target/all.json", then ARGS="--draw target/all.json"
@@ -124,12 +124,17 @@ scale: ## Up to 600 nodes and 80,000 chunks on etcd                   ARGS="--no
 	$(RELEASE) --package parvol-faults
 	exec target/release/parvol-faults scale $(ARGS)
 
+scale-managers: ## Real managers under 4,800 simulated disks          ARGS="--servers 120"
+	scripts/need etcd-server
+	$(RELEASE) --package parvol-fleet
+	exec target/release/parvol-fleet $(ARGS)
+
 need-databases:
 	scripts/need e2fsprogs fio libnbd-bin mariadb-client-core mariadb-server-core sysbench
 	scripts/unpack postgresql postgresql postgresql-client
 	$(RELEASE) --package parvol-databases
 
 # Rust links with the C compiler, and the TLS library has parts in C.
-run package try-install lint need-test-tools short-faults faults audit soak prove bench failover scale need-databases: need-compiler
+run package try-install lint need-test-tools short-faults faults audit soak prove bench failover scale scale-managers need-databases: need-compiler
 need-compiler:
 	scripts/need gcc libc6-dev

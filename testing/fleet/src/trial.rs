@@ -1,0 +1,196 @@
+//! One run. It fails if the cluster does not come right, or the manager calls it ok too soon. No figure fails it.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+use std::{env, thread};
+
+use anyhow::{Context, Result, ensure};
+use parvol_api::remote::Managers;
+use parvol_api::{AdminState, Health, NodeState};
+use parvol_testbed::{pass, usage, wait_within};
+use parvol_types::NodeId;
+use parvol_types::limits::REPLICAS;
+
+use crate::control::Control;
+use crate::gateways::Gateway;
+use crate::risk::Risk;
+use crate::servers::Servers;
+use crate::world::World;
+use crate::{Options, spawn};
+
+const REPLICAS_PER_DISK: u32 = 500;
+/// How many volumes are made at a time, while the cluster is filled.
+const CREATORS: u32 = 4;
+/// Of this many tries of a command, the slowest is printed.
+const TRIES: u32 = 3;
+
+struct Trial<'a> {
+    options: &'a Options,
+    control: Control,
+    admin: Managers,
+    servers: Arc<Servers>,
+    volumes: u32,
+    lost: BTreeSet<NodeId>,
+}
+
+pub fn run(options: &Options) -> Result<()> {
+    let parvol = options.parvol.clone().unwrap_or(env::current_exe()?.with_file_name("parvol"));
+    let (control, disks) = (Control::start(&parvol)?, options.servers * options.disks);
+    let admin = control.admin().with_timeout(options.patience).with_retry_for(options.patience);
+    let (copies, begun) = mpsc::channel();
+    let servers = Arc::new(Servers::new(World::new(disks, copies)));
+    let (shared, takes) = (servers.clone(), options.copy);
+    spawn(move || shared.world.finish_copies(begun, takes))?;
+    let volumes = options.volumes.unwrap_or(disks * REPLICAS_PER_DISK / (REPLICAS as u32 * options.chunks));
+    let mut trial = Trial { options, control, admin, servers, volumes: 0, lost: BTreeSet::new() };
+
+    println!("{disks} disks, {volumes} volumes, {} chunks", u64::from(volumes) * u64::from(options.chunks));
+    println!("| | Seconds | Heartbeats | Failed | Longest, ms | Manager, % of a core | MiB |");
+    println!("|---|---:|---:|---:|---:|---:|---:|");
+    trial.step("Enrol every disk", |it| {
+        timed(|| (0..options.servers).try_for_each(|server| it.servers.start(&it.control, options, server)))
+    })?;
+    trial.step("Create and attach every volume", |it| timed(|| it.add_volumes(volumes)))?;
+    trial.servers.takes_orders.set(()).ok();
+    trial.step("Make every replica", |it| timed(|| it.await_health()))?;
+    let placement = trial.checked_placement()?;
+    trial.step("Idle", |_| timed(|| pass(options.idle)))?;
+    trial.command("`status`", |admin| Ok(admin.status().map(drop)?))?;
+    trial.command("`volume list`", |admin| Ok(admin.volumes().map(drop)?))?;
+    trial.command("`node list`", |admin| Ok(admin.nodes().map(drop)?))?;
+    for page in ["/metrics?relay=false", "/metrics"] {
+        trial.command(&format!("`{page}`"), |admin| {
+            admin.page(page)?.status().is_success().then_some(()).context(page)
+        })?;
+    }
+    trial.step("Create and attach one", |it| worst(|| it.add_volumes(1).and_then(|()| it.await_whole())))?;
+    trial.step("Repair a disk", |it| it.lose(vec![NodeId(1)]))?;
+    trial.step("Repair a server", |it| it.lose(options.disks_of(1).collect()))?;
+    let rack = (0..options.servers).filter(|&server| options.rack_of(server) == 2);
+    trial.step("Repair a rack", |it| it.lose(rack.flat_map(|server| options.disks_of(server)).collect()))?;
+    trial.checked_placement()?;
+    trial.step("A standby knows the health", |it| {
+        it.control.kill_active()?;
+        timed(|| it.await_health())
+    })?;
+    print_risks(options, &placement);
+    Ok(())
+}
+
+impl Trial<'_> {
+    /// Prints the time that `work` gives, and what the manager and the heartbeats did meanwhile.
+    fn step(&mut self, name: &str, work: impl FnOnce(&mut Self) -> Result<Duration>) -> Result<()> {
+        let pid = self.control.active()?.pid();
+        let (used, start, _) = (usage::cpu_time(pid)?, Instant::now(), self.servers.take_heartbeats());
+        let took = work(self).context(name.to_owned())?;
+        let (heartbeats, last) = (self.servers.take_heartbeats(), self.control.active()?.pid());
+        let used = usage::cpu_time(last)? - if last == pid { used } else { Duration::ZERO };
+        println!(
+            "| {name} | {:.3} | {} | {} | {} | {:.0} | {} |",
+            took.as_secs_f64(),
+            heartbeats.sent,
+            heartbeats.failed,
+            heartbeats.longest.as_millis(),
+            100.0 * used.div_duration_f64(start.elapsed()),
+            usage::resident_kib(last)? >> 10
+        );
+        Ok(())
+    }
+
+    fn command(&mut self, name: &str, call: impl Fn(&Managers) -> Result<()>) -> Result<()> {
+        self.step(name, |it| worst(|| call(&it.admin)))
+    }
+
+    fn add_volumes(&mut self, count: u32) -> Result<()> {
+        let (numbers, cluster) = (self.volumes..self.volumes + count, self.admin.cluster()?);
+        let create = |number| {
+            pass(Duration::ZERO)?;
+            Gateway::create_and_attach(&self.control, &self.admin, cluster, number, self.options.chunks)
+        };
+        let made: Vec<Result<Vec<_>>> = thread::scope(|scope| {
+            let share = |first| numbers.clone().skip(first as usize).step_by(CREATORS as usize);
+            let creators =
+                Vec::from_iter((0..CREATORS).map(share).map(|it| scope.spawn(|| it.map(create).collect())));
+            creators.into_iter().map(|creator| creator.join().expect("no thread panics")).collect()
+        });
+        self.volumes += count;
+        made.into_iter().try_for_each(|gateways| Gateway::start_all(gateways?))
+    }
+
+    fn chunks(&self) -> usize {
+        self.volumes as usize * self.options.chunks as usize
+    }
+
+    /// Until every chunk has three running voters.
+    fn await_whole(&mut self) -> Result<()> {
+        wait_within(self.options.patience, "every chunk is whole", || {
+            self.control.ensure_running()?;
+            Ok(self.servers.world.whole_chunks() == self.chunks())
+        })
+    }
+
+    /// Until the manager says so too. It is asked seldom enough not to be slowed much.
+    fn await_health(&mut self) -> Result<()> {
+        self.await_whole()?;
+        let up = (self.options.servers * self.options.disks) as usize - self.lost.len();
+        wait_within(self.options.patience, "the manager says that all is well", || {
+            self.control.ensure_running()?;
+            let (start, status) = (Instant::now(), self.admin.status()?);
+            ensure!(status.chunks.total == self.chunks(), "the manager has {} chunks", status.chunks.total);
+            let is_well = status.health == Health::Ok && status.nodes.up == up;
+            pass(if is_well { Duration::ZERO } else { start.elapsed().min(Duration::from_secs(1)) })?;
+            Ok(is_well)
+        })
+    }
+
+    /// Stops these disks, removes them once the manager has missed them, and gives how long it takes from then.
+    fn lose(&mut self, disks: Vec<NodeId>) -> Result<Duration> {
+        self.servers.world.lose(&disks);
+        self.lost.extend(&disks);
+        for &disk in &disks {
+            wait_within(self.options.patience, "the manager misses the disk", || {
+                Ok(self.admin.node(disk)?.state == NodeState::Down)
+            })?;
+        }
+        let is_whole = self.servers.world.whole_chunks() == self.chunks();
+        ensure!(is_whole || self.admin.status()?.health != Health::Ok, "the manager says ok without them");
+        timed(|| {
+            disks.iter().try_for_each(|&disk| self.admin.set_admin_state(disk, AdminState::Leave))?;
+            self.await_health()
+        })
+    }
+
+    /// Fails unless each chunk is in three racks, and so on three servers.
+    fn checked_placement(&self) -> Result<Vec<[NodeId; REPLICAS]>> {
+        let placement = self.servers.world.placement();
+        for disks in &placement {
+            let racks = BTreeSet::from(disks.map(|disk| self.options.rack_of(self.options.server_of(disk))));
+            ensure!(racks.len() == REPLICAS, "a chunk is on nodes {disks:?}, in {} racks", racks.len());
+        }
+        Ok(placement)
+    }
+}
+
+fn print_risks(options: &Options, placement: &[[NodeId; REPLICAS]]) {
+    println!("\n| Failures at once, of | Two stall a chunk | Three stall one | Three lose one | Peers |");
+    println!("|---|---:|---:|---:|---:|");
+    let print = |name: &str, parts: u32, part_of: &dyn Fn(NodeId) -> u32| {
+        let risk = Risk::of(placement.iter().map(|disks| disks.map(part_of)), parts);
+        let [two, three, lose] = [risk.two_stall, risk.three_stall, risk.three_lose].map(|it| 100.0 * it);
+        let (least, most) = risk.peers;
+        println!("| {parts} {name} | {two:.2}% | {three:.2}% | {lose:.4}% | {least} to {most} |");
+    };
+    print("disks", options.servers * options.disks, &|disk| disk.0);
+    print("servers", options.servers, &|disk| options.server_of(disk));
+    print("racks", options.racks.min(options.servers), &|disk| options.rack_of(options.server_of(disk)));
+}
+
+fn timed(work: impl FnOnce() -> Result<()>) -> Result<Duration> {
+    let start = Instant::now();
+    work().map(|()| start.elapsed())
+}
+
+fn worst(mut work: impl FnMut() -> Result<()>) -> Result<Duration> {
+    (0..TRIES).try_fold(Duration::ZERO, |worst, _| Ok(worst.max(timed(&mut work)?)))
+}
