@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Fingerprint, Term};
+use crate::{BootId, Fingerprint, Term};
 
 /// A reading of a serving leader's logical clock. The default is no leader's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -21,4 +21,6 @@ pub struct Freshness {
     pub heard: Tick,
     /// The fingerprints of the commands that a command [names](crate::request::Command::after).
     pub predecessors: SmallVec<[Fingerprint; 2]>,
+    /// The gateway's. A voter there may have been restored with it, and have forgotten the same.
+    pub machine: Option<BootId>,
 }

@@ -17,7 +17,7 @@ use parvol_types::limits::{HEALTH_CHECKS, SECTOR_BYTES};
 use parvol_types::ownership::OwnerReply;
 use parvol_types::request::RequestError;
 use parvol_types::vouch::Vouch;
-use parvol_types::{ChunkId, Epoch, NodeId, Range, SnapshotId, Time, VolumeId};
+use parvol_types::{BootId, ChunkId, Epoch, NodeId, Range, SnapshotId, Time, VolumeId};
 use parvol_wire::{Frame, Payload, Request, RequestBody, Response, ResponseBody, SnapshotQuery, Transport};
 use tracing::warn;
 
@@ -65,6 +65,7 @@ pub(crate) struct Answered {
 pub(crate) struct Router {
     pub vouching: Vouching,
     pub record: Option<CommandRecord>,
+    pub machine: Option<BootId>,
     #[cfg(feature = "planted-faults")]
     pub planted: Option<crate::Fault>,
     /// What leaves with the next `advance`: for which chunk, and to whom.
@@ -95,6 +96,7 @@ impl Router {
         let mut router = Self {
             vouching: Vouching::new(epoch),
             record: None,
+            machine: None,
             #[cfg(feature = "planted-faults")]
             planted: None,
             vouches: Vec::new(),
@@ -178,6 +180,7 @@ impl Router {
             self.issued[chunk].add(command);
             self.record.iter_mut().for_each(|record| record.add(chunk, command));
         }
+        freshness.iter_mut().for_each(|freshness| freshness.machine = self.machine);
         let message = Request { freshness, ..Request::new(id.0, self.chunk_id(chunk), ask) };
         self.calls.insert(id, Call::new(request, message, payload));
         id

@@ -205,9 +205,9 @@ impl Volume {
     }
 
     /// Names the machine that it runs on. If a node there learns of a set-back, this attachment vouches for no chunk
-    /// until that chunk has answered it again (C8).
+    /// until that chunk has answered it again. And a chunk with a voter there asks all its voters before it serves (C8).
     pub fn set_machine(&mut self, machine: Option<BootId>) {
-        self.manager.machine = machine;
+        (self.manager.machine, self.sessions.router.machine) = (machine, machine);
     }
 
     /// Where the attachment stands.

@@ -213,8 +213,19 @@ pub enum Room {
 pub struct RollCall {
     /// The host's [clock](Links::clock) at its start.
     pub began: u64,
-    /// Whether it is for a fence. Otherwise it is for an election, which all I/O waits for.
-    pub is_for_fence: bool,
+    /// What waits for it.
+    pub occasion: Occasion,
+}
+
+/// What a [`RollCall`] is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Occasion {
+    /// An election, which all I/O waits for.
+    Election,
+    /// A fence.
+    Fence,
+    /// A [full round](crate::Group::start_full_round). A node that was lost stays so until it is heard again.
+    Request,
 }
 
 /// What the host knows of other nodes and of the way to them. Only the first four methods affect safety.

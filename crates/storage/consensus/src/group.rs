@@ -12,6 +12,7 @@ mod election;
 mod following;
 mod forgotten_moves;
 mod forks;
+mod full_rounds;
 mod in_transit;
 mod invariants;
 mod leadership;
@@ -184,8 +185,8 @@ impl Group {
             Body::Commit(commit_info) => self.on_commit(from, &commit_info),
             Body::Ack(ack) => self.on_ack(from, &ack),
             Body::ReadIndex(round) => self.on_confirm(from, round),
-            Body::ReadIndexReply { round, untrusted, epoch } => {
-                self.on_confirmed(from, round, untrusted, epoch)
+            Body::ReadIndexReply { round, untrusted, epoch, last } => {
+                self.on_confirmed(from, round, untrusted, (epoch, last))
             }
             Body::Readmit(incarnation) => self.on_readmit(from, incarnation),
             Body::Diverged(voter) => self.on_diverged(from, voter),

@@ -29,7 +29,7 @@ mod v4;
 
 pub use chunk_state::{Checkpoint, ChunkState, Intent};
 pub use command_digest::CommandDigest;
-pub use effect::{Admission, Asked, Demand, Effect, HardState, Links, RollCall, Room, Timer};
+pub use effect::{Admission, Asked, Demand, Effect, HardState, Links, Occasion, RollCall, Room, Timer};
 pub use entry::{Action, Entry};
 pub use group::{Group, Recovered};
 pub use log_summary::{Commands, LogSummary, SharedEntries};

@@ -46,6 +46,8 @@ pub enum Body {
         untrusted: bool,
         /// The latest whose fence it has applied, or has been sent in this term.
         epoch: Epoch,
+        /// The last slot that it holds, if it has joined.
+        last: Index,
     },
     /// From the leader: you have made up for whatever you forgot.
     Readmit(Incarnation),

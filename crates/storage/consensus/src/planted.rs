@@ -125,6 +125,8 @@ pub enum Fault {
     ResyncAfterApplied,
     /// A follower does not notice that it lacks entries which it has acknowledged.
     ForgetAcksUnnoticed,
+    /// A majority is enough for an owner that shares its machine with a voter.
+    ServeWithoutFullRound,
     /// A resync sends only the top layer.
     ResyncIgnoresLayers,
 }

@@ -372,6 +372,7 @@ fn from_peer(
             let pong = PeerMessage::Pong {
                 node: context.config.id,
                 host: context.config.host,
+                boot: context.config.boot,
                 server: context.config.server,
                 condition: context.condition(node),
                 grant,

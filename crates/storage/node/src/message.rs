@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use parvol_consensus::{Body, Checkpoint, Message, Provenance};
 use parvol_types::set_back::{Cookie, Sighting, Testimony};
-use parvol_types::{ChunkId, Index, NodeId, Range, ReplicaId, ServerId, Term, TrustId};
+use parvol_types::{BootId, ChunkId, Index, NodeId, Range, ReplicaId, ServerId, Term, TrustId};
 use parvol_wire::DiskIdentity;
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +28,8 @@ pub enum PeerMessage {
         node: NodeId,
         /// Its machine.
         host: Option<HostId>,
+        /// That machine's present boot.
+        boot: Option<BootId>,
         /// Its process.
         server: Option<ServerId>,
         /// How well it works.
@@ -100,12 +102,15 @@ pub enum DiskLoad {
 }
 
 impl PeerMessage {
-    /// A comparison of logs does not, so a roll call need not wait for a journal.
+    /// A comparison of logs or a confirmation does not, so a roll call need not wait for a journal.
     pub(crate) fn may_change_a_replica(&self) -> bool {
         let Self::Group { group_message, .. } = self else { return false };
         !matches!(
             group_message,
-            GroupMessage::Consensus(Message { body: Body::Compare(..) | Body::CompareReply(..), .. })
+            GroupMessage::Consensus(Message {
+                body: Body::Compare(..) | Body::CompareReply(..) | Body::ReadIndex(_),
+                ..
+            })
         )
     }
 

@@ -18,7 +18,7 @@ use parvol_consensus::{Body, Message, RollCall};
 use parvol_io::Conn;
 use parvol_types::control::{Newness, NodeAddress};
 use parvol_types::limits::PEER_BACKLOG_BYTES;
-use parvol_types::{ChunkId, NodeId, Time, TrafficClass, TrustId};
+use parvol_types::{BootId, ChunkId, NodeId, Time, TrafficClass, TrustId};
 use parvol_wire::{Caller, DiskIdentity, Hello, Payload, Transport};
 
 pub(crate) use self::channels::Channel;
@@ -43,6 +43,8 @@ struct Peer {
     pings: PingSchedule,
     health: PeerHealth,
     credit: Credit,
+    /// As of its last pong.
+    boot: Option<BootId>,
     /// Whether its last pong said that it has durably stored this disk's trust id.
     has_stored_trust_id: bool,
     /// Whether the next pong was asked for early, to prove a connection.
@@ -234,6 +236,11 @@ impl Peers {
 
     pub fn health(&self, node: NodeId) -> &PeerHealth {
         self.peers.get(&node).map_or(&self.unknown, |peer| &peer.health)
+    }
+
+    /// The machine on which a peer last answered.
+    pub fn boot(&self, node: NodeId) -> Option<BootId> {
+        self.peers.get(&node)?.boot
     }
 
     pub fn is_up(&self, node: NodeId) -> bool {
@@ -458,6 +465,7 @@ impl Peers {
                 Ok(PeerMessage::Pong {
                     node,
                     host,
+                    boot,
                     server,
                     condition,
                     grant,
@@ -475,6 +483,7 @@ impl Peers {
             if node != from {
                 return self.hang_up(net, now, from);
             }
+            peer.boot = boot;
             peer.credit.on_grant(grant);
             self.probes.on_pong(from, now);
             if !peer.was_asked_too_early {
@@ -740,6 +749,7 @@ impl Peer {
             pings: PingSchedule::new(now),
             health: PeerHealth::new(node),
             credit: Credit::default(),
+            boot: None,
             has_stored_trust_id: false,
             is_asked_for_proof: false,
             was_asked_too_early: false,

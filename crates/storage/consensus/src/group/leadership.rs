@@ -6,6 +6,7 @@ use parvol_types::control::LeaderReport;
 use parvol_types::{Epoch, Incarnation, Index, Range, ReplicaId, Seq};
 
 use super::election::TURNS_OF_OTHERS;
+use super::full_rounds::Agreement;
 use super::in_transit::InTransit;
 use super::readmission::Readmission;
 use super::reads::Rounds;
@@ -77,6 +78,7 @@ pub(super) struct Progress {
     /// The last round that it confirmed, and the last that it confirmed while not untrusted.
     pub confirmed: Round,
     pub vouched: Round,
+    pub agreement: Agreement,
     pub readmission: Option<Readmission>,
     /// The incarnation that needs only to join this leader's term history to be readmitted.
     pub readmitted_on_joining: Option<Incarnation>,
@@ -258,6 +260,7 @@ impl Group {
                 peer.resend_if_stuck(self.settings.timeout);
                 peer.in_transit.count_timeout(self.settings.timeout);
             }
+            peer.agreement.count_timeout();
             peer.count_full_timeout(self.settings.timeout, leader.was_short);
             if let Some(readmission) = &mut peer.readmission {
                 readmission.told = false;

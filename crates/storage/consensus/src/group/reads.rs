@@ -5,7 +5,7 @@ use parvol_types::{Epoch, Index, Range, ReplicaId};
 
 use super::leadership::{Leader, Progress};
 use super::{Group, Role, send};
-use crate::{Action, Body, Effect, Links, Round};
+use crate::{Action, Body, Effect, Links, Round, Stage};
 
 /// A leader's requests for confirmation. All reads between two polls share one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -13,6 +13,8 @@ pub(super) struct Rounds {
     wanted: Round,
     sent: Round,
     pub confirmed: Round,
+    /// The last that needs more than a majority (`full_rounds`).
+    pub full: Round,
     pub repeat: bool,
 }
 
@@ -36,6 +38,7 @@ impl Leader {
         let for_readmission = self.followers.iter().filter_map(|other| other.readmission);
         self.members.has_voter(peer.id)
             && (self.rounds.confirmed < self.rounds.sent && peer.vouched < self.rounds.sent
+                || peer.agreement.given < self.rounds.full
                 || for_readmission.map(|readmission| readmission.round).any(|round| peer.confirmed < round))
     }
 }
@@ -99,14 +102,22 @@ impl Group {
     pub(super) fn on_confirm(&mut self, from: ReplicaId, round: Round) {
         if self.hear_leader(from).is_some() {
             let epoch = self.epoch_before(Index(u64::MAX));
-            self.send(from, Body::ReadIndexReply { round, untrusted: self.untrusted, epoch });
+            let last = if self.stage() == Stage::Joined { self.log.accepted.known.last() } else { Index(0) };
+            self.send(from, Body::ReadIndexReply { round, untrusted: self.untrusted, epoch, last });
         }
     }
 
     /// A voter that knows a later owner confirms nothing, since this leader may have been restored to before that fence.
     /// A comparison tells.
-    pub(super) fn on_confirmed(&mut self, from: ReplicaId, round: Round, untrusted: bool, epoch: Epoch) {
+    pub(super) fn on_confirmed(
+        &mut self,
+        from: ReplicaId,
+        round: Round,
+        untrusted: bool,
+        (epoch, last): (Epoch, Index),
+    ) {
         let Role::Leader(leader) = &mut self.role else { return };
+        let is_ahead = last > leader.last;
         if leader.serving && epoch > leader.epoch && !planted!(self.settings, ReadPastForgottenFence) {
             if leader.progress(from).is_some() && !self.roll.awaits(from) {
                 self.roll.open(from, true);
@@ -115,13 +126,15 @@ impl Group {
             && let Some(peer) = leader.follower(from)
         {
             peer.confirmed = peer.confirmed.max(round);
+            peer.agreement.on_confirmed(round, is_ahead);
             if !untrusted {
                 peer.vouched = peer.vouched.max(round);
             }
         }
     }
 
-    pub(super) fn advance_rounds(&mut self, links: &impl Links) {
+    pub(super) fn advance_rounds(&mut self, links: &mut impl Links) {
+        let limit = self.advance_full_rounds(links);
         let Role::Leader(leader) = &mut self.role else { return };
         let round = leader.rounds.wanted;
         if std::mem::replace(&mut leader.rounds.sent, round) < round || leader.rounds.repeat {
@@ -138,6 +151,7 @@ impl Group {
         let vouched = |id| leader.progress(id).map_or(round, |peer| peer.vouched);
         let round =
             if planted!(self.settings, ReadUnconfirmed) { round } else { leader.members.majority(vouched) };
+        let round = limit.map_or(round, |limit| limit.min(round));
         if round > leader.rounds.confirmed {
             leader.rounds.confirmed = round;
             self.effects.push(Effect::Confirmed(round));

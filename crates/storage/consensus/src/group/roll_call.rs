@@ -13,7 +13,9 @@ use parvol_types::{EntryId, Epoch, Incarnation, Index, NodeId, ReplicaId, Term};
 
 use super::leadership::Progress;
 use super::{Group, Role, send};
-use crate::{Body, Comparison, IndexSet, Links, LogPosition, LogSummary, Question, RollCall, Stage};
+use crate::{
+    Body, Comparison, IndexSet, Links, LogPosition, LogSummary, Occasion, Question, RollCall, Round, Stage,
+};
 
 /// The comparisons that a candidate or a leader waits for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -37,6 +39,8 @@ struct Open {
     /// Whether a leader ignores the peer's acks meanwhile, and so sends it no entry.
     ignores_acks: bool,
     has_forked: bool,
+    /// The full round in which the answer stands for the peer's confirmation.
+    round: Option<Round>,
     /// What a voter has that the candidate lacked when it answered.
     ahead: Option<Box<LogSummary>>,
 }
@@ -88,14 +92,20 @@ impl Roll {
             is_asked: false,
             ignores_acks,
             has_forked: false,
+            round: None,
             ahead: None,
         });
+    }
+
+    pub fn open_for_round(&mut self, peer: ReplicaId, round: Round) {
+        self.open(peer, false);
+        self.open.last_mut().expect("it has just been opened").round = Some(round);
     }
 
     /// Whether each of these voters has been compared, or is lost. The host is asked about every one.
     fn is_settled(&self, is_awaited: impl Fn(&Open) -> bool, links: &mut impl Links) -> bool {
         let Some((fence, began)) = self.call else { return true };
-        let call = RollCall { began, is_for_fence: fence.is_some() };
+        let call = RollCall { began, occasion: fence.map_or(Occasion::Election, |_| Occasion::Fence) };
         let awaited = self.open.iter().filter(|open| is_awaited(open));
         awaited.filter(|open| !links.is_lost(open.peer.node, call)).count() == 0 && !self.must_begin_again
     }
@@ -153,10 +163,12 @@ impl Group {
             self.roll.call = Some((Some(fence), now));
             leader.voters().for_each(|peer| self.roll.open(peer.id, false));
         }
-        self.roll.is_settled(|open| leader.members.has_voter(open.peer), links)
+        self.roll.is_settled(
+            |open| leader.members.has_voter(open.peer) && (open.round.is_none() || open.has_forked),
+            links,
+        )
     }
 
-    /// Asks the questions that are due.
     pub(super) fn advance_comparisons(&mut self, links: &impl Links) {
         let Some(now) = links.clock() else { return self.roll.drop_comparisons() };
         if let Role::Leader(leader) = &mut self.role {
@@ -171,6 +183,11 @@ impl Group {
         if std::mem::take(&mut self.roll.must_begin_again) {
             self.roll.call = self.roll.call.map(|(fence, _)| (fence, now));
         }
+        self.ask_questions();
+    }
+
+    /// Asks those that are due.
+    pub(super) fn ask_questions(&mut self) {
         while let Some(open) = self.roll.open.iter_mut().find(|open| !open.is_asked) {
             (open.is_asked, self.roll.last_number) = (true, self.roll.last_number + 1);
             let question = Question { incarnation: self.incarnation, number: self.roll.last_number };
@@ -278,9 +295,10 @@ impl Group {
         let open = self.roll.open.remove(at);
         self.roll.open.shrink_to_fit();
         if let Role::Leader(leader) = &mut self.role
-            && let Some(peer) = leader.follower(open.peer).filter(|peer| open.ignores_acks && !peer.heard)
+            && let Some(peer) = leader.follower(open.peer)
         {
-            peer.asked = false;
+            peer.asked &= !open.ignores_acks || peer.heard;
+            peer.agreement.given = peer.agreement.given.max(open.round.unwrap_or_default());
         }
     }
 

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use parvol_consensus::RollCall;
+use parvol_consensus::{Occasion, RollCall};
 use parvol_io::Conn;
 use parvol_types::{NodeId, Time};
 use parvol_wire::Transport;
@@ -33,6 +33,8 @@ struct PeerProbes {
     last: Option<(Time, Outcome)>,
     due: Option<Time>,
     last_pong: Option<Time>,
+    /// Whether a roll call has done without it since it last answered anything.
+    was_lost: bool,
 }
 
 pub(super) struct Probes {
@@ -58,36 +60,39 @@ impl Probes {
 
     pub fn on_pong(&mut self, node: NodeId, now: Time) {
         let peer = self.peers.entry(node).or_default();
-        (peer.due, peer.last_pong) = (None, Some(now));
+        (peer.due, peer.last_pong, peer.was_lost) = (None, Some(now), false);
     }
 
     /// It asks for a probe if it has none that is recent enough, and the peer `is_suspected`.
     pub fn is_lost(&mut self, node: NodeId, call: RollCall, is_suspected: bool, now: Time) -> bool {
         let (called, lease, election_wait) =
             (Time { nanos: call.began }, self.lease, self.peer_timeout * 3 / 4);
+        let is_for_fence = call.occasion == Occasion::Fence;
         // By the shorter time both sides have pinged, hung up and dialled again. The peer takes no part all the same.
-        if now
-            >= called + if call.is_for_fence { lease } else { IDLE_PING + hang_up_after(self.peer_timeout) }
-        {
+        let has_waited =
+            now >= called + if is_for_fence { lease } else { IDLE_PING + hang_up_after(self.peer_timeout) };
+        let peer = self.peers.entry(node).or_default();
+        if has_waited || call.occasion == Occasion::Request && peer.was_lost {
             return true;
         }
-        let peer = self.peers.entry(node).or_default();
-        let allowed_age = if call.is_for_fence { Duration::ZERO } else { PROBE_WAIT };
+        let allowed_age = if is_for_fence { Duration::ZERO } else { PROBE_WAIT };
         let recent =
             peer.last.filter(|&(began, _)| began + allowed_age >= called && Some(began) >= peer.last_pong);
-        match recent {
+        let is_lost = match recent {
             Some((_, Outcome::Refused)) => true,
             // Until its lease has ended, the peer could help a restored leader to serve the owner that is being fenced.
             Some((_, Outcome::Unanswered)) => {
-                !call.is_for_fence || peer.last_pong.is_none_or(|pong| now >= pong + lease)
+                !is_for_fence || peer.last_pong.is_none_or(|pong| now >= pong + lease)
             }
-            Some((began, Outcome::Awaited(_))) => !call.is_for_fence && now >= began + election_wait,
+            Some((began, Outcome::Awaited(_))) => !is_for_fence && now >= began + election_wait,
             Some((began, Outcome::Answered)) if now < began + PROBE_AGAIN_AFTER => false,
             Some((_, Outcome::Answered)) | None => {
                 peer.due = is_suspected.then_some(now).or(peer.due);
                 false
             }
-        }
+        };
+        peer.was_lost |= is_lost;
+        is_lost
     }
 
     pub fn conns(&self) -> impl Iterator<Item = Conn> {
@@ -97,6 +102,7 @@ impl Probes {
     /// Something has arrived on a connection, or it has closed.
     pub fn end(&mut self, net: &mut dyn Transport, conn: Conn, is_answered: bool) {
         if let Some(peer) = self.peers.values_mut().find(|peer| peer.conn() == Some(conn)) {
+            peer.was_lost &= !is_answered;
             peer.end(net, if is_answered { Outcome::Answered } else { Outcome::Refused });
         }
     }

@@ -1,6 +1,6 @@
 //! A gateway's request, and where its answer goes.
 
-use parvol_consensus::{Asked, ChunkState, Expected};
+use parvol_consensus::{Asked, ChunkState, Expected, Round};
 use parvol_io::Conn;
 use parvol_types::freshness::Freshness;
 use parvol_types::request::{Outcome, RequestError};
@@ -68,6 +68,8 @@ pub(super) struct Request {
     pub expected: Expected,
     pub freshness: Option<Freshness>,
     pub payload: Payload,
+    /// The full round that a command waits for, and the term of that.
+    pub full_round: Option<(Term, Round)>,
 }
 
 impl Request {

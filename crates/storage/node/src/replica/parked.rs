@@ -36,7 +36,7 @@ impl ParkedRequests {
         }
     }
 
-    /// Parks a write for as long as it is throttled, since a refusal would cost it its turn. Such writes leave
+    /// Parks a write for as long as it is throttled or its round takes, since a refusal would cost it its turn. Such writes leave
     /// places and memory for every other request.
     pub fn hold_or_refuse(&mut self, turn: &mut Turn, request: Request) {
         let context = &mut *turn.context;

@@ -60,7 +60,7 @@ impl Replica {
         payload: Payload,
     ) {
         turn.context.resync_pacer.note_foreground(turn.context.now);
-        self.serve(turn, Request { client, ask, expected, freshness, payload });
+        self.serve(turn, Request { client, ask, expected, freshness, payload, full_round: None });
     }
 
     /// Tries the parked requests again. Returns whether any got further.
@@ -80,6 +80,10 @@ impl Replica {
             self.group.is_serving().then(|| self.requests.recent.tick_in(self.group.term()).count);
         if self.is_outdated(&mut request) && !planted!(turn.context.config.group, AdmitOutdated) {
             return request.client.answer(turn, Err(RequestError::Outdated));
+        }
+        let needs_full_round = self.needs_full_round(turn.context, &request);
+        if needs_full_round && self.awaits_full_round(&mut request) {
+            return self.requests.parked.hold_or_refuse(turn, request);
         }
         let Request { client, ref ask, ref expected, ref payload, .. } = request;
         if matches!(ask, RequestBody::Command(command) if self.resync_sender.throttle().hold_back(turn.context.now, command.op, payload))
@@ -130,7 +134,10 @@ impl Replica {
         });
         match started {
             Ok(None) => {}
-            Ok(Some(started)) => {
+            Ok(Some(mut started)) => {
+                if needs_full_round {
+                    started.0 = self.group.start_full_round().unwrap_or(started.0);
+                }
                 if let Some((_, range)) = users_read {
                     request.client.ticks =
                         Some(self.requests.recent.note_read(turn.context.now, range).count);
@@ -163,6 +170,28 @@ impl Replica {
             Err(RequestError::Busy) => self.requests.parked.park_or_refuse(turn, request, RequestError::Busy),
             Err(refusal) => client.answer(turn, Err(refusal)),
         }
+    }
+
+    /// Whether the gateway could have been restored together with some of the voters, and not with all (C8).
+    fn needs_full_round(&self, context: &NodeContext, request: &Request) -> bool {
+        let Some(machine) = request.freshness.as_ref().and_then(|it| it.machine) else { return false };
+        let boot =
+            |node| if node == context.config.id { context.config.boot } else { context.peers.boot(node) };
+        let voters = self.group.counted_voters();
+        let beside = voters.iter().filter(|voter| boot(voter.node) == Some(machine)).count();
+        (1..voters.len()).contains(&beside) && !planted!(context.config.group, ServeWithoutFullRound)
+    }
+
+    /// A new command waits before it takes a slot. Afterwards it would be the rival of a forgotten one with its number.
+    fn awaits_full_round(&mut self, request: &mut Request) -> bool {
+        if !matches!(&request.ask, RequestBody::Command(command) if self.group.is_new(command)) {
+            return false;
+        }
+        let term = self.group.term();
+        if request.full_round.is_none_or(|(started_in, _)| started_in != term) {
+            request.full_round = self.group.start_full_round().ok().map(|round| (term, round));
+        }
+        request.full_round.is_some_and(|(_, round)| !self.group.has_confirmed(round))
     }
 
     /// Whether it is a command that a gateway may have sent before it was restored, and that must not land any more.

@@ -23,6 +23,7 @@ mod restored_machines;
 mod restored_owners;
 mod roll_calls;
 mod scrub;
+mod shared_machines;
 mod slow_disks;
 mod slow_links;
 mod snapshots;

@@ -26,14 +26,14 @@ fn with_a_page(tune: Tune) -> Cluster {
 
 /// Page 0 is read, and in the end all replicas are equal.
 #[track_caller]
-fn assert_recovers(mut cluster: Cluster) {
+pub fn assert_recovers(mut cluster: Cluster) {
     cluster.submit(Request::Read(Range::new(0, PAGE)));
     let reply = cluster.reply_within(20 * SECOND).expect("the read got no answer");
     assert!(reply == Reply::Data(cluster.page(0)), "a stale page was read");
     cluster.check();
 }
 
-fn restore(cluster: &mut Cluster, at: usize, snapshot: &Snapshot) {
+pub fn restore(cluster: &mut Cluster, at: usize, snapshot: &Snapshot) {
     cluster.cut_power(at);
     snapshot.resume(cluster, Clock::SetBack);
     cluster.world.heal_net();
@@ -195,17 +195,6 @@ fn a_silent_node_holds_a_takeover_up_once_and_not_for_each_chunk() {
         cluster.write([0]);
         assert!(cluster.world.now() - start < most);
     }
-}
-
-/// Bug 271. The gateway runs on A's machine.
-#[test]
-#[should_panic(expected = "a stale page was read")]
-fn known_issue_an_owner_that_is_restored_with_the_leader_is_served_until_the_holder_is_heard() {
-    // Runs are deterministic, so the twin has what the gateway knew at the snapshot.
-    let (mut cluster, twin) = (with_a_forgetful_leader(|_| {}), with_a_page(|_| {}));
-    cluster.volume = twin.volume;
-    cluster.gateway().reset_all();
-    assert_recovers(cluster);
 }
 
 #[cfg(feature = "planted-faults")]

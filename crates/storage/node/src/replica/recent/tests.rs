@@ -48,7 +48,8 @@ fn a_predecessor_counts_by_its_fingerprint() {
     let (mut recent, before) = leader();
     recent.note_command(NOW, &command(1, Op::Write(HERE)));
     for (named, is_fresh) in [(1, true), (7, false)] {
-        let mut freshness = Freshness { heard: before, predecessors: [Fingerprint(named)][..].into() };
+        let mut freshness =
+            Freshness { heard: before, predecessors: [Fingerprint(named)][..].into(), machine: None };
         assert_eq!(recent.check(&command(2, Op::Write(HERE)), &mut freshness), is_fresh);
     }
 }

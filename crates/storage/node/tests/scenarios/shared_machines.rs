@@ -1,0 +1,193 @@
+//! A gateway runs on a voter's machine, and is restored with it (C8, bug 271).
+
+use std::time::Duration;
+
+use parvol_client::{Reply, Request, State};
+use parvol_node::{Config, HostId};
+use parvol_types::limits::MIN_CHUNK_BYTES;
+use parvol_types::{BootId, Range};
+
+use crate::SECOND;
+use crate::cluster::{Cluster, PAGE};
+use crate::full_and_failed::{group, idle};
+use crate::restored_machines::{Clock, Snapshot, cut_apart};
+use crate::roll_calls::{assert_recovers, restore};
+
+/// It leads at first.
+const A: usize = 0;
+const B: usize = 1;
+const C: usize = 2;
+
+type Tune = fn(&mut Config);
+
+/// Runs are deterministic, so the second cluster is a twin whose gateway stays as it was at the snapshot.
+fn twins(tune: Tune, beside: &[usize]) -> [Cluster; 2] {
+    [(); 2].map(|()| {
+        let mut cluster = Cluster::with_snapshots(tune);
+        let machine = cluster.machines[beside[0]].boot;
+        if beside.len() > 1 {
+            for at in 0..cluster.machines.len() {
+                cluster.kill(at);
+                cluster.config.host = Some(HostId::of(if beside.contains(&at) { "one" } else { "two" }));
+                if beside.contains(&at) {
+                    cluster.machines[at].boot = machine;
+                }
+                cluster.boot(at);
+            }
+            idle(&mut cluster, 5);
+        }
+        cluster.volume.set_machine(Some(machine));
+        cluster.write([0]);
+        idle(&mut cluster, 2);
+        cluster
+    })
+}
+
+fn with_gateway_of(twin: Cluster, mut cluster: Cluster) -> Cluster {
+    cluster.volume = twin.volume;
+    cluster.gateway().reset_all();
+    cluster
+}
+
+/// The network is healed before C would count as lost.
+fn delay_word_of_c(cluster: &Cluster) {
+    cluster.machines[C].host.isolate(true);
+}
+
+/// Only B holds the forgotten write. Its connections to A are dead, and those of C are not.
+fn restored_with_the_leader(tune: Tune) -> Cluster {
+    let [mut cluster, twin] = twins(tune, &[A]);
+    let snapshot = Snapshot::of(&mut cluster, A);
+    cut_apart(&cluster, A, C);
+    cluster.write([0]);
+    restore(&mut cluster, A, &snapshot);
+    with_gateway_of(twin, cluster)
+}
+
+/// Only C holds it, and has long hung up on the others.
+fn restored_with_two_replicas(tune: Tune) -> Cluster {
+    let [mut cluster, twin] = twins(tune, &[A, B]);
+    let snapshots = [A, B].map(|at| Snapshot::of(&mut cluster, at));
+    cluster.write([0]);
+    cluster.settle();
+    [A, B].into_iter().for_each(|at| cluster.cut_power(at));
+    idle(&mut cluster, 10);
+    snapshots.iter().for_each(|it| it.resume(&mut cluster, Clock::SetBack));
+    delay_word_of_c(&cluster);
+    with_gateway_of(twin, cluster)
+}
+
+/// B and C have made the write in a later term, of which A has not heard, and which B has forgotten.
+fn restored_with_a_follower_of_a_deposed_leader(tune: Tune) -> Cluster {
+    let [mut cluster, twin] = twins(tune, &[B]);
+    let (snapshot, term) = (Snapshot::of(&mut cluster, B), group(&cluster, A, 0).term());
+    cluster.machines[A].host.isolate(true);
+    cluster.machines[A].is_paused = true;
+    cluster.write([0]);
+    assert!(group(&cluster, C, 0).term() > term);
+    restore(&mut cluster, B, &snapshot);
+    delay_word_of_c(&cluster);
+    cluster.machines[A].is_paused = false;
+    with_gateway_of(twin, cluster)
+}
+
+const RESTORES: [fn(Tune) -> Cluster; 3] =
+    [restored_with_the_leader, restored_with_two_replicas, restored_with_a_follower_of_a_deposed_leader];
+
+/// The gateway fails the request and stops, and its successor reads the forgotten write.
+#[track_caller]
+fn assert_is_not_served(mut cluster: Cluster, request: Request) {
+    cluster.submit(request);
+    let mut completion = None;
+    for limit in [SECOND / 10, 20 * SECOND] {
+        cluster.run_within(limit, |cluster| {
+            completion = completion.take().or_else(|| cluster.volume.poll());
+            completion.is_some()
+        });
+        cluster.world.heal_net();
+    }
+    assert!(completion.expect("the request got no answer").result.is_err(), "a restored owner was served");
+    assert_eq!(cluster.volume.state(), State::Restored { chunk: 0 });
+    cluster.take_over();
+    assert_recovers(cluster);
+}
+
+fn read() -> Request {
+    Request::Read(Range::new(0, PAGE))
+}
+
+fn write() -> Request {
+    Request::Write { offset: PAGE, data: vec![7; PAGE as usize].into() }
+}
+
+#[test]
+fn an_owner_that_is_restored_with_a_voter_reads_no_old_data() {
+    RESTORES.into_iter().for_each(|restored| assert_is_not_served(restored(|_| {}), read()));
+}
+
+#[test]
+fn nor_does_its_write_compete_with_the_one_that_it_has_forgotten() {
+    RESTORES.into_iter().for_each(|restored| assert_is_not_served(restored(|_| {}), write()));
+}
+
+/// How long it takes to write a page of a chunk and to read it.
+fn time_of_requests(cluster: &mut Cluster, chunk: u64) -> Duration {
+    let (start, page) = (cluster.world.now(), chunk * MIN_CHUNK_BYTES / PAGE);
+    cluster.write([page]);
+    cluster.submit(Request::Read(Range::new(page * PAGE, PAGE)));
+    assert!(cluster.reply_within(20 * SECOND) == Some(Reply::Data(cluster.page(page))));
+    cluster.world.now() - start
+}
+
+#[test]
+fn a_lost_voter_holds_requests_up_once_and_not_for_each_chunk() {
+    let faults: [fn(&mut Cluster); 5] = [
+        |cluster| cluster.kill(C),
+        |cluster| cluster.cut_power(C),
+        |cluster| cluster.machines[C].is_paused = true,
+        |cluster| cut_apart(cluster, A, C),
+        |cluster| cluster.machines[C].host.cut_to(&cluster.machines[A].host),
+    ];
+    for (beside, fault) in [A, B].into_iter().flat_map(|beside| faults.map(|fault| (beside, fault))) {
+        let mut cluster = Cluster::start(4, |_| {});
+        cluster.volume.set_machine(Some(cluster.machines[beside].boot));
+        time_of_requests(&mut cluster, 0);
+        fault(&mut cluster);
+        assert!(time_of_requests(&mut cluster, 0) < SECOND * 3 / 4);
+        for chunk in 0..4 {
+            assert!(time_of_requests(&mut cluster, chunk) < SECOND / 50);
+            idle(&mut cluster, 2);
+        }
+    }
+}
+
+#[test]
+fn no_request_waits_for_the_third_voter_if_the_gateway_shares_a_machine_with_none_or_with_all() {
+    for is_one_machine in [false, true] {
+        let mut cluster = Cluster::new(1, |_| {});
+        for at in [A, B, C].into_iter().filter(|_| is_one_machine) {
+            cluster.settle();
+            cluster.kill(at);
+            cluster.machines[at].boot = BootId(0);
+            cluster.boot(at);
+            idle(&mut cluster, 5);
+        }
+        cluster.settle();
+        cluster.volume.set_machine(Some(BootId(0)));
+        time_of_requests(&mut cluster, 0);
+        cluster.machines[C].is_paused = true;
+        assert!(time_of_requests(&mut cluster, 0) < SECOND / 50);
+    }
+}
+
+#[cfg(feature = "planted-faults")]
+#[test]
+fn with_a_mere_majority_each_of_those_owners_is_served() {
+    for (restored, request) in RESTORES.into_iter().flat_map(|it| [(it, read()), (it, write())]) {
+        let mut cluster =
+            restored(|it| it.group.planted = Some(parvol_consensus::Fault::ServeWithoutFullRound));
+        cluster.submit(request);
+        let reply = cluster.reply_within(SECOND / 10).expect("the restore must go unnoticed");
+        assert!(reply != Reply::Data(cluster.page(0)));
+    }
+}
