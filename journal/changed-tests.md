@@ -782,3 +782,5 @@ An independent review read the first three changes, and found them as strict. It
 | `a_new_owner_takes_over_when_a_node_and_the_gateway_fail_together` | It allowed 2 s. It allows 6 s where the node has only just fallen silent, since a fence now waits for its leases. **That is looser.** | Looser. The old test was not wrong: the takeover has become slower, as the price of C8, and the documents say so. |
 | `a_replica_that_returns_with_abandoned_writes_does_not_unseat_the_leader` | That replica is now repaired, and was then handed the lead as the preferred one. The test prefers another, and also compares the replicas. | Stricter. |
 | `read_from_a_deposed_leader`, in the simulator | The takeover now outlasts the 2 s after which a paused leader notices, so its planted fault escaped. The leader's clock now stands still, and the old owner sleeps too. | As strict, since its planted fault must still be caught. |
+| `known_issue_an_owner_that_is_restored_with_the_leader_...` | It expected a stale read. It is now in `shared_machines.rs`, where the gateway names its machine. It must fail its read or write and stop, and its successor must read the forgotten write from equal replicas. | None yet. |
+| `is_read_without_a`, in `restored_owners.rs` | Its write now waited for the cut-off voter, so pings passed, and the cases without one were no longer played. That voter now misses only the entry, and is cut off just afterwards. All six planted faults must still be caught. | None yet. |

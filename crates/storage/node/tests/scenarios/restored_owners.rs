@@ -115,8 +115,10 @@ fn is_read_without_a(case: Case, start: impl Fn() -> Cluster) -> bool {
     let [mut cluster, twin] = [(); 2].map(|()| until_the_snapshot(case, start()));
     let snapshot = Snapshot::of(&mut cluster, B);
     cluster.gateway_has_manager = case.has_manager || case.uses_token;
-    cut_apart(&cluster, A, C);
+    // C still agrees to the write's round, so no time passes before it would count as lost.
+    cluster.machines[A].host.cut_large_packets_to(&cluster.machines[C].host);
     cluster.write([0]);
+    cut_apart(&cluster, A, C);
     cluster.run_within(case.runs_for, |_| false);
     [A, B].into_iter().for_each(|at| cluster.cut_power(at));
     (cluster.has_manager, cluster.gateway_has_manager) = (!case.has_manager, false);
