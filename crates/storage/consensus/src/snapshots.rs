@@ -25,6 +25,11 @@ impl Snapshots {
         self.held.iter().map(|held| held.1)
     }
 
+    /// Whether the two have one snapshot in different slots, as only two branches of a fork can.
+    pub(crate) fn contradicts(&self, other: &Self) -> bool {
+        self.held.iter().any(|&(id, slot)| other.slot_of(id).is_some_and(|theirs| theirs != slot))
+    }
+
     /// Returns whether there was a place for it.
     pub(crate) fn freeze(&mut self, id: SnapshotId, slot: Index) -> bool {
         let is_taken =

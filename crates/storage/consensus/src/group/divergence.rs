@@ -67,10 +67,16 @@ impl Group {
     /// The copy under way is about to bring something of this slot. The host carries out the effects so far
     /// before it installs that.
     pub fn note_copied(&mut self, stamp: Index) {
-        let source = self.log.offered.as_deref().unwrap_or(&self.log.accepted).term_history.provenance(stamp);
-        if source.is_well_formed() && !planted!(self.settings, ForgetCopiedBlocks) {
+        if let Some(source) = self.leaders_provenance(stamp)
+            && !planted!(self.settings, ForgetCopiedBlocks)
+        {
             self.note_foreign(source);
         }
+    }
+
+    pub(super) fn leaders_provenance(&self, slot: Index) -> Option<Provenance> {
+        let source = self.log.offered.as_deref().unwrap_or(&self.log.accepted).term_history.provenance(slot);
+        source.is_well_formed().then_some(source)
     }
 
     fn note_foreign(&mut self, source: Provenance) {

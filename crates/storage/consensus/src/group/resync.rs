@@ -6,7 +6,7 @@
 use parvol_types::{EntryId, Index, ReplicaId, Term};
 
 use super::{Group, Role};
-use crate::{Checkpoint, CommitInfo, IndexSet, Stage};
+use crate::{Checkpoint, CommitInfo, IndexSet, Reset, Stage};
 
 impl Group {
     /// The slot after which a resync must bring this replica every change. Entries that some voter lacks may be on
@@ -87,6 +87,13 @@ impl Group {
             return false;
         }
         follower.owes_ack = true;
+        if self.chunk_state.snapshots.contradicts(&checkpoint.chunk_state.snapshots) {
+            // Its layers ended elsewhere, so a snapshot may now hold later writes, which no piece has replaced (C21).
+            if let Some(source) = self.leaders_provenance(checkpoint.index) {
+                self.start_again_from(Reset { incarnation: self.incarnation, checkpoint, source });
+            }
+            return false;
+        }
         self.note_copied(checkpoint.index);
         (self.chunk_state, self.log_only_after) = (checkpoint.chunk_state, log_only_after);
         (self.log.applied, self.log.base) = (IndexSet::through(checkpoint.index), checkpoint.index);

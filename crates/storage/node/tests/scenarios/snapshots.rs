@@ -11,6 +11,8 @@ use parvol_types::{ChunkId, Range, SnapshotId, VolumeId};
 
 use crate::SECOND;
 use crate::cluster::{Cluster, PAGE};
+use crate::full_and_failed::idle;
+use crate::restored_machines::{Clock, Snapshot as MachineSnapshot, cut_apart};
 use crate::space::pages;
 
 const CHUNK: ChunkId = ChunkId { volume: VolumeId(1), index: 0 };
@@ -327,4 +329,38 @@ fn a_chunk_without_a_majority_fails_the_snapshot_and_stalls_nothing_for_good() {
     let snapshot = take(&mut cluster, 2);
     cluster.write(0..4);
     check(&mut cluster, &[snapshot]);
+}
+
+/// Bug 300. The leader's two lives freeze in different slots, and the follower of the first is then away for long.
+#[test]
+fn a_replica_that_froze_on_a_lost_branch_keeps_later_writes_out_of_its_snapshot() {
+    let mut cluster = Cluster::with_snapshots(|config| config.group.retain_entries = 16);
+    cluster.write(0..4);
+    idle(&mut cluster, 2);
+    let snapshot = Taken { id: SnapshotId(2), pages: cluster.pages.clone() };
+    cluster.machines[0].is_paused = true;
+    cluster.volume.take_snapshot(snapshot.id);
+    cluster.run_within(SECOND / 200, |_| false);
+    let memory = MachineSnapshot::of(&mut cluster, 0);
+
+    cut_apart(&cluster, 0, 1);
+    delete(&mut cluster, SnapshotId(1));
+    cluster.machines[0].is_paused = false;
+    cluster.run_until(|cluster| cluster.snapshot_outcome.is_some());
+    // The follower applies a write whose answer is lost, so that the second life is sent it too.
+    cluster.machines[0].host.cut_to(&cluster.gateway());
+    cluster.pages.insert(0, vec![7; PAGE as usize].into());
+    cluster.submit(Request::Write { offset: 0, data: cluster.page(0) });
+    cluster.run_within(SECOND / 2, |_| false);
+
+    cluster.deleted_snapshots.clear();
+    cluster.cut_power(0);
+    memory.resume(&mut cluster, Clock::SetBack);
+    cluster.world.heal_net();
+    cluster.machines[2].host.isolate(true);
+    assert_eq!(cluster.reply_within(20 * SECOND), Some(Reply::Done));
+    cluster.write(10..400);
+    idle(&mut cluster, 30);
+    cluster.world.heal_net();
+    check_on_the_third(&mut cluster, &[snapshot]);
 }
