@@ -476,6 +476,7 @@ impl Process {
                     out.events.push(Event::Elected(self.group.term()));
                 }
                 Effect::Deposed => (self.waiting, self.reads, self.outgoing) = Default::default(),
+                Effect::SetBack => {}
                 effect => match self.change_for(disk, effect, serving, out) {
                     Ok(change) => disk.write(change),
                     Err(id) => out.events.push(Event::Missing(id)),

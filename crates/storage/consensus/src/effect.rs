@@ -88,6 +88,8 @@ pub enum Effect {
     /// This replica no longer leads. Nothing that waits will be answered or confirmed, and its
     /// copies are over.
     Deposed,
+    /// A peer has shown that this replica was restored with its memory, and so was whatever else runs on its machine.
+    SetBack,
 }
 
 /// A request that is answered when its entry is applied.

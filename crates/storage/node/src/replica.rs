@@ -331,6 +331,7 @@ impl Replica {
                 turn.context.meters.record_election(filled, skipped);
                 self.preferred_leader.postpone_transfer(turn.context);
             }
+            Effect::SetBack => turn.context.peers.cookies.note_set_back(turn.context.now.nanos),
             Effect::Deposed => {
                 self.requests.on_deposed(turn, self.group.leader().map(|leader| leader.node));
                 self.resync_sender.on_deposed(turn.context, &self.group);

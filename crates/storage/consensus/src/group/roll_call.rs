@@ -14,7 +14,8 @@ use parvol_types::{EntryId, Epoch, Incarnation, Index, NodeId, ReplicaId, Term};
 use super::leadership::Progress;
 use super::{Group, Role, send};
 use crate::{
-    Body, Comparison, IndexSet, Links, LogPosition, LogSummary, Occasion, Question, RollCall, Round, Stage,
+    Body, Comparison, Effect, IndexSet, Links, LogPosition, LogSummary, Occasion, Question, RollCall, Round,
+    Stage,
 };
 
 /// The comparisons that a candidate or a leader waits for.
@@ -319,5 +320,6 @@ impl Group {
     pub(super) fn note_own_restore(&mut self) {
         self.untrusted = true;
         self.retract_acks();
+        self.effects.push(Effect::SetBack);
     }
 }

@@ -68,7 +68,12 @@ impl Cookies {
         if self.set_back.is_none() {
             tracing::warn!(peer = %from, ?evidence, "a peer shows that this machine has been set back, or frozen with its clock");
         }
-        self.set_back = self.machine.map(|machine| SetBack { machine, number: shown.least_nanos });
+        self.note_set_back(shown.least_nanos);
+    }
+
+    /// A cookie, or a peer's log, has shown that this machine was set back. `number` differs each time.
+    pub fn note_set_back(&mut self, number: u64) {
+        self.set_back = self.machine.map(|machine| SetBack { machine, number });
         self.has_news |= self.set_back.is_some();
     }
 

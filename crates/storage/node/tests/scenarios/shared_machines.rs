@@ -130,6 +130,28 @@ fn nor_does_its_write_compete_with_the_one_that_it_has_forgotten() {
     RESTORES.into_iter().for_each(|restored| assert_is_not_served(restored(|_| {}), write()));
 }
 
+/// Bug 375. No ping has passed since the snapshot, so only the logs show the restore.
+#[test]
+fn the_holder_is_heard_although_it_has_restarted_or_its_disk_hangs() {
+    let faults: [fn(&mut Cluster); 2] = [
+        |cluster| {
+            cluster.kill(B);
+            cluster.boot(B);
+        },
+        |cluster| cluster.machines[B].drive.stall(true),
+    ];
+    for fault in faults {
+        let mut cluster = restored_with_the_leader(|_| {});
+        fault(&mut cluster);
+        cluster.submit(read());
+        let is_served = |cluster: &mut Cluster| cluster.volume.poll().is_some_and(|it| it.result.is_ok());
+        assert!(!cluster.run_within(10 * SECOND, is_served), "a restored owner was served");
+        cluster.machines[B].drive.stall(false);
+        cluster.take_over();
+        assert_recovers(cluster);
+    }
+}
+
 /// How long it takes to write a page of a chunk and to read it.
 fn time_of_requests(cluster: &mut Cluster, chunk: u64) -> Duration {
     let (start, page) = (cluster.world.now(), chunk * MIN_CHUNK_BYTES / PAGE);
@@ -157,6 +179,42 @@ fn a_lost_voter_holds_requests_up_once_and_not_for_each_chunk() {
         for chunk in 0..4 {
             assert!(time_of_requests(&mut cluster, chunk) < SECOND / 50);
             idle(&mut cluster, 2);
+        }
+    }
+}
+
+#[test]
+fn it_is_waited_for_again_once_it_has_returned() {
+    let mut cluster = Cluster::start(1, |_| {});
+    cluster.volume.set_machine(Some(cluster.machines[A].boot));
+    for _ in 0..2 {
+        cluster.machines[C].is_paused = true;
+        assert!(time_of_requests(&mut cluster, 0) > SECOND / 5);
+        idle(&mut cluster, 6);
+        cluster.machines[C].is_paused = false;
+        idle(&mut cluster, 5);
+    }
+}
+
+#[test]
+fn a_node_whose_replica_cannot_confirm_holds_nothing_up_for_long() {
+    let faults: [fn(&mut Cluster); 2] = [
+        |cluster| cluster.machines[C].drive.stall(true),
+        |cluster| {
+            cluster.kill(C);
+            cluster.wipe(C);
+            cluster.machines[A].gets_node_spec = false;
+            cluster.boot(C);
+        },
+    ];
+    for fault in faults {
+        let mut cluster = Cluster::start(1, |_| {});
+        cluster.volume.set_machine(Some(cluster.machines[A].boot));
+        fault(&mut cluster);
+        for _ in 0..10 {
+            assert!(time_of_requests(&mut cluster, 0) < SECOND / 2);
+            assert!(time_of_requests(&mut cluster, 0) < SECOND / 50);
+            idle(&mut cluster, 1);
         }
     }
 }
