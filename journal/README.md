@@ -14,6 +14,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [restored-disks.md](restored-disks.md): only a process that has run without a break counts, unless the owner vouches for it.
 - [evidence-of-a-restore.md](evidence-of-a-restore.md): how nodes show a gateway or a manager that it was restored, where a partition shows nothing.
 - [roll-calls.md](roll-calls.md): why elections and fences ask all three replicas, and how forked logs are repaired.
+- [full-rounds.md](full-rounds.md): why a gateway on a voter's machine waits for all three replicas, and what that costs.
 - [restore-review.md](restore-review.md): an independent review of the rule for restored disks, and why a manager stores each vouch's term.
 - [look-behind.md](look-behind.md): how an entry says which earlier ones it must wait for.
 - [snapshots.md](snapshots.md): a layer is named by the slot of its freeze, and the owner cuts each chunk without waiting for the others.
@@ -269,7 +270,8 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [265](bugs/265-one-peer-hides-a-restore.md): One peer that notices nothing hid a node's restore.
 - [266](bugs/266-nodes-restored-together.md): Two nodes that are restored together proved each other.
 - [270](bugs/270-fork-with-commands-on-both-sides.md): A chunk waits if each branch of a fork has a command of its own.
-- [271](bugs/271-owner-restored-with-its-leader.md): An owner that is restored with its leader is served until the third replica is heard.
+- [271](bugs/271-owner-restored-with-its-leader.md): An owner that was restored with a voter was served old data.
+- [375](bugs/375-restore-shown-by-a-log.md): A gateway vouched for a leader that knew that both had been restored.
 - [272](bugs/272-restored-follower-is-not-sent-what-it-forgot.md): A restored follower was never sent what it had forgotten.
 - [267](bugs/267-restored-gateway-and-manager.md): A gateway whose manager did not notice its restore vouched with old knowledge.
 - [280](bugs/280-new-node-restored-with-its-manager.md): A new node that was restored together with the manager was trusted.

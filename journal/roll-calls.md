@@ -37,7 +37,7 @@ A node that could be called, and could not call, first held each election up for
 A candidate first asked for votes only after its roll call. On saturated disks that made a failover 0.5 s longer, so now only the merge waits.
 
 ## What remains
-- Bugs [270](bugs/270-fork-with-commands-on-both-sides.md) and [271](bugs/271-owner-restored-with-its-leader.md).
+- Bug [270](bugs/270-fork-with-commands-on-both-sides.md). An owner that is restored too needs [full rounds](full-rounds.md).
 - A holder that is lost at an election drops the entries that it had not applied. The owner then waits, and its successor does not see them.
 - By reading, a follower can take entries from both lives on connections that only one of them used. If it holds a command twice it cannot win, but a wrong order without that escapes.
 - The slot that every voter has acknowledged is kept in memory. After a restart the released prefix stands in for it, which is the same unless a voter was away for longer than the log is retained, or room was short.

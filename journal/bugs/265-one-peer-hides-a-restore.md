@@ -17,7 +17,7 @@ By reading, a restored follower can likewise elect a leader with C while the hol
 
 ## Fix
 An election and a fence wait for every voter that is not lost, and replicas compare their logs ([roll-calls.md](../roll-calls.md)). The second scenario ends with B's election.
-In the first, the branch that lacks commands is rebuilt from the other. What is left is [270](270-fork-with-commands-on-both-sides.md) and [271](271-owner-restored-with-its-leader.md).
+In the first, the branch that lacks commands is rebuilt from the other. What is left is [270](270-fork-with-commands-on-both-sides.md). An owner that is restored too was bug [271](271-owner-restored-with-its-leader.md).
 
 ## What did not work
 This page first said that no rule on messages could help, because A, C and a new owner see the same as after the death of B's machine. That holds only while B is silent on a new connection too.

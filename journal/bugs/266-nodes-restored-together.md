@@ -12,7 +12,7 @@ If A or B leads, and hears from C before it fills a slot, [nothing is lost](268-
 
 ## Fix
 The two still prove each other, but neither admits a fence nor wins an election until C has answered or is lost ([roll-calls.md](../roll-calls.md)). C then leads, and overwrites whatever they have admitted since.
-If a move has replaced C since the snapshot, they do not know whom to ask. A gateway on the same host is [bug 271](271-owner-restored-with-its-leader.md).
+If a move has replaced C since the snapshot, they do not know whom to ask. A gateway on the same host was [bug 271](271-owner-restored-with-its-leader.md).
 
 ## What did not work
 Never counting a peer on the same host would make one death need an operator on two hosts, and let nothing serve on one.
