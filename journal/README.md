@@ -54,6 +54,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 
 ## Copies of a volume
 - [backup-format.md](backup-format.md): packs and an index for each GiB, and how deleting is safe beside a running backup without locks or clocks.
+- [readers.md](readers.md): a reader beside the owner repeats a read until its halves fit, and waits for nobody.
 - [filling-a-volume.md](filling-a-volume.md): one resumable way to fill a new volume, and how a salvage reads a replica that has no majority.
 
 ## Speed

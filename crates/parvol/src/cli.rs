@@ -70,6 +70,9 @@ pub enum Command {
     /// Take, list and delete snapshots
     #[command(subcommand)]
     Snapshot(crate::admin::SnapshotCommand),
+    /// Back snapshots up to a directory or to S3, and restore them
+    #[command(subcommand)]
+    Backup(crate::admin::backups::BackupCommand),
     /// Own a volume and serve it over NBD, in the foreground
     Attach(Attach),
     /// Own a volume and mount its file system, in the foreground; a signal unmounts it
@@ -200,6 +203,9 @@ pub struct Attach {
     /// Take the volume back if its owner was a process of this host and is dead, as after a power cut
     #[arg(long, conflicts_with = "force")]
     pub resume: bool,
+    /// Only read, beside the volume's owner if it has one; every read shows what that has been promised
+    #[arg(long, conflicts_with_all = ["force", "resume", "shared"])]
+    pub read_only: bool,
     /// Let several connections write at once, as fio's jobs do [default: a newer writer disconnects the older]
     #[arg(long)]
     pub shared: bool,
@@ -333,6 +339,17 @@ pub enum VolumeCommand {
     Verify {
         /// The volume
         name: String,
+    },
+    /// Make a new volume from a snapshot, by copying its data; repeat the command to resume
+    Clone {
+        /// The snapshot
+        #[arg(value_name = "VOLUME@SNAPSHOT")]
+        name: parvol_backup::Name,
+        /// The name of the new volume
+        new: String,
+        /// The most bytes to copy in a second, from 64K up [default: no limit]
+        #[arg(long, value_name = "SIZE")]
+        bandwidth: Option<Size>,
     },
     /// Copy a volume that has lost majorities into a new one, from whichever replicas are left
     ///
@@ -553,6 +570,9 @@ pub enum Holder {
         /// Each by name, which is looked up through --config, or as CLUSTER/ID
         #[arg(required = true)]
         volumes: Vec<String>,
+        /// Let it only read them and their snapshots, and back those up
+        #[arg(long)]
+        read_only: bool,
     },
 }
 

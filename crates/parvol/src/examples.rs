@@ -41,6 +41,18 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("volume resize", &["parvol volume resize db --size 3T", "parvol volume resize db --size +500G"]),
     ("volume set", &["parvol volume set db --iops 20000 --bandwidth 200M", "parvol volume set db --iops 0"]),
     ("volume verify", &["parvol volume verify db"]),
+    ("volume clone", &["parvol volume clone db@monday staging"]),
+    (
+        "backup create",
+        &[
+            "parvol backup create db@monday --to s3://backups/parvol",
+            "parvol backup create db@monday --to file:///mnt/backups --bandwidth 100M",
+        ],
+    ),
+    ("backup restore", &["parvol backup restore db@monday db --from s3://backups/parvol"]),
+    ("backup list", &["parvol backup list --from s3://backups/parvol"]),
+    ("backup verify", &["parvol backup verify db@monday --from s3://backups/parvol"]),
+    ("backup delete", &["parvol backup delete db@monday --from s3://backups/parvol --yes"]),
     ("volume salvage", &["parvol volume salvage db db-salvaged --yes"]),
     ("volume detach", &["parvol volume detach db"]),
     ("volume delete", &["parvol volume delete db", "parvol volume delete db --force --yes"]),
@@ -52,6 +64,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
         &[
             "parvol attach db --socket /run/db.sock",
             "parvol attach scratch --socket /run/scratch.sock --shared",
+            "parvol attach db --socket /run/db-reader.sock --read-only",
             "parvol attach db@monday --socket /run/monday.sock",
             "parvol attach db --listen 127.0.0.1:10809 --force --metrics 127.0.0.1:7300",
         ],

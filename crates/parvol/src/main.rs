@@ -53,6 +53,7 @@ fn run(cli: &Cli) -> Result<()> {
         Command::Status { wait: Some(limit), .. } => admin()?.wait_until_settled(*limit),
         Command::Events(options) => admin()?.events(options),
         Command::Top { once } => admin()?.top(*once),
+        Command::Backup(command) => admin::backups::run(global, command),
         Command::Volume(command) => match command {
             VolumeCommand::Create { name, size, chunk_size } => admin()?.create(name, *size, *chunk_size),
             VolumeCommand::Verify { name } => admin()?.verify(name),
@@ -60,6 +61,7 @@ fn run(cli: &Cli) -> Result<()> {
             VolumeCommand::Show { name } => admin()?.show(name),
             VolumeCommand::Resize { name, size } => admin()?.resize(name, *size),
             VolumeCommand::Set { name, iops, bandwidth } => admin()?.set_limits(name, *iops, *bandwidth),
+            VolumeCommand::Clone { name, new, bandwidth } => admin()?.clone_snapshot(name, new, *bandwidth),
             VolumeCommand::Salvage { name, new, yes } => admin()?.salvage(name, new, *yes),
             VolumeCommand::Detach { name, force } => admin()?.detach(name, *force),
             VolumeCommand::Delete { name, force, yes } => admin()?.delete(name, *force, *yes),

@@ -73,3 +73,8 @@ pub fn confirm(refusal: &str, action: &str) -> Result<()> {
     ensure!(matches!(answer.trim(), "y" | "Y" | "yes"), "{refusal}");
     Ok(())
 }
+
+/// The same for seconds since 1970 that another process has given.
+pub fn date_of(seconds: u64) -> String {
+    date(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds.min(u32::MAX.into())))
+}

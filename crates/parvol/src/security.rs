@@ -38,8 +38,9 @@ pub fn issue(global: &Global, options: &Issue) -> Result<()> {
         Holder::Manager => Role::Manager,
         Holder::Admin => Role::Admin,
         Holder::Viewer => Role::Viewer,
-        Holder::Client { volumes } => {
-            Role::Client(volumes.iter().map(|volume| volume_key(global, volume)).collect::<Result<_>>()?)
+        Holder::Client { volumes, read_only } => {
+            let keys = volumes.iter().map(|volume| volume_key(global, volume)).collect::<Result<_>>()?;
+            if *read_only { Role::Reader(keys) } else { Role::Client(keys) }
         }
     };
     let expires = SystemTime::now() + options.valid_for.unwrap_or(YEAR).min(20 * YEAR);

@@ -46,6 +46,7 @@ const OTHERS: &[Fault] = &[FullDisk, Drain, Resize, KillEveryNode, PowerLossEver
 
 /// Inflicts at least that many faults on a new cluster. Of consecutive seeds, every second has TLS, every
 /// third has three nodes and not five, and every fifth has a gateway that gives up on requests quickly.
+/// The others have a read-only attachment too.
 pub fn round(seed: u64, faults: u64) -> Result<Tally> {
     round_on(&Plan::default(), seed, faults)
 }
@@ -78,6 +79,10 @@ fn play(base: &Plan, seed: u64, faults: u64, takes_snapshots: bool) -> Result<Ta
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         // Dealt like cards, so that a round meets every kind before it meets one again.
         let (mut deck, mut unsettled) = (Vec::new(), Vec::new());
+        // A reader does not wait for a write that has timed out, which leaves the checker no order to derive.
+        if rig.shape.io_timeout.is_none() {
+            rig.attach_reader()?;
+        }
         rig.load.set_rate(CRUISE);
         let taker = takes_snapshots.then(|| rig.load.take_snapshots());
         while rig.tally.get("faults") < faults {

@@ -13,7 +13,7 @@ use rustix::process::Signal;
 use crate::history::{History, Request, Verb};
 use crate::lab::cluster::{Cluster, Plan};
 use crate::lab::network::Host;
-use crate::lab::process::{Process, start_on};
+use crate::lab::process::{Process, binary, spawn, start_on};
 use crate::lab::{admin, pass, wait_for};
 use crate::load::{FLAT_OUT, Load, Mix, Tickets, Workload};
 use crate::{Address, MIB, PAGE, Tally, check};
@@ -41,6 +41,7 @@ impl Default for Shape {
 pub struct Rig {
     /// The owner's process. It goes first, so that nothing of the load's can wait for it.
     gateway: Option<Process>,
+    reader: Option<Process>,
     pub load: Load,
     pub cluster: Cluster,
     pub shape: Shape,
@@ -61,7 +62,16 @@ impl Rig {
         ))?;
         let load = Load::start(vec![address(0)?, address(1)?], shape.workload, Path::new(HISTORY))?;
         let diary = File::create("diary.log")?;
-        let mut rig = Self { gateway: None, load, cluster, shape, tally: Tally::default(), owners: 0, diary };
+        let mut rig = Self {
+            gateway: None,
+            reader: None,
+            load,
+            cluster,
+            shape,
+            tally: Tally::default(),
+            owners: 0,
+            diary,
+        };
 
         let outcome =
             rig.attach().and_then(|_| rig.settle()).and_then(|()| test(&mut rig)).and_then(|()| rig.finish());
@@ -113,6 +123,18 @@ impl Rig {
             timeout.unwrap_or_default()
         );
         Ok(self.gateway.replace(start_on(host, &format!("attach {VOLUME} {options}"))?))
+    }
+
+    /// Attaches the volume read-only as well, for the rest of the run. It shares the faults of the first gateway host.
+    pub fn attach_reader(&mut self) -> Result<()> {
+        let command = format!("attach {VOLUME} --config client.toml --socket reader.sock --read-only");
+        let reader = self
+            .reader
+            .insert(spawn("reader", Host::Gateway(0).enter().arg(binary()?).args(command.split(' ')))?);
+        let address = format!("nbd+unix:///{VOLUME}?socket=reader.sock").parse()?;
+        wait_for("the reader is attached", || {
+            reader.ensure_running().map(|()| self.load.add_reader(&address).is_ok())
+        })
     }
 
     pub fn is_attached(&mut self) -> Result<bool> {
@@ -200,6 +222,11 @@ impl Rig {
         self.settle()?;
         for node in admin::nodes()? {
             self.count_work_of(&node);
+        }
+        if let Some(reader) = &mut self.reader {
+            wait_for("C22: the reader is answered", || Ok(self.load.in_flight_beside() == 0))?;
+            reader.ensure_running()?;
+            ensure!(self.load.totals().read_beside > 0, "the reader has read nothing");
         }
         self.load.stop()?;
         let gateway = self.gateway()?;

@@ -403,6 +403,17 @@ impl Host {
         }
     }
 
+    /// A read that has passed an intent needs the next chunk's word, which `readers` models.
+    pub fn read_live(&mut self, reading: Reading, range: Range) {
+        if let Some(process) = &mut self.process
+            && let Ok((round, borders, _)) = process.group.read_live(range, None)
+            && borders.passed.is_none()
+        {
+            let term = process.group.term();
+            process.reads.push(PendingRead { reading, range, round, term, status: None, found: None });
+        }
+    }
+
     pub fn poll(&mut self, out: &mut Outbox) {
         let (is_untrusted, is_log_only) =
             self.group().map_or((true, false), |it| (it.is_untrusted(), it.is_log_only()));
@@ -460,6 +471,7 @@ impl Process {
             match effect {
                 Effect::Send { to, message } => self.damaged.extend(send(disk, to, message, out)),
                 Effect::Confirmed(round) => self.confirmed = Some(round),
+                Effect::Agreed(_) => unreachable!("this host watches no round"),
                 Effect::Answer { asked, outcome } => {
                     if let Ok(at) = self.waiting.binary_search(&asked) {
                         out.events.push(Event::Answer(

@@ -22,6 +22,7 @@ mod disk;
 mod host;
 mod oracle;
 mod owners;
+pub mod readers;
 pub mod search;
 mod shared;
 mod sight;

@@ -84,6 +84,9 @@ struct Write {
     cancelled: bool,
 }
 
+/// The epoch in a [`Reading`] of a reader's. No owner has it.
+pub const READER: Epoch = Epoch::new(0);
+
 /// The oldest write that a sector may show, and the promise that says so.
 pub type Floor = (WriteId, Promise);
 
@@ -169,6 +172,11 @@ impl Oracle {
     pub fn begin_read(&self, epoch: Epoch, range: Range) -> Reading {
         let floors = self.floors[span(range)].to_vec();
         Reading { epoch, range, floors, fenced: self.is_fenced(epoch, range) }
+    }
+
+    /// A reader is never fenced, and no write is gone because it misses it.
+    pub fn begin_live_read(&self, range: Range) -> Reading {
+        Reading { fenced: false, ..self.begin_read(READER, range) }
     }
 
     pub fn end_read(&mut self, reading: &Reading, found: &[WriteId]) -> Result<(), Violation> {

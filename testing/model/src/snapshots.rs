@@ -14,7 +14,7 @@ pub use layers::{LayerMistake, Layers};
 use stateright::{Checker, HasDiscoveries, Model};
 
 /// The name of each model's one property.
-const HOLDS: &str = "every snapshot is right";
+pub(crate) const HOLDS: &str = "the promise holds";
 
 /// The end of a search.
 #[derive(Debug)]

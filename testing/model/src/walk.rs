@@ -19,6 +19,8 @@ use crate::{Envelope, HostId, Job, Link, Promise, Setup, Sight, Sights, Step, Vi
 
 const IN_FLIGHT: usize = 64;
 const MAX_HOSTS: usize = 16;
+/// From this seed until the next of these, a reader beside the owners makes the reads.
+pub const READERS: u64 = 500_000_000;
 /// From this seed on, hosts have unequal, finite space.
 pub const SHORT_OF_SPACE: u64 = 1_000_000_000;
 /// From this seed on, one founder is small, and the walk goes where it has to stand in for another.
@@ -412,6 +414,9 @@ impl Walk {
         let chunk = self.world.setup.settings.chunk_bytes / SECTOR_BYTES;
         let count = self.random.random_range(1..=chunk);
         let range = sectors(self.random.random_range(0..=chunk - count), count);
+        if (READERS..SHORT_OF_SPACE).contains(&self.seed) {
+            return self.step(Step::ReadLive(range, at));
+        }
         let owner = self.any_owner();
         self.step(Step::Read(owner, range, at))
     }

@@ -170,6 +170,8 @@ pub enum Step {
     SubmitUnheard(RequestId, HostId),
     /// An owner's read of a range of the host's chunk reaches it.
     Read(Epoch, Range, HostId),
+    /// The same for a reader's, which has no epoch.
+    ReadLive(Range, HostId),
 }
 
 /// A volume of one or two chunks, and all around it.
@@ -388,6 +390,11 @@ impl World {
                 let expected =
                     if is_fresh { self.expected(request.epoch, request.chunk) } else { Expected::default() };
                 return self.on_host(at, |host, out| host.submit(&request, &expected, heard, out));
+            }
+            Step::ReadLive(range, at) => {
+                let base = self.hosts[at].chunk as u64 * self.setup.settings.chunk_bytes;
+                let reading = self.oracle.begin_live_read(Range::new(base + range.offset, range.len));
+                return self.on_host(at, |host, _| host.read_live(reading, range));
             }
             Step::Read(epoch, range, at) => return self.read(epoch, range, at, None),
             Step::Check(epoch, at) => {

@@ -6,6 +6,8 @@
 //! those outcomes, and no outcome may be settled both ways. A stale read, a lost or torn write, a
 //! swapped overlap and a revived write all come down to that.
 
+mod live_reads;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
@@ -13,6 +15,7 @@ use parvol_client::{Failure, Reply, Request};
 use parvol_types::limits::SECTOR_BYTES;
 use parvol_types::{Epoch, Range, SnapshotId, VolumeId};
 
+pub(crate) use self::live_reads::LiveRead;
 use crate::sectors::{self, Content};
 use crate::{Violation, WriteId};
 

@@ -26,6 +26,7 @@ mod partial_failure;
 mod plan;
 mod probe;
 mod process;
+mod reader;
 mod recorder;
 mod rollback;
 mod sectors;

@@ -65,6 +65,8 @@ pub struct Plan {
     pub sets_metadata_back: bool,
     /// Whether snapshots of volumes are taken, read and deleted among the faults.
     pub takes_snapshots: bool,
+    /// Whether each volume has a read-only attachment too.
+    pub has_readers: bool,
     /// Planted by a test.
     pub metadata_mistake: Option<MetadataMistake>,
     /// Planted by a test, in every gateway.
@@ -78,6 +80,8 @@ impl Plan {
     /// This seed and all later ones take snapshots of volumes. None of them is short of space, since the simulator's
     /// account of who may stall does not know what snapshots hold.
     pub const FIRST_WITH_SNAPSHOTS: u64 = 1_000_000_000_000;
+    /// Tests rely on what the seeds below this one reach.
+    pub const FIRST_WITH_READERS: u64 = 10_000;
 
     /// What a seed draws.
     pub fn draw(seed: u64) -> Self {
@@ -127,6 +131,7 @@ impl Plan {
             fault_gap: Duration::from_millis(one_of(rng, [10, 100, 400, 1500])),
             sets_metadata_back: seed % 4 == 3,
             takes_snapshots: seed >= Self::FIRST_WITH_SNAPSHOTS,
+            has_readers: seed >= Self::FIRST_WITH_READERS && seed.is_multiple_of(3),
             metadata_mistake: None,
             #[cfg(feature = "planted-faults")]
             owner_mistake: None,
@@ -228,6 +233,7 @@ impl Plan {
             rounds: 0,
             faults_per_round: 0,
             fault_gap: Duration::ZERO,
+            has_readers: false,
             sets_metadata_back: false,
             takes_snapshots: false,
             metadata_mistake: None,

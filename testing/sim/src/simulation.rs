@@ -14,6 +14,7 @@ use rand::{Rng as _, SeedableRng};
 use crate::control::Control;
 use crate::gateway::Gateway;
 use crate::machine::Machine;
+use crate::reader::Reader;
 use crate::recorder::{count, print_if_asked, set_time};
 use crate::verification::Verification;
 use crate::{History, Plan, Rng, Violation, fill};
@@ -26,6 +27,7 @@ pub struct Simulation {
     pub(crate) machines: Vec<Machine>,
     /// Every gateway that still runs, the latest owners last.
     pub(crate) gateways: Vec<Gateway>,
+    pub(crate) readers: Vec<Reader>,
     pub(crate) histories: BTreeMap<VolumeId, History>,
     pub(crate) control: Control,
     pub(crate) verification: Option<Verification>,
@@ -50,6 +52,7 @@ impl Simulation {
         let mut simulation = Self {
             machines: (1..=plan.nodes as u32).map(|id| Machine::new(NodeId(id), &world, &plan)).collect(),
             gateways: Vec::new(),
+            readers: Vec::new(),
             histories: BTreeMap::new(),
             control: Control::new(&plan),
             verification: None,
@@ -101,6 +104,7 @@ impl Simulation {
             self.world.next_event();
             let nodes = self.machines.iter_mut().filter_map(Machine::next_step);
             let steps = nodes.chain(self.gateways.iter_mut().filter_map(Gateway::next_step));
+            let steps = steps.chain(self.readers.iter_mut().filter_map(Reader::next_step));
             let steps = steps.chain(self.verification.as_mut().and_then(Verification::next_step));
             let steps = steps.chain(self.snapshots.next_step());
             self.world.wait(Some(steps.fold(end.min(self.next_control), Time::min)));
@@ -108,6 +112,7 @@ impl Simulation {
     }
 
     fn step_everyone(&mut self, now: Time) -> Result<(), Violation> {
+        self.readers.retain(|reader| self.histories.contains_key(&reader.id));
         if self.next_control <= now {
             self.control.tick(now, &mut self.machines, &mut self.gateways, &mut self.rng);
             self.next_control =
@@ -115,6 +120,11 @@ impl Simulation {
             self.gateways.retain(|gateway| !(gateway.is_fenced() && gateway.is_idle()));
             self.replace_a_restored_gateway();
             self.follow_snapshots(now);
+            for reader in self.readers.iter_mut().filter(|_| !self.control.withholds_layouts) {
+                let attachment =
+                    self.control.cluster.as_ref().and_then(|it| it.confirmed_attachment(now, reader.id).ok());
+                attachment.into_iter().for_each(|attachment| reader.follow(attachment.layout));
+            }
         }
         for machine in &mut self.machines {
             if machine.next_step().is_some_and(|due| due <= now) {
@@ -132,6 +142,11 @@ impl Simulation {
             }
         }
         self.snapshots.step_readers(now, &mut self.histories)?;
+        for reader in &mut self.readers {
+            if reader.next_step().is_some_and(|due| due <= now) {
+                reader.step(now, self.histories.get_mut(&reader.id).expect("a volume has a history"))?;
+            }
+        }
         self.verification.as_mut().map_or(Ok(()), |verification| verification.step_if_due(now))
     }
 
@@ -151,6 +166,7 @@ impl Simulation {
     /// Gives every gateway, fenced or not, about this many small requests' worth of work.
     pub fn burst(&mut self, requests: u64) {
         self.gateways.iter_mut().for_each(|gateway| gateway.appetite = gateway.appetite.max(requests));
+        self.burst_readers(requests);
     }
 
     /// Has a volume's owner write a range, which must be in an arena for the audit to see it.
@@ -242,7 +258,11 @@ impl Simulation {
         let volume = self.control.create(self.now(), chunks, self.plan.workload.chunk_bytes)?;
         // There are none, unless a planted mistake has repeated the id.
         self.detach(volume);
+        self.readers.retain(|reader| reader.id != volume);
         self.histories.insert(volume, History::new(volume, self.plan.workload.chunk_bytes));
+        if self.plan.has_readers {
+            self.attach_reader(volume);
+        }
         self.attach(volume, self.plan.io_timeout).map(|()| volume)
     }
 

@@ -97,6 +97,9 @@ impl Simulation {
                 self.set_metadata_back(metadata)?;
             }
         }
+        if self.plan.has_readers {
+            self.demand_answers_to_readers()?;
+        }
         self.demand_space_back()
     }
 

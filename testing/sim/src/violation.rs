@@ -18,6 +18,8 @@ pub enum Violation {
     Flipped { change: Turn, before: Box<str>, after: Box<str> },
     #[error("C6: {0} was served, though it was issued after a takeover had returned")]
     Unfenced(Turn),
+    #[error("C22: at {offset} a reader found {why}")]
+    Reader { offset: u64, why: String },
     #[error("C15: {0} was refused as invalid")]
     Refused(Turn),
     #[error("C7: waited in vain for {awaited}\n{state}")]

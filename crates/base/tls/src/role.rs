@@ -27,6 +27,8 @@ pub enum Role {
     Viewer,
     /// A user of these volumes.
     Client(Vec<VolumeKey>),
+    /// Someone who may only read these volumes and their snapshots.
+    Reader(Vec<VolumeKey>),
 }
 
 impl Role {
@@ -45,8 +47,13 @@ impl Role {
         match self {
             Self::Admin => true,
             Self::Client(volumes) => volumes.contains(&volume),
-            Self::Node(_) | Self::Manager | Self::Viewer => false,
+            Self::Node(_) | Self::Manager | Self::Viewer | Self::Reader(_) => false,
         }
+    }
+
+    /// Whether it may attach this volume read-only, or use such an attachment.
+    pub fn may_read(&self, volume: VolumeKey) -> bool {
+        self.may_use(volume) || matches!(self, Self::Reader(volumes) if volumes.contains(&volume))
     }
 
     /// What a certificate claims, which means something only once it has been verified.
@@ -67,8 +74,13 @@ impl Role {
                 ids.collect::<Option<_>>().map(Self::Node)
             }
             ref volumes => {
-                let keys = volumes.iter().map(|claim| Self::volume_key(claim.strip_prefix("volume/")?));
-                keys.collect::<Option<_>>().map(Self::Client)
+                let keys = |kind| {
+                    volumes
+                        .iter()
+                        .map(|claim| Self::volume_key(claim.strip_prefix(kind)?))
+                        .collect::<Option<_>>()
+                };
+                keys("volume/").map(Self::Client).or_else(|| keys("read/").map(Self::Reader))
             }
         }
     }
@@ -83,8 +95,9 @@ impl Role {
         match self {
             Self::Node(ids) => ids.iter().map(|id| format!("{SCHEME}node/{id}")).collect(),
             Self::Manager | Self::Admin | Self::Viewer => vec![format!("{SCHEME}{self}")],
-            Self::Client(keys) => {
-                keys.iter().map(|key| format!("{SCHEME}volume/{}/{}", key.cluster, key.volume)).collect()
+            Self::Client(keys) | Self::Reader(keys) => {
+                let kind = if matches!(self, Self::Client(_)) { "volume" } else { "read" };
+                keys.iter().map(|key| format!("{SCHEME}{kind}/{}/{}", key.cluster, key.volume)).collect()
             }
         }
     }
@@ -93,7 +106,7 @@ impl Role {
         match self {
             Self::Node(ids) => ids.iter().copied().map(node_name).collect(),
             Self::Manager => vec![manager_name()],
-            Self::Admin | Self::Viewer | Self::Client(_) => Vec::new(),
+            Self::Admin | Self::Viewer | Self::Client(_) | Self::Reader(_) => Vec::new(),
         }
     }
 }
@@ -109,6 +122,7 @@ impl fmt::Display for Role {
             Self::Admin => f.write_str("admin"),
             Self::Viewer => f.write_str("viewer"),
             Self::Client(_) => f.write_str("client"),
+            Self::Reader(_) => f.write_str("read-only client"),
         }
     }
 }

@@ -62,7 +62,7 @@ pub enum Principal {
     Node(NodeId),
     /// A manager made it the owner of this volume in this epoch.
     Owner(VolumeKey, Epoch),
-    /// A manager has let it read this volume's snapshots.
+    /// A manager has let it read this volume and its snapshots.
     Reader(VolumeKey),
     /// It may compare the replicas of any volume.
     Admin,

@@ -11,6 +11,7 @@ pub mod limits;
 pub mod meters;
 pub mod ownership;
 mod range;
+pub mod reader;
 pub mod request;
 pub mod salvage;
 pub mod set_back;

@@ -112,6 +112,12 @@ pub const MAX_SNAPSHOT_NAME_BYTES: usize = 64;
 pub const BACKGROUND_FREEZES: usize = 8;
 /// The most connections to a node from all the readers of one volume.
 pub const READER_CONNECTIONS: usize = 8 * CALLER_CONNECTIONS;
+/// The most readers of one volume that a manager lists.
+pub const SHOWN_READERS: usize = 64;
+/// A reader's request is taken only while its replica has fewer requests than this, which leaves the owner the rest.
+pub const READER_REQUESTS: usize = REPLICA_REQUESTS / 4;
+/// The same for what its node holds with it. Nothing of an owner's is refused below this.
+pub const READER_HELD_BYTES: u64 = NODE_HELD_BYTES / 8 * 3;
 
 // Nodes
 

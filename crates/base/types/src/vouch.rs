@@ -164,6 +164,11 @@ impl Receipts {
         counts
     }
 
+    /// For a reader, which has no vouch of its own to keep to.
+    pub fn raise_floor(&mut self, floor: Term) {
+        self.expected.floor = self.expected.floor.max(floor);
+    }
+
     /// Notes a command whose answer was [accepted](Self::accept).
     pub fn acknowledge(&mut self, seq: Seq) {
         assert!(

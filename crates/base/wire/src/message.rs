@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use parvol_types::freshness::{Freshness, Tick};
 use parvol_types::limits::{DISPLACED_TRUST_IDS, HELLO_TRUST_IDS};
+use parvol_types::reader::{Borders, LiveQuery};
 use parvol_types::request::{Applied, Command, Outcome, RequestError};
 use parvol_types::salvage::{Holdings, Patch, SalvageRequest};
 use parvol_types::set_back::Testimony;
@@ -126,6 +127,8 @@ pub enum RequestBody {
     Vouch(Box<Vouch>),
     /// Any replica answers this from its own data, which may be old.
     Salvage(SalvageRequest),
+    /// A reader's question, which needs no epoch. A read is answered by [`ResponseBody::LiveData`].
+    Live(LiveQuery),
     /// A question about a snapshot, which needs no epoch. It may be answered by [`ResponseBody::NoSuchSnapshot`].
     Snapshot(SnapshotId, SnapshotQuery),
 }
@@ -145,6 +148,24 @@ pub enum SnapshotQuery {
 }
 
 impl RequestBody {
+    /// The range whose data it asks for, unless it is a salvage's.
+    pub fn data_range(&self) -> Option<Range> {
+        match *self {
+            Self::Read { range, .. }
+            | Self::Snapshot(_, SnapshotQuery::Read(range))
+            | Self::Live(LiveQuery::Read { range, .. }) => Some(range),
+            _ => None,
+        }
+    }
+
+    /// Whether it is one that a client with no epoch may make.
+    pub fn is_readers(&self) -> bool {
+        match self {
+            Self::Snapshot(_, query) => !matches!(query, SnapshotQuery::Digest(_)),
+            ask => matches!(ask, Self::Live(_)),
+        }
+    }
+
     /// The epoch of the owner in whose name it is made.
     pub fn epoch(&self) -> Option<Epoch> {
         match *self {
@@ -157,6 +178,7 @@ impl RequestBody {
             Self::Digest { .. }
             | Self::Snapshot(..)
             | Self::Salvage(_)
+            | Self::Live(_)
             | Self::Ping
             | Self::Lead
             | Self::Identify => None,
@@ -216,6 +238,8 @@ pub enum ResponseBody {
         /// The first written offset at or after the range's end.
         next_written: Option<u64>,
     },
+    /// The payload is the range that a reader asked for.
+    LiveData(Box<Borders>),
     /// What a replica holds, for a salvage.
     Holdings(Box<Holdings>),
     /// Some of its patches, in order. Fewer than `MAX_PATCHES` are the last.

@@ -287,6 +287,16 @@ pub struct Edition {
     pub attachment: Attachment,
 }
 
+/// A sign of life from someone who reads a volume without owning it.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ReaderReport {
+    /// How an operator would find it.
+    pub name: String,
+    /// Drawn at random when it starts.
+    pub token: u64,
+}
+
 /// Gives up a volume. It does nothing if the volume has had a later owner.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -477,6 +487,10 @@ pub struct VolumeSummary {
     pub owner: Option<String>,
     /// Present until the command that fills it has finished. Nothing else can attach it meanwhile.
     pub fill: Option<FillView>,
+    /// Who reads it or its snapshots without owning it: read-only attachments, backups and clones.
+    pub readers: Vec<String>,
+    /// When the latest snapshot that has been backed up was taken, in seconds since 1970.
+    pub last_backup: Option<u64>,
     /// What its owner says of its I/O, if it is attached.
     pub gateway: Option<GatewayState>,
     /// The worst of its chunks' health and its gateway's.

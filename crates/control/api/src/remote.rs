@@ -271,7 +271,20 @@ impl Managers {
         from_json(&self.call(&Method::DELETE, &path, None)?)
     }
 
-    /// What lets the caller's credential read a volume's snapshots under TLS.
+    /// Says that a snapshot has been backed up.
+    pub fn note_backup(&self, snapshot: &SnapshotView) -> Result<(), CallError> {
+        self.post(
+            &format!("{}/backup?id={}", snapshot_path(&snapshot.volume, &snapshot.name)?, snapshot.volume_id),
+            &(),
+        )
+    }
+
+    /// Reports as a reader.
+    pub fn report_reader(&self, volume: VolumeId, report: &crate::ReaderReport) -> Result<(), CallError> {
+        self.post(&format!("layouts/{volume}/reader"), report)
+    }
+
+    /// What lets the caller's credential read a volume and its snapshots under TLS.
     pub fn read_grant(&self, volume: VolumeId) -> Result<Option<Grant>, CallError> {
         self.post(&format!("layouts/{volume}/read-grant"), &())
     }

@@ -3,10 +3,13 @@
 //! | Module | What it does |
 //! |---|---|
 //! | `new_volume` | [`NewVolume`]: the one way in which a restore, a clone or a salvage fills a volume |
+//! | `snapshot` | [`OpenSnapshot`]: reads a snapshot, and what has changed since an earlier one |
 //! | `salvage` | [`Salvage`]: reads a volume from whichever replicas are left |
 
 mod new_volume;
 mod salvage;
+mod snapshot;
 
 pub use new_volume::{NewVolume, Origin};
 pub use salvage::{Doubts, Salvage};
+pub use snapshot::OpenSnapshot;

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use parvol_api::remote::{CallError, Managers};
 use parvol_api::{BeginFill, Create, FillProgress, Rejection};
-use parvol_backup::{Sink, VolumeError};
+use parvol_backup::{Description, Sink, VolumeError};
 use parvol_client::Request;
 use parvol_gateway::{AttachmentId, BlockingVolume, Config};
 use parvol_types::Range;
@@ -22,6 +22,14 @@ pub struct Origin {
     pub size_bytes: u64,
     /// The size of its chunks.
     pub chunk_bytes: u64,
+}
+
+impl Origin {
+    /// A snapshot, or a backup of one.
+    pub fn of(description: String, snapshot: &Description) -> Self {
+        let Description { size_bytes, chunk_bytes, .. } = *snapshot;
+        Self { description, contents: snapshot.identity.clone(), size_bytes, chunk_bytes }
+    }
 }
 
 /// A volume that this process owns, and fills.
@@ -57,7 +65,7 @@ impl NewVolume {
         })?;
         let config = Config { name: name.into(), owner, token: Some(token), ..Config::default() };
         let volume = BlockingVolume::attach(managers.clone(), config)?;
-        let attachment = volume.attachment().expect("it owns the volume");
+        let attachment = volume.attachment();
         let summary = managers.volume(name)?.summary;
         // It may have been finished, or deleted and made again, before this process attached it.
         let fill = summary.fill.filter(|_| [summary.id, attachment.volume] == [begun.id; 2]);

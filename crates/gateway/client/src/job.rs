@@ -14,8 +14,9 @@ use parvol_wire::{Payload, RequestBody, ResponseBody};
 use smallvec::SmallVec;
 
 use crate::cover::Cover;
+use crate::live_read::LiveRead;
 use crate::overlap::{Access, Predecessors};
-use crate::router::{Answered, CallId};
+use crate::router::{Answered, CallId, View};
 use crate::session::{Sessions, WriteKind};
 use crate::{Failure, Reply, Request, RequestId, layout};
 
@@ -32,10 +33,12 @@ enum Kind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stage {
     Waiting,
-    /// Half of a cross-chunk write that is clear, and waits for the other half.
+    /// Half of a cross-chunk write, or of a reader's read, that is clear, and waits for the other half.
     Clear,
     /// Both halves of a cross-chunk write name the call of its present step.
     Issued(CallId),
+    /// The job's [`LiveRead`] makes the calls.
+    Live,
     Ended {
         served: bool,
     },
@@ -63,6 +66,7 @@ pub(crate) struct Job {
     /// The offset of that chunk in the volume.
     base: u64,
     pieces: SmallVec<[Piece; 1]>,
+    live: Option<Box<LiveRead>>,
     /// Counts the pieces that have not ended.
     unended: usize,
     /// Counts the trims that it waits for because it was cancelled for them.
@@ -117,6 +121,7 @@ impl Job {
             first_chunk: first_chunk as usize,
             base: first_chunk * chunk_bytes,
             unended: pieces.len(),
+            live: None,
             pieces,
             awaited_covers: 0,
             covered: false,
@@ -136,6 +141,7 @@ impl Job {
         let piece = &mut self.pieces[chunk - self.first_chunk];
         let range = piece.range;
         piece.stage = Stage::Issued(match self.kind {
+            Kind::Read if sessions.router.view == View::Live => return self.start_live(chunk, sessions),
             Kind::Read => sessions.router.call(id, chunk, sessions.router.ask_data(range), Payload::EMPTY),
             Kind::Extents(since) => {
                 sessions.router.call(id, chunk, sessions.router.ask_extents(since, range), Payload::EMPTY)
@@ -153,12 +159,40 @@ impl Job {
         });
     }
 
+    fn start_live(&mut self, chunk: usize, sessions: &mut Sessions) {
+        self.pieces[chunk - self.first_chunk].stage = Stage::Clear;
+        if self.pieces.iter().all(|piece| piece.stage == Stage::Clear) {
+            let ranges = (self.pieces[0].range, self.pieces.get(1).map(|upper| upper.range));
+            self.live =
+                Some(Box::new(LiveRead::start(self.id, self.first_chunk, ranges, &mut sessions.router)));
+            self.pieces.iter_mut().for_each(|piece| piece.stage = Stage::Live);
+        }
+    }
+
+    /// Ends a reader's read, if it has begun.
+    fn end_live(&mut self, result: Result<Reply, Failure>, sessions: &mut Sessions) {
+        if let Some(mut read) = self.live.take() {
+            read.forget(&mut sessions.router);
+            self.result = result;
+            (0..self.pieces.len()).for_each(|at| self.end_piece(at, self.result.is_ok(), sessions));
+        }
+    }
+
     /// One of its calls has its final answer.
     pub fn answered(
         &mut self,
         Answered { chunk, ask, result, landed_earlier, payload, .. }: Answered,
         sessions: &mut Sessions,
     ) {
+        if let Some(read) = &mut self.live {
+            let Ok(ResponseBody::LiveData(borders)) = result else {
+                return self.end_live(Err(Failure::Refused), sessions);
+            };
+            if let Some(data) = read.answered(chunk, *borders, payload.into_bytes(), &mut sessions.router) {
+                self.end_live(Ok(Reply::Data(data)), sessions);
+            }
+            return;
+        }
         if let (Kind::CrossChunkWrite, RequestBody::Command(command)) = (self.kind, &ask) {
             return self.cross_chunk_answered(command, result, landed_earlier, sessions);
         }
@@ -249,6 +283,7 @@ impl Job {
     /// Withdraws all that can be withdrawn, and says what to tell the caller.
     pub fn time_out(&mut self, sessions: &mut Sessions) -> Failure {
         self.fail_unissued(Failure::TimedOut { certain: true }, sessions);
+        self.end_live(Err(Failure::TimedOut { certain: true }), sessions);
         for at in 0..self.pieces.len() {
             let Stage::Issued(call) = self.pieces[at].stage else { continue };
             if let Some(write_kind) = self.overdue_write_kind() {
@@ -265,6 +300,7 @@ impl Job {
     /// Its caller has gone. A read ends at once, and a change goes on.
     pub fn abandon(&mut self, sessions: &mut Sessions) {
         self.abandoned = true;
+        self.end_live(Ok(Reply::Done), sessions);
         if self.write_kind().is_some() {
             return;
         }
@@ -272,7 +308,7 @@ impl Job {
             match self.pieces[at].stage {
                 Stage::Ended { .. } => continue,
                 Stage::Issued(call) => sessions.router.forget(call),
-                Stage::Waiting | Stage::Clear => {}
+                Stage::Waiting | Stage::Clear | Stage::Live => {}
             }
             self.end_piece(at, false, sessions);
         }
@@ -416,8 +452,8 @@ impl Job {
     pub fn into_result(mut self) -> Result<Reply, Failure> {
         match (self.result, self.kind, &mut self.pieces[..]) {
             (Err(Failure::Fenced { .. }), ..) => Err(Failure::Fenced { certain: !self.touched }),
-            (Ok(_), Kind::Read, [only]) => Ok(Reply::Data(take(&mut only.data).into_bytes())),
-            (Ok(_), Kind::Read, [lower, upper]) => {
+            (Ok(Reply::Done), Kind::Read, [only]) => Ok(Reply::Data(take(&mut only.data).into_bytes())),
+            (Ok(Reply::Done), Kind::Read, [lower, upper]) => {
                 Ok(Reply::Data([&lower.data.bytes()[..], upper.data.bytes()].concat().into()))
             }
             (result, ..) => result,

@@ -19,6 +19,7 @@
 //!
 //! A write that a chunk keeps refusing is cancelled if nobody waits for it or a trim covers it (`cover`).
 //! A snapshot is a `cut` between two requests. A [`Volume`] can also be opened on one, to read it.
+//! A reader beside the owner repeats a read until it shows no part of a write across a border (`live_read`).
 //! A chunk whose replicas cannot prove their disks current is helped by `vouching`, with the `manager_session`.
 
 #[macro_use]
@@ -32,6 +33,7 @@ mod issued;
 mod job;
 mod layout;
 mod links;
+mod live_read;
 mod manager_session;
 mod overlap;
 mod replica_calls;

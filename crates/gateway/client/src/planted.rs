@@ -21,6 +21,10 @@ pub enum Fault {
     IgnoreForeignCommands,
     /// A write that follows a snapshot does not wait for its chunk's freeze.
     WritePassesFreeze,
+    /// A reader never tells a chunk that its intent has been committed.
+    ReaderIgnoresIntents,
+    /// A reader passes on its first answers from the two sides of a border.
+    ReaderJoinsAnyHalves,
 }
 
 #[cfg(feature = "planted-faults")]

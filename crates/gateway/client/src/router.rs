@@ -15,6 +15,7 @@ use parvol_types::control::Layout;
 use parvol_types::freshness::Freshness;
 use parvol_types::limits::{HEALTH_CHECKS, SECTOR_BYTES};
 use parvol_types::ownership::OwnerReply;
+use parvol_types::reader::LiveQuery;
 use parvol_types::request::RequestError;
 use parvol_types::vouch::Vouch;
 use parvol_types::{BootId, ChunkId, Epoch, NodeId, Range, SnapshotId, Time, VolumeId};
@@ -61,6 +62,16 @@ pub(crate) struct Answered {
     pub payload: Payload,
 }
 
+/// What an attachment reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum View {
+    /// The volume, as its owner.
+    Owned,
+    /// The volume, beside whoever owns it.
+    Live,
+    Snapshot(SnapshotId),
+}
+
 #[derive(Debug)]
 pub(crate) struct Router {
     pub vouching: Vouching,
@@ -72,8 +83,7 @@ pub(crate) struct Router {
     vouches: Vec<(usize, NodeId, Vouch)>,
     volume: VolumeId,
     epoch: Epoch,
-    /// The snapshot that it reads, if it is not an owner's.
-    snapshot: Option<SnapshotId>,
+    pub view: View,
     links: Links,
     routes: Vec<Route>,
     issued: Vec<Issued>,
@@ -102,7 +112,7 @@ impl Router {
             vouches: Vec::new(),
             volume: layout.volume,
             epoch,
-            snapshot: None,
+            view: View::Owned,
             links: Links::new(layout),
             routes: Vec::new(),
             issued: Vec::new(),
@@ -119,31 +129,39 @@ impl Router {
         router
     }
 
-    pub fn for_snapshot(layout: &Layout, snapshot: SnapshotId) -> Self {
-        let mut router = Self { snapshot: Some(snapshot), ..Self::new(layout, Epoch::default()) };
+    pub fn for_reader(layout: &Layout, view: View) -> Self {
+        let mut router = Self { view, ..Self::new(layout, Epoch::default()) };
         router.links.call_as_reader();
         router
     }
 
     pub fn is_read_only(&self) -> bool {
-        self.snapshot.is_some()
+        self.view != View::Owned
+    }
+
+    pub fn chunks(&self) -> usize {
+        self.routes.len()
     }
 
     pub fn ask_data(&self, range: Range) -> RequestBody {
-        match self.snapshot {
-            Some(snapshot) => RequestBody::Snapshot(snapshot, SnapshotQuery::Read(range)),
-            None => RequestBody::Read { epoch: self.epoch, range },
+        match self.view {
+            View::Snapshot(snapshot) => RequestBody::Snapshot(snapshot, SnapshotQuery::Read(range)),
+            View::Owned => RequestBody::Read { epoch: self.epoch, range },
+            View::Live => unreachable!("such a read makes its own requests"),
         }
     }
 
     /// For the parts of a range that are written, or that have changed since a snapshot.
     pub fn ask_extents(&self, since: Option<SnapshotId>, range: Range) -> RequestBody {
-        match (self.snapshot, since) {
-            (Some(snapshot), Some(since)) => {
+        match (self.view, since) {
+            (View::Snapshot(snapshot), Some(since)) => {
                 RequestBody::Snapshot(snapshot, SnapshotQuery::Changes(since, range))
             }
-            (Some(snapshot), None) => RequestBody::Snapshot(snapshot, SnapshotQuery::Extents(range)),
-            (None, _) => RequestBody::Extents { epoch: self.epoch, range },
+            (View::Snapshot(snapshot), None) => {
+                RequestBody::Snapshot(snapshot, SnapshotQuery::Extents(range))
+            }
+            (View::Live, _) => RequestBody::Live(LiveQuery::Extents(range)),
+            (View::Owned, _) => RequestBody::Extents { epoch: self.epoch, range },
         }
     }
 
@@ -159,6 +177,9 @@ impl Router {
                     self.vouching.add_chunk(floors.get(&(chunk as u32)).copied().unwrap_or_default());
                 }
             }
+        }
+        if self.is_read_only() {
+            floors.iter().for_each(|(&chunk, &floor)| self.vouching.raise_floor(chunk as usize, floor));
         }
         self.replaced.retain(|&chunk, node| layout.chunks.get(chunk).is_some_and(|it| it.contains(node)));
         self.sweep_by(Time::default());
@@ -391,6 +412,10 @@ impl Router {
                 let call = self.calls.remove(&CallId(tag)).expect("it was just found");
                 let (request, chunk) = (call.request, call.chunk());
                 self.vouching.answered(chunk, &call.message.ask, result.as_ref().ok());
+                // A reader knows of no acknowledged write, but never goes back to an earlier leader.
+                if self.view == View::Live && result.is_ok() {
+                    self.vouching.raise_floor(chunk, term);
+                }
                 self.make_checks();
                 if let (Some(command), Ok(_)) = (call.command(), &result) {
                     self.issued[chunk].answered(command);
@@ -422,7 +447,7 @@ impl Router {
         match *answer {
             Err(RequestError::Busy) => {}
             Err(RequestError::NotLeader { leader }) => {
-                if route.hinted(now, node, leader, &self.links) && self.snapshot.is_none() {
+                if route.hinted(now, node, leader, &self.links) && self.view == View::Owned {
                     self.replaced.extend(leader.map(|leader| (chunk, leader)));
                     self.ask_to_lead(now, net, node, chunk);
                 }

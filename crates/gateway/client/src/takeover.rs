@@ -32,15 +32,17 @@ pub(crate) struct Takeover {
 impl Takeover {
     /// For a reader, which takes nothing over.
     pub fn needless(chunks: usize, sessions: &mut Sessions) -> Self {
-        (0..chunks).for_each(|_| sessions.add_chunk());
-        Self { stages: vec![Stage::Owned; chunks], unowned: 0, complete: true }
+        let mut takeover = Self { complete: true, ..Self::default() };
+        takeover.extend_to(chunks, sessions);
+        takeover
     }
 
-    /// Fences the chunks that are new.
+    /// Takes on the chunks that are new. An owner fences them.
     pub fn extend_to(&mut self, chunks: usize, sessions: &mut Sessions) {
         while self.stages.len() < chunks {
-            self.stages.push(Stage::Fencing);
-            self.unowned += 1;
+            let is_fenced = !sessions.router.is_read_only();
+            self.stages.push(if is_fenced { Stage::Fencing } else { Stage::Owned });
+            self.unowned += usize::from(is_fenced);
             sessions.add_chunk();
         }
     }

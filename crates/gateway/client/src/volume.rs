@@ -21,7 +21,7 @@ use crate::cover::Covers;
 use crate::cut::Cuts;
 use crate::job::Job;
 use crate::manager_session::{Continuity, ManagerSession};
-use crate::router::{Answered, Router};
+use crate::router::{Answered, Router, View};
 use crate::session::Sessions;
 use crate::takeover::Takeover;
 use crate::throttle::Throttle;
@@ -135,9 +135,17 @@ impl Volume {
         size_bytes: u64,
         options: Options,
     ) -> Result<Self, LayoutError> {
-        let layout = layout::truncate(layout, size_bytes);
+        Self::open(layout::truncate(layout, size_bytes), View::Snapshot(snapshot), options)
+    }
+
+    /// The same for the volume itself, whoever owns it meanwhile (C22). It follows the volume's growth.
+    pub fn open_read_only(layout: Layout, options: Options) -> Result<Self, LayoutError> {
+        Self::open(layout, View::Live, options)
+    }
+
+    fn open(layout: Layout, view: View, options: Options) -> Result<Self, LayoutError> {
         layout::check(&layout)?;
-        let mut sessions = Sessions::new(Router::for_snapshot(&layout, snapshot), Epoch::default());
+        let mut sessions = Sessions::new(Router::for_reader(&layout, view), Epoch::default());
         let takeover = Takeover::needless(layout.chunks.len(), &mut sessions);
         Ok(Self::new(layout, options, sessions, takeover))
     }
@@ -252,7 +260,7 @@ impl Volume {
     /// Follows moved replicas, new addresses and growth. New chunks are fenced before they are used.
     pub fn set_layout(&mut self, layout: Layout) -> Result<(), LayoutError> {
         let layout =
-            if self.is_read_only() { layout::truncate(layout, self.layout.size_bytes) } else { layout };
+            if self.is_snapshot() { layout::truncate(layout, self.layout.size_bytes) } else { layout };
         layout::check_successor(&self.layout, &layout)?;
         if layout != self.layout {
             // After a stop too, since the requests in flight must still find the nodes that can answer them.
@@ -424,6 +432,10 @@ impl Volume {
             .min()
     }
 
+    fn is_snapshot(&self) -> bool {
+        matches!(self.sessions.router.view, View::Snapshot(_))
+    }
+
     fn wants_confirmation(&self) -> bool {
         self.takeover_awaits_manager() || self.sessions.router.vouching.wants_confirmation()
     }
@@ -443,7 +455,7 @@ impl Volume {
             Request::Read(_) | Request::Write { .. } => MAX_REQUEST_BYTES,
             Request::Zero(_) | Request::Extents(_) | Request::Changes { .. } => u64::MAX,
         };
-        let lacks_snapshot = matches!(request, Request::Changes { .. }) && !self.is_read_only();
+        let lacks_snapshot = matches!(request, Request::Changes { .. }) && !self.is_snapshot();
         if range.len > longest || !range.is_sectors_within(u64::MAX) || lacks_snapshot {
             Err(Failure::Malformed)
         } else if self.is_read_only() && matches!(request, Request::Write { .. } | Request::Zero(_)) {

@@ -112,6 +112,11 @@ impl Vouching {
         self.chunks[chunk].receipts.accept(term)
     }
 
+    /// For a reader. An unknown chunk is ignored.
+    pub fn raise_floor(&mut self, chunk: usize, floor: Term) {
+        self.chunks.get_mut(chunk).into_iter().for_each(|chunk| chunk.receipts.raise_floor(floor));
+    }
+
     /// Takes note of any response about a chunk. An unknown chunk is ignored.
     pub fn note_response(&mut self, chunk: usize, is_from_untrusted: bool) {
         if is_from_untrusted && let Some(state) = self.chunks.get_mut(chunk) {

@@ -32,7 +32,7 @@ pub enum CallFailure {
 /// A gateway on a thread of its own. Any number of threads may call it. Dropping it releases the volume.
 pub struct BlockingVolume {
     calls: Mailbox<Call>,
-    attachment: Option<AttachmentId>,
+    attachment: AttachmentId,
     ended: Arc<OnceLock<Arc<Error>>>,
     handle: Handle,
     thread: Option<JoinHandle<()>>,
@@ -56,11 +56,12 @@ impl BlockingVolume {
         let (calls, handle) = opening.recv().map_err(|_| CallFailure::Ended(ended.wait().clone()))?;
         let attachment =
             events.try_iter().find_map(|it| if let Event::Attached(id) = it { Some(id) } else { None });
+        let attachment = attachment.expect("a gateway is attached before it opens its front end");
         Ok(Self { calls, attachment, ended, handle, thread })
     }
 
-    /// Which attachment this is, if it owns the volume.
-    pub fn attachment(&self) -> Option<AttachmentId> {
+    /// Which attachment this is.
+    pub fn attachment(&self) -> AttachmentId {
         self.attachment
     }
 

@@ -10,6 +10,7 @@ use parvol_io::mailbox::{self, Mailbox};
 use parvol_io::{Reactor, SharedMemory};
 use parvol_tls::{Callers, Grant, TlsTransport};
 use parvol_types::access::VolumeKey;
+use parvol_types::control::IoLimits;
 use parvol_types::ownership::OwnerQuery;
 use parvol_workers::{Policy, ThreadedTransport};
 use tracing::warn;
@@ -17,7 +18,7 @@ use tracing::warn;
 use crate::event_loop::{EventLoop, Message};
 use crate::layout_watcher::LayoutWatcher;
 use crate::ownership::{self, TAKEOVER_TIMEOUT, Taken};
-use crate::{AttachmentId, DataPath, Error, FrontEnd, Loss, manager_session, reporter, snapshot, wait_log};
+use crate::{AttachmentId, DataPath, Error, FrontEnd, Loss, manager_session, reader, reporter, wait_log};
 
 /// Which volume to attach, and how.
 #[derive(Clone, Debug, Default)]
@@ -30,6 +31,10 @@ pub struct Config {
     pub process: Option<OwnerProcess>,
     /// See [`Owner::token`]. `None` draws one. One may be used again only if it has led to no [`Event::Attached`].
     pub token: Option<u64>,
+    /// Whether to read the volume beside its owner, and own nothing (C22).
+    pub is_read_only: bool,
+    /// What an attachment that owns nothing keeps to. The volume's own limits are for its owner.
+    pub read_limits: IoLimits,
     /// Whether to take the volume from its present owner.
     pub force: bool,
     /// Whether to take it from an owner that was a process of this host, and is dead.
@@ -115,8 +120,8 @@ impl Gateway {
     pub fn serve(self, front_end: impl FrontEnd, tell: &dyn Fn(Event)) -> Result<(), Error> {
         // Without a credential, TLS would be off and every client would be admitted.
         assert!(!front_end.requires_tls() || self.managers.credential().is_some(), "TLS needs a credential");
-        if let Some(names) = split_snapshot_name(&self.config.name.clone()) {
-            return self.serve_snapshot(names, front_end, tell);
+        if self.config.is_read_only || split_snapshot_name(&self.config.name).is_some() {
+            return self.serve_reader(front_end, tell);
         }
         let Self { managers, config, reactor, mailbox, messages, command_record } = self;
         if config.force {
@@ -140,7 +145,7 @@ impl Gateway {
         }));
         let key = VolumeKey { cluster: layout.cluster, volume: layout.volume };
         managers.credential().inspect(|credential| credential.revocations().extend(&revoked));
-        let transport = transport(&managers, key, grant, &front_end);
+        let transport = transport(&managers, Callers::UsersOf(key), grant, &front_end);
         // An earlier owner may go on working until every chunk is fenced, so the volume must not be left with none.
         let mut may_release = !is_takeover;
         let served = start_threads(&managers, config.name.clone(), key, owner, mailbox).and_then(|queries| {
@@ -168,32 +173,31 @@ impl Gateway {
         served
     }
 
-    fn serve_snapshot(
-        self,
-        names: (&str, &str),
-        front_end: impl FrontEnd,
-        tell: &dyn Fn(Event),
-    ) -> Result<(), Error> {
+    fn serve_reader(self, front_end: impl FrontEnd, tell: &dyn Fn(Event)) -> Result<(), Error> {
         let Self { managers, config, reactor, mailbox, messages, .. } = self;
         let is_stopped = || messages.try_iter().any(|message| matches!(message, Message::Stop));
-        let Some((found, attachment)) = snapshot::find(&managers, &config, names, is_stopped)? else {
+        let Some((found, attachment)) = reader::find(&managers, &config, is_stopped)? else {
             return Ok(());
         };
-        let id = snapshot::id_of(&found, &attachment);
+        let id = reader::id_of(found.as_ref(), &attachment);
         tell(Event::Attached(id));
         let Attachment { layout, grant, reserve_bytes, revoked, .. } = attachment;
         let key = VolumeKey { cluster: id.cluster, volume: id.volume };
         managers.credential().inspect(|credential| credential.revocations().extend(&revoked));
-        let transport = transport(&managers, key, grant, &front_end);
-        let watcher = LayoutWatcher {
-            managers: managers.with_retry_for(Duration::ZERO),
-            volume: key,
-            owner: None,
-            mailbox,
-        };
+        let transport = transport(&managers, Callers::ReadersOf(key), grant, &front_end);
+        let managers = managers.with_retry_for(Duration::ZERO);
+        let (callee, asked, name) =
+            (managers.clone(), mailbox.clone(), reader::name(&config, found.as_ref()));
+        mailbox::spawn("report", move || reporter::run_reader(&callee, key.volume, name, &asked))
+            .map_err(Error::Start)?;
+        let watcher = LayoutWatcher { managers, volume: key, owner: None, mailbox };
         mailbox::spawn("layout", move || watcher.run()).map_err(Error::Start)?;
-        let volume =
-            Volume::open_snapshot(layout, found.id, found.size, Options { io_timeout: config.io_timeout })?;
+        let options = Options { io_timeout: config.io_timeout };
+        let mut volume = match found {
+            Some(snapshot) => Volume::open_snapshot(layout, snapshot.id, snapshot.size, options)?,
+            None => Volume::open_read_only(layout, options)?,
+        };
+        volume.set_limits(config.read_limits);
         let (no_queries, _) = mpsc::channel();
         EventLoop::new(&config, id.epoch, reserve_bytes, reactor, transport, DataPath { volume, front_end })
             .run(&messages, no_queries, tell)
@@ -202,11 +206,11 @@ impl Gateway {
 
 fn transport(
     managers: &Managers,
-    key: VolumeKey,
+    callers: Callers,
     grant: Option<Grant>,
     front_end: &impl FrontEnd,
 ) -> ThreadedTransport {
-    let callers = if front_end.requires_tls() { Callers::UsersOf(key) } else { Callers::Anyone };
+    let callers = if front_end.requires_tls() { callers } else { Callers::Anyone };
     let tls = TlsTransport::new(managers.credential().cloned(), grant, callers);
     ThreadedTransport::new(tls, Policy::for_this_machine())
 }

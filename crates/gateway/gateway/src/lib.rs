@@ -5,7 +5,7 @@
 //! | `gateway` | [`Gateway`]: one attachment from start to end, and the [`Handle`] that other threads use |
 //! | `ownership` | takes an epoch from the managers, and releases it |
 //! | `resume` | decides whether the volume's owner is a dead attachment of this host |
-//! | `snapshot` | finds a snapshot that is served in place of the volume |
+//! | `reader` | finds the snapshot or the volume for an attachment that owns nothing |
 //! | `identity` | names this host and its processes |
 //! | `event_loop` | runs the data path on real sockets, between the messages of the other threads |
 //! | `data_path` | [`DataPath`]: a volume and its front end as one state machine, which is told the time |
@@ -30,9 +30,9 @@ pub mod kernel;
 mod layout_watcher;
 mod manager_session;
 mod ownership;
+mod reader;
 mod reporter;
 mod resume;
-mod snapshot;
 mod stall_log;
 mod wait_log;
 

@@ -19,3 +19,12 @@ pub(crate) fn run(managers: Managers, volume: VolumeId, mailbox: &Mailbox<Messag
         thread::sleep(HEARTBEAT);
     }
 }
+
+/// The same for an attachment that owns nothing. It is only listed.
+pub(crate) fn run_reader(managers: &Managers, volume: VolumeId, name: String, mailbox: &Mailbox<Message>) {
+    let report = parvol_api::ReaderReport { name, token: rand::random() };
+    while mailbox.ask(Message::IsAttaching).is_some() {
+        managers.report_reader(volume, &report).ok();
+        thread::sleep(HEARTBEAT);
+    }
+}

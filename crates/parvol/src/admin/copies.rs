@@ -1,15 +1,16 @@
-//! The commands that fill a new volume from another: `parvol volume salvage`.
+//! The commands that fill a new volume from another: `parvol volume clone` and `salvage`.
 
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use indicatif::{BinaryBytes, ProgressBar, ProgressStyle};
-use parvol_api::GatewayState;
-use parvol_backup::Progress;
-use parvol_copy::{Doubts, NewVolume, Origin, Salvage};
+use parvol_api::{GatewayState, Rejection};
+use parvol_backup::{Name, Progress, Snapshot, Source};
+use parvol_copy::{Doubts, NewVolume, OpenSnapshot, Origin, Salvage};
 use parvol_tls::Role;
 use parvol_types::Range;
+use parvol_types::limits::MIN_BANDWIDTH_LIMIT;
 use serde_json::json;
 use tracing::warn;
 
@@ -21,6 +22,14 @@ use crate::size::Size;
 const REDRAW: Duration = Duration::from_millis(100);
 
 impl Admin {
+    pub fn clone_snapshot(&self, name: &Name, new: &str, bandwidth: Option<Size>) -> Result<()> {
+        let snapshot = self.open_snapshot(name, "clone", bandwidth)?;
+        let target = self.new_volume(new, &Origin::of(format!("snapshot {name}"), &snapshot.describe()))?;
+        let ((), written) =
+            with_bar(snapshot.size_bytes(), |progress| parvol_backup::copy(&snapshot, &target, progress))?;
+        self.report_copy("Cloned", name, new, written)
+    }
+
     pub fn salvage(&self, name: &str, new: &str, yes: bool) -> Result<()> {
         ensure!(
             self.managers.credential().is_none_or(|credential| credential.role() == Some(Role::Admin)),
@@ -45,6 +54,25 @@ impl Admin {
         let value =
             json!({ "name": new, "source": name, "may_be_old": doubts.may_be_old, "lost": doubts.lost });
         report(self.json, &value, |_| format!("Copied {name} to {new}. {}", describe(&doubts)))
+    }
+
+    pub(super) fn open_snapshot(
+        &self,
+        name: &Name,
+        purpose: &str,
+        bandwidth: Option<Size>,
+    ) -> Result<OpenSnapshot> {
+        let bandwidth = bandwidth.map_or(0, |size| size.0);
+        ensure!(!(1..MIN_BANDWIDTH_LIMIT).contains(&bandwidth), Rejection::BadBandwidth);
+        let reader = format!("a {purpose} in {}", owner_name());
+        OpenSnapshot::open(&self.managers, name, reader, bandwidth).map_err(|error| anyhow!(error))
+    }
+
+    pub(super) fn report_copy(&self, verb: &str, source: &Name, new: &str, written_bytes: u64) -> Result<()> {
+        let value = json!({ "name": new, "source": source, "written_bytes": written_bytes });
+        report(self.json, &value, |_| {
+            format!("{verb} {source} as {new}: {} written.", Size(written_bytes).roughly())
+        })
     }
 
     pub(super) fn new_volume(&self, name: &str, origin: &Origin) -> Result<NewVolume> {

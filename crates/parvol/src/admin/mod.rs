@@ -1,5 +1,6 @@
 //! The commands that ask a manager something and print its answer.
 
+pub mod backups;
 mod copies;
 mod credentials;
 mod detach;

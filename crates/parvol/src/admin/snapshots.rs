@@ -1,6 +1,6 @@
 //! `parvol snapshot`.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::Subcommand;
@@ -9,7 +9,7 @@ use parvol_api::{CreateSnapshot, SnapshotView, check_snapshot_name, split_snapsh
 use serde_json::json;
 
 use super::Admin;
-use crate::output::{confirm, date, report, table, word};
+use crate::output::{confirm, date_of, report, table, word};
 use crate::size::Size;
 
 /// An owner gives a snapshot up long before this.
@@ -80,7 +80,7 @@ fn split(name: &str) -> Result<(&str, &str)> {
 }
 
 fn created(snapshot: &SnapshotView) -> String {
-    date(SystemTime::UNIX_EPOCH + Duration::from_secs(snapshot.created.min(u32::MAX.into())))
+    date_of(snapshot.created)
 }
 
 fn listing(snapshots: &[SnapshotView]) -> String {

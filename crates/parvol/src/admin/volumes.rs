@@ -9,7 +9,7 @@ use parvol_types::control::IoLimits;
 use serde_json::json;
 
 use super::Admin;
-use crate::output::{confirm, list, report, table, with_sentences, word};
+use crate::output::{confirm, date_of, list, report, table, with_sentences, word};
 use crate::size::{NewSize, Size};
 
 /// How long a command that makes chunks waits for them to elect their first leaders.
@@ -69,7 +69,8 @@ impl Admin {
             let chunks = table(["CHUNK", "LEADER", "REPLICAS", "IN SYNC", "LEAVING", "HEALTH"], rows);
             let summary = summaries(std::slice::from_ref(&volume.summary));
             let sentences = volume.summary.problems.iter().cloned().chain(describe_limits(&volume.summary));
-            let sentences = sentences.chain(describe_fill(&volume.summary));
+            let sentences =
+                sentences.chain(describe_fill(&volume.summary)).chain(describe_copies(&volume.summary));
             format!("{}\n\n{chunks}", with_sentences(summary, sentences))
         })
     }
@@ -108,6 +109,12 @@ fn describe_fill(volume: &VolumeSummary) -> Option<String> {
     let fill = volume.fill.as_ref()?;
     let percent = fill.filled_bytes * 100 / volume.size;
     Some(format!("{} is {percent}% filled from {}, and cannot be attached yet.", volume.name, fill.source))
+}
+
+/// A sentence for each reader, and one for the last backup.
+fn describe_copies(volume: &VolumeSummary) -> impl Iterator<Item = String> {
+    let readers = volume.readers.iter().map(|reader| format!("{} is read by {reader}.", volume.name));
+    readers.chain(volume.last_backup.map(|taken| format!("Its latest backup is of {}.", date_of(taken))))
 }
 
 fn summaries(volumes: &[VolumeSummary]) -> String {

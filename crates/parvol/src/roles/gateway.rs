@@ -60,6 +60,7 @@ fn serve(
         process: parvol_gateway::this_process(),
         force: options.force,
         resume: options.resume,
+        is_read_only: options.read_only,
         io_timeout: options.io_timeout,
         ..Config::default()
     };

@@ -90,6 +90,10 @@ assert taken["state"] == "ready" and taken == call("post", snapshots, {"name": "
 call("post", snapshots, {"name": "first", "token": 8}, 409, name="db")
 assert call("get", snapshots, name="db") == call("get", "/v1/snapshots") == [taken]
 assert call("get", snapshots + "/{snapshot}", name="db", snapshot="first") == taken
+call("post", snapshots + "/{snapshot}/backup", name="db", snapshot="first")
+call("post", "/v1/layouts/{volume}/reader", {"name": "a script", "token": 9}, volume=volume)
+shown = call("get", "/v1/volumes/{name}", name="db")
+assert (shown["last_backup"], shown["readers"]) == (taken["created"], ["a script"])
 call("post", "/v1/layouts/{volume}/read-grant", volume=volume)
 for _ in range(2):
     call("delete", snapshots + "/{snapshot}", name="db", snapshot="first", snapshot_id=taken["id"])

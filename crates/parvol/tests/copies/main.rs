@@ -5,6 +5,7 @@ mod clients;
 #[path = "../harness/mod.rs"]
 mod harness;
 
+mod backups;
 mod fills;
 mod salvage;
 

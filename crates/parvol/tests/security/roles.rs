@@ -122,6 +122,29 @@ fn an_owner_cannot_invent_an_epoch_or_touch_another_volume() {
 }
 
 #[test]
+fn nodes_let_a_reader_only_read() {
+    let cluster = two_volumes();
+    let (mine, theirs) = (cluster.key("mine"), cluster.key("theirs"));
+    let dir = cluster.issue("reader", "client mine --read-only");
+    let (credential, managers) = (load(&dir), cluster.managers(&dir));
+    let grant = managers.read_grant(mine.volume).unwrap();
+    assert!(managers.read_grant(theirs.volume).is_err());
+    let hello = Hello { cluster: mine.cluster, from: Caller::Reader { volume: mine.volume } };
+    let mut reader = Intruder::call(&cluster, credential.client_config(), grant.as_ref(), hello);
+    let (invalid, range) = (Some(Err(RequestError::Invalid)), Range::new(0, 512));
+    let read = RequestBody::Live(parvol_types::reader::LiveQuery::Read { range, committed: None });
+    assert!(reader.ask(mine.volume, read.clone()).is_some_and(|answer| answer != Err(RequestError::Invalid)));
+    assert_eq!(reader.ask(theirs.volume, read), invalid);
+    for epoch in [0, 1].map(Epoch::new) {
+        let (after, fingerprint) = Default::default();
+        let zero = Command { epoch, seq: Seq(1), after, op: Op::Zero(range), fingerprint };
+        for change in [RequestBody::Fence(epoch), RequestBody::Command(zero), RequestBody::Lead] {
+            assert_eq!(reader.ask(mine.volume, change), invalid);
+        }
+    }
+}
+
+#[test]
 fn a_fenced_owner_cannot_move_the_leadership() {
     let cluster = two_volumes();
     let (mine, client) = (cluster.key("mine"), cluster.issue("client", "client mine"));

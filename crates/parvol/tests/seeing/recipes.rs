@@ -1,6 +1,7 @@
 //! Pages of the manual, run as they are written.
 
-use std::fs;
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
@@ -8,8 +9,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use rustix::process::kill_process_group;
+use tempfile::TempDir;
 
-use crate::harness::{LIMIT, PARVOL, Process, Signal, as_root, free_port};
+use crate::harness::{LIMIT, PARVOL, Process, Signal, as_root, free_port, succeed};
 use crate::in_tree;
 
 #[test]
@@ -22,7 +24,38 @@ fn the_recipes_for_snapshots_work_as_written() {
     run_page("docs/snapshots.md");
 }
 
+#[test]
+fn the_recipes_for_backups_work_as_written() {
+    // The database's user must reach its programs and its data, and may not be able to enter this tree.
+    let dir = tempfile::Builder::new()
+        .prefix("parvol-recipes-")
+        .permissions(Permissions::from_mode(0o755))
+        .tempdir()
+        .unwrap();
+    let (packages, bin) = (dir.path().join("postgresql"), dir.path().join("bin"));
+    succeed(Command::new("cp").arg("-aH").arg(in_tree("target/debian/postgresql")).arg(&packages));
+    let version = packages.join("usr/lib/postgresql").read_dir().unwrap().next().unwrap().unwrap().path();
+    let libraries = packages.join(format!("usr/lib/{}-linux-gnu", std::env::consts::ARCH));
+    fs::create_dir(&bin).unwrap();
+    for name in ["initdb", "pg_ctl", "pgbench", "psql"] {
+        let (libraries, version) = (libraries.display(), version.display());
+        let script =
+            format!("#!/bin/sh\nLC_ALL=C LD_LIBRARY_PATH={libraries} exec {version}/bin/{name} \"$@\"\n");
+        fs::write(bin.join(name), script).unwrap();
+        fs::set_permissions(bin.join(name), Permissions::from_mode(0o755)).unwrap();
+    }
+    run_page_in("docs/backups.md", &dir);
+}
+
 fn run_page(page: &str) {
+    run_page_in(
+        page,
+        &tempfile::Builder::new().prefix("recipes-").tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(),
+    );
+}
+
+/// The directory's `bin` is on the `PATH`.
+fn run_page_in(page: &str, dir: &TempDir) {
     let page = fs::read_to_string(in_tree(page)).unwrap();
     let recipes: Vec<_> =
         page.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap()).collect();
@@ -30,11 +63,10 @@ fn run_page(page: &str) {
     let steps = recipes.iter().enumerate().map(|(number, recipe)| format!("{recipe}echo > done-{number}\n"));
     let script = steps.collect::<String>();
 
-    let dir = tempfile::Builder::new().prefix("recipes-").tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    let path =
-        format!("{}:{}", Path::new(PARVOL).parent().unwrap().display(), std::env::var("PATH").unwrap());
+    let (programs, bin) = (Path::new(PARVOL).parent().unwrap(), dir.path().join("bin"));
+    let path = format!("{}:{}:{}", programs.display(), bin.display(), std::env::var("PATH").unwrap());
     let mut bash = Command::new("bash");
-    bash.args(["-euxc", &script]).current_dir(&dir).process_group(0);
+    bash.args(["-euxc", &script]).current_dir(dir).process_group(0);
     let mut bash =
         Process::spawn(bash.env("PATH", path).env("PORT", free_port().to_string()), dir.path().join("log"));
     let is_done = |number: &usize| {
@@ -46,11 +78,13 @@ fn run_page(page: &str) {
     };
     let done = (0..recipes.len()).take_while(is_done).count();
     kill_process_group(bash.pid(), Signal::TERM).ok();
+    kill_databases_in(dir.path());
     kill_parvol_in(dir.path());
     bash.wait();
     kill_process_group(bash.pid(), Signal::KILL).ok();
     // A recipe that fails may leave its file system mounted.
-    as_root("umount").arg("--lazy").args(["mnt", "old"].map(|it| dir.path().join(it))).output().unwrap();
+    let mounts = ["mnt", "old", "mnt/db", "mnt/staging", "mnt/restored"];
+    as_root("umount").arg("--lazy").args(mounts.map(|it| dir.path().join(it))).output().unwrap();
     assert!(done == recipes.len(), "{}\nthis did not end well:\n{}", bash.log(), recipes[done]);
 }
 
@@ -59,4 +93,10 @@ fn run_page(page: &str) {
 fn kill_parvol_in(dir: &Path) {
     let script = r#"cd /proc; for id in [0-9]*; do [ $id/cwd -ef "$1" ] && [ $id/exe -ef "$2" ] && kill -KILL $id; done"#;
     as_root("sh").args(["-c", script, "sh"]).arg(dir).arg(PARVOL).output().unwrap();
+}
+
+/// Kills every process of the copy of PostgreSQL in this directory, which `pg_ctl` starts in sessions of their own.
+fn kill_databases_in(dir: &Path) {
+    let script = r#"cd /proc; for id in [0-9]*; do [ $id/exe -ef "$1"/postgresql/usr/lib/postgresql/*/bin/postgres ] && kill -KILL $id; done"#;
+    as_root("sh").args(["-c", script, "sh"]).arg(dir).output().unwrap();
 }

@@ -32,7 +32,7 @@ pub(crate) fn may_ask(principal: Principal, ask: &RequestBody) -> bool {
         )
         | (Principal::Admin, RequestBody::Salvage(_) | RequestBody::Check(_))
         | (Principal::Owner(..), RequestBody::Lead | RequestBody::Identify) => true,
-        (Principal::Reader(_), RequestBody::Snapshot(_, query)) => !matches!(query, SnapshotQuery::Digest(_)),
+        (Principal::Reader(_), ask) => ask.is_readers(),
         (Principal::Owner(_, granted), ask) => ask.epoch() == Some(granted),
         _ => false,
     }

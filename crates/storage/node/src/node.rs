@@ -444,8 +444,8 @@ fn on_store_event(
                 _ => {}
             }
             // An isolated node refuses its clients when it stops its replicas.
-            let is_void =
-                matches!(reading.purpose, ReadPurpose::Client) && turn.context.peers.continuity.is_isolated();
+            let is_void = matches!(reading.purpose, ReadPurpose::Client | ReadPurpose::ClientIntent(_))
+                && turn.context.peers.continuity.is_isolated();
             if let Some(replica) =
                 replicas.touch(reading.chunk).filter(|replica| replica.id() == reading.replica)
                 && !is_void

@@ -9,6 +9,7 @@ mod client;
 mod digest;
 mod info;
 mod invariants;
+mod live_reads;
 mod parked;
 mod reads;
 mod recent;
@@ -325,6 +326,7 @@ impl Replica {
                 self.requests.on_answer(turn, self.group.chunk_state(), asked, outcome)
             }
             Effect::Confirmed(round) => self.requests.on_confirmed(turn, round),
+            Effect::Agreed(round) => self.requests.on_agreed(turn, round),
             Effect::Resync { to, .. } => self.resync_sender.start(to, turn.context.now),
             Effect::Elected { filled, skipped } => {
                 tracing::debug!(%chunk, term = %self.group.term(), filled, skipped, "elected");
@@ -569,7 +571,7 @@ impl Replica {
                 ReadPurpose::Entry { message, .. } => {
                     self.group.handle_damaged(message.entry().expect("it was read for one").id)
                 }
-                ReadPurpose::Intent { entry, .. } => {
+                ReadPurpose::Intent { entry, .. } | ReadPurpose::ClientIntent(entry) => {
                     self.group.handle_damaged(*entry);
                     self.repair.on_damaged_intent(&mut self.group, turn.context.now);
                 }
@@ -577,7 +579,9 @@ impl Replica {
             }
         }
         match (purpose, result.ok()) {
-            (ReadPurpose::Client, bytes) => self.requests.on_read(turn, id, bytes),
+            (ReadPurpose::Client | ReadPurpose::ClientIntent(_), bytes) => {
+                self.requests.on_read(turn, id, bytes)
+            }
             (ReadPurpose::Entry { to, message }, Some(bytes)) => {
                 turn.context.meters.counters.entries_resent += 1;
                 let payload = Payload::new(bytes);

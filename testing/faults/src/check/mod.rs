@@ -16,10 +16,12 @@
 //! | `steps` | decides which requests took effect, and by when |
 //! | `sightings` | turns what each read saw into demands on the order |
 //! | `order` | meets the demands, or finds the read that makes that impossible |
+//! | `readers` | says what is different for a read-only attachment |
 //! | `replay` | runs the order on a plain array, so that a mistake above cannot let a history pass |
 //! | `snapshots` | holds each snapshot against the history, apart from all that |
 
 mod order;
+mod readers;
 mod replay;
 mod sectors;
 mod sightings;
@@ -27,7 +29,7 @@ mod snapshots;
 mod steps;
 
 use crate::Tally;
-use crate::history::{Answer, Exchange, History, Moment, Verb, overlap};
+use crate::history::{Answer, Exchange, History, Moment, READER, Verb, overlap};
 
 /// Which promise a history breaks. One wrong read may break several; this is the likeliest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -92,11 +94,27 @@ fn is_open_trim(exchange: &Exchange) -> bool {
 }
 
 /// Judges the data that a history shows, and counts the cases that it reached.
-///
-/// Whether a trim that was left open landed is a guess. One that stands in the way is tried as having
-/// vanished, which it may; the whole history must then still be put in order.
 pub fn judge(history: &History) -> Result<Tally, Violation> {
     snapshots::judge(history)?;
+    let by_readers = history.exchanges.iter().filter(|it| it.owner == READER);
+    if by_readers.clone().next().is_none() {
+        return judge_order(history);
+    }
+    let mut tally = judge_order(&readers::without_readers(history))?;
+    judge_order(&readers::with_readers(history)?)?;
+    for read in by_readers.filter(|read| read.answer.is_success()) {
+        let is_across = read.span().start / history.chunk != (read.span().end - 1) / history.chunk;
+        tally.add(
+            if is_across { "readers' reads across a border" } else { "readers' reads within a chunk" },
+            1,
+        );
+    }
+    Ok(tally)
+}
+
+/// Whether a trim that was left open landed is a guess. One that stands in the way is tried as having
+/// vanished, which it may; the whole history must then still be put in order.
+fn judge_order(history: &History) -> Result<Tally, Violation> {
     let mut vanished = Vec::new();
     loop {
         match judge_without(history, &vanished) {

@@ -87,7 +87,7 @@ fn writes_seen(exchanges: &[&Exchange]) -> Result<HashSet<Moment>, Violation> {
     Ok(seen)
 }
 
-fn by_chunk(Range { start, end }: Range<u64>, chunk: u64) -> impl Iterator<Item = Range<u64>> {
+pub fn by_chunk(Range { start, end }: Range<u64>, chunk: u64) -> impl Iterator<Item = Range<u64>> {
     (start / chunk..end.div_ceil(chunk))
         .map(move |index| start.max(index * chunk)..end.min((index + 1) * chunk))
 }

@@ -25,7 +25,7 @@ pub use self::recorder::Totals;
 pub use self::snapshots::SnapshotTaker;
 pub use self::workload::{Mix, Workload};
 use self::{recorder::Recorder, session::CONNECTIONS, session::Session};
-use crate::history::{Exchange, Moment, Record, Request, Verb};
+use crate::history::{Exchange, Moment, READER, Record, Request, Verb};
 use crate::lab::{TIMEOUT, wait_for};
 use crate::{Address, MIB};
 
@@ -41,6 +41,7 @@ const ARREARS: Duration = Duration::from_millis(100);
 pub struct Load {
     shared: Arc<Shared>,
     keepers: Vec<JoinHandle<()>>,
+    reader: Option<Arc<Session>>,
 }
 
 struct Shared {
@@ -77,7 +78,21 @@ impl Load {
             thread::spawn(move || shared.keep(&address))
         };
         let keepers = addresses.into_iter().map(keep).collect();
-        Ok(Self { shared, keepers })
+        Ok(Self { shared, keepers, reader: None })
+    }
+
+    /// Also reads through a read-only attachment, which must be ready. It draws as many reads as an owner does.
+    pub fn add_reader(&mut self, address: &Address) -> Result<()> {
+        let session = Arc::new(Session::open(address, self.shared.recorder.clone(), true)?);
+        let shared = self.shared.clone();
+        self.reader = Some(session.clone());
+        self.keepers.push(thread::spawn(move || shared.run(&session)));
+        Ok(())
+    }
+
+    /// How many requests the read-only attachment has in flight.
+    pub fn in_flight_beside(&self) -> usize {
+        self.reader.as_ref().map_or(0, |session| session.in_flight())
     }
 
     /// Sets how many requests it draws in a second.
@@ -148,7 +163,7 @@ impl Load {
     /// Disconnects, and completes the file.
     pub fn stop(&mut self) -> Result<()> {
         self.shared.stopping.store(true, Relaxed);
-        self.shared.sessions.lock().unwrap().iter().for_each(|session| session.close());
+        self.shared.sessions.lock().unwrap().iter().chain(&self.reader).for_each(|session| session.close());
         self.keepers.drain(..).for_each(|keeper| keeper.join().expect("the load does not panic"));
         self.shared.recorder.flush().context("cannot write the history")
     }
@@ -168,26 +183,31 @@ impl Shared {
     /// Uses each gateway that appears at one address.
     fn keep(&self, address: &Address) {
         while !self.stopping.load(Relaxed) {
-            let Ok(session) = Session::open(address, self.recorder.clone()).map(Arc::new) else {
+            let Ok(session) = Session::open(address, self.recorder.clone(), false).map(Arc::new) else {
                 thread::sleep(NAP);
                 continue;
             };
             self.sessions.lock().unwrap().push(session.clone());
             self.recorder.record(&Record::Attached(session.owner));
-            thread::scope(|scope| {
-                for connection in 0..=CONNECTIONS {
-                    let (session, keeper) = (&session, thread::current());
-                    scope.spawn(move || {
-                        session.listen(connection);
-                        keeper.unpark();
-                    });
-                }
-                self.drive(&session);
-                session.close();
-            });
-            session.abandon();
+            self.run(&session);
             self.sessions.lock().unwrap().retain(|other| other.owner != session.owner);
         }
+    }
+
+    /// Uses a gateway until it is of no more use.
+    fn run(&self, session: &Session) {
+        thread::scope(|scope| {
+            for connection in 0..=CONNECTIONS {
+                let keeper = thread::current();
+                scope.spawn(move || {
+                    session.listen(connection);
+                    keeper.unpark();
+                });
+            }
+            self.drive(session);
+            session.close();
+        });
+        session.abandon();
     }
 
     fn drive(&self, session: &Session) {
@@ -205,6 +225,10 @@ impl Shared {
                 due = due.max(now - ARREARS) + Duration::from_secs(left_in_burst.into()) / rate;
             } else if session.has_room() {
                 let request = self.workload.draw(&mut rng, session.sectors());
+                if session.owner == READER && request.0 != Verb::Read {
+                    left_in_burst -= 1;
+                    continue;
+                }
                 // Changes near one border favour one connection, or long ones would seldom be free to go.
                 let home = (request.1.start + self.workload.chunk / 2) / self.workload.chunk;
                 let strays = request.0 == Verb::Read || rng.random_bool(0.2);

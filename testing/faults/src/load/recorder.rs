@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use super::sector::Salt;
 use crate::MIB;
-use crate::history::{Answer, Moment, Record, Request, Verb};
+use crate::history::{Answer, Moment, READER, Record, Request, Verb};
 
 /// How many things have happened so far.
 #[derive(Clone, Copy, Debug, Default)]
@@ -24,6 +24,8 @@ pub struct Totals {
     pub failed: u64,
     /// Of those, the ones refused with `EPERM`.
     pub refused: u64,
+    /// Reads of a read-only attachment that have ended. They count for nothing above.
+    pub read_beside: u64,
 }
 
 pub struct Recorder {
@@ -65,6 +67,7 @@ impl Recorder {
         match record {
             Record::Chunk(_) | Record::Snapshot(_) => {}
             Record::Attached(_) => book.totals.owners += 1,
+            Record::Ended(exchange) if exchange.owner == READER => book.totals.read_beside += 1,
             Record::Ended(exchange) => {
                 book.totals.served += u64::from(exchange.answer.is_success());
                 book.totals.failed += u64::from(!exchange.answer.is_success());

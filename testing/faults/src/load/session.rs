@@ -11,13 +11,14 @@ use std::time::Duration;
 
 use super::recorder::Recorder;
 use crate::SECTOR_BYTES;
-use crate::history::{Answer, Exchange, Moment, Record, Request, Verb, overlap};
+use crate::history::{Answer, Exchange, Moment, READER, Record, Request, Verb, overlap};
 use crate::nbd::{self, Address, Connection};
 
 /// The connections for drawn requests. One more carries those that are made by hand.
 pub const CONNECTIONS: usize = 4;
 /// How many drawn requests are in flight at most.
 const DEPTH: usize = 64;
+const READER_DEPTH: usize = 8;
 /// A fenced owner goes on trying until it has been refused this often.
 const REFUSALS: usize = 256;
 const PAUSE: Duration = Duration::from_millis(5);
@@ -47,10 +48,10 @@ struct Pending {
 }
 
 impl Session {
-    pub fn open(address: &Address, recorder: Arc<Recorder>) -> io::Result<Self> {
+    pub fn open(address: &Address, recorder: Arc<Recorder>, is_reader: bool) -> io::Result<Self> {
         let connect = |_| Ok((Connection::open(address)?, Mutex::new(())));
         let connections = (0..=CONNECTIONS).map(connect).collect::<io::Result<_>>()?;
-        let owner = recorder.now();
+        let owner = if is_reader { READER } else { recorder.now() };
         Ok(Self { owner, recorder, connections, flight: Mutex::default(), landed: Condvar::new() })
     }
 
@@ -69,7 +70,10 @@ impl Session {
 
     /// Whether another request may be drawn, now or after a short wait.
     pub fn has_room(&self) -> bool {
-        let full = |flight: &mut Flight| flight.drawn >= DEPTH || flight.refusals >= REFUSALS;
+        let full = |flight: &mut Flight| {
+            flight.drawn >= (if self.owner == READER { READER_DEPTH } else { DEPTH })
+                || flight.refusals >= REFUSALS
+        };
         !self.landed.wait_timeout_while(self.flight.lock().unwrap(), PAUSE, full).unwrap().1.timed_out()
     }
 

@@ -219,3 +219,40 @@ fn a_race_between_connections_is_not_let_through() {
     story.0.exchanges[1].connection = 1;
     assert_eq!(story.breach(), Some(Breach::Unjudgeable));
 }
+
+/// The last request was a read-only attachment's.
+fn beside(mut story: Story) -> Story {
+    story.0.exchanges.last_mut().unwrap().owner = parvol_faults::history::READER;
+    story
+}
+
+#[test]
+fn a_reader_that_is_stale_or_sees_half_a_write() {
+    let after =
+        |seen: &[Content]| beside(Story::new().write(10..11, 7..9).write(20..21, 7..9).read(30..31, 7, seen));
+    assert_eq!(after(&[B, B]).breach(), None);
+    assert!(after(&[A, A]).breach().is_some());
+    let during =
+        |seen: &[Content]| beside(Story::new().write(10..11, 7..9).write(20..99, 7..9).read(30..31, 7, seen));
+    assert_eq!([during(&[A, A]).breach(), during(&[B, B]).breach()], [None; 2]);
+    assert_eq!([during(&[A, B]).breach(), during(&[B, A]).breach()], [Some(Breach::Torn); 2]);
+    assert_eq!(
+        beside(Story::new().write(10..99, 7..9).read(30..31, 7, &[Zeroes, A])).breach(),
+        Some(Breach::Torn)
+    );
+}
+
+#[test]
+fn a_reader_need_not_wait_for_a_write_that_was_left_open_but_an_owner_must() {
+    let open = || Story::new().add(10..11, Verb::Write, 0..1, Answer::Silence);
+    let late = |story: Story| story.takeover(50).read(60..61, 0, &[A]).breach();
+    assert_eq!(late(beside(open().read(20..21, 0, &[Zeroes]))), None);
+    assert!(late(beside(open().read(20..21, 0, &[Zeroes]).read(30..31, 0, &[Zeroes]))).is_some());
+    assert!(beside(open().takeover(50).read(55..56, 0, &[Zeroes])).read(60..61, 0, &[A]).breach().is_some());
+}
+
+#[test]
+fn an_owners_read_across_a_border_does_not_order_two_writes_for_a_reader() {
+    let story = Story::new().write(10..90, 7..8).read(15..95, 7, &[A, Zeroes]).write(20..21, 8..9);
+    assert_eq!(beside(story.read(30..31, 7, &[Zeroes])).breach(), None);
+}

@@ -22,6 +22,8 @@ pub enum Callers {
     Cluster,
     /// Those who may use this volume, once the protocol above has started TLS.
     UsersOf(VolumeKey),
+    /// The same for those who may read it.
+    ReadersOf(VolumeKey),
 }
 
 /// Why a connection is closed.
@@ -69,8 +71,11 @@ impl Callers {
         }
         let mut signer = None;
         let role = Role::of(certificate).ok_or(Refused::Role)?;
-        if let Self::UsersOf(volume) = self {
-            return if role.may_use(volume) { Ok(Principal::Guest) } else { Err(Refused::Role) };
+        match self {
+            Self::UsersOf(volume) if role.may_use(volume) => return Ok(Principal::Guest),
+            Self::ReadersOf(volume) if role.may_read(volume) => return Ok(Principal::Guest),
+            Self::UsersOf(_) | Self::ReadersOf(_) => return Err(Refused::Role),
+            Self::Anyone | Self::Cluster => {}
         }
 
         let arrived = session.inbox.split_first_chunk();
@@ -84,8 +89,12 @@ impl Callers {
             (role, grant) => {
                 let grant = postcard::from_bytes::<Grant>(grant).ok();
                 // A manager grants itself a volume in order to detach it.
-                let may_use = |volume| role == Role::Manager || role.may_use(volume);
-                let grant = grant.filter(|it| may_use(it.volume) && it.is_for(certificate, credential));
+                let may_hold = |it: &Grant| {
+                    role == Role::Manager
+                        || role.may_use(it.volume)
+                        || it.epoch == Grant::READER && role.may_read(it.volume)
+                };
+                let grant = grant.filter(|it| may_hold(it) && it.is_for(certificate, credential));
                 signer = grant.as_ref().and_then(Grant::signer);
                 grant.map(|grant| grant.principal()).ok_or(Refused::Grant)?
             }

@@ -48,7 +48,7 @@ impl Session {
 
     pub fn answering(credential: &Credential, callers: Callers) -> Self {
         let config = match callers {
-            Callers::UsersOf(_) => credential.nbd_server_config(),
+            Callers::UsersOf(_) | Callers::ReadersOf(_) => credential.nbd_server_config(),
             Callers::Anyone | Callers::Cluster => credential.server_config(),
         };
         let tls = ServerConnection::new(config).expect("the settings are ours");

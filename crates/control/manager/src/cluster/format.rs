@@ -62,7 +62,7 @@ layout!([V3] {
         owner: Option<Owner>,
         token: u64,
         created: u64,
-    } without { grown_from_bytes: None, limits: IoLimits::default(), limits_revision: 0, fill: None };
+    } without { grown_from_bytes: None, limits: IoLimits::default(), limits_revision: 0, fill: None, last_backup: None };
     struct NodeRecord {
         location: Location,
         cell: u32,
@@ -103,6 +103,7 @@ layout!([V4] {
         limits: IoLimits,
         limits_revision: u64,
         fill: Option<Fill>,
+        last_backup: Option<u64>,
     };
     struct Fill { source: String, contents: u64, token: u64, epoch: Epoch, filled_bytes: u64 };
     struct IoLimits { iops: u64, bandwidth: u64 };

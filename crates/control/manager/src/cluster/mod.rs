@@ -21,6 +21,7 @@ mod owners;
 mod periods;
 mod placement;
 mod preconditions;
+mod readers;
 mod recent;
 mod records;
 mod recovery;
@@ -128,6 +129,7 @@ pub struct Cluster {
     volumes: BTreeMap<VolumeId, Volume>,
     names: BTreeMap<String, VolumeId>,
     gateways: Gateways,
+    readers: readers::Readers,
     machine: Option<BootId>,
     owner_sessions: Sessions,
     handovers: Handovers,
@@ -166,6 +168,7 @@ impl Cluster {
             volumes: BTreeMap::new(),
             names: BTreeMap::new(),
             gateways: Gateways::default(),
+            readers: Default::default(),
             machine: None,
             owner_sessions: Sessions::new(Default::default(), None, now),
             handovers: Handovers::default(),
@@ -314,6 +317,7 @@ impl Cluster {
         self.staleness.unconfirmed.remove(&id);
         self.unsettled_snapshots.remove(&id);
         self.gateways.forget(id);
+        self.readers.forget(id);
         self.owner_sessions.forget(id);
         let Some(volume) = self.volumes.remove(&id) else { return };
         self.names.remove(&volume.record.name);

@@ -124,6 +124,8 @@ pub struct VolumeRecord {
     pub(super) limits_revision: u64,
     /// Present until the command that fills it has finished.
     pub(super) fill: Option<Fill>,
+    /// When the latest snapshot that has been backed up was taken.
+    pub(super) last_backup: Option<u64>,
 }
 
 impl VolumeRecord {

@@ -282,6 +282,7 @@ fn volume_record(chunks: &Chunks) -> VolumeRecord {
     record.assigned_chunks = copies().map(|copy| copy.assigned_chunks).fold(0, u32::max);
     let last_limited = copies().max_by_key(|copy| copy.limits_revision).unwrap_or(latest);
     (record.limits, record.limits_revision) = (last_limited.limits, last_limited.limits_revision);
+    record.last_backup = copies().filter_map(|copy| copy.last_backup).max();
     // A fill that has ended never begins again. One that has not starts over, since the copies lack its progress.
     let is_filled = copies().any(|copy| copy.fill.is_none());
     record.fill = record.fill.filter(|_| !is_filled).map(|fill| Fill { filled_bytes: 0, ..fill });

@@ -74,6 +74,8 @@ impl Cluster {
             limits_revision: record.limits_revision,
             epoch: record.epoch,
             owner: record.owner.as_ref().map(|owner| owner.name.clone()),
+            readers: self.readers.of(assessment.now, id),
+            last_backup: record.last_backup,
             fill: record.fill_view(),
             gateway: self.gateway(assessment.now, id).map(|(state, _)| state),
             health,

@@ -57,6 +57,7 @@ impl Cluster {
             limits: IoLimits::default(),
             limits_revision: 0,
             fill,
+            last_backup: None,
         };
         self.grow(now, self.next_volume_id(), record, 0)
     }

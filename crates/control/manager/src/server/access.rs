@@ -75,7 +75,9 @@ impl Caller {
     /// Keeps a client to the volumes that its credential names.
     pub fn check_volume(&self, cluster: ClusterId, volume: VolumeId) -> Result<(), Rejection> {
         match self.role() {
-            Some(role @ Role::Client(_)) if !role.may_use(VolumeKey { cluster, volume }) => {
+            Some(role @ (Role::Client(_) | Role::Reader(_)))
+                if !role.may_read(VolumeKey { cluster, volume }) =>
+            {
                 Err(Rejection::Forbidden)
             }
             _ => Ok(()),
@@ -85,7 +87,7 @@ impl Caller {
     /// The same by name. A client is not told which other names exist.
     pub fn check_name(&self, cluster: &Cluster, name: &str) -> Result<(), Rejection> {
         match (self.role(), cluster.lookup(name)) {
-            (Some(Role::Client(_)), Err(_)) => Err(Rejection::Forbidden),
+            (Some(Role::Client(_) | Role::Reader(_)), Err(_)) => Err(Rejection::Forbidden),
             (_, volume) => self.check_volume(cluster.id(), volume?),
         }
     }
@@ -114,6 +116,16 @@ fn allows(role: &Role, method: &Method, route: &str, node: Option<NodeId>) -> bo
         ("/v1/heartbeats" | "/v1/inventories", role) => matches!(role, Role::Node(_)),
         ("/v1/nodes/{id}/orders", role) => node.is_some_and(|node| role.may_be(node)),
         (_, Role::Admin) => true,
+        ("/v1/volumes/{name}/snapshots/{snapshot}/backup", Role::Client(_) | Role::Reader(_)) => true,
+        ("/v1/layouts/{volume}/read-grant" | "/v1/layouts/{volume}/reader", Role::Reader(_)) => true,
+        (
+            "/v1/volumes/{name}"
+            | "/v1/volumes/{name}/snapshots"
+            | "/v1/volumes/{name}/snapshots/{snapshot}"
+            | "/v1/layouts/{volume}",
+            Role::Reader(_),
+        ) => method == Method::GET,
+        (_, Role::Reader(_)) => false,
         ("/v1/volumes/{name}/attach" | "/v1/volumes/{name}/identity", Role::Client(_)) => true,
         ("/v1/volumes/{name}/detach", Role::Client(_)) => true,
         ("/v1/volumes/{name}/snapshots", Role::Client(_)) => true,

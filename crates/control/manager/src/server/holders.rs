@@ -75,7 +75,7 @@ impl Holders {
     /// When each credential in use expires, and whose it is. Every node and gateway is always connected.
     pub fn expiries(&self) -> Vec<(SystemTime, String)> {
         let name = |identity: &Identity| match &identity.role {
-            Role::Client(volumes) if !volumes.is_empty() => {
+            Role::Client(volumes) | Role::Reader(volumes) if !volumes.is_empty() => {
                 format!("a client of volume number {}", volumes[0].volume)
             }
             _ => identity.to_string(),

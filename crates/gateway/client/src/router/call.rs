@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use parvol_io::Conn;
 use parvol_types::limits::{KIB, MAX_EXTENTS, SECTOR_BYTES};
+use parvol_types::reader::LiveQuery;
 use parvol_types::request::{Command, Op, Outcome};
 use parvol_types::{NodeId, Range, Time, TrafficClass};
 use parvol_wire::{Payload, Request, RequestBody, ResponseBody, SnapshotQuery, Transport};
@@ -62,12 +63,12 @@ pub(super) struct Call {
 
 impl Call {
     pub fn new(request: Option<RequestId>, message: Request, payload: Payload) -> Self {
-        let channel = match message.ask {
-            RequestBody::Command(_) => Channel::for_transfer(payload.class(), payload.len() as u64),
-            RequestBody::Read { range, .. } | RequestBody::Snapshot(_, SnapshotQuery::Read(range)) => {
-                Channel::for_transfer(TrafficClass::by_size(range.len), range.len)
+        let channel = match (&message.ask, message.ask.data_range()) {
+            (RequestBody::Command(_), _) => Channel::for_transfer(payload.class(), payload.len() as u64),
+            (_, Some(range)) => Channel::for_transfer(TrafficClass::by_size(range.len), range.len),
+            (RequestBody::Extents { .. } | RequestBody::Snapshot(..) | RequestBody::Live(_), _) => {
+                Channel::Pages
             }
-            RequestBody::Extents { .. } | RequestBody::Snapshot(..) => Channel::Pages,
             _ => Channel::Control,
         };
         let made = Time::default();
@@ -128,12 +129,7 @@ impl Call {
 
     /// The data that it or its answer carries.
     fn transfer_bytes(&self) -> usize {
-        match self.message.ask {
-            RequestBody::Read { range, .. } | RequestBody::Snapshot(_, SnapshotQuery::Read(range)) => {
-                range.len as usize
-            }
-            _ => self.payload.len(),
-        }
+        self.message.ask.data_range().map_or(self.payload.len(), |range| range.len as usize)
     }
 
     fn is_small(&self) -> bool {
@@ -233,9 +229,13 @@ impl Call {
             (
                 RequestBody::Read { range, .. } | RequestBody::Snapshot(_, SnapshotQuery::Read(range)),
                 ResponseBody::Data,
-            ) => payload.len() as u64 == range.len,
+            )
+            | (RequestBody::Live(LiveQuery::Read { range, .. }), ResponseBody::LiveData(_)) => {
+                payload.len() as u64 == range.len
+            }
             (
                 RequestBody::Extents { range, .. }
+                | RequestBody::Live(LiveQuery::Extents(range))
                 | RequestBody::Snapshot(_, SnapshotQuery::Extents(range) | SnapshotQuery::Changes(_, range)),
                 ResponseBody::Extents { written, through },
             ) => extents_fit(*range, written, *through),

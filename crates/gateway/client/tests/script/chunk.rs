@@ -87,6 +87,7 @@ impl Chunk {
             },
             RequestBody::Digest { .. }
             | RequestBody::Salvage(_)
+            | RequestBody::Live(_)
             | RequestBody::Ping
             | RequestBody::Lead
             | RequestBody::Identify

@@ -25,6 +25,7 @@ impl Group {
         let log = &mut self.log;
         let (mut index, last) = (log.applied.prefix(), log.accepted.known.last());
         let mut has_deleted = false;
+        let mut resolved = None;
         while let Some(next) = committed.next_not_in(&log.applied, index).filter(|&next| next <= last) {
             index = next;
             if let Some(entry) = log.at(index) {
@@ -40,7 +41,9 @@ impl Group {
                 // The copy that completes a replica brings all written blocks. Trims free room for it.
                 let is_needless =
                     |effect: &Effect| self.log_only_after.is_some() && matches!(effect, Effect::Store { .. });
+                let intent = self.chunk_state.intent.as_ref().map(|intent| intent.border);
                 self.effects.extend(self.chunk_state.apply(entry).filter(|effect| !is_needless(effect)));
+                resolved = intent.filter(|_| self.chunk_state.intent.is_none()).or(resolved);
                 if leading {
                     self.effects.extend(self.chunk_state.answer(&entry.action));
                 }
@@ -51,6 +54,9 @@ impl Group {
                 continue;
             }
             log.applied.insert(index);
+        }
+        if let (Role::Leader(leader), Some(_)) = (&mut self.role, resolved) {
+            leader.last_resolved = resolved;
         }
         // The host drops a layer only behind a save, so no state that survives a crash names one that is gone.
         if has_deleted {

@@ -3,12 +3,15 @@
 //!
 //! A voter agrees by confirming the round, if it holds no slot that the leader lacks. One that is late or is not up is
 //! asked to compare logs instead, which its host answers whatever state the replica is in.
+//!
+//! A reader never knew those writes, wherever it runs. It *watches* an ordinary round until every voter has agreed to
+//! it, so that the owner's reads in that round need not wait (C22).
 
 use parvol_types::ReplicaId;
 use parvol_types::request::RequestError;
 
 use super::{Group, Role};
-use crate::{Links, Occasion, RollCall, Round};
+use crate::{Effect, Links, Occasion, RollCall, Round};
 
 /// The first may come at once, since a busy leader's timer never stops.
 const LATE_AFTER_TIMEOUTS: u8 = 2;
@@ -57,6 +60,13 @@ impl Group {
         Ok(round)
     }
 
+    /// Asks for word when the next round is [agreed](Effect::Agreed). That is the round of any read since the last poll.
+    pub fn watch_round(&mut self) {
+        if let Role::Leader(leader) = &mut self.role {
+            leader.rounds.watched = leader.rounds.next();
+        }
+    }
+
     /// Whether this replica leads, and a round of its present term is confirmed.
     pub fn has_confirmed(&self, round: Round) -> bool {
         matches!(&self.role, Role::Leader(leader) if leader.rounds.confirmed >= round)
@@ -65,25 +75,33 @@ impl Group {
     /// Returns the last round that may be confirmed, if a full round waits for some voter.
     pub(super) fn advance_full_rounds(&mut self, links: &mut impl Links) -> Option<Round> {
         let Role::Leader(leader) = &mut self.role else { return None };
-        let full = Some(leader.rounds.full).filter(|&full| full > Round(0))?;
-        let (now, mut limit) = (links.clock()?, None::<Round>);
+        let (full, watched) = (leader.rounds.full, leader.rounds.watched);
+        let wanted = Some(full.max(watched)).filter(|&wanted| wanted > Round(0))?;
+        let (now, mut limit, mut agreed) = (links.clock()?, None::<Round>, watched);
         for peer in leader.followers.iter_mut().filter(|peer| leader.members.has_voter(peer.id)) {
             let (agreement, is_being_compared) = (&mut peer.agreement, self.roll.awaits(peer.id));
             if agreement.counted < agreement.given && !is_being_compared {
                 (agreement.counted, agreement.owed) = (agreement.given, None);
             }
-            if agreement.counted >= full {
+            if agreement.counted >= wanted {
                 continue;
             }
             let (began, _) = *agreement.owed.get_or_insert((now, 0));
             let is_suspected = agreement.needs_comparison || !links.is_up(peer.id.node);
             if is_suspected && !is_being_compared {
-                self.roll.open_for_round(peer.id, full);
+                self.roll.open_for_round(peer.id, wanted);
             }
             let call = RollCall { began, occasion: Occasion::Request };
-            if leader.rounds.confirmed < full && !(is_suspected && links.is_lost(peer.id.node, call)) {
-                limit = limit.into_iter().chain([agreement.counted]).min();
+            let delays_owner = leader.rounds.confirmed.max(agreement.counted) < full;
+            let delays_reader = leader.rounds.agreed.max(agreement.counted) < watched;
+            if (delays_owner || delays_reader) && !(is_suspected && links.is_lost(peer.id.node, call)) {
+                limit = limit.into_iter().chain(delays_owner.then_some(agreement.counted)).min();
+                agreed = agreed.min(agreement.counted);
             }
+        }
+        if agreed > leader.rounds.agreed {
+            leader.rounds.agreed = agreed;
+            self.effects.push(Effect::Agreed(agreed));
         }
         self.ask_questions();
         limit

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use parvol_types::control::LeaderReport;
+use parvol_types::request::CrossChunkId;
 use parvol_types::{Epoch, Incarnation, Index, Range, ReplicaId, Seq};
 
 use super::election::TURNS_OF_OTHERS;
@@ -31,6 +32,8 @@ pub(super) struct Leader {
     pub epoch: Epoch,
     pub admitted: IndexSet<Seq>,
     pub last_prepare: Index,
+    /// The last intent that it has resolved in this term.
+    pub last_resolved: Option<CrossChunkId>,
     /// Whether an entry has found no majority with room since the last timeout.
     pub was_short: bool,
     pub rounds: Rounds,
@@ -127,6 +130,7 @@ impl Leader {
             epoch: Epoch::new(0),
             admitted: IndexSet::default(),
             last_prepare: Index(0),
+            last_resolved: None,
             was_short: false,
             rounds: Rounds::default(),
             transfer: None,

@@ -1,11 +1,12 @@
 //! Reads without a lease: after a read arrives, a majority confirms that the term has not ended.
 
-use parvol_types::request::RequestError;
+use parvol_types::reader::Borders;
+use parvol_types::request::{CrossChunkId, RequestError};
 use parvol_types::{Epoch, Index, Range, ReplicaId};
 
 use super::leadership::{Leader, Progress};
 use super::{Group, Role, send};
-use crate::{Action, Body, Effect, Links, Round, Stage};
+use crate::{Action, Body, Effect, Intent, Links, Round, Stage};
 
 /// A leader's requests for confirmation. All reads between two polls share one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -15,6 +16,9 @@ pub(super) struct Rounds {
     pub confirmed: Round,
     /// The last that needs more than a majority (`full_rounds`).
     pub full: Round,
+    /// The last that only a reader needs every voter to agree to, and the last to which they have.
+    pub watched: Round,
+    pub agreed: Round,
     pub repeat: bool,
 }
 
@@ -38,7 +42,7 @@ impl Leader {
         let for_readmission = self.followers.iter().filter_map(|other| other.readmission);
         self.members.has_voter(peer.id)
             && (self.rounds.confirmed < self.rounds.sent && peer.vouched < self.rounds.sent
-                || peer.agreement.given < self.rounds.full
+                || peer.agreement.given < self.rounds.full.max(self.rounds.watched)
                 || for_readmission.map(|readmission| readmission.round).any(|round| peer.confirmed < round))
     }
 }
@@ -67,6 +71,30 @@ impl Group {
             }
             _ => Err(RequestError::Busy),
         }
+    }
+
+    /// Takes a reader's read, which has no epoch and waits for no intent. Also gives the intent whose payload the host
+    /// must lay over the blocks, if that is the write which the reader knows to be `committed`.
+    pub fn read_live(
+        &mut self,
+        range: Range,
+        committed: Option<CrossChunkId>,
+    ) -> Result<(Round, Borders, Option<Intent>), RequestError> {
+        if !range.is_sectors_within(self.settings.chunk_bytes) {
+            return Err(RequestError::Invalid);
+        }
+        let last_resolved = self.serving_leader()?.last_resolved;
+        let intent = self.chunk_state.intent.filter(|intent| intent.range.overlaps(range));
+        let shown = intent.filter(|intent| Some(intent.border) == committed);
+        if shown.is_some_and(|intent| self.log.sound(intent.entry).is_none()) {
+            return Err(RequestError::Busy);
+        }
+        let borders = Borders {
+            shown: shown.map(|intent| intent.border).or(last_resolved),
+            passed: intent.filter(|_| shown.is_none()).map(|intent| intent.border),
+            decision: self.chunk_state.decision,
+        };
+        Ok((self.start_round()?, borders, shown))
     }
 
     pub(super) fn start_round(&mut self) -> Result<Round, RequestError> {

@@ -56,10 +56,17 @@ impl ReplicaInfo {
     }
 
     /// The same for the payload of an entry that the group holds.
-    pub fn read_entry(&self, context: &mut NodeContext, entry: EntryId, bytes: u64, purpose: ReadPurpose) {
+    pub fn read_entry(
+        &self,
+        context: &mut NodeContext,
+        entry: EntryId,
+        bytes: u64,
+        purpose: ReadPurpose,
+    ) -> ReadId {
         let read =
             context.store.read_entry(self.chunk, entry).expect("the store has each entry that is held");
         self.track_read(context, read, (layers::TOP, bytes), purpose);
+        read
     }
 
     fn track_read(

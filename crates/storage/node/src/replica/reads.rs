@@ -8,14 +8,16 @@ use parvol_store::{LayerName, ReadId, Walk};
 use parvol_types::limits::{
     CLIENT_UNSENT_BYTES, MAX_EXTENTS, MAX_REQUEST_BYTES, NODE_HELD_BYTES, REPLICA_REQUESTS, SECTOR_BYTES,
 };
+use parvol_types::reader::LiveQuery;
 use parvol_types::request::{Applied, RequestError};
 use parvol_types::{Epoch, Index, Range, SnapshotId};
-use parvol_wire::{Payload, Response, ResponseBody, SnapshotQuery};
+use parvol_wire::{Payload, RequestBody, Response, ResponseBody, SnapshotQuery};
 
 use super::ReplicaInfo;
 use super::block_repair::BlockRepair;
 use super::client::Request;
 use super::digest::digest_of;
+use super::live_reads::{self, Overlay};
 use crate::context::{NodeContext, Turn};
 use crate::layers::{self, TOP};
 use crate::schedule::{ReadPurpose, Scheduler};
@@ -28,14 +30,20 @@ pub(super) struct Read {
     applied: Option<Applied>,
     /// Absent once the blocks are here, as the request's payload.
     blocks: Option<ReadId>,
+    overlay: Option<Box<Overlay>>,
 }
 
 impl Read {
+    /// The store's reads that it waits for.
+    fn awaited(&self) -> impl Iterator<Item = ReadId> {
+        self.blocks.into_iter().chain(self.overlay.as_ref().and_then(|overlay| overlay.reading))
+    }
+
     fn held_bytes(&self) -> u64 {
         let answer_bytes = match &self.answer {
             ResponseBody::Extents { written, .. } => written.capacity() * size_of::<Range>(),
             ResponseBody::Checked(status) => status.done.heap_bytes(),
-            _ => 0,
+            _ => self.overlay.as_ref().map_or(0, |overlay| overlay.bytes.len()),
         };
         self.request.held_bytes()
             + (answer_bytes + self.applied.as_ref().map_or(0, |it| it.done.heap_bytes())) as u64
@@ -49,6 +57,7 @@ pub(super) type Started = (Round, ResponseBody, Option<ReadId>);
 pub(super) struct ClientReads {
     reads: VecDeque<Read>,
     confirmed: Round,
+    agreed: Round,
 }
 
 impl ClientReads {
@@ -107,6 +116,24 @@ impl ClientReads {
     ) -> Result<Started, RequestError> {
         let round = self.start_round(context, group, epoch, range)?;
         Ok((round, extents_answer(range, context.store.extents(replica.chunk, range))?, None))
+    }
+
+    pub fn start_live_query(
+        &self,
+        context: &mut NodeContext,
+        replica: &ReplicaInfo,
+        group: &mut Group,
+        repair: &BlockRepair,
+        query: LiveQuery,
+    ) -> Result<(Started, Option<Overlay>), RequestError> {
+        if let LiveQuery::Read { range, .. } = query {
+            self.may_read(context, replica, repair, range)?;
+        }
+        live_reads::start(context, replica, group, query)
+    }
+
+    pub fn count(&self) -> usize {
+        self.reads.len()
     }
 
     pub fn start_snapshot_query(
@@ -211,9 +238,10 @@ impl ClientReads {
         request: Request,
         (round, answer, blocks): Started,
         applied: Option<Applied>,
+        overlay: Option<Overlay>,
     ) {
-        let read =
-            Read { request: Request { payload: Payload::EMPTY, ..request }, round, answer, applied, blocks };
+        let (request, overlay) = (Request { payload: Payload::EMPTY, ..request }, overlay.map(Box::new));
+        let read = Read { request, round, answer, applied, blocks, overlay };
         scheduler.hold(read.held_bytes());
         self.reads.push_back(read);
     }
@@ -221,6 +249,21 @@ impl ClientReads {
     pub fn on_confirmed(&mut self, turn: &mut Turn, round: Round) {
         assert!(round >= self.confirmed, "a term's rounds are confirmed in order");
         self.confirmed = round;
+        self.finish_reads(turn);
+    }
+
+    pub fn on_agreed(&mut self, turn: &mut Turn, round: Round) {
+        self.agreed = round;
+        self.finish_reads(turn);
+    }
+
+    /// A reader knows of no acknowledged write, so it needs the word of every voter (C8).
+    fn lacks_round(&self, read: &Read) -> bool {
+        read.round > self.confirmed
+            || matches!(read.request.ask, RequestBody::Live(_)) && read.round > self.agreed
+    }
+
+    fn finish_reads(&mut self, turn: &mut Turn) {
         let mut at = 0;
         while at < self.reads.len() {
             at += usize::from(!self.finish_read(turn, at));
@@ -229,15 +272,18 @@ impl ClientReads {
 
     /// Without `bytes` the blocks were damaged, and the request is returned.
     pub fn on_read(&mut self, turn: &mut Turn, id: ReadId, bytes: Option<Bytes>) -> Option<Request> {
-        let at = self.reads.iter().position(|read| read.blocks == Some(id))?;
+        let at = self.reads.iter().position(|read| read.awaited().any(|awaited| awaited == id))?;
         let Some(bytes) = bytes else {
             let read = self.reads.remove(at).expect("it was just seen");
             turn.context.scheduler.release(read.held_bytes());
             return Some(read.request);
         };
         let read = &mut self.reads[at];
-        read.blocks = None;
-        if let ResponseBody::Digest { digest, .. } = &mut read.answer {
+        read.blocks.take_if(|blocks| *blocks == id);
+        if let Some(overlay) = read.overlay.as_mut().filter(|overlay| overlay.reading == Some(id)) {
+            overlay.on_read(&bytes);
+            turn.context.scheduler.hold(overlay.bytes.len() as u64);
+        } else if let ResponseBody::Digest { digest, .. } = &mut read.answer {
             *digest = digest_of(&bytes);
         } else {
             turn.context.scheduler.hold(bytes.len() as u64);
@@ -248,18 +294,22 @@ impl ClientReads {
     }
 
     fn finish_read(&mut self, turn: &mut Turn, at: usize) -> bool {
-        if self.reads[at].blocks.is_some() || self.reads[at].round > self.confirmed {
+        if self.reads[at].awaited().next().is_some() || self.lacks_round(&self.reads[at]) {
             return false;
         }
         turn.context.scheduler.release(self.reads[at].held_bytes());
-        let Read { request: Request { client, payload, .. }, answer, applied, .. } =
+        let Read { request: Request { client, payload, .. }, answer, applied, overlay, .. } =
             self.reads.remove(at).expect("it was just seen");
+        let payload = match overlay {
+            Some(overlay) => Payload::new(overlay.lay_over(payload.bytes())),
+            None => payload,
+        };
         // Closing the inbox is not enough: a few bytes that were taken before can ask for gigabytes.
         if turn.net.unsent_bytes(client.conn) as u64 > CLIENT_UNSENT_BYTES {
             client.answer(turn, Err(RequestError::Busy));
             return true;
         }
-        if answer == ResponseBody::Data {
+        if matches!(answer, ResponseBody::Data | ResponseBody::LiveData(_)) {
             turn.context.meters.record_read(turn.context.now - client.asked_at);
         }
         turn.context.meters.counters.read_bytes += payload.len() as u64;
@@ -287,13 +337,14 @@ impl ClientReads {
     }
 
     pub fn awaits_round(&self) -> bool {
-        self.reads.iter().any(|read| read.round > self.confirmed)
+        self.reads.iter().any(|read| self.lacks_round(read))
     }
 
     pub fn check_invariants(&self, scheduler: &Scheduler) {
         assert!(self.reads.len() <= REPLICA_REQUESTS, "too many reads wait");
         for read in &self.reads {
-            let is_waiting = read.blocks.map_or(read.round > self.confirmed, |id| scheduler.is_reading(id));
+            let is_waiting =
+                read.awaited().next().map_or(self.lacks_round(read), |id| scheduler.is_reading(id));
             assert!(is_waiting, "a read waits neither for the disk nor for its round");
         }
     }

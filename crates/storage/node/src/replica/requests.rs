@@ -8,7 +8,9 @@ use parvol_consensus::{Action, Admission, Asked, ChunkState, Expected, Round, pl
 use parvol_store::ReadId;
 use parvol_types::access::Principal;
 use parvol_types::freshness::Freshness;
-use parvol_types::limits::{REPLICA_REQUESTS, REPLICAS};
+use parvol_types::limits::{
+    MAX_REQUEST_BYTES, READER_HELD_BYTES, READER_REQUESTS, REPLICA_REQUESTS, REPLICAS,
+};
 use parvol_types::request::{Command, Op, Outcome, RequestError};
 use parvol_types::vouch::{Identity, era};
 use parvol_types::{Epoch, Incarnation, NodeId, Time};
@@ -90,6 +92,12 @@ impl Replica {
         {
             return self.requests.parked.hold_or_refuse(turn, request);
         }
+        if ask.is_readers()
+            && let Err(refusal) = self.check_reader(turn.context, ask, expected)
+        {
+            return client.answer(turn, Err(refusal));
+        }
+        let mut overlay = None;
         let users_read = request.users_read();
         let may_serve = match ask {
             RequestBody::Vouch(_) => Ok(()),
@@ -122,6 +130,14 @@ impl Replica {
                 .reads
                 .start_snapshot_query(turn.context, &info, &mut self.group, &self.repair, (id, query))
                 .map(Some),
+            RequestBody::Live(query) => {
+                let reads = &self.requests.reads;
+                let started;
+                (started, overlay) =
+                    reads.start_live_query(turn.context, &info, &mut self.group, &self.repair, query)?;
+                self.group.watch_round();
+                Ok(Some(started))
+            }
             RequestBody::Salvage(_) => unreachable!("the node answers it"),
             RequestBody::Check(epoch) => {
                 self.requests.reads.start_check(turn.context, &mut self.group, epoch).map(Some)
@@ -144,23 +160,9 @@ impl Replica {
                 }
                 let applied =
                     request.ask.epoch().and_then(|epoch| self.group.chunk_state().applied(epoch, None));
-                self.requests.reads.push(&mut turn.context.scheduler, request, started, applied);
+                self.requests.reads.push(&mut turn.context.scheduler, request, started, applied, overlay);
             }
-            Err(refusal @ RequestError::NotLeader { leader }) => {
-                // A gateway comes to a follower when it has lost the leader. So may the group have. But a resync
-                // shows that the leader lives, and would be given up if its answer took a long round trip.
-                if !self.preferred_leader.has_head_start(turn.context, &self.group)
-                    && !self.group.is_receiving_resync()
-                {
-                    self.group.wake();
-                }
-                // Waiting is of use only if an election can be held here.
-                if leader.is_none() && self.group.timer(&turn.links(self.chunk)).is_some() {
-                    self.requests.parked.park_or_refuse(turn, request, refusal);
-                } else {
-                    client.answer(turn, Err(refusal));
-                }
-            }
+            Err(RequestError::NotLeader { leader }) => self.refuse_as_follower(turn, request, leader),
             // It may follow a write that is held. After a refusal, the gateway would delay the log as well.
             Err(RequestError::Busy)
                 if matches!(ask, RequestBody::Command(_)) && self.resync_sender.throttle().is_holding() =>
@@ -169,6 +171,23 @@ impl Replica {
             }
             Err(RequestError::Busy) => self.requests.parked.park_or_refuse(turn, request, RequestError::Busy),
             Err(refusal) => client.answer(turn, Err(refusal)),
+        }
+    }
+
+    fn refuse_as_follower(&mut self, turn: &mut Turn, request: Request, leader: Option<NodeId>) {
+        let refusal = RequestError::NotLeader { leader };
+        // A gateway comes to a follower when it has lost the leader. So may the group have. But a resync
+        // shows that the leader lives, and would be given up if its answer took a long round trip.
+        if !self.preferred_leader.has_head_start(turn.context, &self.group)
+            && !self.group.is_receiving_resync()
+        {
+            self.group.wake();
+        }
+        // Waiting is of use only if an election can be held here.
+        if leader.is_none() && self.group.timer(&turn.links(self.chunk)).is_some() {
+            self.requests.parked.park_or_refuse(turn, request, refusal);
+        } else {
+            request.client.answer(turn, Err(refusal));
         }
     }
 
@@ -192,6 +211,25 @@ impl Replica {
             request.full_round = self.group.start_full_round().ok().map(|round| (term, round));
         }
         request.full_round.is_some_and(|(_, round)| !self.group.has_confirmed(round))
+    }
+
+    /// A reader never takes a place or memory that the owner needs, and never forces an election (C22).
+    fn check_reader(
+        &self,
+        context: &NodeContext,
+        ask: &RequestBody,
+        expected: &Expected,
+    ) -> Result<(), RequestError> {
+        let bytes = ask.data_range().map_or(0, |range| range.len.min(MAX_REQUEST_BYTES));
+        if self.requests.reads.count() + self.requests.parked.count() >= READER_REQUESTS
+            || context.scheduler.held_bytes() + bytes > READER_HELD_BYTES
+        {
+            Err(RequestError::Busy)
+        } else if self.group.is_serving() && self.group.term() < expected.floor {
+            Err(RequestError::NotLeader { leader: None })
+        } else {
+            Ok(())
+        }
     }
 
     /// Whether it is a command that a gateway may have sent before it was restored, and that must not land any more.
@@ -372,6 +410,10 @@ impl Requests {
 
     pub fn on_confirmed(&mut self, turn: &mut Turn, round: Round) {
         self.reads.on_confirmed(turn, round);
+    }
+
+    pub fn on_agreed(&mut self, turn: &mut Turn, round: Round) {
+        self.reads.on_agreed(turn, round);
     }
 
     /// After damage the read starts again, round and all: repaired blocks may be newer than its round.

@@ -18,6 +18,8 @@ pub(crate) struct PendingRead {
 
 pub(crate) enum ReadPurpose {
     Client,
+    /// The payload of an intent that a reader's read shows.
+    ClientIntent(EntryId),
     /// The payload of the entry in a message that waits to be sent.
     Entry {
         to: ReplicaId,

@@ -639,6 +639,12 @@ impl Cluster {
         self.net = self.world.host([10, 0, 2, self.owners as u8]).start();
     }
 
+    /// Puts a reader on another machine in the gateway's place.
+    pub fn attach_reader(&mut self) {
+        self.volume = Volume::open_read_only(self.layout(), Default::default()).unwrap();
+        self.net = self.world.host([10, 0, 1, 3]).start();
+    }
+
     /// The machine of the first gateway.
     pub fn gateway(&self) -> Host {
         self.world.host([10, 0, 1, 1])

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use parvol_client::{Reply, Request, State};
+use parvol_client::{Reply, Request, State, Volume};
 use parvol_node::{Config, HostId};
 use parvol_types::limits::MIN_CHUNK_BYTES;
 use parvol_types::{BootId, Range};
@@ -150,6 +150,41 @@ fn the_holder_is_heard_although_it_has_restarted_or_its_disk_hangs() {
         cluster.take_over();
         assert_recovers(cluster);
     }
+}
+
+#[test]
+fn a_reader_reads_no_old_data_wherever_it_runs() {
+    for restored in RESTORES {
+        let mut cluster = restored(|_| {});
+        cluster.attach_reader();
+        cluster.submit(read());
+        let early = cluster.reply_within(SECOND / 10);
+        cluster.world.heal_net();
+        let reply = early.or_else(|| cluster.reply_within(20 * SECOND));
+        assert!(reply.is_none_or(|reply| reply == Reply::Data(cluster.page(0))), "a stale page was read");
+    }
+}
+
+#[test]
+fn a_reader_that_waits_for_the_third_voter_holds_up_no_request_of_the_owner() {
+    let mut cluster = Cluster::new(1, |_| {});
+    time_of_requests(&mut cluster, 0);
+    let mut reader = Volume::open_read_only(cluster.layout(), Default::default()).unwrap();
+    let mut net = cluster.world.host([10, 0, 1, 3]).start();
+    cluster.machines[C].is_paused = true;
+    reader.submit(cluster.world.now(), read()).unwrap();
+    let mut is_answered_within = |cluster: &mut Cluster, limit| {
+        let mut completion = None;
+        cluster.run_within(limit, |cluster| {
+            reader.step(cluster.world.now(), &mut net);
+            completion = completion.take().or_else(|| reader.poll());
+            completion.is_some()
+        });
+        completion.is_some_and(|completion| completion.result.is_ok())
+    };
+    assert!(!is_answered_within(&mut cluster, SECOND / 20));
+    assert!(time_of_requests(&mut cluster, 0) < SECOND / 50);
+    assert!(is_answered_within(&mut cluster, SECOND * 3 / 4));
 }
 
 /// How long it takes to write a page of a chunk and to read it.

@@ -28,6 +28,7 @@ fn volume() -> VolumeRecord {
         limits: IoLimits::default(),
         limits_revision: 0,
         fill: None,
+        last_backup: None,
     }
 }
 
@@ -127,7 +128,7 @@ fn records_of_a_volume() {
         V4,
         Change::Volume(VOLUME, grown),
         "0180808080808080020264628080808080408080808028cd01ad02ae02010373716caf0200b002b1020180808080\
-         8020c402808080010900",
+         8020c40280808001090000",
     );
     let fill = Fill { source: "db".into(), contents: 1, token: 2, epoch: EPOCH, filled_bytes: 3 };
     assert_golden(V4, Some(fill), "010264620102ad02ae0203");

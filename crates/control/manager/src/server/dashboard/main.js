@@ -84,7 +84,9 @@ function showVolumes() {
     const health = make("span", `dot ${volume.health}`, volume.health, cause);
     health.title = volume.problems.join("\n");
     const cells = [
-      make("b", "", volume.name), health, make("span", "faint", volume.owner ?? "not attached"), bytes(volume.size),
+      make("b", "", volume.name), health, make("span", "faint", [
+        volume.fill ? `${Math.floor(100 * volume.fill.filled_bytes / volume.size)}% filled from ${volume.fill.source}` : volume.owner ?? "not attached",
+        ...volume.readers.map(reader => `read by ${reader}`)].join(", ")), bytes(volume.size),
       ...[writes, urgent_writes, reads].flatMap(rate => [whole(rate.per_second), micros(rate.p99_micros)]),
       bytes(writes.bytes_per_second + reads.bytes_per_second),
       volume.snapshots ? `${whole(volume.snapshots)} (${bytes(volume.snapshot_bytes)})` : "",

@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
-use parvol_api::{Attachment, CreateSnapshot, Rejection, SnapshotSeen, SnapshotView, VolumeSeen};
+use parvol_api::{
+    Attachment, CreateSnapshot, ReaderReport, Rejection, SnapshotSeen, SnapshotView, VolumeSeen,
+};
 use parvol_tls::Grant;
 use parvol_types::access::VolumeKey;
 use parvol_types::ownership::{OwnerQuery, SnapshotFailure};
@@ -40,6 +42,8 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(list_snapshots, create_snapshot))
         .routes(routes!(show_snapshot, delete_snapshot))
         .routes(routes!(read_grant))
+        .routes(routes!(report_reader))
+        .routes(routes!(note_backup))
 }
 
 /// The snapshots of every volume
@@ -156,7 +160,40 @@ async fn read_grant(
 ) -> Answer {
     let key = VolumeKey { cluster: active.0.manager_lock.cluster, volume };
     caller.check_volume(key.cluster, volume)?;
+    active.0.read(|cluster, _| cluster.check_readable(volume))?;
     json(grant(&manager, &caller, key, Grant::READER))
+}
+
+/// Say each second that the caller reads a volume, so that it is listed
+#[utoipa::path(post, path = "/v1/layouts/{volume}/reader", tag = "gateways", params(("volume" = VolumeId, Path)),
+    responses((status = OK, description = "Done.")))]
+async fn report_reader(
+    active: Active,
+    Extension(caller): Extension<Caller>,
+    Path(volume): Path<VolumeId>,
+    Json(report): Json<ReaderReport>,
+) -> Answer {
+    caller.check_volume(active.0.manager_lock.cluster, volume)?;
+    active.0.update(|cluster, now| cluster.hear_reader(now, volume, &report));
+    json(())
+}
+
+/// Say that a snapshot has been backed up
+#[utoipa::path(post, path = "/v1/volumes/{name}/snapshots/{snapshot}/backup", tag = "snapshots",
+    params(VolumeSeen), responses((status = OK, description = "Done.")))]
+async fn note_backup(
+    active: Active,
+    Extension(caller): Extension<Caller>,
+    Path((name, snapshot)): Path<(String, String)>,
+    Query(seen): Query<VolumeSeen>,
+) -> Answer {
+    let note = move |cluster: &Cluster, now| {
+        caller.check_name(cluster, &name)?;
+        cluster.check_same_volume(&name, seen)?;
+        let event = caller.did("backup", &format!("{name}@{snapshot}"), "complete");
+        Ok(cluster.audited(cluster.note_backup(now, &name, &snapshot)?, event))
+    };
+    active.informed()?.decide(note).await
 }
 
 struct Job {

@@ -1,0 +1,95 @@
+//! A snapshot in a cluster, as the source of a backup or a clone.
+
+use bytes::Bytes;
+use parvol_api::remote::Managers;
+use parvol_api::{SnapshotState, SnapshotView};
+use parvol_backup::{Description, Extents, Name, Snapshot, Source, VolumeError};
+use parvol_client::{Reply, Request};
+use parvol_gateway::{BlockingVolume, Config};
+use parvol_types::control::IoLimits;
+use parvol_types::{ClusterId, Range};
+
+/// A snapshot that this process reads.
+pub struct OpenSnapshot {
+    volume: BlockingVolume,
+    cluster: ClusterId,
+    chunk_bytes: u64,
+    view: SnapshotView,
+    /// The closest first.
+    earlier: Vec<SnapshotView>,
+}
+
+impl OpenSnapshot {
+    /// `reader` is how an operator would find this process. A `bandwidth` of zero is no limit.
+    pub fn open(
+        managers: &Managers,
+        name: &Name,
+        reader: String,
+        bandwidth: u64,
+    ) -> Result<Self, VolumeError> {
+        let view = managers.snapshot(name.volume(), name.snapshot())?;
+        let read_limits = IoLimits { iops: 0, bandwidth };
+        let config = Config { name: name.to_string(), owner: reader, read_limits, ..Config::default() };
+        let volume = BlockingVolume::attach(managers.clone(), config)?;
+        let (attached, summary) = (volume.attachment(), managers.volume(name.volume())?.summary);
+        if (attached.volume, summary.id, attached.snapshot) != (view.volume_id, view.volume_id, Some(view.id))
+        {
+            return Err(format!("{name} has just been deleted and made again; repeat the command").into());
+        }
+        let mut earlier = managers.snapshots(Some(name.volume()))?;
+        earlier.retain(|it| {
+            it.volume_id == view.volume_id && it.id < view.id && it.state == SnapshotState::Ready
+        });
+        earlier.reverse();
+        Ok(Self { volume, cluster: attached.cluster, chunk_bytes: summary.chunk_size, view, earlier })
+    }
+
+    /// As the managers describe it.
+    pub fn view(&self) -> &SnapshotView {
+        &self.view
+    }
+
+    /// Backups store this, so it must not change.
+    fn identity_of(&self, snapshot: &SnapshotView) -> String {
+        format!("{}/{}/{}/{}", self.cluster, snapshot.volume_id, snapshot.id, snapshot.created)
+    }
+
+    fn extents(&self, request: Request) -> Result<Extents, VolumeError> {
+        match self.volume.call([request])?.pop() {
+            Some(Reply::Extents { written, through }) => Ok(Extents { found: written, through }),
+            reply => unreachable!("{reply:?} answers no question about extents"),
+        }
+    }
+}
+
+impl Source for OpenSnapshot {
+    fn size_bytes(&self) -> u64 {
+        self.view.size
+    }
+
+    fn allocated(&self, range: Range) -> Result<Extents, VolumeError> {
+        self.extents(Request::Extents(range))
+    }
+
+    fn read(&self, ranges: &[Range]) -> Result<Vec<Bytes>, VolumeError> {
+        let data =
+            |reply| if let Reply::Data(data) = reply { data } else { unreachable!("a read gives data") };
+        Ok(self.volume.call(ranges.iter().copied().map(Request::Read))?.into_iter().map(data).collect())
+    }
+}
+
+impl Snapshot for OpenSnapshot {
+    fn describe(&self) -> Description {
+        let (identity, taken_at) = (self.identity_of(&self.view), self.view.created);
+        Description { identity, size_bytes: self.view.size, chunk_bytes: self.chunk_bytes, taken_at }
+    }
+
+    fn earlier(&self) -> Vec<String> {
+        self.earlier.iter().map(|snapshot| self.identity_of(snapshot)).collect()
+    }
+
+    fn changed_since(&self, earlier: &str, range: Range) -> Result<Option<Extents>, VolumeError> {
+        let earlier = self.earlier.iter().find(|snapshot| self.identity_of(snapshot) == earlier);
+        earlier.map(|earlier| self.extents(Request::Changes { since: earlier.id, range })).transpose()
+    }
+}

@@ -1,0 +1,61 @@
+//! Finding the snapshot or the volume that a gateway is to serve read-only. It takes nothing from anyone, so there is nothing to release.
+
+use std::mem::discriminant;
+
+use parvol_api::remote::{CallError, Managers};
+use parvol_api::{Attachment, Rejection, SnapshotState, SnapshotView, WatchCursor, split_snapshot_name};
+use tracing::warn;
+
+use crate::{AttachmentId, Config, Error, Loss};
+
+/// Waits for a manager. The attachment has a reader's grant. Gives `None` if told to stop first.
+pub(crate) fn find(
+    managers: &Managers,
+    config: &Config,
+    is_stopped: impl Fn() -> bool,
+) -> Result<Option<(Option<SnapshotView>, Attachment)>, Error> {
+    let deleted = || Loss::SnapshotDeleted { name: config.name.clone() };
+    let mut warned_of = None;
+    while !is_stopped() {
+        match (try_to_find(managers, &config.name), config.succeeds) {
+            (Err(reason @ (CallError::TooEarly(_) | CallError::Unreachable(_))), _) => {
+                if warned_of.replace(discriminant(&reason)) != warned_of {
+                    warn!("the attachment waits: {reason}");
+                }
+            }
+            // Its clients must not go on with a later snapshot of the same name.
+            (Ok((snapshot, attachment)), Some(last)) if id_of(snapshot.as_ref(), &attachment) != last => {
+                return Err(deleted().into());
+            }
+            (Err(CallError::NotFound(_)), Some(_)) => return Err(deleted().into()),
+            (found, _) => return Ok(Some(found?)),
+        }
+    }
+    Ok(None)
+}
+
+pub(crate) fn id_of(snapshot: Option<&SnapshotView>, attachment: &Attachment) -> AttachmentId {
+    let (cluster, volume) = (attachment.layout.cluster, attachment.layout.volume);
+    AttachmentId { cluster, volume, epoch: Default::default(), snapshot: snapshot.map(|it| it.id) }
+}
+
+/// How the managers list it.
+pub(crate) fn name(config: &Config, snapshot: Option<&SnapshotView>) -> String {
+    snapshot.map_or_else(|| config.owner.clone(), |it| format!("{} (@{})", config.owner, it.name))
+}
+
+fn try_to_find(managers: &Managers, name: &str) -> Result<(Option<SnapshotView>, Attachment), CallError> {
+    let snapshot =
+        split_snapshot_name(name).map(|(volume, name)| managers.snapshot(volume, name)).transpose()?;
+    let volume = match &snapshot {
+        Some(snapshot) if snapshot.state != SnapshotState::Ready => {
+            return Err(CallError::Rejected(Rejection::SnapshotUnderWay(name.into()).to_string()));
+        }
+        Some(snapshot) => snapshot.volume_id,
+        None => managers.volume(name)?.summary.id,
+    };
+    let grant = managers.read_grant(volume)?;
+    let edition = managers.layout(volume, WatchCursor::default())?;
+    let (_, attachment) = edition.ok_or_else(|| CallError::TooEarly("the manager sent no layout".into()))?;
+    Ok((snapshot, Attachment { grant, ..attachment }))
+}

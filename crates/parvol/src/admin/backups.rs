@@ -1,0 +1,201 @@
+//! `parvol backup`. Only `create` and `restore` need a cluster.
+
+use anyhow::{Result, anyhow, ensure};
+use clap::{Args, Subcommand};
+use parvol_backup::{Bucket, Name, Repository, S3Settings, Source, Summary};
+use parvol_copy::Origin;
+use serde_json::json;
+use tracing::warn;
+
+use super::Admin;
+use super::copies::with_bar;
+use crate::cli::Global;
+use crate::output::{confirm, date_of, list, report, table, word};
+use crate::size::Size;
+
+#[derive(Debug, Subcommand)]
+pub enum BackupCommand {
+    /// Back a snapshot up; repeat the command to resume
+    ///
+    /// It uploads only what has changed since the latest earlier snapshot that still exists and has a backup there.
+    Create {
+        /// The snapshot, which is also the backup's name
+        #[arg(value_name = "VOLUME@SNAPSHOT")]
+        name: Name,
+        /// Where to: file:///PATH or s3://BUCKET/PREFIX
+        #[arg(long, value_name = "URL")]
+        to: String,
+        /// Upload everything, and share nothing with earlier backups
+        #[arg(long)]
+        full: bool,
+        /// The most bytes to read in a second, from 64K up [default: no limit]
+        #[arg(long, value_name = "SIZE")]
+        bandwidth: Option<Size>,
+        #[command(flatten)]
+        access: Access,
+    },
+    /// Make a new volume from a backup, in any cluster; repeat the command to resume
+    Restore {
+        /// The backup
+        #[arg(value_name = "VOLUME@SNAPSHOT")]
+        name: Name,
+        /// The name of the new volume
+        new: String,
+        #[command(flatten)]
+        from: Location,
+    },
+    /// List the backups under a URL
+    List {
+        #[command(flatten)]
+        from: Location,
+    },
+    /// Read all of a backup, and fail if any of it is damaged or missing
+    Verify {
+        /// The backup
+        #[arg(value_name = "VOLUME@SNAPSHOT")]
+        name: Name,
+        #[command(flatten)]
+        from: Location,
+    },
+    /// Delete a backup, and whatever no other one needs
+    Delete {
+        /// The backup
+        #[arg(value_name = "VOLUME@SNAPSHOT")]
+        name: Name,
+        #[command(flatten)]
+        from: Location,
+        /// Do not ask first; without a terminal, nothing is deleted unless this is given
+        #[arg(long, short)]
+        yes: bool,
+    },
+}
+
+#[derive(Debug, Args)]
+pub struct Location {
+    /// Where the backups are: file:///PATH or s3://BUCKET/PREFIX
+    #[arg(long = "from", value_name = "URL")]
+    url: String,
+    #[command(flatten)]
+    access: Access,
+}
+
+#[derive(Debug, Args)]
+pub struct Access {
+    /// Without AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, ask this machine's metadata service for keys to S3
+    #[arg(long)]
+    instance_credentials: bool,
+}
+
+impl Access {
+    fn open(&self, url: &str, may_create: bool) -> Result<Bucket> {
+        let text = |(name, value): (std::ffi::OsString, std::ffi::OsString)| {
+            Some((name.into_string().ok()?, value.into_string().ok()?))
+        };
+        let variables = std::env::vars_os().filter_map(text).collect();
+        let settings = S3Settings { variables, may_use_instance_credentials: self.instance_credentials };
+        Ok(Bucket::open(url, &settings, may_create)?)
+    }
+}
+
+impl Location {
+    fn open(&self) -> Result<Bucket> {
+        self.access.open(&self.url, false)
+    }
+}
+
+pub fn run(global: &Global, command: &BackupCommand) -> Result<()> {
+    match command {
+        BackupCommand::Create { name, to, full, bandwidth, access } => {
+            Admin::connect(global)?.back_up(name, || access.open(to, true), *full, *bandwidth)
+        }
+        BackupCommand::Restore { name, new, from } => {
+            Admin::connect(global)?.restore(name, new, &from.open()?)
+        }
+        BackupCommand::List { from } => {
+            report(global.json, &Repository::new(&from.open()?).list()?, |it| listing(it))
+        }
+        BackupCommand::Verify { name, from } => verify(global.json, name, &from.open()?),
+        BackupCommand::Delete { name, from, yes } => delete(global.json, name, &from.open()?, *yes),
+    }
+}
+
+impl Admin {
+    fn back_up(
+        &self,
+        name: &Name,
+        open: impl Fn() -> Result<Bucket>,
+        is_full: bool,
+        bandwidth: Option<Size>,
+    ) -> Result<()> {
+        let (snapshot, bucket) = (self.open_snapshot(name, "backup", bandwidth)?, open()?);
+        let create = |progress: &_| Repository::new(&bucket).create(name, &snapshot, is_full, progress);
+        let (created, read_bytes) = with_bar(snapshot.size_bytes(), create)?;
+        if let Err(error) = self.managers.note_backup(snapshot.view()) {
+            warn!("the backup is complete, but the cluster will not show it: {error}");
+        }
+        let value = json!({
+            "name": name, "base": created.base, "data_bytes": created.data_bytes,
+            "stored_bytes": created.stored_bytes, "read_bytes": read_bytes,
+        });
+        let [data, stored] = [created.data_bytes, created.stored_bytes].map(|bytes| Size(bytes).roughly());
+        report(self.json, &value, |_| match &created.base {
+            _ if created.existed => format!("{name} is backed up there already."),
+            Some(base) => format!("Backed up {name}: {data} of data, which added {stored} to {base}."),
+            None => format!("Backed up {name} in full: {data} of data, stored as {stored}."),
+        })
+    }
+
+    fn restore(&self, name: &Name, new: &str, bucket: &Bucket) -> Result<()> {
+        let backup = Repository::new(bucket).open(name)?;
+        let target = self.new_volume(new, &Origin::of(format!("backup {name}"), backup.snapshot()))?;
+        let restored = with_bar(backup.snapshot().size_bytes, |progress| backup.restore(&target, progress));
+        let ((), written) = restored.map_err(|error| {
+            anyhow!(
+                "{error}; {new} stays unusable until the command is repeated and succeeds, or it is deleted"
+            )
+        })?;
+        self.report_copy("Restored", name, new, written)
+    }
+}
+
+fn verify(json: bool, name: &Name, bucket: &Bucket) -> Result<()> {
+    let backup = Repository::new(bucket).open(name)?;
+    let (verdict, read) = with_bar(backup.snapshot().size_bytes, |progress| backup.verify(progress))?;
+    let (findings, lost) =
+        (Vec::from_iter(verdict.losses.iter().map(ToString::to_string)), verdict.lost_objects);
+    let value = json!({
+        "name": name, "ok": lost == 0, "sound_objects": verdict.sound_objects, "lost_objects": lost, "findings": findings,
+    });
+    report(json, &value, |_| match lost {
+        0 => format!(
+            "{name} is sound: {} objects, with {} of data.",
+            verdict.sound_objects,
+            Size(read).roughly()
+        ),
+        _ => findings.join("\n"),
+    })?;
+    let advice = "others may share them, so verify those too, and make a new backup with --full";
+    ensure!(lost == 0, "{lost} of the objects of {name} are damaged or missing; {advice}");
+    Ok(())
+}
+
+fn delete(json: bool, name: &Name, bucket: &Bucket, yes: bool) -> Result<()> {
+    if !yes {
+        confirm("nothing was deleted", &format!("delete the backup {name}"))?;
+    }
+    let freed = Repository::new(bucket).delete(name)?.freed_bytes;
+    let freed =
+        freed.map_err(|error| anyhow!("{name} is deleted, but its space is not yet free: {error}"))?;
+    let value = json!({ "name": name, "deleted": true, "freed_bytes": freed });
+    report(json, &value, |_| format!("Deleted the backup {name}, which freed {}.", Size(freed).roughly()))
+}
+
+fn listing(backups: &[Summary]) -> String {
+    let rows = backups.iter().map(|it| {
+        let taken = it.taken_at.map(date_of);
+        let [data, stored] =
+            [it.data_bytes, it.stored_bytes].map(|bytes| list(bytes.map(|it| Size(it).roughly())));
+        [it.name.to_string(), list(taken), list(it.size.map(Size)), data, stored, word(it.state)]
+    });
+    table(["NAME", "TAKEN", "SIZE", "DATA", "ADDED", "STATE"], rows)
+}

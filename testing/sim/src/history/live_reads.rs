@@ -1,0 +1,83 @@
+//! Judges what a reader beside the owner is told (C22).
+//!
+//! Its reads have no turn. Each sector must show the last change that was known to be in when the read began, or a
+//! later one that was not known to be out, and no write may be shown in part. What it sees settles nothing.
+
+use parvol_client::Reply;
+use parvol_types::Range;
+use parvol_types::limits::SECTOR_BYTES;
+
+use super::{History, Turn, offsets, places};
+use crate::Violation;
+use crate::sectors::{self, Content};
+
+/// A read, and what was known when it began.
+pub(crate) struct LiveRead {
+    range: Range,
+    /// The changes to its range whose outcome was known, in order, and whether each was in.
+    known: Vec<(Turn, Range, bool)>,
+}
+
+impl History {
+    pub(crate) fn begin_live_read(&self, range: Range) -> LiveRead {
+        let touching = self.changes.iter().filter(|change| change.range.overlaps(range));
+        LiveRead {
+            range,
+            known: touching.filter_map(|it| Some((it.turn, it.range, it.outcome?.is_in()))).collect(),
+        }
+    }
+
+    pub(crate) fn end_live_read(&self, read: LiveRead, reply: &Reply) -> Result<(), Violation> {
+        let (span, shown) = self.shown_by(read.range, reply);
+        let wrong = |place: usize, why: String| Violation::Reader {
+            offset: span.offset + place as u64 * SECTOR_BYTES,
+            why,
+        };
+        let mut is_explained: Vec<bool> = shown.iter().map(Option::is_none).collect();
+        for change in self.changes.iter().rev().filter(|change| change.range.overlaps(span)) {
+            let known = read.known.binary_search_by_key(&(change.turn, change.range), |it| (it.0, it.1));
+            let was_in = known.ok().map(|at| read.known[at].2);
+            if was_in == Some(false) {
+                continue;
+            }
+            let is_write = change.content != Content::Zeroes;
+            let is_shown = is_write && shown[places(span, change.range)].contains(&Some(change.content));
+            for place in places(span, change.range) {
+                is_explained[place] |= shown[place] == Some(change.content);
+                if !is_explained[place] && (is_shown || was_in == Some(true)) {
+                    let how = if is_shown { "is shown elsewhere" } else { "was known to be in" };
+                    return Err(wrong(place, format!("{:?}, though {} {how}", shown[place], change.turn)));
+                }
+            }
+        }
+        let unexplained =
+            (0..shown.len()).find(|&place| !is_explained[place] && shown[place] != Some(Content::Zeroes));
+        unexplained
+            .map_or(Ok(()), |place| Err(wrong(place, format!("{:?}, which cannot be there", shown[place]))))
+    }
+
+    /// `None` for a sector that is only said to be written.
+    fn shown_by(&self, range: Range, reply: &Reply) -> (Range, Vec<Option<Content>>) {
+        match reply {
+            Reply::Data(data) => {
+                assert_eq!(data.len() as u64, range.len, "a reader's answer has another length");
+                let sectors = offsets(range).zip(data.chunks(SECTOR_BYTES as usize));
+                (
+                    range,
+                    sectors
+                        .map(|(offset, bytes)| Some(sectors::identify(self.volume, offset, bytes)))
+                        .collect(),
+                )
+            }
+            Reply::Extents { written, through } => {
+                // All that lies further from the start than any arena reaches is left out, to save time.
+                let described = Range::new(range.offset, (through - range.offset).min(64 << 20));
+                let mut shown = vec![Some(Content::Zeroes); offsets(described).count()];
+                let within = written.iter().filter(|part| part.overlaps(described));
+                within.for_each(|&part| shown[places(described, part)].fill(None));
+                (described, shown)
+            }
+            Reply::Done => unreachable!("a reader changes nothing"),
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! A read-only attachment beside a volume's owners (C22). It lasts through all their takeovers.
+
+use std::collections::BTreeMap;
+
+use parvol_client::{Options, Reply, Request, RequestId, Volume};
+use parvol_io::virt::{Host, VirtNet};
+use parvol_types::control::Layout;
+use parvol_types::{Time, VolumeId};
+use rand::SeedableRng;
+
+use crate::history::LiveRead;
+use crate::process::Process;
+use crate::recorder::{act_as, count};
+use crate::workload::cost;
+use crate::{History, Plan, Rng, Simulation, Violation, Workload, WriteId};
+
+pub(crate) struct Reader {
+    pub id: VolumeId,
+    /// How much more it wants to read, in units of [`cost`].
+    pub appetite: u64,
+    volume: Volume,
+    net: VirtNet,
+    process: Process,
+    rng: Rng,
+    workload: Workload,
+    in_flight: BTreeMap<RequestId, LiveRead>,
+}
+
+impl Reader {
+    fn open(layout: Layout, host: &Host, plan: &Plan, rng: &mut Rng) -> Self {
+        let id = layout.volume;
+        #[allow(unused_mut, reason = "only a planted fault changes it")]
+        let mut volume = Volume::open_read_only(layout, Options::default()).expect("the layout is sound");
+        #[cfg(feature = "planted-faults")]
+        plan.owner_mistake.into_iter().for_each(|fault| volume.plant(fault));
+        let workload = Workload { kinds: [0, 10, 0, 1], crossing: 0.3, depth: 8, ..plan.workload };
+        let (process, rng) = (Process::start(plan, rng), Rng::from_rng(rng));
+        Self {
+            id,
+            appetite: 0,
+            volume,
+            net: host.start(),
+            process,
+            rng,
+            workload,
+            in_flight: BTreeMap::new(),
+        }
+    }
+
+    pub fn follow(&mut self, layout: Layout) {
+        if layout != *self.volume.layout() {
+            self.volume.set_layout(layout).expect("a volume only grows");
+            self.process.wake();
+        }
+    }
+
+    pub fn next_step(&mut self) -> Option<Time> {
+        self.process.next_step(self.net.has_news() || self.may_submit())
+    }
+
+    fn may_submit(&self) -> bool {
+        self.appetite > 0 && self.in_flight.len() < self.workload.depth
+    }
+
+    pub fn step(&mut self, now: Time, history: &mut History) -> Result<(), Violation> {
+        act_as("reader", 0);
+        let clock = self.process.clock(now);
+        while self.may_submit() {
+            let request =
+                self.workload.request(&mut self.rng, self.id, self.volume.layout().size_bytes, WriteId(0));
+            self.appetite = self.appetite.saturating_sub(cost(&request));
+            let (range, chunk_bytes) = (request.range(), self.workload.chunk_bytes);
+            let crosses = matches!(request, Request::Read(_))
+                && range.offset / chunk_bytes < (range.end() - 1) / chunk_bytes;
+            count("reads across a border by readers", crosses.into());
+            let id = self.volume.submit(clock, request).expect("the request is valid");
+            self.in_flight.insert(id, history.begin_live_read(range));
+        }
+        self.volume.step(clock, &mut self.net);
+        while let Some(completion) = self.volume.poll() {
+            let read = self.in_flight.remove(&completion.id).expect("a request ends once");
+            let reply: Reply = completion.result.expect("a reader's request only waits");
+            history.end_live_read(read, &reply)?;
+            count("answers to readers", 1);
+        }
+        self.process.stepped(now, self.volume.deadline());
+        if self.process.is_spinning() { Err(Violation::Spinning("a reader".into())) } else { Ok(()) }
+    }
+}
+
+impl Simulation {
+    /// Attaches a volume read-only, unless the manager is down. [`burst`](Self::burst) gives it work too.
+    pub fn attach_reader(&mut self, volume: VolumeId) -> Option<()> {
+        let layout = self.control.attachment(self.now(), volume)?.layout;
+        let host = self.new_host();
+        self.readers.push(Reader::open(layout, &host, &self.plan, &mut self.rng));
+        Some(())
+    }
+
+    /// Gives only the readers about this many small requests' worth of work.
+    pub fn burst_readers(&mut self, requests: u64) {
+        self.readers.iter_mut().for_each(|reader| reader.appetite = reader.appetite.max(requests));
+    }
+
+    /// Every reader must get all its answers.
+    pub fn demand_answers_to_readers(&mut self) -> Result<(), Violation> {
+        let is_idle = |reader: &Reader| reader.appetite == 0 && reader.in_flight.is_empty();
+        self.demand("the answers to readers", |simulation| simulation.readers.iter().all(is_idle))
+    }
+}
