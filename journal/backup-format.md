@@ -43,6 +43,19 @@ The manifest is the only conditional write. Two processes may finish one backup 
 The tests pause each command before each of its calls, and within each listing, while others run. They found two faults in the first draft, both in how a backup starts:
 one that was overtaken by its twin left an unfinished record behind, and one that was deleted at once reported a missing object.
 
+## Speed
+
+The goals are 1 GB/s with a directory on tmpfs, and at most twice the log's p99 beside a backup at 100 MB/s. **Neither is shown.** The only runs were of the `dev` profile, on a machine that others kept busy:
+three nodes on tmpfs, and 1 and 3 GiB of random data in a 2 TiB volume. In the same runs fio wrote the data at 0.2 to 1.7 GB/s, so they mostly measure the machine.
+
+| Three runs | GB/s at 3 GiB | Peak MiB at 1 GiB | At 3 GiB |
+|---|---|---|---|
+| `backup create` | 0.55 to 1.35 | 229 to 230 | 225 to 242 |
+| `backup restore` | 0.25 to 1.21 | 181 to 207 | 248 to 306 |
+| `volume clone` | 0.42 to 0.78 | 104 to 152 | 88 to 152 |
+
+The log's p99 beside a backup was 0.6 times that without one in one run, and 3 times in another. A restore's memory is bounded by its 16 workers, but these sizes are too small to show where it levels off.
+
 ## Libraries
 
 `object_store` brings `reqwest`, and uses the `rustls` and `aws-lc-rs` that were already here. `Cargo.lock` holds `idna_adapter` at 1.0.0, which leaves out ICU; a bucket's host name is ASCII.
