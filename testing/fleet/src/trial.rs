@@ -1,6 +1,7 @@
 //! One run. It fails if the cluster does not come right, or the manager calls it ok too soon. No figure fails it.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{env, thread};
@@ -20,8 +21,8 @@ use crate::world::World;
 use crate::{Options, spawn};
 
 const REPLICAS_PER_DISK: u32 = 500;
-/// How many volumes are made at a time, while the cluster is filled.
-const CREATORS: u32 = 4;
+/// How many servers are started at a time, and how many volumes are made.
+const AT_ONCE: u32 = 4;
 /// Of this many tries of a command, the slowest is printed.
 const TRIES: u32 = 3;
 
@@ -49,7 +50,9 @@ pub fn run(options: &Options) -> Result<()> {
     println!("| | Seconds | Heartbeats | Failed | Longest, ms | Manager, % of a core | MiB |");
     println!("|---|---:|---:|---:|---:|---:|---:|");
     trial.step("Enrol every disk", |it| {
-        timed(|| (0..options.servers).try_for_each(|server| it.servers.start(&it.control, options, server)))
+        timed(|| {
+            share_out(0..options.servers, |server| it.servers.start(&it.control, options, server)).map(drop)
+        })
     })?;
     trial.step("Create and attach every volume", |it| timed(|| it.add_volumes(volumes)))?;
     trial.servers.takes_orders.set(()).ok();
@@ -105,17 +108,11 @@ impl Trial<'_> {
     fn add_volumes(&mut self, count: u32) -> Result<()> {
         let (numbers, cluster) = (self.volumes..self.volumes + count, self.admin.cluster()?);
         let create = |number| {
-            pass(Duration::ZERO)?;
             Gateway::create_and_attach(&self.control, &self.admin, cluster, number, self.options.chunks)
         };
-        let made: Vec<Result<Vec<_>>> = thread::scope(|scope| {
-            let share = |first| numbers.clone().skip(first as usize).step_by(CREATORS as usize);
-            let creators =
-                Vec::from_iter((0..CREATORS).map(share).map(|it| scope.spawn(|| it.map(create).collect())));
-            creators.into_iter().map(|creator| creator.join().expect("no thread panics")).collect()
-        });
+        let gateways = share_out(numbers, create)?;
         self.volumes += count;
-        made.into_iter().try_for_each(|gateways| Gateway::start_all(gateways?))
+        Gateway::start_all(gateways)
     }
 
     fn chunks(&self) -> usize {
@@ -184,6 +181,18 @@ fn print_risks(options: &Options, placement: &[[NodeId; REPLICAS]]) {
     print("disks", options.servers * options.disks, &|disk| disk.0);
     print("servers", options.servers, &|disk| options.server_of(disk));
     print("racks", options.racks.min(options.servers), &|disk| options.rack_of(options.server_of(disk)));
+}
+
+/// Does `work` for each number on a few threads, unless the run is interrupted.
+fn share_out<T: Send>(numbers: Range<u32>, work: impl Fn(u32) -> Result<T> + Sync) -> Result<Vec<T>> {
+    let share = |first: u32| {
+        let own = numbers.clone().skip(first as usize).step_by(AT_ONCE as usize);
+        Vec::from_iter(own.map(|number| pass(Duration::ZERO).and_then(|()| work(number))))
+    };
+    thread::scope(|scope| {
+        let workers = Vec::from_iter((0..AT_ONCE).map(|first| scope.spawn(move || share(first))));
+        workers.into_iter().flat_map(|worker| worker.join().expect("no thread panics")).collect()
+    })
 }
 
 fn timed(work: impl FnOnce() -> Result<()>) -> Result<Duration> {
