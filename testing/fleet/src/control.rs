@@ -21,7 +21,7 @@ pub struct Control {
     addresses: Vec<String>,
     admin: Credential,
     authority: Authority,
-    _etcd: Etcd,
+    pub etcd: Etcd,
     dir: TempDir,
 }
 
@@ -48,7 +48,7 @@ impl Control {
         }
         let addresses = running.iter().map(|(address, _)| address.clone()).collect();
         let admin = Credential::load(&issue(&authority, Role::Admin, dir.path(), "admin")?)?;
-        let mut control = Self { running, addresses, admin, authority, _etcd: etcd, dir };
+        let mut control = Self { running, addresses, admin, authority, etcd, dir };
         control.active()?;
         Ok(control)
     }

@@ -6,10 +6,11 @@
 //! | `world` | what the disks hold, and what their groups do with their orders |
 //! | `servers`, `gateways` | call the managers as real ones do, through the client that ships |
 //! | `trial` | fills the cluster, breaks it, and prints how long things took |
-//! | `risk` | how likely simultaneous failures are to stall or lose a chunk |
+//! | `placement`, `risk` | place the chunks without processes, and count how likely simultaneous failures are to stall or lose a chunk |
 
 mod control;
 mod gateways;
+mod placement;
 mod risk;
 mod servers;
 mod trial;
@@ -22,6 +23,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::{Parser, value_parser};
+use parvol_types::NodeId;
+use parvol_types::limits::REPLICAS;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// Measures real managers on a real etcd, under simulated nodes and gateways. The defaults are the target.
@@ -51,13 +54,40 @@ struct Options {
     /// How long any one step may take before the run fails
     #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
     patience: Duration,
+    /// Only place the chunks, and print what simultaneous failures would do
+    #[arg(long)]
+    placement: bool,
     /// The program under test [default: the one beside this]
     #[arg(long)]
     parvol: Option<PathBuf>,
 }
 
+const REPLICAS_PER_DISK: u32 = 500;
+
+impl Options {
+    fn volumes(&self) -> u32 {
+        let replicas = self.servers * self.disks * REPLICAS_PER_DISK;
+        self.volumes.unwrap_or(replicas / (REPLICAS as u32 * self.chunks))
+    }
+
+    fn disks_of(&self, server: u32) -> impl Iterator<Item = NodeId> + use<> {
+        (server * self.disks + 1..=(server + 1) * self.disks).map(NodeId)
+    }
+
+    fn server_of(&self, disk: NodeId) -> u32 {
+        (disk.0 - 1) / self.disks
+    }
+
+    fn rack_of(&self, server: u32) -> u32 {
+        server % self.racks
+    }
+}
+
 fn main() -> Result<()> {
     let options = Options::parse();
+    if options.placement {
+        return placement::run(&options);
+    }
     parvol_testbed::catch_signals()?;
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;

@@ -45,18 +45,43 @@ pub struct Heartbeats {
     pub longest: Duration,
 }
 
-impl Options {
-    pub fn disks_of(&self, server: u32) -> impl Iterator<Item = NodeId> + use<> {
-        (server * self.disks + 1..=(server + 1) * self.disks).map(NodeId)
-    }
-
-    pub fn server_of(&self, disk: NodeId) -> u32 {
-        (disk.0 - 1) / self.disks
-    }
-
-    pub fn rack_of(&self, server: u32) -> u32 {
-        server % self.racks
-    }
+/// What a disk says before it has had any orders.
+pub fn first_heartbeat(options: &Options, id: NodeId) -> Heartbeat {
+    let server = options.server_of(id);
+    // Nothing connects to a node's data port here.
+    let port = 7200 + ((id.0 - 1) % options.disks) as u16;
+    let location = Location {
+        address: SocketAddr::from(([127, 1, (server >> 8) as u8, server as u8], port)),
+        host: format!("host-{server}"),
+        rack: Some(format!("rack-{}", options.rack_of(server))),
+    };
+    // Real ids are random, and take as much room in the metadata as this.
+    let unique = u64::MAX - u64::from(id.0);
+    let report = NodeReport {
+        node: id,
+        server: Some(ServerId(server.into())),
+        cluster: None,
+        disk: DiskId(unique),
+        trust: TrustId(unique),
+        version: Default::default(),
+        is_saving_node_spec: false,
+        is_volatile: false,
+        capacity_bytes: CAPACITY_BYTES,
+        used_bytes: 0,
+        room_bytes: CAPACITY_BYTES - RESERVE_BYTES,
+        reserve_bytes: RESERVE_BYTES,
+        full: false,
+        replicas: Vec::new(),
+        reachable_peers: Vec::new(),
+        running_owners: Vec::new(),
+        is_isolated: false,
+        newness: Default::default(),
+        testimonies: Vec::new(),
+        counters: Default::default(),
+        meters: Default::default(),
+    };
+    let incarnation = Incarnation(unique);
+    Heartbeat { location, incarnation, version: 0, since: None, gone: Vec::new(), is_last: false, report }
 }
 
 impl Servers {
@@ -71,25 +96,10 @@ impl Servers {
         let credential = control.credential(role, &format!("server-{server}"))?;
         let mut reporters = Vec::new();
         for id in options.disks_of(server) {
-            // Nothing connects to a node's data port here.
-            let address = SocketAddr::from(([127, 1, (server >> 8) as u8, server as u8], 7200));
-            let location = Location {
-                address: SocketAddr::new(address.ip(), address.port() + reporters.len() as u16),
-                host: format!("host-{server}"),
-                rack: Some(format!("rack-{}", options.rack_of(server))),
-            };
-            let (managers, now) = (control.client(&credential), Instant::now());
-            let server = ServerId(server.into());
-            let mut reporter = Reporter {
-                id,
-                server,
-                location,
-                managers,
-                version: 0,
-                began: now,
-                pause_ends: now,
-                due: now,
-            };
+            let (first, managers, now) =
+                (first_heartbeat(options, id), control.client(&credential), Instant::now());
+            let mut reporter =
+                Reporter { id, first, managers, version: 0, began: now, pause_ends: now, due: now };
             wait_until("a manager enrols the disk", || Ok(reporter.send(self)))?;
             let (servers, managers) = (self.clone(), reporter.managers.clone());
             spawn(move || servers.follow(id, &managers))?;
@@ -145,8 +155,7 @@ impl Servers {
 /// One disk's heartbeats. It lists what the world has marked as changed, where a real node compares whole reports.
 struct Reporter {
     id: NodeId,
-    server: ServerId,
-    location: Location,
+    first: Heartbeat,
     managers: Managers,
     version: u64,
     began: Instant,
@@ -193,30 +202,15 @@ impl Reporter {
         let since = (!is_complete).then_some(self.version);
         self.version += u64::from(!listed.is_empty() || !gone.is_empty());
         let mut report = NodeReport {
-            node: self.id,
-            server: Some(self.server),
             cluster,
-            disk: DiskId(self.id.0.into()),
-            trust: TrustId(self.id.0.into()),
             version,
-            is_saving_node_spec: false,
-            is_volatile: false,
-            capacity_bytes: CAPACITY_BYTES,
             used_bytes,
-            room_bytes: (CAPACITY_BYTES - RESERVE_BYTES).saturating_sub(used_bytes),
-            reserve_bytes: RESERVE_BYTES,
-            full: false,
+            room_bytes: self.first.report.room_bytes.saturating_sub(used_bytes),
             replicas: listed.into_iter().map(|(chunk, replica)| world.describe(chunk, replica)).collect(),
             reachable_peers: peers,
-            running_owners: Vec::new(),
-            is_isolated: false,
-            newness: Default::default(),
-            testimonies: Vec::new(),
-            counters: Default::default(),
-            meters: Default::default(),
+            ..self.first.report.clone()
         };
         report.meters.uptime = self.began.elapsed();
-        let (location, incarnation) = (self.location.clone(), Incarnation(self.id.0.into()));
-        Heartbeat { location, incarnation, version: self.version, since, gone, is_last: false, report }
+        Heartbeat { version: self.version, since, gone, report, ..self.first.clone() }
     }
 }

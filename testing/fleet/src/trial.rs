@@ -11,16 +11,13 @@ use parvol_api::remote::Managers;
 use parvol_api::{AdminState, Health, NodeState};
 use parvol_testbed::{pass, usage, wait_within};
 use parvol_types::NodeId;
-use parvol_types::limits::REPLICAS;
 
 use crate::control::Control;
 use crate::gateways::Gateway;
-use crate::risk::Risk;
 use crate::servers::Servers;
 use crate::world::World;
-use crate::{Options, spawn};
+use crate::{Options, placement, spawn};
 
-const REPLICAS_PER_DISK: u32 = 500;
 /// How many servers are started at a time, and how many volumes are made.
 const AT_ONCE: u32 = 4;
 /// Of this many tries of a command, the slowest is printed.
@@ -43,12 +40,12 @@ pub fn run(options: &Options) -> Result<()> {
     let servers = Arc::new(Servers::new(World::new(disks, copies)));
     let (shared, takes) = (servers.clone(), options.copy);
     spawn(move || shared.world.finish_copies(begun, takes))?;
-    let volumes = options.volumes.unwrap_or(disks * REPLICAS_PER_DISK / (REPLICAS as u32 * options.chunks));
+    let volumes = options.volumes();
     let mut trial = Trial { options, control, admin, servers, volumes: 0, lost: BTreeSet::new() };
 
     println!("{disks} disks, {volumes} volumes, {} chunks", u64::from(volumes) * u64::from(options.chunks));
-    println!("| | Seconds | Heartbeats | Failed | Longest, ms | Manager, % of a core | MiB |");
-    println!("|---|---:|---:|---:|---:|---:|---:|");
+    println!("| | Seconds | Heartbeats | Failed | Longest, ms | Manager, % of a core | MiB | etcd, MiB |");
+    println!("|---|---:|---:|---:|---:|---:|---:|---:|");
     trial.step("Enrol every disk", |it| {
         timed(|| {
             share_out(0..options.servers, |server| it.servers.start(&it.control, options, server)).map(drop)
@@ -57,7 +54,7 @@ pub fn run(options: &Options) -> Result<()> {
     trial.step("Create and attach every volume", |it| timed(|| it.add_volumes(volumes)))?;
     trial.servers.takes_orders.set(()).ok();
     trial.step("Make every replica", |it| timed(|| it.await_health()))?;
-    let placement = trial.checked_placement()?;
+    placement::check(options, &trial.servers.world.placement())?;
     trial.step("Idle", |_| timed(|| pass(options.idle)))?;
     trial.command("`status`", |admin| Ok(admin.status().map(drop)?))?;
     trial.command("`volume list`", |admin| Ok(admin.volumes().map(drop)?))?;
@@ -72,12 +69,11 @@ pub fn run(options: &Options) -> Result<()> {
     trial.step("Repair a server", |it| it.lose(options.disks_of(1).collect()))?;
     let rack = (0..options.servers).filter(|&server| options.rack_of(server) == 2);
     trial.step("Repair a rack", |it| it.lose(rack.flat_map(|server| options.disks_of(server)).collect()))?;
-    trial.checked_placement()?;
+    placement::check(options, &trial.servers.world.placement())?;
     trial.step("A standby knows the health", |it| {
         it.control.kill_active()?;
         timed(|| it.await_health())
     })?;
-    print_risks(options, &placement);
     Ok(())
 }
 
@@ -90,13 +86,14 @@ impl Trial<'_> {
         let (heartbeats, last) = (self.servers.take_heartbeats(), self.control.active()?.pid());
         let used = usage::cpu_time(last)? - if last == pid { used } else { Duration::ZERO };
         println!(
-            "| {name} | {:.3} | {} | {} | {} | {:.0} | {} |",
+            "| {name} | {:.3} | {} | {} | {} | {:.0} | {} | {:.1} |",
             took.as_secs_f64(),
             heartbeats.sent,
             heartbeats.failed,
             heartbeats.longest.as_millis(),
             100.0 * used.div_duration_f64(start.elapsed()),
-            usage::resident_kib(last)? >> 10
+            usage::resident_kib(last)? >> 10,
+            self.control.etcd.database_bytes() as f64 / f64::from(1 << 20)
         );
         Ok(())
     }
@@ -157,30 +154,6 @@ impl Trial<'_> {
             self.await_health()
         })
     }
-
-    /// Fails unless each chunk is in three racks, and so on three servers.
-    fn checked_placement(&self) -> Result<Vec<[NodeId; REPLICAS]>> {
-        let placement = self.servers.world.placement();
-        for disks in &placement {
-            let racks = BTreeSet::from(disks.map(|disk| self.options.rack_of(self.options.server_of(disk))));
-            ensure!(racks.len() == REPLICAS, "a chunk is on nodes {disks:?}, in {} racks", racks.len());
-        }
-        Ok(placement)
-    }
-}
-
-fn print_risks(options: &Options, placement: &[[NodeId; REPLICAS]]) {
-    println!("\n| Failures at once, of | Two stall a chunk | Three stall one | Three lose one | Peers |");
-    println!("|---|---:|---:|---:|---:|");
-    let print = |name: &str, parts: u32, part_of: &dyn Fn(NodeId) -> u32| {
-        let risk = Risk::of(placement.iter().map(|disks| disks.map(part_of)), parts);
-        let [two, three, lose] = [risk.two_stall, risk.three_stall, risk.three_lose].map(|it| 100.0 * it);
-        let (least, most) = risk.peers;
-        println!("| {parts} {name} | {two:.2}% | {three:.2}% | {lose:.4}% | {least} to {most} |");
-    };
-    print("disks", options.servers * options.disks, &|disk| disk.0);
-    print("servers", options.servers, &|disk| options.server_of(disk));
-    print("racks", options.racks.min(options.servers), &|disk| options.rack_of(options.server_of(disk)));
 }
 
 /// Does `work` for each number on a few threads, unless the run is interrupted.

@@ -96,6 +96,11 @@ impl Etcd {
         self.config.client_urls().join(",")
     }
 
+    /// The size of the first member's database, which is what etcd holds against its quota.
+    pub fn database_bytes(&self) -> u64 {
+        self.dir.path().join("etcd-0/member/snap/db").metadata().map_or(0, |file| file.len())
+    }
+
     /// Its data stays.
     pub fn kill(&mut self, member: usize) {
         self.members[member] = None;
