@@ -784,3 +784,13 @@ An independent review read the first three changes, and found them as strict. It
 | `read_from_a_deposed_leader`, in the simulator | The takeover now outlasts the 2 s after which a paused leader notices, so its planted fault escaped. The leader's clock now stands still, and the old owner sleeps too. | As strict, since its planted fault must still be caught. |
 | `known_issue_an_owner_that_is_restored_with_the_leader_...` | It expected a stale read. It is now in `shared_machines.rs`, where the gateway names its machine. It must fail its read or write and stop, and its successor must read the forgotten write from equal replicas. | None yet. |
 | `is_read_without_a`, in `restored_owners.rs` | Its write now waited for the cut-off voter, so pings passed, and the cases without one were no longer played. That voter now misses only the entry, and is cut off just afterwards. All six planted faults must still be caught. | None yet. |
+
+## Forks
+
+| Test | The change | Verdict of an independent review |
+|---|---|---|
+| Those that plant `WriteUnconfirmed`, `JoinDespiteDivergence` or `TrustInSamePeriod` | Each fault now also switches off the repair of forks, which would hide its harm. | Sound but weaker: they show that the rule *or* the repair is needed, so the loss of the rule alone may pass. The model still tests the first two rules alone, since it compares no logs there. |
+| Those that plant `CountAcksBySlot` or `AppendPastForgottenFence` | Each fault also switches off the hash chain, as do the three above and `IgnoreForks`. | None yet. |
+| The golden bytes of a replica's state, in version 4 | They now end with `unforked_through`. No release has written that version. | None yet. |
+| The model's resync, once replicas compare their logs | It begins where the follower says, as a node's does, and not where the leader thinks. | None yet. |
+| The simulator's excuse for bug 270 | It follows the rule for `Supersede`, so it also covers branches whose fingerprints differ or cannot be checked. **That is looser.** | None yet. |

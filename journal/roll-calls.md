@@ -39,5 +39,4 @@ A candidate first asked for votes only after its roll call. On saturated disks t
 ## What remains
 - Bug [270](bugs/270-fork-with-commands-on-both-sides.md). An owner that is restored too needs [full rounds](full-rounds.md).
 - A holder that is lost at an election drops the entries that it had not applied. The owner then waits, and its successor does not see them.
-- By reading, a follower can take entries from both lives on connections that only one of them used. If it holds a command twice it cannot win, but a wrong order without that escapes.
-- The slot that every voter has acknowledged is kept in memory. After a restart the released prefix stands in for it, which is the same unless a voter was away for longer than the log is retained, or room was short.
+- Bugs [383](bugs/383-resync-leaves-a-forked-write.md) and [384](bugs/384-election-joins-two-branches.md). They were found with [380](bugs/380-follower-joins-two-lives.md) to [382](bugs/382-branch-given-up-too-soon.md), when four doubts from reading were played in the model. All four were real, and the simulator had shown none.

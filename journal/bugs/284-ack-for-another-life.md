@@ -27,7 +27,7 @@ An entry comes with the leader's latest epoch, and a follower refuses it if it h
 | A follower holds each entry until a matching number has come on the connection for pings | It would keep a follower from storing anything of a second life. But every write would need a second packet, and wait for the slower one. |
 
 ## What remains
-By reading, a follower can still store entries of both lives if it holds no fence that the leader has forgotten. Its acks then count for nothing, and the rest is [a fork](../roll-calls.md#what-remains).
+A follower could still store entries of both lives if it held no fence that the leader had forgotten. That is [380](380-follower-joins-two-lives.md).
 
 ## Test
 The last two tests of `sim/tests/rollbacks.rs`, and one in `model/tests/scenarios/roll_calls.rs`. Each has a planted fault.

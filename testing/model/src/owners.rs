@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use parvol_consensus::Asked;
 use parvol_types::limits::MAX_PREDECESSORS;
 use parvol_types::request::{Command, CrossChunkId, Decision, Op, Outcome, RequestError};
-use parvol_types::{Epoch, Range, Seq, TimelineId};
+use parvol_types::{Epoch, Fingerprint, Range, Seq, TimelineId};
 
 use crate::oracle::{Oracle, WriteId};
 use crate::{Promise, Sight, Sights, Violation};
@@ -42,6 +42,8 @@ pub struct Request {
 #[derive(Clone, Debug, Hash)]
 struct Owner {
     numbered: [Seq; 2],
+    /// That of all its commands. It changes only when it is about to use a number again.
+    fingerprint: Fingerprint,
     /// The chunks that have yet to answer its fence.
     unfenced: usize,
     /// What an earlier owner left prepared, until this one has resolved it.
@@ -74,7 +76,7 @@ impl Request {
 
 impl Owner {
     fn new(unfenced: usize) -> Self {
-        Self { numbered: [Seq(0); 2], unfenced, inherited: None, crossing: None }
+        Self { numbered: [Seq(0); 2], fingerprint: Fingerprint(0), unfenced, inherited: None, crossing: None }
     }
 }
 
@@ -125,6 +127,12 @@ impl Owners {
             self.requests.push(Request { epoch, chunk, command: None, write: WriteId::default() });
         }
         epoch
+    }
+
+    /// The latest owner goes back to before its first command, and so uses its numbers again.
+    pub fn resume(&mut self) {
+        let owner = self.owner(self.latest());
+        (owner.numbered, owner.fingerprint) = ([Seq(0); 2], owner.fingerprint.plus(Fingerprint(1)));
     }
 
     /// Makes the first request of a job, unless the owner has to wait.
@@ -281,9 +289,9 @@ impl Owners {
 
     fn command(&mut self, epoch: Epoch, chunk: usize, op: Op, touches: Range, write: WriteId) -> RequestId {
         let after = self.predecessors(epoch, chunk, touches).iter().map(|earlier| earlier.0).collect();
-        let seq = &mut self.owner(epoch).numbered[chunk];
-        *seq = seq.next();
-        let command = Some(Command { epoch, seq: *seq, after, op, fingerprint: Default::default() });
+        let Owner { numbered, fingerprint, .. } = self.owner(epoch);
+        numbered[chunk] = numbered[chunk].next();
+        let command = Some(Command { epoch, seq: numbered[chunk], after, op, fingerprint: *fingerprint });
         self.open.push((self.requests.len(), touches));
         self.requests.push(Request { epoch, chunk, command, write });
         self.requests.len() - 1

@@ -134,6 +134,8 @@ pub struct HardState {
     pub peer_copies: PeerCopies,
     /// Present while its blocks or its chunk state may show entries that only another replica has applied.
     pub foreign: Option<Provenance>,
+    /// Present if it has released entries that some voter may lack: every voter has had those through this slot.
+    pub unforked_through: Option<Index>,
 }
 
 impl HardState {
@@ -151,6 +153,7 @@ impl HardState {
             log_only_after: None,
             peer_copies: PeerCopies::default(),
             foreign: None,
+            unforked_through: None,
         }
     }
 

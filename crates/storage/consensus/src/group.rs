@@ -87,7 +87,7 @@ pub struct Group {
     waiver: Option<Box<Waiver>>,
     vouch: Option<Box<Vouch>>,
     roll: Roll,
-    /// Every voter has had the same entries through this slot. After a restart that is assumed of the released ones.
+    /// Every voter has had the same entries through this slot.
     unforked_through: Index,
     /// Urgent saves in flight. No vote, request for one, or ack leaves until they are done.
     unsaved: u32,
@@ -129,7 +129,7 @@ impl Group {
             waiver: None,
             vouch: None,
             roll: Roll::default(),
-            unforked_through: state.base,
+            unforked_through: state.unforked_through.unwrap_or(state.base),
             unsaved: 0,
             saved_index: state.checkpoint.index,
             unsaved_bytes: 0,
@@ -154,7 +154,7 @@ impl Group {
             Body::CompareReply(question, theirs) => {
                 self.on_compare_reply(from, question, theirs.map(|it| *it))
             }
-            Body::Supersede(supersede) => self.on_supersede(*supersede),
+            Body::Supersede(supersede) => self.on_supersede(from, *supersede),
             Body::RequestVote(request_vote) if term > self.term => {
                 self.on_request_vote(from, term, request_vote)
             }

@@ -9,6 +9,7 @@
 #[macro_use]
 mod planted;
 
+mod chain;
 mod chunk_state;
 mod command_digest;
 mod effect;

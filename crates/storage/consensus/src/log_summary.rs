@@ -57,22 +57,31 @@ pub struct SharedEntries {
 
 impl SharedEntries {
     pub(crate) fn sum_of<'a>(entries: impl Iterator<Item = &'a Entry>) -> u64 {
-        entries.fold(0, |sum: u64, entry| {
-            let contents = match &entry.action {
-                Action::Command(seq, op, fingerprint) => seq.0 ^ fingerprint.0 ^ op.payload_bytes() << 32,
-                Action::Fence(epoch) => !epoch.number,
-                Action::Members(members) => members.generation.rotate_left(32),
-                Action::DeleteSnapshot(id) => id.0.rotate_left(48),
-            };
-            (sum ^ contents).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(31)
-        })
+        entries.fold(0, Self::add)
+    }
+
+    /// Adds the next entry to a checksum.
+    pub(crate) fn add(sum: u64, entry: &Entry) -> u64 {
+        let contents = match &entry.action {
+            Action::Command(seq, op, fingerprint) => seq.0 ^ fingerprint.0 ^ op.payload_bytes() << 32,
+            Action::Fence(epoch) => !epoch.number,
+            Action::Members(members) => members.generation.rotate_left(32),
+            Action::DeleteSnapshot(id) => id.0.rotate_left(48),
+        };
+        (sum ^ contents).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(31)
     }
 }
 
 impl LogSummary {
-    /// Whether no answered command would be lost if the other replica dropped all that it has.
-    pub(crate) fn covers(&self, other: &Self) -> bool {
+    /// Whether it has a later owner, or a command of each number that the other replica has.
+    fn covers(&self, other: &Self) -> bool {
         self.kept.epoch > other.held.epoch || self.kept.includes(&other.held)
+    }
+
+    /// Whether its branch is the one to keep. At most one of two replicas finds that.
+    pub(crate) fn outranks(&self, other: &Self, has_higher_id: bool) -> bool {
+        self.covers(other)
+            && (!other.covers(self) || (self.has_led, has_higher_id) > (other.has_led, !has_higher_id))
     }
 
     pub(crate) fn is_well_formed(&self, term: Term) -> bool {

@@ -4,7 +4,7 @@ use parvol_types::limits::MAX_COUNTER;
 use parvol_types::{EntryId, Epoch, Incarnation, Index, ReplicaId, Term};
 use serde::{Deserialize, Serialize};
 
-use crate::{Checkpoint, Entry, IndexSet, LogSummary, Provenance, SharedEntries, TermHistory};
+use crate::{Checkpoint, Commands, Entry, IndexSet, LogSummary, Provenance, SharedEntries, TermHistory};
 
 /// One message. The host carries the sender, the receiver and any payload.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -100,6 +100,8 @@ pub struct Supersede {
     pub reset: Reset,
     /// The sender's.
     pub summary: LogSummary,
+    /// The receiver's commands, whose contents the sender has checked.
+    pub covered: Commands,
 }
 
 /// What decides whether a replica's word counts.
@@ -178,6 +180,8 @@ pub struct CommitInfo {
     pub base: Index,
     /// The latest epoch that the leader has admitted, if it serves.
     pub epoch: Option<Epoch>,
+    /// With an entry of this term: the value of the leader's hash chain before it.
+    pub chain: Option<u64>,
     /// Every voter has acknowledged the entries through this slot.
     pub stored_by_all: Index,
     /// No member needs to know the terms of the slots through this one.
@@ -193,7 +197,7 @@ pub struct CommitInfo {
 /// All that a follower holds, so that any later ack makes up for a lost one.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ack {
-    /// Within one incarnation and term, the other fields but the checksum and the last two only move forward.
+    /// Within one incarnation and term, the other fields but the checksum, the edges and the last two only move forward.
     pub incarnation: Incarnation,
     /// How far it has come with the leader's term history.
     pub stage: Stage,
@@ -205,6 +209,8 @@ pub struct Ack {
     pub committed: Index,
     /// Of the later entries of this term in `stored`. They may be from before the leader was restored.
     pub checksum: u64,
+    /// The values of the leader's hash chain on both sides of its first hole. They cover committed entries too.
+    pub edges: Vec<(Index, u64)>,
     /// Its applied prefix.
     pub applied: Index,
     /// An applied prefix that would survive a crash.

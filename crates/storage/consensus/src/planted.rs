@@ -87,6 +87,8 @@ pub enum Fault {
     TrustInSamePeriod,
     /// A leader counts an ack without asking which entries its slots hold.
     CountAcksBySlot,
+    /// A follower stores entries of two lives of its leader side by side.
+    ChainNoEntries,
     /// A follower stores an entry although its leader has forgotten an earlier fence.
     AppendPastForgottenFence,
     /// Such a leader's reads are confirmed.

@@ -30,6 +30,7 @@ layout!([V4] {
         log_only_after: Option<Index>,
         peer_copies: PeerCopies,
         foreign: Option<Provenance>,
+        unforked_through: Option<Index>,
     };
     struct Provenance { last: EntryId, term_history: Term };
     struct ChunkState {
@@ -90,12 +91,13 @@ mod tests {
         chunk_state.previous_digest.sum = Fingerprint(303);
         chunk_state.snapshots =
             Snapshots { held: vec![(SnapshotId(304), Index(11))], last_deleted: SnapshotId(305) };
+        state.unforked_through = Some(Index(9));
         state.foreign =
             Some(Provenance { last: EntryId { index: Index(6), term: Term(7) }, term_history: Term(8) });
         assert_golden(
             V4,
             state,
-            "0000010000000000ad0200000000000000000003c90101ca0102cb010300ae02010405af020001b0020bb102000001060708",
+            "0000010000000000ad0200000000000000000003c90101ca0102cb010300ae02010405af020001b0020bb1020000010607080109",
         );
     }
 }

@@ -132,20 +132,20 @@ impl Process {
         disk: &Disk,
         from: ReplicaId,
         stream: Stream,
-        n: Option<usize>,
+        next: Option<(usize, Index)>,
         out: &mut Outbox,
     ) {
         let Some(at) = self.outgoing.iter().position(|copy| (copy.to, copy.stream) == (from, stream)) else {
             return;
         };
-        let Some(n) = n else {
+        let Some((n, since)) = next else {
             self.outgoing.remove(at);
             return self.group.handle_resync_ended(from);
         };
         let (copy, blocks) = (&self.outgoing[at], &disk.live.blocks);
         let places = blocks.iter().chain(blocks).enumerate().skip(n - 1);
         let is_due = |(place, block): &(usize, &Block)| {
-            block.stamp > stream.since && (*place >= blocks.len() || !block.takes_space)
+            block.stamp > since && (*place >= blocks.len() || !block.takes_space)
         };
         let mut due = places.filter(is_due);
         let payloads: BTreeSet<WriteId> =
@@ -219,6 +219,8 @@ impl Process {
         if expected || next.is_some() {
             self.incoming = next.map(|next| Incoming { stream, next });
         }
-        out.events.push(Event::Send(from, Packet::Next(stream, next)));
+        // No log forks where every peer notices a restore.
+        let since = self.links.clock.map_or(stream.since, |_| self.group.resync_since());
+        out.events.push(Event::Send(from, Packet::Next(stream, next.map(|next| (next, since)))));
     }
 }

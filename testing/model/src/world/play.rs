@@ -27,6 +27,11 @@ impl World {
         self.step(Step::Submit(id, at)).map(|()| id)
     }
 
+    /// The latest owner is resumed from a snapshot of its memory that was taken before its first command.
+    pub fn resume_owner(&mut self) {
+        self.owners.resume();
+    }
+
     /// A host stands in a term, and only `among` hear of it.
     pub fn elect(&mut self, at: HostId, term: u64, among: &[HostId]) -> Result<(), Violation> {
         self.step(Step::Stand(at, Term(term)))?;

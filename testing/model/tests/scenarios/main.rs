@@ -4,6 +4,7 @@
 
 mod clones;
 mod demotion;
+mod forks;
 mod full;
 mod known_issues;
 mod old_terms;

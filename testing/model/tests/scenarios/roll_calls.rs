@@ -5,9 +5,9 @@ use parvol_model::{Job, Link, Sight, Step, World};
 use super::restores::{FIRST, Run, attached, guards, take_over, then, write};
 use super::{A, B, C, P, Q};
 
-const ALL: [usize; 3] = [A, B, C];
+pub(super) const ALL: [usize; 3] = [A, B, C];
 
-fn snapshot(world: &mut World, at: usize) -> Run {
+pub(super) fn snapshot(world: &mut World, at: usize) -> Run {
     world.call_rolls();
     then(world, &[Step::Poll(A)], &ALL)?;
     world.step(Step::Snapshot(at))
@@ -74,7 +74,7 @@ fn two_take_over_once_the_third_is_lost() -> Run {
 }
 
 /// The writes of P and Q are requests 0 and 1. A gives some of them slots beside B, and after its restore beside C.
-fn fork(world: &mut World, first_life: &[Step], second_life: &[Step]) -> Run {
+pub(super) fn fork(world: &mut World, first_life: &[Step], second_life: &[Step]) -> Run {
     snapshot(world, A)?;
     then(world, &[P, Q].map(|page| Step::Issue(FIRST, Job::Write(page))), &[])?;
     then(world, first_life, &[A, B])?;

@@ -154,7 +154,9 @@ impl Group {
             Action::Members(members) => leader.set_members(self.me, (**members).clone()),
             Action::DeleteSnapshot(_) => {}
         }
-        self.append(Entry { id, look_behind, action });
+        let entry = Entry { id, look_behind, action };
+        leader.chain.iter_mut().for_each(|chain| chain.push(&entry));
+        self.append(entry);
         Ok(id)
     }
 

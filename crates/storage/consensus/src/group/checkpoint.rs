@@ -130,6 +130,7 @@ impl Group {
     pub(super) fn checkpoint_and_release(&mut self, through: Index) {
         if let Role::Leader(leader) = &mut self.role {
             leader.followers.iter_mut().for_each(|peer| peer.keep_room_for_sent(&self.log, through));
+            leader.chain.iter_mut().for_each(|chain| chain.release(through));
         }
         self.log.base = self.log.base.max(through);
         self.forget_old_terms();
@@ -153,6 +154,7 @@ impl Group {
             log_only_after: self.log_only_after,
             peer_copies: self.peer_copies.clone(),
             foreign: self.foreign,
+            unforked_through: Some(self.unforked_through).filter(|&slot| slot < self.log.base),
         }
     }
 

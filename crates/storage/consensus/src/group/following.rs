@@ -4,6 +4,7 @@ use parvol_types::{Epoch, Index, ReplicaId};
 
 use super::election::PreVote;
 use super::{Group, Role};
+use crate::chain::Edges;
 use crate::{
     Ack, Action, Body, CommitInfo, Effect, Entry, IndexSet, Links, RequestVote, Stage, TermHistory, Timer,
 };
@@ -25,6 +26,7 @@ pub(super) struct Follower {
     pub committed: IndexSet<Index>,
     /// The latest fence of this term that it has been sent, and its slot.
     pub fence: (Epoch, Index),
+    pub edges: Edges,
     pub leader_base: Index,
     pub leader_forgot: Index,
     pub stored_by_others: Index,
@@ -60,9 +62,10 @@ impl Group {
             && !planted!(self.settings, AppendPastForgottenFence);
         let is_of_this_term = entry.id.term == self.term;
         let Some(follower) = self.hear_leader(from) else { return };
-        follower.owes_ack |= !wanted || is_fenced;
-        // The leader has been restored to before a fence. Its entry would pass for one of the later owner's.
-        if is_fenced {
+        let fits = commit_info.chain.is_none_or(|before| follower.edges.fit(&entry, before));
+        follower.owes_ack |= !wanted || is_fenced || !fits;
+        // The leader has been restored. Its entry would pass for one of a later owner's, or follow others than it should.
+        if is_fenced || !fits {
             return;
         }
         if let (Action::Fence(epoch), true) = (&entry.action, wanted && is_of_this_term) {
@@ -71,6 +74,10 @@ impl Group {
         follower.take_commit_info(commit_info);
         self.note_copies_in(from, commit_info);
         if wanted {
+            if let (Role::Follower(follower), Some(before)) = (&mut self.role, commit_info.chain) {
+                let view = self.log.offered.as_deref().unwrap_or(&self.log.accepted);
+                follower.edges.add(&entry, before, &view.known);
+            }
             self.append(entry);
         }
     }
@@ -181,6 +188,7 @@ impl Group {
             untrusted: self.untrusted,
             committed,
             checksum: self.log.checksum(self.term, &stored, committed),
+            edges: follower.edges.first(),
             stored,
             applied: self.log.applied.prefix(),
             synced: self.synced,

@@ -9,7 +9,8 @@ use std::collections::BTreeSet;
 use parvol_types::limits::{MAX_COUNTER, MAX_INDEX_SET_SPAN};
 use parvol_types::{Index, ReplicaId};
 
-use super::Group;
+use super::{Group, Role};
+use crate::chain::Chain;
 use crate::{Action, Body, Commands, Entry, IndexSet, LogSummary, Reset, SharedEntries, Supersede};
 
 impl Group {
@@ -49,8 +50,21 @@ impl Group {
     pub fn is_on_a_rival_branch_to(&self, other: &Self) -> bool {
         let (mine, theirs) = (self.summary(), other.summary());
         self.has_forked_from(&mine, &theirs, Some(&other.shared_entries(mine.base, &mine.known)))
-            && !mine.covers(&theirs)
-            && !theirs.covers(&mine)
+            && !self.has_all_of(&mine.kept, &theirs.held)
+            && !other.has_all_of(&theirs.kept, &mine.held)
+    }
+
+    /// Starts a new leader's hash chain. Some planted faults are of other rules, whose harm it would often prevent.
+    pub(super) fn begin_chain(&mut self) {
+        let is_planted = [
+            planted!(self.settings, ChainNoEntries),
+            planted!(self.settings, CountAcksBySlot),
+            planted!(self.settings, AppendPastForgottenFence),
+        ];
+        let is_wanted = self.roll.has_led(self.term) && self.repairs_forks() && !is_planted.contains(&true);
+        if let Role::Leader(leader) = &mut self.role {
+            leader.chain = is_wanted.then(|| Chain::after(leader.last));
+        }
     }
 
     /// Always, but for planted faults. Some of those are of other rules, whose harm this would often repair.
@@ -131,12 +145,7 @@ impl Group {
         if !mine.kept.includes(&theirs.kept) || theirs.known.prefix() < self.log.base {
             return false;
         }
-        let mut completed = theirs.kept.clone();
-        for entry in self.entries_of_last_owner() {
-            if let Action::Command(seq, _, fingerprint) = entry.action {
-                completed.add(seq, fingerprint);
-            }
-        }
+        let completed = self.complete(&theirs.kept, &mine.kept);
         if completed.numbers == mine.kept.numbers {
             completed.sum != mine.kept.sum
         } else {
@@ -144,17 +153,44 @@ impl Group {
         }
     }
 
+    /// Adds to their commands those of `mine` whose entries it retains.
+    fn complete(&self, theirs: &Commands, mine: &Commands) -> Commands {
+        let mut completed = theirs.clone();
+        for entry in self.entries_of_last_owner() {
+            if let Action::Command(seq, _, fingerprint) = entry.action
+                && mine.numbers.contains(seq)
+            {
+                completed.add(seq, fingerprint);
+            }
+        }
+        completed
+    }
+
+    /// Whether `mine` are of a later owner, or are sure to include all of `theirs`. The numbers do not show that, since an
+    /// owner that was restored too uses them again.
+    fn has_all_of(&self, mine: &Commands, theirs: &Commands) -> bool {
+        mine.epoch > theirs.epoch || self.complete(theirs, mine) == *mine
+    }
+
+    /// The commands that it would keep even after a power cut.
+    fn synced_commands(&self) -> Commands {
+        let synced = self.log.accepted.stored.prefix();
+        let unapplied = self.log.after(self.log.applied.prefix());
+        Commands::of(&self.chunk_state, unapplied.take_while(|entry| entry.id.index <= synced))
+    }
+
     /// Tells a replica that has forked from this one to give its branch up, if that loses nothing.
     pub(super) fn supersede_if_covered(&mut self, peer: ReplicaId, mine: &LogSummary, theirs: &LogSummary) {
         let is_better =
-            mine.covers(theirs) && (!theirs.covers(mine) || (mine.has_led, self.me) > (theirs.has_led, peer));
+            mine.outranks(theirs, self.me > peer) && self.has_all_of(&self.synced_commands(), &theirs.held);
         if (is_better || planted!(self.settings, SupersedeAnyFork))
             && !self.is_log_only()
             && !self.holds_a_command_twice()
         {
             let (checkpoint, source) = (self.checkpoint(), self.provenance());
             let reset = Reset { incarnation: theirs.incarnation, checkpoint, source };
-            self.send(peer, Body::Supersede(Box::new(Supersede { reset, summary: mine.clone() })));
+            let supersede = Supersede { reset, summary: mine.clone(), covered: theirs.held.clone() };
+            self.send(peer, Body::Supersede(Box::new(supersede)));
         }
     }
 
@@ -165,12 +201,13 @@ impl Group {
             .any(|it| matches!(it.action, Action::Command(seq, ..) if !seen.insert(seq)))
     }
 
-    /// It may have taken more commands since it was compared.
-    pub(super) fn on_supersede(&mut self, Supersede { reset, summary }: Supersede) {
+    /// It may have taken more commands since it was compared, and even have superseded the sender.
+    pub(super) fn on_supersede(&mut self, from: ReplicaId, Supersede { reset, summary, covered }: Supersede) {
         let mine = self.summary();
+        let is_outranked = mine.held == covered && summary.outranks(&mine, from > self.me);
         if reset.incarnation == self.incarnation
             && summary.position.term_history == mine.position.term_history
-            && (summary.covers(&mine) || planted!(self.settings, SupersedeAnyFork))
+            && (is_outranked || planted!(self.settings, SupersedeAnyFork))
         {
             self.step_down();
             self.start_again_from(reset);

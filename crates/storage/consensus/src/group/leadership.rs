@@ -13,6 +13,7 @@ use super::readmission::Readmission;
 use super::reads::Rounds;
 use super::transfer::{FailedTransfers, Transfer};
 use super::{Group, Role};
+use crate::chain::Chain;
 use crate::{IndexSet, Links, Members, Round, Stage, Timer, Voter};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -28,6 +29,8 @@ pub(super) struct Leader {
     pub committed: IndexSet<Index>,
     /// Those of the entries up to `last`, back at least to the applied prefix.
     pub footprints: VecDeque<Range>,
+    /// Absent where no log can fork.
+    pub chain: Option<Chain>,
     /// The owner as of `last`, and its commands that are applied or in the log.
     pub epoch: Epoch,
     pub admitted: IndexSet<Seq>,
@@ -127,6 +130,7 @@ impl Leader {
             last_at_timeout: last,
             committed,
             footprints: VecDeque::new(),
+            chain: None,
             epoch: Epoch::new(0),
             admitted: IndexSet::default(),
             last_prepare: Index(0),

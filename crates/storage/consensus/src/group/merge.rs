@@ -166,6 +166,7 @@ impl Group {
             IndexSet::through(verdict.applied),
         )));
         self.roll.note_elected(self.term, links);
+        self.begin_chain();
         self.lead_with_vouch();
     }
 

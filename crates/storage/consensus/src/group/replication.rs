@@ -28,6 +28,7 @@ impl Group {
                 committed: committed.clone(),
                 base: log.base,
                 epoch,
+                chain: None,
                 stored_by_all,
                 forgotten: log.accepted.term_history.base(),
                 stored_by_others,
@@ -91,7 +92,9 @@ impl Group {
                     if !links.reserve(peer.id.node, entry.payload_bytes()) {
                         break;
                     }
-                    self.effects.push(send(term, peer.id, Body::Append(entry.clone(), commit_info())));
+                    let chain = leader.chain.as_ref().and_then(|chain| chain.before(index));
+                    let body = Body::Append(entry.clone(), CommitInfo { chain, ..commit_info() });
+                    self.effects.push(send(term, peer.id, body));
                 }
                 peer.sent = index;
             }
@@ -122,6 +125,7 @@ impl Group {
                     committed: leader.committed.clone(),
                     base: self.log.base,
                     epoch: Some(leader.epoch),
+                    chain: leader.chain.as_ref().and_then(|chain| chain.before(index)),
                     stored_by_all: Index(0),
                     forgotten: self.log.accepted.term_history.base(),
                     stored_by_others: Index(0),
@@ -146,6 +150,7 @@ impl Group {
         let can_compare = ack.committed >= self.log.base;
         let can_tell = ack.stage == Stage::Joined && leader.committed.prefix() >= self.log.base;
         let is_of_another_life = ack.stored.last() > leader.last
+            || leader.chain.as_ref().is_some_and(|chain| chain.contradicts(&ack.edges))
             || (ack.committed.min(ack.stored.last()) > settled
                 || can_compare && ack.checksum != self.log.checksum(self.term, &ack.stored, ack.committed))
                 && !planted!(self.settings, CountAcksBySlot);

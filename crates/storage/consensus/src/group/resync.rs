@@ -87,6 +87,7 @@ impl Group {
             return false;
         }
         follower.owes_ack = true;
+        follower.edges.drop_before(checkpoint.index.next());
         if self.chunk_state.snapshots.contradicts(&checkpoint.chunk_state.snapshots) {
             // Its layers ended elsewhere, so a snapshot may now hold later writes, which no piece has replaced (C21).
             if let Some(source) = self.leaders_provenance(checkpoint.index) {

@@ -64,6 +64,7 @@ fn a_state() {
     };
     let state = HardState {
         foreign: None,
+        unforked_through: None,
         term: Term(309),
         untrusted: true,
         term_history: TermHistory {

@@ -1,0 +1,169 @@
+//! Forks that are hard to see, or to repair without a loss (bugs 380 to 384).
+
+use parvol_consensus::Body;
+use parvol_model::{Envelope, Job, Link, Promise, Step, World};
+
+use super::restores::{FIRST, Run, SECOND, attached, guards, read, restart, take_over, then, write};
+use super::roll_calls::{ALL, fork, snapshot};
+use super::{A, B, C, P, Q, carries};
+
+/// A leads a term that begins when logs can fork, so it chains its entries and wins a tie.
+fn lead_again(world: &mut World) -> Run {
+    world.call_rolls();
+    world.elect(B, 2, &ALL)?;
+    world.elect(A, 3, &ALL)
+}
+
+/// Requests 0 and 1 write Q, and 2 and 3 write P. B has slots 1 and 3 of A's first life, which hold requests 0 and 2.
+/// The second life answers 2 and 3 from slots 1 and 2. Only slot 2 reaches B, whose acks are lost.
+fn give_b_entries_of_both_lives(world: &mut World) -> Run {
+    lead_again(world)?;
+    snapshot(world, A)?;
+    then(world, &[Q, Q, P, P].map(|page| Step::Issue(FIRST, Job::Write(page))), &[])?;
+    (0..3).try_for_each(|id| world.step(Step::SubmitUnheard(id, A)))?;
+    world.run_if(|it| it.to == B && !carries(it, 2))?;
+    for step in [Step::ResumeUnnoticed(A), Step::Submit(2, A), Step::Submit(3, A)] {
+        world.step(step)?;
+    }
+    let held = world.run_if(|it| it.to != B)?;
+    assert!(world.is_answered(3));
+    held.into_iter().filter(|it| carries(it, 2)).for_each(|it| world.post(it));
+    world.run_if(|it| it.to == B).map(drop)
+}
+
+guards!(ChainNoEntries, Fresh, fn a_follower_with_entries_of_both_lives_does_not_pass_for_current(world) {
+    give_b_entries_of_both_lives(&mut world)?;
+    then(&mut world, &[Step::Submit(0, A)], &[A, C])?;
+    then(&mut world, &[Step::Submit(1, A)], &ALL)?;
+    (0..3).try_for_each(|_| then(&mut world, &[Step::Timeout(A)], &ALL))?;
+    then(&mut world, &[Step::Transfer(A, B)], &ALL)?;
+    read(&mut world, FIRST, &ALL)?;
+});
+
+guards!(ChainNoEntries, Fresh, fn nor_are_the_others_rebuilt_from_it(world) {
+    give_b_entries_of_both_lives(&mut world)?;
+    then(&mut world, &[Step::Announce(B)], &ALL)?;
+});
+
+/// B applies Q from slot 1, where A's second life has P. Then both release their entries.
+fn release_both_branches(world: &mut World) -> Run {
+    snapshot(world, A)?;
+    then(world, &[P, Q].map(|page| Step::Issue(FIRST, Job::Write(page))), &[])?;
+    then(world, &[Step::SubmitUnheard(1, A)], &[A, B])?;
+    (0..2).try_for_each(|_| then(world, &[Step::Timeout(A)], &[A, B]))?;
+    assert_eq!(world.blocks(B), [0, 2]);
+    then(world, &[Step::Compact(B)], &[])?;
+    world.flush(B)?;
+    then(world, &[Step::ResumeUnnoticed(A), Step::Submit(0, A)], &[A, C])
+}
+
+guards!(ResyncAfterApplied, Final, fn a_resync_mends_a_fork_that_the_follower_released_before_a_restart(world) {
+    release_both_branches(&mut world)?;
+    restart(&mut world, B)?;
+    then(&mut world, &[Step::Submit(1, A)], &[A, C])?;
+    then(&mut world, &[Step::Compact(A), Step::Announce(B)], &ALL)?;
+});
+
+#[test]
+fn a_branch_is_not_given_up_for_other_commands_of_the_same_numbers() -> Run {
+    for later_writes in 0..2 {
+        let mut world = attached(|_| {})?;
+        lead_again(&mut world)?;
+        snapshot(&mut world, A)?;
+        write(&mut world, A, Q, &[A, B])?;
+        world.resume_owner();
+        world.step(Step::ResumeUnnoticed(A))?;
+        for id in 1..=1 + later_writes {
+            then(&mut world, &[Step::Issue(FIRST, Job::Write(P)), Step::SubmitLate(id, A)], &[A, C])?;
+        }
+        then(&mut world, &[Step::Announce(B)], &ALL)?;
+        take_over(&mut world, 2 + later_writes, &ALL)?;
+        assert_eq!(world.heal().err().map(|it| it.promise), Some(Promise::Live));
+        assert!(world.group(B).is_some_and(|it| !it.is_log_only()));
+    }
+    Ok(())
+}
+
+/// Delivers the comparisons between A and B and what follows from them, while no disk syncs.
+fn compare_without_syncing(world: &mut World) -> Run {
+    let is_due = |it: &Envelope| {
+        it.from != C
+            && it.to != C
+            && matches!(it.body(), Some(Body::Compare(..) | Body::CompareReply(..) | Body::Supersede(_)))
+    };
+    world.step(Step::Announce(B))?;
+    loop {
+        let Some(n) = world.network().position(is_due) else { return Ok(()) };
+        world.step(Step::Deliver(n))?;
+    }
+}
+
+#[test]
+fn nor_for_commands_that_a_power_cut_can_take() -> Run {
+    let mut world = attached(|_| {})?;
+    fork(&mut world, &[Step::Submit(0, A)], &[Step::SubmitLate(1, A)])?;
+    world.step(Step::SubmitLate(0, A))?;
+    compare_without_syncing(&mut world)?;
+    then(&mut world, &[Step::Crash(A)], &[])?;
+    world.step(Step::TakeOver)?;
+    assert_eq!(world.heal().err().map(|it| it.promise), Some(Promise::Live));
+    assert!(world.group(B).is_some_and(|it| !it.is_log_only()));
+    Ok(())
+}
+
+#[test]
+fn two_replicas_do_not_supersede_each_other() -> Run {
+    let mut world = attached(|_| {})?;
+    lead_again(&mut world)?;
+    fork(&mut world, &[Step::Submit(0, A), Step::Submit(1, A)], &[Step::SubmitLate(1, A)])?;
+    let is_supersede = |it: &Envelope| matches!(it.body(), Some(Body::Supersede(_)));
+    world.step(Step::Announce(B))?;
+    let mut late = world.run_if(|it| !is_supersede(it))?;
+    then(&mut world, &[Step::SubmitLate(0, A)], &[A])?;
+    world.step(Step::Announce(B))?;
+    late.extend(world.run_if(|it| it.to != C && !is_supersede(it))?);
+    assert!([A, B].iter().all(|&to| late.iter().any(|it| it.to == to && is_supersede(it))));
+    late.into_iter().filter(is_supersede).for_each(|it| world.post(it));
+    world.run_among(&[A, B])?;
+    world.step(Step::TakeOver)?;
+    world.heal()
+}
+
+/// Bug 384. B has Q from slot 1 of A's first life. C has only slot 2 of the second, with a write that follows the one in slot 1.
+#[test]
+#[should_panic(expected = "Ordered")]
+fn known_issue_an_election_joins_branches_that_share_no_slot() {
+    let run = || -> Run {
+        let mut world = attached(|_| {})?;
+        lead_again(&mut world)?;
+        snapshot(&mut world, A)?;
+        then(&mut world, &[Q, P, P].map(|page| Step::Issue(FIRST, Job::Write(page))), &[])?;
+        then(&mut world, &[Step::SubmitUnheard(0, A)], &[A, B])?;
+        for step in [Step::ResumeUnnoticed(A), Step::Submit(1, A), Step::Submit(2, A)] {
+            world.step(step)?;
+        }
+        world.run_if(|it| it.to == C && carries(it, 2))?;
+        then(&mut world, &[Step::Crash(A), Step::Link(B, A, Link::Down), Step::Link(C, A, Link::Down)], &[])?;
+        world.elect(B, 4, &[B, C])?;
+        world.heal()
+    };
+    run().unwrap();
+}
+
+/// Bug 383. B is lost at a takeover, and returns once the log is released.
+#[test]
+#[should_panic(expected = "Final")]
+fn known_issue_a_resync_leaves_a_write_that_only_the_followers_branch_has() {
+    let run = || -> Run {
+        let mut world = attached(|_| {})?;
+        release_both_branches(&mut world)?;
+        then(&mut world, &[Step::Link(A, B, Link::Down)], &[A, C])?;
+        take_over(&mut world, 2, &[A, C])?;
+        then(&mut world, &[Step::Submit(2, A)], &[A, C])?;
+        write(&mut world, A, P, &[A, C])?;
+        read(&mut world, SECOND, &[A, C])?;
+        then(&mut world, &[Step::Compact(A), Step::Link(A, B, Link::Up), Step::Announce(B)], &ALL)?;
+        world.heal()
+    };
+    run().unwrap();
+}
