@@ -1,7 +1,7 @@
 # 382. A branch of a fork was given up for one that did not hold its writes
 
 ## How it showed
-An independent review doubted the first two cases below, and the third was found while they were fixed. In each, B holds the only copy of an answered write, and was erased (C1).
+An independent review doubted the first two cases below, and the third was found while they were fixed. In the first two, B held the only copy of an answered write, and was erased (C1).
 
 | Case | Cause | Fix |
 |---|---|---|
@@ -12,4 +12,4 @@ An independent review doubted the first two cases below, and the third was found
 The first two now end as [270](270-fork-with-commands-on-both-sides.md) does, with a wait. So does a fork whose better branch has released an entry that the other lacks, since its fingerprint is gone.
 
 ## Test
-Three in `model/tests/scenarios/forks.rs`. The first two were seen to fail. The third was not run against the old rule.
+Three in `model/tests/scenarios/forks.rs`. Each was seen to fail. In the third, the old rule left the chunk without a leader.
