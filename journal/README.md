@@ -341,4 +341,5 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [215](bugs/215-successor-of-a-restored-gateway.md): A mount that was restored with its memory went on if its gateway then died.
 - [230](bugs/230-restart-gives-qemu-an-error.md): A proper restart of a gateway gave QEMU an I/O error.
 - [173](bugs/173-blocked-log-freezes-a-role.md): A log that nobody read froze the process.
+- [350](bugs/350-new-manager-takes-the-owner-for-dead.md): A new manager refused snapshots of a volume whose owner was running.
 - [335](bugs/335-drain-of-the-last-empty-disk.md): The empty disk that a drain depended on could be drained too.

@@ -147,6 +147,8 @@ pub enum Rejection {
         "only its owner can take a snapshot of {volume}, and {owner} does not answer; if it is dead, run `parvol volume detach {volume}`"
     )]
     SnapshotOwnerSilent { volume: String, owner: String },
+    #[error("this manager has just started, and has yet to hear from the volume's owner; try again shortly")]
+    OwnerNotYetHeard,
     #[error("{0} is still being taken; try again shortly, and see `parvol status` if that lasts")]
     SnapshotUnderWay(String),
     #[error("the snapshot was not taken, because {0}; check `parvol status`, and try again")]

@@ -122,6 +122,11 @@ impl Cluster {
         self.gateway(now, volume).filter(|&(state, _)| state == GatewayState::Silent).map(|(_, time)| time)
     }
 
+    /// Whether the owner is silent only because this manager has just started.
+    pub(super) fn is_owner_not_yet_heard(&self, now: Time, volume: VolumeId) -> bool {
+        self.gateway_silence(now, volume).is_some_and(|silence| silence < GATEWAY_SILENCE)
+    }
+
     /// For how long the volume's owner has been silent, if it is and no node hears from it either.
     pub(super) fn owner_silence(&self, now: Time, volume: VolumeId) -> Option<Duration> {
         let silence = self.gateway_silence(now, volume)?;

@@ -109,6 +109,7 @@ impl Cluster {
 
         let (record, mut changes) = (self.with_reported_owner(volume), Vec::new());
         let stage = match &record.owner {
+            Some(_) if self.is_owner_not_yet_heard(now, volume) => return Err(Rejection::OwnerNotYetHeard),
             Some(owner) if !self.can_take_snapshots(now, volume) => {
                 return Err(Rejection::SnapshotOwnerSilent {
                     volume: name.into(),
@@ -274,7 +275,7 @@ impl Cluster {
         let is_running = if is_by_manager {
             epoch.timeline == self.timelines.current()
         } else {
-            self.can_take_snapshots(now, volume)
+            self.can_take_snapshots(now, volume) || self.is_owner_not_yet_heard(now, volume)
         };
         !is_running || self.latest_epoch(volume) != Some(epoch)
     }

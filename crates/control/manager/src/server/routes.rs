@@ -251,6 +251,7 @@ impl IntoResponse for Denial {
                 Rejection::Unconfirmed
                 | Rejection::NodeIsolated(_)
                 | Rejection::OwnerWatched
+                | Rejection::OwnerNotYetHeard
                 | Rejection::SnapshotUnderWay(_)
                 | Rejection::StillFencing(_),
             ) => StatusCode::TOO_EARLY,

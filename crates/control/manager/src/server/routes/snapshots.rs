@@ -117,7 +117,7 @@ async fn create_snapshot(
             }
         };
         match outcome {
-            Err(Rejection::SnapshotUnderWay(_) | Rejection::Unconfirmed)
+            Err(Rejection::SnapshotUnderWay(_) | Rejection::Unconfirmed | Rejection::OwnerNotYetHeard)
                 if Instant::now() < deadline && !active.0.has_ended() =>
             {
                 tokio::time::sleep(if has_begun { POLL } else { 10 * POLL }).await

@@ -1,0 +1,53 @@
+//! What a manager decides about snapshots.
+
+mod world;
+
+use std::time::Duration;
+
+use parvol_api::{Attach, CreateSnapshot, GATEWAY_SILENCE, GatewayReport, Owner, Rejection};
+use parvol_types::Epoch;
+use world::World;
+
+fn request() -> CreateSnapshot {
+    CreateSnapshot { name: "monday".into(), token: 2 }
+}
+
+/// The manager has just started, and has yet to hear from the owner.
+fn with_an_owner() -> World {
+    let mut world = World::new(3);
+    world.create("db", 1).unwrap();
+    world.settle();
+    let owner = Owner { name: "ann".into(), token: 1, process: None };
+    world.decide(|cluster, _| cluster.attach("db", &Attach { owner, force: false })).unwrap();
+    world.pass(Duration::from_secs(1));
+    world
+}
+
+/// Bug 350.
+#[test]
+fn a_new_manager_gives_the_owner_time_to_report_before_it_refuses_a_snapshot() {
+    let ask =
+        |world: &mut World| world.decide(|cluster, now| cluster.create_snapshot(now, "db", &request(), 0));
+    let mut world = with_an_owner();
+    assert_eq!(ask(&mut world), Err(Rejection::OwnerNotYetHeard));
+    world.pass_slowly(GATEWAY_SILENCE);
+    assert!(matches!(ask(&mut world), Err(Rejection::SnapshotOwnerSilent { .. })));
+}
+
+/// Bug 350.
+#[test]
+fn so_it_does_before_it_gives_up_one_that_is_being_taken() {
+    let (mut earlier, mut world) = (with_an_owner(), with_an_owner());
+    let report = GatewayReport { epoch: Epoch::new(1), ..GatewayReport::default() };
+    let volume = earlier.cluster.lookup("db").unwrap();
+    assert!(earlier.cluster.hear_gateway(earlier.now, volume, &report));
+    world.decide(|_, _| earlier.cluster.create_snapshot(earlier.now, "db", &request(), 0)).unwrap();
+    let is_under_way = |world: &mut World| {
+        world.settle();
+        let outcome = world.cluster.created_snapshot(world.now, "db", &request());
+        matches!(outcome, Err(Rejection::SnapshotUnderWay(_)))
+    };
+    assert!(is_under_way(&mut world));
+    world.pass_slowly(GATEWAY_SILENCE);
+    assert!(!is_under_way(&mut world));
+}
