@@ -790,7 +790,7 @@ An independent review read the first three changes, and found them as strict. It
 | Test | The change | Verdict of an independent review |
 |---|---|---|
 | Those that plant `WriteUnconfirmed`, `JoinDespiteDivergence` or `TrustInSamePeriod` | Each fault now also switches off the repair of forks, which would hide its harm. | Sound but weaker: they show that the rule *or* the repair is needed, so the loss of the rule alone may pass. The model still tests the first two rules alone, since it compares no logs there. |
-| Those that plant `CountAcksBySlot` or `AppendPastForgottenFence` | Each fault also switches off the hash chain, as do the three above and `IgnoreForks`. | None yet. |
-| The golden bytes of a replica's state, in version 4 | They now end with `unforked_through`. No release has written that version. | None yet. |
+| Those that plant `CountAcksBySlot` or `AppendPastForgottenFence` | Each fault also switches off the hash chain, as do the three above and `IgnoreForks`. | Weaker, in the same way as the row above. |
+| The golden bytes of a replica's state, in version 4 | They now end with `unforked_through`. No release has written that version. | As strict. |
 | The model's resync, once replicas compare their logs | It begins where the follower says, as a node's does, and not where the leader thinks. | None yet. |
-| The simulator's excuse for bug 270 | It follows the rule for `Supersede`, so it also covers branches whose fingerprints differ or cannot be checked. **That is looser.** | None yet. |
+| The simulator's excuse for bug 270 | It follows the rule for `Supersede`, so it also covers branches whose fingerprints differ or cannot be checked. **That is looser.** | Looser, and no longer independent. It calls the product's own `has_all_of`, so a bug that makes that refuse a sound repair excuses itself. The run then ends without its later checks. |

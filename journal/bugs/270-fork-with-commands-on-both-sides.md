@@ -9,7 +9,8 @@ Both were in flight at once, so both may have been answered. The replicas find t
 Takeovers and elections wait while both sides answer. If P was never answered, the owner repeats it and the fork is repaired. Otherwise the owner waits too.
 
 ## Cause
-A branch is given up only as a whole, and only for one that has all its commands.
+A branch is given up only as a whole, and only for one that has all its commands. Since [382](382-branch-given-up-too-soon.md) their fingerprints must match too.
+So a chunk also waits if the better branch has released an entry that the other lacks, although it has every command.
 
 ## What would fix it
 The leader could fetch the other branch's commands and admit them again, as if the owner had repeated them. An entry does not name its predecessors, so that is safe only up to the first hole.
