@@ -125,6 +125,8 @@ pub enum Fault {
     SupersedeAnyFork,
     /// A resync leaves the blocks of applied entries as they are, although some voter never had those.
     ResyncAfterApplied,
+    /// A resync sends only the blocks that have changed on the leader.
+    ResyncOnlyLeadersChanges,
     /// A follower does not notice that it lacks entries which it has acknowledged.
     ForgetAcksUnnoticed,
     /// A majority is enough for an owner that shares its machine with a voter.

@@ -213,9 +213,17 @@ pub enum ResyncMessage {
         /// The slots of that checkpoint's snapshots, in order. The follower makes its layers match.
         snapshots: Vec<Index>,
     },
-    /// Send what changed after this slot. If ranges follow, the follower still has all that it acknowledged in
-    /// the interrupted pass, except for those.
-    Ready(Index, Option<Vec<Range>>),
+    /// From the follower, which agrees.
+    Ready {
+        /// Send what has changed after this slot.
+        since: Index,
+        /// Send these ranges too, which have changed after it on the follower. They are in order.
+        changed: Vec<Range>,
+        /// The last slot that the follower has applied.
+        applied: Index,
+        /// Present if the follower still has all that it acknowledged in the interrupted pass, except for these.
+        overwritten: Option<Vec<Range>>,
+    },
     /// From the leader: in the layer of this slot these ranges are zeroes, each with its stamp. Pieces will say so again.
     Trim(Index, Vec<(Range, Index)>),
     /// From the leader: some blocks. The payload is the written parts, end to end.
@@ -226,6 +234,9 @@ pub enum ResyncMessage {
     /// There was no room for the piece with this range and this much payload, or for a probe or an end.
     /// An empty range says that asking again soon is of no use.
     NoRoom(Range, u64),
+    /// The piece with this range and this much payload is not installed, since the follower's layer holds something
+    /// where the leader's inherits. Send those parts as data.
+    Shadowed(Range, u64),
     /// From the leader, after `NoRoom`: would this piece fit now? `Got` says yes. It has no payload.
     Probe(Piece),
     /// From the leader: that was all. The payload is that of the checkpoint's intent.

@@ -14,6 +14,7 @@
 //! | `plan` | which layers a pass has left, and what is known of their blocks |
 //! | `source` | which blocks have changed, and how they are described |
 //! | `receiver` | which pass a follower takes part in |
+//! | `own_changes` | which blocks a follower asks for although the leader may not have changed them |
 //! | `sink` | whether a piece fits, and how it is stored |
 //! | `window` | how much of a pass may be unacknowledged |
 //! | `pacer` | how many passes a node sends at once, and how fast |
@@ -22,6 +23,7 @@
 //!
 //! Only `source` and `sink` know how the store lays out a chunk.
 
+mod own_changes;
 mod pacer;
 mod pass;
 mod plan;

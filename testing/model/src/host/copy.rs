@@ -132,20 +132,21 @@ impl Process {
         disk: &Disk,
         from: ReplicaId,
         stream: Stream,
-        next: Option<(usize, Index)>,
+        next: Option<(usize, Index, u64)>,
         out: &mut Outbox,
     ) {
         let Some(at) = self.outgoing.iter().position(|copy| (copy.to, copy.stream) == (from, stream)) else {
             return;
         };
-        let Some((n, since)) = next else {
+        let Some((n, since, asked)) = next else {
             self.outgoing.remove(at);
             return self.group.handle_resync_ended(from);
         };
         let (copy, blocks) = (&self.outgoing[at], &disk.live.blocks);
         let places = blocks.iter().chain(blocks).enumerate().skip(n - 1);
         let is_due = |(place, block): &(usize, &Block)| {
-            block.stamp > since && (*place >= blocks.len() || !block.takes_space)
+            (block.stamp > since || asked >> (place % blocks.len()) & 1 == 1)
+                && (*place >= blocks.len() || !block.takes_space)
         };
         let mut due = places.filter(is_due);
         let payloads: BTreeSet<WriteId> =
@@ -221,6 +222,10 @@ impl Process {
         }
         // No log forks where every peer notices a restore.
         let since = self.links.clock.map_or(stream.since, |_| self.group.resync_since());
-        out.events.push(Event::Send(from, Packet::Next(stream, next.map(|next| (next, since)))));
+        let may_have_forked = self.links.clock.is_some() && self.group.resyncs_own_changes();
+        let changed =
+            (0..).zip(&disk.live.blocks).filter(|(_, block)| may_have_forked && block.stamp > since);
+        let asked = changed.fold(0, |bits, (place, _): (u32, _)| bits | 1 << place);
+        out.events.push(Event::Send(from, Packet::Next(stream, next.map(|next| (next, since, asked)))));
     }
 }

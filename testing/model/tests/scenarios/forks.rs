@@ -150,20 +150,13 @@ fn known_issue_an_election_joins_branches_that_share_no_slot() {
     run().unwrap();
 }
 
-/// Bug 383. B is lost at a takeover, and returns once the log is released.
-#[test]
-#[should_panic(expected = "Final")]
-fn known_issue_a_resync_leaves_a_write_that_only_the_followers_branch_has() {
-    let run = || -> Run {
-        let mut world = attached(|_| {})?;
-        release_both_branches(&mut world)?;
-        then(&mut world, &[Step::Link(A, B, Link::Down)], &[A, C])?;
-        take_over(&mut world, 2, &[A, C])?;
-        then(&mut world, &[Step::Submit(2, A)], &[A, C])?;
-        write(&mut world, A, P, &[A, C])?;
-        read(&mut world, SECOND, &[A, C])?;
-        then(&mut world, &[Step::Compact(A), Step::Link(A, B, Link::Up), Step::Announce(B)], &ALL)?;
-        world.heal()
-    };
-    run().unwrap();
-}
+// B is lost at a takeover, and returns once the log is released.
+guards!(ResyncOnlyLeadersChanges, Final, fn a_resync_removes_a_write_that_only_the_followers_branch_has(world) {
+    release_both_branches(&mut world)?;
+    then(&mut world, &[Step::Link(A, B, Link::Down)], &[A, C])?;
+    take_over(&mut world, 2, &[A, C])?;
+    then(&mut world, &[Step::Submit(2, A)], &[A, C])?;
+    write(&mut world, A, P, &[A, C])?;
+    read(&mut world, SECOND, &[A, C])?;
+    then(&mut world, &[Step::Compact(A), Step::Link(A, B, Link::Up), Step::Announce(B)], &ALL)?;
+});

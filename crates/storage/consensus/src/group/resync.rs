@@ -18,6 +18,12 @@ impl Group {
         self.blocks_through().min(self.unforked_through)
     }
 
+    /// Whether a resync must also replace the blocks that *it* has changed after that slot. The leader's branch may
+    /// never have touched them. False only for planted faults.
+    pub fn resyncs_own_changes(&self) -> bool {
+        self.repairs_forks() && !planted!(self.settings, ResyncOnlyLeadersChanges)
+    }
+
     /// Keeps what the replica knew of that before it was reopened.
     pub fn recall_unforked_prefix(&mut self, earlier: &Self) {
         self.unforked_through = earlier.unforked_through;

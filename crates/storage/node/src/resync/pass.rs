@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parvol_consensus::{Checkpoint, Group, planted};
-use parvol_types::limits::{COPY_WINDOW_PIECES, EXTENT_BYTES, MIN_CHUNK_BYTES, REPAIR_PIECE_BYTES};
+use parvol_types::limits::{
+    COPY_WINDOW_PIECES, EXTENT_BYTES, MIN_CHUNK_BYTES, REPAIR_PIECE_BYTES, RESUME_RANGES,
+};
 use parvol_types::{Index, Range, ReplicaId, Time};
 use parvol_wire::Payload;
 use rand::Rng;
@@ -63,6 +65,10 @@ pub(super) struct Pass {
     /// The slot through which the follower's blocks are current.
     since: Index,
     plan: LayerPlan,
+    /// What the follower has changed after `since`. It is sent in every layer that is left.
+    followers_changes: BlockSet,
+    /// The ranges of the present layer for which the follower needs the inherited parts as data.
+    shadowed: Vec<Range>,
     /// What is left of the present layer.
     todo: BlockSet,
     /// About how much the later layers hold.
@@ -133,6 +139,8 @@ impl Pass {
             intent: checkpoint.chunk_state.intent.is_none().then_some(Payload::EMPTY),
             plan: LayerPlan::new(&checkpoint, Index(0)),
             since: Index(0),
+            followers_changes: BlockSet::default(),
+            shadowed: Vec::new(),
             later_bytes: 0,
             checkpoint,
             last_applied,
@@ -256,8 +264,9 @@ impl Pass {
 
     fn begin_layer(&mut self, context: &NodeContext, throttle: &mut WriteThrottle) {
         self.phase = Phase::Planning { offset: 0 };
+        (self.todo, self.shadowed) = (self.followers_changes.clone(), Vec::new());
         if let Some(known) = self.plan.take_known() {
-            self.todo = known;
+            self.todo.insert_all(&known);
             self.start_sending(context, throttle);
         }
     }
@@ -335,6 +344,10 @@ impl Pass {
         if is_zeroes(&piece) {
             // A large trim goes in few pieces.
             piece = describe(MIN_CHUNK_BYTES).ok().filter(is_zeroes).unwrap_or(piece);
+        }
+        if self.shadowed.iter().any(|range| range.overlaps(piece.range)) {
+            piece = Piece { written: piece.data(), inherited: Vec::new(), ..piece };
+            self.shadowed.retain(|range| !piece.range.covers(*range));
         }
         assert!(piece.range.len > 0, "a pass sends only blocks of its chunk");
         self.todo.remove(piece.range);
@@ -465,14 +478,27 @@ impl Pass {
         reply: &ResyncMessage,
     ) {
         let (now, chunk_bytes) = (context.now, self.replica.chunk_bytes);
-        if let ResyncMessage::Got(range, ..) | ResyncMessage::NoRoom(range, _) = reply
+        if let ResyncMessage::Got(range, ..)
+        | ResyncMessage::NoRoom(range, _)
+        | ResyncMessage::Shadowed(range, _) = reply
             && range.len > 0
         {
             self.window.note_answer(now, range.len);
         }
         match (reply, self.phase) {
-            (ResyncMessage::Ready(since, overwritten), Phase::Offered) => {
-                self.on_ready(context, shared, *since, overwritten.as_deref())
+            (ResyncMessage::Ready { since, changed, applied, overwritten }, Phase::Offered)
+                if changed.iter().all(|range| range.is_sectors_within(chunk_bytes))
+                    && changed.is_sorted_by(|a, b| a.end() <= b.offset) =>
+            {
+                changed.iter().for_each(|&range| self.followers_changes.insert(range));
+                self.on_ready(context, shared, *since, *applied, overwritten.as_deref())
+            }
+            (&ResyncMessage::Shadowed(range, bytes), Phase::Sending)
+                if range.is_sectors_within(chunk_bytes) && self.shadowed.len() < RESUME_RANGES =>
+            {
+                self.note_answered(bytes);
+                self.put_back(range);
+                self.shadowed.push(range);
             }
             (&ResyncMessage::Got(range, bytes, pieces), Phase::Sending) => {
                 if let Some(record) =
@@ -505,9 +531,12 @@ impl Pass {
                 let wait = if is_lasting { PROBE_AFTER } else { FIRST_PROBE_AFTER };
                 self.pause(&mut context.resync_pacer, now + wait, is_lasting);
             }
-            (&ResyncMessage::Got(_, bytes, _) | &ResyncMessage::NoRoom(_, bytes), Phase::CuttingShort) => {
-                self.note_answered(bytes)
-            }
+            (
+                &ResyncMessage::Got(_, bytes, _)
+                | &ResyncMessage::NoRoom(_, bytes)
+                | &ResyncMessage::Shadowed(_, bytes),
+                Phase::CuttingShort,
+            ) => self.note_answered(bytes),
             (ResyncMessage::Done, Phase::Ending | Phase::CutShort) => self.phase = Phase::Done,
             (_, Phase::Failed) => {}
             _ => {
@@ -524,6 +553,7 @@ impl Pass {
         context: &NodeContext,
         shared: &mut SharedByPasses,
         since: Index,
+        applied: Index,
         overwritten: Option<&[Range]>,
     ) {
         (self.since, self.plan) = (since, LayerPlan::new(&self.checkpoint, since));
@@ -536,13 +566,18 @@ impl Pass {
             self.is_first = record.is_first;
             self.plan.skip_to(record.layer);
             if record.is_top {
-                // It may have become several layers since.
+                // The record has what is left of the follower's changes. It may have become several layers since.
+                self.followers_changes = BlockSet::default();
                 self.plan.set_known(record.left.clone());
             } else if self.plan.layer() == record.layer {
                 self.todo = record.left.clone();
                 return self.start_sending(context, &mut shared.throttle);
             }
         } else if let Some(earlier) = earlier {
+            // The last pass left only this leader's blocks there.
+            if applied <= since {
+                self.followers_changes = BlockSet::default();
+            }
             self.plan.set_known(earlier.blocks);
             self.is_first = false;
         }

@@ -6,7 +6,7 @@ use parvol_types::{Index, NodeId, Range, ReplicaId, Term, Time};
 use parvol_wire::Payload;
 
 use super::resume::ReceivedRecord;
-use super::{STALLED_AFTER, sink};
+use super::{STALLED_AFTER, own_changes, sink};
 use crate::context::{NodeContext, Turn};
 use crate::peers::Channel;
 use crate::replica::ReplicaInfo;
@@ -52,7 +52,7 @@ impl ResyncReceiver {
         snapshots: &[Index],
         resumes: Option<ResumePoint>,
     ) -> ResyncMessage {
-        let (chunk, since) = (self.replica.chunk, group.resync_since());
+        let (chunk, since, applied) = (self.replica.chunk, group.resync_since(), group.applied().last());
         let is_well_formed = snapshots.len() <= MAX_CHUNK_SNAPSHOTS
             && snapshots.is_sorted_by(|earlier, later| earlier < later)
             && snapshots.iter().all(|&slot| slot <= through && through.0 <= MAX_COUNTER);
@@ -73,7 +73,11 @@ impl ResyncReceiver {
         if overwritten.is_none() {
             self.record = Some(ReceivedRecord::new(pass.from, pass.id));
         }
-        ResyncMessage::Ready(since, overwritten)
+        let changed = match group.resyncs_own_changes() {
+            true => own_changes::list(&mut context.store, &self.replica, since),
+            false => Vec::new(),
+        };
+        ResyncMessage::Ready { since, changed, applied, overwritten }
     }
 
     /// Tells the group how far the leader's blocks in a message reach. It must save that before any is written.
@@ -158,7 +162,11 @@ impl ResyncReceiver {
         {
             return ResyncMessage::Refused;
         }
-        if sink::has_room_for(context, view, piece) {
+        let is_shadowed = sink::is_shadowed(&mut context.store, view, piece);
+        if is_shadowed == Some(true) {
+            return ResyncMessage::Shadowed(piece.range, bytes);
+        }
+        if is_shadowed.is_some() && sink::has_room_for(context, view, piece) {
             on_change(piece.layer, piece.range);
             if sink::install(&mut context.store, view, piece, payload) {
                 // Without its record it cannot count, and no earlier state of that record may resume.

@@ -56,6 +56,24 @@ pub(super) fn may_fit_soon(store: &mut Store, view: View, piece: &Piece) -> bool
     store.layer_extents(view, piece.range).resume.is_some()
 }
 
+/// Whether this layer holds something where the leader's shows the layer below, as a write of another branch does.
+/// Unknown while the store reads that part of its index.
+pub(super) fn is_shadowed(store: &mut Store, view: View, piece: &Piece) -> Option<bool> {
+    for &part in &piece.inherited {
+        let mut offset = Some(part.offset);
+        while let Some(from) = offset {
+            let walk = store.layer_extents(view, Range::new(from, part.end() - from));
+            if !walk.found.is_empty() {
+                return Some(true);
+            } else if walk.resume == Some(from) {
+                return None;
+            }
+            offset = walk.resume;
+        }
+    }
+    Some(false)
+}
+
 /// Returns whether all of the piece was stored.
 ///
 /// Each sector changes once, straight to the leader's value. Zeroing the whole range first would

@@ -2,8 +2,8 @@
 
 use parvol_client::{Reply, Request};
 use parvol_node::{Config, HostId};
-use parvol_types::Range;
 use parvol_types::limits::MIB;
+use parvol_types::{Range, SnapshotId};
 
 use crate::SECOND;
 use crate::cluster::{Cluster, PAGE};
@@ -197,6 +197,51 @@ fn a_silent_node_holds_a_takeover_up_once_and_not_for_each_chunk() {
     }
 }
 
+/// B applies a write of A's first life, misses a takeover, and returns once the log is released. The write replaces
+/// nothing, or an earlier one, which may be in a snapshot of the volume.
+fn resync_a_lost_branch(tune: Tune, is_written: bool, is_frozen: bool, is_restarted: bool) {
+    const FAR: u64 = 2000;
+    let mut cluster = Cluster::with_snapshots(|config| {
+        config.group.retain_entries = 16;
+        tune(config);
+    });
+    cluster.write([0].into_iter().chain(is_written.then_some(FAR)));
+    if is_frozen {
+        cluster.volume.take_snapshot(SnapshotId(1));
+        cluster.run_until(|cluster| cluster.snapshot_outcome.is_some());
+    }
+    // Every voter has these, so the resync starts after them.
+    cluster.write(1..4);
+    idle(&mut cluster, 2);
+    let snapshot = Snapshot::of(&mut cluster, A);
+    cut_apart(&cluster, A, C);
+    cluster.machines[A].host.cut_to(&cluster.gateway());
+    cluster.submit(Request::Write { offset: FAR * PAGE, data: vec![7; PAGE as usize].into() });
+    cluster.run_within(SECOND / 2, |_| false);
+
+    restore(&mut cluster, A, &snapshot);
+    cluster.machines[B].host.isolate(true);
+    cluster.take_over();
+    cluster.write(10..400);
+    idle(&mut cluster, 30);
+    if is_restarted {
+        cluster.kill(B);
+        cluster.boot(B);
+    }
+    cluster.world.heal_net();
+    cluster.check();
+}
+
+/// Bug 383.
+#[test]
+fn a_resync_removes_a_write_that_only_the_followers_branch_has() {
+    for (is_written, is_frozen) in [(false, false), (true, false), (true, true)] {
+        for is_restarted in [false, true] {
+            resync_a_lost_branch(|_| {}, is_written, is_frozen, is_restarted);
+        }
+    }
+}
+
 #[cfg(feature = "planted-faults")]
 mod planted {
     use parvol_consensus::Fault;
@@ -219,5 +264,22 @@ mod planted {
             idle(&mut cluster, 10);
             cluster.compare_replicas();
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "Difference")]
+    fn a_resync_of_only_the_leaders_changes_leaves_the_write() {
+        resync_a_lost_branch(
+            |it| it.group.planted = Some(Fault::ResyncOnlyLeadersChanges),
+            false,
+            false,
+            false,
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "Difference")]
+    fn so_it_does_above_a_snapshot() {
+        resync_a_lost_branch(|it| it.group.planted = Some(Fault::ResyncOnlyLeadersChanges), true, true, true);
     }
 }
