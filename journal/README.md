@@ -314,6 +314,8 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [294](bugs/294-vouch-for-four-beside-a-damaged-candidate.md): A vouch for four kept waiting for a voter that stood and could not win.
 - [295](bugs/295-removed-voter-answers-for-a-clone.md): A voter that had been removed could answer for a clone.
 - [300](bugs/300-freeze-on-a-lost-branch.md): A replica that froze on a lost branch of a fork kept later writes in its snapshot.
+- [301](bugs/301-repair-undoes-a-later-change.md): A second repair could bring back trimmed data.
+- [302](bugs/302-repair-across-a-deletion.md): A repair that was answered after its snapshot's deletion undid later writes.
 - [154](bugs/154-lease-without-slack.md): An idle node with a slow clock kept losing all its peers.
 - [155](bugs/155-vouch-names-a-hung-disk.md): A vouch that named a hung disk held up a moving chunk.
 - [156](bugs/156-recovered-chunk-without-a-leader.md): After a recovery, two voters never heard of the third.

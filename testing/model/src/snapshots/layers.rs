@@ -28,6 +28,8 @@ pub enum LayerMistake {
     RepairFromAnOlderLayer,
     /// A repair takes blocks from before the layer began, which then hide what is replayed below it.
     RepairFromBeforeTheLayer,
+    /// A repair takes a layer back to its freeze, although it has shown later changes since another replica deleted it.
+    RepairUndoesALaterChange,
 }
 
 /// The bounds of a search.
@@ -229,8 +231,9 @@ impl Layers {
     fn repair(&self, state: &mut State, from: usize, to: usize, at: usize) -> Option<()> {
         let (source, sink) = (&state.replicas[from], &state.replicas[to]);
         let is_receiving = state.pass.as_ref().is_some_and(|pass| pass.to == to);
-        let through =
-            sink.stamp(at).min(sink.layers[at].slot).min(if is_receiving { TOP } else { sink.applied });
+        let latest =
+            if self.makes(LayerMistake::RepairUndoesALaterChange) { sink.layers[at].slot } else { TOP };
+        let through = sink.stamp(at).min(latest).min(if is_receiving { TOP } else { sink.applied });
         let below = at.checked_sub(1).map_or(0, |below| sink.layers[below].slot);
         let through =
             if self.makes(LayerMistake::RepairFromBeforeTheLayer) { through } else { through.max(below) };
@@ -316,5 +319,26 @@ impl Model for Layers {
                 slots.all(|slot| replica.read(replica.layer_of(slot)) == true_value(log, slot))
             })
         })]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 301, which only the largest search reaches.
+    #[test]
+    fn a_second_repair_does_not_bring_back_what_a_trim_found_gone() {
+        let holds = |mistake| {
+            let model = Layers { entries: 4, replicas: 3, upsets: 2, mistake };
+            let log = [Entry::Write, Entry::Freeze, Entry::Trim, Entry::Delete(2)];
+            let start = model.init_states().into_iter().find(|state| state.log == log).unwrap();
+            let (repair, apply) = (|from| Step::Repair { from, to: 2, layer: 0 }, Step::Apply(2));
+            let steps = [0, 0, 0, 0, 1, 1, 2].map(Step::Apply).into_iter();
+            let steps = steps.chain([repair(0), apply, apply, repair(1), apply]);
+            let end = steps.fold(start, |state, step| model.next_state(&state, step).unwrap_or(state));
+            (model.properties()[0].condition)(&model, &end)
+        };
+        assert!(holds(None) && !holds(Some(LayerMistake::RepairUndoesALaterChange)));
     }
 }

@@ -179,7 +179,9 @@ impl BlockRepair {
         // What the blocks show beyond the applied entries will be applied again, unless a resync brought it.
         let view = self.replica.view(&context.store, layer);
         queue.layer_end = layers::end_of(view);
-        let stamp = context.store.max_stamp(view, range).min(queue.layer_end);
+        // A stamp beyond the layer's end came from a replica that has deleted the layer. No repair may undo that
+        // change, so the damage waits until this replica has deleted it too.
+        let stamp = context.store.max_stamp(view, range);
         let through = if group.is_receiving_resync() { stamp } else { stamp.min(group.applied().last()) };
         let after = layers::end_before(&context.store, chunk, layer);
         let request = GroupMessage::Repair(id, BlockRepairMessage::Ask(range, through.max(after), after));
@@ -204,6 +206,10 @@ impl BlockRepair {
         let view = self.replica.view(&context.store, layer);
         let latest = layers::end_of(view).min(Index(MAX_COUNTER));
         (queue.asked, queue.due) = (None, context.now + ASK_AGAIN_AFTER);
+        if layers::end_of(view) > queue.layer_end {
+            // The layer has been deleted, and the answer would replace the later writes that it was merged with.
+            return None;
+        }
         let (stamp, bytes) =
             data.filter(|(stamp, bytes)| *stamp <= latest && bytes.len() as u64 == range.len)?;
         // A store that cannot read a page of its index reports unwritten blocks as damaged too, and

@@ -364,3 +364,28 @@ fn a_replica_that_froze_on_a_lost_branch_keeps_later_writes_out_of_its_snapshot(
     cluster.world.heal_net();
     check_on_the_third(&mut cluster, &[snapshot]);
 }
+
+/// Bug 302.
+#[test]
+fn a_repair_that_is_answered_after_its_snapshots_deletion_undoes_no_write() {
+    for source in [1, 2] {
+        let mut cluster = Cluster::start(1, |_| {});
+        cluster.write([0]);
+        let snapshot = take(&mut cluster, 1);
+        idle(&mut cluster, 2);
+        cluster.damage(0, 0);
+        cluster.write([0]);
+        cluster.machines[source].is_paused = true;
+        let mut reader = Reader::open(&cluster, snapshot.id);
+        reader.volume.submit(cluster.world.now(), Request::Read(Range::new(0, PAGE))).unwrap();
+        cluster.run_until(|cluster| {
+            reader.volume.step(cluster.world.now(), &mut reader.net);
+            cluster.counters(0).damage_found > 0
+        });
+        delete(&mut cluster, snapshot.id);
+        cluster.run_within(SECOND / 20, |_| false);
+        cluster.machines[source].is_paused = false;
+        idle(&mut cluster, 2);
+        cluster.check();
+    }
+}
