@@ -61,6 +61,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [baseline.md](baseline.md): the commit that later work is measured against.
 - [figures-of-0.1.md](figures-of-0.1.md): what was measured before 0.1.0, with Ceph, full nodes, slow replicas and lost packets.
 - [figures-of-0.2.md](figures-of-0.2.md): every run behind the present figures, beside 0.1.0.
+- [speed-suspects.md](speed-suspects.md): where the remaining time may go, by reading alone.
 - [scattered-writes.md](scattered-writes.md): how much room a store keeps, when pages leave, and why the tail misses its goal.
 - [system-calls.md](system-calls.md): sockets under epoll, disks under io_uring.
 - [polling.md](polling.md): when an event loop spins, yields and sleeps.

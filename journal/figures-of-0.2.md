@@ -97,3 +97,17 @@ None of these was profiled.
 - On the disk, the median read takes 8% and 25% longer, and the median append under `steady` 14% and 12%.
 - The nodes' CPU for a write is 1.9 and 1.6 times as much under `steady`, and 3.3 and 3.6 times over many chunks, for only a quarter more pages. [Workers](worker-threads.md) that poll are the suspect.
 - The log waits longer under `busy`, of which twice as much is now carried.
+
+## What the later rules cost
+
+Checksums in acks, roll calls, snapshots and readers came after those runs. 9aaccd4 ("before") and 5bad5c8 ("after") ran in turn, three times, on an idle machine of the same kind, in memory:
+`make bench ARGS="--dir /dev/shm --volume-only --size 1G --age 1G --rounds 1 --seconds 4 --ramp 1 WORKLOADS"`. The ranges overlap in every row, so no cost shows.
+The chain of hashes of [bug 380](bugs/380-follower-joins-two-lives.md) is later still, and was not timed.
+
+| | Before | After |
+|---|---|---|
+| commit, p50 | 179, 161, 220 | 183, 181, 169 |
+| steady, log p99 | 766, 791, 930 | 709, 709, 807 |
+| read, p50 | 151, 125, 144 | 146, 146, 140 |
+| pages a second | 35,971, 46,209, 35,068 | 47,332, 42,115, 47,108 |
+| many, a second | 39,082, 44,158, 38,565 | 45,830, 45,018, 38,166 |

@@ -46,6 +46,8 @@ No call graph was taken, so the causes below come from reading. **None of the re
 | Each finished move, and each gateway's report, visits every node | Index the nodes with unknown replicas, and all by when they were last heard |
 | Each heartbeat walks every unconfirmed volume | Only those whose chunk 0 is on that node |
 | Each move sends its volume's whole layout | Send differences. Delaying them is not safe for latency, since the new member may inherit the lead |
+| 4,800 heartbeats, 4,000 reports, 4,000 queries and 1,760 long polls a second are over half a core by themselves | Merge a gateway's report with its query, and the heartbeats and polls of a server's disks |
+| A standby takes in 2.4 million replicas' reports, after 17,600 handshakes | Let nodes keep their cursor across managers |
 
 ## Placement
 `--placement` gives the chances in [scale.md](../docs/scale.md#simultaneous-failures). In both orders of starting, every disk had exactly 29 peers.
