@@ -28,9 +28,9 @@ pub enum Packet {
     Message(Message, WriteId),
     /// The numbered piece of a copy.
     Piece(Stream, usize, Piece),
-    /// The receiver of a copy asks for this piece of what has changed after a slot, or for no more. The bits are the
+    /// The receiver of a copy asks for this piece of what has changed after a slot, or for no more. The list is of the
     /// sectors that it has changed after that slot itself.
-    Next(Stream, Option<(usize, Index, u64)>),
+    Next(Stream, Option<(usize, Index, Vec<usize>)>),
     /// The receiver of a copy has no room for the last piece.
     NoRoom(Stream),
 }

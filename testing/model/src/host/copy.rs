@@ -132,7 +132,7 @@ impl Process {
         disk: &Disk,
         from: ReplicaId,
         stream: Stream,
-        next: Option<(usize, Index, u64)>,
+        next: Option<(usize, Index, Vec<usize>)>,
         out: &mut Outbox,
     ) {
         let Some(at) = self.outgoing.iter().position(|copy| (copy.to, copy.stream) == (from, stream)) else {
@@ -145,7 +145,7 @@ impl Process {
         let (copy, blocks) = (&self.outgoing[at], &disk.live.blocks);
         let places = blocks.iter().chain(blocks).enumerate().skip(n - 1);
         let is_due = |(place, block): &(usize, &Block)| {
-            (block.stamp > since || asked >> (place % blocks.len()) & 1 == 1)
+            (block.stamp > since || asked.contains(&(place % blocks.len())))
                 && (*place >= blocks.len() || !block.takes_space)
         };
         let mut due = places.filter(is_due);
@@ -225,7 +225,7 @@ impl Process {
         let may_have_forked = self.links.clock.is_some() && self.group.resyncs_own_changes();
         let changed =
             (0..).zip(&disk.live.blocks).filter(|(_, block)| may_have_forked && block.stamp > since);
-        let asked = changed.fold(0, |bits, (place, _): (u32, _)| bits | 1 << place);
+        let asked = changed.map(|(place, _)| place).collect();
         out.events.push(Event::Send(from, Packet::Next(stream, next.map(|next| (next, since, asked)))));
     }
 }
