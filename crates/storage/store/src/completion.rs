@@ -6,6 +6,7 @@ use parvol_io::Disk;
 use parvol_types::Time;
 
 use crate::device::{Outcome, Purpose};
+use crate::layout::SEGMENT_BLOCKS;
 use crate::record::{Position, Summary};
 use crate::write_queues::JournalNeed;
 use crate::{Event, Store};
@@ -50,9 +51,11 @@ impl<D: Disk> Store<D> {
                 self.commit(self.journal.commit_end(self.ready()));
             }
         }
+        // Zeroing holds a segment for a while, whatever room is left.
+        let can_spare_segment = self.promised_blocks() == 0 || self.free_blocks() >= SEGMENT_BLOCKS.into();
         self.growth.turn(
             self.room_blocks(),
-            self.write_queues.may_start_bulk(),
+            self.write_queues.may_start_bulk() && can_spare_segment,
             &mut self.space,
             &mut self.device,
             now,

@@ -226,16 +226,13 @@ impl<D: Disk> Store<D> {
 
     /// The room that is set aside in all, and for one queue.
     pub fn set_aside_bytes(&self, queue: WriteQueue) -> (u64, u64) {
-        (
-            self.set_aside_blocks.iter().sum::<u64>() * BLOCK_BYTES,
-            self.set_aside_blocks[queue as usize] * BLOCK_BYTES,
-        )
+        (self.promised_blocks() * BLOCK_BYTES, self.set_aside_blocks[queue as usize] * BLOCK_BYTES)
     }
 
     /// How much more payload it could take, if the file grew as far as it may.
     pub fn room_bytes(&self) -> u64 {
         let ungrown = self.growth.limit_blocks(&self.space) - self.space.total();
-        (self.free_blocks() + ungrown).saturating_sub(self.withheld_blocks()) * BLOCK_BYTES
+        (self.free_blocks() + ungrown).saturating_sub(self.reserve_blocks()) * BLOCK_BYTES
     }
 
     /// Keeps enough free for every chunk's state to grow to this length, also once the disk is full.
@@ -426,8 +423,9 @@ impl<D: Disk> Store<D> {
         }
     }
 
+    /// What is [set aside](Self::set_aside) counts as used, so nothing can borrow it.
     pub(crate) fn free_blocks(&self) -> u64 {
-        self.space.free() + self.write_queues.idle_blocks()
+        (self.space.free() + self.write_queues.idle_blocks()).saturating_sub(self.promised_blocks())
     }
 
     /// What payloads may not use, so that the journal can always go on (C11).
@@ -436,10 +434,10 @@ impl<D: Disk> Store<D> {
     }
 
     pub(crate) fn room_blocks(&self) -> u64 {
-        self.free_blocks().saturating_sub(self.withheld_blocks())
+        self.free_blocks().saturating_sub(self.reserve_blocks())
     }
 
-    fn withheld_blocks(&self) -> u64 {
-        self.reserve_blocks() + self.set_aside_blocks.iter().sum::<u64>()
+    pub(crate) fn promised_blocks(&self) -> u64 {
+        self.set_aside_blocks.iter().sum()
     }
 }

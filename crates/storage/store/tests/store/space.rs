@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parvol_io::virt::{DriveConfig, Failure, Latency};
-use parvol_store::Event;
+use parvol_store::{Event, WriteQueue};
 use parvol_types::limits::{EXTENT_BYTES, MIB, STORE_MARGIN_BYTES};
 use parvol_types::{Index, Range};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::rig::{BLOCK, CHUNK, PAGE, Rig, SECTOR, chunk, id};
+use crate::rig::{BLOCK, CHUNK, PAGE, Rig, SECTOR, chunk, id, payload};
 
 /// Writes one `len` after another until the store is full, and gives how far it got.
 fn fill(rig: &mut Rig, len: u64) -> u64 {
@@ -302,4 +302,25 @@ fn trims_of_single_sectors_free_the_space_and_spare_the_other_sectors() {
     let data_bytes = rig.store().data_bytes(CHUNK);
     // Compaction does not start for less.
     assert!(data_bytes < 6 * MIB / 4, "{data_bytes} bytes are still in use");
+}
+
+/// Bug 391.
+#[test]
+fn compaction_leaves_the_room_that_is_set_aside() {
+    for turns in (0..400).step_by(23) {
+        let (mut rig, _) = Rig::new(8 * MIB);
+        let filled = fill(&mut rig, PAGE) - MIB;
+        rig.store().zero(CHUNK, Range::new(filled, 2 * MIB), Index(1000));
+        rig.settle();
+        for offset in (0..filled).step_by(PAGE as usize) {
+            rig.store().zero(CHUNK, Range::new(offset, BLOCK), Index(1001));
+        }
+        let bytes = rig.store().room_bytes();
+        assert!(bytes > 0 && rig.store().has_room(bytes));
+        rig.store().set_aside(WriteQueue::Large, bytes);
+        (0..turns).for_each(|_| _ = rig.turn());
+        rig.store().give_back(WriteQueue::Large, bytes);
+        rig.store().append(CHUNK, id(1 << 30), Bytes::new(), payload(1, bytes));
+        rig.until_appended(id(1 << 30));
+    }
 }
