@@ -28,9 +28,16 @@ pub struct Cookie {
     serial: u64,
     /// Names the clock that `nanos` was read from.
     clock: u64,
+    /// When this copy was sent. A holder measures the clock's pace from it, so a later offer of the cookie has a later time.
     nanos: u64,
-    /// Tells it from the cookie of another life with the same serial and time.
+    /// Tells it from the cookie of another life with the same serial.
     nonce: u64,
+}
+
+impl Cookie {
+    fn is_copy_of(self, other: Self) -> bool {
+        Self { nanos: other.nanos, ..self } == other
+    }
 }
 
 /// A cookie as its holder shows it.
@@ -92,9 +99,10 @@ impl Issuer {
         let (cookie, is_shown) = self.latest.get_mut(&holder)?;
         if std::mem::take(is_shown) {
             let serial = cookie.serial.saturating_add(1);
-            *cookie = Cookie { serial, clock: self.clock, nanos: now.nanos, nonce: nonce() };
+            let nonce = nonce().wrapping_add(now.nanos);
+            *cookie = Cookie { serial, clock: self.clock, nanos: now.nanos, nonce };
         }
-        Some(*cookie)
+        Some(Cookie { nanos: now.nanos, ..*cookie })
     }
 
     /// Judges what a node has shown, however late that arrives.
@@ -105,7 +113,7 @@ impl Issuer {
         let is_foreign = match self.latest.get(&holder) {
             // A later run may have had another clock. An earlier one's last cookie may have arrived late.
             Some(&(own, _)) => {
-                cookie.serial >= own.serial && cookie != own && (is_of_this_run || !is_own_clock)
+                cookie.serial >= own.serial && !cookie.is_copy_of(own) && (is_of_this_run || !is_own_clock)
             }
             None => is_of_this_run,
         };

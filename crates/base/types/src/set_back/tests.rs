@@ -110,3 +110,17 @@ fn a_clock_that_always_runs_slow_has_lost_no_time_until_it_is_set_back() {
     life.lag = 3_606_000 / 2 + 1500;
     assert_eq!(life.exchange(3_606_000, &mut holder), Some(Evidence::LostTime));
 }
+
+/// Bug 390.
+#[test]
+fn a_first_cookie_that_was_lost_for_a_while_hides_no_slow_pace() {
+    let (mut life, mut holder) = (Life::start(1, 0), Holder::default());
+    assert_eq!(life.exchange(0, &mut holder), None);
+    life.send(0, &mut Holder::default());
+    for now in [10_000, 12_000, 20_000, 30_000] {
+        life.lag = now / 2;
+        assert_eq!(life.exchange(now, &mut holder), None, "at {now}");
+    }
+    life.lag = 32_000 / 2 + 1500;
+    assert_eq!(life.exchange(32_000, &mut holder), Some(Evidence::LostTime));
+}
