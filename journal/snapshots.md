@@ -22,10 +22,11 @@ to a follower that may not have applied a freeze, which would put later writes i
 | Model | Bounds | States |
 |---|---|---|
 | Layers | 4 entries, 2 replicas, 3 upsets; and 3, 3, 3 | 888,568; 1,916,832 |
+| | 5, 2, 3; and 4, 3, 3 | 9,424,500; 38,751,680 |
 | Cut | 2 writes; 3 writes | 336,911; 7,737,311 |
 
 Each of thirteen planted mistakes has a counterexample. `ResyncIgnoresLayers` is the resync as it was before snapshots. The simulator catches that one in the shipping code too, and `WritePassesFreeze`.
-One of 710 seeds with snapshots found [bug 302](bugs/302-repair-across-a-deletion.md).
+One of 710 seeds with snapshots found [bug 302](bugs/302-repair-across-a-deletion.md). The next 700, from 1000000000550, passed.
 
 ## What it costs
 A release build, three nodes of `parvol dev` with their stores on tmpfs, and fio over NBD. The load is 1,000 appends and 12,000 pages a second, all of 16 KiB, on 200 chunks of 64 MiB.
