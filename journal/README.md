@@ -285,6 +285,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [380](bugs/380-follower-joins-two-lives.md): A follower joined the entries of two lives of its leader.
 - [381](bugs/381-restart-forgets-the-unforked-prefix.md): After a restart, a resync skipped the slots of a fork.
 - [382](bugs/382-branch-given-up-too-soon.md): A branch of a fork was given up for one that did not hold its writes.
+- [355](bugs/355-no-vouch-beside-a-half-broken-voter.md): No vouch was made beside a voter that could take no new connection.
 - [383](bugs/383-resync-leaves-a-forked-write.md): A resync left a write that only the follower's branch had.
 - [384](bugs/384-election-joins-two-branches.md): An election joins two branches that share no slot.
 - [360](bugs/360-checkpoint-voids-acks.md): A leader's checkpoint made the acks in flight count for nothing.

@@ -199,12 +199,7 @@ impl Receipts {
         target: &Target,
         earlier: &[Target],
     ) -> Option<Vouch> {
-        let identities = choose_named(identities, target, earlier);
-        let wanted = identities.iter().filter(|it| target.voters.contains(&it.replica));
-        let could_help = identities.iter().any(|it| it.untrusted) && wanted.count() > REPLICAS / 2;
-        if !could_help || self.heard == Term(0) {
-            return None;
-        }
+        let identities = choose_helpful(identities, target, earlier).filter(|_| self.heard > Term(0))?;
         let replicas: Vec<_> = identities.iter().map(|it| (it.replica, it.incarnation)).collect();
         let Expected { floor, acked } = self.expected();
         let highest = identities.iter().map(|it| it.term).fold(self.heard.max(floor), Term::max);
@@ -245,13 +240,30 @@ impl Receipts {
     }
 }
 
+/// The replicas of a vouch that could help. One that answers the owner, and that an untrusted one cannot reach, would keep
+/// that from being named. It is then left out, as if it had not answered.
+fn choose_helpful<'a>(
+    identities: &'a [Identity],
+    target: &Target,
+    earlier: &[Target],
+) -> Option<Vec<&'a Identity>> {
+    let left_out = identities.iter().filter(|it| !it.untrusted).map(|it| Some(it.replica));
+    let mut choices = [None].into_iter().chain(left_out).map(|left_out| {
+        choose_named(identities.iter().filter(|it| Some(it.replica) != left_out).collect(), target, earlier)
+    });
+    choices.find(|named| {
+        let wanted = named.iter().filter(|it| target.voters.contains(&it.replica));
+        named.iter().any(|it| it.untrusted) && wanted.count() > REPLICAS / 2
+    })
+}
+
 /// The replicas that a vouch may name.
 ///
 /// An untrusted one may be a clone. Its original must not regain its vote in the vouch's era, and cannot while some
 /// voter has stored the clone's trust id. The voters may be changing, so that takes one that every target keeps, or
 /// else all the others that are named, with a voter among them.
-fn choose_named<'a>(identities: &'a [Identity], target: &Target, earlier: &[Target]) -> Vec<&'a Identity> {
-    let mut named = Vec::from_iter(identities);
+fn choose_named<'a>(identities: Vec<&'a Identity>, target: &Target, earlier: &[Target]) -> Vec<&'a Identity> {
+    let mut named = identities.clone();
     named.sort_by_key(|it| (!target.voters.contains(&it.replica), it.replica));
     named.truncate(MAX_NAMED);
     let is_voter = |id: &ReplicaId| identities.iter().any(|it| it.voters.contains(id));
@@ -267,4 +279,31 @@ fn choose_named<'a>(identities: &'a [Identity], target: &Target, earlier: &[Targ
         named.remove(at);
     }
     named
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 355. Replica 2 is moving to 7, and 4 has restarted and cannot reach 3.
+    #[test]
+    fn a_voter_that_cannot_learn_of_an_untrusted_one_is_left_out() {
+        let id = |node| ReplicaId { node: NodeId(node), serial: node };
+        let identity = |node| Identity {
+            replica: id(node),
+            incarnation: Incarnation(1),
+            term: Term(1),
+            untrusted: node == 4,
+            is_leader: node == 2,
+            voters: [4, 3, 2].map(id).into(),
+            known_to: [2, 7].map(NodeId).into(),
+        };
+        let target = |generation, nodes: [u32; 3]| Target { generation, voters: nodes.map(id).into() };
+        let mut receipts = Receipts::new(Term(0));
+        assert!(receipts.accept(Term(1)));
+        let identities = [2, 3, 4, 7].map(identity);
+        let vouch =
+            receipts.vouch(Epoch::new(1), &identities, &target(1, [4, 3, 7]), &[target(0, [4, 3, 2])]);
+        assert_eq!(Vec::from_iter(vouch.unwrap().replicas.iter().map(|it| it.0)), [4, 7, 2].map(id));
+    }
 }
