@@ -67,6 +67,8 @@ pub fn format(cluster: &Cluster, name: &str, flags: &str) {
 /// A cluster whose node 3 has stopped, so that it can be given other disks.
 pub fn without_node_3() -> Cluster {
     let cluster = Cluster::start_on_disk("");
+    // Callers count this line, which a node may log after the cluster is ready.
+    wait_until("it has logged its start", || cluster.log("node-3").contains("listens on"));
     cluster.signal("node-3", Signal::KILL);
     cluster
 }
