@@ -287,7 +287,8 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [382](bugs/382-branch-given-up-too-soon.md): A branch of a fork was given up for one that did not hold its writes.
 - [355](bugs/355-no-vouch-beside-a-half-broken-voter.md): No vouch was made beside a voter that could take no new connection.
 - [383](bugs/383-resync-leaves-a-forked-write.md): A resync left a write that only the follower's branch had.
-- [384](bugs/384-election-joins-two-branches.md): An election joins two branches that share no slot.
+- [384](bugs/384-election-joins-two-branches.md): An election joined two branches that shared no slot.
+- [361](bugs/361-repeated-trim-after-a-restart.md): An election applies a released command again.
 - [360](bugs/360-checkpoint-voids-acks.md): A leader's checkpoint made the acks in flight count for nothing.
 - [285](bugs/285-slow-clock-taken-for-a-restore.md): A skewed clock was taken for a restore, so the owner could not vouch.
 - [390](bugs/390-first-cookie-with-an-old-time.md): A first cookie with an old time hid a slow clock, so the owner could not vouch.

@@ -23,6 +23,7 @@ const LOST_AFTER_TIMEOUTS: u64 = 8;
 
 /// What one host sends another.
 #[derive(Clone, Debug, Hash)]
+#[allow(clippy::large_enum_variant, reason = "most packets are messages")]
 pub enum Packet {
     /// A message, and the payload of its entry.
     Message(Message, WriteId),

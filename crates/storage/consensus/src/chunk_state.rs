@@ -52,7 +52,7 @@ pub struct Intent {
 impl Intent {
     pub(crate) fn to_entry(self) -> Entry {
         let action = Action::Command(self.border.seq, Op::Prepare(self.border, self.range), self.fingerprint);
-        Entry { id: self.entry, look_behind: LookBehind::BARRIER, action }
+        Entry { id: self.entry, look_behind: LookBehind::BARRIER, action, preconditions: None }
     }
 }
 

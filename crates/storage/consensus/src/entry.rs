@@ -5,7 +5,7 @@ use parvol_types::request::Op;
 use parvol_types::{EntryId, Epoch, Fingerprint, Range, Seq, SnapshotId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Demand, LookBehind, Members};
+use crate::{Demand, LookBehind, Members, Preconditions};
 
 /// An entry without its payload. It never changes: elections decide only whether it is kept.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -16,6 +16,8 @@ pub struct Entry {
     pub look_behind: LookBehind,
     /// What it does.
     pub action: Action,
+    /// What must come before it. An entry of version 3 has none, nor has one that is made again from an intent.
+    pub preconditions: Option<Preconditions>,
 }
 
 /// What an entry does.
@@ -47,6 +49,7 @@ impl Entry {
             Action::Members(members) => members.is_well_formed() && members.index == self.id.index,
         };
         action
+            && self.preconditions.as_ref().is_none_or(Preconditions::is_well_formed)
             && (1..=MAX_COUNTER).contains(&self.id.index.0)
             && (self.action.may_pass_holes() || self.look_behind == LookBehind::BARRIER)
     }

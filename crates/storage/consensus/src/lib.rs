@@ -21,6 +21,7 @@ mod look_behind;
 mod members;
 mod message;
 mod peer_copies;
+mod preconditions;
 mod provenance;
 mod settings;
 mod snapshots;
@@ -45,6 +46,7 @@ use parvol_types::vouch;
 pub use peer_copies::PeerCopies;
 #[cfg(feature = "planted-faults")]
 pub use planted::Fault;
+pub use preconditions::Preconditions;
 pub use provenance::Provenance;
 pub use settings::{Ordering, Settings};
 pub use snapshots::Snapshots;

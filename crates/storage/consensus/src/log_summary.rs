@@ -94,16 +94,18 @@ impl Commands {
     pub(crate) fn of<'a>(chunk_state: &ChunkState, entries: impl Iterator<Item = &'a Entry>) -> Self {
         let ChunkState { epoch, done, digest, .. } = chunk_state;
         let mut commands = Self { epoch: *epoch, numbers: done.clone(), sum: digest.sum };
-        for entry in entries {
-            match entry.action {
-                Action::Fence(epoch) => {
-                    commands = Self { epoch, numbers: IndexSet::default(), sum: Fingerprint::default() }
-                }
-                Action::Command(seq, _, fingerprint) => commands.add(seq, fingerprint),
-                Action::Members(_) | Action::DeleteSnapshot(_) => {}
-            }
-        }
+        entries.for_each(|entry| commands.push(entry));
         commands
+    }
+
+    pub(crate) fn push(&mut self, entry: &Entry) {
+        match entry.action {
+            Action::Fence(epoch) => {
+                *self = Self { epoch, numbers: IndexSet::default(), sum: Fingerprint::default() }
+            }
+            Action::Command(seq, _, fingerprint) => self.add(seq, fingerprint),
+            Action::Members(_) | Action::DeleteSnapshot(_) => {}
+        }
     }
 
     pub(crate) fn add(&mut self, seq: Seq, fingerprint: Fingerprint) {

@@ -123,6 +123,8 @@ pub enum Fault {
     IgnoreForks,
     /// A replica gives up its branch of a fork for one that lacks some of its commands.
     SupersedeAnyFork,
+    /// A merge keeps an entry whatever fills the slots before it.
+    MergeAnyBranches,
     /// A resync leaves the blocks of applied entries as they are, although some voter never had those.
     ResyncAfterApplied,
     /// A resync sends only the blocks that have changed on the leader.

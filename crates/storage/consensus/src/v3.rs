@@ -15,7 +15,6 @@ use crate::{
 pub struct V3;
 
 layout!([V3, V4] {
-    struct Entry { id: EntryId, look_behind: LookBehind, action: Action };
     struct LookBehind { depth: u16, overlaps: [u16; 3] };
     enum Op {
         0 => Write(range: Range),
@@ -38,6 +37,7 @@ layout!([V3, V4] {
 });
 
 layout!([V3] {
+    struct Entry { id: EntryId, look_behind: LookBehind, action: Action } without { preconditions: None };
     enum ActionV3 {
         0 => Command(seq: Seq, op: Op),
         1 => Fence(epoch: Epoch),

@@ -1,18 +1,21 @@
-//! Where version 4 of the node's state differs from [version 3](crate::V3): commands have fingerprints, the chunk state
-//! has their digests and the snapshots, and the state says which blocks came from another replica.
+//! Where version 4 of the node's state differs from [version 3](crate::V3): entries have preconditions, commands have fingerprints,
+//! the chunk state has their digests and the snapshots, and the state says which blocks came from another replica.
 
 use parvol_types::request::{CrossChunkId, Decision, Op};
 use parvol_types::{EntryId, Epoch, Fingerprint, Index, Range, Seq, SnapshotId, Term, layout};
+use smallvec::SmallVec;
 
 use crate::{
-    Action, Checkpoint, ChunkState, CommandDigest, HardState, IndexSet, Intent, Members, PeerCopies,
-    Provenance, Snapshots, TermHistory,
+    Action, Checkpoint, ChunkState, CommandDigest, Entry, HardState, IndexSet, Intent, LookBehind, Members,
+    PeerCopies, Preconditions, Provenance, Snapshots, TermHistory,
 };
 
 /// Version 4 of what a node stores beside payloads.
 pub struct V4;
 
 layout!([V4] {
+    struct Entry { id: EntryId, look_behind: LookBehind, action: Action, preconditions: Option<Preconditions> };
+    struct Preconditions { epoch: u64, commands: SmallVec<[Seq; 2]>, members: Option<Index> };
     enum Action {
         0 => Command(seq: Seq, op: Op, fingerprint: Fingerprint),
         1 => Fence(epoch: Epoch),
@@ -86,6 +89,14 @@ mod tests {
             V4,
             Intent { border, range: Range::new(0, 512), entry, fingerprint: Fingerprint(9) },
             "ad020005008004060709",
+        );
+        let commands = [Seq(3), Seq(4)].into();
+        let preconditions = Some(Preconditions { epoch: 2, commands, members: Some(Index(5)) });
+        let (look_behind, action) = (LookBehind::BARRIER, Action::Fence(chunk_state.epoch));
+        assert_golden(
+            V4,
+            Entry { id: entry, look_behind, action, preconditions },
+            "06070000000001ad020001020203040105",
         );
         chunk_state.digest = CommandDigest { sum: Fingerprint(302), cancelled: vec![(4, 5)] };
         chunk_state.previous_digest.sum = Fingerprint(303);

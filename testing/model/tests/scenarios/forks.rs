@@ -129,26 +129,20 @@ fn two_replicas_do_not_supersede_each_other() -> Run {
     world.heal()
 }
 
-/// Bug 384. B has Q from slot 1 of A's first life. C has only slot 2 of the second, with a write that follows the one in slot 1.
-#[test]
-#[should_panic(expected = "Ordered")]
-fn known_issue_an_election_joins_branches_that_share_no_slot() {
-    let run = || -> Run {
-        let mut world = attached(|_| {})?;
-        lead_again(&mut world)?;
-        snapshot(&mut world, A)?;
-        then(&mut world, &[Q, P, P].map(|page| Step::Issue(FIRST, Job::Write(page))), &[])?;
-        then(&mut world, &[Step::SubmitUnheard(0, A)], &[A, B])?;
-        for step in [Step::ResumeUnnoticed(A), Step::Submit(1, A), Step::Submit(2, A)] {
-            world.step(step)?;
-        }
-        world.run_if(|it| it.to == C && carries(it, 2))?;
-        then(&mut world, &[Step::Crash(A), Step::Link(B, A, Link::Down), Step::Link(C, A, Link::Down)], &[])?;
-        world.elect(B, 4, &[B, C])?;
-        world.heal()
-    };
-    run().unwrap();
-}
+// Bug 384. B has Q from slot 1 of A's first life. C has only slot 2 of the second, with a write that follows the one in slot 1.
+guards!(MergeAnyBranches, Fresh, fn an_election_does_not_join_branches_that_share_no_slot(world) {
+    lead_again(&mut world)?;
+    snapshot(&mut world, A)?;
+    then(&mut world, &[Q, P, P].map(|page| Step::Issue(FIRST, Job::Write(page))), &[])?;
+    then(&mut world, &[Step::SubmitUnheard(0, A)], &[A, B])?;
+    for step in [Step::ResumeUnnoticed(A), Step::Submit(1, A), Step::Submit(2, A)] {
+        world.step(step)?;
+    }
+    world.run_if(|it| it.to == C && carries(it, 2))?;
+    then(&mut world, &[Step::Crash(A), Step::Link(B, A, Link::Down), Step::Link(C, A, Link::Down)], &[])?;
+    world.elect(B, 4, &[B, C])?;
+    world.heal()?;
+});
 
 // B is lost at a takeover, and returns once the log is released.
 guards!(ResyncOnlyLeadersChanges, Final, fn a_resync_removes_a_write_that_only_the_followers_branch_has(world) {

@@ -2,6 +2,7 @@
 //!
 //! Every step is checked against the promises, so each `?` is an assertion.
 
+mod branches;
 mod clones;
 mod demotion;
 mod forks;

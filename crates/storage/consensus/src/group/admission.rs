@@ -7,7 +7,7 @@ use parvol_types::{EntryId, Epoch};
 use super::leadership::Leader;
 use super::{Group, Role};
 use crate::entry::is_well_formed;
-use crate::{Action, Admission, Entry, IndexSet, Links, LookBehind};
+use crate::{Action, Admission, Entry, IndexSet, Links, LookBehind, Preconditions};
 
 impl Group {
     /// Takes a command. After [`RequestError::Busy`] it is worth trying again after any poll.
@@ -142,8 +142,11 @@ impl Group {
         };
         leader.footprints.push_back(action.footprint());
         leader.last = id.index;
+        let mut entry = Entry { id, look_behind, action, preconditions: None };
+        let (epoch, members) = (leader.epoch.number, self.chunk_state.members.index);
+        entry.preconditions = Some(Preconditions::of(&entry, &self.log, epoch, members));
 
-        match &action {
+        match &entry.action {
             Action::Command(seq, op, _) => {
                 leader.admitted.insert(*seq);
                 if let Op::Prepare(..) = op {
@@ -154,7 +157,6 @@ impl Group {
             Action::Members(members) => leader.set_members(self.me, (**members).clone()),
             Action::DeleteSnapshot(_) => {}
         }
-        let entry = Entry { id, look_behind, action };
         leader.chain.iter_mut().for_each(|chain| chain.push(&entry));
         self.append(entry);
         Ok(id)

@@ -47,7 +47,7 @@ struct Verdict {
     skipped: Vec<Index>,
 }
 
-enum Fate {
+pub(super) enum Fate {
     Keep,
     Skip,
     Unknown,
@@ -243,11 +243,21 @@ impl Group {
             return None;
         }
 
-        let mut verdict = Verdict { applied, end: sealed, skipped: Vec::new() };
-        for index in (sealed.0 + 1..=last.0).map(Index) {
+        let settled = sealed.max(self.log.applied.prefix().min(last));
+        let mut verdict = Verdict { applied, end: settled, skipped: Vec::new() };
+        let mut kept = self.kept_through(settled);
+        for index in (settled.0 + 1..=last.0).map(Index) {
             let id = EntryId { index, term: own.term_history };
-            match self.fate(id, &votes, &candidate.members, vouched, &verdict.skipped) {
-                Fate::Keep => verdict.end = index,
+            let entry = self.log.at(index);
+            let fate = match (self.fate(id, &votes, &candidate.members, vouched, &verdict.skipped), entry) {
+                (Fate::Keep, Some(entry)) => self.fate_behind(&kept, entry, &verdict.skipped),
+                (fate, _) => fate,
+            };
+            match fate {
+                Fate::Keep => {
+                    verdict.end = index;
+                    entry.into_iter().for_each(|entry| kept.push(entry));
+                }
                 Fate::Skip => verdict.skipped.push(index),
                 Fate::Unknown => return None,
             }

@@ -31,6 +31,7 @@ fn an_entry_and_each_action() {
         Entry {
             id: ID,
             look_behind,
+            preconditions: None,
             action: Action::Command(Seq(307), Op::Write(RANGE), Default::default()),
         },
         "8080808020ac02b10201b2020000b302008080808010808001",

@@ -126,6 +126,8 @@ fn followers_without_any_spare_room_keep_up_with_a_leader_that_has_room() {
     owner.fence();
     let offsets = (16 * KIB..MIN_CHUNK_BYTES).step_by(128 * KIB as usize);
     perform(&mut owner, (1..).zip(offsets.map(|offset| Op::Zero(Range::new(offset, 16 * KIB)))));
+    // The check restarts every node, which meets bug 125 if the slower follower is still behind.
+    owner.wait(5 * SECOND);
     owner.check();
 }
 

@@ -1,0 +1,95 @@
+//! Two voters may hold entries from different branches of a fork and share no slot, so that no comparison shows it.
+//! A merge therefore keeps an entry only if it fits behind those that it has kept so far.
+//!
+//! | The entry | Its fate |
+//! |---|---|
+//! | waits for a command or a fence that is not there | It was never applied, and is skipped. |
+//! | waits for all before it, and those are not what it was made for | The same. |
+//! | repeats a command, follows a later fence, or overlaps an entry that it does not wait for | Both may have been answered. The election waits. |
+
+use parvol_types::Index;
+
+use super::Group;
+use super::merge::Fate;
+use crate::{Action, Commands, Entry};
+
+/// What a candidate's chunk state would be after the entries that it has kept so far.
+pub(super) struct Kept {
+    commands: Commands,
+    members: Index,
+}
+
+impl Kept {
+    pub fn push(&mut self, entry: &Entry) {
+        self.commands.push(entry);
+        if let Action::Members(members) = &entry.action {
+            self.members = members.index;
+        }
+    }
+}
+
+impl Group {
+    pub(super) fn note_adopted_state(&mut self) {
+        self.adopted = (self.chunk_state.epoch.number, self.chunk_state.done.last().0);
+    }
+
+    /// The state after this slot, through which the log has no hole.
+    pub(super) fn kept_through(&self, slot: Index) -> Kept {
+        let commands = Commands::of(&self.chunk_state, std::iter::empty());
+        let mut kept = Kept { commands, members: self.chunk_state.members.index };
+        let unapplied = self.log.after(self.log.applied.prefix());
+        unapplied.take_while(|entry| entry.id.index <= slot).for_each(|entry| kept.push(entry));
+        kept
+    }
+
+    /// Always, unless a fault is planted: `MergeAnyBranches`, or one of another rule, whose harm this would often prevent.
+    fn checks_preconditions(&self) -> bool {
+        #[cfg(feature = "planted-faults")]
+        if self.settings.planted.is_some() {
+            return false;
+        }
+        true
+    }
+
+    /// The fate of an entry that a merge has no other reason to skip.
+    pub(super) fn fate_behind(&self, kept: &Kept, entry: &Entry, skipped: &[Index]) -> Fate {
+        let is_checked = self.checks_preconditions();
+        let Some(needs) = entry.preconditions.as_ref().filter(|_| is_checked) else { return Fate::Keep };
+        let Commands { epoch, numbers, .. } = &kept.commands;
+        let lacks_predecessor = needs.epoch > epoch.number
+            || needs.epoch == epoch.number && !needs.commands.iter().all(|&seq| numbers.contains(seq));
+        let is_repeat = matches!(entry.action, Action::Command(seq, ..) if numbers.contains(seq))
+            && self.is_repeat_if_done(entry, epoch.number);
+        let conflicts = is_repeat
+            || needs.epoch < epoch.number
+            || needs.members.is_some_and(|members| members != kept.members)
+            || self.overlaps_unawaited_entry(entry, skipped);
+        let was_never_applied = lacks_predecessor || conflicts && !entry.action.may_pass_holes();
+        match (was_never_applied, conflicts) {
+            (true, _) if !self.log.applied.contains(entry.id.index) => Fate::Skip,
+            (false, false) => Fate::Keep,
+            _ => Fate::Unknown,
+        }
+    }
+
+    /// False if the chunk state may show this very entry, as one that was applied past a hole. Also false if every
+    /// released entry is common to all voters: an earlier copy is then still held, and this one overlaps it.
+    fn is_repeat_if_done(&self, entry: &Entry, epoch: u64) -> bool {
+        let index = entry.id.index;
+        let may_be_shown = self.log.applied.contains(index)
+            || index <= self.log.once_applied
+            || matches!(entry.action, Action::Command(seq, op, _) if (epoch, seq.0) <= self.adopted
+                && (op.payload_bytes() == 0 || index <= self.chunk_state.last_write));
+        !entry.action.may_pass_holes() || self.log.base > self.unforked_through && !may_be_shown
+    }
+
+    /// Its leader has named every such entry, back to the first that covers it.
+    fn overlaps_unawaited_entry(&self, entry: &Entry, skipped: &[Index]) -> bool {
+        let (Entry { id, look_behind, .. }, range) = (entry, entry.action.footprint());
+        let covers = |&slot: &Index| self.log.at(slot).is_some_and(|it| it.action.footprint().covers(range));
+        let seen_after = look_behind.overlaps(id.index).find(covers).unwrap_or(look_behind.horizon(id.index));
+        let seen = self.log.after(seen_after.max(self.log.base)).take_while(|it| it.id.index < id.index);
+        seen.filter(|it| it.action.footprint().overlaps(range))
+            .any(|it| !look_behind.waits_for(id.index, it.id.index) && !skipped.contains(&it.id.index))
+    }
+}
