@@ -286,6 +286,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [381](bugs/381-restart-forgets-the-unforked-prefix.md): After a restart, a resync skipped the slots of a fork.
 - [382](bugs/382-branch-given-up-too-soon.md): A branch of a fork was given up for one that did not hold its writes.
 - [355](bugs/355-no-vouch-beside-a-half-broken-voter.md): No vouch was made beside a voter that could take no new connection.
+- [356](bugs/356-resync-of-trims-to-a-full-follower.md): A full follower that has missed only trims never ends its resync. **Open.**
 - [383](bugs/383-resync-leaves-a-forked-write.md): A resync left a write that only the follower's branch had.
 - [384](bugs/384-election-joins-two-branches.md): An election joined two branches that shared no slot.
 - [361](bugs/361-repeated-trim-after-a-restart.md): An election applies a released command again.

@@ -35,3 +35,19 @@ An append is two or three trips in series, and each waits for whatever three nod
   Allocating in steps of 1 MiB should end that. It has not been reproduced.
 - **`deep-log`** has a p99 of 3 ms on tmpfs too. Long reads are checked and copied on the loop, and nothing paces them.
 - Journal commits and zeroing are written from the heap, and not from huge pages.
+
+## The deciding threads
+
+First time what is new on every write: the checksum in each ack, the chain of hashes, and `Preconditions::of`, which walks unapplied slots. Check too that fio is not the limit near 80,000 pages a second.
+
+| Suspect | Remedy |
+|---|---|
+| Over many chunks each node has about five streaming connections, so some 21 threads poll. That would explain three times the CPU for a write | Let workers sleep, or share one, while the loop is saturated |
+| A gateway's health check, every 400 ms, counts as an awaited read and shortens the turns for 100 ms | Do not count it |
+| Each step makes several system calls for acks, challenges and echoes | One frame and one send for each peer and turn |
+| `Replica::advance` runs every component three or four times a page, with about 20 lookups of peers | Advance a replica once a turn, and cache the peers' state |
+| About a dozen B-trees are touched for each page, most with dense, rising keys. An entry is encoded twice | Rings and slabs; encode once |
+| An idle node builds a report of all its replicas each second | Report from a set of those that changed |
+| In a cold start, pre-votes back off to 3 s and redials to 2 s | Reset both when a peer's connection comes up |
+
+Fat LTO and one codegen unit are untried.

@@ -14,9 +14,6 @@ An experiment confirmed this: without that last condition, the seed passes and t
 
 In that seed, the follower was full only because it had missed trims. That was [bug 127](127-missed-trims-before-a-seal.md), and the seed passes with its fix.
 
-A full follower that needs a resync can do the same. `followers_without_any_spare_room_keep_up_with_a_leader_that_has_room` restarted all three nodes while one was behind, and met this at 2 of 14 timings.
-That follower stayed in its resync for the 120 s that were played. Why the resync did not end was not traced.
-
 ## Fix
 It is fixed for a volume that is attached and has a manager: the owner [vouches](../restored-disks.md), and the replica is readmitted as soon as it has joined.
 Otherwise the stall remains, and any restart can now begin it. Nothing is lost, and the chunk goes on when the full node is given room.

@@ -111,8 +111,7 @@ fn nodes_without_any_spare_room_survive_the_longest_states_and_crashes_amid_a_fl
 }
 
 /// The leader takes more entries than its followers may hold, so both drop some and must be sent them again.
-#[test]
-fn followers_without_any_spare_room_keep_up_with_a_leader_that_has_room() {
+fn trim_beside_followers_without_any_spare_room() -> HostileOwner {
     let mut owner = HostileOwner::start([512, CAPACITY_MIB, CAPACITY_MIB], 48 * MIN_CHUNK_BYTES);
     let leaves = MIN_CHUNK_BYTES / (4 * MIB);
     perform(&mut owner, (0..leaves).map(|leaf| (1 + leaf, Op::Write(Range::new(leaf * 4 * MIB, 512)))));
@@ -126,9 +125,21 @@ fn followers_without_any_spare_room_keep_up_with_a_leader_that_has_room() {
     owner.fence();
     let offsets = (16 * KIB..MIN_CHUNK_BYTES).step_by(128 * KIB as usize);
     perform(&mut owner, (1..).zip(offsets.map(|offset| Op::Zero(Range::new(offset, 16 * KIB)))));
-    // The check restarts every node, which meets bug 125 if the slower follower is still behind.
+    owner
+}
+
+#[test]
+fn followers_without_any_spare_room_keep_up_with_a_leader_that_has_room() {
+    let mut owner = trim_beside_followers_without_any_spare_room();
     owner.wait(5 * SECOND);
     owner.check();
+}
+
+/// Bug 356. The check restarts every node while the slower follower is still behind.
+#[test]
+#[should_panic(expected = "the next owner waits for chunks")]
+fn known_issue_restarting_every_node_stalls_beside_a_full_follower_that_is_behind() {
+    trim_beside_followers_without_any_spare_room().check();
 }
 
 /// Each of these trims is a change to a leaf of the index, which is kept until the leaf has been read.
