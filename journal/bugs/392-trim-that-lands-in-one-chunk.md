@@ -1,6 +1,6 @@
 # 392. One round of `make faults` reported a stale read, probably wrongly
 
-**This is open, and has no test yet.**
+**This bug is open.** It has no test yet.
 
 ## How it showed
 Round 818846615, at 65bd300, has an `--io-timeout` of 300 ms. It failed with "C2: a read was stale: sector 131123 held Zeroes", while one node was gone. Chunk 1 begins at sector 131072.
