@@ -294,7 +294,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [285](bugs/285-slow-clock-taken-for-a-restore.md): A skewed clock was taken for a restore, so the owner could not vouch.
 - [390](bugs/390-first-cookie-with-an-old-time.md): A first cookie with an old time hid a slow clock, so the owner could not vouch.
 - [391](bugs/391-room-set-aside-was-borrowed.md): The store lent out room that it had set aside, and the node crashed.
-- [392](bugs/392-trim-that-lands-in-one-chunk.md): One round of `make faults` reported a stale read, probably wrongly. **Open.**
+- [392](bugs/392-trim-that-lands-in-one-chunk.md): The checker of `make faults` rejected a trim that landed in one chunk only.
 - [268](bugs/268-restored-leader-ignores-its-follower.md): A restored leader ignored the follower that held what it had forgotten.
 - [320](bugs/320-silent-name-server.md): One silent name server took away the whole control plane.
 - [321](bugs/321-new-connection-takes-the-old.md): A refused new connection closed the working ones.

@@ -797,3 +797,4 @@ An independent review read the first three changes, and found them as strict. It
 | The golden bytes of a replica's state, in version 4 | They now end with `unforked_through`. No release has written that version. | As strict. |
 | The model's resync, once replicas compare their logs | It begins where the follower says, as a node's does, and not where the leader thinks. | None yet. |
 | The simulator's excuse for bug 270 | It follows the rule for `Supersede`, so it also covers branches whose fingerprints differ or cannot be checked. **That is looser.** | Looser, and no longer independent. It calls the product's own `has_all_of`, so a bug that makes that refuse a sound repair excuses itself. The run then ends without its later checks. |
+| The checker of `make faults`, for [bug 392](bugs/392-trim-that-lands-in-one-chunk.md) | It guesses each chunk's part of an open trim separately, and backtracks, so it passes more legal histories. The replay that every history must pass is unchanged. Its exhaustive twin now chooses first which failed changes landed. | None yet. |

@@ -14,12 +14,14 @@
 //! | Module | What it does |
 //! |---|---|
 //! | `steps` | decides which requests took effect, and by when |
+//! | `open_trims` | guesses that for each chunk's part of a trim that was not acknowledged |
 //! | `sightings` | turns what each read saw into demands on the order |
 //! | `order` | meets the demands, or finds the read that makes that impossible |
 //! | `readers` | says what is different for a read-only attachment |
 //! | `replay` | runs the order on a plain array, so that a mistake above cannot let a history pass |
 //! | `snapshots` | holds each snapshot against the history, apart from all that |
 
+mod open_trims;
 mod order;
 mod readers;
 mod replay;
@@ -28,8 +30,11 @@ mod sightings;
 mod snapshots;
 mod steps;
 
+use std::collections::BTreeSet;
+
+use self::open_trims::Part;
 use crate::Tally;
-use crate::history::{Answer, Exchange, History, Moment, READER, Verb, overlap};
+use crate::history::{Answer, Exchange, History, READER, Verb};
 
 /// Which promise a history breaks. One wrong read may break several; this is the likeliest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -74,23 +79,15 @@ pub struct Violation {
     pub breach: Breach,
     /// For a person to read.
     pub evidence: String,
-    /// The trims among those requests that were not acknowledged.
-    open_trims: Vec<Moment>,
-    /// When the first of those requests was sent.
-    subject: Option<Moment>,
+    /// The parts of open trims without which there might be no breach, likeliest first.
+    suspects: Vec<Part>,
 }
 
 impl Breach {
     fn shown_by<'a>(self, what: &str, exchanges: impl IntoIterator<Item = &'a Exchange>) -> Violation {
-        let exchanges: Vec<_> = exchanges.into_iter().collect();
-        let evidence = exchanges.iter().fold(what.to_owned(), |text, each| format!("{text}\n  {each}"));
-        let open_trims = exchanges.iter().filter(|each| is_open_trim(each)).map(|trim| trim.sent).collect();
-        Violation { breach: self, evidence, open_trims, subject: exchanges.first().map(|each| each.sent) }
+        let evidence = exchanges.into_iter().fold(what.to_owned(), |text, each| format!("{text}\n  {each}"));
+        Violation { breach: self, evidence, suspects: Vec::new() }
     }
-}
-
-fn is_open_trim(exchange: &Exchange) -> bool {
-    matches!(exchange.request.0, Verb::Trim | Verb::Zero) && !exchange.answer.is_success()
 }
 
 /// Judges the data that a history shows, and counts the cases that it reached.
@@ -112,39 +109,11 @@ pub fn judge(history: &History) -> Result<Tally, Violation> {
     Ok(tally)
 }
 
-/// Whether a trim that was left open landed is a guess. One that stands in the way is tried as having
-/// vanished, which it may; the whole history must then still be put in order.
 fn judge_order(history: &History) -> Result<Tally, Violation> {
-    let mut vanished = Vec::new();
-    loop {
-        match judge_without(history, &vanished) {
-            Err(violation) if !violation.open_trims.iter().all(|trim| vanished.contains(trim)) => {
-                vanished.extend(violation.open_trims);
-            }
-            Err(violation) => match trim_in_the_way(history, &vanished, &violation) {
-                Some(trim) => vanished.push(trim),
-                None => return Err(violation),
-            },
-            verdict => return verdict,
-        }
-    }
+    open_trims::search(|vanished| judge_without(history, vanished))
 }
 
-/// A wrong guess can push a read past other changes, which are then blamed instead. So this tries each open
-/// trim that overlaps the read and was in flight with it, and gives one without which the read is explained.
-fn trim_in_the_way(history: &History, vanished: &[Moment], violation: &Violation) -> Option<Moment> {
-    let read = history.exchanges.iter().find(|each| Some(each.sent) == violation.subject)?;
-    let meets = |trim: &&Exchange| {
-        trim.sent < read.ended && read.sent < trim.ended && overlap(&trim.span(), &read.span())
-    };
-    let trims = history.exchanges.iter().filter(|each| is_open_trim(each)).filter(meets);
-    trims.map(|trim| trim.sent).filter(|trim| !vanished.contains(trim)).find(|&trim| {
-        let verdict = judge_without(history, &[vanished, &[trim]].concat());
-        verdict.err().is_none_or(|other| other.subject != violation.subject)
-    })
-}
-
-fn judge_without(history: &History, vanished: &[Moment]) -> Result<Tally, Violation> {
+fn judge_without(history: &History, vanished: &BTreeSet<Part>) -> Result<Tally, Violation> {
     let steps = steps::of(history, vanished)?;
     let mut order = order::Order::new(&steps);
     let demands = sightings::collect(&steps, &mut order)?;

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use super::steps::{Step, StepId};
-use super::{Breach, Violation};
+use super::{Breach, Violation, open_trims};
 use crate::history::Moment;
 
 /// How many choices are taken back before the search gives up, and the history fails.
@@ -78,18 +78,19 @@ impl<'a> Order<'a> {
         }
     }
 
-    /// Tries every combination of the remaining choices.
+    /// Tries every combination of the remaining choices, and blames the demand that none got past.
     fn search(&mut self, demands: &[Demand]) -> Result<(), Violation> {
-        let (mut chosen, mut next, mut retreats) = (Vec::new(), 0, 0);
+        let (mut chosen, mut next, mut retreats, mut furthest) = (Vec::new(), 0, 0, 0);
         while let Some(Demand { read, gaps }) = demands.get(chosen.len()) {
             let mark = self.trail.len();
             if let Some(choice) = (next..gaps.len()).find(|&choice| self.place(*read, gaps[choice])) {
                 chosen.push((choice, mark));
-                next = 0;
+                (next, furthest) = (0, chosen.len().max(furthest));
             } else if retreats == RETREATS {
                 let read = self.steps[*read as usize].exchange;
                 return Err(Breach::Unjudgeable.shown_by("too many trims could explain", [read]));
             } else {
+                let Demand { read, gaps } = &demands[furthest];
                 let (choice, mark) = chosen.pop().ok_or_else(|| self.blame(*read, gaps[0]))?;
                 self.retreat(mark);
                 (next, retreats) = (choice + 1, retreats + 1);
@@ -166,6 +167,7 @@ impl<'a> Order<'a> {
     }
 
     fn blame(&self, read: StepId, gap: Gap) -> Violation {
+        let suspects = open_trims::suspects(self.steps, self.step(read), gap.before.map(|id| self.step(id)));
         let read = self.step(read).exchange;
         let changes = [gap.after, gap.before].into_iter().flatten().map(|id| self.step(id));
         let shows = |change: &Step| read.runs().any(|(_, content)| content == change.content());
@@ -175,7 +177,8 @@ impl<'a> Order<'a> {
                 .is_some_and(|id| self.leaders[id as usize].iter().any(|&it| self.step(it).exchange == read));
         let what = "the read cannot come where it must, given the other reads; the changes around that place follow it";
         let breach = if torn { Breach::Torn } else { Breach::Stale };
-        breach.shown_by(what, [read].into_iter().chain(changes.map(|change| change.exchange)))
+        let involved = [read].into_iter().chain(changes.map(|change| change.exchange));
+        Violation { suspects, ..breach.shown_by(what, involved) }
     }
 
     fn step(&self, id: StepId) -> &'a Step<'a> {

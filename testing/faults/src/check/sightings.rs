@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use super::open_trims::Part;
 use super::order::{Demand, Gap, Order};
 use super::sectors::Sectors;
 use super::steps::{Step, StepId};
@@ -40,9 +41,10 @@ pub fn collect(steps: &[Step], order: &mut Order) -> Result<Vec<Demand>, Violati
         for earlier in open.iter().copied().filter(touches) {
             let first = &steps[earlier as usize];
             if !first.exchange.shares_connection(step.exchange) {
-                return Err(
-                    Breach::Unjudgeable.shown_by("two connections raced", [first.exchange, step.exchange])
-                );
+                let race =
+                    Breach::Unjudgeable.shown_by("two connections raced", [first.exchange, step.exchange]);
+                let suspects = [first, step].into_iter().filter_map(Part::of).collect();
+                return Err(Violation { suspects, ..race });
             }
             order.link(earlier, id);
         }

@@ -3,9 +3,10 @@
 //! A change that was left open has until its error, or the end of its connection: whoever asks after
 //! that must wait for its outcome (C5). Every request has until the next owner was reached (C6).
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ops::Range;
 
+use super::open_trims::Part;
 use super::{Breach, Violation};
 use crate::history::{Answer, Content, Exchange, History, Moment, Verb, overlap};
 
@@ -34,8 +35,8 @@ impl Step<'_> {
     }
 }
 
-/// `vanished` names trims that were left open, and are taken not to have landed.
-pub fn of<'a>(history: &'a History, vanished: &[Moment]) -> Result<Vec<Step<'a>>, Violation> {
+/// `vanished` names the parts of open trims that are taken not to have landed.
+pub fn of<'a>(history: &'a History, vanished: &BTreeSet<Part>) -> Result<Vec<Step<'a>>, Violation> {
     let mut exchanges: Vec<_> = history.exchanges.iter().collect();
     exchanges.sort_unstable_by_key(|exchange| exchange.sent);
     let seen = writes_seen(&exchanges)?;
@@ -55,10 +56,15 @@ pub fn of<'a>(history: &'a History, vanished: &[Moment]) -> Result<Vec<Step<'a>>
         let step = |span| Step { exchange, span, by: exchange.ended.min(fence) };
         match exchange.request.0 {
             Verb::Read | Verb::Write => steps.extend(certain.then(|| step(exchange.span()))),
-            Verb::Trim | Verb::Zero if barred || !certain && vanished.contains(&exchange.sent) => {}
+            Verb::Trim | Verb::Zero if barred => {}
             Verb::Trim | Verb::Zero => {
                 let parts = by_chunk(exchange.span(), history.chunk).map(step);
-                steps.extend(parts.filter(|part| certain || !was_missed(part, &exchanges[position..])));
+                let is_gone = |step: &Step| {
+                    Part::of(step).is_some_and(|part| {
+                        vanished.contains(&part) || was_missed(step, &exchanges[position..])
+                    })
+                };
+                steps.extend(parts.filter(|part| !is_gone(part)));
             }
         }
     }

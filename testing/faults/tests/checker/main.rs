@@ -1,6 +1,7 @@
 //! The checker must be able to fail: each kind of wrong history is planted, and must be named.
 
 mod exhaustive;
+mod open_trims;
 mod snapshots;
 
 use std::ops::Range;
