@@ -61,7 +61,7 @@ pub enum Error {
     #[error("the backups of {0} keep changing; try again")]
     Unsettled(String),
     /// The volume could not be read or written.
-    #[error("{0}")]
+    #[error(transparent)]
     Volume(#[from] VolumeError),
 }
 

@@ -80,6 +80,11 @@ impl Progress {
         self.covered.load(Ordering::Relaxed)
     }
 
+    /// For a call that is repeated, which counts the volume from its start again.
+    pub fn restart(&self) {
+        self.covered.store(0, Ordering::Relaxed);
+    }
+
     /// How much data has been moved, before compression.
     pub fn transferred_bytes(&self) -> u64 {
         self.transferred.load(Ordering::Relaxed)

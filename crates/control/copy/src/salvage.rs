@@ -16,7 +16,7 @@ use serde::Serialize;
 
 use self::nodes::{Answer, Nodes};
 use self::survey::{Chunk, Replica};
-use crate::Origin;
+use crate::{NewVolume, Origin};
 
 mod nodes;
 mod survey;
@@ -67,15 +67,44 @@ impl Salvage {
     }
 
     /// For the new volume.
-    pub fn origin(&self) -> Origin {
+    fn origin(&self) -> Origin {
         let Layout { cluster, volume, size_bytes, chunk_bytes, .. } = self.layout;
         let versions = Vec::from_iter(self.chunks.iter().map(|it| it.replicas.first().map(Replica::version)));
         let contents = format!("{cluster} {volume} {versions:?}");
         Origin { description: format!("the replicas of {}", self.name), contents, size_bytes, chunk_bytes }
     }
 
-    /// Copies it, and fails if it has been written meanwhile.
-    pub fn copy_to(&self, sink: &impl Sink, progress: &Progress) -> Result<Doubts, VolumeError> {
+    /// Copies it into the volume `new`, and fails if it has been written meanwhile.
+    ///
+    /// Repair and balancing go on moving the chunks that have a majority. If the copy fails and the same data is now
+    /// found on other nodes, it resumes from those.
+    pub fn fill(
+        mut self,
+        managers: &Managers,
+        new: &str,
+        owner: &str,
+        progress: &Progress,
+    ) -> Result<Doubts, VolumeError> {
+        loop {
+            let target = NewVolume::open(managers, new, &self.origin(), owner.into())?;
+            let error = match self.copy_to(&target, progress) {
+                Ok(doubts) => return Ok(doubts),
+                Err(error) => error,
+            };
+            self = self.moved(managers).ok_or(error)?;
+            progress.restart();
+        }
+    }
+
+    /// A new survey, if it finds the same data and would read some of it from another node.
+    fn moved(&self, managers: &Managers) -> Option<Self> {
+        let now = Self::survey(managers, &managers.volume(&self.name).ok()?).ok()?;
+        let source = |chunk: &Chunk| chunk.replicas.first().map(|replica| replica.node);
+        let has_moved = now.chunks.iter().map(source).ne(self.chunks.iter().map(source));
+        (has_moved && now.origin().contents == self.origin().contents).then_some(now)
+    }
+
+    fn copy_to(&self, sink: &impl Sink, progress: &Progress) -> Result<Doubts, VolumeError> {
         parvol_backup::copy(self, &Guarded { salvage: self, sink }, progress)?;
         let mut doubts = self.damage.lock().expect("no panic").clone();
         for (index, chunk) in (0..).zip(&self.chunks).filter(|(_, chunk)| !chunk.is_current) {

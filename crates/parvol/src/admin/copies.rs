@@ -48,8 +48,9 @@ impl Admin {
             warn!("{name} is attached, and the copy will fail if it is written meanwhile");
         }
         let salvage = Salvage::survey(&self.managers, &volume).map_err(|error| anyhow!(error))?;
-        let target = self.new_volume(new, &salvage.origin())?;
-        let copied = with_bar(volume.summary.size, |progress| salvage.copy_to(&target, progress));
+        let copied = with_bar(volume.summary.size, |progress| {
+            salvage.fill(&self.managers, new, &owner_name(), progress)
+        });
         let (doubts, _) = copied.map_err(|error| anyhow!(error))?;
         let value =
             json!({ "name": new, "source": name, "may_be_old": doubts.may_be_old, "lost": doubts.lost });

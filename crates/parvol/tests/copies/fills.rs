@@ -9,7 +9,7 @@ use parvol_copy::{NewVolume, Origin};
 use crate::harness::{Cluster, LIMIT, Signal, qemu_io};
 use crate::{GIB, MIB};
 
-fn managers(cluster: &Cluster) -> Managers {
+pub fn managers(cluster: &Cluster) -> Managers {
     let config: toml::Table = fs::read_to_string(cluster.path("client.toml")).unwrap().parse().unwrap();
     Managers::new(config["managers"].clone().try_into().unwrap()).with_retry_for(LIMIT)
 }

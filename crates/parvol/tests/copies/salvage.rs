@@ -3,6 +3,8 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 
+use parvol_backup::Progress;
+use parvol_copy::{Doubts, Salvage};
 use serde_json::{Value, json};
 
 use crate::MIB;
@@ -169,4 +171,25 @@ fn a_volume_that_is_being_written_is_not_salvaged() {
     load.stop();
     cluster.run("volume salvage db new --yes");
     load.check(&cluster.attach("new", ""));
+}
+
+/// Bug 440.
+#[test]
+fn a_salvage_follows_a_replica_that_is_moved() {
+    let cluster = Cluster::start("--nodes 4 --rebalance false");
+    cluster.run("volume create db --size 64M --chunk-size 64M");
+    let mut disk = cluster.attach("db", "");
+    qemu_io(&disk.uri, &["write -P 7 1M 5M"]);
+    disk.process.stop();
+    cluster.wait_healthy();
+    let managers = crate::fills::managers(&cluster);
+    let salvage = Salvage::survey(&managers, &managers.volume("db").unwrap()).unwrap();
+
+    let source = cluster.first_leader("db");
+    cluster.run(&format!("node drain {source}"));
+    cluster.signal(&format!("node-{source}"), Signal::TERM);
+    cluster.run(&format!("node remove {source}"));
+    cluster.wait_healthy();
+    assert_eq!(salvage.fill(&managers, "new", "a test", &Progress::default()).unwrap(), Doubts::default());
+    qemu_io(&cluster.attach("new", "").uri, &["read -P 0 0 1M", "read -P 7 1M 5M"]);
 }
