@@ -6,6 +6,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 ## The code
 - [names-and-layout.md](names-and-layout.md): standard terms in place of private ones, and the old names that older pages use.
 - [debian-package.md](debian-package.md): the package starts and stops nothing, and a disk is given to it by its serial number.
+- [tested-recipes.md](tested-recipes.md): the manual has only the cures, and a script beside the tests causes the faults.
 - [running-tests.md](running-tests.md): one build, a process for each test, and clusters in memory.
 
 ## The protocol
@@ -61,6 +62,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [baseline.md](baseline.md): the commit that later work is measured against.
 - [figures-of-0.1.md](figures-of-0.1.md): what was measured before 0.1.0, with Ceph, full nodes, slow replicas and lost packets.
 - [figures-of-0.2.md](figures-of-0.2.md): every run behind the present figures, beside 0.1.0.
+- [figures-of-scale.md](figures-of-scale.md): 600 nodes on one machine, 160,000 simulated chunks, and thirty machines, all of earlier versions.
 - [speed-suspects.md](speed-suspects.md): where the remaining time may go, by reading alone.
 - [scattered-writes.md](scattered-writes.md): how much room a store keeps, when pages leave, and why the tail misses its goal.
 - [system-calls.md](system-calls.md): sockets under epoll, disks under io_uring.
@@ -352,3 +354,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [173](bugs/173-blocked-log-freezes-a-role.md): A log that nobody read froze the process.
 - [350](bugs/350-new-manager-takes-the-owner-for-dead.md): A new manager refused snapshots of a volume whose owner was running.
 - [335](bugs/335-drain-of-the-last-empty-disk.md): The empty disk that a drain depended on could be drained too.
+- [440](bugs/440-salvage-beside-a-move.md): A salvage gave up when a replica moved.

@@ -26,6 +26,7 @@ With both of its limits narrowed, the simulator passed its fixed seeds and 1,200
 | `model`: `call_operator`, `is_beyond_repair` | healing may call the operator when no *voter* has a sound copy of an entry, by the present members or by pending ones; it used to be no host | A learner's copy cannot decide a slot, and [the protocol](../docs/protocol.md#damage) states this stall. Only liveness is excused: no disk that forgot is vouched for. In 20,000 walks the operator was called 376 times, always with a suspect present, and 16 of those only by the wider rule. The limit was missing from C10, and is there now |
 | `store`: a half-written batch in a rolled-back image | may be reported as damaged | The witness saw it acknowledged, so "absent" would break C10. The excuse covers only entries that were in flight in that image, and never a block |
 | `sim`: the manager stops only after its orders have arrived | before the demand for service with one node broken | A replica that was never made is no part of a majority. Storms still stop the manager at any moment. The limit was missing from C12, and is there now |
+| The recipes of operate.md, snapshots.md and backups.md | Their faults and checks moved from the pages to [scripts](tested-recipes.md), in the same order and with the same time for each step. The export of a snapshot moved to volumes.md, where its contents are checked too | Meant to be as strict. No independent review has compared them yet |
 | `node`: `a_long_absence_copies_only_what_changed` | counts from just before the absence | The warm-up may cause a copy too. The count must still be exactly 40 pages |
 | `nbd`: `silent_strangers_are_limited_and_lose_their_places` | strangers have a bound of their own | The design changed. The test also demands that a newcomer gets in past them, and the old bound has a new test |
 | `faults`: `was_missed` | a later read on the same connection shows that a trim vanished | It only guesses an order, which must then replay on a plain array, so it cannot pass a wrong history. A test holds both outcomes |

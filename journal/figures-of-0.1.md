@@ -125,7 +125,7 @@ limited by operations.
 | CPU for each write, flat out / steady | 100 / 200 | 140 / 239 | missed |
 | pages at 80% full (`--full`) | 0.55x the floor | about 13,500 a second, skewed or uniform | read from the last passes of ageing; no floor beside it |
 | First writes (`first`) | 0.6x overwrites | | not measured on a whole cluster |
-| An idle node | 1% of a core | 0.1 to 0.3% | [met](../docs/scale.md) |
+| An idle node | 1% of a core | 0.1 to 0.3% | [met](figures-of-scale.md) |
 | TLS (`--tls`): commit p50 / pages a second | 15% | 20% / 30% | missed |
 
 ## Slow replicas and lost packets

@@ -38,7 +38,8 @@ owning nonces, padding, alerts and key updates, which the experiment did not eve
 
 End to end on the same busy machine, runs of one design differed by a factor of two or more, so they say
 nothing about the aim of 15%. `make bench ARGS="--tls commit pages"` measured it on a quiet one: 20% on commit's median
-and 30% on pages, so the aim is missed.
+and 30% on pages, so the aim is missed. That was at 5d58a1f, in three rounds of a second: an append's median wait rose from 432 to 518 µs, and pages fell from 15,632 to 11,017 a second.
+For each hop, with both ends together, TLS then added about 2 µs of processor time to a 4 KiB append and about 7 µs to a 16 KiB page.
 
 ## What the tests found
 

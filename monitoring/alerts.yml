@@ -1,4 +1,4 @@
-# Critical means that a database is waiting, or soon will be. docs/operate.md has the remedies.
+# Critical means that a database is waiting, or soon will be. docs/troubleshooting.md has the remedies.
 # Every rule drops `instance`, so that a change of active manager does not start its clock again.
 groups:
   - name: parvol

@@ -1,4 +1,4 @@
-//! Real managers on a real etcd, with TLS, under simulated nodes and gateways. `docs/scale.md` has the figures.
+//! Real managers on a real etcd, with TLS, under simulated nodes and gateways. `docs/scale.md` has the targets.
 //!
 //! | Module | What it does |
 //! |---|---|

@@ -105,3 +105,32 @@ fn an_attachment_has_started_when_its_socket_accepts() {
     guest.run("systemctl stop parvol-attach@db");
     assert!(cluster.json("volume show db")["owner"].is_null());
 }
+
+#[test]
+fn the_units_do_what_the_page_on_volumes_says() {
+    let cluster = crate::cluster();
+    let mut guest = Guest::boot_systemd(&cluster);
+    let page = include_str!("../../../../docs/volumes.md");
+    let drop_in = page.split("```ini\n").nth(1).unwrap().split("```").next().unwrap();
+    let drop_in = drop_in.replace("libvirt-qemu", "nobody").replace('\n', "\\n");
+    guest
+        .run("unit=parvol-attach@db; dir=/etc/systemd/system/$unit.service.d; chmod a+r /etc/parvol/db.toml");
+    guest.run(&format!(
+        "mkdir $dir && printf '{drop_in}' >$dir/override.conf && systemctl enable --now $unit"
+    ));
+    let connect = "runuser -u nobody -- nbdinfo --size 'nbd+unix:///db?socket=/run/parvol-db/nbd.sock'";
+    guest.run(connect);
+    guest.run("systemctl kill --signal=KILL $unit");
+    guest.await_that(&format!("systemctl show -p NRestarts $unit | grep -q =1 && {connect}"));
+
+    let mut successor = cluster.attach("db", "--force");
+    guest.await_that("systemctl is-failed --quiet $unit");
+    assert_eq!(guest.run("systemctl show --value -p NRestarts $unit"), "1");
+    successor.process.stop();
+
+    guest.run("systemctl disable $unit && systemctl enable parvol-mount@db");
+    guest.run("systemctl start --no-block multi-user.target");
+    guest.await_that("mountpoint -q /srv/db");
+    guest.run("systemctl stop parvol-mount@db && systemctl mask parvol-mount@db");
+    guest.fail("systemctl start parvol-mount@db");
+}

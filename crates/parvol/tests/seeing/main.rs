@@ -10,6 +10,7 @@ mod dashboard;
 mod fleet;
 mod health;
 mod known_issues;
+mod manual;
 mod ports;
 mod prometheus;
 mod recipes;

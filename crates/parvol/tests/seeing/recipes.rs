@@ -1,4 +1,5 @@
-//! Pages of the manual, run as they are written.
+//! Pages of the manual, run as they are written. Each has a script in `recipes/`, which causes the faults that its
+//! blocks cure.
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
@@ -16,12 +17,17 @@ use crate::in_tree;
 
 #[test]
 fn every_recipe_works_as_written() {
-    run_page("docs/operate.md");
+    run_page("operate");
+}
+
+#[test]
+fn the_recipes_for_volumes_work_as_written() {
+    run_page("volumes");
 }
 
 #[test]
 fn the_recipes_for_snapshots_work_as_written() {
-    run_page("docs/snapshots.md");
+    run_page("snapshots");
 }
 
 #[test]
@@ -44,7 +50,7 @@ fn the_recipes_for_backups_work_as_written() {
         fs::write(bin.join(name), script).unwrap();
         fs::set_permissions(bin.join(name), Permissions::from_mode(0o755)).unwrap();
     }
-    run_page_in("docs/backups.md", &dir);
+    run_page_in("backups", &dir);
 }
 
 fn run_page(page: &str) {
@@ -56,36 +62,30 @@ fn run_page(page: &str) {
 
 /// The directory's `bin` is on the `PATH`.
 fn run_page_in(page: &str, dir: &TempDir) {
-    let page = fs::read_to_string(in_tree(page)).unwrap();
-    let recipes: Vec<_> =
-        page.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap()).collect();
-    assert_eq!(page.matches("```").count(), 2 * recipes.len(), "a block is not marked as a shell's");
-    let steps = recipes.iter().enumerate().map(|(number, recipe)| format!("{recipe}echo > done-{number}\n"));
-    let script = steps.collect::<String>();
-
+    let script = in_tree(&format!("crates/parvol/tests/seeing/recipes/{page}.sh"));
     let (programs, bin) = (Path::new(PARVOL).parent().unwrap(), dir.path().join("bin"));
     let path = format!("{}:{}:{}", programs.display(), bin.display(), std::env::var("PATH").unwrap());
     let mut bash = Command::new("bash");
-    bash.args(["-euxc", &script]).current_dir(dir).process_group(0);
+    bash.arg(script).current_dir(dir).process_group(0);
     let mut bash =
         Process::spawn(bash.env("PATH", path).env("PORT", free_port().to_string()), dir.path().join("log"));
-    let is_done = |number: &usize| {
-        let (start, mark) = (Instant::now(), dir.path().join(format!("done-{number}")));
-        while !mark.exists() && bash.is_running() && start.elapsed() < LIMIT {
-            thread::sleep(Duration::from_millis(20));
+    let (mut step, mut start) = (0, Instant::now());
+    while bash.is_running() && start.elapsed() < LIMIT {
+        if dir.path().join(format!("step-{step}")).exists() {
+            (step, start) = (step + 1, Instant::now());
         }
-        mark.exists()
-    };
-    let done = (0..recipes.len()).take_while(is_done).count();
+        thread::sleep(Duration::from_millis(20));
+    }
+    let passed = dir.path().join("passed").exists();
     kill_process_group(bash.pid(), Signal::TERM).ok();
     kill_databases_in(dir.path());
     kill_parvol_in(dir.path());
     bash.wait();
     kill_process_group(bash.pid(), Signal::KILL).ok();
     // A recipe that fails may leave its file system mounted.
-    let mounts = ["mnt", "old", "mnt/db", "mnt/staging", "mnt/restored"];
-    as_root("umount").arg("--lazy").args(mounts.map(|it| dir.path().join(it))).output().unwrap();
-    assert!(done == recipes.len(), "{}\nthis did not end well:\n{}", bash.log(), recipes[done]);
+    let mounts = dir.path().join("srv").read_dir().unwrap().map(|entry| entry.unwrap().path());
+    as_root("umount").arg("--lazy").args(mounts).output().unwrap();
+    assert!(passed, "{}", bash.log());
 }
 
 /// Kills every parvol that was started in this directory. A mount runs as root, out of reach of an ordinary user's

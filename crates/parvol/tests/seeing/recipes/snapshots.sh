@@ -1,0 +1,33 @@
+# Loses a file, and gets it back as docs/snapshots.md says.
+source "$(dirname "$0")/common.sh"
+
+dev c
+main=$!
+VOLUME=db
+parvol volume create db --size 1G --chunk-size 64M
+start_unit parvol-mount@db
+echo precious | root dd of=srv/db/file conv=fsync
+
+step
+recipe 'Take one'
+
+step
+root rm srv/db/file
+recipe_as_root 'Get files back' > old.log 2>&1 &
+reader=$!
+await grep 'is mounted' old.log
+root cp -a srv/monday/file srv/db/
+grep precious srv/db/file
+root umount srv/monday; wait $reader
+
+step
+recipe 'Delete one'
+gone() { ! parvol snapshot list | grep monday; }
+await gone
+
+step
+stop_unit parvol-mount@db
+released() { ! mountpoint -q srv/db; }
+await released
+kill $main; wait $main
+finish
