@@ -98,9 +98,9 @@ prove: ## The model check's deep searches and long walks              ARGS="--li
 
 # docs/performance.md has the command for each figure.
 # Beside Ceph, with a plot: make bench ARGS="--ceph --save target/all.json", then ARGS="--draw target/all.json"
-# Slow replicas and lost packets: make bench ARGS="--blocking --size 512M"
+# Beside neighbours, rebuilds and slow nodes: make bench ARGS=--trouble. Parallel against strict ordering: ARGS=--blocking
 bench: ## The headline run, against a local disk and the floor        ARGS="--full", or ARGS="--help"
-	scripts/need ethtool fio iproute2 libnbd-bin mount nftables util-linux
+	scripts/need ethtool fio iproute2 iptables libnbd-bin mount nftables util-linux
 	$(if $(filter --ceph,$(ARGS)),scripts/need python3 && scripts/unpack ceph ceph-common ceph-mon ceph-osd)
 	$(RELEASE) --package parvol-bench
 	exec target/release/parvol-bench $(ARGS)

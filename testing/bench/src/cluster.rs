@@ -1,4 +1,4 @@
-//! A three-node cluster with one volume attached, started as a user would.
+//! A cluster with one volume attached, started as a user would.
 
 use std::fs;
 use std::net::TcpListener;
@@ -15,7 +15,7 @@ use crate::device::LoopDevice;
 use crate::options::Options;
 use crate::own_disks::OwnDisks;
 
-const VOLUME: &str = "bench";
+pub const VOLUME: &str = "bench";
 const RESYNC_LIMIT: Duration = Duration::from_secs(600);
 
 /// Processor time.
@@ -48,7 +48,7 @@ pub struct Cluster {
     // Stopped in this order.
     gateway: Process,
     own_disks: Option<OwnDisks>,
-    dev: Dev,
+    pub dev: Dev,
     _devices: Vec<LoopDevice>,
 }
 
@@ -62,34 +62,22 @@ impl Cluster {
     ) -> Result<Self> {
         fs::create_dir(&scratch)?;
         let (capacity, tls) = (options.node_capacity(), if tls { "--tls" } else { "" });
-        let arguments = format!("--node-capacity={capacity} --ordering={} {tls}", options.ordering);
+        let (nodes, ordering) = (options.nodes(), &options.ordering);
+        let arguments = format!("--nodes={nodes} --node-capacity={capacity} --ordering={ordering} {tls}");
         let on_devices = (1..=3).filter(|_| options.devices);
         let devices = on_devices.map(|node| put_on_device(node, capacity, &binary, &data));
         let _devices = devices.collect::<Result<_>>()?;
         let dir = if options.own_disks { scratch.join("nodes") } else { data.clone() };
         let dev = Dev::start(binary, &arguments, dir, &scratch)?;
-        dev.ask(&format!(
-            "volume create {VOLUME} --size={} --chunk-size={}",
-            options.size, options.chunk_size
-        ))?;
-
-        // A binary that is measured for comparison may be older than this option.
-        let shared =
-            if run(&mut dev.command("attach --help"))?.contains("--shared") { "--shared" } else { "" };
-        let (mut attach, socket) =
-            (dev.command(&format!("attach {VOLUME} {shared} --socket")), scratch.join("nbd.sock"));
-        let mut gateway = Process::start(attach.arg(&socket), &scratch.join("attach.log"))?.with_grace();
-        gateway.await_that("the volume is attached", |_| socket.exists())?;
-        let mut cluster = Self {
-            uri: format!("nbd+unix:///{VOLUME}?socket={}", socket.display()),
-            scratch,
-            gateway,
-            own_disks: None,
-            dev,
-            _devices,
-        };
+        let (uri, gateway) = create_and_attach(&dev, VOLUME, options, &scratch)?;
+        let mut cluster = Self { uri, scratch, gateway, own_disks: None, dev, _devices };
         cluster.own_disks = options.own_disks.then(|| OwnDisks::arrange(&cluster, &data)).transpose()?;
         Ok(cluster)
+    }
+
+    /// A second volume like the first: its URI, and its gateway.
+    pub fn add_volume(&self, name: &str, options: &Options) -> Result<(String, Process)> {
+        create_and_attach(&self.dev, name, options, &self.scratch)
     }
 
     /// In seconds. An error if a process has died, since two nodes would flatter the figures.
@@ -111,7 +99,11 @@ impl Cluster {
 
     /// That of the first chunk.
     pub fn group(&self) -> Result<Group> {
-        Ok(serde_json::from_value(self.dev.ask(&format!("volume show {VOLUME}"))?["chunks"][0].take())?)
+        self.group_of(0)
+    }
+
+    pub fn group_of(&self, chunk: usize) -> Result<Group> {
+        Ok(serde_json::from_value(self.dev.ask(&format!("volume show {VOLUME}"))?["chunks"][chunk].take())?)
     }
 
     pub fn await_whole_group(&self) -> Result<()> {
@@ -153,6 +145,17 @@ impl Cluster {
         }
         self.dev.verify(VOLUME)
     }
+}
+
+fn create_and_attach(dev: &Dev, name: &str, options: &Options, scratch: &Path) -> Result<(String, Process)> {
+    dev.ask(&format!("volume create {name} --size={} --chunk-size={}", options.size, options.chunk_size))?;
+    // A binary that is measured for comparison may be older than this option.
+    let shared = if run(&mut dev.command("attach --help"))?.contains("--shared") { "--shared" } else { "" };
+    let (mut attach, socket) =
+        (dev.command(&format!("attach {name} {shared} --socket")), scratch.join(format!("{name}.sock")));
+    let mut gateway = Process::start(attach.arg(&socket), &socket.with_extension("log"))?.with_grace();
+    gateway.await_that("the volume is attached", |_| socket.exists())?;
+    Ok((format!("nbd+unix:///{name}?socket={}", socket.display()), gateway))
 }
 
 /// Formats a device for a node, and writes the node's configuration, which `parvol dev` then keeps.

@@ -17,6 +17,7 @@ mod report;
 mod rounds;
 mod summary;
 mod target;
+mod trouble;
 mod verify;
 mod windows;
 mod workload;
@@ -61,8 +62,8 @@ fn draw(file: &Path) -> Result<()> {
 fn bench(options: &Options) -> Result<()> {
     let has_trace = options.workloads.iter().any(|workload| workload.trace().is_some());
     ensure!(!(options.ceph && has_trace), "a trace cannot be replayed to Ceph");
-    if options.blocking.is_wanted {
-        blocking::isolate()?;
+    if options.blocking.is_wanted || options.trouble.is_wanted() {
+        trouble::network::isolate()?;
     }
     parvol_testbed::catch_signals()?;
     fs::create_dir_all(&options.dir).with_context(|| format!("cannot make {}", options.dir.display()))?;
@@ -70,11 +71,14 @@ fn bench(options: &Options) -> Result<()> {
     let data = tempfile::Builder::new().prefix("bench").tempdir_in(std::path::absolute(&options.dir)?)?;
     // Sockets need short paths, and fio's logs must not disturb the disk.
     let scratch = tempfile::Builder::new().prefix("parvol-bench").tempdir_in("/dev/shm")?;
-    let fio = Fio::new(scratch.path(), options.size, options.seconds);
     if options.blocking.is_wanted {
-        return blocking::bench(options, data.path(), &fio, durable);
+        return blocking::bench(options, data.path(), scratch.path(), durable);
+    }
+    if options.trouble.is_wanted() {
+        return trouble::bench(options, data.path(), scratch.path(), durable);
     }
 
+    let fio = Fio::new(scratch.path(), options.size, options.seconds);
     let runs = Rounds::run(options, fio, data.path(), durable)?;
     let report = Report { durable, settings: options.describe(), runs };
     let json = serde_json::to_string(&report)?;
@@ -108,9 +112,12 @@ fn check_directory(options: &Options) -> Result<bool> {
 /// The most that the targets take at one time.
 fn disk_bytes(options: &Options) -> u64 {
     let only_if = |condition, bytes| if condition { bytes } else { 0 };
-    let cluster = if options.own_disks { 1 } else { 3 } * options.node_capacity();
+    let cluster = if options.own_disks { 1 } else { options.nodes().into() } * options.node_capacity();
     if options.blocking.is_wanted {
         return 2 * cluster;
+    }
+    if options.trouble.is_wanted() {
+        return cluster * options.builds().len() as u64;
     }
     let own = only_if(!options.volume_only, options.size) + cluster * options.builds().len() as u64;
     let temporary =

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Parser;
+use clap::builder::ArgPredicate::IsPresent;
 
 use crate::target::{PARVOL, TLS, numbered};
 use crate::workload::Workload;
@@ -19,7 +20,7 @@ pub struct Options {
     #[arg(long, default_value = "target")]
     pub dir: PathBuf,
     /// How often each workload runs on each target
-    #[arg(long, default_value_t = 5, default_value_if("is_wanted", "true", "3"), value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 5, default_value_if("is_wanted", "true", "3"), default_value_if("trouble", IsPresent, "3"), value_parser = clap::value_parser!(u32).range(1..))]
     pub rounds: u32,
     /// How long each run lasts
     #[arg(long, default_value_t = 10, default_value_if("is_wanted", "true", "5"), value_parser = clap::value_parser!(u64).range(1..))]
@@ -50,12 +51,12 @@ pub struct Options {
     #[arg(long)]
     pub volume_only: bool,
     /// The size of the volume and of the file: three quarters for pages, the rest for the log
-    #[arg(long, default_value = "4G", value_parser = size)]
+    #[arg(long, default_value = "4G", default_value_if("is_wanted", "true", "512M"), default_value_if("trouble", IsPresent, "1G"), value_parser = size)]
     pub size: u64,
     /// The volume's chunk size: 10G puts all the load on one group, 64M spreads it over many
-    #[arg(long, default_value = "10G", value_parser = size, value_name = "SIZE")]
+    #[arg(long, default_value = "10G", default_value_if("trouble", IsPresent, "64M"), value_parser = size, value_name = "SIZE")]
     pub chunk_size: u64,
-    /// The most that each node may store [default: twice --size]
+    /// The most that each node may store [default: twice the size of the volumes]
     #[arg(long, value_parser = size, value_name = "SIZE")]
     node_capacity: Option<u64>,
     /// Whether replicas acknowledge out of order
@@ -77,7 +78,7 @@ pub struct Options {
     #[arg(long, conflicts_with_all = ["node_capacity", "is_wanted"])]
     pub full: bool,
     /// Print a line for each workload and target; its range is that of the figure that --draw shows
-    #[arg(long, conflicts_with_all = ["json", "is_wanted"])]
+    #[arg(long, conflicts_with = "json")]
     pub brief: bool,
     /// Also write every run's figures to this file as JSON
     #[arg(long, value_name = "FILE", conflicts_with = "is_wanted")]
@@ -92,6 +93,8 @@ pub struct Options {
     #[arg(long)]
     pub json: bool,
     #[command(flatten)]
+    pub trouble: crate::trouble::Settings,
+    #[command(flatten)]
     pub blocking: crate::blocking::Settings,
 }
 
@@ -104,7 +107,13 @@ pub struct Build {
 
 impl Options {
     pub fn node_capacity(&self) -> u64 {
-        self.node_capacity.unwrap_or(if self.full { self.size / 4 * 5 } else { 2 * self.size })
+        let stored = if self.trouble.is_wanted() { 2 } else { 1 } * self.size;
+        self.node_capacity.unwrap_or(if self.full { stored / 4 * 5 } else { 2 * stored })
+    }
+
+    /// A rebuild needs a fourth.
+    pub fn nodes(&self) -> u32 {
+        if self.trouble.is_wanted() { 4 } else { 3 }
     }
 
     pub fn age(&self) -> u64 {
@@ -147,7 +156,7 @@ impl Options {
         if self.own_disks {
             text += ", as if on a disk each";
         }
-        if !self.blocking.is_wanted {
+        if !self.blocking.is_wanted && !self.trouble.is_wanted() {
             text += &format!("; {} pages in flight when flat out", self.depth);
             text +=
                 &format!("; aged with {} MiB of {}, ramp {} s", self.age() >> 20, self.ageing(), self.ramp);

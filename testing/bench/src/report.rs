@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::time::Duration;
 
+use anyhow::{Result, ensure};
 use comfy_table::{CellAlignment, Table, presets};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +30,36 @@ pub struct Figures {
     pub p999_us: f64,
     pub max_us: f64,
     pub windows: Option<Windows>,
+}
+
+impl Figures {
+    /// Of requests that were timed here and not by fio. `offered` is how many were due, unless it ran flat out.
+    pub fn of_waits(
+        stream: Stream,
+        mut waits: Vec<Duration>,
+        bytes: u64,
+        offered: Option<usize>,
+        length: Duration,
+    ) -> Result<Self> {
+        ensure!(!waits.is_empty(), "no request of the {stream} was answered");
+        waits.sort_unstable();
+        let quantile_us =
+            |per_mille: usize| waits[(waits.len() * per_mille).div_ceil(1000) - 1].as_secs_f64() * 1e6;
+        let per_second = |count: usize| count as f64 / length.as_secs_f64();
+        Ok(Self {
+            stream,
+            requests: waits.len() as u64,
+            bytes,
+            // Rounded down, so that a target that took every write has delivered all of it.
+            offered_per_second: offered.map(|count| per_second(count) as u32),
+            per_second: per_second(waits.len()),
+            p50_us: quantile_us(500),
+            p99_us: quantile_us(990),
+            p999_us: quantile_us(999),
+            max_us: quantile_us(1000),
+            windows: None,
+        })
+    }
 }
 
 /// One workload on one target, once.
@@ -63,11 +95,15 @@ impl Run {
         self.streams.iter().map(|it| it.per_second).sum()
     }
 
-    /// The least share of its offered rate that any stream got.
     pub fn delivered(&self) -> f64 {
-        let share = |it: &Figures| it.offered_per_second.map(|offered| it.per_second / f64::from(offered));
-        self.streams.iter().filter_map(share).fold(1.0, f64::min)
+        delivered(&self.streams)
     }
+}
+
+/// The least share of its offered rate that any stream got.
+pub fn delivered(streams: &[Figures]) -> f64 {
+    let share = |it: &Figures| it.offered_per_second.map(|offered| it.per_second / f64::from(offered));
+    streams.iter().filter_map(share).fold(1.0, f64::min)
 }
 
 impl fmt::Display for Run {

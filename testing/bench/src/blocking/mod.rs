@@ -1,24 +1,18 @@
 //! Head-of-line blocking: what a slow replica or a lost packet does to log appends, and how much of
 //! that out-of-order acks prevent. Every condition is made for real, outside the code that ships.
 
-mod condition;
-mod network;
 mod plot;
 mod results;
-mod slow_disk;
-mod subject;
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 
-use self::condition::Condition;
-pub use self::network::isolate;
-use self::results::{Case, Results};
-use self::subject::Subject;
-use crate::fio::{Fio, Length};
-use crate::options::Options;
+use self::results::{Case, Results, Trial};
+use crate::options::{Build, Options};
+use crate::trouble::{Condition, Load, Subject};
 use crate::workload::Workload;
 
 const ORDERINGS: [&str; 2] = ["parallel", "strict"];
@@ -26,18 +20,25 @@ const ORDERINGS: [&str; 2] = ["parallel", "strict"];
 const FULL_DEPTH: u32 = 64;
 
 #[derive(Args, Clone, Debug)]
+#[group(skip)]
 #[command(next_help_heading = "Head-of-line blocking")]
 pub struct Settings {
     /// Instead, run steady with slow replicas and lost packets, with parallel and with strict ordering
-    #[arg(long = "blocking", conflicts_with_all = ["workloads", "ordering", "uri", "age", "ramp", "new", "devices"])]
+    #[arg(long = "blocking", conflicts_with_all = ["workloads", "ordering", "uri", "trouble", "ramp", "new", "devices"])]
     pub is_wanted: bool,
-    /// What goes wrong [default: each in turn]
-    #[arg(long, value_delimiter = ',', requires = "is_wanted")]
+    /// What goes wrong: any of those of --trouble that three nodes and one volume allow
+    #[arg(
+        long,
+        value_delimiter = ',',
+        default_value = "loss,slow-follower,loss-and-slow-follower",
+        hide_possible_values = true,
+        requires = "is_wanted"
+    )]
     conditions: Vec<Condition>,
-    /// The most writes in flight. Steady at 64 runs in every round, and all else in the first
+    /// The most page writes in flight
     #[arg(long, value_delimiter = ',', default_value = "1,8,32,64", value_parser = clap::value_parser!(u32).range(1..=64))]
     depths: Vec<u32>,
-    /// How long those other runs last [default: --seconds]
+    /// How long pages are written flat out [default: --seconds]
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..))]
     sweep_seconds: Option<u64>,
     /// Where the plot goes
@@ -45,26 +46,30 @@ pub struct Settings {
     plot: PathBuf,
 }
 
-pub fn bench(options: &Options, data: &Path, fio: &Fio, durable: bool) -> Result<()> {
+pub fn bench(options: &Options, data: &Path, scratch: &Path, durable: bool) -> Result<()> {
     ensure!(options.size <= options.chunk_size, "a node is the leader only if the volume is one chunk");
-    network::prepare()?;
     let settings = &options.blocking;
     let sweep_seconds = settings.sweep_seconds.unwrap_or(options.seconds);
-    let sweep = fio.lasting(Length::Seconds(sweep_seconds));
-    let start = |ordering| Subject::start(options, ordering, data, fio, durable);
+    let start = |ordering: &str| {
+        let mut options = options.clone();
+        options.ordering = ordering.into();
+        let build =
+            Build { name: ordering.into(), binary: options.binaries().swap_remove(0), tls: options.tls };
+        Subject::start(&options, build, data, scratch, durable)
+    };
     let mut subjects = ORDERINGS.into_iter().map(start).collect::<Result<Vec<_>>>()?;
 
     let mut results = Results::new(options, sweep_seconds, durable);
+    // The healthy run is what the others are compared with.
+    let conditions: BTreeSet<_> = settings.conditions.iter().copied().chain([Condition::Healthy]).collect();
     for round in 1..=options.rounds {
-        for condition in Condition::among(&settings.conditions) {
-            subjects.iter_mut().try_for_each(|subject| subject.arrange(condition))?;
-            for case in cases(condition, &settings.depths).filter(|case| round == 1 || case.is_judged()) {
-                for subject in &mut subjects {
-                    let trial = subject.measure(if case.is_judged() { fio } else { &sweep }, case);
-                    let trial = trial.with_context(|| format!("{case} with {}", subject.ordering()))?;
-                    eprintln!("round {round} of {}: {trial}", options.rounds);
-                    results.trials.push(trial);
-                }
+        for case in conditions.iter().flat_map(|&condition| cases(condition, &settings.depths)) {
+            let seconds = if case.workload == Workload::Steady { options.seconds } else { sweep_seconds };
+            let load = Load { jobs: case.jobs(options), seconds, has_small_packets: true };
+            for subject in &mut subjects {
+                let outcome = subject.measure(case.condition, &load).with_context(|| case.to_string())?;
+                eprintln!("round {round} of {}: {case} {outcome}", options.rounds);
+                results.trials.push(Trial { case, outcome });
             }
         }
         // So that nobody always goes first.
@@ -75,9 +80,8 @@ pub fn bench(options: &Options, data: &Path, fio: &Fio, durable: bool) -> Result
     plot::draw(&results, &settings.plot).with_context(|| format!("cannot draw {}", settings.plot.display()))
 }
 
-/// A healthy cluster also takes pages flat out, which is the experiment in the PolarFS paper.
+/// Pages flat out are the experiment in the PolarFS paper.
 fn cases(condition: Condition, depths: &[u32]) -> impl Iterator<Item = Case> {
-    let flat_out = (condition == Condition::Healthy).then_some(Workload::Pages);
     let at_each = move |workload| depths.iter().map(move |&depth| Case { condition, workload, depth });
-    [Workload::Steady].into_iter().chain(flat_out).flat_map(at_each)
+    [Workload::Steady, Workload::Pages].into_iter().flat_map(at_each)
 }

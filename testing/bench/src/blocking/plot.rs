@@ -6,17 +6,15 @@ use std::path::Path;
 use anyhow::Result;
 use plotters::prelude::*;
 
-use super::results::{Results, Trial};
+use super::results::Results;
 use super::{FULL_DEPTH, ORDERINGS};
-use crate::workload::Workload;
 
 const COLOURS: [RGBColor; 2] = [RGBColor(0, 114, 178), RGBColor(213, 94, 0)];
 const FONT: &str = "sans-serif";
 
 pub fn draw(results: &Results, path: &Path) -> Result<()> {
-    let cases: Vec<_> =
-        results.cases().into_iter().filter(|case| case.workload == Workload::Steady).collect();
-    let p99_ms = |case, ordering| results.spread(case, ordering, Trial::p99_us).median / 1e3;
+    let cases = results.cases();
+    let p99_ms = |case, ordering| results.spread(case, ordering, |it| it[0].p99_us).median / 1e3;
     let highest = cases.iter().flat_map(|&case| ORDERINGS.map(|it| p99_ms(case, it))).fold(10.0, f64::max);
 
     let page = SVGBackend::new(path, (1080, 640)).into_drawing_area();

@@ -13,7 +13,7 @@ mod trace;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use parvol_testbed::wait_within;
 
 pub use self::queue::Destination;
@@ -104,25 +104,8 @@ fn play(schedule: &Schedule, mut queue: Queue, start: Instant, length: Duration)
 }
 
 fn figures(schedule: &Schedule, outcome: &Outcome, length: Duration) -> Result<Figures> {
-    let mut waits: Vec<_> = outcome.completions.iter().map(|it| it.waited).collect();
-    ensure!(!waits.is_empty(), "no write of the {} was replayed", schedule.stream);
-    waits.sort_unstable();
-    let quantile_us =
-        |per_mille: usize| waits[(waits.len() * per_mille).div_ceil(1000) - 1].as_secs_f64() * 1e6;
-    let per_second = |count: usize| count as f64 / length.as_secs_f64();
-    Ok(Figures {
-        stream: schedule.stream,
-        requests: waits.len() as u64,
-        bytes: outcome.bytes,
-        // Rounded down, so that a target that took every write has delivered all of it.
-        offered_per_second: Some(per_second(schedule.within(length).count()) as u32),
-        per_second: per_second(waits.len()),
-        p50_us: quantile_us(500),
-        p99_us: quantile_us(990),
-        p999_us: quantile_us(999),
-        max_us: quantile_us(1000),
-        windows: None,
-    })
+    let waits = outcome.completions.iter().map(|it| it.waited).collect();
+    Figures::of_waits(schedule.stream, waits, outcome.bytes, Some(schedule.within(length).count()), length)
 }
 
 #[cfg(test)]

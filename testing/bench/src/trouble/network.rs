@@ -1,4 +1,4 @@
-//! A loopback of our own that carries Ethernet's small packets, and loses some as they arrive.
+//! A loopback of our own that can carry Ethernet's small packets, and lose some as they arrive.
 
 use std::env;
 use std::os::unix::process::CommandExt;
@@ -14,19 +14,20 @@ const ISOLATED: &str = "PARVOL_BENCH_ISOLATED";
 /// touches the machine's firewall, and its mounts end with it.
 pub fn isolate() -> Result<()> {
     if env::var_os(ISOLATED).is_some() {
-        return Ok(());
+        let is_new = run("ip", &["-o", "link", "show", "up"])?.is_empty();
+        ensure!(is_new, "this is not a new network namespace: unset {ISOLATED}");
+        return run("ip", &["link", "set", "lo", "up"]).map(drop);
     }
     let mut command = Command::new(if rustix::process::geteuid().is_root() { "env" } else { "sudo" });
     command.args(["unshare", "--net", "--mount", "env", &format!("{ISOLATED}=1")]);
     Err(command.arg(env::current_exe()?).args(env::args_os().skip(1)).exec()).context("cannot become root")
 }
 
-/// With offloads on, one packet would be a whole page, or several.
-pub fn prepare() -> Result<()> {
-    let is_new = run("ip", &["-o", "link", "show", "up"])?.is_empty();
-    ensure!(is_new, "this is not a new network namespace: unset {ISOLATED}");
-    run("ip", &["link", "set", "lo", "mtu", "1500", "up"])?;
-    run("ethtool", &["--offload", "lo", "tso", "off", "gso", "off", "gro", "off"]).map(drop)
+/// Otherwise one packet is a whole page, or several. Open connections follow the change.
+fn use_small_packets(are_small: bool) -> Result<()> {
+    let (mtu, offload) = if are_small { ("1500", "off") } else { ("65536", "on") };
+    run("ip", &["link", "set", "lo", "mtu", mtu])?;
+    run("ethtool", &["--offload", "lo", "tso", offload, "gso", offload, "gro", offload]).map(drop)
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -35,7 +36,8 @@ pub struct Packets {
     pub dropped: u64,
 }
 
-/// Drops TCP packets at random while `work` runs, and counts them. A packet dropped on its way out
+/// While `work` runs, packets are small, and some are dropped at random and counted.
+/// A packet dropped on its way out
 /// would not do: TCP is told of that, and sends it again at once.
 pub fn with_loss<T>(per_thousand: u32, work: impl FnOnce() -> Result<T>) -> Result<(T, Packets)> {
     // Without loss the rules still run, so that every condition pays for them.
@@ -49,10 +51,12 @@ pub fn with_loss<T>(per_thousand: u32, work: impl FnOnce() -> Result<T>) -> Resu
             }}
         }}"
     );
+    use_small_packets(true)?;
     run("nft", &[&rules])?;
     let done = work();
     let packets = Packets { arrived: count("arrived")?, dropped: count("dropped")? };
     run("nft", &["delete table inet loss"])?;
+    use_small_packets(false)?;
     Ok((done?, packets))
 }
 
