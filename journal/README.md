@@ -355,3 +355,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [350](bugs/350-new-manager-takes-the-owner-for-dead.md): A new manager refused snapshots of a volume whose owner was running.
 - [335](bugs/335-drain-of-the-last-empty-disk.md): The empty disk that a drain depended on could be drained too.
 - [440](bugs/440-salvage-beside-a-move.md): A salvage gave up when a replica moved.
+- [441](bugs/441-hidden-columns-of-the-dashboard.md): The dashboard hid the last columns of its volumes.

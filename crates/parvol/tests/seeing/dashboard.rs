@@ -26,6 +26,12 @@ fn it_follows_a_failure_and_its_repair_under_load() {
     browser.wait_for("#repair", " left");
     assert_eq!(browser.text("#health"), "Degraded");
     browser.inspect("dashboard-small.png");
+    let table = "document.querySelector('#volumes').closest('.scroll')";
+    assert_eq!(
+        browser.evaluate(&format!("{table}.scrollWidth - {table}.clientWidth")),
+        0,
+        "a column is hidden"
+    );
 
     // Copies yield only to clients.
     load.signal(Signal::KILL);
