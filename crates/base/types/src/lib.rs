@@ -17,6 +17,7 @@ pub mod salvage;
 pub mod set_back;
 pub mod text;
 mod time;
+pub mod timing;
 mod traffic;
 pub mod vouch;
 

@@ -5,21 +5,12 @@
 //! payload echoed on it. The node's event loop does that at once, so a busy node passes.
 //! A fault may spare that payload and lose longer ones, so a check can be [lengthened](PathCheck::lengthen).
 
-use std::time::Duration;
-
 use parvol_io::Conn;
 use parvol_types::Time;
 use parvol_types::limits::ECHO_BYTES;
+use parvol_types::timing::{HANG_UP, IDLE_PING, MEMORY, SILENCE};
 
 use crate::{Payload, Transport};
-
-/// Long enough for TCP to repeat a lost SYN.
-const TIMEOUT: Duration = Duration::from_secs(2);
-/// No check starts this soon after the last has ended.
-const VALID_FOR: Duration = Duration::from_secs(2);
-const REDIAL_AFTER: Duration = Duration::from_millis(200);
-/// A slow link fails every long check, and must come to be judged by a short one again.
-const LENGTHENED_FOR: Duration = Duration::from_secs(60);
 
 /// The checks of the path to one node.
 #[derive(Debug, Default)]
@@ -29,7 +20,8 @@ pub struct PathCheck {
     ended: Option<Time>,
     has_failed: bool,
     checked_bytes: usize,
-    /// The length of the next checks, until this time or until one of them passes.
+    /// The length of the next checks, until this time or until one of them passes. A slow link fails every long check,
+    /// and must come to be judged by a short one again.
     long: Option<(usize, Time)>,
 }
 
@@ -46,14 +38,14 @@ impl PathCheck {
     pub fn request(&mut self, now: Time) {
         let bytes = self.next_bytes(now);
         if self.attempt.is_none() && (!self.is_recent(now) || self.checked_bytes < bytes) {
-            self.attempt = Some(Attempt { bytes, conn: None, dial_at: now, fails_at: now + TIMEOUT });
+            self.attempt = Some(Attempt { bytes, conn: None, dial_at: now, fails_at: now + HANG_UP });
         }
     }
 
     /// Makes the next checks echo at least this much, which must fit in a payload.
     pub fn lengthen(&mut self, now: Time, bytes: usize) {
         if bytes > ECHO_BYTES {
-            self.long = Some((bytes.max(self.next_bytes(now)), now + LENGTHENED_FOR));
+            self.long = Some((bytes.max(self.next_bytes(now)), now + MEMORY));
         }
     }
 
@@ -117,7 +109,7 @@ impl PathCheck {
     /// The check's connection was refused or has broken. One such loss does not fail the check.
     pub fn on_closed(&mut self, now: Time) {
         if let Some(attempt) = &mut self.attempt {
-            (attempt.conn, attempt.dial_at) = (None, now + REDIAL_AFTER);
+            (attempt.conn, attempt.dial_at) = (None, now + SILENCE);
         }
     }
 
@@ -133,6 +125,6 @@ impl PathCheck {
     }
 
     fn is_recent(&self, now: Time) -> bool {
-        self.ended.is_some_and(|ended| now - ended < VALID_FOR)
+        self.ended.is_some_and(|ended| now - ended < IDLE_PING)
     }
 }

@@ -12,6 +12,7 @@ use std::time::Duration;
 use parvol_io::{Conn, NetEvent};
 use parvol_types::control::Layout;
 use parvol_types::limits::PAGE_CHANNEL_BYTES;
+use parvol_types::timing::{BEAT, Backoff, HANG_UP, OVERDUE, POLL, SILENCE};
 use parvol_types::{ChunkId, NodeId, Time, TrafficClass, VolumeId};
 use parvol_wire::{
     self as wire, Caller, Frame, Hello, PathCheck, Payload, Request, RequestBody, Response, Transport,
@@ -20,19 +21,6 @@ use tracing::{debug, warn};
 
 /// The tag of requests whose answers say only that the node is there.
 pub(crate) const IGNORED_TAG: u64 = 0;
-/// How often [`Links::watch`] must run while any answer is owed.
-pub(crate) const WATCH_EVERY: Duration = Duration::from_millis(25);
-
-const PING_AFTER: Duration = Duration::from_millis(25);
-/// An unanswered ping this old makes the node unreachable. Its connections are kept, so that
-/// nothing has to be sent again if it was only short of a processor.
-const SILENT_AFTER: Duration = Duration::from_millis(200);
-/// After a partition, new connections work long before TCP's back-off would retry the old ones.
-const HANG_UP_AFTER: Duration = Duration::from_secs(2);
-const SHORTEST_REDIAL: Duration = Duration::from_millis(5);
-const LONGEST_REDIAL: Duration = Duration::from_millis(200);
-/// After a new connection has failed, the open ones stand in for this long, and for four times what the failure took.
-const STAND_IN_FOR: Duration = Duration::from_secs(1);
 
 /// A connection to a node. Urgent transfers have their own, and so has each size of the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -138,10 +126,11 @@ impl Links {
         self.nodes.get(&conn).map(|connection| connection.node)
     }
 
-    /// Whether there is no reason to think that the node does not hear us.
+    /// Whether there is no reason to think that the node does not hear us. The connections of one that is silent are
+    /// kept for a while, so that nothing has to be sent again if it was only short of a processor.
     pub fn is_reachable(&self, now: Time, node: NodeId) -> bool {
         self.links.get(&node).is_some_and(|link| {
-            link.outage.is_none() && link.pinged.is_none_or(|pinged| now - pinged < SILENT_AFTER)
+            link.outage.is_none() && link.pinged.is_none_or(|pinged| now - pinged < SILENCE)
         })
     }
 
@@ -300,7 +289,7 @@ impl Links {
         let Some(since) = new_since.filter(|_| link.working_conn(&self.nodes).is_some()) else {
             return self.hang_up(now, net, node);
         };
-        link.stands_in_until = now + STAND_IN_FOR + 4 * (now - since);
+        link.stands_in_until = now + OVERDUE + 4 * (now - since);
         link.pinged.take_if(|_| link.channels[Channel::Control as usize] == Some(conn));
         for slot in link.channels.iter_mut().chain([&mut link.spare]) {
             slot.take_if(|open| *open == conn);
@@ -320,22 +309,23 @@ impl Links {
             debug!(%node, address = %link.address, "lost the connections to a node");
         }
         let since = link.outage.map_or(now, |outage| outage.since);
-        let redial_at = now + ((now - since) / 4).clamp(SHORTEST_REDIAL, LONGEST_REDIAL);
+        let redial_at = now + Backoff { first: POLL, longest: SILENCE }.clamp((now - since) / 4);
         (link.quiet_since, link.pinged, link.moved) = (None, None, false);
         link.outage = Some(Outage { since, redial_at });
     }
 
-    /// Pings the nodes that are quiet, and hangs up on those that stay so.
+    /// Pings the nodes that are quiet, and hangs up on those that stay so. It must run on every beat while an answer is owed.
     pub fn watch(&mut self, now: Time, net: &mut impl Transport) {
         for (&node, link) in &mut self.links {
             link.advance_path_check(now, net, node, (&self.hello, self.volume));
         }
-        let troubled = self.links.iter().filter(|(_, link)| {
-            link.moved || link.quiet_since.is_some_and(|since| now - since >= PING_AFTER)
-        });
+        let troubled = self
+            .links
+            .iter()
+            .filter(|(_, link)| link.moved || link.quiet_since.is_some_and(|since| now - since >= BEAT));
         for node in troubled.map(|(node, _)| *node).collect::<Vec<_>>() {
             let link = self.links.get_mut(&node).expect("it was just listed");
-            if link.moved || link.pinged.is_some_and(|pinged| now - pinged >= HANG_UP_AFTER) {
+            if link.moved || link.pinged.is_some_and(|pinged| now - pinged >= HANG_UP) {
                 self.hang_up(now, net, node);
             } else if link.pinged.is_none() {
                 link.pinged = Some(now);

@@ -1,20 +1,16 @@
 //! Requests for particular replicas, whether or not they lead, from a tool that does not own the volume.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use bytes::Bytes;
 use parvol_io::{Conn, NetEvent};
 use parvol_types::control::Layout;
 use parvol_types::request::RequestError;
+use parvol_types::timing::{BEAT, POLL, STUCK};
 use parvol_types::{NodeId, Time};
 use parvol_wire::{Payload, Request, Response, Transport};
 
-use crate::links::{Channel, Links, WATCH_EVERY};
-
-/// How long a node may be unreachable before its calls fail. The wait is paid once, not once for each call.
-const UNREACHABLE_AFTER: Duration = Duration::from_secs(3);
-const BUSY_RETRY_AFTER: Duration = Duration::from_millis(10);
+use crate::links::{Channel, Links};
 
 /// The response and its payload, or `None` if the node was out of reach or gave none in time.
 pub type CallResult = Option<(Response, Bytes)>;
@@ -62,12 +58,11 @@ impl<T> ReplicaCalls<T> {
             self.handle(now, net, event);
         }
         self.links.watch(now, net);
-        self.step_at = now + WATCH_EVERY;
+        self.step_at = now + BEAT;
         let mut failed = Vec::new();
         for (&tag, call) in &mut self.calls {
             let is_reachable = self.links.is_reachable(now, call.node);
-            let is_lost = !is_reachable
-                && now - *self.missed_since.entry(call.node).or_insert(now) >= UNREACHABLE_AFTER;
+            let is_lost = !is_reachable && now - *self.missed_since.entry(call.node).or_insert(now) >= STUCK;
             if is_lost || now >= call.give_up_at {
                 failed.push(tag);
             } else if call.sent_on.is_some_and(|conn| self.links.node_of(conn).is_some()) {
@@ -103,7 +98,7 @@ impl<T> ReplicaCalls<T> {
                         continue;
                     };
                     if frame.header.answer == Err(RequestError::Busy) {
-                        (call.sent_on, call.send_at) = (None, now + BUSY_RETRY_AFTER);
+                        (call.sent_on, call.send_at) = (None, now + POLL);
                     } else {
                         self.end(tag, Some((frame.header, frame.payload.into_bytes())));
                     }

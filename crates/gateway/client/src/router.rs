@@ -17,6 +17,7 @@ use parvol_types::limits::{HEALTH_CHECKS, SECTOR_BYTES};
 use parvol_types::ownership::OwnerReply;
 use parvol_types::reader::LiveQuery;
 use parvol_types::request::RequestError;
+use parvol_types::timing::{BEAT, MEMORY, OVERDUE};
 use parvol_types::vouch::Vouch;
 use parvol_types::{BootId, ChunkId, Epoch, NodeId, Range, SnapshotId, Time, VolumeId};
 use parvol_wire::{Frame, Payload, Request, RequestBody, Response, ResponseBody, SnapshotQuery, Transport};
@@ -27,9 +28,9 @@ use self::route::Route;
 use crate::RequestId;
 use crate::command_record::CommandRecord;
 use crate::issued::{Issued, Origin};
-use crate::links::{Channel, IGNORED_TAG, Links, WATCH_EVERY};
+use crate::links::{Channel, IGNORED_TAG, Links};
 use crate::manager_session::Continuity;
-use crate::vouching::{VOUCH_AFTER, Vouching};
+use crate::vouching::Vouching;
 
 mod call;
 mod route;
@@ -38,10 +39,6 @@ mod route;
 const PROBE_TAG: u64 = 1 << 63;
 /// The same for a request that a replica identify itself.
 const IDENTIFY_TAG: u64 = 1 << 62;
-
-/// How often a leader that we asked for is told that we still cannot use the one before it. It hands back
-/// after a minute without that.
-const RENEW_LEAD_EVERY: Duration = Duration::from_secs(10);
 
 /// Names a call, and is the tag of every copy of it: an answer to any of them will do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -321,7 +318,7 @@ impl Router {
             let route = &self.routes[call.chunk()];
             let again = match route.leader(now, &self.links) {
                 Some(leader) => {
-                    call.send(now, net, &mut self.links, leader, route, &self.vouching).min(now + WATCH_EVERY)
+                    call.send(now, net, &mut self.links, leader, route, &self.vouching).min(now + BEAT)
                 }
                 None => now,
             };
@@ -494,8 +491,9 @@ impl Router {
     }
 
     /// Keeps each replaced leader from being handed its chunk back until its path has passed the check that it failed.
+    /// The present leader hands back once it has not been asked for as long as a fault is remembered.
     fn renew_leads(&mut self, now: Time, net: &mut impl Transport) {
-        self.renew_at = now + RENEW_LEAD_EVERY;
+        self.renew_at = now + MEMORY / 6;
         for (chunk, replaced) in self.replaced.clone() {
             self.links.check_path_like(now, net, replaced, replaced);
             if let Some(leader) = self.routes[chunk].leader(now, &self.links).filter(|&it| it != replaced) {
@@ -506,7 +504,7 @@ impl Router {
 
     fn sweep(&mut self, now: Time, net: &mut impl Transport) {
         self.links.watch(now, net);
-        let mut next = now + WATCH_EVERY;
+        let mut next = now + BEAT;
         let (mut oldest, mut overdue) = (BTreeMap::new(), BTreeSet::new());
         for (_, call) in self.calls.range_mut(..self.first_new) {
             let fencing = matches!(call.message.ask, RequestBody::Fence(_));
@@ -518,9 +516,8 @@ impl Router {
         }
         self.sweep_at = (!oldest.is_empty()).then_some(next);
 
-        let stalled = oldest
-            .iter()
-            .filter(|&(&chunk, &(made, _))| self.routes[chunk].silence(now, made) >= VOUCH_AFTER);
+        let stalled =
+            oldest.iter().filter(|&(&chunk, &(made, _))| self.routes[chunk].silence(now, made) >= OVERDUE);
         self.identify_replicas(now, net, &stalled.map(|(&chunk, _)| chunk).collect());
         for (chunk, (made, fencing)) in oldest {
             // Only a leader that a majority confirms answers this, so a deposed one is never chosen.

@@ -1,22 +1,19 @@
 //! Compares the replicas of every chunk, while the volume is in use and without owning it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use parvol_io::NetEvent;
 use parvol_types::control::Layout;
 use parvol_types::limits::VERIFY_CHUNKS;
+use parvol_types::timing::{BEAT, STUCK};
 use parvol_types::{ChunkId, NodeId, Range, ReplicaId, SnapshotId, Time};
 use parvol_wire::Transport;
 
 use self::scan::{Scan, Voter};
-use crate::links::{Links, WATCH_EVERY};
+use crate::links::Links;
 use crate::{LayoutError, layout};
 
 mod scan;
-
-/// How long a node may be unreachable before its replicas are reported and left out.
-const UNREACHABLE_AFTER: Duration = Duration::from_secs(3);
 
 /// Something that keeps a volume from passing. Ranges are relative to the volume.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -149,7 +146,7 @@ impl Verifier {
             self.handle(now, net, event);
         }
         self.shared.links.watch(now, net);
-        self.step_at = now + WATCH_EVERY;
+        self.step_at = now + BEAT;
         self.scans.retain_mut(|scan| scan.advance(now, net, &mut self.shared));
         while self.scans.len() < VERIFY_CHUNKS && self.next_chunk < self.layout.chunks.len() {
             let chunk = ChunkId { volume: self.layout.volume, index: self.next_chunk as u32 };
@@ -207,7 +204,6 @@ fn any_replicas(layout: &Layout) -> Vec<BTreeSet<Voter>> {
 impl Shared {
     /// Whether to stop waiting for a node. The wait is paid once, not once for each of its chunks.
     fn is_lost(&mut self, now: Time, node: NodeId) -> bool {
-        !self.links.is_reachable(now, node)
-            && now - *self.missed_since.entry(node).or_insert(now) >= UNREACHABLE_AFTER
+        !self.links.is_reachable(now, node) && now - *self.missed_since.entry(node).or_insert(now) >= STUCK
     }
 }

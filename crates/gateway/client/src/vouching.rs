@@ -17,22 +17,17 @@
 mod selection;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use parvol_types::limits::{OWNER_QUERY_CHUNKS, TRANSACTION_OPS};
 use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::set_back::Testimony;
+use parvol_types::timing::OVERDUE;
 use parvol_types::vouch::{Expected, Identity, Receipts, Vouch};
 use parvol_types::{Epoch, NodeId, Term, Time};
 use parvol_wire::{RequestBody, ResponseBody};
 use tracing::debug;
 
 use self::selection::Selection;
-
-/// A chunk that has answered nothing for this long has more trouble than a failover.
-pub(crate) const VOUCH_AFTER: Duration = Duration::from_secs(1);
-/// How often a stalled chunk's replicas are asked to identify themselves.
-const ATTEMPT_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default)]
 struct Chunk {
@@ -180,7 +175,7 @@ impl Vouching {
     /// The chunk is stalled, and these of its nodes are in reach. Returns those to ask for their identities.
     pub fn stalled(&mut self, now: Time, chunk: usize, reachable: Vec<NodeId>) -> Vec<NodeId> {
         if let Some(attempt) = self.attempts.get_mut(&chunk) {
-            let is_recent = now - attempt.began < ATTEMPT_EVERY;
+            let is_recent = now - attempt.began < OVERDUE / 2;
             attempt.await_only(|node| is_recent && reachable.contains(node));
             if is_recent || attempt.stage != Stage::Ended {
                 return Vec::new();

@@ -23,6 +23,7 @@ use std::time::Duration;
 use parvol_consensus::{Settings, planted};
 use parvol_io::Conn;
 use parvol_types::control::Newness;
+use parvol_types::timing::OVERDUE;
 use parvol_types::{NodeId, ServerId, Time, TrustId};
 use parvol_wire::{Payload, Transport};
 
@@ -33,8 +34,6 @@ use crate::{Config, HostId, PeerMessage};
 
 /// About what a waiting message takes beside its payload.
 const MESSAGE_BYTES: u64 = 256;
-/// Allows for a ping that is late, or whose sender's clock is slower than this node's.
-const LEASE_SLACK: Duration = Duration::from_secs(1);
 
 /// Numbers connections in the order in which they were seen to be open at both ends. One that is still being
 /// dialled has none, because a restored machine could complete it.
@@ -116,7 +115,8 @@ impl Continuity {
             links: BTreeMap::new(),
             dialled: BTreeMap::new(),
             accepted: BTreeMap::new(),
-            leases: Leases::new(ping_every + hang_up_after + LEASE_SLACK),
+            // The last part allows for a ping that is late, or whose sender's clock is slower than this node's.
+            leases: Leases::new(ping_every + hang_up_after + OVERDUE),
             decisions: Decisions::default(),
             first_calls: BTreeMap::new(),
             step_due: None,

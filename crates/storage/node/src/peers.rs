@@ -18,21 +18,18 @@ use parvol_consensus::{Body, Message, RollCall};
 use parvol_io::Conn;
 use parvol_types::control::{Newness, NodeAddress};
 use parvol_types::limits::PEER_BACKLOG_BYTES;
+use parvol_types::timing::{HICCUP, IDLE_PING, STUCK};
 use parvol_types::{BootId, ChunkId, NodeId, Time, TrafficClass, TrustId};
 use parvol_wire::{Caller, DiskIdentity, Hello, Payload, Transport};
 
 pub(crate) use self::channels::Channel;
 use self::channels::PeerChannels;
-use self::pings::{IDLE_PING, PingSchedule, hang_up_after};
+use self::pings::{PingSchedule, hang_up_after};
 use self::probes::Probes;
 use crate::continuity::{Continuity, Cookies};
 use crate::health::{PeerChange, PeerHealth};
 use crate::space::Credit;
 use crate::{Config, GroupMessage, PeerMessage, Recognition};
-
-/// What a node that was itself held up allows for answers that it has yet to read.
-const GRACE: Duration = Duration::from_millis(100);
-const RECONNECT_EVERY: Duration = Duration::from_secs(3);
 
 /// How many peers are pinged at once to prove a new connection. One answer is enough.
 const PROOF_PINGS: usize = 3;
@@ -552,7 +549,8 @@ impl Peers {
         for conn in std::mem::take(&mut self.unwanted) {
             self.close(net, conn);
         }
-        if now - due > GRACE {
+        // A node that was itself held up allows for answers that it has yet to read.
+        if now - due > HICCUP {
             for peer in self.peers.values_mut() {
                 peer.pings.restart_wait(now);
                 peer.health.path_check.cancel(net);
@@ -669,7 +667,7 @@ impl Peers {
     /// Replaces the connections to a peer, in case one of them is dead. Many groups may ask for that at once.
     pub fn reconnect(&mut self, net: &mut dyn Transport, now: Time, node: NodeId) {
         if let Some(peer) = self.peers.get_mut(&node).filter(|peer| peer.may_reconnect_at <= now) {
-            peer.may_reconnect_at = now + RECONNECT_EVERY;
+            peer.may_reconnect_at = now + STUCK;
             tracing::info!(peer = %node, "replacing the connections to a peer that stores nothing");
             self.close_data_channels(net, node);
         }

@@ -6,6 +6,7 @@ use parvol_io::Conn;
 use parvol_types::limits::{KIB, MAX_EXTENTS, SECTOR_BYTES};
 use parvol_types::reader::LiveQuery;
 use parvol_types::request::{Command, Op, Outcome};
+use parvol_types::timing::{Backoff, ELECTION, GIVE_UP, MEMORY, OVERDUE, SILENCE};
 use parvol_types::{NodeId, Range, Time, TrafficClass};
 use parvol_wire::{Payload, Request, RequestBody, ResponseBody, SnapshotQuery, Transport};
 
@@ -20,21 +21,7 @@ const QUICK_COPIES: u32 = 3;
 /// An urgent call counts as small up to this length. A longer one may be late just because it is long.
 const SMALL_CALL_BYTES: u64 = 32 * KIB;
 
-/// A node that is alive and keeps its connection owes an answer, however slow it is. But it answers
-/// only the last copy to arrive, and that can be an old one from a connection that we have closed.
-/// These waits cover that rare loss, and double with each copy.
-const TIMEOUT: Duration = Duration::from_secs(1);
-const BULK_TIMEOUT: Duration = Duration::from_secs(8);
 const MOST_DOUBLINGS: u32 = 3;
-
-/// A connection on which nothing moves for this long is replaced, unless its node is busy.
-const DEAD_AFTER: Duration = Duration::from_secs(7);
-/// A connection that has not taken a call in this long is given up, although its node answers pings.
-const STUCK_AFTER: Duration = Duration::from_secs(60);
-
-/// A write that is still refused this long after its first refusal is stalled. An election or a late
-/// predecessor is usually over sooner.
-const STALLED_AFTER: Duration = Duration::from_millis(500);
 
 /// The copies of a call that its present node has been sent.
 #[derive(Clone, Copy, Debug)]
@@ -101,7 +88,7 @@ impl Call {
     /// Whether no node has said anything about it for so long that the path to the leader is in doubt. A
     /// connection that loses packets may break sooner than that, so sending it again does not count.
     pub fn is_overdue(&self, now: Time) -> bool {
-        self.copies > 0 && now - self.made.max(self.last_refused) >= TIMEOUT
+        self.copies > 0 && now - self.made.max(self.last_refused) >= OVERDUE
     }
 
     /// That node will not answer.
@@ -109,11 +96,12 @@ impl Call {
         self.sent = None;
     }
 
-    /// That node has refused it as busy. Returns whether it is a stalled write or short trim.
+    /// That node has refused it as busy. Returns whether it is a write or short trim that is stalled, which is once
+    /// it has been refused for longer than a failover takes.
     pub fn refused(&mut self, now: Time) -> bool {
         self.recall();
         self.last_refused = now;
-        now - *self.first_refused.get_or_insert(now) >= STALLED_AFTER
+        now - *self.first_refused.get_or_insert(now) >= SILENCE + ELECTION
             && matches!(&self.message.ask, RequestBody::Command(command) if command.op.cancelled().is_some())
     }
 
@@ -160,8 +148,10 @@ impl Call {
         let wait = if self.is_small() && self.copies < QUICK_COPIES {
             route.small_timeout() * self.copies.max(1)
         } else {
-            (if self.channel == Channel::Bulk { BULK_TIMEOUT } else { TIMEOUT })
-                * (1 << earlier.min(MOST_DOUBLINGS))
+            // A node that keeps its connection owes an answer, however slow it is. But it answers only the last copy to
+            // arrive, and that can be an old one from a connection that we have closed. This covers that rare loss.
+            let first = if self.channel == Channel::Bulk { GIVE_UP + OVERDUE } else { OVERDUE };
+            Backoff::doubling(first, MOST_DOUBLINGS).after(earlier)
         };
         self.copies += 1;
         self.sent = Some(Sent { node, conn, first, last: now, copies: earlier + 1, again_at: now + wait });
@@ -191,7 +181,7 @@ impl Call {
         links.await_answer(now, sent.node);
         let leader = leader?;
         if self.is_overdue(now) {
-            if links.is_dead(now, net, sent.conn, DEAD_AFTER) && now - sent.first >= DEAD_AFTER {
+            if links.is_dead(now, net, sent.conn, GIVE_UP) && now - sent.first >= GIVE_UP {
                 // Long checks that fail must not prolong themselves.
                 if links.has_passed_path_check(now, leader) {
                     links.lengthen_path_check(now, leader, self.transfer_bytes());
@@ -206,7 +196,7 @@ impl Call {
         }
         if net.unsent_bytes(sent.conn) > 0 {
             // The node is taking in less than we send, and a copy would make that worse.
-            if now - sent.last >= STUCK_AFTER {
+            if now - sent.last >= MEMORY {
                 links.hang_up(now, net, sent.node);
             }
             return None;

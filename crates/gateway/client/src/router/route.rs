@@ -8,28 +8,14 @@
 use std::time::Duration;
 
 use parvol_types::freshness::Tick;
+use parvol_types::timing::{ELECTION, IDLE_PING, RETRY, SILENCE, TICK};
 use parvol_types::{NodeId, Time};
 use parvol_wire::{Payload, Request, Transport};
 
 use crate::links::{Channel, Links};
 
-const SHORTEST_ROUND: Duration = Duration::from_millis(2);
-const LONGEST_ROUND: Duration = Duration::from_millis(400);
-/// A leader that answers pings and nothing else for this long may have lost its majority or its disk.
-const DOUBT_AFTER: Duration = Duration::from_millis(200);
-/// How long the followers must stand by a leader that we cannot reach before one is asked to lead.
-const LEAD_AFTER: Duration = Duration::from_millis(300);
-/// That wait starts again if none has named such a leader for this long.
-const HINT_LASTS: Duration = Duration::from_secs(2);
-
-const SHORTEST_REST: Duration = Duration::from_millis(1);
-const LONGEST_REST: Duration = Duration::from_millis(400);
 /// Holds the repeats of refused payloads to 100 MB/s.
 const REST_NANOS_PER_BYTE: u64 = 10;
-
-const SHORTEST_SMALL_TIMEOUT: Duration = Duration::from_millis(2);
-const LEAST_SMALL_LATENCY: Duration = Duration::from_micros(100);
-const FIRST_SMALL_LATENCY: Duration = Duration::from_millis(2);
 
 #[derive(Debug)]
 pub(super) struct Route {
@@ -69,7 +55,7 @@ impl Route {
             is_stuck: false,
             resume_at: Time::default(),
             resume_without_payload_at: Time::default(),
-            small_latency: FIRST_SMALL_LATENCY,
+            small_latency: 2 * TICK,
         }
     }
 
@@ -106,13 +92,13 @@ impl Route {
         self.cut_off_since.take_if(|_| !self.is_stuck);
         if let Some(latency) = small_latency {
             let usual = self.small_latency;
-            self.small_latency = latency.clamp(usual * 7 / 8, usual * 9 / 8).max(LEAST_SMALL_LATENCY);
+            self.small_latency = latency.clamp(usual * 7 / 8, usual * 9 / 8).max(TICK / 10);
         }
     }
 
     /// How long a small call waits before it is taken for lost.
     pub fn small_timeout(&self) -> Duration {
-        (self.small_latency * 4).max(SHORTEST_SMALL_TIMEOUT)
+        (self.small_latency * 4).max(2 * TICK)
     }
 
     /// A node has said that it does not lead.
@@ -142,7 +128,8 @@ impl Route {
         self.cut_off_since = None;
     }
 
-    /// A node has answered a probe as a follower. Returns whether to ask it to take the lead.
+    /// A node has answered a probe as a follower. Returns whether to ask it to take the lead, which is once the
+    /// followers have stood by a leader that we cannot use for as long as an election would take.
     pub fn hinted(&mut self, now: Time, node: NodeId, hint: Option<NodeId>, links: &Links) -> bool {
         self.hint = hint.or(self.hint);
         // If the fault is on our own side, every path fails and no other leader would help.
@@ -153,11 +140,11 @@ impl Route {
         };
         match hint {
             Some(leader) if leader != node && (is_better(leader) || !links.is_reachable(now, leader)) => {
-                if now - std::mem::replace(&mut self.last_cut_off, now) > HINT_LASTS {
+                if now - std::mem::replace(&mut self.last_cut_off, now) > IDLE_PING {
                     self.cut_off_since = None;
                 }
                 self.cut_off_since.get_or_insert(now);
-                self.cut_off_since.take_if(|since| now - *since >= LEAD_AFTER).is_some()
+                self.cut_off_since.take_if(|since| now - *since >= ELECTION).is_some()
             }
             Some(_) => {
                 self.cut_off_since.take_if(|_| !self.is_stuck);
@@ -169,7 +156,7 @@ impl Route {
 
     /// The leader has turned away a call of this age and size. Returns when to try again.
     pub fn busy(&mut self, now: Time, age: Duration, payload_bytes: usize) -> Time {
-        let rested = now + (age / 4).clamp(SHORTEST_REST, LONGEST_REST);
+        let rested = now + RETRY.clamp(age / 4);
         if self.resume_at <= now {
             self.resume_at = rested;
         }
@@ -201,11 +188,11 @@ impl Route {
         let leader = self.leader(now, links);
         // Small calls may be answered while large ones are stuck.
         let waited = if self.is_stuck { waited } else { waited.min(now - self.last_answer) };
-        if leader.is_some() && waited < DOUBT_AFTER {
+        if leader.is_some() && waited < SILENCE {
             return None;
         }
         // A round planned during a long stall must not delay the search after the next failure.
-        let interval = (waited / 8).clamp(SHORTEST_ROUND, LONGEST_ROUND);
+        let interval = RETRY.clamp(waited / 8).max(2 * TICK);
         if now >= self.next_round || self.next_round - now > interval {
             self.next_round = now + interval;
             let stranger = self.hint.filter(|hint| !self.replicas.contains(hint));

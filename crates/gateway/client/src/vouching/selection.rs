@@ -3,16 +3,14 @@
 //! A vouch for all four needs the two voters that stay, which may not reach each other. So if nobody stands, or nobody
 //! wins, each of those is left out in turn. To the protocol, that is only a replica whose identity was lost on the way.
 
-use std::time::Duration;
-
 use parvol_types::control::Target;
 use parvol_types::limits::REPLICAS;
+use parvol_types::timing::{Backoff, STUCK};
 use parvol_types::vouch::Identity;
 use parvol_types::{Term, Time};
 
-/// How long each choice is tried at first. It doubles with each round, so that a slow election can end.
-const FIRST_TURN: Duration = Duration::from_secs(3);
-const MOST_DOUBLINGS: usize = 12;
+/// The time for which each choice is tried doubles with each round, so that a slow election can end.
+const MOST_DOUBLINGS: u32 = 12;
 /// An election that is merely slow needs fewer terms, since each is given twice as long.
 const MOST_CANDIDACIES: u64 = 8;
 
@@ -35,7 +33,9 @@ impl Selection {
             |it: &Identity| it.term > floor && (it.is_leader || it.term.0 - floor.0 <= MOST_CANDIDACIES);
         if turn == 0 && identities.iter().any(is_promising) {
             self.since = None;
-        } else if now - *self.since.get_or_insert(now) >= FIRST_TURN * (1 << round.min(MOST_DOUBLINGS)) {
+        } else if now - *self.since.get_or_insert(now)
+            >= Backoff::doubling(STUCK, MOST_DOUBLINGS).after(round as u32)
+        {
             *self = Self { turns: self.turns + 1, since: Some(now) };
         }
         let mut oldest_first = target.voters.clone();
@@ -67,7 +67,7 @@ mod tests {
                 known_to: Vec::new(),
             });
             let (mut selection, mut identities) = (Selection::default(), identities.to_vec());
-            for now in [Time::default(), Time::default() + FIRST_TURN] {
+            for now in [Time::default(), Time::default() + STUCK] {
                 selection.narrow(now, &mut identities, &target, Term(100));
             }
             assert_eq!(identities.len(), named, "after {terms} terms");

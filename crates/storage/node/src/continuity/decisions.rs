@@ -5,12 +5,9 @@
 //! proved connection, which a peer echoes. Either the snapshot holds the decision, or only one life gets the echo.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
+use parvol_types::timing::TICK;
 use parvol_types::{ChunkId, NodeId, Time};
-
-/// One peer is challenged at a time. More are once a decision has waited this long, and more again as the wait doubles.
-const ASK_OTHERS_AFTER: Duration = Duration::from_millis(1);
 
 /// Decisions are numbered by the challenge that follows them, from 1.
 #[derive(Default)]
@@ -57,10 +54,11 @@ impl Decisions {
         (is_new || is_late).then(|| Challenge { number, peers, to: self.quickest.filter(|_| !is_late) })
     }
 
+    /// One peer is challenged at a time. More are once a decision has waited a tick, and more again as the wait doubles.
     pub fn deadline(&self) -> Option<Time> {
         let &(_, since, _) = self.waiting.front()?;
         let asked_at = since.max(self.asked_others_at);
-        Some(asked_at + ASK_OTHERS_AFTER.max(asked_at - since))
+        Some(asked_at + TICK.max(asked_at - since))
     }
 
     pub(super) fn on_echo(&mut self, from: NodeId, number: u64) {

@@ -3,16 +3,14 @@
 //! An untrusted replica does not count towards that majority, but only a leader knows which of its peers are untrusted.
 //! So a follower goes by the outcome: it turns to the stalled peers if the others have long elected nobody.
 
-use std::time::Duration;
-
 use parvol_consensus::Group;
+use parvol_types::timing::STUCK;
 use parvol_types::{ChunkId, ReplicaId, Time};
 
 use crate::context::{NodeContext, Turn};
 use crate::replica::ReplicaInfo;
 
-/// The other peers get this long to elect a leader, and a few writes of this node's disk on top.
-const LEAST_WAIT: Duration = Duration::from_secs(3);
+/// The other peers get this many writes of this node's disk to elect a leader, on top of a fixed time.
 const WRITES_AWAITED: u32 = 2;
 
 #[derive(Default)]
@@ -39,7 +37,7 @@ enum Attempt {
 
 impl Attempt {
     fn next(self, context: &NodeContext, leader: Option<ReplicaId>) -> Self {
-        let (now, wait) = (context.now, LEAST_WAIT + WRITES_AWAITED * context.disk_wait());
+        let (now, wait) = (context.now, STUCK + WRITES_AWAITED * context.disk_wait());
         match (self, leader) {
             (_, Some(leader)) if !context.peers.is_stalled(leader.node) => Self::None,
             (Self::None, _) => Self::WithoutStalled(now),

@@ -6,31 +6,22 @@
 use std::time::Duration;
 
 use parvol_types::Time;
-
-const BUSY_PING: Duration = Duration::from_millis(50);
-pub(super) const IDLE_PING: Duration = Duration::from_secs(2);
-/// Each message warms a link by this much, and time cools it: heat builds above 200 messages a second.
-const MESSAGE_HEAT: Duration = Duration::from_millis(5);
-const HOT: Duration = Duration::from_millis(250);
-/// It leaves a busy link hot for a second after the peer's silence has stopped the traffic.
-const HOTTEST: Duration = Duration::from_millis(1250);
-/// After this long without an answer, TCP has backed off so far that a new connection is quicker.
-const HANG_UP_AFTER: Duration = Duration::from_secs(2);
-const FIRST_REDIAL: Duration = Duration::from_millis(10);
-const LAST_REDIAL: Duration = Duration::from_secs(2);
+use parvol_types::timing::{BEAT, Backoff, HANG_UP, IDLE_PING, OVERDUE, POLL, SILENCE};
 
 pub(super) struct PingSchedule {
     /// When the unanswered ping left.
     asked: Option<Time>,
     next_ping: Time,
-    /// When the link's heat will have gone.
+    /// When the link's heat will have gone. Each message warms it and time cools it, so heat builds above 200 messages
+    /// a second. A busy link stays hot for a second after the peer's silence has stopped the traffic.
     cold_at: Time,
-    redial_after: Duration,
+    /// How often the connection has been given up since the last pong.
+    hang_ups: u32,
 }
 
 impl PingSchedule {
     pub fn new(now: Time) -> Self {
-        Self { asked: None, next_ping: now, cold_at: now, redial_after: FIRST_REDIAL }
+        Self { asked: None, next_ping: now, cold_at: now, hang_ups: 0 }
     }
 
     pub fn unanswered_since(&self) -> Option<Time> {
@@ -57,15 +48,15 @@ impl PingSchedule {
 
     /// A message is sent to the peer. Returns whether the next ping is now due sooner.
     pub fn note_message(&mut self, needs_news: bool, now: Time) -> bool {
-        self.cold_at = (self.cold_at.max(now) + MESSAGE_HEAT).min(now + HOTTEST);
+        self.cold_at = (self.cold_at.max(now) + POLL).min(now + SILENCE + OVERDUE);
         (self.is_hot(now) || needs_news) && self.need_news(now)
     }
 
     /// Something waits for the peer. Returns the same.
     pub fn need_news(&mut self, now: Time) -> bool {
-        let is_sooner = self.next_ping > now + BUSY_PING;
+        let is_sooner = self.next_ping > now + 2 * BEAT;
         if is_sooner {
-            self.next_ping = on_the_beat(now, BUSY_PING);
+            self.next_ping = on_the_beat(now, 2 * BEAT);
         }
         is_sooner
     }
@@ -75,8 +66,8 @@ impl PingSchedule {
     }
 
     pub fn on_pong(&mut self, needs_news: bool, now: Time) {
-        (self.asked, self.redial_after) = (None, FIRST_REDIAL);
-        self.next_ping = on_the_beat(now, if self.is_hot(now) || needs_news { BUSY_PING } else { IDLE_PING });
+        (self.asked, self.hang_ups) = (None, 0);
+        self.next_ping = on_the_beat(now, if self.is_hot(now) || needs_news { 2 * BEAT } else { IDLE_PING });
     }
 
     /// Gives an unanswered ping its whole time again.
@@ -86,22 +77,23 @@ impl PingSchedule {
 
     pub fn on_hang_up(&mut self, now: Time) {
         let waited = self.asked.take().map_or(Duration::ZERO, |asked| now - asked);
-        self.next_ping = now + self.redial_after.saturating_sub(waited);
-        self.redial_after = (self.redial_after * 2).min(LAST_REDIAL);
+        let redial = Backoff { first: 2 * POLL, longest: IDLE_PING };
+        self.next_ping = now + redial.after(self.hang_ups).saturating_sub(waited);
+        self.hang_ups = self.hang_ups.saturating_add(1);
     }
 
     pub fn redial_now(&mut self, now: Time) {
-        (self.next_ping, self.redial_after) = (now, FIRST_REDIAL);
+        (self.next_ping, self.hang_ups) = (now, 0);
     }
 
     fn is_hot(&self, now: Time) -> bool {
-        self.cold_at >= now + HOT
+        self.cold_at >= now + SILENCE
     }
 }
 
 /// How long a ping may be unanswered before all connections to the peer are closed.
 pub(super) fn hang_up_after(peer_timeout: Duration) -> Duration {
-    HANG_UP_AFTER.max(peer_timeout)
+    HANG_UP.max(peer_timeout)
 }
 
 /// The next multiple of `period`, so that one wake-up serves all peers.

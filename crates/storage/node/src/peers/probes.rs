@@ -9,15 +9,11 @@ use std::time::Duration;
 
 use parvol_consensus::{Occasion, RollCall};
 use parvol_io::Conn;
+use parvol_types::timing::{HICCUP, IDLE_PING, OVERDUE};
 use parvol_types::{NodeId, Time};
 use parvol_wire::Transport;
 
-use super::pings::{IDLE_PING, hang_up_after};
-
-/// How long a probe is awaited.
-const PROBE_WAIT: Duration = Duration::from_secs(1);
-/// A peer that has answered one may have died since, so a roll call probes it again this much later.
-const PROBE_AGAIN_AFTER: Duration = Duration::from_millis(100);
+use super::pings::hang_up_after;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Outcome {
@@ -53,7 +49,7 @@ impl Probes {
     pub fn on_ping_sent(&mut self, node: NodeId, is_reachable: bool, now: Time) {
         let late = now + self.peer_timeout / 4;
         let peer = self.peers.entry(node).or_default();
-        if is_reachable && peer.last.is_none_or(|(began, _)| began + PROBE_WAIT <= late) {
+        if is_reachable && peer.last.is_none_or(|(began, _)| began + OVERDUE <= late) {
             peer.due.get_or_insert(late);
         }
     }
@@ -75,7 +71,7 @@ impl Probes {
         if has_waited || call.occasion == Occasion::Request && peer.was_lost {
             return true;
         }
-        let allowed_age = if is_for_fence { Duration::ZERO } else { PROBE_WAIT };
+        let allowed_age = if is_for_fence { Duration::ZERO } else { OVERDUE };
         let recent =
             peer.last.filter(|&(began, _)| began + allowed_age >= called && Some(began) >= peer.last_pong);
         let is_lost = match recent {
@@ -85,7 +81,8 @@ impl Probes {
                 !is_for_fence || peer.last_pong.is_none_or(|pong| now >= pong + lease)
             }
             Some((began, Outcome::Awaited(_))) => !is_for_fence && now >= began + election_wait,
-            Some((began, Outcome::Answered)) if now < began + PROBE_AGAIN_AFTER => false,
+            // It may have died since, so it is soon probed again.
+            Some((began, Outcome::Answered)) if now < began + HICCUP => false,
             Some((_, Outcome::Answered)) | None => {
                 peer.due = is_suspected.then_some(now).or(peer.due);
                 false
@@ -136,7 +133,7 @@ impl PeerProbes {
     }
 
     fn expiry(&self) -> Option<Time> {
-        self.last.filter(|it| matches!(it.1, Outcome::Awaited(_))).map(|(began, _)| began + PROBE_WAIT)
+        self.last.filter(|it| matches!(it.1, Outcome::Awaited(_))).map(|(began, _)| began + OVERDUE)
     }
 
     fn end(&mut self, net: &mut dyn Transport, how: Outcome) {

@@ -2,13 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Unbounded};
-use std::time::Duration;
 
 use parvol_types::limits::PEER_BACKLOG_BYTES;
+use parvol_types::timing::POLL;
 use parvol_types::{ChunkId, Time};
-
-/// A group that waits asks again every millisecond. One that misses its turn by this much has given up.
-const TURN_LASTS: Duration = Duration::from_millis(5);
 
 /// The first half of the queue is open to all. Room in the second goes round the groups that were refused.
 #[derive(Default)]
@@ -32,7 +29,8 @@ impl Turns {
         }
         let later = self.waiting.range((Excluded(self.last_served), Unbounded)).next();
         let next = later.or(self.waiting.first()).copied().unwrap_or(chunk);
-        if next == chunk || now - *self.offered.get_or_insert(now) >= TURN_LASTS {
+        // A group that waits asks again every millisecond, so one that misses its turn has given up.
+        if next == chunk || now - *self.offered.get_or_insert(now) >= POLL {
             self.waiting.remove(&next);
             (self.last_served, self.offered) = (next, None);
         }

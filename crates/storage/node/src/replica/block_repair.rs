@@ -13,6 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parvol_consensus::Group;
 use parvol_types::limits::{MAX_COUNTER, NODE_HELD_BYTES, REPAIR_PIECE_BYTES, REPAIR_RANGES, SECTOR_BYTES};
+use parvol_types::timing::{OVERDUE, RETRANSMIT};
 use parvol_types::{Index, Range, ReplicaId, Time};
 use parvol_wire::Payload;
 use rand::Rng;
@@ -24,9 +25,6 @@ use crate::peers::Channel;
 use crate::schedule::ReadPurpose;
 use crate::{BlockRepairMessage, GroupMessage, layers};
 
-const ANSWER_WITHIN: Duration = Duration::from_secs(1);
-/// A follower learns of the last commits about this soon.
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(40);
 const ATTEMPTS: usize = 6;
 /// More damage this soon after a repair shows a failing disk.
 const RELAPSE_WITHIN: Duration = Duration::from_secs(1);
@@ -167,7 +165,7 @@ impl BlockRepair {
         };
         queue.source += usize::from(queue.attempts > 0);
         queue.attempts += 1;
-        (queue.asked, queue.due) = (None, context.now + ASK_AGAIN_AFTER);
+        (queue.asked, queue.due) = (None, context.now + RETRANSMIT);
         let mut sources: Vec<ReplicaId> =
             group.peers().filter(|peer| context.is_up_for(chunk, peer.node)).collect();
         sources.sort_unstable();
@@ -175,7 +173,7 @@ impl BlockRepair {
         let Some(&source) = sources.get(queue.source % sources.len().max(1)) else { return };
 
         let id = context.rng.random();
-        (queue.asked, queue.due) = (Some(id), context.now + ANSWER_WITHIN);
+        (queue.asked, queue.due) = (Some(id), context.now + OVERDUE);
         // What the blocks show beyond the applied entries will be applied again, unless a resync brought it.
         let view = self.replica.view(&context.store, layer);
         queue.layer_end = layers::end_of(view);
@@ -205,7 +203,7 @@ impl BlockRepair {
         let (chunk, (layer, range)) = (self.replica.chunk, queue.ranges[0]);
         let view = self.replica.view(&context.store, layer);
         let latest = layers::end_of(view).min(Index(MAX_COUNTER));
-        (queue.asked, queue.due) = (None, context.now + ASK_AGAIN_AFTER);
+        (queue.asked, queue.due) = (None, context.now + RETRANSMIT);
         if layers::end_of(view) > queue.layer_end {
             // The layer has been deleted, and the answer would replace the later writes that it was merged with.
             return None;

@@ -1,20 +1,15 @@
 //! Requests that cannot start yet. They are tried again in their order of arrival.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use parvol_types::Time;
 use parvol_types::limits::{NODE_HELD_BYTES, REPLICA_REQUESTS};
 use parvol_types::request::RequestError;
+use parvol_types::timing::{POLL, SILENCE};
 
 use super::client::Request;
 use crate::context::Turn;
 use crate::schedule::Scheduler;
-
-/// How long a request waits for an election, a predecessor, room or a block repair before it is refused.
-const PARK: Duration = Duration::from_millis(200);
-/// How often it is tried meanwhile, for the causes that do not touch the group.
-const PARK_RETRY: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub(super) struct ParkedRequests {
@@ -22,9 +17,10 @@ pub(super) struct ParkedRequests {
 }
 
 impl ParkedRequests {
+    /// Lets a request wait a while for an election, a predecessor, room or a block repair.
     pub fn park_or_refuse(&mut self, turn: &mut Turn, request: Request, refusal: RequestError) {
         let context = &mut *turn.context;
-        if context.now < request.client.asked_at + PARK
+        if context.now < request.client.asked_at + SILENCE
             && self.parked.len() < REPLICA_REQUESTS
             // What waits must leave memory for reads, and writes that wait for disk space must leave some for trims.
             && context.scheduler.held_bytes() < NODE_HELD_BYTES / 4 * if request.payload.is_empty() { 3 } else { 2 }
@@ -59,7 +55,7 @@ impl ParkedRequests {
     }
 
     pub fn deadline(&self, now: Time) -> Option<Time> {
-        (!self.parked.is_empty()).then(|| now + PARK_RETRY)
+        (!self.parked.is_empty()).then(|| now + POLL)
     }
 
     pub fn shrink(&mut self) {

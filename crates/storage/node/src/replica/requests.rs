@@ -1,7 +1,6 @@
 //! What gateways ask of a replica: commands, fences and reads.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use bytes::Bytes;
 use parvol_consensus::{Action, Admission, Asked, ChunkState, Expected, Round, planted};
@@ -12,6 +11,7 @@ use parvol_types::limits::{
     MAX_REQUEST_BYTES, READER_HELD_BYTES, READER_REQUESTS, REPLICA_REQUESTS, REPLICAS,
 };
 use parvol_types::request::{Command, Op, Outcome, RequestError};
+use parvol_types::timing::{Backoff, OVERDUE, RETRANSMIT, SILENCE, STUCK};
 use parvol_types::vouch::{Identity, era};
 use parvol_types::{Epoch, Incarnation, NodeId, Time};
 use parvol_wire::{Payload, RequestBody, ResponseBody};
@@ -27,12 +27,7 @@ use crate::peers::Channel;
 use crate::schedule::Scheduler;
 use crate::space::allowance;
 
-/// How long after a fence was turned away the commands of earlier owners yield to it. It is repeated sooner.
-const FENCE_PRIORITY: Duration = Duration::from_secs(1);
-/// A disk counts as hung once an operation has taken this much longer than twice the usual time.
-const HUNG_AFTER: Duration = Duration::from_secs(3);
-/// A replica asks for the leadership at most this often, so that the group has a leader to fence in between.
-const LEAD_REQUEST_INTERVAL: Duration = Duration::from_millis(250);
+/// A replica leaves an interval between its requests to lead, so that the group has a leader to fence in between.
 /// That interval doubles with every so many terms that the saved state recalls, as it does while a member is away.
 /// So the elections that an owner asks for cannot make the state outgrow its share of the journal's reserve.
 const TERMS_PER_DOUBLING: usize = 64;
@@ -292,7 +287,7 @@ impl Replica {
     /// A vouch that names all four members of a move would make the others wait for this one.
     fn is_hung_during_a_move(&self, context: &NodeContext) -> bool {
         self.metadata().members.len() > REPLICAS
-            && context.store.disk_wait(context.now) >= HUNG_AFTER + 2 * context.store.usual_disk_wait()
+            && context.store.disk_wait(context.now) >= STUCK + 2 * context.store.usual_disk_wait()
     }
 
     /// Asks for the leadership on behalf of an owner that has not been fenced.
@@ -302,8 +297,9 @@ impl Replica {
             return RequestError::Fenced { by: owner, certain: true };
         }
         if turn.context.now >= self.requests.may_request_lead_at {
-            let doublings = (self.group.recalled_terms() / TERMS_PER_DOUBLING).min(20);
-            self.requests.may_request_lead_at = turn.context.now + LEAD_REQUEST_INTERVAL * (1 << doublings);
+            let doublings = (self.group.recalled_terms() / TERMS_PER_DOUBLING) as u32;
+            self.requests.may_request_lead_at =
+                turn.context.now + Backoff::doubling(SILENCE + RETRANSMIT, 20).after(doublings);
             self.preferred_leader.request_lead(turn.context, &mut self.group);
         }
         RequestError::Busy
@@ -356,7 +352,7 @@ impl Replica {
 
     fn fence(&mut self, turn: &mut Turn, client: Client, epoch: Epoch) -> Result<(), RequestError> {
         if self.group.is_serving() && epoch > self.group.latest_epoch() {
-            self.requests.waiting_fence = (epoch, turn.context.now + FENCE_PRIORITY);
+            self.requests.waiting_fence = (epoch, turn.context.now + OVERDUE);
             allowance::check_next_entry(turn, &self.info(), &mut self.group, &Action::Fence(epoch))?;
         }
         let admission = self.group.fence(epoch, &mut turn.links(self.chunk))?;

@@ -6,16 +6,12 @@
 use std::time::Duration;
 
 use parvol_consensus::{Body, Group, Message, Timer, Voter};
+use parvol_types::timing::{Backoff, ELECTION, RETRANSMIT, SILENCE, STUCK};
 use parvol_types::{ReplicaId, Term, Time};
 
 use crate::context::NodeContext;
 
-const RETRANSMIT: Duration = Duration::from_millis(50);
 const IDLE_CHECKPOINT: Duration = Duration::from_millis(500);
-const PRE_VOTE: Duration = Duration::from_millis(40);
-const LEADER_SILENCE: Duration = Duration::from_millis(200);
-const ELECTION: Duration = Duration::from_millis(300);
-const LONGEST: Duration = Duration::from_secs(3);
 const MOST_DOUBLINGS: u32 = 12;
 
 #[derive(Default)]
@@ -23,7 +19,7 @@ pub(super) struct GroupTimer {
     running: Option<(Timer, Term, Time)>,
     /// The wait for an idle checkpoint, while another timer interrupts it.
     interrupted: Option<(Timer, Term, Time)>,
-    /// Timeouts since the group last had a working leader. Each doubles the next wait, up to `LONGEST`.
+    /// Timeouts since the group last had a working leader. Each doubles the next wait, up to `STUCK`.
     failures: u32,
     /// Those of them in which it stood and the votes did not come. Each doubles the next wait for votes.
     unanswered_candidacies: u32,
@@ -104,10 +100,10 @@ impl GroupTimer {
         if let Some((_, wait)) = self.shortened.filter(|it| it.0 == *term) {
             *due = (*due).min(now + wait);
         }
-        let wait = LONGEST * (1 << self.shortened_waits);
+        let wait = Backoff::doubling(STUCK, MOST_DOUBLINGS).after(self.shortened_waits);
         if has_new_voter && *due > now + wait {
             (*due, self.shortened) = (now + wait, Some((*term, wait)));
-            self.shortened_waits = (self.shortened_waits + 1).min(MOST_DOUBLINGS);
+            self.shortened_waits = self.shortened_waits.saturating_add(1);
         }
     }
 
@@ -143,23 +139,23 @@ impl GroupTimer {
             && self.rival_term == Some(term)
             && self.reachable_peers == Some(1)
         {
-            *due = (*due).min(context.now + PRE_VOTE);
+            *due = (*due).min(context.now + RETRANSMIT);
         }
         self.deadline()
     }
 
     fn wait(&self, timer: Timer) -> Duration {
-        let backed_off = |first: Duration| (first * (1 << self.failures.min(8))).min(LONGEST);
+        let backed_off = |first| Backoff { first, longest: STUCK }.after(self.failures);
         // It is capped because the save may have met a hang that is over.
-        let for_a_save = (2 * self.save_time).min(LONGEST);
+        let for_a_save = (2 * self.save_time).min(STUCK);
         match timer {
             Timer::Retransmit => RETRANSMIT,
             Timer::IdleCheckpoint(_) => IDLE_CHECKPOINT,
-            Timer::PreVote => backed_off(PRE_VOTE),
-            Timer::LeaderSilence => backed_off(LEADER_SILENCE) + for_a_save,
+            Timer::PreVote => backed_off(RETRANSMIT),
+            Timer::LeaderSilence => backed_off(SILENCE) + for_a_save,
             Timer::Election => {
-                let for_votes =
-                    (ELECTION + for_a_save) * (1 << self.unanswered_candidacies.min(MOST_DOUBLINGS));
+                let for_votes = Backoff::doubling(ELECTION + for_a_save, MOST_DOUBLINGS)
+                    .after(self.unanswered_candidacies);
                 for_votes.max(backed_off(ELECTION))
             }
         }
