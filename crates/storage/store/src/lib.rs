@@ -33,6 +33,7 @@ mod completion;
 mod device;
 mod format;
 mod index;
+mod io_stats;
 mod journal;
 mod latency;
 mod layout;
@@ -65,6 +66,7 @@ use parvol_types::{ChunkId, DiskId, EntryId, Index, NodeId, Range, TrustId, limi
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+pub use io_stats::{DiskStats, IoStats};
 #[cfg(feature = "planted-faults")]
 pub use planted::{Fault, PLANTED};
 pub use store::Store;

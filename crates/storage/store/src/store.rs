@@ -351,6 +351,11 @@ impl<D: Disk> Store<D> {
         self.device.waits.latency.estimate
     }
 
+    /// What the disk has done, as of the last flush.
+    pub fn disk_stats(&self) -> crate::DiskStats {
+        self.device.waits.stats
+    }
+
     /// Writes the journal afresh and checks the pages of the index, in the background. Call it once in
     /// each pass of a scrub.
     pub fn scrub_metadata(&mut self) {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use parvol_types::Time;
 use parvol_types::limits::KIB;
 
+use crate::DiskStats;
 use crate::latency::Latency;
 
 /// While other reads end, the wait of the oldest counts for this fraction: a disk may reorder its queue.
@@ -37,6 +38,9 @@ pub struct Waits {
     timed_write: Option<(u64, Time)>,
     last_write_times: [Duration; 2],
     pub latency: Latency,
+    pub stats: DiskStats,
+    /// When the store was last told the time, and how many reads and writes were then in flight.
+    noted: (Time, u32, u32),
 }
 
 impl Waits {
@@ -54,11 +58,13 @@ impl Waits {
     pub fn ended(&mut self, token: u64) {
         let progress = if let Some((_, bytes)) = self.writes.remove(&token) {
             self.latency.ended(token, bytes);
+            self.stats.writes.note_ended(bytes);
             self.written = (self.written.0 + bytes, self.written.1.max(token));
             (self.written.0 >= PROGRESS_BYTES).then(|| std::mem::take(&mut self.written).1)
         } else {
             if let Some(bytes) = self.reads.remove(&token) {
                 self.latency.ended(token, bytes);
+                self.stats.reads.note_ended(bytes);
                 self.has_read_ended = true;
             }
             Some(token)
@@ -68,6 +74,10 @@ impl Waits {
 
     pub fn note_time(&mut self, now: Time) {
         self.latency.note_time(now);
+        let (since, reads, writes) =
+            std::mem::replace(&mut self.noted, (now, self.reads.len() as u32, self.writes.len() as u32));
+        self.stats.reads.note_time(now - since, reads);
+        self.stats.writes.note_time(now - since, writes);
         if let Some((_, started)) = self.timed_write.take_if(|(token, _)| !self.writes.contains_key(token)) {
             self.last_write_times = [self.last_write_times[1], now - started];
         }
