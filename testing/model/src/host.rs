@@ -45,6 +45,8 @@ pub enum Link {
     Full,
     /// The other seems dead.
     Down,
+    /// The other answers, and seems unable to work.
+    Stalled,
 }
 
 /// What a host believes of each node.
@@ -52,6 +54,7 @@ pub enum Link {
 pub struct Beliefs {
     /// One bit for each.
     down: u64,
+    stalled: u64,
     full: u64,
     /// For how many more payloads each has room. It is empty if no disk can fill.
     pub rooms: Vec<usize>,
@@ -73,7 +76,9 @@ impl Beliefs {
     }
 
     pub fn set(&mut self, node: NodeId, link: Link) {
-        self.down = self.down & !(1 << node.0) | u64::from(link == Link::Down) << node.0;
+        self.down =
+            self.down & !(1 << node.0) | u64::from(matches!(link, Link::Down | Link::Stalled)) << node.0;
+        self.stalled = self.stalled & !(1 << node.0) | u64::from(link == Link::Stalled) << node.0;
         self.full = self.full & !(1 << node.0) | u64::from(link == Link::Full) << node.0;
     }
 }
@@ -95,6 +100,10 @@ impl Links for Beliefs {
 
     fn is_up(&self, node: NodeId) -> bool {
         self.down.checked_shr(node.0).is_some_and(|bits| bits & 1 == 0)
+    }
+
+    fn is_stalled(&self, node: NodeId) -> bool {
+        self.stalled.checked_shr(node.0).is_some_and(|bits| bits & 1 == 1)
     }
 
     fn is_drained(&self, node: NodeId) -> bool {
@@ -338,7 +347,7 @@ impl Host {
                 let (is_reset, before) =
                     (matches!(message.body, Body::Reset(_) | Body::Supersede(_)), process.group.identity());
                 out.sights.note(Sight::Fork, matches!(message.body, Body::Supersede(_)));
-                process.group.handle_message(from, message);
+                process.group.handle_message(from, message, &process.links);
                 out.sights.note(Sight::Readmitted, was_untrusted && !process.group.is_untrusted());
                 if is_reset && process.group.identity().incarnation != before.incarnation {
                     out.sights.note(Sight::Reset, true);

@@ -467,7 +467,8 @@ impl Walk {
     }
 
     fn misjudge(&mut self, at: HostId) -> Result<(), Violation> {
-        let link = if self.random.random() { Link::Down } else { Link::Full };
+        let link =
+            [Link::Full, Link::Full, Link::Stalled, Link::Down][self.random.random::<u32>() as usize >> 30];
         self.peers(at).choose(&mut self.random).map_or(Ok(()), |&peer| self.step(Step::Link(at, peer, link)))
     }
 

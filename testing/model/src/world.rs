@@ -434,10 +434,15 @@ impl World {
                 }
             }),
             Step::Wake(at) => self.on_process(at, |process| process.group.wake()),
-            Step::Stand(at, term) => self.on_process(at, |process| {
-                let message = Message { term: Term(term.0 - 1), body: Body::TimeoutNow };
-                process.group.handle_message(replica(usize::from(at == 0)), message);
-            }),
+            Step::Stand(at, term) => {
+                self.on_process(at, |Process { group, links, .. }| {
+                    let message = Message { term: Term(term.0 - 1), body: Body::TimeoutNow };
+                    group.handle_message(replica(usize::from(at == 0)), message, links);
+                })?;
+                // No leader has really told it to.
+                self.network.retain(|it| it.from != at || it.body() != Some(&Body::TimeoutNowReply));
+                Ok(())
+            }
             Step::Transfer(at, to) => self.on_process(at, |process| process.group.transfer(replica(to))),
             Step::Withdraw(at) => self.on_process(at, |process| process.group.withdraw()),
             Step::Trust(at) => self.on_process(at, |process| process.group.trust()),

@@ -113,13 +113,13 @@ impl Bedlam {
                 let (from, to, message) = self.in_flight.pop_front()?;
                 self.old.push(message.clone());
                 let (from, message) = self.tamper((from, message))?;
-                self.groups.iter_mut().find(|group| group.id() == to)?.handle_message(from, message);
+                self.groups.iter_mut().find(|group| group.id() == to)?.handle_message(from, message, &AllUp);
             }
             70..76 => {
                 let message = self.old.choose(&mut self.random)?.clone();
                 let term = if self.random.random() { self.groups[at].term() } else { message.term };
                 let message = self.tamper(Message { term, ..message })?;
-                self.groups[at].handle_message(other, message);
+                self.groups[at].handle_message(other, message, &AllUp);
             }
             76..92 => self.command()?,
             92..95 => self.groups[at].handle_timeout(&AllUp),

@@ -181,6 +181,8 @@ pub enum Timer {
     LeaderSilence,
     /// As leader, for followers.
     Retransmit,
+    /// As leader, for a successor that stands to ask for its vote.
+    Successor,
     /// A leader has only to checkpoint and to tell its followers what is committed. The next entry
     /// would tell them for nothing, so this wait is long. It names the last slot, and does not start again
     /// while that stays the same, so that reads, which interrupt it, cannot put it off for ever.
@@ -262,6 +264,12 @@ pub trait Links {
 
     /// Whether the node and its disk seem to work.
     fn is_up(&self, node: NodeId) -> bool;
+
+    /// Whether the node answers, although its disk or the path to it does not work. It is then up only for a group that
+    /// has no majority without it.
+    fn is_stalled(&self, _node: NodeId) -> bool {
+        false
+    }
 
     /// Whether all that was sent to the node has left.
     fn is_drained(&self, node: NodeId) -> bool;

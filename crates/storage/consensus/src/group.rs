@@ -30,6 +30,7 @@ mod roll_call;
 mod salvage;
 mod snapshots;
 mod space;
+mod stalled_peers;
 mod succession;
 mod transfer;
 mod vouching;
@@ -42,6 +43,7 @@ use self::following::Follower;
 use self::leadership::Leader;
 use self::merge::Candidate;
 use self::roll_call::Roll;
+use self::stalled_peers::FailedCandidacy;
 use self::succession::Waiver;
 use crate::log::Log;
 use crate::{
@@ -81,6 +83,7 @@ pub struct Group {
     role: Role,
     /// For how many more timeouts it lets others stand.
     withdrawn: u8,
+    failed_candidacy: Option<FailedCandidacy>,
     log: Log,
     chunk_state: ChunkState,
     target: Option<Target>,
@@ -125,6 +128,7 @@ impl Group {
             has_unsaved_copies: false,
             role: Role::Follower(Follower::default()),
             withdrawn: 0,
+            failed_candidacy: None,
             log: Log::open(state.term_history, state.base, state.checkpoint.index, found),
             chunk_state: state.checkpoint.chunk_state,
             target: None,
@@ -147,11 +151,15 @@ impl Group {
     }
 
     /// Takes a message from another replica. A malformed or stale one is dropped.
-    pub fn handle_message(&mut self, from: ReplicaId, message: Message) {
+    pub fn handle_message(&mut self, from: ReplicaId, message: Message, links: &impl Links) {
         if from == self.me || !message.is_well_formed(self.settings.chunk_bytes) {
             return;
         }
         let Message { term, body } = message;
+        self.note_trust_of_voter(from, &body);
+        if self.ignores(from, &body, links) {
+            return;
+        }
         match body {
             Body::PreVote(log_position) => self.on_pre_vote(from, log_position),
             Body::PreVoteReply(voter) => self.on_pre_vote_reply(from, term, voter),
@@ -169,6 +177,7 @@ impl Group {
                 self.send(from, Body::Stale);
             }
             _ if term < self.term => {}
+            Body::Stale if term == self.term.next() && self.awaits_successor(from) => {}
             body => {
                 if term > self.term {
                     self.enter_term(term);
@@ -198,7 +207,9 @@ impl Group {
             Body::Reset(reset) => self.on_reset(from, *reset),
             Body::TransferLeader => self.transfer(from),
             Body::TimeoutNow => self.on_take_over(from),
-            Body::PreVote(_) | Body::PreVoteReply(_) | Body::RequestVote(_) | Body::Stale => {}
+            Body::TimeoutNowReply => self.on_successor_standing(from),
+            Body::PreVote(_) | Body::PreVoteReply(_) | Body::RequestVote(_) | Body::Stale | Body::Trusted => {
+            }
             Body::Compare(..) | Body::CompareReply(..) | Body::Supersede(_) => {}
         }
     }
@@ -225,6 +236,7 @@ impl Group {
                 self.wake()
             }
             Role::Leader(leader) => {
+                leader.doubt_successor_on(node);
                 leader
                     .followers
                     .iter_mut()
@@ -248,6 +260,7 @@ impl Group {
     pub fn handle_timeout(&mut self, links: &impl Links) {
         self.withdrawn = self.withdrawn.saturating_sub(1);
         self.roll.repeat(None);
+        self.note_failed_candidacy(links);
         match &self.role {
             Role::Follower(follower) if follower.leader.is_some() && !follower.doubting => self.wake(),
             Role::Follower(_) => self.start_pre_vote(),

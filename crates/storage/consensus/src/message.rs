@@ -55,6 +55,10 @@ pub enum Body {
     TransferLeader,
     /// From the leader: stand for election now.
     TimeoutNow,
+    /// I do. This is said in the leader's term, since a leader that entered the next could no longer vote in it.
+    TimeoutNowReply,
+    /// The operator has vouched for me, so a candidate may no longer need the voter that it waits for.
+    Trusted,
     /// Any term before this message's is over.
     Stale,
     /// My intent's payload is damaged. Supply this entry if you can.

@@ -7,18 +7,15 @@
 //! | [`QuorumWatch`] | whether a group needs its stalled peers for a majority | replica |
 //! | [`Watchdog`] | what a leader does when nothing commits, or its disk is overloaded | replica |
 //! | [`PreferredLeader`] | when the leadership goes back to where the manager wants it | replica |
-//! | [`LeaderTransfer`] | how long a leader waits for the successor that it has chosen | replica |
 
 mod local;
 mod peer;
 mod preferred_leader;
 mod quorum;
-mod transfer;
 mod watchdog;
 
 pub(crate) use self::local::{NodeHealth, disk_wait, is_disk_slow};
 pub(crate) use self::peer::{PeerChange, PeerHealth};
 pub(crate) use self::preferred_leader::PreferredLeader;
 pub(crate) use self::quorum::QuorumWatch;
-pub(crate) use self::transfer::LeaderTransfer;
 pub(crate) use self::watchdog::Watchdog;

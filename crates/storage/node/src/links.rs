@@ -40,6 +40,10 @@ impl Links for GroupLinks<'_> {
         self.context.is_up_for(self.chunk, node)
     }
 
+    fn is_stalled(&self, node: NodeId) -> bool {
+        self.context.peers.is_stalled(node)
+    }
+
     fn is_drained(&self, node: NodeId) -> bool {
         self.context.peers.is_drained(self.net, node)
     }

@@ -39,7 +39,7 @@ pub(crate) use self::reads::extents_answer;
 use self::report::ReportCache;
 use self::spec::ReplicaSpec;
 use crate::context::{NodeContext, Turn};
-use crate::health::{LeaderTransfer, PeerChange, PreferredLeader, QuorumWatch, Watchdog};
+use crate::health::{PeerChange, PreferredLeader, QuorumWatch, Watchdog};
 use crate::peers::Channel;
 use crate::resync::{IncomingPass, ResyncReceiver, ResyncSender};
 use crate::saved::{self, MetadataCopy, SavedReplica};
@@ -68,7 +68,6 @@ pub(crate) struct Replica {
     quorum: QuorumWatch,
     watchdog: Watchdog,
     preferred_leader: PreferredLeader,
-    transfer: LeaderTransfer,
 }
 
 impl Replica {
@@ -112,7 +111,6 @@ impl Replica {
             quorum: QuorumWatch::default(),
             watchdog: Watchdog::default(),
             preferred_leader: PreferredLeader::new(context.now),
-            transfer: LeaderTransfer::default(),
         }
     }
 
@@ -177,11 +175,9 @@ impl Replica {
                 .for_each(|peer| turn.context.peers.recheck_trust_id(peer.node, turn.context.now));
         }
         self.quorum.update(turn.context, self.chunk, &self.group);
-        self.quorum.announce_trust(turn, &self.info(), &self.group);
         self.watchdog.advance(turn, self.chunk, &mut self.group, &self.resync_sender);
         if self.timer.has_run_out(turn.context.now, self.group.term())
             && !self.preferred_leader.has_head_start(turn.context, &self.group)
-            && !self.transfer.awaits_successor(&self.group, turn.context.now)
         {
             self.timer.note_timeout(&self.group);
             self.group.handle_timeout(&turn.links(self.chunk));
@@ -342,9 +338,6 @@ impl Replica {
     }
 
     fn send_message(&mut self, turn: &mut Turn, to: ReplicaId, message: Message) {
-        if matches!(message.body, Body::TimeoutNow) {
-            self.transfer.begin(to, message.term);
-        }
         if matches!(message.body, Body::Supersede(_)) {
             tracing::warn!(chunk = %self.chunk, replica = %to, "a replica's log has forked, so it is rebuilt from this one");
         }
@@ -488,23 +481,14 @@ impl Replica {
     fn on_message(&mut self, turn: &mut Turn, from: ReplicaId, message: Message, payload: &Payload) {
         let context = &mut *turn.context;
         let bytes = payload.len() as u64;
-        // A leader that cannot hear this node, or whose disk is stuck, must not keep it from electing another.
-        let leads = matches!(
-            message.body,
-            Body::NewTerm(_) | Body::Append(..) | Body::Commit(_) | Body::ReadIndex(_)
-        );
-        // Nor may a stalled peer win the election that is held to replace it.
-        let stands = matches!(message.body, Body::PreVote(_) | Body::RequestVote(_));
-        if stands {
+        if bytes != message.entry().map_or(0, |entry| entry.payload_bytes()) {
+            return;
+        }
+        if matches!(message.body, Body::PreVote(_) | Body::RequestVote(_)) {
             self.quorum.update(context, self.chunk, &self.group);
         }
-        self.timer.note_message(from, &message);
-        let may_hold_up = stands || self.timer.distrusts(&message.body, self.group.has_vouch());
-        if (leads || may_hold_up && context.peers.is_stalled(from.node))
-            && !context.is_up_for(self.chunk, from.node)
-            || bytes != message.entry().map_or(0, |entry| entry.payload_bytes())
-            || self.transfer.take_announcement(context, from, &message)
-        {
+        self.timer.note_message(&message);
+        if message.entry().is_some() && self.group.ignores(from, &message.body, &turn.links(self.chunk)) {
             return;
         }
         if message
@@ -535,11 +519,7 @@ impl Replica {
         if matches!(message.body, Body::PreVote(_)) && !self.group.is_leader() {
             self.quorum.note_poller(context, from);
         }
-        let (is_told_to_stand, term) = (matches!(message.body, Body::TimeoutNow), self.group.term());
-        self.group.handle_message(from, message);
-        if is_told_to_stand && self.group.term() > term {
-            self.info().announce_term(turn, from, self.group.term());
-        }
+        self.group.handle_message(from, message, &turn.links(self.chunk));
         self.store_payload(turn, payload);
     }
 
@@ -609,7 +589,6 @@ impl Replica {
     /// A peer has gone or come back, or a connection to it has broken.
     pub fn on_peer_changed(&mut self, context: &mut NodeContext, node: NodeId, change: PeerChange) {
         self.group.handle_disconnect(node);
-        self.transfer.on_peer_changed(node);
         self.timer.forget_failures();
         self.resync_sender.on_peer_changed(node);
         // A leader whose disk takes long over each read stalls and recovers in turns.

@@ -12,6 +12,7 @@ mod old_terms;
 mod readmission;
 mod restores;
 mod roll_calls;
+mod stalled_peers;
 mod two_copies;
 
 use parvol_consensus::{Ack, Body, Ordering, Settings, Stage};

@@ -62,7 +62,7 @@ impl Input {
     pub fn feed(self, group: &mut Group, links: &mut Down, effects: &mut Vec<Effect>) {
         match self {
             Self::Command(command) => drop(group.submit(&command, links).unwrap()),
-            Self::Message(from, message) => group.handle_message(from, message),
+            Self::Message(from, message) => group.handle_message(from, message, links),
             Self::Appended(id) => group.handle_appended(id),
             Self::Saved => group.handle_saved(),
             Self::Timeout => group.handle_timeout(links),

@@ -106,7 +106,7 @@ impl Group {
         }
         let Role::Follower(follower) = &mut self.role else { return None };
         (follower.leader, follower.doubting, follower.poll) = (Some(from), false, None);
-        self.withdrawn = 0;
+        (self.withdrawn, self.failed_candidacy) = (0, None);
         self.roll.end_call();
         Some(follower)
     }

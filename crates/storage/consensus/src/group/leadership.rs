@@ -206,12 +206,15 @@ impl Group {
             && sealed
             && self.log.applied.prefix() == leader.last
         {
-            leader.serving = true;
+            (leader.serving, self.failed_candidacy) = (true, None);
             (leader.epoch, leader.admitted) = (self.chunk_state.epoch, self.chunk_state.done.clone());
         }
     }
 
     pub(super) fn leader_timer(&self, leader: &Leader, links: &impl Links) -> Option<Timer> {
+        if leader.awaits_successor() {
+            return Some(Timer::Successor);
+        }
         let reachable = || leader.followers.iter().filter(|peer| links.is_up(peer.id.node));
         let lacks = |peer: &Progress| !peer.holds(leader.last) || peer.log_only_after.is_some();
         let is_sent_log = |peer: &Progress| !peer.resyncing || peer.stored.prefix() < peer.reserved;

@@ -33,6 +33,10 @@ impl Candidate {
         self.votes.keys().copied()
     }
 
+    pub fn untrusted_voter(&self) -> Option<ReplicaId> {
+        self.votes.iter().find_map(|(&id, vote)| vote.voter.untrusted.then_some(id))
+    }
+
     pub fn has_heard_of_damage(&self) -> bool {
         self.votes.values().any(|vote| !vote.damaged.is_empty())
     }

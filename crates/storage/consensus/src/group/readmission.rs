@@ -1,6 +1,8 @@
 //! A replica whose disk may be old is untrusted: its votes, acks and confirmations count for nothing
 //! until it has made up for whatever it may have forgotten.
 
+use std::collections::BTreeSet;
+
 use parvol_types::{Incarnation, Index, ReplicaId};
 
 use super::leadership::{Leader, Progress};
@@ -53,10 +55,14 @@ impl Group {
     /// The operator vouches for this replica's disk, and may be wrong. So it votes only in a new period, where a
     /// replica that has applied what this one has forgotten finds that it has diverged.
     pub fn take_operators_word(&mut self) {
-        if self.untrusted && !planted!(self.settings, TrustInSamePeriod) {
+        if !self.untrusted {
+            return;
+        }
+        if !planted!(self.settings, TrustInSamePeriod) {
             self.raise_term(period_after(self.term));
         }
         self.trust();
+        BTreeSet::from_iter(self.peers()).into_iter().for_each(|peer| self.send(peer, Body::Trusted));
     }
 
     /// Its disk is known to have forgotten nothing that matters.

@@ -1,8 +1,12 @@
 //! A leader hands over: it stops admitting, lets its successor catch up, and tells it to stand.
 //!
+//! The successor asks for votes only once it has saved its new term, which takes long on a busy disk. A leader that gave
+//! up before that would admit entries which it lacks, and be elected again. So it says at once that it stands, and the
+//! leader waits for it.
+//!
 //! A transfer that fails is followed by a pause, in which the leader admits entries and starts no other.
 
-use parvol_types::ReplicaId;
+use parvol_types::{NodeId, ReplicaId};
 
 use super::leadership::Leader;
 use super::{Group, Role, send};
@@ -17,6 +21,8 @@ const MOST_DOUBLINGS: u8 = 5;
 pub(super) struct Transfer {
     to: ReplicaId,
     told: bool,
+    /// Whether the successor has said that it stands.
+    stands: bool,
     /// Whether the group cannot do without it.
     is_needed: bool,
     timeouts_left: u8,
@@ -35,6 +41,15 @@ impl Leader {
     /// Whether a transfer, or the pause after one, waits for a timeout.
     pub(super) fn is_timing_transfer(&self) -> bool {
         self.transfer.is_some() || self.failed_transfers.pause_timeouts > 0
+    }
+
+    pub(super) fn awaits_successor(&self) -> bool {
+        self.transfer.is_some_and(|transfer| transfer.stands)
+    }
+
+    /// Its request for a vote may have been lost.
+    pub(super) fn doubt_successor_on(&mut self, node: NodeId) {
+        self.transfer.iter_mut().for_each(|transfer| transfer.stands &= transfer.to.node != node);
     }
 
     /// Counts a timeout, and gives up on a transfer whose time is over.
@@ -91,7 +106,7 @@ impl Group {
             // On busy disks the entries in flight take long. Only a needed transfer may hold writes up for that.
             let doublings = if is_needed { leader.failed_transfers.doublings } else { 0 };
             let timeouts_left = self.settings.timeout.saturating_mul(1 << doublings);
-            leader.transfer = Some(Transfer { to, told: false, is_needed, timeouts_left });
+            leader.transfer = Some(Transfer { to, told: false, stands: false, is_needed, timeouts_left });
         }
     }
 
@@ -119,7 +134,21 @@ impl Group {
 
     pub(super) fn on_take_over(&mut self, from: ReplicaId) {
         if self.hear_leader(from).is_some() {
+            self.send(from, Body::TimeoutNowReply);
             self.campaign(self.term.next());
+        }
+    }
+
+    /// A leader that learnt of this one's term from any other message than its request could no longer vote in it.
+    pub(super) fn awaits_successor(&self, id: ReplicaId) -> bool {
+        matches!(&self.role, Role::Leader(leader) if leader.transfer.is_some_and(|it| it.stands && it.to == id))
+    }
+
+    pub(super) fn on_successor_standing(&mut self, from: ReplicaId) {
+        if let Role::Leader(leader) = &mut self.role
+            && let Some(transfer) = leader.transfer.as_mut().filter(|it| it.told && it.to == from)
+        {
+            (transfer.stands, transfer.timeouts_left) = (true, 0);
         }
     }
 }

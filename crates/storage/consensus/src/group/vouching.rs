@@ -72,11 +72,6 @@ impl Group {
         Ok(())
     }
 
-    /// Whether it holds a vouch that no election has used yet.
-    pub fn has_vouch(&self) -> bool {
-        self.vouch.is_some()
-    }
-
     /// Checks that this replica, if it serves, is a leader whose answers the owner can use. Call it before each
     /// command, read or fence, and poll after a refusal.
     pub fn check_owner(&mut self, epoch: Epoch, expected: &Expected) -> Result<(), RequestError> {

@@ -47,7 +47,7 @@ pub struct Letter {
 }
 
 /// Which nodes are up.
-struct Up([bool; 4]);
+pub struct Up(pub [bool; 4]);
 
 impl Links for Up {
     fn is_up(&self, node: NodeId) -> bool {
@@ -173,7 +173,8 @@ impl Stage {
             if !passes(&letter) {
                 held.push(letter);
             } else if self.up.0[letter.to] {
-                self.group(letter.to).handle_message(id(letter.from), letter.message);
+                let up = Up(self.up.0);
+                self.group(letter.to).handle_message(id(letter.from), letter.message, &up);
                 self.step(letter.to);
             }
         }

@@ -28,7 +28,11 @@ fn a_vouch_elects_only_if_one_of_its_voters_has_its_blocks() {
         group.vouch(receipts.vouch(epoch, &identities, &target, &[]).unwrap()).unwrap();
         let voter =
             Voter { incarnation, untrusted: true, is_log_only, latest_epoch: epoch, prefix: Index(0) };
-        group.handle_message(voters[1], Message { term: Term(0), body: Body::PreVoteReply(voter) });
+        group.handle_message(
+            voters[1],
+            Message { term: Term(0), body: Body::PreVoteReply(voter) },
+            &crate::stage::Up([true; 4]),
+        );
         assert_eq!(group.awaits_votes(), !is_log_only);
     }
 }

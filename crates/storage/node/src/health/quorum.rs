@@ -7,8 +7,7 @@ use parvol_consensus::Group;
 use parvol_types::timing::STUCK;
 use parvol_types::{ChunkId, ReplicaId, Time};
 
-use crate::context::{NodeContext, Turn};
-use crate::replica::ReplicaInfo;
+use crate::context::NodeContext;
 
 /// The other peers get this many writes of this node's disk to elect a leader, on top of a fixed time.
 const WRITES_AWAITED: u32 = 2;
@@ -18,8 +17,6 @@ pub(crate) struct QuorumWatch {
     /// The replica that last asked for a pre-vote.
     last_poller: Option<ReplicaId>,
     attempt: Attempt,
-    /// Whether the operator has just vouched for this replica.
-    is_newly_trusted: bool,
 }
 
 /// How a follower that seems to have a majority without its stalled peers is getting on.
@@ -68,21 +65,15 @@ impl QuorumWatch {
     pub fn trust(&mut self, group: &mut Group) {
         if group.is_untrusted() {
             // It now counts, so the attempt that failed for want of its vote may succeed.
-            (self.is_newly_trusted, self.attempt) = (true, Attempt::None);
+            self.attempt = Attempt::None;
         }
         group.take_operators_word();
     }
 
-    /// A candidate may be in a long wait for a hung voter, whom it no longer needs. The message only states the
-    /// term, and makes it ask again soon.
-    pub fn announce_trust(&mut self, turn: &mut Turn, replica: &ReplicaInfo, group: &Group) {
-        if std::mem::take(&mut self.is_newly_trusted) {
-            group.peers().for_each(|peer| replica.announce_term(turn, peer, group.term()));
-        }
-    }
-
     pub fn note_poller(&mut self, context: &NodeContext, from: ReplicaId) {
-        self.last_poller = Some(from);
+        if !context.peers.is_stalled(from.node) {
+            self.last_poller = Some(from);
+        }
         // A sound peer has given up on the stalled leader too, so the two try again without it.
         if context.peers.is_up(from.node) && matches!(self.attempt, Attempt::FollowsStalled(_)) {
             self.attempt = Attempt::None;

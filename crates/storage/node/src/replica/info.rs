@@ -1,8 +1,7 @@
 //! Which replica a component works for.
 
-use parvol_consensus::{Body, Message};
 use parvol_store::{ReadId, View};
-use parvol_types::{ChunkId, EntryId, Index, Range, ReplicaId, Term};
+use parvol_types::{ChunkId, EntryId, Index, Range, ReplicaId};
 use parvol_wire::Payload;
 
 use crate::context::{NodeContext, Store, Turn};
@@ -29,12 +28,6 @@ impl ReplicaInfo {
     ) {
         let message = PeerMessage::Group { chunk: self.chunk, from: self.id.serial, to, group_message };
         turn.context.peers.send(turn.net, turn.context.now, to.node, channel, &message, payload);
-    }
-
-    /// States the group's term, as the group would in answer to any message of an earlier term's leader.
-    pub fn announce_term(&self, turn: &mut Turn, to: ReplicaId, term: Term) {
-        let stale = Message { term, body: Body::Stale };
-        self.send(turn, to, Channel::Control, GroupMessage::Consensus(stale), &Payload::EMPTY);
     }
 
     /// The chunk as the layer of a slot shows it.

@@ -5,13 +5,15 @@
 
 use std::time::Duration;
 
-use parvol_consensus::{Body, Group, Message, Timer, Voter};
+use parvol_consensus::{Body, Group, Message, Timer};
 use parvol_types::timing::{Backoff, ELECTION, RETRANSMIT, SILENCE, STUCK};
-use parvol_types::{ReplicaId, Term, Time};
+use parvol_types::{Term, Time};
 
 use crate::context::NodeContext;
 
 const IDLE_CHECKPOINT: Duration = Duration::from_millis(500);
+/// A successor is also awaited for this many writes of the leader's own disk.
+const SUCCESSOR_WRITES: u32 = 4;
 const MOST_DOUBLINGS: u32 = 12;
 
 #[derive(Default)]
@@ -23,12 +25,6 @@ pub(super) struct GroupTimer {
     failures: u32,
     /// Those of them in which it stood and the votes did not come. Each doubles the next wait for votes.
     unanswered_candidacies: u32,
-    /// Whether the last timeout ended such a candidacy.
-    has_just_stood_in_vain: bool,
-    /// Whether the last candidacy that timed out had its votes, and waited for entries.
-    has_lacked_entries: bool,
-    /// A peer that has voted as untrusted in this election, and has given no sign since that it is trusted.
-    untrusted_voter: Option<ReplicaId>,
     /// The last term in which a peer stood.
     rival_term: Option<Term>,
     /// How many peers answer pings, while it waits for votes.
@@ -53,37 +49,14 @@ impl GroupTimer {
     }
 
     pub fn note_timeout(&mut self, group: &Group) {
-        let awaited_votes = group.awaits_votes();
-        if group.leader() == Some(group.id()) {
-            self.has_lacked_entries = !group.is_leader() && !awaited_votes;
-        }
-        self.unanswered_candidacies += u32::from(awaited_votes);
-        self.has_just_stood_in_vain = awaited_votes;
+        self.unanswered_candidacies += u32::from(group.awaits_votes());
     }
 
-    /// A voter announces with [`Body::Stale`] that it is no longer untrusted, so its vote may now suffice.
-    pub fn note_message(&mut self, from: ReplicaId, message: &Message) {
-        let body = &message.body;
-        match body {
+    pub fn note_message(&mut self, message: &Message) {
+        match message.body {
             Body::RequestVote(_) => self.rival_term = Some(message.term),
-            Body::Vote(vote) if vote.voter.untrusted => self.untrusted_voter = Some(from),
-            Body::Vote(_) | Body::PreVoteReply(Voter { untrusted: false, .. }) | Body::Stale => {
-                self.untrusted_voter.take_if(|voter| *voter == from);
-            }
+            Body::Trusted => self.has_new_voter |= self.reachable_peers.is_some(),
             _ => {}
-        }
-        self.has_new_voter |= matches!(body, Body::Stale) && self.reachable_peers.is_some();
-    }
-
-    /// Whether to do without this message if its sender is stalled. Such a peer can back a candidate and then
-    /// not vote, or vote and then not supply its entries. Only the next attempt does without it, and none
-    /// beside an untrusted voter, since that election needs all three unless the group `has_vouch`.
-    pub fn distrusts(&self, body: &Body, has_vouch: bool) -> bool {
-        match body {
-            _ if self.untrusted_voter.is_some() && !has_vouch => false,
-            Body::PreVoteReply(_) => self.has_just_stood_in_vain,
-            Body::Vote(_) => self.has_lacked_entries,
-            _ => false,
         }
     }
 
@@ -118,9 +91,9 @@ impl GroupTimer {
 
     /// Keeps the timer running if it is for the same thing, and returns when it runs out.
     pub fn set(&mut self, context: &mut NodeContext, wanted: Option<Timer>, term: Term) -> Option<Time> {
-        if matches!(wanted, None | Some(Timer::Retransmit | Timer::IdleCheckpoint(_))) {
+        if matches!(wanted, None | Some(Timer::Retransmit | Timer::Successor | Timer::IdleCheckpoint(_))) {
             (self.failures, self.unanswered_candidacies, self.save_time) = (0, 0, Duration::ZERO);
-            (self.shortened_waits, self.untrusted_voter) = (0, None);
+            self.shortened_waits = 0;
         } else if self.saving_since.is_some() {
             self.running = None;
             return None;
@@ -130,8 +103,8 @@ impl GroupTimer {
                 self.interrupted = self.running;
             }
             let resumed = self.interrupted.take_if(|it| Some(it.0) == wanted && it.1 == term);
-            self.running =
-                resumed.or_else(|| wanted.map(|timer| (timer, term, context.jittered(self.wait(timer)))));
+            self.running = resumed
+                .or_else(|| wanted.map(|timer| (timer, term, context.jittered(self.wait(context, timer)))));
         }
         self.shorten_wait_for_votes(context.now);
         // If the only peer that answers stands in the same term, no vote can come.
@@ -144,12 +117,13 @@ impl GroupTimer {
         self.deadline()
     }
 
-    fn wait(&self, timer: Timer) -> Duration {
+    fn wait(&self, context: &NodeContext, timer: Timer) -> Duration {
         let backed_off = |first| Backoff { first, longest: STUCK }.after(self.failures);
         // It is capped because the save may have met a hang that is over.
         let for_a_save = (2 * self.save_time).min(STUCK);
         match timer {
             Timer::Retransmit => RETRANSMIT,
+            Timer::Successor => STUCK + SUCCESSOR_WRITES * context.disk_wait(),
             Timer::IdleCheckpoint(_) => IDLE_CHECKPOINT,
             Timer::PreVote => backed_off(RETRANSMIT),
             Timer::LeaderSilence => backed_off(SILENCE) + for_a_save,
