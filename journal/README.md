@@ -228,7 +228,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [111](bugs/111-useless-node-that-keeps-restarting.md): A useless node that kept restarting was never named or avoided.
 - [112](bugs/112-late-end-of-a-stream.md): After a pause, a closed connection or a lost signal made old writes count as late.
 - [113](bugs/113-unavailable-during-a-handover.md): Health said unavailable while a chunk changed leaders.
-- [114](bugs/114-copy-to-a-much-slower-disk.md): A flooded chunk is not rebuilt on a disk that is much slower than its writes. **Open.**
+- [114](bugs/114-copy-to-a-much-slower-disk.md): A flooded chunk is not rebuilt on a disk that is much slower than its writes.
 - [115](bugs/115-incomplete-leader-of-four-voters.md): An incomplete leader of four voters waited for suspects that it could not clear.
 - [116](bugs/116-refused-voter-counts-as-a-copy.md): After a recovery, a chunk's repair waited for a copy that did not exist.
 - [117](bugs/117-room-of-entries-in-transit.md): The room of entries that were still on their way was promised again.
@@ -244,7 +244,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [127](bugs/127-missed-trims-before-a-seal.md): A seal waited for room on an incomplete follower that held trimmed data.
 - [128](bugs/128-two-tests-on-one-port.md): Two tests could choose the same port.
 - [129](bugs/129-timer-of-an-earlier-term.md): The timer of one term ended the election of the next.
-- [130](bugs/130-copy-over-a-slow-link.md): A copy over a slow link may never end. **Open.**
+- [130](bugs/130-copy-over-a-slow-link.md): A copy over a slow link may never end.
 - [131](bugs/131-simulator-waits-for-a-volume.md): The simulator could wait for ever to create a volume.
 - [132](bugs/132-split-vote-after-a-pause.md): A split vote left a paused leader's chunk without a leader for up to two seconds.
 - [133](bugs/133-last-twentieth-of-a-node.md): A replica stays behind on a full node although another node has room for it. **Open.**
@@ -288,7 +288,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [381](bugs/381-restart-forgets-the-unforked-prefix.md): After a restart, a resync skipped the slots of a fork.
 - [382](bugs/382-branch-given-up-too-soon.md): A branch of a fork was given up for one that did not hold its writes.
 - [355](bugs/355-no-vouch-beside-a-half-broken-voter.md): No vouch was made beside a voter that could take no new connection.
-- [356](bugs/356-resync-of-trims-to-a-full-follower.md): A full follower that has missed only trims never ends its resync. **Open.**
+- [356](bugs/356-resync-of-trims-to-a-full-follower.md): A full follower that has missed only trims never ends its resync.
 - [383](bugs/383-resync-leaves-a-forked-write.md): A resync left a write that only the follower's branch had.
 - [384](bugs/384-election-joins-two-branches.md): An election joined two branches that shared no slot.
 - [361](bugs/361-repeated-trim-after-a-restart.md): An election applies a released command again.

@@ -19,7 +19,7 @@ the documents. Its author wrote none of the system. `make audit` repeats it, and
 | a7e3b24 | All 36 parts passed, with 8,064,221 requests. |
 
 Each was the first run of `make audit` on its commit. All but cd4a687 shared the machine with other suites. The audit does not provoke the README's known issues.
-In particular, **promise 57 is broken** when the new replica's disk is far slower than the writes ([bug 114](bugs/114-copy-to-a-much-slower-disk.md)), a case that
+In particular, **promise 57 was broken** when the new replica's disk was far slower than the writes ([bug 114](bugs/114-copy-to-a-much-slower-disk.md), since fixed), a case that
 its part [no longer tries](changed-tests.md#the-audits-part-hot-rebuilds). The table below is from the first whole run.
 
 ## The verdicts at e37fb76
@@ -119,7 +119,7 @@ A third review followed the change of C3, C8, C9 and C12. It reworded promises 2
 | The first fix of bug 24 | It missed large packets that are lost only from the gateway to a leader |
 | The first fix of bug 28 | [Bug 50](bugs/50-avoided-node-is-no-last-resort.md): a node that had recovered was refused repairs for ten minutes |
 | 7cda2d2, promise 60 | [Bug 113](bugs/113-unavailable-during-a-handover.md): health said unavailable while a chunk changed leaders |
-| 7cda2d2, promise 57 | [Bug 114](bugs/114-copy-to-a-much-slower-disk.md), which is open: a flooded chunk is not rebuilt on a much slower disk. `hot-rebuilds` no longer provokes it |
+| 7cda2d2, promise 57 | [Bug 114](bugs/114-copy-to-a-much-slower-disk.md), since fixed: a flooded chunk is not rebuilt on a much slower disk. `hot-rebuilds` no longer provokes it |
 
 The checker rejects 22 planted violations, and accepts a twin of each. It also agrees with a search of every order on 3,000 random histories.
 [changed-tests.md](changed-tests.md#changed-with-the-audit) lists where the audit itself was wrong.

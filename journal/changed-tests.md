@@ -794,7 +794,8 @@ An independent review read the first three changes, and found them as strict. It
 | Those that plant `CountAcksBySlot` or `AppendPastForgottenFence` | Each fault also switches off the hash chain, as do the three above and `IgnoreForks`. | Weaker, in the same way as the row above. |
 | `known_issue_an_election_joins_branches_that_share_no_slot` | It expected a wrong order. It now demands the right answer, and a stale read with `MergeAnyBranches` planted. | As strict. |
 | Those that plant any fault in consensus | Each also switches off the merge's check of preconditions, which hid the harm of `ChainNoEntries`, `AppendPastForgottenFence`, `NoSeal` and `RetryOverSuccessor`. | Weaker: these tests no longer run the merge that ships. |
-| `followers_without_any_spare_room_keep_up_with_a_leader_that_has_room` | It waits 5 s before it restarts every node. Longer headers shifted its timing into a stall, which another seed meets without them. **That is looser.** | Not approved. The old timing is now the expected failure of [bug 356](bugs/356-resync-of-trims-to-a-full-follower.md), and the wait must go when that is fixed. |
+| `followers_without_any_spare_room_keep_up_with_a_leader_that_has_room` | For a while it waited 5 s before it restarted every node, which avoided [bug 356](bugs/356-resync-of-trims-to-a-full-follower.md). The wait is gone, and so is the expected failure that had the old timing. | As strict as at first. |
+| The expected failures of bugs 114 and 130 | They now demand that the copy ends. Those of 130 try more speeds. | Stricter. Not reviewed. |
 | The golden bytes of a replica's state, in version 4 | They now end with `unforked_through`. No release has written that version. | As strict. |
 | The model's resync, once replicas compare their logs | It begins where the follower says, as a node's does, and not where the leader thinks. | None yet. |
 | The simulator's excuse for bug 270 | It follows the rule for `Supersede`, so it also covers branches whose fingerprints differ or cannot be checked. **That is looser.** | Looser, and no longer independent. It calls the product's own `has_all_of`, so a bug that makes that refuse a sound repair excuses itself. The run then ends without its later checks. |

@@ -1,20 +1,22 @@
 # 356. A full follower that has missed only trims never ends its resync
 
-**This bug is open.** It loses nothing.
-
 ## How it showed
-Two followers have no spare room and no memory for their index, and take a flood of trims. All three nodes restart while one is still behind. That one stays in its resync, and the next owner waits.
-It happened at 2 of 14 timings. It was first taken for [bug 125](125-suspect-beside-a-full-follower.md), although the owner is attached.
+Two followers have no spare room and no memory for their index, and take a flood of trims. All three nodes restart while one is still behind. That one stayed in its resync, and the next owner waited.
+It happened at 2 of 14 timings, and lost nothing.
 
-## Probable cause
-This is from an independent review's reading, and has not been confirmed.
-Since the fix of [383](383-resync-leaves-a-forked-write.md), a follower lists what it has changed itself. With a cold index it lists whole leaves of 4 MiB (`resync/own_changes.rs`), so the leader sends unchanged data,
-for which the follower has no room. `has_missed_only_trims` assumes that no data is sent, and so forbids cutting the resync short.
+## Cause
+Stamps are coarse: those of zeroed ranges are rounded to 1 MiB once there are many. So the leader also sent unchanged data that lay beside the trims, here two writes of 512 B.
+The follower had no room even to overwrite them, and `has_missed_only_trims`, which assumes that no data is needed, forbade cutting the resync short.
 
-To confirm it, run the test with `ResyncOnlyLeadersChanges` planted. The follower should wait for its index instead of listing whole leaves.
+## Fix
+If the follower's unforked prefix includes the chunk's last write, a probe for room also carries the hash of its range. A follower without room reads that range, and if the hashes match
+it acknowledges the range and stores only the stamps of its zeroes. A follower that has missed a write, or a trim of under 16 KiB, still needs room.
+So does one whose last writes an absent voter lacks, since nothing then shows that they are on the leader's branch.
 
-## What to do
-Make room.
+## What did not work
+- **The first guess,** from reading alone, blamed the follower's list of its own changes ([383](383-resync-leaves-a-forked-write.md)), which is coarse with a cold index. A trace showed that list to be empty.
+- **Letting such an overwrite use the last part of the headroom.** The follower's room was exactly zero.
+- **Comparing stamps instead of bytes** was rejected on paper. Compaction fills a short trim's gap with zeroes and keeps the older stamp, so equal stamps do not prove equal bytes.
 
 ## Test
-`known_issue_restarting_every_node_stalls_beside_a_full_follower_that_is_behind` in `node/tests/scenarios/hostile/journal.rs`.
+`followers_without_any_spare_room_keep_up_with_a_leader_that_has_room` in `node/tests/scenarios/hostile/journal.rs`. No test has a follower without room whose bytes differ from the hash.

@@ -17,6 +17,7 @@ Those are never too old, since the leader's checkpoint is past the follower's ap
   and sending them again could keep a resync under load from converging.
 - **The list alone is not enough above a snapshot.** The leader's top layer inherits the block, its piece says so, and the follower left its own extent in place. The follower now answers
   `Shadowed`, and gets that piece as data. Sending every listed range as data was rejected on paper: after an interrupted resync it would copy the chunk into each layer.
+  A probe for room describes such a piece as data too. An independent review found that it did not, which stored nothing wrong, but would have had a full follower refuse the piece every 10 ms.
 
 ## Tests
 `a_resync_removes_a_write_that_only_the_followers_branch_has`, in `model/tests/scenarios/forks.rs` and in `node/tests/scenarios/roll_calls.rs`. The second also has a snapshot below the write, and a restart.

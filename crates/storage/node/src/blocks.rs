@@ -60,11 +60,18 @@ impl BlockSet {
     pub fn first_run(&mut self, most_bytes: u64) -> Option<Range> {
         self.first_word += self.words.get(self.first_word..)?.iter().position(|&word| word != 0)?;
         let first = self.first_word as u64 * 64 + u64::from(self.words[self.first_word].trailing_zeros());
-        let has = |block: &u64| {
-            self.words.get((block / 64) as usize).is_some_and(|word| word >> (block % 64) & 1 == 1)
-        };
-        let blocks = (first..first + most_bytes / BLOCK_BYTES).take_while(has).count() as u64;
+        let blocks =
+            (first..first + most_bytes / BLOCK_BYTES).take_while(|&block| self.has(block)).count() as u64;
         Some(Range::new(first * BLOCK_BYTES, blocks * BLOCK_BYTES))
+    }
+
+    pub fn overlaps(&self, range: Range) -> bool {
+        self.count > 0
+            && (range.offset / BLOCK_BYTES..range.end().div_ceil(BLOCK_BYTES)).any(|block| self.has(block))
+    }
+
+    fn has(&self, block: u64) -> bool {
+        self.words.get((block / 64) as usize).is_some_and(|word| word >> (block % 64) & 1 == 1)
     }
 
     fn change(&mut self, range: Range, new_word: impl Fn(u64, u64) -> u64) {

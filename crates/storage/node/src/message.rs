@@ -238,8 +238,11 @@ pub enum ResyncMessage {
     /// where the leader's inherits. Send those parts as data.
     Shadowed(Range, u64),
     /// From the leader, after `NoRoom`: would this piece fit now? `Got` says yes. It has no payload.
-    Probe(Piece),
-    /// From the leader: that was all. The payload is that of the checkpoint's intent.
+    ///
+    /// A follower that has missed no write is also given the hash of the piece's whole range. If its own bytes match,
+    /// it needs no room, and its `Got` names the range.
+    Probe(Piece, Option<[u8; 32]>),
+    /// From the leader: that was all. The payload is the last part of that of the checkpoint's intent.
     End(Box<Checkpoint>),
     /// From the leader: like `End`, but blocks are missing, and so is the intent's payload. The checkpoint shows no
     /// entry after the first slot. Two other replicas hold everything through the second, and the follower refuses
@@ -249,6 +252,10 @@ pub enum ResyncMessage {
     Done,
     /// The pass cannot go on.
     Refused,
+    /// From the leader: the payload is the part of the intent's that begins at this offset.
+    IntentPart(u64),
+    /// The follower keeps a part of this length until the end.
+    GotIntentPart(u64),
 }
 
 /// The last piece of a resync that a follower has acknowledged.

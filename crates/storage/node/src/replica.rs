@@ -451,15 +451,20 @@ impl Replica {
             ResyncMessage::Trim(layer, ranges) => {
                 receiver.on_trim(context, group, pass, layer, &ranges, on_change)
             }
-            ResyncMessage::Probe(piece) => receiver.on_probe(context, group, pass, &piece),
+            ResyncMessage::Probe(piece, hash) => {
+                let Some(reply) = receiver.on_probe(context, group, pass, piece, hash) else { return };
+                reply
+            }
             ResyncMessage::Piece(piece) => {
                 receiver.on_piece(context, group, pass, &piece, payload, on_change)
             }
+            ResyncMessage::IntentPart(offset) => {
+                receiver.on_intent_part(group, pass, offset, payload, context.now)
+            }
             ResyncMessage::End(checkpoint) => {
-                let reply = receiver.on_end(context, group, pass, *checkpoint, payload.len() as u64);
-                if !matches!(reply, ResyncMessage::NoRoom(..)) {
-                    self.store_payload(turn, payload);
-                }
+                let reply = receiver.on_end(context, group, pass, *checkpoint, payload);
+                let intent = (reply == ResyncMessage::Done).then(|| receiver.take_intent(payload));
+                self.store_payload(turn, &intent.unwrap_or(Payload::EMPTY));
                 reply
             }
             ResyncMessage::CutShort(checkpoint, last_applied, held_twice_through) => {
@@ -572,6 +577,10 @@ impl Replica {
             }
             (ReadPurpose::Probe { pass, piece }, bytes) => {
                 self.resync_sender.on_probe_read(turn, &self.group, pass, piece, bytes)
+            }
+            (ReadPurpose::Comparison { pass, piece, hash }, bytes) => {
+                let is_equal = bytes.is_some_and(|bytes| blake3::hash(&bytes) == hash);
+                self.resync_receiver.on_compared(turn, &mut self.group, pass, &piece, is_equal)
             }
             (ReadPurpose::Intent { pass, .. }, bytes) => self.resync_sender.on_intent_read(pass, bytes),
             (ReadPurpose::Repair { to, request, stamp }, bytes) => {

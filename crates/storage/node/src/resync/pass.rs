@@ -8,9 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parvol_consensus::{Checkpoint, Group, planted};
-use parvol_types::limits::{
-    COPY_WINDOW_PIECES, EXTENT_BYTES, MIN_CHUNK_BYTES, REPAIR_PIECE_BYTES, RESUME_RANGES,
-};
+use parvol_types::limits::{COPY_WINDOW_PIECES, EXTENT_BYTES, MIN_CHUNK_BYTES, REPAIR_PIECE_BYTES};
 use parvol_types::{Index, Range, ReplicaId, Time};
 use parvol_wire::Payload;
 use rand::Rng;
@@ -59,6 +57,8 @@ pub(super) struct Pass {
     last_applied: Index,
     /// Absent until it is read, and empty if there is no intent.
     intent: Option<Payload>,
+    /// How much of it has gone ahead of the end.
+    intent_sent_bytes: usize,
     /// What changed during the pass before.
     earlier: Option<ChangedBlocks>,
     is_first: bool,
@@ -67,8 +67,8 @@ pub(super) struct Pass {
     plan: LayerPlan,
     /// What the follower has changed after `since`. It is sent in every layer that is left.
     followers_changes: BlockSet,
-    /// The ranges of the present layer for which the follower needs the inherited parts as data.
-    shadowed: Vec<Range>,
+    /// The blocks of the present layer for which the follower needs the inherited parts as data.
+    shadowed: BlockSet,
     /// What is left of the present layer.
     todo: BlockSet,
     /// About how much the later layers hold.
@@ -137,10 +137,11 @@ impl Pass {
             id,
             phase: Phase::Offered,
             intent: checkpoint.chunk_state.intent.is_none().then_some(Payload::EMPTY),
+            intent_sent_bytes: 0,
             plan: LayerPlan::new(&checkpoint, Index(0)),
             since: Index(0),
             followers_changes: BlockSet::default(),
-            shadowed: Vec::new(),
+            shadowed: BlockSet::default(),
             later_bytes: 0,
             checkpoint,
             last_applied,
@@ -240,6 +241,9 @@ impl Pass {
                 self.plan.advance();
                 self.begin_layer(turn.context, &mut shared.throttle);
             }
+        }
+        self.send_intent(turn);
+        if self.pieces_in_flight == 0 && self.pause.is_none() {
             self.send_end(turn, group);
         }
     }
@@ -264,7 +268,7 @@ impl Pass {
 
     fn begin_layer(&mut self, context: &NodeContext, throttle: &mut WriteThrottle) {
         self.phase = Phase::Planning { offset: 0 };
-        (self.todo, self.shadowed) = (self.followers_changes.clone(), Vec::new());
+        (self.todo, self.shadowed) = (self.followers_changes.clone(), BlockSet::default());
         if let Some(known) = self.plan.take_known() {
             self.todo.insert_all(&known);
             self.start_sending(context, throttle);
@@ -328,7 +332,7 @@ impl Pass {
     fn start_piece(&mut self, turn: &mut Turn, shared: &mut SharedByPasses) {
         let context = &mut *turn.context;
         // Neither disk must take so long over a piece that it counts as stalled. The store reads whole extents.
-        let bytes = (self.window.bytes() / 8).min(context.scheduler.resync_queue_bytes() / 4);
+        let bytes = self.window.piece_bytes().min(context.scheduler.resync_queue_bytes() / 4);
         let most_bytes = self.piece_bytes.min((bytes / EXTENT_BYTES).max(1) * EXTENT_BYTES);
         let mut describe = |bytes| {
             source::describe_first(
@@ -345,10 +349,7 @@ impl Pass {
             // A large trim goes in few pieces.
             piece = describe(MIN_CHUNK_BYTES).ok().filter(is_zeroes).unwrap_or(piece);
         }
-        if self.shadowed.iter().any(|range| range.overlaps(piece.range)) {
-            piece = Piece { written: piece.data(), inherited: Vec::new(), ..piece };
-            self.shadowed.retain(|range| !piece.range.covers(*range));
-        }
+        let piece = self.with_shadowed_as_data(piece);
         assert!(piece.range.len > 0, "a pass sends only blocks of its chunk");
         self.todo.remove(piece.range);
         self.written.remove(piece.range);
@@ -368,6 +369,13 @@ impl Pass {
             piece.range,
             ReadPurpose::Piece { pass: self.id, piece },
         );
+    }
+
+    fn with_shadowed_as_data(&self, piece: Piece) -> Piece {
+        match self.shadowed.overlaps(piece.range) {
+            true => Piece { written: piece.data(), inherited: Vec::new(), ..piece },
+            false => piece,
+        }
     }
 
     /// Without `bytes` the piece was damaged, and is sent after it has been repaired.
@@ -420,6 +428,7 @@ impl Pass {
         ) else {
             return self.wait_for_index(context.now);
         };
+        let piece = self.with_shadowed_as_data(piece);
         (self.pause, self.pieces_in_flight) = (Some(Pause { probe_at: None, ..pause }), 1);
         self.replica.read_blocks(
             context,
@@ -430,12 +439,15 @@ impl Pass {
     }
 
     pub fn on_probe_read(&mut self, turn: &mut Turn, group: &Group, piece: Piece, bytes: Option<Bytes>) {
+        // Equal bytes would not excuse a follower from a write that it has missed, since it needs that write's stamp.
+        let has_every_write = self.since >= group.chunk_state().last_write;
+        let hash = bytes.as_ref().filter(|_| has_every_write).map(|bytes| blake3::hash(bytes).into());
         // Damage leaves the store's description, which asks for at least as much room.
         let piece = match bytes {
             Some(bytes) => self.refine(turn, group, piece, &bytes),
             None => piece,
         };
-        self.send(turn, ResyncMessage::Probe(piece), &Payload::EMPTY);
+        self.send(turn, ResyncMessage::Probe(piece, hash), &Payload::EMPTY);
     }
 
     pub fn on_intent_read(&mut self, bytes: Option<Bytes>) {
@@ -445,12 +457,34 @@ impl Pass {
         }
     }
 
+    /// Sends all but the last part of the intent, once the follower has every block.
+    fn send_intent(&mut self, turn: &mut Turn) {
+        let is_stored = |record: &SentRecord| record.is_top && record.left.bytes() == 0;
+        if self.phase != Phase::Sending || !self.record.as_ref().is_some_and(is_stored) {
+            return;
+        }
+        let part_bytes = self.window.piece_bytes() as usize;
+        while let Some(intent) = &self.intent
+            && intent.len() - self.intent_sent_bytes > part_bytes
+            && self.has_window()
+        {
+            let offset = self.intent_sent_bytes;
+            let part = Payload::new(intent.bytes().slice(offset..offset + part_bytes));
+            self.intent_sent_bytes += part_bytes;
+            self.pieces_in_flight += 1;
+            self.bytes_in_flight += part_bytes as u64;
+            self.window.note_sent(turn.context.now);
+            self.send(turn, ResyncMessage::IntentPart(offset as u64), &part);
+        }
+    }
+
     /// Sends the checkpoint, if that is all that is left. Nothing may be unanswered.
     fn send_end(&mut self, turn: &mut Turn, group: &Group) {
         let checkpoint = || Box::new(self.checkpoint.clone());
         match (self.phase, &self.intent) {
             (Phase::Sending, Some(intent)) if self.todo.bytes() == 0 => {
-                self.send(turn, ResyncMessage::End(checkpoint()), intent);
+                let last_part = Payload::new(intent.bytes().slice(self.intent_sent_bytes..));
+                self.send(turn, ResyncMessage::End(checkpoint()), &last_part);
                 self.phase = Phase::Ending;
             }
             (Phase::CuttingShort, _) => {
@@ -494,11 +528,11 @@ impl Pass {
                 self.on_ready(context, shared, *since, *applied, overwritten.as_deref())
             }
             (&ResyncMessage::Shadowed(range, bytes), Phase::Sending)
-                if range.is_sectors_within(chunk_bytes) && self.shadowed.len() < RESUME_RANGES =>
+                if range.is_sectors_within(chunk_bytes) =>
             {
                 self.note_answered(bytes);
                 self.put_back(range);
-                self.shadowed.push(range);
+                self.shadowed.insert(range);
             }
             (&ResyncMessage::Got(range, bytes, pieces), Phase::Sending) => {
                 if let Some(record) =
@@ -513,12 +547,22 @@ impl Pass {
                     self.piece_bytes = (self.piece_bytes + EXTENT_BYTES).min(REPAIR_PIECE_BYTES);
                 }
                 if self.pause.take_if(|pause| pause.probe_at.is_none()).is_some() {
-                    if context.resync_pacer.has_vacancy() {
+                    if range.len > 0 && range.is_sectors_within(chunk_bytes) {
+                        // The follower has these bytes already, and may have the next.
+                        self.todo.remove(range);
+                        self.written.remove(range);
+                        self.piece_bytes = (2 * self.piece_bytes).min(REPAIR_PIECE_BYTES);
+                        self.pause(&mut context.resync_pacer, now, false);
+                    } else if context.resync_pacer.has_vacancy() {
                         self.set_active(&mut context.resync_pacer, true);
                     } else {
                         self.pause(&mut context.resync_pacer, now + PROBE_AFTER, false);
                     }
                 }
+            }
+            (&ResyncMessage::GotIntentPart(bytes), Phase::Sending | Phase::CuttingShort) => {
+                self.window.note_answer(now, bytes);
+                self.note_answered(bytes);
             }
             (&ResyncMessage::NoRoom(range, bytes), Phase::Sending | Phase::Ending)
                 if range.end() <= chunk_bytes =>

@@ -1,7 +1,7 @@
 //! The follower's side of a resync.
 
 use parvol_consensus::{Checkpoint, Group};
-use parvol_types::limits::{MAX_CHUNK_SNAPSHOTS, MAX_COUNTER};
+use parvol_types::limits::{MAX_CHUNK_SNAPSHOTS, MAX_COUNTER, MAX_PAYLOAD_BYTES, REPAIR_PIECE_BYTES};
 use parvol_types::{Index, NodeId, Range, ReplicaId, Term, Time};
 use parvol_wire::Payload;
 
@@ -10,6 +10,7 @@ use super::{STALLED_AFTER, own_changes, sink};
 use crate::context::{NodeContext, Turn};
 use crate::peers::Channel;
 use crate::replica::ReplicaInfo;
+use crate::schedule::ReadPurpose;
 use crate::{GroupMessage, Piece, ResumePoint, ResyncMessage, layers};
 
 /// The pass that a leader's message is about.
@@ -26,16 +27,18 @@ pub(crate) struct ResyncReceiver {
     /// The pass that this replica last agreed to, and when it gives up on it.
     current: Option<(IncomingPass, Time)>,
     record: Option<ReceivedRecord>,
+    /// The parts of an intent's payload that have come in the current pass.
+    intent: Vec<u8>,
 }
 
 impl ResyncReceiver {
     pub fn new(replica: ReplicaInfo) -> Self {
-        Self { replica, current: None, record: None }
+        Self { replica, current: None, record: None, intent: Vec::new() }
     }
 
     /// The receiver of the same replica once that is reopened. The store has kept its blocks, so a pass can be resumed.
     pub fn reopened(self) -> Self {
-        Self { current: None, ..self }
+        Self { current: None, intent: Vec::new(), ..self }
     }
 
     pub fn is_active(&self) -> bool {
@@ -67,7 +70,7 @@ impl ResyncReceiver {
         if !layers::are(&context.store, chunk, snapshots, through) {
             group.note_copied(through);
         }
-        self.current = Some((pass, context.now + STALLED_AFTER));
+        (self.current, self.intent) = (Some((pass, context.now + STALLED_AFTER)), Vec::new());
         // A record that is resumed stays, since this answer may be lost.
         let overwritten = self.record.as_mut().and_then(|record| record.resume(pass.from, resumes?, pass.id));
         if overwritten.is_none() {
@@ -125,23 +128,64 @@ impl ResyncReceiver {
         ResyncMessage::Got(Range::default(), 0, 0)
     }
 
+    /// Without an answer here, [`Self::on_compared`] gives it.
     pub fn on_probe(
         &mut self,
         context: &mut NodeContext,
         group: &Group,
         pass: IncomingPass,
-        piece: &Piece,
-    ) -> ResyncMessage {
+        piece: Piece,
+        hash: Option<[u8; 32]>,
+    ) -> Option<ResyncMessage> {
         let (view, chunk_bytes) = (self.replica.view(&context.store, piece.layer), self.replica.chunk_bytes);
-        if !sink::is_well_formed(piece, chunk_bytes) || !self.expects(group, pass, context.now) {
+        if !sink::is_well_formed(&piece, chunk_bytes) || !self.expects(group, pass, context.now) {
+            Some(ResyncMessage::Refused)
+        } else if sink::has_room_for(context, view, &piece) {
+            Some(ResyncMessage::Got(Range::default(), 0, 0))
+        } else if sink::may_fit_soon(&mut context.store, view, &piece) {
+            Some(ResyncMessage::NoRoom(piece.range, 0))
+        } else if let Some(hash) = hash.filter(|_| piece.range.len <= REPAIR_PIECE_BYTES) {
+            self.replica.read_blocks(
+                context,
+                piece.layer,
+                piece.range,
+                ReadPurpose::Comparison { pass, piece, hash },
+            );
+            None
+        } else {
+            Some(ResyncMessage::NoRoom(Range::default(), 0))
+        }
+    }
+
+    /// Stamps are coarse, so a follower is also sent data that lies near a trim and has not changed. If it has no
+    /// room for that, it keeps its own equal bytes, and stores only the piece's zeroes, for their stamp.
+    pub fn on_compared(
+        &mut self,
+        turn: &mut Turn,
+        group: &mut Group,
+        pass: IncomingPass,
+        piece: &Piece,
+        is_equal: bool,
+    ) {
+        let reply = if !self.expects(group, pass, turn.context.now) {
             ResyncMessage::Refused
-        } else if sink::has_room_for(context, view, piece) {
-            ResyncMessage::Got(Range::default(), 0, 0)
-        } else if sink::may_fit_soon(&mut context.store, view, piece) {
-            ResyncMessage::NoRoom(piece.range, 0)
+        } else if is_equal {
+            let view = self.replica.view(&turn.context.store, piece.layer);
+            sink::install_zeroes(&mut turn.context.store, view, piece);
+            self.acknowledge(piece.range, 0)
         } else {
             ResyncMessage::NoRoom(Range::default(), 0)
-        }
+        };
+        self.reply(turn, group, pass, reply);
+    }
+
+    fn acknowledge(&mut self, range: Range, bytes: u64) -> ResyncMessage {
+        // Without its record it cannot count, and no earlier state of that record may resume.
+        ResyncMessage::Got(
+            range,
+            bytes,
+            self.record.as_mut().map_or(u64::MAX, ReceivedRecord::note_installed),
+        )
     }
 
     /// Calls `on_change` with the piece's range before it changes any block.
@@ -169,23 +213,47 @@ impl ResyncReceiver {
         if is_shadowed.is_some() && sink::has_room_for(context, view, piece) {
             on_change(piece.layer, piece.range);
             if sink::install(&mut context.store, view, piece, payload) {
-                // Without its record it cannot count, and no earlier state of that record may resume.
-                let pieces = self.record.as_mut().map_or(u64::MAX, ReceivedRecord::note_installed);
-                return ResyncMessage::Got(piece.range, bytes, pieces);
+                return self.acknowledge(piece.range, bytes);
             }
         }
         ResyncMessage::NoRoom(piece.range, bytes)
     }
 
-    /// The group's effects then need the intent's payload, which has `intent_bytes`.
+    pub fn on_intent_part(
+        &mut self,
+        group: &Group,
+        pass: IncomingPass,
+        offset: u64,
+        part: &Payload,
+        now: Time,
+    ) -> ResyncMessage {
+        let bytes = part.len() as u64;
+        if !self.expects(group, pass, now)
+            || offset != self.intent.len() as u64
+            || offset + bytes > MAX_PAYLOAD_BYTES
+        {
+            return ResyncMessage::Refused;
+        }
+        self.intent.extend_from_slice(part.bytes());
+        ResyncMessage::GotIntentPart(bytes)
+    }
+
+    /// The whole payload of the intent.
+    pub fn take_intent(&mut self, last_part: &Payload) -> Payload {
+        self.intent.extend_from_slice(last_part.bytes());
+        Payload::new(std::mem::take(&mut self.intent).into())
+    }
+
+    /// After `Done`, the group's effects need [the intent's payload](Self::take_intent).
     pub fn on_end(
         &mut self,
         context: &NodeContext,
         group: &mut Group,
         pass: IncomingPass,
         checkpoint: Checkpoint,
-        intent_bytes: u64,
+        last_part: &Payload,
     ) -> ResyncMessage {
+        let intent_bytes = (self.intent.len() + last_part.len()) as u64;
         let intent = checkpoint.chunk_state.intent;
         if !self.expects(group, pass, context.now)
             || intent.map_or(0, |intent| intent.range.len) != intent_bytes
@@ -218,13 +286,14 @@ impl ResyncReceiver {
         if is_taken { ResyncMessage::Done } else { ResyncMessage::Refused }
     }
 
-    /// Whether the pass may go on. Hearing of it puts off its timeout.
+    /// Whether the pass may go on. Hearing of it puts off its timeout, and so does hearing of the same leader's
+    /// earlier passes, behind which it may be queued.
     fn expects(&mut self, group: &Group, pass: IncomingPass, now: Time) -> bool {
-        let Some((_, expires)) = self.current.as_mut().filter(|(current, _)| *current == pass) else {
+        let Some((current, expires)) = self.current.as_mut().filter(|(it, _)| it.from == pass.from) else {
             return false;
         };
         *expires = now + STALLED_AFTER;
-        group.is_receiving_resync()
+        *current == pass && group.is_receiving_resync()
     }
 
     /// Sends an answer. `Done` and `Refused` end the pass.
@@ -232,6 +301,7 @@ impl ResyncReceiver {
         self.record.take_if(|_| reply == ResyncMessage::Done);
         let is_over = matches!(reply, ResyncMessage::Done | ResyncMessage::Refused);
         if self.current.take_if(|(current, _)| is_over && current.id == pass.id).is_some() {
+            self.intent = Vec::new();
             group.abandon_resync();
         }
         self.replica.send(

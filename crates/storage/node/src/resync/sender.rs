@@ -195,17 +195,16 @@ impl ResyncSender {
         let Some(resync) = self.resyncs.iter_mut().find(|resync| resync.to == from) else { return };
         // An answer to a pass that has since failed shows progress too.
         if matches!(reply, ResyncMessage::NoRoom(..))
-            || matches!(reply, ResyncMessage::Got(_, 1.., _)) && !is_opening
+            || matches!(reply, ResyncMessage::Got(_, 1.., _) | ResyncMessage::GotIntentPart(_)) && !is_opening
         {
             resync.progressing_until = context.now + PROGRESS_LASTS;
             context.resync_pacer.note_progress(resync.progressing_until);
         }
-        if let Stage::Passing(pass) = &mut resync.stage
-            && pass.id() == id
-        {
-            if *reply != ResyncMessage::Refused {
-                resync.due = context.now + STALLED_AFTER;
-            }
+        let Stage::Passing(pass) = &mut resync.stage else { return };
+        if pass.id() != id || *reply != ResyncMessage::Refused {
+            resync.due = context.now + STALLED_AFTER;
+        }
+        if pass.id() == id {
             pass.on_reply(context, &mut self.shared, reply);
         }
     }
@@ -341,7 +340,7 @@ impl Resync {
     ) {
         let checkpoint = group.checkpoint();
         let (through, snapshots) = (checkpoint.index, checkpoint.chunk_state.snapshots.slots().collect());
-        shared.throttle.note_checkpoint(self.to, through);
+        shared.throttle.note_checkpoint(self.to, through, group, &turn.links(replica.chunk));
 
         // Entries that were applied past a hole are after the checkpoint too.
         let mut blocks = BlockSet::default();

@@ -74,12 +74,16 @@ pub(super) fn is_shadowed(store: &mut Store, view: View, piece: &Piece) -> Optio
     Some(false)
 }
 
+pub(super) fn install_zeroes(store: &mut Store, view: View, piece: &Piece) {
+    piece.range.gaps(&piece.data()).for_each(|gap| store.zero(view, gap, piece.stamp));
+}
+
 /// Returns whether all of the piece was stored.
 ///
 /// Each sector changes once, straight to the leader's value. Zeroing the whole range first would
 /// let a crash leave zeroes where no entry will ever put the data back.
 pub(super) fn install(store: &mut Store, view: View, piece: &Piece, payload: &Payload) -> bool {
-    piece.range.gaps(&piece.data()).for_each(|gap| store.zero(view, gap, piece.stamp));
+    install_zeroes(store, view, piece);
     let mut rest = payload.bytes().clone();
     for part in &piece.written {
         // The file may have yet to grow.

@@ -9,13 +9,15 @@
 //! take no more than half of what is admitted.
 //!
 //! A chunk must not depend on a follower that it has a majority without (C7). So the throttle is suspended within
-//! [`GRACE`] if the follower stops or is very slow, and at once if it is down or full.
+//! [`GRACE`] if the follower stops or is very slow, and at once if it is down or full. The exception is a new replica of a
+//! chunk that is short of one, once it has been reported as stuck and is still there: it need only do
+//! [`LEAST_BYTES_PER_SECOND`], since it must catch up just once (C13).
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use parvol_consensus::Group;
-use parvol_types::limits::{MIB, REPAIR_PIECE_BYTES, URGENT_WRITE_BYTES};
+use parvol_consensus::{Group, Links};
+use parvol_types::limits::{MIB, REPAIR_PIECE_BYTES, REPLICAS, URGENT_WRITE_BYTES};
 use parvol_types::request::Op;
 use parvol_types::{Index, Range, ReplicaId, Time, TrafficClass};
 use parvol_wire::Payload;
@@ -55,6 +57,8 @@ struct FollowerThrottle {
     pass_bytes: u64,
     setbacks: u32,
     setbacks_in_a_row: u32,
+    /// Whether it began as a learner, while fewer than [`REPLICAS`] voters were in sync.
+    is_needed: bool,
     last_progress: Time,
     /// The slot and cost of each write that the follower may yet get from the log.
     unstored: VecDeque<(Index, u64)>,
@@ -93,6 +97,7 @@ impl FollowerThrottle {
             pass_bytes: u64::MAX,
             setbacks: 0,
             setbacks_in_a_row: 0,
+            is_needed: false,
             last_progress: now,
             unstored: VecDeque::new(),
             state: State::Off { since: now, written_bytes: 0, until: now },
@@ -112,9 +117,11 @@ impl FollowerThrottle {
             &mut State::Off { since, written_bytes, until } => {
                 if self.setbacks >= SETBACKS_TO_THROTTLE && until <= now {
                     let rate = (written_bytes as f64 / (now - since).max(GRACE).as_secs_f64()) as u64;
+                    let is_last_resort = self.is_needed && self.setbacks >= SETBACKS_TO_GIVE_UP;
+                    let share = if is_last_resort { 0 } else { rate / GREATEST_SHORTFALL };
                     self.state = State::On {
                         until: now + GRACE,
-                        least_bytes_per_second: (rate / GREATEST_SHORTFALL).max(LEAST_BYTES_PER_SECOND),
+                        least_bytes_per_second: share.max(LEAST_BYTES_PER_SECOND),
                         credit_bytes: BURST_BYTES,
                         passing_bytes: BURST_BYTES,
                         last_write: now,
@@ -169,8 +176,10 @@ impl WriteThrottle {
     }
 
     /// A pass has its checkpoint at this slot, so the writes through it will be counted as pieces.
-    pub(super) fn note_checkpoint(&mut self, to: ReplicaId, index: Index) {
+    pub(super) fn note_checkpoint(&mut self, to: ReplicaId, index: Index, group: &Group, links: &impl Links) {
         if let Some(throttle) = self.of(to) {
+            throttle.is_needed |=
+                group.report(links).is_some_and(|it| !it.voters.contains(&to) && it.in_sync.len() < REPLICAS);
             throttle.take_through(index);
         }
     }

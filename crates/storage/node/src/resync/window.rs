@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use parvol_types::Time;
-use parvol_types::limits::{COPY_WINDOW_BYTES, KIB, REPAIR_PIECE_BYTES};
+use parvol_types::limits::{COPY_WINDOW_BYTES, EXTENT_BYTES, KIB, REPAIR_PIECE_BYTES};
 
 /// It is counted from the sending, so the leader's own disk has no part in it.
 const LATE_AFTER: Duration = Duration::from_secs(1);
@@ -17,11 +17,18 @@ pub(super) struct SendWindow {
     /// When each unanswered piece was sent. They are answered in that order.
     sent_at: VecDeque<Time>,
     first_sent_at: Option<Time>,
+    has_answer: bool,
 }
 
 impl SendWindow {
     pub fn bytes(&self) -> u64 {
-        LEAST_BYTES + self.extra_bytes
+        // What a failed pass leaves on a slow link must not keep the next from getting anywhere.
+        if self.has_answer { LEAST_BYTES + self.extra_bytes } else { EXTENT_BYTES }
+    }
+
+    /// The most payload in one message.
+    pub fn piece_bytes(&self) -> u64 {
+        (self.bytes() / 8).max(EXTENT_BYTES)
     }
 
     /// Whether it has only just begun to grow. Its pieces are then so short that they also pass a link that loses
@@ -38,6 +45,7 @@ impl SendWindow {
     /// The follower has answered a piece that spans this much.
     pub fn note_answer(&mut self, now: Time, bytes: u64) {
         let Some(sent_at) = self.sent_at.pop_front() else { return };
+        self.has_answer = true;
         let bytes = bytes.min(REPAIR_PIECE_BYTES);
         self.extra_bytes = if now - sent_at < LATE_AFTER {
             (self.extra_bytes + bytes).min(COPY_WINDOW_BYTES - LEAST_BYTES)

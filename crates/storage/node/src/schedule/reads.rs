@@ -5,6 +5,7 @@ use parvol_types::{ChunkId, EntryId, Index, Range, ReplicaId};
 
 use crate::Piece;
 use crate::replica::Client;
+use crate::resync::IncomingPass;
 
 pub(crate) struct PendingRead {
     pub chunk: ChunkId,
@@ -34,6 +35,12 @@ pub(crate) enum ReadPurpose {
     Probe {
         pass: u64,
         piece: Piece,
+    },
+    /// A follower's blocks, to compare with the hash in a probe.
+    Comparison {
+        pass: IncomingPass,
+        piece: Piece,
+        hash: [u8; 32],
     },
     /// The payload of the intent that goes with a pass's checkpoint.
     Intent {

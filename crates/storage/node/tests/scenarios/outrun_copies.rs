@@ -116,8 +116,7 @@ fn a_follower_that_is_too_slow_to_wait_for_is_reported_as_stuck() {
 }
 
 #[test]
-#[should_panic(expected = "the copy did not end under the flood")]
-fn known_issue_a_new_replica_never_joins_on_a_disk_that_does_a_twentieth_of_the_writes() {
+fn a_new_replica_joins_on_a_disk_that_does_a_twentieth_of_the_writes() {
     let (mut cluster, mut load) = return_to(flood(), [320, 320, 16], true);
     let has_joined = load.run_until(&mut cluster, 90 * SECOND, Cluster::is_whole);
     load.finish(&mut cluster);

@@ -58,13 +58,15 @@ fn a_copy_ends_on_a_slow_link() {
 }
 
 #[test]
-#[should_panic(expected = "the copy never ended")]
-fn known_issue_a_copy_never_ends_if_its_intent_takes_over_five_seconds_to_send() {
-    assert!(a_copy_with_an_intent_of_one_mib_ends(128), "the copy never ended");
+fn a_copy_ends_although_its_intent_takes_over_five_seconds_to_send() {
+    for kib_per_second in [128, 64, 24] {
+        assert!(a_copy_with_an_intent_of_one_mib_ends(kib_per_second), "not at {kib_per_second} KiB/s");
+    }
 }
 
 #[test]
-#[should_panic(expected = "the copy never ended")]
-fn known_issue_an_interrupted_copy_never_ends_at_eight_kib_a_second() {
-    assert!(an_interrupted_copy_ends(8), "the copy never ended");
+fn an_interrupted_copy_ends_at_a_few_kib_a_second() {
+    for kib_per_second in (6..=14).rev() {
+        assert!(an_interrupted_copy_ends(kib_per_second), "not at {kib_per_second} KiB/s");
+    }
 }

@@ -130,15 +130,6 @@ fn trim_beside_followers_without_any_spare_room() -> HostileOwner {
 
 #[test]
 fn followers_without_any_spare_room_keep_up_with_a_leader_that_has_room() {
-    let mut owner = trim_beside_followers_without_any_spare_room();
-    owner.wait(5 * SECOND);
-    owner.check();
-}
-
-/// Bug 356. The check restarts every node while the slower follower is still behind.
-#[test]
-#[should_panic(expected = "the next owner waits for chunks")]
-fn known_issue_restarting_every_node_stalls_beside_a_full_follower_that_is_behind() {
     trim_beside_followers_without_any_spare_room().check();
 }
 
