@@ -793,6 +793,8 @@ An independent review read the first three changes, and found them as strict. It
 | Those that plant `WriteUnconfirmed`, `JoinDespiteDivergence` or `TrustInSamePeriod` | Each fault now also switches off the repair of forks, which would hide its harm. | Sound but weaker: they show that the rule *or* the repair is needed, so the loss of the rule alone may pass. The model still tests the first two rules alone, since it compares no logs there. |
 | Those that plant `CountAcksBySlot` or `AppendPastForgottenFence` | Each fault also switches off the hash chain, as do the three above and `IgnoreForks`. | Weaker, in the same way as the row above. |
 | `known_issue_an_election_joins_branches_that_share_no_slot` | It expected a wrong order. It now demands the right answer, and a stale read with `MergeAnyBranches` planted. | As strict. |
+| `known_issue_an_election_after_a_restart_applies_a_trim_again_over_its_successor`, `an_election_does_not_apply_a_write_again_over_its_successor` | They are four of twelve cases, each of which demands that the later write stays and the election waits, and the wrong block with `MergeAnyBranches` planted. | None yet. |
+| The golden bytes of a chunk state, in version 4 | They now end with the entries that were applied past a hole. No release has written that version. | None yet. |
 | Those that plant any fault in consensus | Each also switches off the merge's check of preconditions, which hid the harm of `ChainNoEntries`, `AppendPastForgottenFence`, `NoSeal` and `RetryOverSuccessor`. | Weaker: these tests no longer run the merge that ships. |
 | `followers_without_any_spare_room_keep_up_with_a_leader_that_has_room` | For a while it waited 5 s before it restarted every node, which avoided [bug 356](bugs/356-resync-of-trims-to-a-full-follower.md). The wait is gone, and so is the expected failure that had the old timing. | As strict as at first. |
 | The expected failures of bugs 114 and 130 | They now demand that the copy ends. Those of 130 try more speeds. | Stricter. Not reviewed. |

@@ -39,4 +39,4 @@ A candidate first asked for votes only after its roll call. On saturated disks t
 ## What remains
 - Bug [270](bugs/270-fork-with-commands-on-both-sides.md). An owner that is restored too needs [full rounds](full-rounds.md).
 - A holder that is lost at an election drops the entries that it had not applied. The owner then waits, and its successor does not see them.
-- Bug [361](bugs/361-repeated-trim-after-a-restart.md), which is what is left of [384](bugs/384-election-joins-two-branches.md). Bugs [380](bugs/380-follower-joins-two-lives.md) to 384 were found when four doubts from reading were played in the model. All four were real, and the simulator had shown none.
+- Forks are tested by hand. Bugs [380](bugs/380-follower-joins-two-lives.md) to 384 were found when four doubts from reading were played in the model. All four were real, and the simulator had shown none.

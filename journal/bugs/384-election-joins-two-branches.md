@@ -10,7 +10,7 @@ An entry named the *slots* that it waits for, and not their commands. The chain 
 ## Fix
 An entry has [preconditions](../../docs/protocol.md#forks), in terms that a chunk state still answers once the entries are released. They take 4 bytes, and a few more for each predecessor.
 A merge skips an entry whose predecessor is missing, since no replica can have applied it. If two entries conflict and both may have been answered, the election waits, as in [270](270-fork-with-commands-on-both-sides.md).
-One case is left: [361](361-repeated-trim-after-a-restart.md). Only the nearest 64 predecessors are named.
+One case was left, and is [361](361-repeated-trim-after-a-restart.md). Only the nearest 64 predecessors are named.
 
 ## What would not work
 These were only tried on paper.

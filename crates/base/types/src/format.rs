@@ -184,7 +184,7 @@ macro_rules! primitives {
     )*};
 }
 
-primitives!(bool, u8, u16, u32, u64, usize, [u8; 8], [u16; 3], [u32; 2], String, Bytes, SocketAddr);
+primitives!(bool, u8, u16, u32, u64, i64, usize, [u8; 8], [u16; 3], [u32; 2], String, Bytes, SocketAddr);
 
 macro_rules! lists {
     ($($type:ty),*) => {$(

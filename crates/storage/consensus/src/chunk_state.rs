@@ -7,7 +7,9 @@ use parvol_types::{EntryId, Epoch, Fingerprint, Index, Range, Seq};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::is_well_formed;
-use crate::{Action, Asked, CommandDigest, Effect, Entry, IndexSet, LookBehind, Members, Snapshots};
+use crate::{
+    Action, AppliedAhead, Asked, CommandDigest, Effect, Entry, IndexSet, LookBehind, Members, Snapshots,
+};
 
 /// The chunk state once every entry through `index` is applied.
 ///
@@ -32,6 +34,7 @@ impl Checkpoint {
             && self.chunk_state.previous_digest.is_well_formed()
             && self.chunk_state.members.index <= self.index
             && self.chunk_state.snapshots.is_well_formed(self.index)
+            && self.chunk_state.ahead.is_well_formed(self.index)
             && self.chunk_state.intent.is_none_or(fits)
     }
 }
@@ -81,6 +84,8 @@ pub struct ChunkState {
     pub members: Members,
     /// The snapshots.
     pub snapshots: Snapshots,
+    /// The entries after the applied prefix that it shows.
+    pub ahead: AppliedAhead,
 }
 
 impl ChunkState {
@@ -101,6 +106,7 @@ impl ChunkState {
                 learners: vec![],
             },
             snapshots: Snapshots::default(),
+            ahead: AppliedAhead::default(),
         }
     }
 

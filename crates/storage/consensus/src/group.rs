@@ -93,8 +93,6 @@ pub struct Group {
     roll: Roll,
     /// Every voter has had the same entries through this slot.
     unforked_through: Index,
-    /// The epoch and the last command of a chunk state that it has read or been sent. That may show entries past a hole.
-    adopted: (u64, u64),
     /// Urgent saves in flight. No vote, request for one, or ack leaves until they are done.
     unsaved: u32,
     /// The applied prefix in the last save, and the payload applied since.
@@ -137,14 +135,12 @@ impl Group {
             vouch: None,
             roll: Roll::default(),
             unforked_through: state.unforked_through.unwrap_or(state.base),
-            adopted: (0, 0),
             unsaved: 0,
             saved_index: state.checkpoint.index,
             unsaved_bytes: 0,
             synced: Index(0),
             effects: Vec::new(),
         };
-        group.note_adopted_state();
         group.release();
         group.log.sweep(&mut group.effects);
         group

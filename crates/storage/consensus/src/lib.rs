@@ -9,6 +9,7 @@
 #[macro_use]
 mod planted;
 
+mod applied_ahead;
 mod chain;
 mod chunk_state;
 mod command_digest;
@@ -29,6 +30,7 @@ mod term_history;
 mod v3;
 mod v4;
 
+pub use applied_ahead::AppliedAhead;
 pub use chunk_state::{Checkpoint, ChunkState, Intent};
 pub use command_digest::CommandDigest;
 pub use effect::{Admission, Asked, Demand, Effect, HardState, Links, Occasion, RollCall, Room, Timer};

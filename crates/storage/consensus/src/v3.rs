@@ -61,7 +61,13 @@ layout!([V3] {
         decision: Option<(CrossChunkId, Decision)>,
         last_write: Index,
         members: Members,
-    } without { digest: Default::default(), previous_digest: Default::default(), snapshots: Default::default() };
+    } without {
+        digest: Default::default(),
+        previous_digest: Default::default(),
+        snapshots: Default::default(),
+        // It can show only entries of this version. They have no preconditions, so no merge takes them for repeats.
+        ahead: Default::default()
+    };
 });
 
 /// An action without a fingerprint. No owner whose commands were stored like this outlives the upgrade.

@@ -1,13 +1,14 @@
 //! Where version 4 of the node's state differs from [version 3](crate::V3): entries have preconditions, commands have fingerprints,
-//! the chunk state has their digests and the snapshots, and the state says which blocks came from another replica.
+//! the chunk state has their digests, the snapshots and the entries that it shows past a hole,
+//! and the state says which blocks came from another replica.
 
 use parvol_types::request::{CrossChunkId, Decision, Op};
 use parvol_types::{EntryId, Epoch, Fingerprint, Index, Range, Seq, SnapshotId, Term, layout};
 use smallvec::SmallVec;
 
 use crate::{
-    Action, Checkpoint, ChunkState, CommandDigest, Entry, HardState, IndexSet, Intent, LookBehind, Members,
-    PeerCopies, Preconditions, Provenance, Snapshots, TermHistory,
+    Action, AppliedAhead, Checkpoint, ChunkState, CommandDigest, Entry, HardState, IndexSet, Intent,
+    LookBehind, Members, PeerCopies, Preconditions, Provenance, Snapshots, TermHistory,
 };
 
 /// Version 4 of what a node stores beside payloads.
@@ -47,6 +48,7 @@ layout!([V4] {
         digest: CommandDigest,
         previous_digest: CommandDigest,
         snapshots: Snapshots,
+        ahead: AppliedAhead,
     };
     struct Intent { border: CrossChunkId, range: Range, entry: EntryId, fingerprint: Fingerprint };
     struct Snapshots { held: Vec<(SnapshotId, Index)>, last_deleted: SnapshotId };
@@ -102,13 +104,15 @@ mod tests {
         chunk_state.previous_digest.sum = Fingerprint(303);
         chunk_state.snapshots =
             Snapshots { held: vec![(SnapshotId(304), Index(11))], last_deleted: SnapshotId(305) };
+        chunk_state.ahead.insert(Index(3), Seq(5));
+        chunk_state.ahead.insert(Index(4), Seq(2));
         state.unforked_through = Some(Index(9));
         state.foreign =
             Some(Provenance { last: EntryId { index: Index(6), term: Term(7) }, term_history: Term(8) });
         assert_golden(
             V4,
             state,
-            "0000010000000000ad0200000000000000000003c90101ca0102cb010300ae02010405af020001b0020bb1020000010607080109",
+            "0000010000000000ad0200000000000000000003c90101ca0102cb010300ae02010405af020001b0020bb10202030a01050000010607080109",
         );
     }
 }

@@ -1,21 +1,39 @@
-//! A is resumed and dies. B has entries of its first life and C of its second, in different slots (bug 384).
+//! A is resumed and dies. B has entries of its first life and C of its second, in different slots (bugs 361 and 384).
 
 use parvol_model::{Job, Link, Promise, Step, World};
+use parvol_types::Index;
 
 use super::restores::{FIRST, Run, attached, guards, restart, then};
 use super::{A, B, C, P, Q, carries, serves};
 
 /// Issues these jobs. B stores the requests of the first life, and C only the last of the second.
 fn fork(world: &mut World, jobs: &[Job], first_life: &[usize], second_life: &[usize]) -> Run {
+    snapshot_and_issue(world, jobs)?;
+    first_life.iter().try_for_each(|&id| then(world, &[Step::SubmitUnheard(id, A)], &[A, B]))?;
+    resume(world, second_life, second_life.len() as u64)
+}
+
+fn snapshot_and_issue(world: &mut World, jobs: &[Job]) -> Run {
     world.call_rolls();
     then(world, &[Step::Poll(A)], &[A, B, C])?;
     world.step(Step::Snapshot(A))?;
-    jobs.iter().try_for_each(|&job| then(world, &[Step::Issue(FIRST, job)], &[]))?;
-    first_life.iter().try_for_each(|&id| then(world, &[Step::SubmitUnheard(id, A)], &[A, B]))?;
-    (0..2).try_for_each(|_| then(world, &[Step::Timeout(A)], &[A, B]))?;
+    jobs.iter().try_for_each(|&job| then(world, &[Step::Issue(FIRST, job)], &[]))
+}
+
+/// A tells B what is committed, is resumed, and takes these requests. Only one slot reaches C.
+fn resume(world: &mut World, second_life: &[usize], slot: u64) -> Run {
+    to_b_without(world, &[Step::Timeout(A); 2], slot)?;
     world.step(Step::ResumeUnnoticed(A))?;
     second_life.iter().try_for_each(|&id| world.step(Step::Submit(id, A)))?;
-    world.run_if(|it| it.to == C && carries(it, second_life.len() as u64)).map(drop)
+    world.run_if(|it| it.to == C && carries(it, slot)).map(drop)
+}
+
+/// Takes each step, and runs until all is calm between A and B. The entry in this slot is lost.
+fn to_b_without(world: &mut World, steps: &[Step], slot: u64) -> Run {
+    steps.iter().try_for_each(|&step| {
+        world.step(step)?;
+        world.run_if(|it| it.from != C && it.to != C && !carries(it, slot)).map(drop)
+    })
 }
 
 #[cfg(feature = "planted-faults")]
@@ -26,7 +44,7 @@ fn merging_any_branches() -> Result<World, parvol_model::Violation> {
 
 fn elect_without_a(world: &mut World) -> Run {
     then(world, &[Step::Crash(A), Step::Link(B, A, Link::Down), Step::Link(C, A, Link::Down)], &[])?;
-    world.elect(B, 2, &[B, C])
+    world.elect(B, world.group(B).unwrap().term().0 + 1, &[B, C])
 }
 
 guards!(MergeAnyBranches, Fresh, fn an_election_keeps_no_write_whose_predecessor_another_has_displaced(world) {
@@ -60,49 +78,97 @@ fn nor_if_that_other_has_been_released() -> Run {
     Ok(())
 }
 
-#[derive(Clone, Copy, PartialEq, PartialOrd)]
-enum Then {
-    Keeps,
-    Releases,
-    Restarts,
+/// The first job is the one that A takes twice, and the second overwrites it.
+fn jobs(first: Job) -> [Job; 5] {
+    [first, Job::Write(P), Job::Write(Q), Job::Write(Q), Job::Write(P)]
 }
 
-/// B has applied `first` and a write to P after it, and C has `first` again in a later slot.
-fn repeat(world: &mut World, first: Job, b: Then) -> Run {
-    fork(world, &[first, Job::Write(P), Job::Write(Q), Job::Write(Q)], &[0, 1], &[2, 3, 0])?;
-    if b >= Then::Releases {
-        then(world, &[Step::Compact(B)], &[])?;
+/// After `prepare`, B has applied the first two jobs, and C has the first again in a later slot.
+fn assert_repeat_is_not_applied(first: Job, prepare: fn(&mut World, Job) -> Run) -> Run {
+    #[cfg(feature = "planted-faults")]
+    {
+        let mut world = merging_any_branches()?;
+        let result = prepare(&mut world, first).and_then(|()| elect_without_a(&mut world));
+        assert!(result.is_err() || world.blocks(B)[0] != 2, "the fault escaped");
     }
-    if b >= Then::Restarts {
-        world.flush(B)?;
-        restart(world, B)?;
-        then(world, &[Step::Trust(B)], &[])?;
-    }
-    elect_without_a(world)
-}
-
-#[test]
-fn an_election_does_not_apply_a_write_again_over_its_successor() -> Run {
-    for b in [Then::Keeps, Then::Releases, Then::Restarts] {
-        #[cfg(feature = "planted-faults")]
-        {
-            let mut world = merging_any_branches()?;
-            let result = repeat(&mut world, Job::Write(P), b);
-            assert!(result.is_err() || world.blocks(B)[0] == 1, "the fault escaped");
-        }
-        let mut world = attached(|_| {})?;
-        repeat(&mut world, Job::Write(P), b)?;
-        assert!(!serves(&world, B));
-        assert_eq!(world.blocks(B)[0], 2);
-    }
+    let mut world = attached(|_| {})?;
+    prepare(&mut world, first)?;
+    assert_eq!(world.blocks(B)[0], 2);
+    elect_without_a(&mut world)?;
+    assert_eq!(world.blocks(B)[0], 2, "the write is undone");
+    assert!(!serves(&world, B));
     Ok(())
 }
 
-/// Bug 361.
-#[test]
-#[should_panic(expected = "the write is undone")]
-fn known_issue_an_election_after_a_restart_applies_a_trim_again_over_its_successor() {
-    let mut world = attached(|setup| setup.black_box = true).unwrap();
-    repeat(&mut world, Job::Zero(P), Then::Restarts).unwrap();
-    assert_eq!(world.blocks(B)[0], 2, "the write is undone");
+/// Makes two tests of each preparation. Trims and write-zeroes are the same command.
+macro_rules! no_repeat {
+    ($($prepare:ident),*) => {
+        mod an_election_does_not_apply_a_write_again {
+            use super::*;
+            $(#[test] fn $prepare() -> Run { assert_repeat_is_not_applied(Job::Write(P), super::$prepare) })*
+        }
+        mod an_election_does_not_apply_a_trim_again {
+            use super::*;
+            $(#[test] fn $prepare() -> Run { assert_repeat_is_not_applied(Job::Zero(P), super::$prepare) })*
+        }
+    };
+}
+
+no_repeat!(
+    while_it_is_held,
+    after_its_release,
+    after_a_restart,
+    after_a_restart_with_the_repeat_in_the_log,
+    after_a_restart_with_a_later_slot_applied,
+    after_a_resync
+);
+
+fn restart_b(world: &mut World) -> Run {
+    world.flush(B)?;
+    restart(world, B)?;
+    then(world, &[Step::Trust(B)], &[])
+}
+
+fn while_it_is_held(world: &mut World, first: Job) -> Run {
+    fork(world, &jobs(first), &[0, 1], &[2, 3, 0])
+}
+
+fn after_its_release(world: &mut World, first: Job) -> Run {
+    while_it_is_held(world, first)?;
+    then(world, &[Step::Compact(B)], &[])
+}
+
+fn after_a_restart(world: &mut World, first: Job) -> Run {
+    after_its_release(world, first)?;
+    restart_b(world)
+}
+
+/// B fetches the repeat in an election that waits.
+fn after_a_restart_with_the_repeat_in_the_log(world: &mut World, first: Job) -> Run {
+    after_its_release(world, first)?;
+    elect_without_a(world)?;
+    assert!(world.group(B).unwrap().holds(Index(3)));
+    restart_b(world)
+}
+
+/// The repeat would fill B's hole.
+fn after_a_restart_with_a_later_slot_applied(world: &mut World, first: Job) -> Run {
+    snapshot_and_issue(world, &jobs(first))?;
+    to_b_without(world, &[0, 1, 4, 2, 3].map(|id| Step::SubmitUnheard(id, A)), 3)?;
+    resume(world, &[2, 3, 0], 3)?;
+    let applied = world.group(B).unwrap().applied();
+    assert!(applied.prefix() == Index(2) && applied.contains(Index(4)));
+    then(world, &[Step::Compact(B)], &[])?;
+    restart_b(world)
+}
+
+/// B misses slot 1, which both lives fill alike, and A releases it.
+fn after_a_resync(world: &mut World, first: Job) -> Run {
+    snapshot_and_issue(world, &[&jobs(first)[..4], &[Job::Write(Q)]].concat())?;
+    then(world, &[Step::SubmitUnheard(2, A)], &[A, C])?;
+    world.step(Step::Snapshot(A))?;
+    to_b_without(world, &[Step::SubmitUnheard(0, A), Step::SubmitUnheard(1, A), Step::Compact(A)], 1)?;
+    resume(world, &[3, 4, 0], 4)?;
+    assert_eq!(world.group(B).unwrap().held_slots(), Index(4)..Index(4));
+    Ok(())
 }

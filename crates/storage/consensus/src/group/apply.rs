@@ -28,6 +28,10 @@ impl Group {
         let mut resolved = None;
         while let Some(next) = committed.next_not_in(&log.applied, index).filter(|&next| next <= last) {
             index = next;
+            // No leader looks further behind. This bounds the chunk state whatever an entry claims.
+            if !log.applied.reaches(index, self.settings.window) {
+                break;
+            }
             if let Some(entry) = log.at(index) {
                 // A follower is sent a sound copy. A leader holds a damaged entry only if it is
                 // already applied elsewhere, from where its blocks are then repaired.
@@ -43,6 +47,11 @@ impl Group {
                     |effect: &Effect| self.log_only_after.is_some() && matches!(effect, Effect::Store { .. });
                 let intent = self.chunk_state.intent.as_ref().map(|intent| intent.border);
                 self.effects.extend(self.chunk_state.apply(entry).filter(|effect| !is_needless(effect)));
+                if let Action::Command(seq, ..) = entry.action
+                    && index > log.applied.prefix().next()
+                {
+                    self.chunk_state.ahead.insert(index, seq);
+                }
                 resolved = intent.filter(|_| self.chunk_state.intent.is_none()).or(resolved);
                 if leading {
                     self.effects.extend(self.chunk_state.answer(&entry.action));
@@ -55,6 +64,7 @@ impl Group {
             }
             log.applied.insert(index);
         }
+        self.chunk_state.ahead.drop_through(log.applied.prefix());
         if let (Role::Leader(leader), Some(_)) = (&mut self.role, resolved) {
             leader.last_resolved = resolved;
         }

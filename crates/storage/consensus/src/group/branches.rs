@@ -29,10 +29,6 @@ impl Kept {
 }
 
 impl Group {
-    pub(super) fn note_adopted_state(&mut self) {
-        self.adopted = (self.chunk_state.epoch.number, self.chunk_state.done.last().0);
-    }
-
     /// The state after this slot, through which the log has no hole.
     pub(super) fn kept_through(&self, slot: Index) -> Kept {
         let commands = Commands::of(&self.chunk_state, std::iter::empty());
@@ -58,8 +54,8 @@ impl Group {
         let Commands { epoch, numbers, .. } = &kept.commands;
         let lacks_predecessor = needs.epoch > epoch.number
             || needs.epoch == epoch.number && !needs.commands.iter().all(|&seq| numbers.contains(seq));
-        let is_repeat = matches!(entry.action, Action::Command(seq, ..) if numbers.contains(seq))
-            && self.is_repeat_if_done(entry, epoch.number);
+        let is_repeat = matches!(entry.action, Action::Command(seq, ..)
+            if numbers.contains(seq) && !self.chunk_state.ahead.contains(entry.id.index, seq));
         let conflicts = is_repeat
             || needs.epoch < epoch.number
             || needs.members.is_some_and(|members| members != kept.members)
@@ -70,17 +66,6 @@ impl Group {
             (false, false) => Fate::Keep,
             _ => Fate::Unknown,
         }
-    }
-
-    /// False if the chunk state may show this very entry, as one that was applied past a hole. Also false if every
-    /// released entry is common to all voters: an earlier copy is then still held, and this one overlaps it.
-    fn is_repeat_if_done(&self, entry: &Entry, epoch: u64) -> bool {
-        let index = entry.id.index;
-        let may_be_shown = self.log.applied.contains(index)
-            || index <= self.log.once_applied
-            || matches!(entry.action, Action::Command(seq, op, _) if (epoch, seq.0) <= self.adopted
-                && (op.payload_bytes() == 0 || index <= self.chunk_state.last_write));
-        !entry.action.may_pass_holes() || self.log.base > self.unforked_through && !may_be_shown
     }
 
     /// Its leader has named every such entry, back to the first that covers it.

@@ -233,7 +233,6 @@ impl Group {
             Log::open(TermHistory::initial_config(), index, index, std::iter::empty()),
         );
         (self.chunk_state, self.foreign) = (reset.checkpoint.chunk_state, Some(reset.source));
-        self.note_adopted_state();
         (self.incarnation, self.peer_copies) = (successor(self.incarnation), PeerCopies::default());
         self.save(true);
         old.discard(&mut self.effects);

@@ -103,7 +103,6 @@ impl Group {
         }
         self.note_copied(checkpoint.index);
         (self.chunk_state, self.log_only_after) = (checkpoint.chunk_state, log_only_after);
-        self.note_adopted_state();
         (self.log.applied, self.log.base) = (IndexSet::through(checkpoint.index), checkpoint.index);
         self.log.review();
         if log_only_after.is_none() {

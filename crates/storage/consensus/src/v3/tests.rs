@@ -60,6 +60,7 @@ fn a_state() {
         digest: Default::default(),
         previous_digest: Default::default(),
         snapshots: Default::default(),
+        ahead: Default::default(),
         last_write: Index(308),
         members: members(),
     };

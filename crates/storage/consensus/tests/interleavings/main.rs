@@ -1,5 +1,6 @@
 //! Rare interleavings, played by hand. Each once lost a write, misordered one, or stalled a group.
 
+mod past_holes;
 mod stage;
 mod vouching;
 

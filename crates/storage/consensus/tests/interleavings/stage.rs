@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use parvol_consensus::{
-    Admission, Asked, Effect, Group, HardState, Links, Message, Ordering, Recovered, Settings,
+    Admission, Asked, Effect, Entry, Group, HardState, Links, Message, Ordering, Recovered, Settings,
 };
 use parvol_types::control::{InitialConfig, Target};
+use parvol_types::format::{Codec, decode_all, encode_after};
 use parvol_types::limits::{MIN_CHUNK_BYTES, SECTOR_BYTES};
 use parvol_types::request::{Command, Op, RequestError};
 use parvol_types::{EntryId, Epoch, Incarnation, Index, NodeId, Range, ReplicaId, Seq};
@@ -30,6 +31,21 @@ pub fn sector(number: u64) -> Range {
 pub struct Disk {
     state: HardState,
     entries: BTreeMap<EntryId, Recovered>,
+}
+
+impl Disk {
+    /// Leaves only what this format stores.
+    pub fn rewrite_as<F>(&mut self)
+    where
+        HardState: Codec<F>,
+        Entry: Codec<F>,
+    {
+        fn rewrite<F, T: Codec<F>>(value: &mut T) {
+            *value = decode_all::<F, T>(&encode_after::<F, T>(&[], value)).expect("it was just encoded");
+        }
+        rewrite::<F, _>(&mut self.state);
+        self.entries.values_mut().for_each(|found| rewrite::<F, _>(&mut found.entry));
+    }
 }
 
 pub struct Replica {
