@@ -144,3 +144,5 @@ Only the model catches the removal of these: the fence beyond a hole, shared ter
 
 The NBD server, TLS, HTTP, etcd and the Linux side of `io`. The network has latency and no bandwidth, and
 so has a disk unless a fault limits it. Outside a partial failure, a stall is found only if it lasts a minute. Opening a store takes no virtual time.
+
+A soak of 3,500 seeds at 65bd300 found no stall, apart from those of bug 270, which it excuses.
