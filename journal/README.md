@@ -356,3 +356,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [335](bugs/335-drain-of-the-last-empty-disk.md): The empty disk that a drain depended on could be drained too.
 - [440](bugs/440-salvage-beside-a-move.md): A salvage gave up when a replica moved.
 - [441](bugs/441-hidden-columns-of-the-dashboard.md): The dashboard hid the last columns of its volumes.
+- [405](bugs/405-salvage-reads-a-replica-that-has-changed.md): A salvage copied old bytes from a source that had restarted, and said that nothing was missing.

@@ -802,3 +802,5 @@ An independent review read the first three changes, and found them as strict. It
 | The model's resync, once replicas compare their logs | It begins where the follower says, as a node's does, and not where the leader thinks. | None yet. |
 | The simulator's excuse for bug 270 | It follows the rule for `Supersede`, so it also covers branches whose fingerprints differ or cannot be checked. **That is looser.** | Looser, and no longer independent. It calls the product's own `has_all_of`, so a bug that makes that refuse a sound repair excuses itself. The run then ends without its later checks. |
 | The checker of `make faults`, for [bug 392](bugs/392-trim-that-lands-in-one-chunk.md) | It guesses each chunk's part of an open trim separately, and backtracks, so it passes more legal histories. The replay that every history must pass is unchanged. Its exhaustive twin now chooses first which failed changes landed. | None yet. |
+| The refusal of a salvage's read to an owner, in `security/roles.rs` | A read now names an etag ([bug 405](bugs/405-salvage-reads-a-replica-that-has-changed.md)). The owner sends one that an admin is then served with, so a wrong etag cannot explain the refusal. | None yet. |
+| `a_salvage_follows_a_replica_that_is_moved`, `a_volume_that_is_being_written_is_not_salvaged` | The first leaves the drained node running, so that it refuses the reads as in the recipe. A dead source has its own test. The second demands its sentence exactly once. | None yet. |

@@ -30,3 +30,5 @@ In `testing/faults/tests/checker`:
 - `the_checker_agrees_on_trims_that_were_left_open_across_a_border` compares 50,000 histories with a search of every order. The old checker rejected 83 of the 29,515 legal ones.
   The new one rejects none, and passes none of the 20,485 wrong ones. The earlier comparison had one chunk and no open trim, which is why it missed this bug and bug 73.
 - `each_part_is_whole_and_so_is_all_of_a_write` and `no_part_flips` show what is still rejected: a trim torn within a chunk, a torn cross-chunk write, and a part that flips.
+
+The round was run once more with its seed, and passed: 50 faults and 75,433 reads. A seed fixes the faults and not the timing, so that is a new history.

@@ -9,19 +9,26 @@ use crate::{EntryId, Epoch, Fingerprint, Index, Range, Term};
 pub const MAX_PATCHES: usize = 4096;
 
 /// A question for one replica. It changes nothing, and is answered by a node that has lost all its peers too.
+///
+/// One that names an [`Etag`] is refused as invalid unless the replica still has it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SalvageRequest {
     /// Its [`Holdings`].
     Holdings,
     /// The first of its [patches](Patch) after this slot.
-    Patches(Index),
+    Patches(Etag, Index),
     /// Which of its blocks in a range are written.
-    Extents(Range),
+    Extents(Etag, Range),
     /// Its blocks, at most the largest request.
-    Blocks(Range),
+    Blocks(Etag, Range),
     /// The payload of a patch.
-    Payload(Patch),
+    Payload(Etag, Patch),
 }
+
+/// Names a replica's data, and which of it is in patches. A node's replica may be replaced, emptied or set back between
+/// two requests, and a restart moves writes from its blocks back into patches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Etag(pub u64);
 
 /// A replica's state as it would be if every entry in its log were applied, across any holes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +37,8 @@ pub struct Holdings {
     pub is_serving: bool,
     /// Whether its blocks lack entries that its log has released.
     pub is_log_only: bool,
+    /// Whether its log lacks an entry before the last. One of an earlier owner leaves no trace in `commands`.
+    pub has_holes: bool,
     /// The term of its term history.
     pub term: Term,
     /// The last slot of its log.
@@ -44,10 +53,12 @@ pub struct Holdings {
     pub intent: Option<(CrossChunkId, Patch)>,
     /// The last write across the lower border that was decided here.
     pub decision: Option<(CrossChunkId, Decision)>,
+    /// For reading just this state.
+    pub etag: Etag,
 }
 
 /// A change that is in a replica's log, and perhaps not in its blocks. It may have been acknowledged.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Patch {
     /// The slot in which it takes effect.
     pub index: Index,

@@ -1,25 +1,29 @@
 //! Reads a volume without owning it, each chunk from the best replica that answers. It changes nothing.
 //!
-//! A replica's data is its blocks and the *patches* that are only in its log.
+//! A replica's data is its blocks and the *patches* that are only in its log. Replicas go on being moved, repaired
+//! and restarted meanwhile. So each read names the state that was surveyed, and a refusal leads to a new survey.
 
 use std::sync::Mutex;
 
 use bytes::Bytes;
 use parvol_api::VolumeView;
 use parvol_api::remote::Managers;
-use parvol_backup::{Extents, Progress, Sink, Source, VolumeError};
+use parvol_backup::{Error, Extents, Progress, Sink, Source, VolumeError};
 use parvol_types::control::{Layout, NodeAddress};
 use parvol_types::salvage::SalvageRequest;
 use parvol_types::{NodeId, Range};
 use parvol_wire::ResponseBody;
 use serde::Serialize;
 
-use self::nodes::{Answer, Nodes};
+use self::nodes::{Answer, Nodes, Unserved};
 use self::survey::{Chunk, Replica};
 use crate::{NewVolume, Origin};
 
 mod nodes;
 mod survey;
+
+/// How many times in a row a copy may lose a replica without having come any further.
+const FRUITLESS_ATTEMPTS: u32 = 8;
 
 /// Where a salvaged volume may differ from what was acknowledged. The ranges are in order, and relative to the volume.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -76,8 +80,8 @@ impl Salvage {
 
     /// Copies it into the volume `new`, and fails if it has been written meanwhile.
     ///
-    /// Repair and balancing go on moving the chunks that have a majority. If the copy fails and the same data is now
-    /// found on other nodes, it resumes from those.
+    /// If a replica stops serving, it resumes from any that has the same data. It never falls back on older data. So all
+    /// that is copied is what the last survey found, and the doubts are that survey's.
     pub fn fill(
         mut self,
         managers: &Managers,
@@ -85,33 +89,56 @@ impl Salvage {
         owner: &str,
         progress: &Progress,
     ) -> Result<Doubts, VolumeError> {
+        let mut fruitless = 0;
         loop {
             let target = NewVolume::open(managers, new, &self.origin(), owner.into())?;
-            let error = match self.copy_to(&target, progress) {
-                Ok(doubts) => return Ok(doubts),
-                Err(error) => error,
+            let resumed_at = target.filled_bytes();
+            let error = match parvol_backup::copy(&self, &Guarded { salvage: &self, sink: &target }, progress)
+            {
+                Ok(()) => return Ok(self.doubts()),
+                Err(Error::Volume(error)) if error.is::<Unserved>() => error,
+                Err(error) => return Err(error.into()),
             };
-            self = self.moved(managers).ok_or(error)?;
+            fruitless = if target.filled_bytes() > resumed_at { 0 } else { fruitless + 1 };
+            if fruitless == FRUITLESS_ATTEMPTS {
+                return Err(error);
+            }
+            self = self.survey_again(managers)?;
             progress.restart();
         }
     }
 
-    /// A new survey, if it finds the same data and would read some of it from another node.
-    fn moved(&self, managers: &Managers) -> Option<Self> {
-        let now = Self::survey(managers, &managers.volume(&self.name).ok()?).ok()?;
-        let source = |chunk: &Chunk| chunk.replicas.first().map(|replica| replica.node);
-        let has_moved = now.chunks.iter().map(source).ne(self.chunks.iter().map(source));
-        (has_moved && now.origin().contents == self.origin().contents).then_some(now)
+    /// Fails unless it finds the same data.
+    fn survey_again(&self, managers: &Managers) -> Result<Self, VolumeError> {
+        let name = &self.name;
+        let again = Self::survey(managers, &managers.volume(name)?)?;
+        if again.origin().contents == self.origin().contents {
+            return Ok(again);
+        }
+        let lost = (0..).zip(self.chunks.iter().zip(&again.chunks)).find_map(|(index, (before, now))| {
+            let before = before.replicas.first()?;
+            let is_as_good = |now: &Replica| now.version() == before.version() || now.is_ahead_of(before);
+            (!now.replicas.first().is_some_and(is_as_good)).then_some((index, before.node))
+        });
+        Err(match lost {
+            Some((index, node)) => format!(
+                "no replica now serves what node {node} had of chunk {name}/{index}; \
+                 bring that node back if you can, and repeat the command"
+            ),
+            None => {
+                format!("{name} changed while it was copied; stop whatever uses it, and repeat the command")
+            }
+        }
+        .into())
     }
 
-    fn copy_to(&self, sink: &impl Sink, progress: &Progress) -> Result<Doubts, VolumeError> {
-        parvol_backup::copy(self, &Guarded { salvage: self, sink }, progress)?;
+    fn doubts(&self) -> Doubts {
         let mut doubts = self.damage.lock().expect("no panic").clone();
         for (index, chunk) in (0..).zip(&self.chunks).filter(|(_, chunk)| !chunk.is_current) {
             let list = if chunk.replicas.is_empty() { &mut doubts.lost } else { &mut doubts.may_be_old };
             list.push(self.extent_of(index));
         }
-        Ok(Doubts { may_be_old: merged(doubts.may_be_old), lost: merged(doubts.lost) })
+        Doubts { may_be_old: merged(doubts.may_be_old), lost: merged(doubts.lost) }
     }
 
     fn extent_of(&self, chunk: u32) -> Range {
@@ -142,8 +169,9 @@ impl Salvage {
             self.damage.lock().expect("no panic").lost.push(in_volume(range));
             return Ok(vec![0; range.len as usize].into());
         };
+        let etag = replica.etag()?;
         let ask = |request| self.nodes.ask(replica.node, chunk, request);
-        let blocks = match answer.map_or_else(|| ask(SalvageRequest::Blocks(range)), Ok)? {
+        let blocks = match answer.map_or_else(|| ask(SalvageRequest::Blocks(etag, range)), Ok)? {
             (ResponseBody::Data, blocks) if blocks.len() as u64 == range.len => blocks,
             (ResponseBody::Damaged(damaged), _) => {
                 let damaged = merged(damaged.into_iter().filter_map(|it| overlap(it, range)).collect());
@@ -175,7 +203,7 @@ impl Salvage {
         }
         let mut blocks = Vec::from(blocks);
         for (patch, part) in patches {
-            match patch.payload.map(|_| ask(SalvageRequest::Payload(*patch))).transpose()? {
+            match patch.payload.map(|_| ask(SalvageRequest::Payload(etag, *patch))).transpose()? {
                 None => slice_of(&mut blocks, range, part).fill(0),
                 Some((ResponseBody::Data, data)) if data.len() as u64 == patch.range.len => {
                     let data = &data[(part.offset - patch.range.offset) as usize..][..part.len as usize];
@@ -187,7 +215,7 @@ impl Salvage {
         Ok(blocks.into())
     }
 
-    fn check_unchanged(&self) -> Result<(), VolumeError> {
+    fn check_unchanged(&self) -> Result<(), Unserved> {
         let best: Vec<_> =
             (0..).zip(&self.chunks).filter_map(|(at, it)| Some((at, it.replicas.first()?))).collect();
         let answers =
@@ -195,8 +223,7 @@ impl Salvage {
         for ((_, replica), answer) in best.into_iter().zip(answers) {
             if !matches!(answer?.0, ResponseBody::Holdings(now) if survey::version(&now) == replica.version())
             {
-                let advice = "stop whatever uses it, and repeat the command";
-                return Err(format!("{} changed while it was copied; {advice}", self.name).into());
+                return Err(Unserved(replica.node));
             }
         }
         Ok(())
@@ -214,7 +241,7 @@ impl Source for Salvage {
         let Some(replica) = self.chunks[chunk as usize].replicas.first() else {
             return Ok(Extents { found: Vec::new(), through: base + part.end() });
         };
-        let answer = self.nodes.ask(replica.node, chunk, SalvageRequest::Extents(part))?;
+        let answer = self.nodes.ask(replica.node, chunk, SalvageRequest::Extents(replica.etag()?, part))?;
         let (ResponseBody::Extents { written, through }, _) = answer else {
             return Err(nodes::nonsense(replica.node));
         };
@@ -229,9 +256,12 @@ impl Source for Salvage {
         let replicas = |chunk: u32| &self.chunks[chunk as usize].replicas;
         let parts = ranges.iter().flat_map(|&range| self.split(range));
         // Only what is allocated is read, and a chunk without replicas has none.
-        let requests =
-            parts.map(|(chunk, part)| (replicas(chunk)[0].node, chunk, SalvageRequest::Blocks(part)));
-        let mut answers = self.nodes.ask_all(requests).into_iter();
+        let request = |(chunk, part)| {
+            let best = &replicas(chunk)[0];
+            best.etag().map(|etag| (best.node, chunk, SalvageRequest::Blocks(etag, part)))
+        };
+        let requests = parts.map(request).collect::<Result<Vec<_>, _>>()?;
+        let mut answers = self.nodes.ask_all(requests.into_iter()).into_iter();
         let read = |&range: &Range| {
             let read_part =
                 |(chunk, part)| self.read_part(chunk, replicas(chunk), part, answers.next().transpose()?);

@@ -2,14 +2,16 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::process::Command;
 
-use parvol_backup::Progress;
+use parvol_backup::{Progress, Source};
 use parvol_copy::{Doubts, Salvage};
+use parvol_types::Range;
 use serde_json::{Value, json};
 
 use crate::MIB;
 use crate::clients::Load;
-use crate::harness::{Cluster, Signal, qemu_io};
+use crate::harness::{Cluster, Signal, qemu_io, succeed};
 
 fn ranges(ranges: impl IntoIterator<Item = (u64, u64)>) -> Value {
     ranges.into_iter().map(|(offset, len)| json!({ "offset": offset, "len": len })).collect()
@@ -163,33 +165,116 @@ fn a_volume_that_is_being_written_is_not_salvaged() {
     let disk = cluster.attach("db", "");
     let mut load = Load::start(&cluster, &disk);
     let output = cluster.command("volume salvage db new --yes").output().unwrap();
-    assert!(
-        !output.status.success()
-            && String::from_utf8_lossy(&output.stderr).contains("changed while it was copied")
-    );
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.matches("changed while it was copied").count() == 1, "{said}");
     assert!(!cluster.json("volume show new")["fill"].is_null());
     load.stop();
     cluster.run("volume salvage db new --yes");
     load.check(&cluster.attach("new", ""));
 }
 
-/// Bug 440.
+/// The first half of the command. A test then changes the cluster before anything is read.
+fn survey(cluster: &Cluster) -> Salvage {
+    let managers = crate::fills::managers(cluster);
+    Salvage::survey(&managers, &managers.volume("db").unwrap()).unwrap()
+}
+
+/// The second half, with any error as the command prints it.
+fn finish(cluster: &Cluster, salvage: Salvage) -> Result<Doubts, String> {
+    let filled = salvage.fill(&crate::fills::managers(cluster), "new", "a test", &Progress::default());
+    filled.map_err(|error| format!("{:#}", anyhow::anyhow!(error)))
+}
+
+/// `db` has one chunk, on nodes 1 to 3. Three more have room for the copy.
+fn with_spare_nodes() -> Cluster {
+    let mut cluster = Cluster::start("--node-capacity 256M --rebalance false");
+    cluster.run("volume create db --size 64M --chunk-size 64M");
+    write(&cluster, "write -P 7 1M 5M");
+    cluster.run("volume verify db");
+    cluster.stop();
+    cluster.start_again("--nodes 6");
+    cluster.wait_healthy();
+    cluster
+}
+
+fn write(cluster: &Cluster, command: &str) {
+    let mut disk = cluster.attach("db", "");
+    qemu_io(&disk.uri, &[command]);
+    disk.process.stop();
+}
+
+const HOLDERS: [&str; 3] = ["node-1", "node-2", "node-3"];
+
 #[test]
 fn a_salvage_follows_a_replica_that_is_moved() {
-    let cluster = Cluster::start("--nodes 4 --rebalance false");
-    cluster.run("volume create db --size 64M --chunk-size 64M");
-    let mut disk = cluster.attach("db", "");
-    qemu_io(&disk.uri, &["write -P 7 1M 5M"]);
-    disk.process.stop();
-    cluster.wait_healthy();
-    let managers = crate::fills::managers(&cluster);
-    let salvage = Salvage::survey(&managers, &managers.volume("db").unwrap()).unwrap();
-
-    let source = cluster.first_leader("db");
+    let cluster = with_spare_nodes();
+    let (salvage, source) = (survey(&cluster), cluster.first_leader("db"));
     cluster.run(&format!("node drain {source}"));
-    cluster.signal(&format!("node-{source}"), Signal::TERM);
-    cluster.run(&format!("node remove {source}"));
+    crate::harness::wait_until("the replica is destroyed", || salvage.allocated(Range::new(0, MIB)).is_err());
     cluster.wait_healthy();
-    assert_eq!(salvage.fill(&managers, "new", "a test", &Progress::default()).unwrap(), Doubts::default());
+    assert_eq!(finish(&cluster, salvage), Ok(Doubts::default()));
     qemu_io(&cluster.attach("new", "").uri, &["read -P 0 0 1M", "read -P 7 1M 5M"]);
+}
+
+#[test]
+fn a_chunk_that_loses_its_majority_meanwhile_is_listed() {
+    let cluster = with_spare_nodes();
+    let (salvage, source) = (survey(&cluster), cluster.first_leader("db"));
+    [source, source % 3 + 1].iter().for_each(|node| cluster.signal(&format!("node-{node}"), Signal::KILL));
+    wait_until_up(&cluster, 4);
+    let doubts = Doubts { may_be_old: vec![Range::new(0, 64 * MIB)], lost: Vec::new() };
+    assert_eq!(finish(&cluster, salvage), Ok(doubts));
+    qemu_io(&cluster.attach("new", "").uri, &["read -P 0 0 1M", "read -P 7 1M 5M"]);
+}
+
+#[test]
+fn a_source_that_restarts_still_gives_the_writes_that_it_must_apply_again() {
+    let mut cluster = with_spare_nodes();
+    let source = format!("node-{}", cluster.first_leader("db"));
+    let disk = cluster.attach("db", "");
+    qemu_io(&disk.uri, &["write -P 8 1M 4k"]);
+    let salvage = survey(&cluster);
+    HOLDERS.into_iter().for_each(|node| cluster.signal(node, Signal::KILL));
+    wait_until_up(&cluster, 3);
+    cluster.restart(&source);
+    wait_until_up(&cluster, 4);
+    finish(&cluster, salvage).unwrap();
+    qemu_io(&cluster.attach("new", "").uri, &["read -P 8 1M 4k", "read -P 7 2M 4M"]);
+}
+
+#[test]
+fn nothing_is_read_from_a_source_that_has_gone_back_to_older_data() {
+    let mut cluster = with_spare_nodes();
+    cluster.stop();
+    let old = |cluster: &Cluster, node: &str| cluster.path(&format!("old-{node}"));
+    for node in HOLDERS {
+        succeed(Command::new("cp").arg("-a").args([cluster.path(node), old(&cluster, node)]));
+    }
+    cluster.start_again("");
+    write(&cluster, "write -P 8 1M 1M");
+    cluster.wait_healthy();
+    let (salvage, source) = (survey(&cluster), cluster.first_leader("db"));
+    HOLDERS.into_iter().for_each(|node| cluster.signal(node, Signal::KILL));
+    wait_until_up(&cluster, 3);
+    let node = format!("node-{source}");
+    fs::remove_dir_all(cluster.path(&node)).unwrap();
+    fs::rename(old(&cluster, &node), cluster.path(&node)).unwrap();
+    cluster.restart(&node);
+    crate::harness::wait_until("the old disk answers", || {
+        let managers = crate::fills::managers(&cluster);
+        Salvage::survey(&managers, &managers.volume("db").unwrap()).is_ok()
+    });
+
+    // A check at the end would not do: by then the replica may have caught up.
+    let first_byte = salvage.read(&[Range::new(MIB, 4096)]).map(|read| read[0][0]);
+    assert!(first_byte.is_err(), "{first_byte:?}");
+    let advice = "bring that node back if you can, and repeat the command";
+    let said = format!("no replica now serves what node {source} had of chunk db/0; {advice}");
+    assert_eq!(finish(&cluster, salvage), Err(said));
+}
+
+#[test]
+fn the_failure_of_a_copy_is_printed_once() {
+    let error = parvol_backup::Error::Volume("the source is gone".into());
+    assert_eq!(format!("{:#}", anyhow::anyhow!(error)), "the source is gone");
 }

@@ -13,7 +13,7 @@ use parvol_types::control::NodeReport;
 use parvol_types::request::{Command, Op, RequestError};
 use parvol_types::salvage::SalvageRequest;
 use parvol_types::{Epoch, Incarnation, NodeId, Range, Seq};
-use parvol_wire::{Caller, Hello, Payload, RequestBody};
+use parvol_wire::{Caller, Hello, Payload, RequestBody, ResponseBody};
 
 use crate::clients::{program, script};
 use crate::harness::{Cluster, qemu_io, succeed, wait_until};
@@ -111,11 +111,18 @@ fn an_owner_cannot_invent_an_epoch_or_touch_another_volume() {
         assert_eq!(owner.ask(mine.volume, in_another_timeline), invalid);
     }
     assert_eq!(owner.ask(mine.volume, RequestBody::Digest { range }), invalid);
-    assert_eq!(owner.ask(mine.volume, RequestBody::Salvage(SalvageRequest::Blocks(range))), invalid);
+    assert_eq!(owner.ask(mine.volume, RequestBody::Salvage(SalvageRequest::Holdings)), invalid);
 
     let admin = load(&cluster.path("tls/admin"));
     let mut admin = Intruder::call(&cluster, admin.client_config(), None, as_user_of(mine));
     assert!(admin.ask(mine.volume, RequestBody::Digest { range }).unwrap().is_ok());
+    wait_until("an admin is given the blocks that the owner is refused", || {
+        let holdings = admin.ask(mine.volume, RequestBody::Salvage(SalvageRequest::Holdings)).unwrap();
+        let Ok(ResponseBody::Holdings(holdings)) = holdings else { return false };
+        let blocks = RequestBody::Salvage(SalvageRequest::Blocks(holdings.etag, range));
+        assert_eq!(owner.ask(mine.volume, blocks.clone()), invalid);
+        admin.ask(mine.volume, blocks).unwrap().is_ok()
+    });
     assert_eq!(admin.ask(mine.volume, RequestBody::Fence(Epoch::new(1000))), invalid);
     // Had a fence of epoch 1000 been taken, epoch 2 would be shut out.
     qemu_io(&cluster.attach("mine", "--force").uri, &["write -P 1 0 4k", "read -P 1 0 4k"]);

@@ -12,7 +12,7 @@ use crate::context::{NodeContext, Turn};
 use crate::replica::{Client, Replica, extents_answer};
 use crate::schedule::ReadPurpose;
 
-/// A node that has no such replica calls the request invalid.
+/// A node that has no such replica, or has it with another etag, calls the request invalid.
 pub(crate) fn on_request(turn: &mut Turn, replica: Option<&Replica>, client: Client, ask: SalvageRequest) {
     let started = replica.ok_or(RequestError::Invalid).and_then(|it| start(turn.context, it, client, ask));
     if let Some(answer) = started.transpose() {
@@ -34,23 +34,30 @@ fn start(
     {
         return Err(RequestError::Busy);
     }
+    let (holdings, patches) = replica.group().holdings();
     match ask {
-        SalvageRequest::Holdings => {
-            return Ok(Some(ResponseBody::Holdings(Box::new(replica.group().holdings().0))));
+        SalvageRequest::Holdings => return Ok(Some(ResponseBody::Holdings(Box::new(holdings)))),
+        SalvageRequest::Patches(etag, _)
+        | SalvageRequest::Extents(etag, _)
+        | SalvageRequest::Blocks(etag, _)
+        | SalvageRequest::Payload(etag, _)
+            if etag != holdings.etag =>
+        {
+            return Err(RequestError::Invalid);
         }
-        SalvageRequest::Patches(after) => {
-            let later = replica.group().holdings().1.into_iter().filter(|patch| patch.index > after);
+        SalvageRequest::Patches(_, after) => {
+            let later = patches.into_iter().filter(|patch| patch.index > after);
             return Ok(Some(ResponseBody::Patches(later.take(MAX_PATCHES).collect())));
         }
-        SalvageRequest::Extents(range) if range.is_sectors_within(info.chunk_bytes) => {
+        SalvageRequest::Extents(_, range) if range.is_sectors_within(info.chunk_bytes) => {
             return extents_answer(range, context.store.extents(info.chunk, range)).map(Some);
         }
-        SalvageRequest::Blocks(range)
+        SalvageRequest::Blocks(_, range)
             if range.len <= MAX_REQUEST_BYTES && range.is_sectors_within(info.chunk_bytes) =>
         {
             info.read_blocks(context, crate::layers::TOP, range, ReadPurpose::Salvage(client));
         }
-        SalvageRequest::Payload(Patch { payload: Some(entry), range, .. }) => {
+        SalvageRequest::Payload(_, Patch { payload: Some(entry), range, .. }) => {
             let held =
                 replica.group().payload_bytes_of(entry).filter(|_| context.store.holds(info.chunk, entry));
             let Some(bytes) = held else {

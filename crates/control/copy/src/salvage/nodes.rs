@@ -23,6 +23,11 @@ pub(super) type Answer = (ResponseBody, Bytes);
 /// Where a result goes, and its place among the others.
 type Caller = (Sender<(usize, CallResult)>, usize);
 
+/// A replica is out of reach, gone, or no longer as it was surveyed.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("node {0} keeps failing to serve its replica; check that node, and repeat the command to go on")]
+pub(super) struct Unserved(pub NodeId);
+
 struct Batch {
     requests: Vec<(NodeId, Request)>,
     timeout: Duration,
@@ -65,20 +70,19 @@ impl Nodes {
     pub fn ask_all(
         &self,
         asks: impl Iterator<Item = (NodeId, u32, SalvageRequest)>,
-    ) -> Vec<Result<Answer, VolumeError>> {
+    ) -> Vec<Result<Answer, Unserved>> {
         let requests = Vec::from_iter(
             asks.map(|(node, chunk, ask)| (node, self.request(chunk, RequestBody::Salvage(ask)))),
         );
         let nodes = Vec::from_iter(requests.iter().map(|(node, _)| *node));
         let answer = |(node, result): (NodeId, CallResult)| {
-            let gone = || format!("node {node} no longer serves its replica; repeat the command to go on");
-            let (response, payload) = result.ok_or_else(gone)?;
-            Ok((response.answer.map_err(|_| gone())?, payload))
+            let (response, payload) = result.ok_or(Unserved(node))?;
+            Ok((response.answer.map_err(|_| Unserved(node))?, payload))
         };
         nodes.into_iter().zip(self.call_all(requests, TIMEOUT)).map(answer).collect()
     }
 
-    pub fn ask(&self, node: NodeId, chunk: u32, ask: SalvageRequest) -> Result<Answer, VolumeError> {
+    pub fn ask(&self, node: NodeId, chunk: u32, ask: SalvageRequest) -> Result<Answer, Unserved> {
         self.ask_all([(node, chunk, ask)].into_iter()).pop().expect("each request has a result")
     }
 }

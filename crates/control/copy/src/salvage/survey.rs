@@ -6,12 +6,12 @@ use std::time::Duration;
 use parvol_backup::VolumeError;
 use parvol_types::control::Layout;
 use parvol_types::request::Decision;
-use parvol_types::salvage::{Holdings, MAX_PATCHES, Patch, SalvageRequest};
+use parvol_types::salvage::{Etag, Holdings, MAX_PATCHES, Patch, SalvageRequest};
 use parvol_types::vouch::Expected;
 use parvol_types::{Epoch, Fingerprint, Index, NodeId};
 use parvol_wire::{Request, RequestBody, ResponseBody};
 
-use super::nodes::{Nodes, nonsense};
+use super::nodes::{Nodes, Unserved, nonsense};
 
 /// A leader that has a majority confirms it in a round trip.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
@@ -20,17 +20,32 @@ pub(super) struct Replica {
     pub node: NodeId,
     holdings: Holdings,
     pub patches: Vec<Patch>,
+    /// False if it changed or went away before it had listed them.
+    is_readable: bool,
 }
 
 impl Replica {
     pub fn version(&self) -> (Epoch, Fingerprint, bool) {
         version(&self.holdings)
     }
+
+    /// Every read must name it.
+    pub fn etag(&self) -> Result<Etag, Unserved> {
+        self.is_readable.then_some(self.holdings.etag).ok_or(Unserved(self.node))
+    }
+
+    pub fn is_ahead_of(&self, other: &Self) -> bool {
+        is_whole(&self.holdings) && self.holdings.last > other.holdings.last
+    }
 }
 
-/// Equal for replicas with the same data.
+/// Equal for replicas with the same data. Two that are not whole may differ all the same.
 pub(super) fn version(holdings: &Holdings) -> (Epoch, Fingerprint, bool) {
-    (holdings.epoch, holdings.commands, holdings.is_log_only)
+    (holdings.epoch, holdings.commands, is_whole(holdings))
+}
+
+fn is_whole(holdings: &Holdings) -> bool {
+    !holdings.is_log_only && !holdings.has_holes
 }
 
 #[derive(Default)]
@@ -48,8 +63,13 @@ pub(super) fn survey(nodes: &Nodes, layout: &Layout) -> Result<Vec<Chunk>, Volum
     let answers = nodes.ask_all(members.clone().map(|(node, chunk)| (node, chunk, SalvageRequest::Holdings)));
     for ((node, chunk), answer) in members.zip(answers) {
         if let Ok((ResponseBody::Holdings(holdings), _)) = answer {
-            let patches = if holdings.has_patches { patches(nodes, node, chunk)? } else { Vec::new() };
-            chunks[chunk as usize].replicas.push(Replica { node, holdings: *holdings, patches });
+            let patches = if holdings.has_patches {
+                patches(nodes, node, chunk, holdings.etag)?
+            } else {
+                Some(Vec::new())
+            };
+            let (is_readable, patches) = (patches.is_some(), patches.unwrap_or_default());
+            chunks[chunk as usize].replicas.push(Replica { node, holdings: *holdings, patches, is_readable });
         }
     }
     for chunk in &mut chunks {
@@ -63,16 +83,19 @@ pub(super) fn survey(nodes: &Nodes, layout: &Layout) -> Result<Vec<Chunk>, Volum
     Ok(chunks)
 }
 
-fn patches(nodes: &Nodes, node: NodeId, chunk: u32) -> Result<Vec<Patch>, VolumeError> {
+/// `None` if the replica stops serving that state.
+fn patches(nodes: &Nodes, node: NodeId, chunk: u32, etag: Etag) -> Result<Option<Vec<Patch>>, VolumeError> {
     let mut all: Vec<Patch> = Vec::new();
     loop {
         let after = all.last().map_or(Index(0), |patch| patch.index);
-        let (ResponseBody::Patches(more), _) = nodes.ask(node, chunk, SalvageRequest::Patches(after))? else {
-            return Err(nonsense(node));
+        let more = match nodes.ask(node, chunk, SalvageRequest::Patches(etag, after)) {
+            Ok((ResponseBody::Patches(more), _)) => more,
+            Ok(_) => return Err(nonsense(node)),
+            Err(Unserved(_)) => return Ok(None),
         };
         all.extend(&more);
         if more.len() < MAX_PATCHES {
-            return Ok(all);
+            return Ok(Some(all));
         }
     }
 }

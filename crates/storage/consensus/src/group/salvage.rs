@@ -1,8 +1,10 @@
 //! What a replica holds, for copying a chunk whose majority is lost.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use parvol_types::EntryId;
 use parvol_types::request::Op;
-use parvol_types::salvage::{Holdings, Patch};
+use parvol_types::salvage::{Etag, Holdings, Patch};
 
 use super::Group;
 use crate::{Action, Effect, Entry};
@@ -36,9 +38,19 @@ impl Group {
                 Patch { index: intent.entry.index, range: intent.range, payload: Some(intent.entry) },
             )
         });
+        let has_holes = self.log.accepted.known.prefix() < self.log.accepted.known.last();
+        let data = (
+            state.epoch,
+            state.digest.sum.0,
+            self.log_only_after,
+            has_holes,
+            &patches,
+            intent.map(|it| it.1),
+        );
         let holdings = Holdings {
             is_serving: self.is_serving(),
             is_log_only: self.is_log_only(),
+            has_holes,
             term: self.log.accepted.term_history.term(),
             last: self.log.accepted.known.last(),
             epoch: state.epoch,
@@ -46,6 +58,7 @@ impl Group {
             has_patches: !patches.is_empty(),
             intent,
             decision: state.decision,
+            etag: Etag(BuildHasherDefault::<DefaultHasher>::new().hash_one(data)),
         };
         (holdings, patches)
     }

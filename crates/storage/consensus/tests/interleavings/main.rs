@@ -1,6 +1,7 @@
 //! Rare interleavings, played by hand. Each once lost a write, misordered one, or stalled a group.
 
 mod past_holes;
+mod salvage;
 mod stage;
 mod vouching;
 

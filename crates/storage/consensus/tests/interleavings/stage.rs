@@ -9,7 +9,7 @@ use parvol_types::control::{InitialConfig, Target};
 use parvol_types::format::{Codec, decode_all, encode_after};
 use parvol_types::limits::{MIN_CHUNK_BYTES, SECTOR_BYTES};
 use parvol_types::request::{Command, Op, RequestError};
-use parvol_types::{EntryId, Epoch, Incarnation, Index, NodeId, Range, ReplicaId, Seq};
+use parvol_types::{EntryId, Epoch, Fingerprint, Incarnation, Index, NodeId, Range, ReplicaId, Seq};
 
 /// The founders.
 pub const A: usize = 0;
@@ -116,9 +116,13 @@ impl Stage {
     pub fn submit(&mut self, who: usize, seq: u64, after: &[u64], op: Op) -> Result<Admission, RequestError> {
         let after = after.iter().copied().map(Seq).collect();
         self.replicas[who].group.submit(
-            &Command { epoch: Epoch::new(1), seq: Seq(seq), after, op, fingerprint: Default::default() },
+            &Command { epoch: Epoch::new(1), seq: Seq(seq), after, op, fingerprint: Fingerprint(seq) },
             &mut self.up,
         )
+    }
+
+    pub fn fence(&mut self, who: usize, epoch: Epoch) {
+        self.replicas[who].group.fence(epoch, &mut self.up).unwrap();
     }
 
     /// Has a leader make an entry that overlaps no other.
