@@ -64,6 +64,30 @@ fn copies_are_bounded_per_node_and_come_from_many() {
 }
 
 #[test]
+fn a_drained_node_hands_over_its_leaderships_so_that_all_others_send() {
+    let mut world = with_volume(10, 300);
+    world.copying = false;
+    world.decide(|cluster, _| cluster.set_admin_state(NodeId(1), AdminState::Drain)).unwrap();
+    world.settle();
+    let led = world.chunks("db").iter().filter(|chunk| chunk.leader == Some(NodeId(1))).count();
+    assert!(led <= Policy::default().copies_per_node, "it still leads {led} chunks");
+}
+
+#[test]
+fn an_empty_node_is_filled_from_many_at_once_and_repair_does_not_wait_for_that() {
+    let mut world = with_volume(10, 300);
+    world.copying = false;
+    world.add(11, world::location(11, None), 4000 * GIB);
+    world.settle();
+    let incoming =
+        |world: &World| world.chunks("db").iter().filter(|it| it.replicas.contains(&NodeId(11))).count();
+    assert_eq!(incoming(&world), 8);
+    world.node(1).up = false;
+    world.pass(REPAIR_WAIT);
+    assert!((9..=12).contains(&incoming(&world)), "it receives {} copies", incoming(&world));
+}
+
+#[test]
 fn chunks_with_two_copies_go_before_a_drain() {
     let mut world = with_volume(8, 400);
     (world.node(1).up, world.copying) = (false, false);

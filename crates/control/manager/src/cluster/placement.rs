@@ -25,7 +25,7 @@ pub(super) struct Site {
     pub cell: u32,
     pub capacity_bytes: u64,
     max_replicas: usize,
-    serves: bool,
+    pub serves: bool,
     /// Whether it serves and has not been down for so long that it is written off.
     pub counts: bool,
     pub up: bool,
@@ -43,12 +43,19 @@ pub(super) struct Site {
     pub preferred: usize,
     pub sending: usize,
     pub receiving: usize,
+    /// Those of `receiving` that replace a sound replica on a node that serves. Repair does not wait for them.
+    pub balancing: usize,
 }
 
 impl Site {
     /// `count` for each byte of capacity.
     pub fn share(&self, count: usize) -> f64 {
         count as f64 / self.capacity_bytes as f64
+    }
+
+    /// The copies that it receives for repairs and drains.
+    pub fn repairing(&self) -> usize {
+        self.receiving - self.balancing
     }
 
     /// Whether it could take a replica, leaving aside how well it has worked.
@@ -152,6 +159,7 @@ impl Placer {
                 preferred: node.preferred,
                 sending: 0,
                 receiving: 0,
+                balancing: 0,
             });
         }
         // A copy that cannot proceed holds up no other.
@@ -171,7 +179,12 @@ impl Placer {
                 && !cluster.is_stuck(now, chunk, serving, joiner)
             {
                 placer.site_mut(serving.leader).sending += 1;
-                placer.site_mut(joiner.replica.node).receiving += 1;
+                let is_balancing = record.leaving.iter().all(|member| {
+                    placer[member.replica.node].serves && serving.report.in_sync.contains(&member.replica)
+                });
+                let site = placer.site_mut(joiner.replica.node);
+                site.receiving += 1;
+                site.balancing += usize::from(is_balancing);
                 for member in &record.leaving {
                     placer
                         .site_mut(member.replica.node)

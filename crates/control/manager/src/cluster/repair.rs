@@ -160,7 +160,7 @@ impl Cluster {
                 .or_else(|| self.return_to_drained_node(now, placer, need));
         }
         let to = placer
-            .emptiest(need.chunk, need.bytes, fittest.into_iter().filter(|site| site.receiving < limit))?
+            .emptiest(need.chunk, need.bytes, fittest.into_iter().filter(|site| site.repairing() < limit))?
             .id;
         Some(placer.replace(record, need.member, need.serving.leader, to, need.bytes))
     }
@@ -177,7 +177,7 @@ impl Cluster {
                 && site.is_open()
                 && !site.is_at_replica_limit()
                 && self.has_room(now, site, need)
-                && site.receiving < self.policy.copies_per_node
+                && site.repairing() < self.policy.copies_per_node
                 && Placer::is_free_of(site, record)
         };
         let sites = placer.fittest(&placer.company(record, need.member), may_try);
@@ -236,7 +236,7 @@ impl Cluster {
             let is_safe = in_the_way.replica.serial < need.member.replica.serial || refused.is_some();
             is_safe.then(|| placer.replace_with(record, need.member, from, *in_the_way))?
         } else {
-            let is_idle = placer[to].receiving < self.policy.copies_per_node;
+            let is_idle = placer[to].repairing() < self.policy.copies_per_node;
             // It may have been promoted since that report, so the other two must be able to do without it.
             let others =
                 self.in_sync(record, need.serving.report).filter(|member| record.target.contains(member));

@@ -30,13 +30,16 @@ use super::{Change, ChunkRecord, Cluster};
 const TOLERANCE: f64 = 1.04;
 /// The same for cells. It is more than the loss of one node makes, since a chunk takes three moves.
 const CELL_TOLERANCE: f64 = 1.08;
+/// A node that no repair needs takes this many times `copies_per_node`. It is usually a new one with no load, while
+/// each of its senders has clients to spare.
+const FAN_IN: usize = 2;
 
 /// One transaction's worth of moves.
 struct Balancer<'a> {
     cluster: &'a Cluster,
     now: Time,
     placer: Placer,
-    /// A node with this many copies under way gets no more, which leaves the rest for repair.
+    /// The most copies that a node sends, or receives beside a repair, which leaves the rest for repair.
     limit: usize,
     moves: BTreeMap<ChunkId, ChunkRecord>,
 }
@@ -167,7 +170,8 @@ impl Balancer<'_> {
             let Some(heir) = record.target.iter().filter(has_room).min_by_key(burden) else { continue };
             let is_fairer = f64::from_bits(burden(&heir)) * TOLERANCE < giver.share(giver.preferred);
             let follows = |serving: Serving| serving.report.in_sync.contains(&heir.replica);
-            if (giver.full && self.serving_at_rest(chunk, record).is_some_and(follows))
+            // Only leaders send copies, so a node that is drained would otherwise send a third of its own.
+            if ((giver.full || !giver.serves) && self.serving_at_rest(chunk, record).is_some_and(follows))
                 || (is_fairer && self.leader_at_rest(chunk, record).is_some())
             {
                 self.placer.site_mut(record.preferred_leader.node).preferred -= 1;
@@ -246,7 +250,11 @@ impl Balancer<'_> {
     }
 
     fn can_take(&self, site: &Site) -> bool {
-        site.accepts_moves() && site.receiving < self.limit
+        let limit = match site.repairing() {
+            0 => FAN_IN.saturating_mul(self.cluster.policy.copies_per_node),
+            _ => self.limit,
+        };
+        site.accepts_moves() && site.receiving < limit
     }
 
     /// The group of a chunk that serves and is otherwise left alone, while the transaction has room.
@@ -270,6 +278,7 @@ impl Balancer<'_> {
     fn start(&mut self, step: &Move) {
         let next =
             self.placer.replace(self.cluster.chunk(step.chunk), &step.old, step.from, step.to, step.bytes);
+        self.placer.site_mut(step.to).balancing += 1;
         self.moves.insert(step.chunk, next);
     }
 }
