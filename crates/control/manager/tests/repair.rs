@@ -385,7 +385,7 @@ fn a_copy_of_a_disk_is_refused_while_another_runs_or_once_another_has_run() {
 /// The world checks every order on the way. Disks are swapped only while the others hold all the data.
 #[test]
 fn any_run_of_faults_ends_whole() {
-    for seed in 0..300 {
+    for seed in 0..1500 {
         let mut random = rand::rngs::StdRng::seed_from_u64(seed);
         let count = random.random_range(3..=7);
         let mut world = with_volume(count, 12);

@@ -65,6 +65,15 @@ impl Cluster {
         is_majority(&report.voters, votes).then_some(Serving { leader: claim.replica.node, report, in_sync })
     }
 
+    /// Whether a follower's node has lost touch with the leader's, whose report may then be the last of a dead node.
+    /// The group may have changed its members since.
+    pub(super) fn may_be_outdated(&self, now: Time, record: &ChunkRecord, serving: Serving) -> bool {
+        let followers = self.in_sync(record, serving.report).filter(|it| it.replica.node != serving.leader);
+        followers
+            .filter_map(|member| self.nodes[&member.replica.node].live(now))
+            .any(|heard| !heard.report.reachable_peers.contains(&serving.leader))
+    }
+
     /// A voter that is behind because it is full still helps its leader to commit all but writes,
     /// including the change of members that replaces a lost replica.
     fn votes_although_full(

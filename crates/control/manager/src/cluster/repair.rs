@@ -193,7 +193,7 @@ impl Cluster {
         let must_end = self.has_outgrown_its_node(now, need.chunk, joiner)
             || placer[joiner.replica.node].full
                 && record.target.iter().any(|it| it != joiner && self.is_lost(it));
-        if voters.contains(&joiner.replica) || !must_end {
+        if voters.contains(&joiner.replica) || !must_end || self.may_be_outdated(now, record, need.serving) {
             return None;
         }
         let company = placer.company(record, joiner);
@@ -216,6 +216,9 @@ impl Cluster {
     /// Otherwise it is retired, and its node starts afresh.
     fn make_room(&self, now: Time, placer: &mut Placer, need: &Need) -> Option<ChunkRecord> {
         let record = self.chunk(need.chunk);
+        if self.may_be_outdated(now, record, need.serving) {
+            return None;
+        }
         let company = placer.company(record, need.member);
         let refused = Some(need.member).filter(|member| need.serving.has_refused(record, member));
         let in_the_way = record.leaving.iter().chain(refused).find(|member| {
