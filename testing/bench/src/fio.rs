@@ -38,11 +38,20 @@ pub struct Fio<'a> {
     pub label: &'static str,
     /// If a run holds two windows of this length or more, log appends are also reported by window.
     pub window_seconds: Option<u64>,
+    /// How many threads share the depth and the range of a run's only job, which writes pages flat out.
+    pub writers: u32,
 }
 
 impl<'a> Fio<'a> {
     pub fn new(scratch: &'a Path, size_bytes: u64, seconds: u64) -> Self {
-        Self { scratch, size_bytes, length: Length::Seconds(seconds), label: "run", window_seconds: None }
+        Self {
+            scratch,
+            size_bytes,
+            length: Length::Seconds(seconds),
+            label: "run",
+            window_seconds: None,
+            writers: 1,
+        }
     }
 
     pub fn lasting(self, length: Length) -> Self {
@@ -66,10 +75,13 @@ impl<'a> Fio<'a> {
             };
         let window =
             self.window_seconds.filter(|window| jobs[0].stream == Stream::Log && seconds / window >= 2);
-        for &job in jobs {
+        if self.writers > 1 {
+            arguments += " --group_reporting";
+        }
+        for (job, writer) in self.threads(jobs) {
             // fio would append to it.
-            let _ = fs::remove_file(self.log(job.stream));
-            arguments += &self.describe(job);
+            let _ = fs::remove_file(self.log(job.stream, writer));
+            arguments += &self.describe(job, writer);
             if window.is_some() && job.stream == Stream::Log {
                 // fio pauses a job to enlarge its log, so it gets room for all entries at once.
                 let entries = seconds * u64::from(job.per_second.unwrap_or(20_000)) + 1000;
@@ -92,31 +104,44 @@ impl<'a> Fio<'a> {
     /// The writes of the last run, as fio logged them.
     pub fn issued(&self, jobs: &[Job]) -> Result<Issued> {
         let mut issued = Issued::default();
-        for job in jobs.iter().filter(|job| !job.stream.is_read()) {
-            issued.add_job(&fs::read_to_string(self.log(job.stream))?)?;
+        for (job, writer) in self.threads(jobs).filter(|(job, _)| !job.stream.is_read()) {
+            issued.add_job(&fs::read_to_string(self.log(job.stream, writer))?)?;
         }
         Ok(issued)
     }
 
-    fn log(&self, stream: Stream) -> PathBuf {
-        self.scratch.join(format!("{}-{stream}.iolog", self.label))
+    fn threads(&self, jobs: &[Job]) -> impl Iterator<Item = (Job, u32)> {
+        jobs.iter().flat_map(|&job| (0..self.writers).map(move |writer| (job, writer)))
     }
 
-    fn describe(&self, Job { stream, depth, per_second, kib: (least, most) }: Job) -> String {
+    fn log(&self, stream: Stream, writer: u32) -> PathBuf {
+        self.scratch.join(format!("{}-{stream}-{writer}.iolog", self.label))
+    }
+
+    fn describe(&self, Job { stream, depth, per_second, kib: (least, most) }: Job, writer: u32) -> String {
+        let depth = (depth + writer) / self.writers;
+        let part_of = |bytes: u64| {
+            let bound = |writer| {
+                (bytes * u64::from(writer) / u64::from(self.writers))
+                    .next_multiple_of(u64::from(most) << 10)
+                    .min(bytes)
+            };
+            format!("--offset={} --size={}", bound(writer), bound(writer + 1) - bound(writer))
+        };
         let (pages, log) = (log_offset(self.size_bytes), self.size_bytes / 8);
         let mut text = format!(" --name={stream} --iodepth={depth} --bsrange={least}k-{most}k ");
         text += &match stream {
             Stream::Log => format!("--rw=write --offset={pages} --size={log}"),
             Stream::SecondLog => format!("--rw=write --offset={} --size={log}", pages + log),
             Stream::StripedLog => format!("--rw=write:252k --offset={pages} --size={log}"),
-            Stream::Pages => format!("--rw=randwrite --size={pages} --random_distribution=zipf:0.9"),
+            Stream::Pages => format!("--rw=randwrite {} --random_distribution=zipf:0.9", part_of(pages)),
             // With its map fio would write every page once in each pass, which is kind to a cleaner.
-            Stream::Uniform => format!("--rw=randwrite --size={pages} --norandommap"),
-            Stream::First => format!("--rw=randwrite --size={} --fallocate=none", self.size_bytes),
+            Stream::Uniform => format!("--rw=randwrite {} --norandommap", part_of(pages)),
+            Stream::First => format!("--rw=randwrite {} --fallocate=none", part_of(self.size_bytes)),
             Stream::Reads => format!("--rw=randread --size={pages}"),
         };
         if !stream.is_read() {
-            text += &format!(" --do_verify=0 --write_iolog={}", self.log(stream).display());
+            text += &format!(" --do_verify=0 --write_iolog={}", self.log(stream, writer).display());
         }
         if let Some(rate) = per_second {
             let process = if stream.is_log() { "linear" } else { "poisson" };

@@ -47,6 +47,10 @@ pub struct Options {
     /// How many page writes are in flight in the workloads that run flat out
     #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u32).range(1..=1024))]
     pub depth: u32,
+    /// How many of fio's threads share that depth, each with its own connection and part of the pages. One thread
+    /// makes at most about 60,000 pages a second
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=8))]
+    pub writers: u32,
     /// Leave out the local file and the floor
     #[arg(long)]
     pub volume_only: bool,

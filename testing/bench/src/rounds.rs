@@ -115,8 +115,11 @@ impl<'a> Rounds<'a> {
     /// in its first seconds.
     fn measure(&self, workload: Workload, target: &mut Target, ramp_seconds: u64) -> Result<Run> {
         let jobs = workload.jobs_at_depth(self.options.depth);
+        let writers =
+            if workload.writes_pages_flat_out() { self.options.writers.min(self.options.depth) } else { 1 };
+        let fio = Fio { writers, ..self.fio };
         let ramp = (ramp_seconds > 0 && !jobs.is_empty())
-            .then(|| Fio { label: "ramp", ..self.fio.lasting(Length::Seconds(ramp_seconds)) });
+            .then(|| Fio { label: "ramp", ..fio.lasting(Length::Seconds(ramp_seconds)) });
         if let Some(ramp) = ramp {
             ramp.run(target, &jobs)?;
         }
@@ -128,7 +131,7 @@ impl<'a> Rounds<'a> {
         let window_seconds = Some(self.options.window);
         let streams = match &mut replay {
             Some(replay) => replay.run(&target.destination()?, self.options.seconds, window_seconds)?,
-            None => Fio { window_seconds, ..self.fio }.run(target, &jobs)?,
+            None => Fio { window_seconds, ..fio }.run(target, &jobs)?,
         };
         let (cpu, written) = (cpu_before.zip(target.cpu()?), written_before.zip(target.written_bytes()));
 
@@ -140,7 +143,7 @@ impl<'a> Rounds<'a> {
             let written = written.filter(|_| self.durable);
             run.write_amplification = written.map(|(before, after)| (after - before) / bytes as f64);
             let issued = ramp.map(|ramp| ramp.issued(&jobs)).transpose()?.unwrap_or_default();
-            let later = replay.map_or_else(|| self.fio.issued(&jobs), |replay| Ok(replay.issued))?;
+            let later = replay.map_or_else(|| fio.issued(&jobs), |replay| Ok(replay.issued))?;
             target.check(&issued.followed_by(later))?;
         }
         Ok(run)

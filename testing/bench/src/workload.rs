@@ -99,10 +99,11 @@ impl Workload {
 
     /// Its jobs, with so many writes in flight if it writes pages flat out.
     pub fn jobs_at_depth(self, depth: u32) -> Vec<Job> {
-        match self {
-            Self::Pages | Self::Uniform | Self::First => vec![Job { depth, ..self.jobs()[0] }],
-            _ => self.jobs(),
-        }
+        if self.writes_pages_flat_out() { vec![Job { depth, ..self.jobs()[0] }] } else { self.jobs() }
+    }
+
+    pub fn writes_pages_flat_out(self) -> bool {
+        matches!(self, Self::Pages | Self::Uniform | Self::First)
     }
 
     /// The recording that it replays, if it is not made by fio.
