@@ -2,6 +2,7 @@
 
 pub mod access;
 pub mod control;
+mod deque_map;
 pub mod format;
 pub mod freshness;
 mod histogram;
@@ -21,6 +22,7 @@ pub mod timing;
 mod traffic;
 pub mod vouch;
 
+pub use deque_map::{DequeMap, Numbered};
 pub use histogram::Histogram;
 pub use ids::*;
 pub use index_set::IndexSet;

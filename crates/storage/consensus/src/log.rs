@@ -1,9 +1,9 @@
 //! The entries that a replica holds, and which slots they fill.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use parvol_types::limits::MAX_INDEX_SET_SPAN;
-use parvol_types::{EntryId, Index, Term};
+use parvol_types::{DequeMap, EntryId, Index, Term};
 
 use crate::{Action, Effect, Entry, IndexSet, SharedEntries, TermHistory};
 
@@ -53,7 +53,7 @@ impl View {
 /// of both term histories, and it drops the orphans only after it has accepted the new one.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Log {
-    entries: BTreeMap<EntryId, (Entry, Health)>,
+    entries: DequeMap<EntryId, (Entry, Health)>,
     damaged: BTreeSet<EntryId>,
     payload_bytes: u64,
     /// How many of the entries change the members. Nearly always none does, which saves looking for them.
@@ -77,7 +77,7 @@ impl Log {
         found: impl Iterator<Item = (Entry, bool)>,
     ) -> Self {
         let mut log = Self {
-            entries: BTreeMap::new(),
+            entries: DequeMap::default(),
             damaged: BTreeSet::new(),
             payload_bytes: 0,
             member_changes: 0,
@@ -114,7 +114,7 @@ impl Log {
     pub fn after(&self, index: Index) -> impl Iterator<Item = &Entry> {
         let from = EntryId { index: index.next(), ..EntryId::default() };
         self.entries
-            .range(from..)
+            .iter_from(from)
             .map(|(_, (entry, _))| entry)
             .filter(|entry| self.accepted.term_history.keeps(entry.id))
     }
@@ -122,7 +122,7 @@ impl Log {
     /// The checksum of one term's entries in those of these slots that come after `after`.
     pub fn checksum(&self, term: Term, slots: &IndexSet<Index>, after: Index) -> u64 {
         let from = EntryId { index: Index(after.0.saturating_add(1)), ..EntryId::default() };
-        let held = self.entries.range(from..).take_while(|(id, _)| id.index <= slots.last());
+        let held = self.entries.iter_from(from).take_while(|(id, _)| id.index <= slots.last());
         let wanted = held.filter(|(id, _)| id.term == term && slots.contains(id.index));
         SharedEntries::sum_of(wanted.map(|(_, (entry, _))| entry))
     }
@@ -239,7 +239,7 @@ impl Log {
     pub fn base_within(&self, entries: u64, payload_bytes: u64) -> Index {
         let mut excess = self.payload_bytes.saturating_sub(payload_bytes);
         let mut base = self.base;
-        for (id, (entry, _)) in &self.entries {
+        for (id, (entry, _)) in self.entries.iter() {
             if excess == 0 {
                 break;
             }
@@ -265,7 +265,7 @@ impl Log {
 
     /// Releases every entry.
     pub fn discard(self, effects: &mut Vec<Effect>) {
-        effects.extend(self.entries.into_keys().map(Effect::Release));
+        effects.extend(self.entries.keys().copied().map(Effect::Release));
     }
 
     pub fn payload_bytes(&self) -> u64 {
@@ -307,10 +307,6 @@ impl Log {
             self.damaged.remove(&id);
             effects.push(Effect::Release(id));
         }
-        if self.entries.is_empty() {
-            // An emptied tree keeps its root, which would be most of an idle group's memory.
-            self.entries = BTreeMap::new();
-        }
     }
 
     fn discount(&mut self, entry: &Entry) {
@@ -344,7 +340,7 @@ impl Log {
         View::fill(&mut filled, &term_history, Index(0));
         let mut view = View { term_history, known: filled.clone(), stored: filled };
         let from = EntryId { index: self.applied.prefix().next(), ..EntryId::default() };
-        for (&id, &(_, health)) in self.entries.range(from..) {
+        for (&id, &(_, health)) in self.entries.iter_from(from) {
             view.mark(id, health);
         }
         view

@@ -58,7 +58,8 @@ pub(crate) struct SavedReplica {
 }
 
 pub(crate) fn encode(value: &impl Codec<V4>) -> Bytes {
-    encode_after(&[VERSION], value).into()
+    // `Bytes` would need a second allocation to remember spare capacity.
+    encode_after(&[VERSION], value).into_boxed_slice().into()
 }
 
 pub(crate) fn decode<T: Codec<V3> + Codec<V4>>(bytes: &[u8]) -> Option<T> {

@@ -4,9 +4,10 @@
 //! write were reported then, a crash could keep the release and lose the second write.
 
 use std::collections::VecDeque;
-use std::collections::btree_map::{BTreeMap, Entry};
+use std::collections::hash_map::Entry;
 
 use parvol_types::{ChunkId, EntryId};
+use rustc_hash::FxHashMap;
 
 use crate::Event;
 
@@ -18,7 +19,7 @@ struct Writes {
 
 /// The appends that have not been reported.
 #[derive(Default)]
-pub struct Appends(BTreeMap<(ChunkId, EntryId), Writes>);
+pub struct Appends(FxHashMap<(ChunkId, EntryId), Writes>);
 
 impl Appends {
     pub fn started(&mut self, chunk: ChunkId, id: EntryId) {

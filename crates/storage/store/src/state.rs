@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use parvol_types::{ChunkId, EntryId};
+use parvol_types::{ChunkId, DequeMap, EntryId};
 
 use crate::index::{BlockIndex, LayerId, Releases};
 use crate::layout::{Pieces, Run};
@@ -42,7 +42,7 @@ pub struct Chunk {
     /// Its top layer.
     pub layer: LayerId,
     pub state: Bytes,
-    pub held: BTreeMap<EntryId, Held>,
+    pub held: DequeMap<EntryId, Held>,
 }
 
 #[derive(Default)]
@@ -91,7 +91,9 @@ impl State {
                 self.saved_bytes -= std::mem::replace(saved, state).len() as u64;
             }
             Record::Hold(Entry { chunk, id, header, pieces }) => {
-                let held = Held { header: Bytes::copy_from_slice(&header), pieces };
+                // In replay it is a slice of the journal's page.
+                let header = if releases.is_some() { header } else { Bytes::copy_from_slice(&header) };
+                let held = Held { header, pieces };
                 self.saved_bytes += held.checkpoint_bytes();
                 if let Some(releases) = &mut releases {
                     held.runs().for_each(|run| releases.space.pin(run));
@@ -111,7 +113,7 @@ impl State {
                     let layers: Vec<_> = self.index.chain(chunk.layer).collect();
                     layers.into_iter().for_each(|layer| self.index.orphan(layer));
                 }
-                self.release(chunk.held.into_values(), releases);
+                self.release(chunk.held.into_iter().map(|(_, held)| held), releases);
             }
             Record::Put { layer, extents } => {
                 extents.into_iter().for_each(|extent| self.index.put(layer, extent, releases.as_deref_mut()));

@@ -61,7 +61,8 @@ pub struct Store<D> {
 
 impl<D: Disk> Store<D> {
     /// Holds an entry, replacing any of that id, and reports [`Event::Appended`]. For a payload that
-    /// is not empty, [`Store::has_room`] must just have said yes.
+    /// is not empty, [`Store::has_room`] must just have said yes. The header is kept, so it should not be a slice
+    /// of a large buffer.
     pub fn append(&mut self, chunk: ChunkId, id: EntryId, header: Bytes, payload: Bytes) {
         self.append_as(TrafficClass::by_size(payload.len() as u64), chunk, id, header, payload);
     }

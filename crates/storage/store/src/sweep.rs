@@ -41,8 +41,8 @@ impl Cursor {
                 }
             }
             Self::EntryAfter(chunk, last) => {
-                let later = (last.map_or(Unbounded, Excluded), Unbounded);
-                match state.chunks.get(&chunk).and_then(|chunk| chunk.held.range(later).next()) {
+                let held = state.chunks.get(&chunk).map(|it| it.held.iter_from(last.unwrap_or_default()));
+                match held.and_then(|mut held| held.find(|&(&id, _)| Some(id) > last)) {
                     Some((&id, held)) => {
                         let entry =
                             Entry { chunk, id, header: held.header.clone(), pieces: held.pieces.clone() };

@@ -1,11 +1,10 @@
 //! A reference count for each block, in one bit for nearly all of them.
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::ops::Range;
 
 use smallvec::SmallVec;
 
+use super::sparse_array::SparseArray;
 use crate::layout::Run;
 
 pub const WORD_BLOCKS: u32 = u64::BITS;
@@ -15,7 +14,7 @@ pub struct Counts {
     /// A bit is set for each block whose count is not zero. Blocks past the end have none.
     words: Vec<u64>,
     /// For each word that has counts above one, by how much they are.
-    extra: BTreeMap<usize, BitSlices>,
+    extra: SparseArray<BitSlices>,
     /// How many counts are above one.
     shared: u64,
     used: u64,
@@ -100,13 +99,13 @@ impl Counts {
     pub fn get(&self, block: u32) -> u32 {
         let (place, bit) = ((block / WORD_BLOCKS) as usize, block % WORD_BLOCKS);
         let is_used = self.word(place) >> bit & 1 == 1;
-        if is_used { 1 + self.extra.get(&place).map_or(0, |extra| extra.get(bit)) } else { 0 }
+        if is_used { 1 + self.extra.get(place).map_or(0, |extra| extra.get(bit)) } else { 0 }
     }
 
     /// The blocks in a range whose count is above one, with their counts.
     pub fn shared(&self, range: Range<u32>) -> impl Iterator<Item = (u32, u32)> {
         let places = (range.start / WORD_BLOCKS) as usize..range.end.div_ceil(WORD_BLOCKS) as usize;
-        let counts = self.extra.range(places).flat_map(|(&place, extra)| {
+        let counts = self.extra.range(places).flat_map(|(place, extra)| {
             blocks(place, extra.nonzero()).map(|block| (block, 1 + extra.get(block % WORD_BLOCKS)))
         });
         counts.filter(move |(block, _)| range.contains(block))
@@ -116,7 +115,7 @@ impl Counts {
         for (place, mask) in masks(run) {
             let word = self.word(place);
             if word & mask != 0 {
-                let extra = self.extra.entry(place).or_default();
+                let extra = self.extra.get_or_default(place);
                 self.shared += u64::from((word & mask & !extra.nonzero()).count_ones());
                 extra.increment(word & mask);
             }
@@ -143,7 +142,7 @@ impl Counts {
     pub fn set(&mut self, run: Run, count: u32) {
         for (place, mask) in masks(run) {
             if count > 1 {
-                self.extra.entry(place).or_default();
+                self.extra.get_or_default(place);
             }
             self.edit_extra(place, |extra| extra.set(mask, count.saturating_sub(1)));
             let word = self.word(place);
@@ -182,11 +181,11 @@ impl Counts {
 
     /// Does nothing to a word that has no entry in `extra`.
     fn edit_extra(&mut self, place: usize, change: impl FnOnce(&mut BitSlices)) {
-        let Entry::Occupied(mut extra) = self.extra.entry(place) else { return };
-        self.shared -= u64::from(extra.get().nonzero().count_ones());
-        change(extra.get_mut());
-        match extra.get().nonzero() {
-            0 => _ = extra.remove(),
+        let Some(extra) = self.extra.get_mut(place) else { return };
+        self.shared -= u64::from(extra.nonzero().count_ones());
+        change(extra);
+        match extra.nonzero() {
+            0 => self.extra.remove(place),
             bits => self.shared += u64::from(bits.count_ones()),
         }
     }

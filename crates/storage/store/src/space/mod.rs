@@ -12,6 +12,7 @@ mod max_tree;
 mod pool;
 mod reserved_space;
 mod reuse;
+mod sparse_array;
 
 use std::collections::{BTreeSet, VecDeque};
 
