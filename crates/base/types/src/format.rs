@@ -167,11 +167,11 @@ layout!(every format {
 });
 
 macro_rules! primitives {
-    ($($type:ty),*) => {$(
+    ($encode:ident: $($type:ty),*) => {$(
         impl<F> Codec<F> for $type {
             #[inline]
             fn encode(&self, bytes: &mut Vec<u8>) {
-                postcard::to_io(self, bytes).expect("a vector takes any encoding");
+                $encode(self, bytes);
             }
 
             #[inline]
@@ -184,7 +184,23 @@ macro_rules! primitives {
     )*};
 }
 
-primitives!(bool, u8, u16, u32, u64, i64, usize, [u8; 8], [u16; 3], [u32; 2], String, Bytes, SocketAddr);
+primitives!(encode_varint: bool, u16, u32, u64, usize);
+primitives!(encode_postcard: u8, i64, [u8; 8], [u16; 3], [u32; 2], String, Bytes, SocketAddr);
+
+fn encode_postcard(value: &impl serde::Serialize, bytes: &mut Vec<u8>) {
+    postcard::to_io(value, bytes).expect("a vector takes any encoding");
+}
+
+/// The same bytes for an unsigned number, without a call for each of the dozens that a write stores.
+#[inline]
+fn encode_varint(value: &(impl Copy + TryInto<u64, Error: Debug>), bytes: &mut Vec<u8>) {
+    let mut rest = (*value).try_into().expect("no stored number has over 64 bits");
+    while rest >= 0x80 {
+        bytes.push(rest as u8 | 0x80);
+        rest >>= 7;
+    }
+    bytes.push(rest as u8);
+}
 
 macro_rules! lists {
     ($($type:ty),*) => {$(

@@ -98,9 +98,9 @@ impl<T: Copy + From<u64> + Into<u64>> IndexSet<T> {
     }
 
     /// From fields that were received or stored, unless they are out of bounds.
-    fn checked(full: u64, words: Vec<u64>) -> Option<Self> {
+    fn checked(full: u64, words: Words) -> Option<Self> {
         (full <= MAX_COUNTER / 64 && words.len() as u64 <= MAX_INDEX_SET_SPAN / 64 + 1)
-            .then(|| Self::tidied(full, words.into()))
+            .then(|| Self::tidied(full, words))
     }
 
     /// The memory that it takes beside its own size.
@@ -153,7 +153,7 @@ impl<T> Default for IndexSet<T> {
 
 impl<'de, T: Copy + From<u64> + Into<u64>> Deserialize<'de> for IndexSet<T> {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let (full, words) = <(u64, Vec<u64>)>::deserialize(from)?;
+        let (full, words) = <(u64, Words)>::deserialize(from)?;
         Self::checked(full, words).ok_or_else(|| de::Error::custom("a set of marks is out of bounds"))
     }
 }
@@ -167,7 +167,7 @@ impl<F, T: Copy + From<u64> + Into<u64>> Codec<F> for IndexSet<T> {
 
     fn decode(bytes: &mut &[u8]) -> Option<Self> {
         let (full, words): (u64, Vec<u64>) = Codec::<F>::decode(bytes)?;
-        Self::checked(full, words)
+        Self::checked(full, words.into())
     }
 }
 

@@ -19,7 +19,7 @@ use parvol_types::TrafficClass;
 use parvol_types::limits::{MAX_HEADER_BYTES, MAX_PAYLOAD_BYTES};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 use zerocopy::little_endian::{U16, U32};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
@@ -95,8 +95,13 @@ struct Fields {
 /// # Panics
 /// If the header or the payload is beyond its limit.
 pub fn encode_head<H: Serialize>(header: &H, payload: &Payload) -> impl Deref<Target = [u8]> + use<H> {
-    let room: SmallVec<[u8; 256]> = smallvec![0; PREFIX_BYTES];
-    let mut head = postcard::to_extend(header, room).expect("headers are plain data");
+    let mut head = SmallVec::from_buf([0; 256]);
+    match postcard::to_slice(header, &mut head[PREFIX_BYTES..]).map(|header| header.len()) {
+        Ok(header_bytes) => head.truncate(PREFIX_BYTES + header_bytes),
+        Err(_) => {
+            head = postcard::to_extend(header, vec![0; PREFIX_BYTES]).expect("headers are plain data").into()
+        }
+    }
     let (prefix, header) = head.split_at_mut(PREFIX_BYTES);
     assert!(header.len() as u64 <= MAX_HEADER_BYTES, "a header of {} bytes", header.len());
     assert!(payload.len() as u64 <= MAX_PAYLOAD_BYTES, "a payload of {} bytes", payload.len());
