@@ -14,7 +14,7 @@ use crate::job::Job;
 use crate::overlap::Access;
 use crate::session::Sessions;
 
-type Jobs = BTreeMap<RequestId, Job>;
+type Jobs = BTreeMap<RequestId, Box<Job>>;
 
 /// One chunk's piece of a write, and the trim that covers it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -84,7 +84,8 @@ pub(crate) struct Router {
     links: Links,
     routes: Vec<Route>,
     issued: Vec<Issued>,
-    calls: BTreeMap<CallId, Call>,
+    /// Boxed, since a tree moves its values at each insertion and removal.
+    calls: BTreeMap<CallId, Box<Call>>,
     next_call: CallId,
     /// This call and all later ones have not yet been through `advance`.
     first_new: CallId,
@@ -200,7 +201,7 @@ impl Router {
         }
         freshness.iter_mut().for_each(|freshness| freshness.machine = self.machine);
         let message = Request { freshness, ..Request::new(id.0, self.chunk_id(chunk), ask) };
-        self.calls.insert(id, Call::new(request, message, payload));
+        self.calls.insert(id, Box::new(Call::new(request, message, payload)));
         id
     }
 

@@ -96,7 +96,7 @@ pub struct Volume {
     /// Any state after `Ready`, which is for ever.
     stopped: Option<State>,
     sessions: Sessions,
-    jobs: BTreeMap<RequestId, Job>,
+    jobs: BTreeMap<RequestId, Box<Job>>,
     covers: Covers,
     cuts: Cuts,
     classifier: Classifier,
@@ -352,7 +352,7 @@ impl Volume {
         self.throttle.add(id, &request, class);
         let job = Job::new(id, request, class, self.layout.chunk_bytes, now, &mut self.sessions);
         self.awaited.add(&job);
-        self.jobs.insert(id, job);
+        self.jobs.insert(id, Box::new(job));
         Ok(id)
     }
 
