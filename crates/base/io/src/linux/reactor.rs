@@ -217,6 +217,7 @@ impl Waker {
     }
 
     fn take(&self) -> bool {
-        self.0.state.swap(AWAKE, Ordering::AcqRel) == RUNG
+        // A loop that polls must not keep taking the cache line from the threads that wake it.
+        self.0.state.load(Ordering::Relaxed) != AWAKE && self.0.state.swap(AWAKE, Ordering::AcqRel) == RUNG
     }
 }
