@@ -195,7 +195,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [77](bugs/77-damaged-entry-beside-a-full-candidate.md): A damaged entry beside a full candidate stalls the election. **Open.**
 - [78](bugs/78-overgrown-lineage.md): Takeovers and trims wait beside an incomplete replica after about 8,000 elections. **Open.**
 - [79](bugs/79-saturated-link-taken-for-dead.md): A saturated link is taken for a dead one.
-- [80](bugs/80-slow-leader-under-reads.md): A very slow leader keeps its chunks under reads. **Open.**
+- [80](bugs/80-slow-leader-under-reads.md): A very slow leader keeps its chunks under reads.
 - [81](bugs/81-fault-that-passes-the-path-check.md): A fault between a gateway and a leader that passes the path check never moved the lead.
 - [82](bugs/82-hand-over-on-busy-disks.md): A hand-over to a successor with a busy disk is lost to the old leader.
 - [83](bugs/83-leader-kept-for-a-node-that-is-gone.md): A gateway keeps a leader in place for a node that is gone.
@@ -223,7 +223,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [106](bugs/106-drain-to-a-node-that-is-too-small.md): A drain's copy that does not fit kept its node full.
 - [107](bugs/107-election-after-trust.md): An election beside a hung voter goes on after the suspect is trusted.
 - [108](bugs/108-voter-promoted-twice.md): A voter that was promoted twice could lose a write, or elect nobody.
-- [109](bugs/109-unfound-fault-beside-busy-disks.md): A leader whose fault passes the path check stays while its peers are busy. **Open.**
+- [109](bugs/109-unfound-fault-beside-busy-disks.md): A leader whose fault passes the path check stays while its peers are busy.
 - [110](bugs/110-call-of-a-dead-process.md): The simulator completed a call for a process that had died.
 - [111](bugs/111-useless-node-that-keeps-restarting.md): A useless node that kept restarting was never named or avoided.
 - [112](bugs/112-late-end-of-a-stream.md): After a pause, a closed connection or a lost signal made old writes count as late.

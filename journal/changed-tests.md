@@ -804,3 +804,5 @@ An independent review read the first three changes, and found them as strict. It
 | The checker of `make faults`, for [bug 392](bugs/392-trim-that-lands-in-one-chunk.md) | It guesses each chunk's part of an open trim separately, and backtracks, so it passes more legal histories. The replay that every history must pass is unchanged. Its exhaustive twin now chooses first which failed changes landed. | None yet. |
 | The refusal of a salvage's read to an owner, in `security/roles.rs` | A read now names an etag ([bug 405](bugs/405-salvage-reads-a-replica-that-has-changed.md)). The owner sends one that an admin is then served with, so a wrong etag cannot explain the refusal. | None yet. |
 | `a_salvage_follows_a_replica_that_is_moved`, `a_volume_that_is_being_written_is_not_salvaged` | The first leaves the drained node running, so that it refuses the reads as in the recipe. A dead source has its own test. The second demands its sentence exactly once. | None yet. |
+| The expected failures of bugs 80 and 109 | They now demand the hand-over, with the same workloads and limits. | Stricter. Not reviewed. |
+| `disks/copies.rs`, where it waits for a node to miss two peers | The log now calls such a peer `Down`, and not `Silent`. | None yet. |

@@ -89,6 +89,14 @@ groups:
         annotations:
           summary: "Node {{ $labels.node }} reports, but its replicas stay out of sync; check its disk and its network."
 
+      # A node that is slow on and off counts too.
+      - alert: ParvolNodeSlow
+        expr: max by (node) (avg_over_time(parvol_node_slow[5m])) > 0.5
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Node {{ $labels.node }} is much slower than its peers, and avoids leading; `parvol status` says why."
+
       - alert: ParvolNodeUnknown
         expr: max by (node) (parvol_cluster_node_unknown) == 1
         for: 2m

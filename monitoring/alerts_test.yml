@@ -290,6 +290,19 @@ tests:
             exp_annotations:
               summary: "Node 2 reports, but its replicas stay out of sync; check its disk and its network."
 
+  # Nor is one that is slow for a moment.
+  - interval: 1m
+    input_series:
+      - { series: 'parvol_node_slow{node="2"}', values: 0 0 0 1 0 0 0 0 1 1 0 1 1 1 1 }
+    alert_rule_test:
+      - { alertname: ParvolNodeSlow, eval_time: 4m }
+      - alertname: ParvolNodeSlow
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: { severity: warning, node: "2" }
+            exp_annotations:
+              summary: "Node 2 is much slower than its peers, and avoids leading; `parvol status` says why."
+
   # Replicas that are out of sync have their own alert.
   - interval: 1m
     input_series:

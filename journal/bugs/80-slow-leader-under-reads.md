@@ -1,7 +1,5 @@
 # 80. A very slow leader keeps its chunks under reads
 
-**This bug is open.** It breaks C7.
-
 ## How it showed
 A leader's disk reads 1 MiB/s, and one client keeps 16 MiB of reads in flight. Another client's small read waits for over 20 s, beside two idle replicas.
 
@@ -9,11 +7,12 @@ A leader's disk reads 1 MiB/s, and one client keeps 16 MiB of reads in flight. A
 Only a leader serves reads, in the order of their arrival. Its disk counts as stalled only if no read ends for 650 ms, and as overloaded only under writes.
 
 ## Fix
-There is none. Followers store the same writes as their leader, which shows whether their disks are faster, but they serve no reads. A leader that gave way
-whenever reads queued would pass the load round a cluster that is merely busy. A fix needs each node to measure how fast it reads. Until then, drain the node.
+A node whose disk is slow under reads asks its peers how fast theirs read, and an idle one times a few reads of 32 KiB. It hands over only if they are four times
+faster in latency, operations and bytes at once ([grades.md](../grades.md)).
 
 ## Test
-`known_issue_a_leader_whose_disk_alone_is_very_slow_keeps_its_chunks_under_reads` in `node/tests/scenarios/slow_disks.rs` is expected to fail.
+`a_leader_whose_disk_alone_is_very_slow_hands_over_under_reads` in `node/tests/scenarios/slow_disks.rs`, which was an expected failure.
+`a_cluster_that_is_busy_everywhere_holds_no_election` in `slow_leaders.rs` has the equally slow disks.
 
 ## What did not work
 **The evidence that nodes exchange.** A pong says whether a disk is stalled, is behind, or is loaded by writes. Under reads the followers are idle, so a

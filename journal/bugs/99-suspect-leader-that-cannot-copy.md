@@ -17,7 +17,7 @@ moves or waits for room, and while a peer is busy. A busy peer is no reason for 
 A leader with a slow disk is more careful ([bug 118](118-slow-leader-gives-way-to-a-stalled-voter.md)). Over a very slow link a copy may not end, with or
 without this fix ([bug 130](130-copy-over-a-slow-link.md)). A leader that needs that copy, since the third voter is dead, now resigns and is elected again as often as every 8 s.
 
-On busy disks, a leader still stays if its fault passes the path check, which is [bug 109](109-unfound-fault-beside-busy-disks.md).
+On busy disks, a leader still stayed if its fault passed the path check, which was [bug 109](109-unfound-fault-beside-busy-disks.md).
 
 ## Test
 `node/tests/scenarios/giving_way.rs` strikes a suspect leader with four faults of the network, also on saturated disks, and a sound leader beside a voter that needs a copy.

@@ -66,6 +66,7 @@ pub fn first_heartbeat(options: &Options, id: NodeId) -> Heartbeat {
         version: Default::default(),
         is_saving_node_spec: false,
         is_volatile: false,
+        slowness: None,
         capacity_bytes: CAPACITY_BYTES,
         used_bytes: 0,
         room_bytes: CAPACITY_BYTES - RESERVE_BYTES,

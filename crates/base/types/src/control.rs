@@ -172,6 +172,8 @@ pub struct NodeReport {
     pub reserve_bytes: u64,
     /// Whether it is turning writes away for lack of space.
     pub full: bool,
+    /// Why it avoids leading, if it does.
+    pub slowness: Option<Slowness>,
     /// Its replicas.
     pub replicas: Vec<ReplicaReport>,
     /// The peers that answer its pings. They tell a node that is down from one that only the manager misses.
@@ -328,4 +330,25 @@ pub struct NodeCounters {
     /// Damaged ranges rewritten from another replica.
     #[serde(rename = "damage_mended")]
     pub damage_repaired: u64,
+}
+
+/// How a node does worse than its peers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Slowness {
+    /// Its pongs are late.
+    Answers,
+    /// Its disk is slow.
+    Disk,
+    /// One of its leaders has lately resigned.
+    Commits,
+}
+
+impl std::fmt::Display for Slowness {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str(match self {
+            Self::Answers => "it answers much later than its peers; check its network and its processor",
+            Self::Disk => "its disk is much slower than its peers'; check the disk",
+            Self::Commits => "a chunk that it led committed nothing for seconds; check its network",
+        })
+    }
 }

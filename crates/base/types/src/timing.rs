@@ -9,6 +9,8 @@ use std::time::Duration;
 pub const TICK: Duration = Duration::from_millis(1);
 /// How often to look for a change that causes no event.
 pub const POLL: Duration = TICK.saturating_mul(5);
+/// A link or a disk that keeps taking this long is compared with its peers'.
+pub const SLOW: Duration = TICK.saturating_mul(8);
 
 /// How often a node is pinged, or looked after, while anything depends on it.
 pub const BEAT: Duration = Duration::from_millis(25);

@@ -452,6 +452,8 @@ pub struct NodeView {
     pub full: bool,
     /// Whether it has used enough of its space for a warning.
     pub nearly_full: bool,
+    /// Whether it is so much slower than its peers that it avoids leading.
+    pub slow: bool,
     /// Whether it last reported that its store is in memory, and so not durable.
     pub volatile: bool,
     /// What it has done since it started.

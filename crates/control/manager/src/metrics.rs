@@ -113,6 +113,7 @@ const NODE: &[Metric<NodeFigures>] = &[
     ("node_used_bytes", "Space that cannot be reused yet", Gauge(|n| n.report.used_bytes as f64)),
     ("node_room_bytes", "How much more writes may add before it is full", Gauge(|n| n.report.room_bytes as f64)),
     ("node_full", "Whether it has no room for new writes", Gauge(|n| n.report.full.into())),
+    ("node_slow", "Whether it is so much slower than its peers that it avoids leading", Gauge(|n| n.report.slowness.is_some().into())),
     ("node_file_bytes", "The size of its store's file", Gauge(|n| n.report.meters.store.file_bytes as f64)),
     ("node_waste_bytes", "Used space that compaction could free", Gauge(|n| n.report.meters.store.waste_bytes as f64)),
     ("node_stored_bytes", "Data and index pages written to its disk", Counter(|n| n.report.meters.store.written_bytes)),

@@ -151,6 +151,19 @@ fn a_node_that_is_nearly_full_is_a_warning_and_one_that_is_full_is_not_ok() {
 }
 
 #[test]
+fn a_slow_node_is_named_in_a_warning_until_it_recovers() {
+    let mut world = with_volume(3, 1);
+    let mut beat = world.heartbeat(NodeId(2));
+    beat.report.slowness = Some(parvol_types::control::Slowness::Disk);
+    world.cluster.hear(world.now, beat);
+    assert_health(&world, Health::Ok, "");
+    let warnings = world.status().warnings.concat();
+    assert!(warnings.starts_with("Node 2 is slow and avoids leading: its disk"), "{warnings}");
+    world.pass(2 * SECOND);
+    assert!(world.status().warnings.is_empty());
+}
+
+#[test]
 fn a_repair_that_cannot_finish_says_why() {
     let blocked = |world: &mut World, words: &str| {
         world.pass(REPAIR_WAIT);

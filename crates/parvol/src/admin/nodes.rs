@@ -17,7 +17,7 @@ use crate::size::Size;
 /// After this long without progress, the cluster's problems are shown.
 const STUCK: Duration = Duration::from_secs(15);
 
-/// A node's state, and whether it is short of space or not durable.
+/// A node's state, and whether it is short of space, slow or not durable.
 pub fn state(node: &NodeView) -> String {
     let space = match (node.full, node.nearly_full) {
         (true, _) => ", full",
@@ -28,6 +28,7 @@ pub fn state(node: &NodeView) -> String {
     word(node.state)
         + space
         + if node.reserve == Reserve::Released { ", reserve released" } else { "" }
+        + if node.slow { ", slow" } else { "" }
         + volatile
 }
 

@@ -254,7 +254,7 @@ fn an_old_copy_that_starts_at_its_old_address_without_a_manager_does_not_stop_th
     let mut command = cluster.command("node run --config");
     let mut old = Process::spawn(command.arg(cluster.path("node-2.toml")), cluster.path("old.log"));
     wait_until("both peers have hung up on the old copy, or the node has stopped", || {
-        old.log().matches("Silent").count() >= 2 || cluster.pid("node-2-copy").is_none()
+        old.log().matches("Down").count() >= 2 || cluster.pid("node-2-copy").is_none()
     });
     assert!(cluster.pid("node-2-copy").is_some(), "the old copy stopped the running node");
     cluster.signal("node-3", Signal::KILL);

@@ -173,7 +173,12 @@ fn only_a_node_speaks_as_that_node() {
         let from = Caller::Node { node: NodeId(id), disk: Default::default() };
         let hello = Hello { cluster: mine.cluster, from };
         let mut peer = Intruder::call(&cluster, load(credential).client_config(), grant, hello);
-        peer.send(&PeerMessage::Ping { claim: Default::default(), cookie: None, is_new: false });
+        peer.send(&PeerMessage::Ping {
+            claim: Default::default(),
+            cookie: None,
+            is_new: false,
+            measure: None,
+        });
         peer.receive::<PeerMessage>().is_some()
     };
     let second = cluster.path("tls/node-2");
@@ -206,6 +211,7 @@ fn only_a_node_speaks_as_that_node() {
         server: None,
         is_saving_node_spec: false,
         is_volatile: false,
+        slowness: None,
         counters: Default::default(),
         meters: Default::default(),
     };

@@ -143,6 +143,7 @@ fn first_beat(id: u32) -> Heartbeat {
         server: None,
         is_saving_node_spec: false,
         is_volatile: false,
+        slowness: None,
         counters: Default::default(),
         meters: Default::default(),
     };

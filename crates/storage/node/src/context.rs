@@ -78,7 +78,6 @@ impl NodeContext {
     }
 
     pub fn condition(&self, peer: NodeId) -> Condition {
-        let has_failed_path_check = self.peers.health(peer).path_check.has_failed();
-        self.health.condition(&self.store, self.scheduler.disk_load(), has_failed_path_check, self.now)
+        self.health.condition(&self.store, &self.peers, peer, self.now)
     }
 }

@@ -1,21 +1,33 @@
 //! Who can do work, and who should therefore lead.
 //!
+//! Each disk and link is measured, each node gets a [`Grade`] against its peers, and the grades choose the leaders.
+//!
 //! | Type | Decides | One for each |
 //! |---|---|---|
-//! | [`NodeHealth`] | what this node tells its peers about its disk, and whether it declines to lead | node |
-//! | [`PeerHealth`] | whether a peer is up, stalled or silent, and whether it may be handed a leadership | peer |
-//! | [`QuorumWatch`] | whether a group needs its stalled peers for a majority | replica |
-//! | [`Watchdog`] | what a leader does when nothing commits, or its disk is overloaded | replica |
-//! | [`PreferredLeader`] | when the leadership goes back to where the manager wants it | replica |
+//! | [`NodeHealth`] | whether this node is slow, and what it tells its peers | node |
+//! | [`PeerHealth`] | a peer's grade | peer |
+//! | [`Watchdog`] | whether a leader is stuck although every check passes | replica |
+//! | [`LeaderChoice`] | whether a leader stays, hands over or resigns | replica |
+//! | [`QuorumWatch`] | whether a group needs its stuck peers for a majority | replica |
 
+mod disk;
+mod grade;
+mod leader;
+mod link;
 mod local;
 mod peer;
-mod preferred_leader;
 mod quorum;
 mod watchdog;
+mod window;
 
-pub(crate) use self::local::{NodeHealth, disk_wait, is_disk_slow};
+pub(crate) use self::disk::DiskEstimate;
+pub(crate) use self::grade::Grade;
+use self::grade::HoldDown;
+pub(crate) use self::leader::LeaderChoice;
+pub(crate) use self::local::{NodeHealth, RoundTrips, disk_wait, is_disk_slow};
 pub(crate) use self::peer::{PeerChange, PeerHealth};
-pub(crate) use self::preferred_leader::PreferredLeader;
 pub(crate) use self::quorum::QuorumWatch;
 pub(crate) use self::watchdog::Watchdog;
+
+/// How many times worse than its peers a slow node is.
+const SLOWER_BY: u32 = 4;

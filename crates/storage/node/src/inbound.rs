@@ -8,6 +8,7 @@ use parvol_types::limits::{
     CLIENT_UNSENT_BYTES, NODE_CONNECTIONS, SMALL_WRITE_BYTES, UNAUTHENTICATED_CALLERS,
 };
 use parvol_types::request::RequestError;
+use parvol_types::timing::SILENCE;
 use parvol_types::{ClusterId, DiskId, Epoch, NodeId, ReplicaId, Term, Time, TrustId, VolumeId};
 use parvol_wire::{Caller, DiskIdentity, Frame, FrameError, Request, RequestBody, ResponseBody};
 
@@ -17,7 +18,7 @@ use crate::disk_history;
 use crate::replica::Client;
 use crate::replicas::Replicas;
 use crate::roll_call;
-use crate::{CreditGrant, GroupMessage, PeerMessage, Recognition};
+use crate::{CreditGrant, GroupMessage, Measurement, PeerMessage, Recognition};
 
 const HELLO_WITHIN: Duration = Duration::from_secs(10);
 /// A running gateway checks some chunk of its volume several times in this time, and the node reports twice.
@@ -62,6 +63,7 @@ pub(crate) struct Inbound {
     /// When each last had its turn. Room goes to the one that has waited longest.
     held: BTreeMap<Conn, Time>,
     next_warning: Time,
+    next_keep_alive: Time,
 }
 
 impl Inbound {
@@ -138,6 +140,12 @@ impl Inbound {
         queue.sort_unstable();
         for (_, conn) in queue {
             self.on_received(turn, replicas, cluster, conn);
+        }
+        // To its sender, a connection that is held back looks the same as one that loses its packets.
+        if !self.held.is_empty() && self.next_keep_alive <= turn.context.now {
+            self.next_keep_alive = turn.context.now + SILENCE;
+            let is_peer = |conn: &&Conn| matches!(self.connections[conn], InboundState::Peer(..));
+            self.held.keys().filter(is_peer).for_each(|&conn| keep_alive(turn, conn));
         }
         while let Some((&conn, &expires)) = self.unauthenticated_callers.first_key_value()
             && expires <= turn.context.now
@@ -296,6 +304,12 @@ impl InboundState {
     }
 }
 
+fn keep_alive(turn: &mut Turn, conn: Conn) {
+    if turn.net.unsent_bytes(conn) as u64 <= SMALL_WRITE_BYTES / 2 {
+        parvol_wire::send(turn.net, conn, &PeerMessage::KeepAlive);
+    }
+}
+
 /// Takes in what a peer says of its disk. `replaces` is the trust id that it has named on this connection before.
 fn admit(
     turn: &mut Turn,
@@ -356,8 +370,15 @@ fn from_peer(
         {
             return Err(CloseReason::Deaf);
         }
-        PeerMessage::Ping { claim, cookie, is_new } => {
+        PeerMessage::Ping { claim, cookie, is_new, measure } => {
             let context = &mut *turn.context;
+            if measure.is_some() {
+                context.peers.watch(node, context.now);
+                context.peers.watch_references(context.now);
+            }
+            if measure == Some(Measurement::LinksAndReads) {
+                context.health.note_disk_check_wanted(context.now);
+            }
             context.peers.on_ping(conn, node, context.now);
             let grant = if context.peers.knows(node) && !is_old_copy {
                 context.space.grant(&context.store, node, claim, context.peers.count(), context.now)
@@ -374,7 +395,7 @@ fn from_peer(
                 host: context.config.host,
                 boot: context.config.boot,
                 server: context.config.server,
-                condition: context.condition(node),
+                condition: Box::new(context.condition(node)),
                 grant,
                 recognition,
                 has_called_before,
@@ -389,6 +410,7 @@ fn from_peer(
         PeerMessage::Challenge(number) => {
             parvol_wire::send(turn.net, conn, &PeerMessage::ChallengeReply(number))
         }
+        PeerMessage::KeepAlive => keep_alive(turn, conn),
         PeerMessage::RecallCredit => turn.context.peers.ping_now(node, turn.context.now),
         PeerMessage::Prove => turn.context.peers.continuity.on_asked_to_prove(turn.net, conn),
         PeerMessage::Reopened(identity) => {

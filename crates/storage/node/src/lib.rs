@@ -37,8 +37,8 @@ mod space;
 
 pub use config::{Config, HostId};
 pub use message::{
-    AssignmentMessage, BlockRepairMessage, Condition, CreditGrant, CreditRequest, DiskLoad, GroupMessage,
-    PeerMessage, Piece, Recognition, ResumePoint, ResyncMessage,
+    AssignmentMessage, BlockRepairMessage, Condition, CreditGrant, CreditRequest, DiskSpeed, GroupMessage,
+    Measurement, PeerMessage, Piece, Recognition, ResumePoint, ResyncMessage,
 };
 pub use node::{Node, OpenError};
 pub use node_spec::SpecError;

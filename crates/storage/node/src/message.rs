@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::HostId;
 
-/// The header of a frame between nodes. Only a `Pong`, a `Proved`, an `Echo` or the answer to a roll call goes back along the caller's connection.
+/// The header of a frame between nodes. Only a `Pong`, a `Proved`, a `KeepAlive`, an `Echo` or the answer to a roll call goes back along the caller's connection.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PeerMessage {
     /// Are you there?
@@ -21,6 +21,8 @@ pub enum PeerMessage {
         cookie: Option<Cookie>,
         /// Whether the caller waits for a manager to confirm that it is new.
         is_new: bool,
+        /// Present while the caller compares itself with its peers.
+        measure: Option<Measurement>,
     },
     /// I am.
     Pong {
@@ -33,7 +35,7 @@ pub enum PeerMessage {
         /// Its process.
         server: Option<ServerId>,
         /// How well it works.
-        condition: Condition,
+        condition: Box<Condition>,
         /// The answer to the ping's claim.
         grant: CreditGrant,
         /// What it knows of the disk that the caller's hello named.
@@ -72,6 +74,8 @@ pub enum PeerMessage {
     Challenge(u64),
     /// Here it is.
     ChallengeReply(u64),
+    /// From the caller: does this connection still carry anything? From the other end: it does, or I am holding it back.
+    KeepAlive,
 }
 
 /// What a node tells a peer about its ability to work.
@@ -83,22 +87,34 @@ pub struct Condition {
     pub is_behind: bool,
     /// Whether its last check of the path to the peer failed.
     pub has_failed_path_check: bool,
-    /// Whether it asks not to be handed a leadership.
-    pub declines_lead: bool,
-    /// How hard its disk has lately worked.
-    pub load: DiskLoad,
+    /// Whether it has found itself slower than its peers, and asks not to be handed a leadership.
+    pub is_slow: bool,
+    /// The usual round trip on its quickest link, if it finds its link to the peer slow.
+    pub quickest_link: Option<Duration>,
+    /// How its disk has done with its latest reads, if it has just had any.
+    pub reads: Option<DiskSpeed>,
+    /// The same for writes.
+    pub writes: Option<DiskSpeed>,
 }
 
-/// How hard writes make a disk work.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum DiskLoad {
-    /// It is idle for most of the time.
-    #[default]
-    Light,
-    /// Neither of the others.
-    Heavy,
-    /// It has been saturated for seconds, at a speed that shows it to be very slow.
-    Overloaded,
+/// How fast a disk has been while it had work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskSpeed {
+    /// The mean time of an operation.
+    pub latency: Duration,
+    /// How many have ended.
+    pub operations_per_minute: u64,
+    /// Their length.
+    pub bytes_per_second: u64,
+}
+
+/// What a node asks its peers to measure of themselves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Measurement {
+    /// The round trips to it and to a few others.
+    Links,
+    /// Also how fast their disks read.
+    LinksAndReads,
 }
 
 impl PeerMessage {

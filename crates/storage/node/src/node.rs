@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::time::Duration;
 
 use parvol_consensus::Group;
 use parvol_io::{Disk, NetEvent};
 use parvol_store::{Event, RecoveredChunk, Ticket};
 use parvol_types::control::Assignment;
 use parvol_types::limits::NODE_RETAIN_BYTES;
+use parvol_types::timing::BEAT;
 use parvol_types::{ChunkId, ClusterId, MetadataVersion, NodeId, Time, TrustId};
 use parvol_wire::{Caller, Hello, Payload, Transport};
 use rand::{Rng, SeedableRng};
@@ -16,7 +16,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::context::{NodeContext, Store, Turn};
 use crate::disk_history::{self, StaleDiskDetector};
-use crate::health::NodeHealth;
+use crate::health::{DiskEstimate, NodeHealth};
 use crate::inbound::Inbound;
 use crate::meters::Meters;
 use crate::peers::{Channel, Peers};
@@ -29,9 +29,6 @@ use crate::saved::{self, SavedNode};
 use crate::schedule::{ReadPurpose, Scheduler, Scrub};
 use crate::space::{allowance, spare_bytes};
 use crate::{Config, PeerMessage, StoreOptions};
-
-/// How soon after any work the node looks at its space and its report.
-const HOUSEKEEPING: Duration = Duration::from_millis(25);
 
 /// Why a node did not start.
 #[derive(Debug, thiserror::Error)]
@@ -65,6 +62,7 @@ pub struct Node {
     pub(crate) activity: Activity,
     pub(crate) inbound: Inbound,
     pub(crate) scrub: Scrub,
+    /// When the node next looks at its space and its report, which is a beat after any work.
     housekeeping: Option<Time>,
     was_full: bool,
 }
@@ -203,7 +201,7 @@ impl Node {
         turn.context.peers.advance(
             turn.net,
             now,
-            turn.context.config.peer_timeout,
+            turn.context.health.wanted_measurement(now),
             reservations,
             &fresh_seed,
         );
@@ -220,6 +218,12 @@ impl Node {
                 |replica| replica.on_peer_changed(turn.context, peer, change),
             );
         }
+        if let Some(trips) = turn.context.peers.round_trips.take()
+            && turn.context.health.assess(&mut turn.context.peers, trips, now)
+        {
+            self.report_version += 1;
+            self.replicas.touch_where(|replica| replica.group().is_leader(), |_| {});
+        }
         for chunk in turn.context.scheduler.take_due_retries(now).into_iter().flatten() {
             self.replicas.touch(chunk);
         }
@@ -230,6 +234,9 @@ impl Node {
         if is_running {
             self.scrub.advance(turn.context, &self.replicas);
             self.scrub.save_if_due(turn.context, self.saved.as_mut());
+            if turn.context.health.wants_disk_check(now) {
+                DiskEstimate::check(turn.context, &self.replicas);
+            }
         } else {
             self.replicas.save_metadata(turn.context, self.has_grown);
         }
@@ -246,18 +253,15 @@ impl Node {
         turn.net.flush();
         turn.context.store.keep_free(turn.context.space.write_floor_bytes(&turn.context.store));
         turn.context.store.flush(now);
-        turn.context.scheduler.measure_backlog(
-            &turn.context.store,
-            turn.context.meters.counters.read_bytes,
-            now,
-        );
+        turn.context.scheduler.measure_backlog(&turn.context.store, now);
+        turn.context.health.disk.measure(turn.context.store.disk_stats(), now);
 
         let is_due = self.housekeeping.take_if(|due| *due <= now).is_some();
         if is_due {
             self.keep_house(net);
         }
         if worked && !is_due || self.needs_housekeeping() {
-            self.housekeeping.get_or_insert(now + HOUSEKEEPING);
+            self.housekeeping.get_or_insert(now + BEAT);
         }
         self.context.scheduler.plan_retry(self.inbound.is_holding(), now);
         self.context.peers.end_step(now);
@@ -355,7 +359,7 @@ impl Node {
 
         if self.context.store.journal_backlog().is_full() {
             // Releasing entries saves state, which must wait too.
-            self.housekeeping = Some(self.context.now + HOUSEKEEPING);
+            self.housekeeping = Some(self.context.now + BEAT);
         } else if is_full || self.context.space.is_contended(self.context.now) {
             let turn = &mut Turn { context: &mut self.context, net };
             self.replicas
@@ -437,6 +441,7 @@ fn on_store_event(
             match &reading.purpose {
                 ReadPurpose::Entry { to, .. } => turn.context.peers.unreserve(to.node, reading.bytes),
                 ReadPurpose::Scrub(range) => scrub.on_read(turn.context, *range),
+                ReadPurpose::DiskCheck => turn.context.health.disk.on_checked(turn.context.now),
                 ReadPurpose::Salvage(client) => {
                     crate::salvage::on_read(turn, *client, result);
                     return Ok(());

@@ -228,6 +228,7 @@ impl Node {
             room_bytes: self.context.space.expected_writable_bytes(&self.context.store),
             reserve_bytes: self.context.space.reserve_bytes(&self.context.store),
             full: self.context.is_full(),
+            slowness: self.context.health.slowness(self.context.now),
             replicas: self.replicas.iter().map(|replica| replica.report(&self.context)).collect(),
             server: self.context.config.server,
             is_isolated: self.context.peers.continuity.is_isolated() && !self.replicas.is_empty(),

@@ -18,7 +18,7 @@ use parvol_consensus::{Body, Message, RollCall};
 use parvol_io::Conn;
 use parvol_types::control::{Newness, NodeAddress};
 use parvol_types::limits::PEER_BACKLOG_BYTES;
-use parvol_types::timing::{HICCUP, IDLE_PING, STUCK};
+use parvol_types::timing::{HICCUP, IDLE_PING, OVERDUE, STUCK};
 use parvol_types::{BootId, ChunkId, NodeId, Time, TrafficClass, TrustId};
 use parvol_wire::{Caller, DiskIdentity, Hello, Payload, Transport};
 
@@ -27,12 +27,14 @@ use self::channels::PeerChannels;
 use self::pings::{PingSchedule, hang_up_after};
 use self::probes::Probes;
 use crate::continuity::{Continuity, Cookies};
-use crate::health::{PeerChange, PeerHealth};
+use crate::health::{PeerChange, PeerHealth, RoundTrips};
 use crate::space::Credit;
-use crate::{Config, GroupMessage, PeerMessage, Recognition};
+use crate::{Config, GroupMessage, HostId, Measurement, PeerMessage, Recognition};
 
 /// How many peers are pinged at once to prove a new connection. One answer is enough.
 const PROOF_PINGS: usize = 3;
+/// How many peers a node measures its links against, beside those that are busy anyway.
+const REFERENCE_PEERS: usize = 3;
 
 struct Peer {
     address: SocketAddr,
@@ -42,6 +44,8 @@ struct Peer {
     credit: Credit,
     /// As of its last pong.
     boot: Option<BootId>,
+    /// Whether it is on this host, so that the link to it says nothing of the network.
+    is_local: bool,
     /// Whether its last pong said that it has durably stored this disk's trust id.
     has_stored_trust_id: bool,
     /// Whether the next pong was asked for early, to prove a connection.
@@ -49,11 +53,15 @@ struct Peer {
     /// Whether the unanswered ping left before this node drew that id, or had it rechecked.
     was_asked_too_early: bool,
     may_reconnect_at: Time,
+    next_keep_alives: Time,
     /// The connection on which it last pinged this node, while that seems to be open.
     pinged_on: Option<Conn>,
 }
 
 pub(crate) struct Peers {
+    id: NodeId,
+    host: Option<HostId>,
+    timeout: Duration,
     pub continuity: Continuity,
     pub cookies: Cookies,
     /// Nothing is dialled until the node knows its cluster.
@@ -71,6 +79,8 @@ pub(crate) struct Peers {
     next_due: Option<Time>,
     /// Peers whose health has changed, or to which messages may have been lost.
     pub changed: Vec<(NodeId, PeerChange)>,
+    /// Present once a pong has come.
+    pub round_trips: Option<RoundTrips>,
     /// Those that have come back on connections which this node has dialled.
     pub roll_call_answers: Vec<(NodeId, PeerMessage)>,
     /// Whether a peer has said that this is an old copy of the disk.
@@ -81,6 +91,10 @@ impl Peers {
     pub fn new(config: &Config, trust: TrustId, now: Time) -> Self {
         let continuity = Continuity::new(config, IDLE_PING, hang_up_after(config.peer_timeout));
         Self {
+            id: config.id,
+            host: config.host,
+            timeout: config.peer_timeout,
+            round_trips: None,
             probes: Probes::new(config.peer_timeout, continuity.lease()),
             continuity,
             cookies: Cookies::new(config, trust, now),
@@ -261,6 +275,42 @@ impl Peers {
         if let Some(peer) = self.peers.get_mut(&node).filter(|peer| peer.health.is_reachable()) {
             peer.health.path_check.request(now);
             self.next_due = self.next_due.into_iter().chain(peer.health.path_check.deadline()).min();
+        }
+    }
+
+    /// Has a peer pinged on every beat for a while.
+    pub fn watch(&mut self, node: NodeId, now: Time) {
+        if self.peers.get_mut(&node).is_some_and(|peer| peer.is_comparable() && peer.pings.watch(now)) {
+            self.next_due = Some(now);
+        }
+    }
+
+    /// The same for the few peers that follow this node, so that no node is everyone's reference.
+    pub fn watch_references(&mut self, now: Time) {
+        let in_turn = self.peers.range(self.id..).chain(self.peers.range(..self.id));
+        let references = in_turn.filter(|(_, peer)| peer.is_comparable()).take(REFERENCE_PEERS);
+        for node in Vec::from_iter(references.map(|(&node, _)| node)) {
+            self.watch(node, now);
+        }
+    }
+
+    /// The peers on other hosts that answer, and are pinged on every beat.
+    pub fn watched(&self, now: Time) -> impl Iterator<Item = &PeerHealth> {
+        let is_watched = move |peer: &&Peer| peer.is_comparable() && peer.pings.is_watched(now);
+        self.peers.values().filter(is_watched).map(|peer| &peer.health)
+    }
+
+    /// Asks whether each connection for entries still gets through. Many groups may ask for that at once.
+    pub fn send_keep_alives(&mut self, net: &mut dyn Transport, now: Time, node: NodeId) {
+        let may_send = self.is_reachable(node) && !self.continuity.is_isolated();
+        let Some(peer) = self.peers.get_mut(&node).filter(|it| may_send && it.next_keep_alives <= now) else {
+            return;
+        };
+        peer.next_keep_alives = now + OVERDUE;
+        for channel in peer.channels.expect_keep_alives(now) {
+            if let Some(conn) = self.dial(net, node, channel) {
+                self.continuity.send(net, conn, &PeerMessage::KeepAlive, &Payload::EMPTY);
+            }
         }
     }
 
@@ -454,6 +504,10 @@ impl Peers {
                 self.roll_call_answers.extend(message.map(|answer| (from, answer)));
                 continue;
             }
+            if let (Ok(PeerMessage::KeepAlive), Some(peer)) = (&message, self.peers.get_mut(&from)) {
+                peer.channels.on_keep_alive(conn);
+                continue;
+            }
             if matches!(message, Ok(PeerMessage::Proved)) {
                 self.continuity.on_proved_by_peer(conn);
                 continue;
@@ -480,7 +534,10 @@ impl Peers {
             if node != from {
                 return self.hang_up(net, now, from);
             }
-            peer.boot = boot;
+            (peer.boot, peer.is_local) = (boot, host.is_some() && host == self.host);
+            peer.time_round_trip(self.round_trips.get_or_insert_default(), now);
+            peer.health.has_mute_connection =
+                now < peer.next_keep_alives + OVERDUE && peer.channels.is_any_mute(now);
             peer.credit.on_grant(grant);
             self.probes.on_pong(from, now);
             if !peer.was_asked_too_early {
@@ -501,7 +558,7 @@ impl Peers {
             // A proof comes just as a new socket fills, which says nothing of whether its bytes get through.
             let has_moving_queue =
                 !std::mem::take(&mut peer.is_asked_for_proof) && peer.channels.has_moving_queue(net);
-            let change = peer.health.on_pong(condition, has_moving_queue, own_wait, now);
+            let change = peer.health.on_pong(*condition, has_moving_queue, own_wait, now);
             // TCP may have backed off for minutes on the connections that the fault held up.
             if was_path_down && !peer.health.is_path_down() {
                 self.close_data_channels(net, from);
@@ -540,7 +597,7 @@ impl Peers {
         &mut self,
         net: &mut dyn Transport,
         now: Time,
-        timeout: Duration,
+        measure: Option<Measurement>,
         reservations: impl FnOnce() -> BTreeMap<NodeId, u64>,
         fresh_seed: &dyn Fn() -> u64,
     ) {
@@ -556,13 +613,20 @@ impl Peers {
                 peer.health.path_check.cancel(net);
             }
         }
-        let reservations = LazyCell::new(reservations);
+        let (reservations, timeout) = (LazyCell::new(reservations), self.timeout);
         let overdue = self.peers.iter().filter(|(_, peer)| peer.due(timeout) <= now);
         for (node, asked) in
             overdue.map(|(&node, peer)| (node, peer.pings.unanswered_since())).collect::<Vec<_>>()
         {
             match asked {
-                None => self.ping(net, now, node, reservations.get(&node).copied().unwrap_or(0), fresh_seed),
+                None => self.ping(
+                    net,
+                    now,
+                    node,
+                    reservations.get(&node).copied().unwrap_or(0),
+                    measure,
+                    fresh_seed,
+                ),
                 Some(asked) if now - asked < hang_up_after(timeout) => self.note_silence(now, node),
                 Some(_) => self.hang_up(net, now, node),
             }
@@ -619,6 +683,7 @@ impl Peers {
         now: Time,
         node: NodeId,
         reserved_bytes: u64,
+        measure: Option<Measurement>,
         fresh_seed: &dyn Fn() -> u64,
     ) {
         if let Some(conn) = self.dial(net, node, Channel::Control)
@@ -627,7 +692,7 @@ impl Peers {
             let (claim, cookie) =
                 (peer.credit.claim(reserved_bytes), self.cookies.offer(now, node, fresh_seed));
             let is_new = self.continuity.newness() != Newness::None;
-            parvol_wire::send(net, conn, &PeerMessage::Ping { claim, cookie, is_new });
+            parvol_wire::send(net, conn, &PeerMessage::Ping { claim, cookie, is_new, measure });
             peer.pings.on_ping_sent(now);
             self.probes.on_ping_sent(node, peer.health.is_reachable(), now);
             peer.was_asked_too_early = false;
@@ -748,12 +813,27 @@ impl Peer {
             health: PeerHealth::new(node),
             credit: Credit::default(),
             boot: None,
+            is_local: false,
             has_stored_trust_id: false,
             is_asked_for_proof: false,
             was_asked_too_early: false,
             may_reconnect_at: now,
+            next_keep_alives: now,
             pinged_on: None,
         }
+    }
+
+    fn time_round_trip(&mut self, trips: &mut RoundTrips, now: Time) {
+        let Some(due) = self.pings.due_since() else { return };
+        self.health.link.on_pong(due, now);
+        trips.on_any_link = trips.on_any_link.max(now - due);
+        if self.pings.is_hot(now) {
+            trips.on_busy_links = trips.on_busy_links.max(now - due);
+        }
+    }
+
+    fn is_comparable(&self) -> bool {
+        self.health.is_reachable() && !self.is_local
     }
 
     fn forget_recognition(&mut self) {

@@ -39,7 +39,7 @@ pub(crate) use self::reads::extents_answer;
 use self::report::ReportCache;
 use self::spec::ReplicaSpec;
 use crate::context::{NodeContext, Turn};
-use crate::health::{PeerChange, PreferredLeader, QuorumWatch, Watchdog};
+use crate::health::{Grade, LeaderChoice, PeerChange, QuorumWatch, Watchdog};
 use crate::peers::Channel;
 use crate::resync::{IncomingPass, ResyncReceiver, ResyncSender};
 use crate::saved::{self, MetadataCopy, SavedReplica};
@@ -67,7 +67,7 @@ pub(crate) struct Replica {
     repair: BlockRepair,
     quorum: QuorumWatch,
     watchdog: Watchdog,
-    preferred_leader: PreferredLeader,
+    leader_choice: LeaderChoice,
 }
 
 impl Replica {
@@ -110,7 +110,7 @@ impl Replica {
             repair: BlockRepair::new(info),
             quorum: QuorumWatch::default(),
             watchdog: Watchdog::default(),
-            preferred_leader: PreferredLeader::new(context.now),
+            leader_choice: LeaderChoice::new(context.now),
         }
     }
 
@@ -157,7 +157,7 @@ impl Replica {
         let old = std::mem::replace(self, Self::open(context, self.chunk, saved, entries.collect()));
         self.group.recall_unforked_prefix(&old.group);
         if let Some(target) = old.spec.target() {
-            self.steer(target.clone(), old.preferred_leader.get());
+            self.steer(target.clone(), old.leader_choice.preferred());
         }
         if old.metadata() != self.metadata() {
             self.set_metadata(old.metadata().clone());
@@ -175,9 +175,11 @@ impl Replica {
                 .for_each(|peer| turn.context.peers.recheck_trust_id(peer.node, turn.context.now));
         }
         self.quorum.update(turn.context, self.chunk, &self.group);
-        self.watchdog.advance(turn, self.chunk, &mut self.group, &self.resync_sender);
+        let is_stuck = self.watchdog.advance(turn, self.chunk, &self.group, &self.resync_sender);
+        let grade = if is_stuck { Grade::Stuck } else { turn.context.health.grade() };
+        self.leader_choice.advance(turn, self.chunk, &mut self.group, grade, self.resync_sender.is_active());
         if self.timer.has_run_out(turn.context.now, self.group.term())
-            && !self.preferred_leader.has_head_start(turn.context, &self.group)
+            && !self.leader_choice.has_head_start(turn.context, &self.group)
         {
             self.timer.note_timeout(&self.group);
             self.group.handle_timeout(&turn.links(self.chunk));
@@ -185,7 +187,6 @@ impl Replica {
         if self.spec.take_change() {
             self.group.request_save();
         }
-        self.preferred_leader.advance(turn.context, &mut self.group, self.resync_sender.is_active());
         self.repair.advance(turn, &mut self.group);
         loop {
             self.poll(turn);
@@ -223,7 +224,7 @@ impl Replica {
             self.resync_sender.deadline(context, self.repair.is_active()),
             self.resync_receiver.deadline(),
             self.repair.deadline(),
-            self.preferred_leader.deadline(context, &self.group),
+            self.leader_choice.deadline(context, &self.group),
         ]
         .into_iter()
         .flatten()
@@ -327,7 +328,7 @@ impl Replica {
             Effect::Elected { filled, skipped } => {
                 tracing::debug!(%chunk, term = %self.group.term(), filled, skipped, "elected");
                 turn.context.meters.record_election(filled, skipped);
-                self.preferred_leader.postpone_transfer(turn.context);
+                self.leader_choice.on_elected(turn.context);
             }
             Effect::SetBack => turn.context.peers.cookies.note_set_back(turn.context.now.nanos),
             Effect::Deposed => {
@@ -586,7 +587,8 @@ impl Replica {
             (ReadPurpose::Repair { to, request, stamp }, bytes) => {
                 self.repair.reply(turn, &self.group, to, request, bytes.map(|bytes| (stamp, bytes)))
             }
-            (ReadPurpose::Entry { .. }, None) | (ReadPurpose::Scrub(_) | ReadPurpose::Salvage(_), _) => {}
+            (ReadPurpose::Entry { .. }, None)
+            | (ReadPurpose::Scrub(_) | ReadPurpose::DiskCheck | ReadPurpose::Salvage(_), _) => {}
         }
     }
 
@@ -599,12 +601,15 @@ impl Replica {
     pub fn on_peer_changed(&mut self, context: &mut NodeContext, node: NodeId, change: PeerChange) {
         self.group.handle_disconnect(node);
         self.timer.forget_failures();
-        self.resync_sender.on_peer_changed(node);
-        // A leader whose disk takes long over each read stalls and recovers in turns.
+        // A disk that takes long over each operation stalls and recovers in turns.
+        let can_do_without = || self.group.has_quorum(|node| context.peers.is_up(node));
+        if change == PeerChange::Disrupted || change == PeerChange::Stalled && can_do_without() {
+            self.resync_sender.on_peer_changed(node);
+        }
         if change != PeerChange::Recovered {
             self.resync_receiver.on_peer_disrupted(context, node);
         }
-        self.preferred_leader.on_peer_changed(context, node);
+        self.leader_choice.on_peer_changed(context, node);
     }
 
     pub fn chunk(&self) -> ChunkId {
@@ -663,12 +668,12 @@ impl Replica {
     }
 
     pub fn is_steered(&self, target: &Target, preferred_leader: Option<ReplicaId>) -> bool {
-        (self.spec.target(), self.preferred_leader.get()) == (Some(target), preferred_leader)
+        (self.spec.target(), self.leader_choice.preferred()) == (Some(target), preferred_leader)
     }
 
     pub fn steer(&mut self, target: Target, preferred_leader: Option<ReplicaId>) {
         self.spec.set_target(&mut self.group, target);
-        self.preferred_leader.set(preferred_leader);
+        self.leader_choice.prefer(preferred_leader);
     }
 
     pub fn delete_snapshots(&mut self, deleted: Vec<SnapshotId>) {

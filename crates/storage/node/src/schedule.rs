@@ -20,7 +20,6 @@ use self::backlog::Backlog;
 use self::disk_speed::DiskSpeed;
 pub(crate) use self::reads::{PendingRead, ReadPurpose};
 pub(crate) use self::scrub::{Scrub, ScrubProgress};
-use crate::DiskLoad;
 use crate::context::Store;
 
 /// How often the node tries again to send to a peer that is behind, or to read from a connection that it holds.
@@ -64,13 +63,9 @@ impl Scheduler {
         );
     }
 
-    /// Called at the end of each step, with all that the node has read for clients.
-    pub fn measure_backlog(&mut self, store: &Store, client_read_bytes: u64, now: Time) {
-        self.backlog.measure(store, client_read_bytes, now);
-    }
-
-    pub fn disk_load(&self) -> DiskLoad {
-        self.backlog.load()
+    /// Called at the end of each step.
+    pub fn measure_backlog(&mut self, store: &Store, now: Time) {
+        self.backlog.measure(store, now);
     }
 
     /// Whether a payload may be stored now: not while the disk is behind, or is growing to make room. A full

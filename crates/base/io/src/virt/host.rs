@@ -89,6 +89,11 @@ impl Host {
         ends.values_mut().filter(|end| end.ip == self.ip).for_each(|end| end.loses_large_packets = true);
     }
 
+    /// Makes every packet that it sends take this much longer.
+    pub fn delay(&self, delay: Duration) {
+        self.network.borrow_mut().delays.insert(self.ip, delay);
+    }
+
     /// Undoes [`Self::cut_to`] and [`Self::cut_large_packets_to`].
     pub fn reconnect_to(&self, other: &Host) {
         let mut network = self.network.borrow_mut();

@@ -181,6 +181,8 @@ pub(super) struct Network {
     pub cuts: BTreeSet<(IpAddr, IpAddr)>,
     /// From whom to whom large packets are lost.
     pub large_cuts: BTreeSet<(IpAddr, IpAddr)>,
+    /// How much longer each host's packets take.
+    pub delays: BTreeMap<IpAddr, Duration>,
     /// The largest fragment that passes where large ones are lost.
     pub small_packet_bytes: usize,
     /// The most that one direction of a connection carries.
@@ -206,6 +208,7 @@ impl Network {
             agenda: BTreeSet::new(),
             cuts: BTreeSet::new(),
             large_cuts: BTreeSet::new(),
+            delays: BTreeMap::new(),
             small_packet_bytes: 1500,
             bytes_per_second: None,
             blocked_ports: BTreeSet::new(),
@@ -343,6 +346,7 @@ impl Network {
 
     pub fn heal(&mut self) {
         self.cuts.clear();
+        self.delays.clear();
         self.large_cuts.clear();
         self.blocked_ports.clear();
         self.blocked_callers.clear();
@@ -411,7 +415,8 @@ impl Network {
 
     fn launch(&mut self, conn: Conn, packet: Packet) {
         let mut due = self.clock.get() + self.config.latency.draw(&mut self.rng);
-        let wire = &mut self.ends.get_mut(&conn).expect("sent from an end").wire;
+        let End { wire, ip, .. } = self.ends.get_mut(&conn).expect("sent from an end");
+        due = due + self.delays.get(ip).copied().unwrap_or_default();
         if let (Some(bytes_per_second), Packet::Data(bytes)) = (self.bytes_per_second, &packet) {
             let begins = wire.back().map_or(due, |&(earlier, _)| due.max(earlier));
             due = begins + Duration::from_nanos(bytes.len() as u64 * 1_000_000_000 / bytes_per_second);

@@ -5,7 +5,7 @@ use std::mem;
 use std::time::Duration;
 
 use parvol_api::{AdminState, HEARTBEAT, Heartbeat, HeartbeatReply, Rejection};
-use parvol_types::control::{LeaderReport, Newness, NodeReport, ReplicaReport};
+use parvol_types::control::{LeaderReport, Newness, NodeReport, ReplicaReport, Slowness};
 use parvol_types::limits::{
     MAX_CHUNK_SNAPSHOTS, MAX_NAME_BYTES, NODE_CONNECTIONS, REPLICAS, REPORTED_MEMBERS, REPORTED_REPLICAS,
 };
@@ -78,6 +78,11 @@ impl Node {
     /// Whether it last reported that its store is in memory.
     pub fn is_volatile(&self) -> bool {
         self.heard.as_ref().is_some_and(|heard| heard.report.is_volatile)
+    }
+
+    /// Why it avoids leading, if it reports and does.
+    pub fn slowness(&self, now: Time) -> Option<Slowness> {
+        self.live(now)?.report.slowness
     }
 
     /// The process that last reported as it.

@@ -104,6 +104,7 @@ impl Cluster {
             reserve: node.record.reserve,
             full: node.is_full(now),
             nearly_full: node.nearly_full_percent(now).is_some(),
+            slow: node.slowness(now).is_some(),
             volatile: node.is_volatile(),
             counters: node.heard.as_ref().map(|heard| heard.report.counters).unwrap_or_default(),
             revision: node.record.revision,

@@ -13,6 +13,7 @@ impl Cluster {
     pub(super) fn warnings(&self, now: Time) -> Vec<String> {
         self.durability_warning()
             .into_iter()
+            .chain(self.slowness_warnings(now))
             .chain(self.space_warnings(now))
             .chain(self.rack_warning())
             .collect()
@@ -26,6 +27,12 @@ impl Cluster {
             "Writes are not durable on {nodes}: a store in memory is lost when its machine stops. For data that \
              matters, set `data` to a disk."
         ))
+    }
+
+    fn slowness_warnings(&self, now: Time) -> Vec<String> {
+        let nodes = self.nodes.iter().filter(|(_, node)| !node.is_removed());
+        let slow: Vec<_> = nodes.filter_map(|(id, node)| Some((id, node.slowness(now)?))).collect();
+        abridge(slow.into_iter(), |(id, why)| format!("Node {id} is slow and avoids leading: {why}."))
     }
 
     /// The fullest nodes first. One that is full already is a problem instead.

@@ -125,6 +125,7 @@ pub fn heartbeat(id: NodeId, location: Location, disk: DiskId) -> Heartbeat {
         server: None,
         is_saving_node_spec: false,
         is_volatile: false,
+        slowness: None,
         counters: NodeCounters::default(),
         meters: Default::default(),
     };

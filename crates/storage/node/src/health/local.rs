@@ -1,31 +1,48 @@
-//! What this node says of its own ability to work, and which of its groups must use stalled peers.
+//! How this node grades itself against its peers, and what it tells them.
+//!
+//! A late pong or a slow disk starts a *comparison*: the node pings a few peers on every beat, and has them do the same.
+//! It is slow if most of the peers that it pings so often are doing several times better.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use parvol_types::control::Slowness;
+use parvol_types::timing::{Backoff, HICCUP, HOLD_DOWN, IDLE_PING, MEMORY, OVERDUE, SLOW};
 use parvol_types::{ChunkId, NodeId, Time};
 
+use super::disk::DiskEstimate;
+use super::{Grade, HoldDown, PeerHealth};
 use crate::context::Store;
 use crate::peers::Peers;
-use crate::{Condition, DiskLoad};
+use crate::{Condition, Measurement};
 
-/// A disk that takes this long over an operation is slow.
-const SLOW_DISK: Duration = Duration::from_millis(100);
-/// How long the node counts as behind after a frame has had to wait for the disk.
-const BEHIND_LINGERS: Duration = Duration::from_secs(1);
-/// How long the node declines to lead after one of its leaders has resigned. It doubles each time.
-const FIRST_DECLINE: Duration = Duration::from_secs(60);
-const LONGEST_DECLINE: Duration = Duration::from_secs(3600);
+/// No check finds the cause of a resignation, so none can show that it has gone. Each trial costs seconds.
+const RESIGNED: Backoff = Backoff::doubling(MEMORY, 6);
 
 #[derive(Default)]
 pub(crate) struct NodeHealth {
-    /// A disk that keeps an operation waiting this long is stalled.
+    pub disk: DiskEstimate,
+    /// A disk that keeps an operation waiting this long is stuck.
     disk_timeout: Duration,
     behind_until: Time,
-    declines_lead_until: Time,
-    declines_lead_for: Duration,
+    /// What this node has its peers measure, and until when.
+    comparison: Option<(Measurement, Time)>,
+    /// Spaces out the comparisons that only a quiet link has started, which all nodes of a busy cluster would hold.
+    rest: HoldDown,
+    checks_disk_until: Time,
+    /// The last verdict against it, which stands while it is held down.
+    verdict: Option<Slowness>,
+    hold_down: HoldDown,
+    resigned: HoldDown,
     /// Groups whose peers that are up make no majority that may vote, or have long elected nobody.
     without_quorum: BTreeSet<ChunkId>,
+}
+
+/// The longest round trips of a step's pongs.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct RoundTrips {
+    pub on_any_link: Duration,
+    pub on_busy_links: Duration,
 }
 
 impl NodeHealth {
@@ -33,20 +50,82 @@ impl NodeHealth {
         Self { disk_timeout, ..Self::default() }
     }
 
-    /// What a pong says. `has_failed_path_check` is about the path to the peer that gets it.
-    pub fn condition(
-        &self,
-        store: &Store,
-        load: DiskLoad,
-        has_failed_path_check: bool,
-        now: Time,
-    ) -> Condition {
+    /// Called after pongs have come. Returns whether the verdict has changed.
+    pub fn assess(&mut self, peers: &mut Peers, trips: RoundTrips, now: Time) -> bool {
+        let disk = self.disk.suspect(now);
+        let is_pressing = trips.on_busy_links >= SLOW || self.verdict.is_some();
+        let is_due = (trips.on_any_link >= SLOW || disk.is_some()) && !self.rest.is_on(now);
+        if is_due {
+            self.rest.note_fault(HOLD_DOWN, now);
+        }
+        let ends = if is_pressing || is_due { Some(now + IDLE_PING) } else { self.comparison.map(|it| it.1) };
+        let needs_reads = disk.is_some_and(|disk| disk.mostly_reads);
+        let measurement = if needs_reads { Measurement::LinksAndReads } else { Measurement::Links };
+        self.comparison = ends.filter(|&ends| now < ends).map(|ends| (measurement, ends));
+        if self.comparison.is_some() {
+            peers.watch_references(now);
+        }
+        // Once its chunks have gone, nothing else would show that the disk is still slow.
+        if needs_reads && self.verdict.is_some() {
+            self.note_disk_check_wanted(now);
+        }
+
+        let is_outdone = |by: &dyn Fn(&PeerHealth) -> bool| {
+            let is_better = |peer: &&PeerHealth| peer.grade() == Grade::Good && by(peer);
+            2 * peers.watched(now).filter(is_better).count() > peers.watched(now).count()
+        };
+        let found = if self.comparison.is_some() && is_outdone(&|peer| peer.has_quicker_links(now)) {
+            Some(Slowness::Answers)
+        } else {
+            disk.filter(|&disk| is_outdone(&|peer| peer.has_faster_disk(disk))).map(|_| Slowness::Disk)
+        };
+        if found.is_some() {
+            self.hold_down.note_fault(HOLD_DOWN, now);
+        }
+        let verdict = found.or(self.verdict).filter(|_| self.hold_down.is_on(now));
+        match (self.verdict, verdict) {
+            (None, Some(why)) => tracing::warn!("handing over the chunks that this node leads, since {why}"),
+            (Some(_), None) => tracing::info!("this node is no longer slower than its peers"),
+            _ => {}
+        }
+        std::mem::replace(&mut self.verdict, verdict) != verdict
+    }
+
+    /// Its grade as the leader of a group that commits.
+    pub fn grade(&self) -> Grade {
+        if self.verdict.is_some() { Grade::Slow } else { Grade::Good }
+    }
+
+    /// Why it asks not to be handed a leadership.
+    pub fn slowness(&self, now: Time) -> Option<Slowness> {
+        self.verdict.or(self.resigned.is_on(now).then_some(Slowness::Commits))
+    }
+
+    /// What a ping asks for.
+    pub fn wanted_measurement(&self, now: Time) -> Option<Measurement> {
+        self.comparison.filter(|it| now < it.1).map(|it| it.0)
+    }
+
+    pub fn note_disk_check_wanted(&mut self, now: Time) {
+        self.checks_disk_until = now + HICCUP;
+    }
+
+    pub fn wants_disk_check(&self, now: Time) -> bool {
+        now < self.checks_disk_until
+    }
+
+    /// What a pong to a peer says.
+    pub fn condition(&self, store: &Store, peers: &Peers, to: NodeId, now: Time) -> Condition {
+        let link_delay = peers.health(to).link.usual_delay(now);
+        let other_links = || peers.watched(now).filter_map(|peer| peer.link.usual_delay(now)).min();
         Condition {
             stalled_for: Some(store.disk_wait(now)).filter(|&wait| wait >= self.disk_timeout),
             is_behind: self.is_behind(store, now),
-            declines_lead: load == DiskLoad::Overloaded || now < self.declines_lead_until,
-            load,
-            has_failed_path_check,
+            is_slow: self.slowness(now).is_some(),
+            has_failed_path_check: peers.health(to).path_check.has_failed(),
+            quickest_link: link_delay.filter(|&delay| delay >= SLOW).and_then(|_| other_links()),
+            reads: self.disk.speed(|stats| stats.reads, now),
+            writes: self.disk.speed(|stats| stats.writes, now),
         }
     }
 
@@ -57,15 +136,11 @@ impl NodeHealth {
 
     /// A frame has had to wait for the disk.
     pub fn note_behind(&mut self, now: Time) {
-        self.behind_until = now + BEHIND_LINGERS;
+        self.behind_until = now + OVERDUE;
     }
 
-    /// A leader here has resigned for a reason that no check finds, so no check can show that it has gone.
     pub fn note_resignation(&mut self, now: Time) {
-        if self.declines_lead_until <= now {
-            self.declines_lead_for = (2 * self.declines_lead_for).clamp(FIRST_DECLINE, LONGEST_DECLINE);
-            self.declines_lead_until = now + self.declines_lead_for;
-        }
+        self.resigned.note_fault(RESIGNED, now);
     }
 
     /// Whether a group may rely on a peer. A stalled one is better than no majority.
@@ -92,5 +167,5 @@ pub(crate) fn disk_wait(store: &Store, now: Time) -> Duration {
 }
 
 pub(crate) fn is_disk_slow(store: &Store, now: Time) -> bool {
-    disk_wait(store, now) >= SLOW_DISK
+    disk_wait(store, now) >= HICCUP
 }

@@ -2,33 +2,19 @@
 
 use std::time::Duration;
 
+use parvol_types::timing::{HOLD_DOWN, SLOW, STUCK};
 use parvol_types::{NodeId, Time};
 use parvol_wire::PathCheck;
 
-use crate::{Condition, DiskLoad};
-
-/// How long a peer that was stalled must be up before it is handed a leadership. It doubles with each
-/// relapse, so that a disk that hangs now and then does not stall its chunks each time.
-const FIRST_PROBATION: Duration = Duration::from_secs(2);
-const LONGEST_PROBATION: Duration = Duration::from_secs(32);
-const RELAPSE_WITHIN: Duration = Duration::from_secs(120);
-/// The same wait for a peer that has declined to lead.
-const DECLINED_PROBATION: Duration = Duration::from_secs(10);
-/// A socket on a slow link takes bytes in bursts, which may be much further apart than two pongs.
-const DRAINING_LINGERS: Duration = Duration::from_secs(3);
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-enum PeerState {
-    /// A new peer is believed to be up, so that nothing waits for a first ping.
-    #[default]
-    Up,
-    /// It answers pings, but its disk is stuck or a check of the path has failed.
-    Stalled,
-    Silent,
-}
+use super::disk::SuspectDisk;
+use super::link::LinkEstimate;
+use super::{Grade, HoldDown, SLOWER_BY};
+use crate::Condition;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum PeerChange {
+    /// Its disk has stalled. What is sent to it still arrives.
+    Stalled,
     /// It is no longer stalled. Nothing that was sent to it meanwhile was dropped.
     Recovered,
     /// Any other change of its health, or a connection has broken.
@@ -39,14 +25,17 @@ pub(crate) enum PeerChange {
 #[derive(Default)]
 pub(crate) struct PeerHealth {
     node: NodeId,
-    state: PeerState,
+    grade: Grade,
+    pub link: LinkEstimate,
     condition: Condition,
     /// This node's check of the path to the peer. [`Peers`](crate::peers::Peers) does its I/O.
     pub path_check: PathCheck,
     is_path_down: bool,
-    probation_length: Duration,
-    probation_ends: Time,
-    /// A little after a queue to the peer was last seen to move.
+    hold_down: HoldDown,
+    /// Whether a keep-alive on one of its connections has long gone unanswered.
+    pub has_mute_connection: bool,
+    /// A little after a queue to the peer was last seen to move. A socket on a slow link takes bytes in bursts, which
+    /// may be much further apart than two pongs.
     draining_until: Time,
     is_draining: bool,
 }
@@ -58,40 +47,52 @@ impl PeerHealth {
 
     /// What is assumed of a node that is not a peer.
     pub fn unknown() -> Self {
-        Self { state: PeerState::Silent, ..Self::default() }
+        Self { grade: Grade::Down, ..Self::default() }
+    }
+
+    pub fn grade(&self) -> Grade {
+        self.grade
+    }
+
+    /// One that has lately been stuck counts as slow, so that a disk that hangs now and then does not stall its chunks
+    /// each time.
+    pub fn grade_as_successor(&self, now: Time) -> Grade {
+        if self.hold_down.is_on(now) { self.grade.max(Grade::Slow) } else { self.grade }
     }
 
     pub fn is_up(&self) -> bool {
-        self.state == PeerState::Up
+        self.grade <= Grade::Slow
     }
 
     /// Whether it answers pings although its disk, or the path to it, does not work.
     pub fn is_stalled(&self) -> bool {
-        self.state == PeerState::Stalled
+        self.grade == Grade::Stuck
     }
 
     /// Whether it answers pings.
     pub fn is_reachable(&self) -> bool {
-        self.state != PeerState::Silent
+        self.grade != Grade::Down
     }
 
-    /// Whether its disk or the link to it is working through a queue.
+    /// Whether its disk or the link to it is working through a queue. A busy disk is no excuse for what never reaches it.
     pub fn is_busy(&self) -> bool {
-        self.condition.is_behind || self.is_draining
+        self.condition.is_behind && !self.has_mute_connection || self.is_draining
     }
 
-    pub fn disk_load(&self) -> DiskLoad {
-        self.condition.load
+    /// Whether both ends find this link slow, and the peer has a much quicker one.
+    pub(super) fn has_quicker_links(&self, now: Time) -> bool {
+        let delay = self.link.persistent_delay(now);
+        delay >= SLOW && self.condition.quickest_link.is_some_and(|quickest| quickest <= delay / SLOWER_BY)
+    }
+
+    pub(super) fn has_faster_disk(&self, own: SuspectDisk) -> bool {
+        let theirs = if own.mostly_reads { self.condition.reads } else { self.condition.writes };
+        theirs.is_some_and(|theirs| own.speed.is_outdone_by(theirs))
     }
 
     /// Whether the last check of the path has failed, on either side.
     pub fn is_path_down(&self) -> bool {
         self.is_path_down
-    }
-
-    /// Whether it must not yet be handed a leadership.
-    pub fn is_on_probation(&self, now: Time) -> bool {
-        now < self.probation_ends
     }
 
     /// `own_wait` is how long this node's disk keeps it waiting, and `has_moving_queue` says that a connection
@@ -105,39 +106,39 @@ impl PeerHealth {
     ) -> Option<PeerChange> {
         self.condition = condition;
         if has_moving_queue {
-            self.draining_until = now + DRAINING_LINGERS;
+            self.draining_until = now + STUCK;
         }
         self.is_draining = now < self.draining_until;
-        if condition.declines_lead {
-            self.probation_ends = self.probation_ends.max(now + DECLINED_PROBATION);
-        }
         self.is_path_down = self.path_check.has_failed() || condition.has_failed_path_check;
         if self.path_check.has_failed() {
             self.path_check.request(now);
         }
         // A disk that is about as slow as this node's is no reason for an election: they may share the cause.
         let is_disk_stalled = condition.stalled_for.is_some_and(|wait| wait / 2 > own_wait);
-        self.set_state(
-            if is_disk_stalled || self.is_path_down { PeerState::Stalled } else { PeerState::Up },
-            now,
-        )
+        let grade = match condition.is_slow {
+            _ if is_disk_stalled || self.is_path_down => Grade::Stuck,
+            true => Grade::Slow,
+            false => Grade::Good,
+        };
+        self.set_grade(grade, now)
     }
 
     /// A ping has gone unanswered, or its connection has closed.
     pub fn on_silence(&mut self, now: Time) -> Option<PeerChange> {
-        self.set_state(PeerState::Silent, now)
+        self.set_grade(Grade::Down, now)
     }
 
-    fn set_state(&mut self, state: PeerState, now: Time) -> Option<PeerChange> {
-        let before = Some(std::mem::replace(&mut self.state, state)).filter(|&before| before != state)?;
-        tracing::info!(peer = %self.node, health = ?state, "a peer's health changed");
-        if before != PeerState::Stalled {
-            return Some(PeerChange::Disrupted);
+    fn set_grade(&mut self, grade: Grade, now: Time) -> Option<PeerChange> {
+        let before = Some(std::mem::replace(&mut self.grade, grade)).filter(|&before| before != grade)?;
+        tracing::info!(peer = %self.node, health = ?grade, "a peer's health changed");
+        if before == Grade::Stuck {
+            self.hold_down.note_fault(HOLD_DOWN, now);
         }
-        let is_relapse = now - self.probation_ends < RELAPSE_WITHIN;
-        let doubled = if is_relapse { self.probation_length * 2 } else { Duration::ZERO };
-        self.probation_length = doubled.clamp(FIRST_PROBATION, LONGEST_PROBATION);
-        self.probation_ends = now + self.probation_length;
-        Some(if self.is_up() { PeerChange::Recovered } else { PeerChange::Disrupted })
+        match before {
+            Grade::Good | Grade::Slow if self.is_up() => None,
+            Grade::Good | Grade::Slow if self.is_stalled() && !self.is_path_down => Some(PeerChange::Stalled),
+            Grade::Stuck if self.is_up() => Some(PeerChange::Recovered),
+            _ => Some(PeerChange::Disrupted),
+        }
     }
 }

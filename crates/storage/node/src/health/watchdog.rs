@@ -2,21 +2,18 @@
 //!
 //! The remedies come in the order of their cost. A follower that stores nothing has its path checked, which
 //! finds most causes and marks the link as down on both sides. Then its connections are replaced. If nothing
-//! commits even so, or the leader does not get to serve, it resigns. Only the check is made while a follower is
+//! commits even so, or the leader does not get to serve, it is stuck. Only the checks are made while a follower is
 //! busy, and none of this concerns one that is full: a successor would wait just as long.
 
-use std::time::Duration;
-
 use parvol_consensus::Group;
+use parvol_types::timing::{GIVE_UP, OVERDUE};
 use parvol_types::{ChunkId, Index, NodeId, ReplicaId, Time};
 
-use crate::DiskLoad;
 use crate::context::{NodeContext, Turn};
 use crate::resync::ResyncSender;
 
-const PERIOD: Duration = Duration::from_secs(1);
 const RECONNECT_AFTER_PERIODS: u32 = 4;
-const RESIGN_AFTER_PERIODS: u32 = 7;
+const RESIGN_AFTER_PERIODS: u32 = GIVE_UP.div_duration_f32(OVERDUE) as u32;
 
 #[derive(Default)]
 pub(crate) struct Watchdog {
@@ -34,12 +31,18 @@ struct Awaited {
 }
 
 impl Watchdog {
-    pub fn advance(&mut self, turn: &mut Turn, chunk: ChunkId, group: &mut Group, resyncs: &ResyncSender) {
+    /// Returns whether the leader is stuck.
+    pub fn advance(
+        &mut self,
+        turn: &mut Turn,
+        chunk: ChunkId,
+        group: &Group,
+        resyncs: &ResyncSender,
+    ) -> bool {
         if turn.context.now < self.next_look {
-            return;
+            return false;
         }
-        self.next_look = turn.context.now + PERIOD;
-        transfer_if_overloaded(turn, chunk, group);
+        self.next_look = turn.context.now + OVERDUE;
         check_paths_of_resyncs(turn, group, resyncs);
         let is_any_storing = self.watch_followers(turn, group);
 
@@ -50,12 +53,7 @@ impl Watchdog {
             && !has_reason_to_wait(turn.context, group, resyncs);
         let periods = &mut self.periods_without_commit;
         *periods = if is_stuck { *periods + 1 } else { 0 };
-        if *periods >= RESIGN_AFTER_PERIODS {
-            *periods = 0;
-            tracing::warn!(%chunk, "giving up the lead, since nothing commits");
-            group.resign();
-            turn.context.health.note_resignation(turn.context.now);
-        }
+        *periods >= RESIGN_AFTER_PERIODS && std::mem::take(periods) > 0
     }
 
     /// The group's own timer does not run for a voter that is down, or that is being resynced.
@@ -73,6 +71,7 @@ impl Watchdog {
             match before.iter().find(|earlier| earlier.node == node) {
                 Some(earlier) if earlier.stored == stored => {
                     peers.check_path(node, turn.context.now);
+                    peers.send_keep_alives(turn.net, turn.context.now, node);
                     // A quiet link's pongs are too rare to say whether the peer is busy.
                     peers.ping_now(node, turn.context.now);
                     idle_periods = if peers.health(node).is_busy() { 0 } else { earlier.idle_periods + 1 };
@@ -112,23 +111,6 @@ fn has_reason_to_wait(context: &NodeContext, group: &Group, resyncs: &ResyncSend
     let could_serve = !group.is_untrusted() || group.has_quorum(has_path);
     let is_busy = |peer: ReplicaId| peers.is_reachable(peer.node) && peers.health(peer.node).is_busy();
     resyncs.followers().any(is_resync_slow) || could_serve && group.peers().any(is_busy)
-}
-
-/// A leader takes writes no faster than its own disk does, although they commit without it. The followers
-/// store the same writes, so if they are mostly idle, their disks are several times as fast.
-fn transfer_if_overloaded(turn: &mut Turn, chunk: ChunkId, group: &mut Group) {
-    if turn.context.scheduler.disk_load() == DiskLoad::Overloaded {
-        let mut successors: Vec<ReplicaId> =
-            group.report(&turn.links(chunk)).map_or(Vec::new(), |report| report.in_sync);
-        successors.retain(|&voter| voter != group.id());
-        let peers = &turn.context.peers;
-        let is_light = |peer: &ReplicaId| {
-            peers.knows(peer.node) && peers.health(peer.node).disk_load() == DiskLoad::Light
-        };
-        if successors.len() >= 2 && successors.iter().all(is_light) {
-            group.transfer(successors[chunk.index as usize % successors.len()]);
-        }
-    }
 }
 
 /// A path that is down may be this node's fault. A follower that is being resynced cannot be handed the lead,

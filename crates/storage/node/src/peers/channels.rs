@@ -2,6 +2,7 @@
 
 use parvol_io::Conn;
 use parvol_types::limits::{PAGE_CHANNEL_BYTES, PEER_BACKLOG_BYTES, SMALL_WRITE_BYTES, SPARE_BACKLOG_BYTES};
+use parvol_types::timing::STUCK;
 use parvol_types::{ChunkId, Time, TrafficClass};
 use parvol_wire::{Payload, Transport};
 
@@ -68,6 +69,8 @@ pub(super) struct PeerChannels {
     queued_bytes: [u64; CHANNELS],
     /// The connections that had a queue at the last look, and how much of that payload had left.
     backed_up: [Option<(Conn, u64)>; CHANNELS],
+    /// Since when each has owed the answer to a keep-alive. That outlasts a connection, since the next may fare no better.
+    mute_since: [Option<Time>; CHANNELS],
 }
 
 impl PeerChannels {
@@ -85,13 +88,14 @@ impl PeerChannels {
 
     /// Forgets all connections, and returns them to be closed.
     pub fn take_all(&mut self) -> impl Iterator<Item = Conn> + use<> {
+        self.mute_since = Default::default();
         std::mem::take(&mut self.conns).into_iter().flatten()
     }
 
     /// The same for all but the one that carries pings.
     pub fn take_all_but_control(&mut self) -> impl Iterator<Item = Conn> + use<> {
         let control = self.conns[Channel::Control as usize].take();
-        let others = self.take_all();
+        let others = std::mem::take(&mut self.conns).into_iter().flatten();
         self.conns[Channel::Control as usize] = control;
         others
     }
@@ -99,6 +103,24 @@ impl PeerChannels {
     /// Forgets a connection that has closed. Returns whether it was one of these.
     pub fn forget(&mut self, conn: Conn) -> bool {
         self.conns.iter_mut().any(|open| open.take_if(|open| *open == conn).is_some())
+    }
+
+    /// The channels for entries that are open or mute. Each then owes an answer.
+    pub fn expect_keep_alives(&mut self, now: Time) -> Vec<Channel> {
+        let mut channels = vec![Channel::Urgent, Channel::Page, Channel::Large, Channel::SpareUrgent];
+        channels.retain(|&it| self.conn(it).is_some() || self.mute_since[it as usize].is_some());
+        channels.iter().for_each(|&it| _ = self.mute_since[it as usize].get_or_insert(now));
+        channels
+    }
+
+    pub fn on_keep_alive(&mut self, conn: Conn) {
+        if let Some(channel) = self.conns.iter().position(|&it| it == Some(conn)) {
+            self.mute_since[channel] = None;
+        }
+    }
+
+    pub fn is_any_mute(&self, now: Time) -> bool {
+        self.mute_since.iter().flatten().any(|&since| now - since >= STUCK)
     }
 
     /// Chooses between a channel and its spare for a message, and counts the payload as queued there.

@@ -15,13 +15,15 @@ pub(super) struct PingSchedule {
     /// When the link's heat will have gone. Each message warms it and time cools it, so heat builds above 200 messages
     /// a second. A busy link stays hot for a second after the peer's silence has stopped the traffic.
     cold_at: Time,
+    /// Until then it is pinged on every beat for a comparison.
+    watched_until: Time,
     /// How often the connection has been given up since the last pong.
     hang_ups: u32,
 }
 
 impl PingSchedule {
     pub fn new(now: Time) -> Self {
-        Self { asked: None, next_ping: now, cold_at: now, hang_ups: 0 }
+        Self { asked: None, next_ping: now, cold_at: now, watched_until: now, hang_ups: 0 }
     }
 
     pub fn unanswered_since(&self) -> Option<Time> {
@@ -54,9 +56,9 @@ impl PingSchedule {
 
     /// Something waits for the peer. Returns the same.
     pub fn need_news(&mut self, now: Time) -> bool {
-        let is_sooner = self.next_ping > now + 2 * BEAT;
+        let is_sooner = self.next_ping > now + BEAT;
         if is_sooner {
-            self.next_ping = on_the_beat(now, 2 * BEAT);
+            self.next_ping = on_the_beat(now, BEAT);
         }
         is_sooner
     }
@@ -67,7 +69,7 @@ impl PingSchedule {
 
     pub fn on_pong(&mut self, needs_news: bool, now: Time) {
         (self.asked, self.hang_ups) = (None, 0);
-        self.next_ping = on_the_beat(now, if self.is_hot(now) || needs_news { 2 * BEAT } else { IDLE_PING });
+        self.next_ping = on_the_beat(now, if self.is_watched(now) || needs_news { BEAT } else { IDLE_PING });
     }
 
     /// Gives an unanswered ping its whole time again.
@@ -86,7 +88,23 @@ impl PingSchedule {
         (self.next_ping, self.hang_ups) = (now, 0);
     }
 
-    fn is_hot(&self, now: Time) -> bool {
+    /// Returns whether the next ping is now due sooner.
+    pub fn watch(&mut self, now: Time) -> bool {
+        self.watched_until = now + OVERDUE;
+        self.need_news(now)
+    }
+
+    /// Whether it is pinged on every beat.
+    pub fn is_watched(&self, now: Time) -> bool {
+        self.is_hot(now) || now < self.watched_until
+    }
+
+    /// When the unanswered ping should have left.
+    pub fn due_since(&self) -> Option<Time> {
+        self.asked.map(|asked| asked.min(self.next_ping))
+    }
+
+    pub fn is_hot(&self, now: Time) -> bool {
         self.cold_at >= now + SILENCE
     }
 }

@@ -173,8 +173,7 @@ impl Replica {
         let refusal = RequestError::NotLeader { leader };
         // A gateway comes to a follower when it has lost the leader. So may the group have. But a resync
         // shows that the leader lives, and would be given up if its answer took a long round trip.
-        if !self.preferred_leader.has_head_start(turn.context, &self.group)
-            && !self.group.is_receiving_resync()
+        if !self.leader_choice.has_head_start(turn.context, &self.group) && !self.group.is_receiving_resync()
         {
             self.group.wake();
         }
@@ -300,7 +299,7 @@ impl Replica {
             let doublings = (self.group.recalled_terms() / TERMS_PER_DOUBLING) as u32;
             self.requests.may_request_lead_at =
                 turn.context.now + Backoff::doubling(SILENCE + RETRANSMIT, 20).after(doublings);
-            self.preferred_leader.request_lead(turn.context, &mut self.group);
+            self.leader_choice.request_lead(turn.context, &mut self.group);
         }
         RequestError::Busy
     }

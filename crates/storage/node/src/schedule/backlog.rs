@@ -8,18 +8,14 @@ use std::time::Duration;
 
 use parvol_store::WriteQueue;
 use parvol_types::Time;
-use parvol_types::limits::{DISK_BACKLOG_BYTES, KIB, MIB, QUEUE_SHARE_BYTES};
+use parvol_types::limits::{DISK_BACKLOG_BYTES, KIB, QUEUE_SHARE_BYTES};
 
 use crate::context::Store;
-use crate::message::DiskLoad;
 
 /// The limit is what the disk writes in this time.
 const PERIOD: Duration = Duration::from_millis(400);
 /// A disk that has had this much waiting for a whole period has shown its speed.
 const SATURATED_BYTES: u64 = 256 * KIB;
-/// A saturated disk is overloaded if it has written less than this in each of so many periods in a row.
-const OVERLOADED_BYTES: u64 = 8 * MIB;
-const OVERLOADED_PERIODS: u32 = 5;
 
 pub(crate) struct Backlog {
     limit_bytes: u64,
@@ -29,40 +25,25 @@ pub(crate) struct Backlog {
     /// What the store had written at the last step.
     written_bytes: u64,
     period: Period,
-    overloaded_periods: u32,
-    was_mostly_idle: bool,
-    /// When the last step ended, if it left payloads waiting.
-    busy_since: Option<Time>,
 }
 
 #[derive(Default)]
 struct Period {
     began: Time,
-    /// The node's totals at that time.
+    /// What the store had written at that time.
     written_bytes: u64,
-    read_bytes: u64,
     has_dipped: bool,
-    busy: Duration,
 }
 
 impl Backlog {
     pub fn new(now: Time) -> Self {
         let period = Period { began: now, ..Period::default() };
-        Self {
-            limit_bytes: DISK_BACKLOG_BYTES,
-            excess_bytes: 0,
-            written_bytes: 0,
-            period,
-            overloaded_periods: 0,
-            was_mostly_idle: true,
-            busy_since: None,
-        }
+        Self { limit_bytes: DISK_BACKLOG_BYTES, excess_bytes: 0, written_bytes: 0, period }
     }
 
-    /// Called at the end of each step, with all that the node has read for clients.
-    pub fn measure(&mut self, store: &Store, read_bytes: u64, now: Time) {
+    /// Called at the end of each step.
+    pub fn measure(&mut self, store: &Store, now: Time) {
         let period = &mut self.period;
-        period.busy += self.busy_since.map_or(Duration::ZERO, |since| now - since);
         let (elapsed, written_bytes) = (now - period.began, store.written_bytes() - period.written_bytes);
         let limit_bytes = if elapsed < PERIOD {
             // After a hiccup, a fast disk gets its limit back as soon as it has written that much.
@@ -70,15 +51,7 @@ impl Backlog {
         } else {
             let at_its_speed = (written_bytes as f64 * PERIOD.div_duration_f64(elapsed)) as u64;
             let is_saturated = !period.has_dipped;
-            // Reads go wherever the leader is, so they say nothing about the disk.
-            let is_overloaded = is_saturated
-                && at_its_speed < OVERLOADED_BYTES
-                && read_bytes - period.read_bytes <= written_bytes;
-            self.overloaded_periods =
-                if is_overloaded { self.overloaded_periods.saturating_add(1) } else { 0 };
-            self.was_mostly_idle = period.busy < elapsed / 4;
-            *period =
-                Period { began: now, written_bytes: store.written_bytes(), read_bytes, ..Period::default() };
+            *period = Period { began: now, written_bytes: store.written_bytes(), ..Period::default() };
             if is_saturated { at_its_speed } else { 2 * self.limit_bytes }
         };
         let limit_bytes = limit_bytes.clamp(QUEUE_SHARE_BYTES, DISK_BACKLOG_BYTES);
@@ -92,15 +65,6 @@ impl Backlog {
         }
         let payload_bytes = store.backlog_bytes() - store.metadata_backlog_bytes();
         period.has_dipped |= payload_bytes < SATURATED_BYTES;
-        self.busy_since = (payload_bytes > 0).then_some(now);
-    }
-
-    pub fn load(&self) -> DiskLoad {
-        match (self.overloaded_periods >= OVERLOADED_PERIODS, self.was_mostly_idle) {
-            (true, _) => DiskLoad::Overloaded,
-            (false, true) => DiskLoad::Light,
-            (false, false) => DiskLoad::Heavy,
-        }
     }
 
     /// Whether one more payload may join a queue.

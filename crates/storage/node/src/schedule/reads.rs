@@ -54,6 +54,8 @@ pub(crate) enum ReadPurpose {
         stamp: Index,
     },
     Scrub(Range),
+    /// It only times the disk.
+    DiskCheck,
     /// The node answers it itself, and the replica hears nothing of it.
     Salvage(Client),
 }

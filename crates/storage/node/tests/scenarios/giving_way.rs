@@ -154,8 +154,7 @@ fn a_slow_leader_does_not_give_way_to_a_voter_whose_paths_are_down() {
 }
 
 #[test]
-#[should_panic(expected = "the leader was never replaced")]
-fn known_issue_a_leader_whose_fault_passes_the_path_check_stays_while_the_disks_are_saturated() {
+fn a_leader_whose_fault_passes_the_path_check_gives_way_while_the_disks_are_saturated() {
     let mut cluster = Cluster::with_data(2);
     cluster.prefer_leader(1, 1);
     cluster.run_until(|cluster| group(cluster, 1, 1).is_serving());

@@ -25,6 +25,7 @@ mod roll_calls;
 mod scrub;
 mod shared_machines;
 mod slow_disks;
+mod slow_leaders;
 mod slow_links;
 mod snapshots;
 mod space;

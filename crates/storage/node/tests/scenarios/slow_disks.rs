@@ -61,8 +61,7 @@ fn a_leader_whose_disk_alone_is_very_slow_hands_over_for_as_long_as_it_is_behind
 }
 
 #[test]
-#[should_panic(expected = "a read waited for the slow leader")]
-fn known_issue_a_leader_whose_disk_alone_is_very_slow_keeps_its_chunks_under_reads() {
+fn a_leader_whose_disk_alone_is_very_slow_hands_over_under_reads() {
     let mut cluster = Cluster::with_data(2);
     cluster.machines[0].drive.set_bytes_per_second(Some(MIB));
     let mut load = Load::new([Client::reader(0, 256 * KIB).flat_out(64), Client::reader(1, PAGE)]);
