@@ -68,7 +68,7 @@ pub fn start(level: Level) -> io::Result<()> {
         let report = format!("thread '{name}' {panic}\n{}\n", Backtrace::capture());
         Stream::Stderr.write_all(report.as_bytes()).ok();
         finish();
-        if !crate::process::is_panic_contained() {
+        if !crate::process::is_panic_contained() && !parvol_io::is_disk_worker() {
             std::process::abort();
         }
     }));

@@ -30,6 +30,12 @@ impl Buffer {
         Self { memory: Memory::Heap { bytes, start }, len }
     }
 
+    /// `len` bytes that the caller will overwrite. Until then they may hold another read's data.
+    pub fn to_fill(len: usize) -> Self {
+        Slot::take_for_read(len)
+            .map_or_else(|| Self::zeroed(len), |slot| Self { memory: Memory::Slot(slot), len })
+    }
+
     /// A copy of `parts`, each padded with zeroes to a multiple of `unit`. It is meant to be written and
     /// dropped soon, since it may take one of the thread's few buffers in huge pages.
     pub fn padded<'a>(parts: impl Iterator<Item = &'a [u8]> + Clone, unit: usize) -> Self {

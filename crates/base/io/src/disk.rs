@@ -79,6 +79,9 @@ impl Clone for Completion {
     }
 }
 
+/// Work that needs only a processor, and may run on any thread.
+pub type Task<T = ()> = Box<dyn FnOnce() -> T + Send>;
+
 /// One file or device. Operations in flight complete in any order.
 pub trait Disk {
     /// The unit of direct I/O: 512 or 4096.
@@ -97,6 +100,17 @@ pub trait Disk {
 
     /// Starts an operation, at the latest when the event loop next turns.
     fn submit(&mut self, token: u64, op: DiskOp);
+
+    /// Submits the writes that `prepare` makes, each with its token. None is urgent, so another thread may prepare them.
+    fn submit_prepared(&mut self, prepare: Task<Vec<(u64, DiskOp)>>) {
+        prepare().into_iter().for_each(|(token, op)| self.submit(token, op));
+    }
+
+    /// Runs a task, on another thread if there is one. Returns whether a completion follows. If not, it has run.
+    fn offload(&mut self, _token: u64, task: Task) -> bool {
+        task();
+        false
+    }
 
     /// Starts what has been submitted now, ahead of whatever else the loop has queued.
     fn hurry(&mut self) {}
@@ -128,6 +142,14 @@ impl<P: DerefMut<Target: Disk>> Disk for P {
 
     fn submit(&mut self, token: u64, op: DiskOp) {
         (**self).submit(token, op);
+    }
+
+    fn submit_prepared(&mut self, prepare: Task<Vec<(u64, DiskOp)>>) {
+        (**self).submit_prepared(prepare);
+    }
+
+    fn offload(&mut self, token: u64, task: Task) -> bool {
+        (**self).offload(token, task)
     }
 
     fn hurry(&mut self) {

@@ -1,10 +1,12 @@
 //! Byte streams that never block.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use parvol_types::access::Principal;
 use parvol_types::{NodeId, TrafficClass};
+use smallvec::SmallVec;
 
 /// One connection. A later one is greater. Calls that name a closed one do nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -58,6 +60,12 @@ pub enum Scan {
 /// damaged, too long or not understood.
 pub type Framing = fn(&[u8]) -> Option<Scan>;
 
+/// Hashes of a message that its receiver will need. Empty if they have not been computed.
+pub type Digest = SmallVec<[u64; 2]>;
+
+/// Hashes a whole message on the thread that has received it, while it is still in that processor's cache.
+pub type Digester = Arc<dyn Fn(&[u8]) -> Digest + Send + Sync>;
+
 /// A process's connections. Encryption belongs below this seam.
 pub trait Net {
     /// Starts to connect. Bytes may be queued at once, and a failure arrives as `Closed`.
@@ -88,6 +96,11 @@ pub trait Net {
     /// Whether the inbox now holds only whole messages that have passed the connection's [`Framing`].
     fn is_scanned(&self, _conn: Conn) -> bool {
         false
+    }
+
+    /// The digest of the message that has just been taken from the inbox.
+    fn take_digest(&mut self, _conn: Conn) -> Digest {
+        Digest::new()
     }
 
     /// Queues a copy of a few bytes. What is queued leaves together, on `flush`.

@@ -131,3 +131,55 @@ fn victim_writing() {
         disk.wait();
     }
 }
+
+#[test]
+fn workers_prepare_writes_read_and_run_tasks_and_each_wakes_the_loop() {
+    const LEN: usize = 256 << 10;
+    for directory in [on_disk(), in_memory()] {
+        let mut reactor = Reactor::new().unwrap();
+        reactor.set_polling(Polling::Never);
+        let mut disk = reactor.open_disk(&directory.path().join("log")).unwrap();
+        reactor.set_disk_workers(2, true);
+        let mut take = |disk: &mut DirectDisk, count| {
+            let (deadline, mut done) = (now() + Duration::from_secs(60), Vec::new());
+            while done.len() < count {
+                reactor.wait(Some(deadline));
+                assert!(now() < deadline, "a completion did not end the wait");
+                done.extend(std::iter::from_fn(|| disk.poll()));
+            }
+            done
+        };
+        for token in 0..8 {
+            disk.submit_prepared(Box::new(move || {
+                assert!(parvol_io::is_disk_worker());
+                vec![(
+                    token,
+                    DiskOp::Write { offset: token * LEN as u64, bytes: filled(LEN, token as u8), sync: true },
+                )]
+            }));
+        }
+        disk.offload(8, Box::new(|| assert!(parvol_io::is_disk_worker())));
+        assert!(take(&mut disk, 9).iter().all(|it| it.result.is_ok()));
+        assert_eq!(disk.size_bytes(), 8 * LEN as u64);
+        for token in 0..8 {
+            disk.submit(token, DiskOp::Read { offset: token * LEN as u64, buffer: Buffer::to_fill(LEN) });
+        }
+        for Completion { token, result } in take(&mut disk, 8) {
+            assert!(result.unwrap().unwrap().iter().all(|&byte| byte == token as u8));
+        }
+    }
+}
+
+#[test]
+fn a_dropped_disk_has_no_worker_that_could_still_write() {
+    let directory = in_memory();
+    let (path, mut reactor) = (directory.path().join("log"), Reactor::new().unwrap());
+    let mut disk = reactor.open_disk(&path).unwrap();
+    reactor.set_disk_workers(1, true);
+    disk.submit_prepared(Box::new(|| {
+        std::thread::sleep(Duration::from_millis(100));
+        vec![(0, DiskOp::Write { offset: 0, bytes: filled(BLOCK, 1), sync: true })]
+    }));
+    drop(disk);
+    assert_eq!(reactor.open_disk(&path).unwrap().size_bytes(), BLOCK as u64);
+}

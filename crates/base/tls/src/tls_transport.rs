@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use parvol_io::{Blocks, Conn, DetachedSocket, Framing, Net, NetEvent, Reactor, Remote, Sockets};
 use parvol_types::access::Principal;
-use parvol_types::limits::{HANDSHAKES_PER_TURN, SEAL_BYTES, SOCKET_TURN_BYTES};
+use parvol_types::limits::{HANDSHAKES_PER_TURN, SEAL_BYTES, SHORT_TRANSFER_BYTES, SOCKET_TURN_BYTES};
 use parvol_types::{NodeId, Time, TrafficClass};
 
 pub use self::admission::Callers;
@@ -255,6 +255,31 @@ impl<N: Net> TlsNet<'_, N> {
         NetEvent::Closed(conn)
     }
 
+    /// Encrypts and sends for the chosen sessions, and sends what is queued in the clear.
+    fn seal_where(&mut self, is_chosen: impl Fn(&Session) -> bool) {
+        let Self { tls_transport: TlsTransport { sessions, unsealed, events, .. }, net } = self;
+        unsealed.retain(|&conn| {
+            let session = sessions.get_mut(&conn).expect("a session is forgotten everywhere");
+            if !is_chosen(session) {
+                return true;
+            }
+            for _ in 0..SOCKET_TURN_BYTES / SEAL_BYTES {
+                if !session.can_seal() || net.unsent_bytes(conn) > 0 {
+                    break;
+                }
+                // One at a time, so that the first is on its way while the next is encrypted.
+                net.send(conn, session.seal());
+                net.flush();
+            }
+            let is_left = session.unsealed_bytes() > 0 || net.unsent_bytes(conn) > 0;
+            if std::mem::replace(&mut session.backed_up, is_left) && !is_left {
+                events.push_back(NetEvent::Drained(conn));
+            }
+            session.can_seal()
+        });
+        net.flush();
+    }
+
     fn queue(&mut self, conn: Conn, add: impl FnOnce(&mut Session)) {
         let session = self.tls_transport.sessions.get_mut(&conn).expect("the caller has looked");
         add(session);
@@ -301,6 +326,9 @@ impl<N: Net> Net for TlsNet<'_, N> {
     }
 
     fn set_class(&mut self, conn: Conn, class: TrafficClass) {
+        if let Some(session) = self.tls_transport.sessions.get_mut(&conn) {
+            session.is_urgent = class == TrafficClass::Urgent;
+        }
         self.net.set_class(conn, class);
     }
 
@@ -325,24 +353,10 @@ impl<N: Net> Net for TlsNet<'_, N> {
     }
 
     fn flush(&mut self) {
-        let Self { tls_transport: TlsTransport { sessions, unsealed, events, .. }, net } = self;
-        unsealed.retain(|&conn| {
-            let session = sessions.get_mut(&conn).expect("a session is forgotten everywhere");
-            for _ in 0..SOCKET_TURN_BYTES / SEAL_BYTES {
-                if !session.can_seal() || net.unsent_bytes(conn) > 0 {
-                    break;
-                }
-                // One at a time, so that the first is on its way while the next is encrypted.
-                net.send(conn, session.seal());
-                net.flush();
-            }
-            let is_left = session.unsealed_bytes() > 0 || net.unsent_bytes(conn) > 0;
-            if std::mem::replace(&mut session.backed_up, is_left) && !is_left {
-                events.push_back(NetEvent::Drained(conn));
-            }
-            session.can_seal()
-        });
-        net.flush();
+        self.seal_where(|session| session.is_urgent || session.unsealed_bytes() <= SHORT_TRANSFER_BYTES);
+        if !self.tls_transport.unsealed.is_empty() {
+            self.seal_where(|_| true);
+        }
     }
 
     fn unsent_bytes(&self, conn: Conn) -> usize {

@@ -46,6 +46,12 @@ pub const DISK_DEPTH: usize = 256;
 pub const WRITE_SLOT_BYTES: usize = 272 << 10;
 /// How many of those it has. Further writes use the heap.
 pub const WRITE_SLOTS: usize = 15;
+/// The sizes of the buffers in huge pages that a process reads into. A read of under a quarter of one uses the heap.
+pub const READ_SLOT_BYTES: [usize; 2] = [256 << 10, 1 << 20];
+/// How many of each it has. Only those in use lately take memory.
+pub const READ_SLOTS: usize = 64;
+/// Copying or checking this much takes an event loop longer than handing it to a disk's worker does.
+pub const DISK_WORKER_BYTES: usize = 96 << 10;
 
 // Unauthenticated callers
 

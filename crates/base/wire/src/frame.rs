@@ -12,9 +12,10 @@
 //! | 24 | 4 | the CRC32C of the 24 bytes above, which binds the payload to its header |
 
 use std::ops::Deref;
+use std::sync::Arc;
 
 use bytes::{Buf, Bytes, BytesMut};
-use parvol_io::Scan;
+use parvol_io::{Digest, Digester, Scan};
 use parvol_types::TrafficClass;
 use parvol_types::limits::{MAX_HEADER_BYTES, MAX_PAYLOAD_BYTES};
 use serde::Serialize;
@@ -139,19 +140,30 @@ pub(crate) fn verify(stream: &[u8]) -> Result<Scan, FrameError> {
     Ok(Scan::Whole(frame_bytes))
 }
 
+/// Gives each frame's payload the [digest](Payload::digest) that `digest` makes of it.
+pub fn payload_digester(digest: impl Fn(&[u8]) -> Digest + Send + Sync + 'static) -> Digester {
+    Arc::new(move |frame| {
+        digest(&frame[PREFIX_BYTES + Fields::of_verified(frame).header_bytes.get() as usize..])
+    })
+}
+
 /// A whole frame whose checksums match, and whose header has yet to be parsed.
 #[derive(Debug)]
-pub struct RawFrame(Bytes);
+pub struct RawFrame(Bytes, Digest);
 
 impl RawFrame {
     /// Takes the first frame off a stream. It must have passed [`verify`].
     pub(crate) fn take_verified(stream: &mut BytesMut) -> Self {
-        Self(stream.split_to(Fields::of_verified(stream).frame_bytes()).freeze())
+        Self(stream.split_to(Fields::of_verified(stream).frame_bytes()).freeze(), Digest::new())
+    }
+
+    pub(crate) fn with_digest(self, digest: Digest) -> Self {
+        Self(self.0, digest)
     }
 
     /// Parses the header. The payload keeps the checksum that it came with.
     pub fn parse<H: DeserializeOwned>(self) -> Result<Frame<H>, FrameError> {
-        let Self(mut bytes) = self;
+        let Self(mut bytes, digest) = self;
         let fields = Fields::of_verified(&bytes);
         let head_bytes = PREFIX_BYTES + fields.header_bytes.get() as usize;
         let Ok((header, [])) = postcard::take_from_bytes(&bytes[PREFIX_BYTES..head_bytes]) else {
@@ -164,7 +176,7 @@ impl RawFrame {
         let payload = if bytes.is_empty() {
             Payload::EMPTY
         } else {
-            Payload::verified(bytes, checksum).with_class(class)
+            Payload::verified(bytes, checksum, digest).with_class(class)
         };
         Ok(Frame { header, payload })
     }

@@ -10,8 +10,10 @@ mod path_check;
 mod payload;
 mod transport;
 
-pub use frame::{Decoded, Frame, FrameError, PREFIX_BYTES, RawFrame, VERSION, decode, encode_head};
+pub use frame::{
+    Decoded, Frame, FrameError, PREFIX_BYTES, RawFrame, VERSION, decode, encode_head, payload_digester,
+};
 pub use message::{Caller, DiskIdentity, Hello, Request, RequestBody, Response, ResponseBody, SnapshotQuery};
 pub use path_check::PathCheck;
-pub use payload::Payload;
+pub use payload::{Payload, crc32c};
 pub use transport::{Transport, receive, receive_hello, send, send_with};

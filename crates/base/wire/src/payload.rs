@@ -1,29 +1,53 @@
 //! Bytes that carry their checksum with them.
 
+use std::fmt;
+
 use bytes::Bytes;
+use parvol_io::Digest;
 use parvol_types::TrafficClass;
 use parvol_types::limits::{MIB, URGENT_WRITE_BYTES};
 
 /// A frame's payload and its CRC32C, so that sending it again, or to a second peer, costs nothing.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Default, Eq)]
 pub struct Payload {
     bytes: Bytes,
     checksum: u32,
     class: TrafficClass,
+    digest: Digest,
+}
+
+/// Leaves out the digest, which may be keyed.
+impl fmt::Debug for Payload {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Payload").field(&self.class).field(&self.bytes).finish()
+    }
+}
+
+impl PartialEq for Payload {
+    fn eq(&self, other: &Self) -> bool {
+        (self.checksum, self.class, &self.bytes) == (other.checksum, other.class, &other.bytes)
+    }
 }
 
 impl Payload {
     /// No bytes.
-    pub const EMPTY: Self = Self { bytes: Bytes::new(), checksum: 0, class: TrafficClass::Urgent };
+    pub const EMPTY: Self =
+        Self { bytes: Bytes::new(), checksum: 0, class: TrafficClass::Urgent, digest: Digest::new_const() };
 
     /// Checksums `bytes`. Their size decides their class.
     pub fn new(bytes: Bytes) -> Self {
-        let checksum = crc32c(&bytes);
-        Self::verified(bytes, checksum)
+        Self::with_checksum(bytes, None)
     }
 
-    pub(crate) fn verified(bytes: Bytes, checksum: u32) -> Self {
-        Self { checksum, class: TrafficClass::by_size(bytes.len() as u64), bytes }
+    /// Like [`Self::new`], for bytes whose CRC32C may be known already.
+    pub fn with_checksum(bytes: Bytes, checksum: Option<u32>) -> Self {
+        debug_assert!(checksum.is_none_or(|known| known == crc32c(&bytes)));
+        let checksum = checksum.unwrap_or_else(|| crc32c(&bytes));
+        Self::verified(bytes, checksum, Digest::new())
+    }
+
+    pub(crate) fn verified(bytes: Bytes, checksum: u32, digest: Digest) -> Self {
+        Self { checksum, class: TrafficClass::by_size(bytes.len() as u64), bytes, digest }
     }
 
     /// The same bytes in another class. No bytes are always urgent, and very many never.
@@ -55,6 +79,16 @@ impl Payload {
         }
     }
 
+    /// Keeps hashes of the bytes with them. They do not travel.
+    pub fn with_digest(self, digest: Digest) -> Self {
+        Self { digest, ..self }
+    }
+
+    /// What this process's [`Digester`](parvol_io::Digester) made of the bytes when they arrived, or nothing.
+    pub fn digest(&self) -> &[u64] {
+        &self.digest
+    }
+
     /// The CRC32C of the bytes.
     pub fn checksum(&self) -> u32 {
         self.checksum
@@ -71,6 +105,7 @@ impl Payload {
     }
 }
 
-pub(crate) fn crc32c(bytes: &[u8]) -> u32 {
+/// The checksum that frames use.
+pub fn crc32c(bytes: &[u8]) -> u32 {
     if bytes.is_empty() { 0 } else { crc_fast::crc32_iscsi(bytes) }
 }

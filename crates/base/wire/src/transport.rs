@@ -145,7 +145,8 @@ fn receive_within(
     let is_scanned = net.is_scanned(conn);
     let Some(inbox) = net.inbox(conn) else { return Ok(None) };
     if is_scanned {
-        return Ok((!inbox.is_empty()).then(|| RawFrame::take_verified(inbox)));
+        let frame = (!inbox.is_empty()).then(|| RawFrame::take_verified(inbox));
+        return Ok(frame.map(|frame| frame.with_digest(net.take_digest(conn))));
     }
     match frame::verify(inbox)? {
         Scan::Whole(_) => Ok(Some(RawFrame::take_verified(inbox))),

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use bytes::{Bytes, BytesMut};
-use parvol_io::{Conn, Framing, Net, NetEvent, Remote, Sockets};
+use parvol_io::{Conn, Digest, Framing, Net, NetEvent, Remote, Sockets};
 use parvol_tls::TlsNet;
 use parvol_types::access::Principal;
 use parvol_types::{NodeId, TrafficClass};
@@ -67,6 +67,10 @@ impl Net for ThreadedNet<'_> {
         self.transport.offloaded.contains_key(&conn)
     }
 
+    fn take_digest(&mut self, conn: Conn) -> Digest {
+        self.transport.offloaded.get_mut(&conn).map_or_else(Digest::new, |it| it.take_digest())
+    }
+
     fn send_copy(&mut self, conn: Conn, bytes: &[u8]) {
         match self.transport.offloaded.get_mut(&conn) {
             Some(it) => it.outbox.push_copy(bytes),
@@ -77,7 +81,10 @@ impl Net for ThreadedNet<'_> {
     fn send(&mut self, conn: Conn, bytes: Bytes) {
         match self.transport.offloaded.get_mut(&conn) {
             Some(it) => it.outbox.push(bytes),
-            None => self.inline().send(conn, bytes),
+            None => {
+                self.transport.note_message(conn, bytes.len());
+                self.inline().send(conn, bytes);
+            }
         }
     }
 
@@ -109,6 +116,7 @@ impl Net for ThreadedNet<'_> {
     }
 
     fn expect(&mut self, conn: Conn, bytes: usize) {
+        self.transport.note_message(conn, bytes);
         self.recalled(conn).expect(conn, bytes);
     }
 

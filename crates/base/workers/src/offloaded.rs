@@ -3,12 +3,12 @@
 use std::collections::VecDeque;
 
 use bytes::BytesMut;
-use parvol_io::{Conn, Net, Outbox, Remote};
+use parvol_io::{Conn, Digest, Net, Outbox, Remote};
 use parvol_types::access::Principal;
 use parvol_types::limits::OFFLOAD_WINDOW_BYTES;
 
 use crate::pool::{Pool, WorkerId};
-use crate::worker::{Command, Status, window_bytes};
+use crate::worker::{Batch, Command, Status, window_bytes};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
@@ -32,7 +32,10 @@ pub struct Offloaded {
     /// The rest of the batch that is being taken, and its share of the window.
     inbox: BytesMut,
     batch_bytes: usize,
-    batches: VecDeque<BytesMut>,
+    /// That batch's whole length, and the digests that have not been taken.
+    batch_len: usize,
+    digests: VecDeque<(usize, Digest)>,
+    batches: VecDeque<Batch>,
     /// What has been taken, and the worker has yet to hear of.
     taken_bytes: usize,
     /// How much more the owner is shown in this turn, and whether it has looked for more than that.
@@ -53,6 +56,8 @@ impl Offloaded {
             unreported_bytes: 0,
             inbox: BytesMut::new(),
             batch_bytes: 0,
+            batch_len: 0,
+            digests: VecDeque::new(),
             batches: VecDeque::new(),
             taken_bytes: 0,
             turn_bytes: 0,
@@ -96,15 +101,22 @@ impl Offloaded {
         if self.inbox.is_empty() {
             self.was_held_back = self.turn_bytes == 0 && !self.batches.is_empty() && !self.is_closed();
             let next = if self.was_held_back { None } else { self.batches.pop_front() };
-            let next_bytes = next.as_ref().map_or(0, |batch| window_bytes(batch.len()));
+            let next_bytes = next.as_ref().map_or(0, |batch| window_bytes(batch.bytes.len()));
             self.taken_bytes += std::mem::replace(&mut self.batch_bytes, next_bytes);
-            self.inbox = next.unwrap_or_default();
+            Batch { bytes: self.inbox, digests: self.digests } = next.unwrap_or_default();
+            self.batch_len = self.inbox.len();
             self.turn_bytes = self.turn_bytes.saturating_sub(self.inbox.len());
         }
         &mut self.inbox
     }
 
-    pub fn on_messages(&mut self, batch: BytesMut) {
+    pub fn take_digest(&mut self) -> Digest {
+        let taken_bytes = self.batch_len - self.inbox.len();
+        let passed = self.digests.partition_point(|&(end, _)| end <= taken_bytes);
+        self.digests.drain(..passed).find(|&(end, _)| end == taken_bytes).unwrap_or_default().1
+    }
+
+    pub fn on_messages(&mut self, batch: Batch) {
         self.batches.push_back(batch);
     }
 
@@ -152,7 +164,11 @@ impl Offloaded {
         self.outbox.queue_on(net, self.conn);
         let inbox = net.inbox(self.conn).expect("it has just been attached");
         let rest = std::mem::replace(inbox, self.inbox);
-        self.batches.into_iter().chain([rest]).for_each(|bytes| inbox.unsplit(bytes));
+        self.batches
+            .into_iter()
+            .map(|batch| batch.bytes)
+            .chain([rest])
+            .for_each(|bytes| inbox.unsplit(bytes));
         !inbox.is_empty() || net.remote(self.conn) == Remote::Finished
     }
 }

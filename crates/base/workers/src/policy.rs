@@ -12,13 +12,17 @@ pub struct Policy {
     pub process_threads: usize,
     /// The most workers of one loop. Further connections share them.
     pub loop_threads: usize,
+    /// The most threads that copy and check for one disk.
+    pub disk_threads: usize,
     /// How often a loop considers offloading.
     pub period: Duration,
     /// It does so if it has been busy for this much of that time. With time to spare, workers only cost cores.
     pub busy_percent: u32,
     /// It offloads each connection whose long transfers add up to this much in that time.
     pub streamed_bytes: usize,
-    /// A connection comes back after this long at under three quarters of the rate that the loop managed by itself.
+    /// However idle it is, it offloads a connection that carries long messages and streams this much in that time.
+    pub long_streamed_bytes: usize,
+    /// A connection comes back after this long at under three quarters of the rate for which it was offloaded.
     pub linger: Duration,
 }
 
@@ -33,11 +37,26 @@ impl Policy {
         Self {
             process_threads: cores.saturating_sub(RESERVED_CORES) / 2,
             loop_threads: 4,
+            disk_threads: (cores / RESERVED_CORES).min(3),
             period: Duration::from_millis(40),
             busy_percent: 85,
             streamed_bytes: 256 << 10,
+            long_streamed_bytes: 2 << 20,
             linger: Duration::from_millis(500),
         }
+    }
+
+    /// Whether to offload a connection that has streamed `bytes`, and if so what it must stream in each `linger` to stay.
+    pub(crate) fn least_bytes(
+        &self,
+        bytes: usize,
+        elapsed: Duration,
+        has_long_messages: bool,
+        is_saturated: bool,
+    ) -> Option<usize> {
+        let in_linger = |bytes, time| (bytes as f64 * self.linger.div_duration_f64(time) * 0.75) as usize;
+        let (own, long) = (in_linger(bytes, elapsed), in_linger(self.long_streamed_bytes, self.period));
+        if has_long_messages && own >= long { Some(long) } else { is_saturated.then_some(own) }
     }
 
     /// What a connection at the threshold streams in this time.

@@ -1,10 +1,11 @@
 //! Which of a loop's connections are offloaded, and what their workers report.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use parvol_io::{Conn, Net, NetEvent, Reactor, Sockets, now};
+use parvol_io::{Conn, Digester, Net, NetEvent, Reactor, Sockets, now, release_idle_buffers};
 use parvol_tls::{Credential, Grant, TlsTransport};
 use parvol_types::Time;
+use parvol_types::limits::PAGE_CHANNEL_BYTES;
 
 use crate::offloaded::Offloaded;
 use crate::pool::Pool;
@@ -17,6 +18,9 @@ pub struct ThreadedTransport {
     pub(crate) pool: Pool,
     pub(crate) offloaded: BTreeMap<Conn, Offloaded>,
     pub(crate) events: VecDeque<NetEvent>,
+    /// The connections that have carried a long message on this thread since the last review.
+    with_long_messages: BTreeSet<Conn>,
+    digester: Option<Digester>,
     policy: Policy,
     reviewed_at: Time,
 }
@@ -24,8 +28,14 @@ pub struct ThreadedTransport {
 impl ThreadedTransport {
     /// It starts no thread yet.
     pub fn new(tls: TlsTransport, policy: Policy) -> Self {
-        let (pool, offloaded, events) = Default::default();
-        Self { tls, pool, offloaded, events, policy, reviewed_at: now() }
+        let (pool, offloaded, events, with_long_messages, digester) = Default::default();
+        Self { tls, pool, offloaded, events, with_long_messages, digester, policy, reviewed_at: now() }
+    }
+
+    /// Has the workers compute a [digest](Net::take_digest) of each message that they receive.
+    pub fn with_digester(mut self, digester: Digester) -> Self {
+        self.digester = Some(digester);
+        self
     }
 
     /// The network to use in place of `sockets`, which must be the same each time.
@@ -58,8 +68,11 @@ impl ThreadedTransport {
             self.tls.refresh();
         }
         let now = now();
-        if now >= self.reviewed_at + self.policy.period && self.policy.process_threads > 0 {
+        if now >= self.reviewed_at + self.policy.period {
             self.offload_streaming_connections(now, reactor);
+            // While the loop keeps up, a write gains nothing from two more hops between threads.
+            reactor.set_disk_workers(self.policy.disk_threads, !self.offloaded.is_empty());
+            release_idle_buffers(now);
         }
         self.offloaded.values_mut().for_each(|it| it.flush(&self.pool));
         let has_work = !self.events.is_empty() || self.offloaded.values().any(Offloaded::was_held_back);
@@ -86,6 +99,12 @@ impl ThreadedTransport {
         true
     }
 
+    pub(crate) fn note_message(&mut self, conn: Conn, bytes: usize) {
+        if bytes as u64 > PAGE_CHANNEL_BYTES {
+            self.with_long_messages.insert(conn);
+        }
+    }
+
     pub(crate) fn forget(&mut self, conn: Conn) -> Option<Offloaded> {
         self.offloaded.remove(&conn).inspect(|it| self.pool.release(it.worker))
     }
@@ -93,15 +112,20 @@ impl ThreadedTransport {
     fn offload_streaming_connections(&mut self, now: Time, reactor: &mut Reactor) {
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
         let streaming = reactor.net().take_streaming(self.policy.streamed_bytes_in(elapsed));
-        if elapsed.saturating_sub(reactor.take_idle_time()) * 100 < elapsed * self.policy.busy_percent {
-            return;
-        }
+        let is_saturated =
+            elapsed.saturating_sub(reactor.take_idle_time()) * 100 >= elapsed * self.policy.busy_percent;
+        let with_long_messages = std::mem::take(&mut self.with_long_messages);
         for (conn, framing, bytes) in streaming {
-            let least_bytes = (bytes as f64 * self.policy.linger.div_duration_f64(elapsed) * 0.75) as usize;
+            let has_long_messages = with_long_messages.contains(&conn);
+            let Some(least_bytes) = self.policy.least_bytes(bytes, elapsed, has_long_messages, is_saturated)
+            else {
+                continue;
+            };
             let Some(worker) = self.pool.assign(&self.policy, reactor.waker()) else { return };
             self.offloaded.insert(conn, Offloaded::new(&self.tls.over(reactor.net()), conn, worker));
             let detached = self.tls.detach(reactor.net(), conn).expect("it was just seen to be open");
-            self.pool.send(worker, Command::Attach(conn, detached.into(), Settings { framing, least_bytes }));
+            let settings = Settings { framing, digester: self.digester.clone(), least_bytes };
+            self.pool.send(worker, Command::Attach(conn, detached.into(), settings));
         }
     }
 

@@ -1,12 +1,12 @@
 //! A worker's thread: it sends what its loop has queued, and passes on whole messages. It decides nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::mpsc::{Receiver, Sender};
 use std::time::Duration;
 
 use bytes::BytesMut;
-use parvol_io::{Conn, Framing, Net, NetEvent, Outbox, Reactor, Remote, Scan, Waker, now};
+use parvol_io::{Conn, Digest, Digester, Framing, Net, NetEvent, Outbox, Reactor, Remote, Scan, Waker, now};
 use parvol_tls::{Detached, TlsTransport};
 use parvol_types::Time;
 use parvol_types::limits::{BULK_TURN_BYTES, OFFLOAD_WINDOW_BYTES, WORKER_KEPT_RECEIVE_BYTES};
@@ -35,14 +35,22 @@ pub enum Command {
 
 pub struct Settings {
     pub framing: Framing,
+    pub digester: Option<Digester>,
     /// The connection goes back if it streams less in one [`Policy::linger`].
     pub least_bytes: usize,
 }
 
+/// Whole messages, each of which has passed the framing.
+#[derive(Default)]
+pub struct Batch {
+    pub bytes: BytesMut,
+    /// In order, each with the offset at which its message ends.
+    pub digests: VecDeque<(usize, Digest)>,
+}
+
 /// From a worker to its loop.
 pub enum Report {
-    /// Whole messages, each of which has passed the framing.
-    Messages(BytesMut),
+    Messages(Batch),
     /// A part of a message has arrived.
     Partial,
     /// The worker has queued this many more bytes, and this is the state after that.
@@ -225,17 +233,22 @@ impl Worker {
         let it = self.connections.get_mut(&conn).expect("it is attached");
         let mut net = self.tls.over(self.reactor.net());
         let inbox = net.inbox(conn).expect("it is open");
-        let mut whole_bytes = 0;
+        let (mut whole_bytes, mut digests) = (0, VecDeque::new());
         let next = loop {
             let next = (it.settings.framing)(&inbox[whole_bytes..]);
             let next_bytes = if let Some(Scan::Whole(bytes)) = next { bytes } else { 0 };
+            if let Some(digester) = it.settings.digester.as_ref().filter(|_| next_bytes > 0) {
+                let digest = digester(&inbox[whole_bytes..][..next_bytes]);
+                digests.extend((!digest.is_empty()).then_some((whole_bytes + next_bytes, digest)));
+            }
             whole_bytes += next_bytes;
             // The loop takes a batch in one turn, so a long one would keep urgent writes waiting.
             if whole_bytes >= BULK_TURN_BYTES || next_bytes == 0 && whole_bytes > 0 {
                 it.untaken_bytes += window_bytes(whole_bytes);
                 it.reported_input_at = now;
+                let bytes = inbox.split_to(std::mem::take(&mut whole_bytes));
                 self.reports
-                    .send(it.name, Report::Messages(inbox.split_to(std::mem::take(&mut whole_bytes))));
+                    .send(it.name, Report::Messages(Batch { bytes, digests: std::mem::take(&mut digests) }));
             }
             if next_bytes == 0 {
                 break next;

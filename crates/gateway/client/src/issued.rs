@@ -11,7 +11,8 @@ use parvol_types::limits::MAX_INDEX_SET_SPAN;
 use parvol_types::request::{Applied, Command, Op};
 use parvol_types::{Fingerprint, IndexSet, Seq, Time};
 use parvol_wire::Payload;
-use twox_hash::XxHash3_64;
+
+use crate::digest::content_hash;
 
 /// How many later answers may overtake one before it can no longer be compared.
 const RECENT_ANSWERS: usize = 1024;
@@ -20,7 +21,7 @@ const RECENT_ANSWERS: usize = 1024;
 /// The nanosecond tells it from a forgotten command with the same bytes, whose successors must not take it for theirs.
 pub(crate) fn fingerprint(now: Time, seq: Seq, op: Op, payload: &Payload) -> Fingerprint {
     let mut hasher = DefaultHasher::new();
-    (now, seq, op, XxHash3_64::oneshot(payload.bytes())).hash(&mut hasher);
+    (now, seq, op, content_hash(payload)).hash(&mut hasher);
     Fingerprint(hasher.finish())
 }
 

@@ -6,6 +6,7 @@
 
 use std::mem::take;
 
+use parvol_io::Digest;
 use parvol_types::limits::space_for_trim;
 use parvol_types::meters::VolumeMeters;
 use parvol_types::request::{Command, CrossChunkId, Decision, Op, Outcome, RequestError};
@@ -14,6 +15,7 @@ use parvol_wire::{Payload, RequestBody, ResponseBody};
 use smallvec::SmallVec;
 
 use crate::cover::Cover;
+use crate::digest::payload_of;
 use crate::live_read::LiveRead;
 use crate::overlap::{Access, Predecessors};
 use crate::router::{Answered, CallId, View};
@@ -87,6 +89,7 @@ impl Job {
     pub fn new(
         id: RequestId,
         request: Request,
+        digest: Digest,
         class: TrafficClass,
         chunk_bytes: u64,
         now: Time,
@@ -109,7 +112,9 @@ impl Job {
         let mut pieces = SmallVec::new();
         for (chunk, range) in layout::split(range, chunk_bytes).take(most_pieces) {
             sessions.claim(chunk, id, range, access);
-            let data = Payload::new(data.split_to(data.len().min(range.len as usize))).with_class(class);
+            let digest = if crosses { Digest::new() } else { digest.clone() };
+            let data =
+                payload_of(data.split_to(data.len().min(range.len as usize)), digest).with_class(class);
             pieces.push(Piece { range, stage: Stage::Waiting, is_cancelled: false, data });
         }
         Self {

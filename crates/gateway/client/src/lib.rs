@@ -29,6 +29,7 @@ mod classifier;
 mod command_record;
 mod cover;
 mod cut;
+mod digest;
 mod issued;
 mod job;
 mod layout;
@@ -47,6 +48,7 @@ mod volume;
 mod vouching;
 
 pub use command_record::COMMAND_RECORD_BYTES;
+pub use digest::write_digest;
 pub use layout::LayoutError;
 #[cfg(feature = "planted-faults")]
 pub use planted::Fault;

@@ -4,7 +4,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use parvol_io::{NetEvent, SharedMemory};
+use parvol_io::{Digest, NetEvent, SharedMemory};
 use parvol_types::control::{IoLimits, Layout};
 use parvol_types::limits::{GATEWAY_DATA_BYTES, GATEWAY_REQUESTS, GATEWAY_WRITES, MAX_REQUEST_BYTES};
 use parvol_types::meters::VolumeMeters;
@@ -338,6 +338,16 @@ impl Volume {
 
     /// Accepts a request, which then has exactly one [`Completion`]. It leaves with the next step.
     pub fn submit(&mut self, now: Time, request: Request) -> Result<RequestId, Failure> {
+        self.submit_digested(now, request, Digest::new())
+    }
+
+    /// Like [`Self::submit`]. `digest` is the [`write_digest`](crate::write_digest) of a write's data, or empty.
+    pub fn submit_digested(
+        &mut self,
+        now: Time,
+        request: Request,
+        digest: Digest,
+    ) -> Result<RequestId, Failure> {
         self.check(&request)?;
         let id = self.next_id;
         self.next_id.0 += 1;
@@ -350,7 +360,7 @@ impl Volume {
         let chunks = layout::split(request.range(), self.layout.chunk_bytes).map(|(chunk, _)| chunk);
         self.cuts.claim(chunks, &mut self.sessions);
         self.throttle.add(id, &request, class);
-        let job = Job::new(id, request, class, self.layout.chunk_bytes, now, &mut self.sessions);
+        let job = Job::new(id, request, digest, class, self.layout.chunk_bytes, now, &mut self.sessions);
         self.awaited.add(&job);
         self.jobs.insert(id, Box::new(job));
         Ok(id)

@@ -3,7 +3,7 @@
 use std::io;
 
 use parvol_client::{Completion, Volume};
-use parvol_io::{Net, NetEvent, Reactor};
+use parvol_io::{Digest, Net, NetEvent, Reactor};
 use parvol_types::Time;
 
 /// Turns what clients ask into requests of a [`Volume`], and its completions into replies.
@@ -23,6 +23,11 @@ pub trait FrontEnd {
     /// Whether a client on the network must show, through TLS, a credential that names the volume.
     fn requires_tls(&self) -> bool {
         false
+    }
+
+    /// The [digest](Net::take_digest) of a message that a worker thread has received, from a client or from a node.
+    fn digester(&self) -> fn(&[u8]) -> Digest {
+        |_| Digest::new()
     }
 
     /// Starts to accept clients, once the volume is ready. Returns where they find it, such as a URI. The gateway

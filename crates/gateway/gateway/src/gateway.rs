@@ -213,6 +213,7 @@ fn transport(
     let callers = if front_end.requires_tls() { callers } else { Callers::Anyone };
     let tls = TlsTransport::new(managers.credential().cloned(), grant, callers);
     ThreadedTransport::new(tls, Policy::for_this_machine())
+        .with_digester(std::sync::Arc::new(front_end.digester()))
 }
 
 /// Starts the threads that talk to the managers. Each ends when it finds that the event loop has gone.

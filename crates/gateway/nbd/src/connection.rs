@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use parvol_client::{Failure, Reply, Request, RequestId, Volume};
-use parvol_io::{Conn, Net, Remote, Scan};
+use parvol_client::{Failure, Reply, Request, RequestId, Volume, write_digest};
+use parvol_io::{Conn, Digest, Net, Remote, Scan};
 use parvol_types::Time;
 use parvol_types::access::Principal;
 use parvol_types::limits::{MAX_EXTENTS, MAX_REQUEST_BYTES, NBD_OPTION_BYTES, NBD_REPLY_BYTES, NBD_REQUESTS};
@@ -355,7 +355,7 @@ impl Connection {
             Some(Verb::BlockStatus { .. }) if self.terms.block_status => Request::Extents(range),
             Some(Verb::BlockStatus { .. }) | None => return self.reply(net, &command, Err(Error::Unknown)),
         };
-        match volume.submit(now, request) {
+        match volume.submit_digested(now, request, net.take_digest(self.conn)) {
             Ok(id) => {
                 service.access.note_submitted(command.is_change());
                 self.requests += 1;
@@ -394,6 +394,14 @@ fn framing(stream: &[u8]) -> Option<Scan> {
     let bytes = COMMAND_BYTES + command.data_bytes as usize;
     let scan = if stream.len() < bytes { Scan::Needs(bytes) } else { Scan::Whole(bytes) };
     (u64::from(command.data_bytes) <= MAX_REQUEST_BYTES).then_some(scan)
+}
+
+/// Hashes the data of a whole write command. A node's frame does not parse as one.
+pub(crate) fn digest(message: &[u8]) -> Digest {
+    match parse::command(message) {
+        Ok(Some(Command { data_bytes: 1.., .. })) => write_digest(&message[COMMAND_BYTES..]),
+        _ => Digest::new(),
+    }
 }
 
 fn reply_bytes(command: &Command) -> u64 {

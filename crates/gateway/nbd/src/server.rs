@@ -5,7 +5,7 @@ use std::io;
 
 use parvol_client::{Completion, Volume};
 use parvol_gateway::FrontEnd;
-use parvol_io::{Conn, Net, NetEvent, Reactor, Remote};
+use parvol_io::{Conn, Digest, Net, NetEvent, Reactor, Remote};
 use parvol_types::Time;
 use parvol_types::limits::{MAX_REQUEST_BYTES, NBD_CONNECTIONS, NBD_UNAUTHENTICATED_CONNECTIONS};
 use tracing::warn;
@@ -37,6 +37,10 @@ pub struct Server {
 impl FrontEnd for Server {
     fn check(&self) -> io::Result<()> {
         self.endpoint.check()
+    }
+
+    fn digester(&self) -> fn(&[u8]) -> Digest {
+        crate::connection::digest
     }
 
     fn requires_tls(&self) -> bool {

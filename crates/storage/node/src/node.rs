@@ -288,6 +288,11 @@ impl Node {
         .min()
     }
 
+    /// What a transport with threads should compute of each frame, so that this thread need not read the payload.
+    pub fn digester(&self) -> parvol_io::Digester {
+        parvol_wire::payload_digester(self.context.store.digester())
+    }
+
     /// Whether all its work is a queue of pages, so that the loop may take long turns.
     pub fn is_streaming(&self) -> bool {
         self.context.scheduler.is_streaming(&self.context.store, self.context.now)
@@ -433,7 +438,7 @@ fn on_store_event(
                 replicas.touch(chunk).expect("it was just seen").on_saved();
             }
         }
-        Event::Read { id, result } => {
+        Event::Read { id, result, crc } => {
             let reading = turn.context.scheduler.finish_read(id);
             if let Ok(bytes) = &result {
                 assert_eq!(bytes.len() as u64, reading.bytes, "a read returns all that it asked for");
@@ -455,7 +460,7 @@ fn on_store_event(
                 replicas.touch(reading.chunk).filter(|replica| replica.id() == reading.replica)
                 && !is_void
             {
-                replica.on_read(turn, id, reading, result);
+                replica.on_read(turn, id, reading, result, crc);
             }
         }
         Event::Failed(error) => return Err(error),

@@ -549,6 +549,7 @@ impl Replica {
         id: ReadId,
         PendingRead { layer, purpose, .. }: PendingRead,
         result: Result<Bytes, Damage>,
+        crc: Option<u32>,
     ) {
         if let Err(Damage(ranges)) = &result {
             tracing::warn!(chunk = %self.chunk, ?ranges, "found damage");
@@ -566,11 +567,11 @@ impl Replica {
         }
         match (purpose, result.ok()) {
             (ReadPurpose::Client | ReadPurpose::ClientIntent(_), bytes) => {
-                self.requests.on_read(turn, id, bytes)
+                self.requests.on_read(turn, id, bytes, crc)
             }
             (ReadPurpose::Entry { to, message }, Some(bytes)) => {
                 turn.context.meters.counters.entries_resent += 1;
-                let payload = Payload::new(bytes);
+                let payload = Payload::with_checksum(bytes, crc);
                 self.send(turn, to, Channel::for_payload(&payload), message, &payload);
             }
             (ReadPurpose::Piece { pass, piece }, bytes) => {

@@ -191,6 +191,10 @@ impl<D: Disk> Store<D> {
                     self.reads.done(id, run, outcome.ok().flatten(), &mut self.space, &mut self.device);
                 answer.into_iter().for_each(|answer| self.finish_read(id, answer));
             }
+            (Purpose::Assembly(id), _) => {
+                let answer = self.reads.assembled(id, &mut self.device);
+                answer.into_iter().for_each(|answer| self.finish_read(id, answer));
+            }
             _ if self.failed => {}
             (Purpose::Growth, outcome) => {
                 if let Err(error) =

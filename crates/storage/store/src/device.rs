@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::io;
 
 use bytes::Bytes;
-use parvol_io::{Buffer, Completion, Disk, DiskOp};
+use parvol_io::{Buffer, Completion, Disk, DiskOp, Task};
 use parvol_types::Time;
+use parvol_types::limits::DISK_WORKER_BYTES;
 
 use crate::ReadId;
 use crate::layout::{BLOCK_BYTES, Run, blocks_for};
@@ -18,6 +19,7 @@ pub enum Purpose {
     Superblock,
     Growth,
     Read(ReadId, Run),
+    Assembly(ReadId),
 }
 
 pub type Outcome = io::Result<Option<Buffer>>;
@@ -47,7 +49,26 @@ pub fn zeroes_op(offset: u64, len: u64) -> DiskOp {
 }
 
 pub fn read_op(run: Run) -> DiskOp {
-    DiskOp::Read { offset: run.offset_bytes(), buffer: Buffer::zeroed(run.len_bytes()) }
+    DiskOp::Read { offset: run.offset_bytes(), buffer: Buffer::to_fill(run.len_bytes()) }
+}
+
+/// Where each write of these parts goes.
+fn runs_of(parts: &[(u32, Bytes)]) -> impl Iterator<Item = Run> {
+    joined(parts).map(|parts| {
+        let len = parts.iter().map(|(_, bytes)| blocks_for(bytes.len() as u64) as u32).sum();
+        Run { start: parts[0].0, len }
+    })
+}
+
+/// Copies the parts into aligned memory.
+fn write_ops(parts: &[(u32, Bytes)], sync: bool) -> impl Iterator<Item = DiskOp> {
+    let buffer = Buffer::padded(parts.iter().map(|(_, bytes)| &bytes[..]), BLOCK_BYTES as usize);
+    let mut rest = Bytes::from_owner(buffer);
+    runs_of(parts).map(move |run| DiskOp::Write {
+        offset: run.offset_bytes(),
+        bytes: rest.split_to(run.len_bytes()),
+        sync,
+    })
 }
 
 impl<D: Disk> Device<D> {
@@ -62,13 +83,29 @@ impl<D: Disk> Device<D> {
             DiskOp::Write { bytes, .. } => bytes.len() as u64,
             DiskOp::Allocate { .. } | DiskOp::Sync => 0,
         };
+        let token = self.track(bytes, purpose, started);
+        self.disk.submit(token, op);
+    }
+
+    /// Gives the token of an operation that is about to be submitted.
+    fn track(&mut self, bytes: u64, purpose: Purpose, started: Option<Time>) -> u64 {
         match started {
             Some(started) => self.waits.write_started(self.next_token, started, bytes),
             None => self.waits.read_started(self.next_token, bytes),
         }
         self.in_flight.insert(self.next_token, purpose);
-        self.disk.submit(self.next_token, op);
         self.next_token += 1;
+        self.next_token - 1
+    }
+
+    /// See [`Disk::offload`]. The disk is not blamed for the time that it takes.
+    pub fn offload(&mut self, purpose: Purpose, task: Task) -> bool {
+        let is_pending = self.disk.offload(self.next_token, task);
+        if is_pending {
+            self.in_flight.insert(self.next_token, purpose);
+            self.next_token += 1;
+        }
+        is_pending
     }
 
     pub fn read(&mut self, id: ReadId, run: Run) {
@@ -77,14 +114,20 @@ impl<D: Disk> Device<D> {
 
     /// Writes each part at its block, joining neighbours. Gives the number of writes.
     pub fn write(&mut self, parts: &[(u32, Bytes)], sync: bool, purpose: Purpose, now: Time) -> usize {
-        let buffer = Buffer::padded(parts.iter().map(|(_, bytes)| &bytes[..]), BLOCK_BYTES as usize);
-        let mut rest = Bytes::from_owner(buffer);
-        let ops = joined(parts).map(|parts| {
-            let len = parts.iter().map(|(_, bytes)| blocks_for(bytes.len() as u64) as u32).sum();
-            let run = Run { start: parts[0].0, len };
-            DiskOp::Write { offset: run.offset_bytes(), bytes: rest.split_to(run.len_bytes()), sync }
-        });
-        ops.map(|op| self.submit(op, purpose, Some(now))).count()
+        write_ops(parts, sync).map(|op| self.submit(op, purpose, Some(now))).count()
+    }
+
+    /// Like [`Self::write`], but another thread may do the copying.
+    pub fn write_bulk(&mut self, parts: &[(u32, Bytes)], sync: bool, purpose: Purpose, now: Time) -> usize {
+        if parts.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() < DISK_WORKER_BYTES {
+            return self.write(parts, sync, purpose, now);
+        }
+        let tokens =
+            Vec::from_iter(runs_of(parts).map(|run| self.track(run.len_bytes() as u64, purpose, Some(now))));
+        let (writes, parts) = (tokens.len(), parts.to_vec());
+        self.disk
+            .submit_prepared(Box::new(move || tokens.into_iter().zip(write_ops(&parts, sync)).collect()));
+        writes
     }
 
     pub fn poll(&mut self) -> Option<(Purpose, Outcome)> {
@@ -96,8 +139,11 @@ impl<D: Disk> Device<D> {
     }
 
     fn identify(&mut self, Completion { token, result }: Completion) -> (Purpose, Outcome) {
-        self.waits.ended(token);
-        (self.in_flight.remove(&token).expect("the disk completes only what was submitted"), result)
+        let purpose = self.in_flight.remove(&token).expect("the disk completes only what was submitted");
+        if !matches!(purpose, Purpose::Assembly(_)) {
+            self.waits.ended(token);
+        }
+        (purpose, result)
     }
 
     /// Blocks for `ops`, which run together. Nothing else may be in flight.

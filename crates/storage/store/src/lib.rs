@@ -25,6 +25,7 @@
 mod planted;
 
 mod appends;
+mod assembly;
 mod batch;
 mod checkpoint;
 mod checksum;
@@ -198,6 +199,8 @@ pub enum Event {
         id: ReadId,
         /// All the bytes, or none.
         result: Result<Bytes, Damage>,
+        /// The CRC32C of a long read, computed while its bytes were being checked.
+        crc: Option<u32>,
     },
     /// A write or a sync failed. See [`advice`]. Only reads are answered from now on.
     Failed(io::Error),

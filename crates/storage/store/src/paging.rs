@@ -18,7 +18,7 @@ use crate::index::{
     CHANGE_BYTES, LayerId, Leaf, LeafChange, LeafExtents, LeafKey, LeafPage, Releases, Wanted, overlay,
 };
 use crate::layout::{BLOCK_BYTES, Extent, Extents, Pieces, Run, Span, blocks_for, sectors};
-use crate::reads::Answer;
+use crate::reads::{Answer, Finished};
 use crate::record::Record;
 use crate::{Event, ReadId, Store};
 
@@ -195,7 +195,7 @@ impl<D: Disk> Store<D> {
     }
 
     /// Gives a read's answer to whoever made it.
-    pub(crate) fn finish_read(&mut self, id: ReadId, answer: Answer) {
+    pub(crate) fn finish_read(&mut self, id: ReadId, (answer, crc): Finished) {
         match self.paging.page_reads.remove(&id) {
             Some((key, PageRead::Load { copy })) => self.finish_load(key, copy, answer),
             Some((key, PageRead::Check)) => {
@@ -205,7 +205,7 @@ impl<D: Disk> Store<D> {
             }
             None => {
                 let answer = self.offer_to_compaction(id, answer);
-                self.events.extend(answer.map(|result| Event::Read { id, result }));
+                self.events.extend(answer.map(|result| Event::Read { id, result, crc }));
             }
         }
     }

@@ -1,34 +1,43 @@
 //! Reads in flight. Each takes its extents at the call and pins them, which makes it a snapshot.
 
 use std::collections::BTreeMap;
+use std::sync::mpsc::{self, Receiver};
 
 use bytes::Bytes;
 use parvol_io::{Buffer, Disk};
 use parvol_types::Range;
-use parvol_types::limits::READ_PARTS_IN_FLIGHT;
+use parvol_types::limits::{DISK_WORKER_BYTES, READ_PARTS_IN_FLIGHT};
 
+use crate::assembly::{Assembly, Fetched, Part};
 use crate::checksum::Key;
-use crate::device::Device;
-use crate::layout::{Extent, Extents, Piece, Run, SEGMENT_BLOCKS, byte_range, push_joined, sector_bytes};
+use crate::device::{Device, Purpose};
+use crate::layout::{Extents, Piece, Run, SEGMENT_BLOCKS};
 use crate::space::Space;
 use crate::write_queues::WriteQueues;
 use crate::{Damage, ReadId};
 
 pub type Answer = Result<Bytes, Damage>;
 
-/// One read of the disk, and the extents that it serves.
-struct Part {
-    run: Run,
-    extents: Extents,
-}
+/// An answer, and the CRC32C of its bytes if a worker has computed it.
+pub type Finished = (Answer, Option<u32>);
+
+/// Fetched parts are checked together once they are this long. A read fetches no more while this much waits.
+const UNCHECKED_BYTES: usize = 2 << 20;
 
 struct Read {
     range: Range,
-    /// Empty until something is copied in, since one part often serves the whole read as it is.
-    assembled: Vec<u8>,
     waiting: Vec<Part>,
     in_flight: Vec<Part>,
-    damage: Vec<Range>,
+    fetched: Vec<Fetched>,
+    fetched_bytes: usize,
+    stage: Stage,
+}
+
+enum Stage {
+    Open(Assembly),
+    /// A worker has the assembly, and sends the next stage.
+    Offloaded(Receiver<Stage>),
+    Finished(Finished),
 }
 
 pub struct Reads {
@@ -56,23 +65,20 @@ impl Reads {
         write_queues: &WriteQueues,
         space: &mut Space,
         device: &mut Device<impl Disk>,
-    ) -> Option<Answer> {
-        let mut read = Read {
-            range,
-            assembled: Vec::new(),
-            waiting: Vec::new(),
-            in_flight: Vec::new(),
-            damage: Vec::new(),
-        };
+    ) -> Option<Finished> {
+        let mut assembly = Assembly::new(range);
         let mut stored = Extents::new();
         for extent in extents.into_iter().filter(|extent| !extent.is_zero()) {
             match write_queues.unwritten(extent.piece) {
-                Some(piece) => read.copy(extent, piece),
-                None if extent.piece == Piece::LOST => read.damage.push(byte_range(extent.span())),
+                Some(piece) => assembly.copy(extent, piece),
+                None if extent.piece == Piece::LOST => assembly.add_damage(extent),
                 None => stored.push(extent),
             }
         }
         stored.iter().for_each(|extent| space.pin(extent.piece.run()));
+        let (waiting, in_flight, fetched) = Default::default();
+        let mut read =
+            Read { range, waiting, in_flight, fetched, fetched_bytes: 0, stage: Stage::Open(assembly) };
         // The header of a batch between two pieces is cheaper to read than to avoid.
         read.waiting = plan(stored, 1);
         self.advance(id, read, device)
@@ -86,7 +92,7 @@ impl Reads {
         buffer: Option<Buffer>,
         space: &mut Space,
         device: &mut Device<impl Disk>,
-    ) -> Option<Answer> {
+    ) -> Option<Finished> {
         let mut read = self.reads.remove(&id).expect("the read is in flight");
         let place = read.in_flight.iter().position(|part| part.run == run).expect("the part is in flight");
         let part = read.in_flight.swap_remove(place);
@@ -99,66 +105,56 @@ impl Reads {
             read.waiting.extend(singly);
             return self.advance(id, read, device);
         }
-        let mut sound = Extents::new();
-        for extent in part.extents {
-            space.unpin(extent.piece.run());
-            let checked = sound.last().is_some_and(|last| last.piece == extent.piece);
-            let matches = |buffer: &Buffer| {
-                extent.piece.matches(&self.key, &buffer[run.place_of(extent.piece.block)..])
-            };
-            if checked || buffer.as_ref().is_some_and(matches) {
-                sound.push(extent);
-            } else {
-                read.damage.push(byte_range(extent.span()));
-            }
-        }
-        if let Some(buffer) = buffer {
-            if let Some(start) = whole_at(read.range, run, &sound) {
-                return Some(Ok(Bytes::from_owner(buffer).slice(start..start + read.range.len as usize)));
-            }
-            sound.iter().for_each(|&extent| read.copy(extent, &buffer[run.place_of(extent.piece.block)..]));
-        }
+        part.extents.iter().for_each(|extent| space.unpin(extent.piece.run()));
+        read.fetched_bytes += run.len_bytes();
+        read.fetched.push((part, buffer));
         self.advance(id, read, device)
     }
 
-    fn advance(&mut self, id: ReadId, mut read: Read, device: &mut Device<impl Disk>) -> Option<Answer> {
+    /// Takes a read back from the worker that has checked some of its parts. Gives the answer if they were the last.
+    pub fn assembled(&mut self, id: ReadId, device: &mut Device<impl Disk>) -> Option<Finished> {
+        let mut read = self.reads.remove(&id).expect("the read is in flight");
+        let Stage::Offloaded(next) = read.stage else { unreachable!("only an offloaded read comes back") };
+        read.stage = next.try_recv().expect("the task has run");
+        self.advance(id, read, device)
+    }
+
+    fn advance(&mut self, id: ReadId, mut read: Read, device: &mut Device<impl Disk>) -> Option<Finished> {
         while read.in_flight.len() < READ_PARTS_IN_FLIGHT
+            && read.fetched_bytes < UNCHECKED_BYTES
             && let Some(part) = read.waiting.pop()
         {
             device.read(id, part.run);
             read.in_flight.push(part);
         }
-        if read.in_flight.is_empty() {
-            return Some(read.answer());
+        let is_last = read.in_flight.is_empty() && read.waiting.is_empty();
+        let mut assembly = match read.stage {
+            Stage::Finished(answer) => return Some(answer),
+            Stage::Open(assembly) if is_last || read.fetched_bytes >= UNCHECKED_BYTES => assembly,
+            Stage::Open(_) | Stage::Offloaded(_) => {
+                self.reads.insert(id, read);
+                return None;
+            }
+        };
+        let (fetched, bytes) = (std::mem::take(&mut read.fetched), std::mem::take(&mut read.fetched_bytes));
+        if bytes.max(read.range.len as usize) < DISK_WORKER_BYTES {
+            fetched.into_iter().for_each(|part| assembly.add(&self.key, part));
+            return Some((assembly.answer(), None));
         }
-        self.reads.insert(id, read);
-        None
-    }
-}
-
-impl Read {
-    fn assembled(&mut self) -> &mut [u8] {
-        if self.assembled.is_empty() {
-            self.assembled = vec![0; self.range.len as usize];
-        }
-        &mut self.assembled
-    }
-
-    fn copy(&mut self, extent: Extent, piece: &[u8]) {
-        let to = (byte_range(extent.span()).offset - self.range.offset) as usize;
-        let len = sector_bytes(extent.len.into());
-        self.assembled()[to..to + len].copy_from_slice(&piece[sector_bytes(extent.skip.into())..][..len]);
-    }
-
-    fn answer(mut self) -> Answer {
-        if self.damage.is_empty() {
-            self.assembled();
-            return Ok(self.assembled.into());
-        }
-        self.damage.sort_unstable();
-        let mut ranges = Vec::new();
-        self.damage.into_iter().for_each(|range| push_joined(&mut ranges, range));
-        Err(Damage(ranges))
+        let (key, (sender, next)) = (self.key.clone(), mpsc::sync_channel(1));
+        let task = move || {
+            fetched.into_iter().for_each(|part| assembly.add(&key, part));
+            let stage = if is_last {
+                let answer = assembly.answer();
+                let crc = answer.as_deref().ok().map(crc_fast::crc32_iscsi);
+                Stage::Finished((answer, crc))
+            } else {
+                Stage::Open(assembly)
+            };
+            sender.send(stage).ok();
+        };
+        self.reads.insert(id, Read { stage: Stage::Offloaded(next), ..read });
+        if device.offload(Purpose::Assembly(id), Box::new(task)) { None } else { self.assembled(id, device) }
     }
 }
 
@@ -179,19 +175,4 @@ fn plan(mut extents: Extents, gap: u32) -> Vec<Part> {
         }
     }
     parts
-}
-
-/// Where `range` begins in a buffer that holds `run`, if `extents` put all of it there in order.
-fn whole_at(range: Range, run: Run, extents: &[Extent]) -> Option<usize> {
-    let place = |extent: &Extent| run.place_of(extent.piece.block) + sector_bytes(extent.skip.into());
-    let start = place(extents.first()?);
-    let mut len = 0;
-    for extent in extents {
-        let found = byte_range(extent.span());
-        if found.offset != range.offset + len || place(extent) != start + len as usize {
-            return None;
-        }
-        len += found.len;
-    }
-    (len == range.len).then_some(start)
 }

@@ -20,7 +20,7 @@ use crate::journal::Journal;
 use crate::layout::{BLOCK_BYTES, CHUNK_SECTORS, Extent, Span, blocks_for, byte_range, push_joined, sectors};
 use crate::merge::Merge;
 use crate::paging::Paging;
-use crate::reads::{Answer, Reads};
+use crate::reads::{Finished, Reads};
 use crate::record::{Entry, Position, Record};
 use crate::recount::Recount;
 use crate::space::{Growth, Space};
@@ -46,7 +46,7 @@ pub struct Store<D> {
     pub(crate) appends: Appends,
     pub(crate) reads: Reads,
     /// Reads of the index that needed no disk, for the next poll.
-    pub(crate) answered: Vec<(ReadId, Answer)>,
+    pub(crate) answered: Vec<(ReadId, Finished)>,
     pub(crate) paging: Paging,
     pub(crate) recount: Option<Recount>,
     pub(crate) merge: Merge,
@@ -76,6 +76,25 @@ impl<D: Disk> Store<D> {
         header: Bytes,
         payload: Bytes,
     ) {
+        self.append_digested(class, chunk, id, header, &payload, &[]);
+    }
+
+    /// Does the part of an append's checksums that reads the payload. Any thread may call it. What it returns is
+    /// as secret as the store's key.
+    pub fn digester(&self) -> impl Fn(&[u8]) -> parvol_io::Digest + Send + Sync + use<D> {
+        self.write_queues.key.digester()
+    }
+
+    /// Like [`Store::append_as`]. `digest` is what [`Store::digester`] made of this payload, or empty.
+    pub fn append_digested(
+        &mut self,
+        class: TrafficClass,
+        chunk: ChunkId,
+        id: EntryId,
+        header: Bytes,
+        payload: &Bytes,
+        digest: &[u64],
+    ) {
         assert!(header.len() <= MAX_ENTRY_HEADER_BYTES, "an entry's header is too long");
         self.make_room(payload.len() as u64);
         self.appends.started(chunk, id);
@@ -85,10 +104,12 @@ impl<D: Disk> Store<D> {
         let known =
             self.state.existing(chunk).born <= self.journal.durable() || planted!(BatchForUnknownChunk);
         let mut entry = Entry { chunk, id, header, pieces: Default::default() };
-        if known && self.write_queues.add_to_batch(class, position, &mut entry, &payload, &mut self.space) {
+        if known
+            && self.write_queues.add_to_batch(class, position, &mut entry, payload, digest, &mut self.space)
+        {
             self.issue(Record::Hold(entry));
         } else {
-            entry.pieces = self.write_queues.add_large(position, &payload, &mut self.space);
+            entry.pieces = self.write_queues.add_large(position, payload, digest, &mut self.space);
             self.issue(Record::Hold(entry));
             self.journal.report(Event::Appended { chunk, id }, true);
         }

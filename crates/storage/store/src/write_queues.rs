@@ -13,7 +13,7 @@ use parvol_types::limits::{BATCHES_IN_FLIGHT, KIB, SECTOR_BYTES};
 use parvol_types::{ChunkId, EntryId, Histogram, Time, TrafficClass};
 
 use crate::batch::{self, Header};
-use crate::checksum::{Key, Role};
+use crate::checksum::Key;
 use crate::device::{Device, Purpose, joined};
 use crate::layout::{BLOCK_BYTES, PIECE_BLOCKS, Piece, Pieces, Run, SEGMENT_BLOCKS, blocks_for};
 use crate::pacing::{Pacing, portion_len};
@@ -138,7 +138,7 @@ impl QueueState {
 }
 
 pub struct WriteQueues {
-    key: Key,
+    pub key: Key,
     write_queues: [QueueState; 6],
     /// Whether a log append has ended since the last turn of the event loop.
     has_append_ended: bool,
@@ -198,6 +198,7 @@ impl WriteQueues {
         position: Position,
         entry: &mut Entry,
         payload: &Bytes,
+        digest: &[u64],
         space: &mut Space,
     ) -> bool {
         let payload_bytes = payload.len() as u64;
@@ -230,7 +231,7 @@ impl WriteQueues {
                 ..Batch::default()
             });
         }
-        entry.pieces = self.place(write_queue, position, payload, space);
+        entry.pieces = self.place(write_queue, position, payload, digest, space);
         let QueueState { queue, cursor, .. } = &mut self.write_queues[write_queue];
         let batch = queue.back_mut().expect("a batch is open");
         if header_follows {
@@ -244,18 +245,24 @@ impl WriteQueues {
     }
 
     /// Places the payload of an append that the record at `position` will describe.
-    pub fn add_large(&mut self, position: Position, payload: &Bytes, space: &mut Space) -> Pieces {
-        self.place(LARGE, position, payload, space)
+    pub fn add_large(
+        &mut self,
+        position: Position,
+        payload: &Bytes,
+        digest: &[u64],
+        space: &mut Space,
+    ) -> Pieces {
+        self.place(LARGE, position, payload, digest, space)
     }
 
     /// Like [`Self::add_large`], for a payload that nobody is waiting for.
     pub fn add_background(&mut self, position: Position, payload: &Bytes, space: &mut Space) -> Pieces {
-        self.place(BACKGROUND, position, payload, space)
+        self.place(BACKGROUND, position, payload, &[], space)
     }
 
     /// Places one copy of a page of the index. It is written when the journal needs it.
     pub fn add_index(&mut self, copy: usize, position: Position, page: &Bytes, space: &mut Space) -> Pieces {
-        self.place(INDEX + copy, position, page, space)
+        self.place(INDEX + copy, position, page, &[], space)
     }
 
     /// Moves to the next named run unless a new batch can start in this one. False if there is none.
@@ -296,18 +303,20 @@ impl WriteQueues {
         write_queue: usize,
         position: Position,
         payload: &Bytes,
+        digest: &[u64],
         space: &mut Space,
     ) -> Pieces {
         let mut pieces = Pieces::new();
         let mut rest = payload.clone();
         while !rest.is_empty() {
             let run = self.take(write_queue, (blocks_for(rest.len() as u64) as u32).min(PIECE_BLOCKS), space);
+            let start = payload.len() - rest.len();
             let bytes = rest.split_to(rest.len().min(run.len_bytes()));
             let len = bytes.len() as u64;
             pieces.push(Piece {
                 block: run.start,
                 sectors: (len / SECTOR_BYTES) as u8,
-                checksum: self.key.checksum(Role::Piece { block: run.start }, &bytes),
+                checksum: self.key.piece_checksum(run.start, payload, start..start + bytes.len(), digest),
             });
             let queue = &mut self.write_queues[write_queue].queue;
             if queue.back().is_none_or(|batch| batch.payload_bytes + len > BATCH_BYTES) {
@@ -420,7 +429,8 @@ impl WriteQueues {
                     if self.is_paced(index, now) { parts.split_off(portion_len(&parts)) } else { Vec::new() };
                 let synced =
                     index == URGENT || unsent.is_empty() && joined(&parts).count() <= MOST_SYNCED_WRITES;
-                let writes = device.write(&parts, synced, Purpose::Batch(self.next_flight), now);
+                let write = if index == URGENT { Device::write } else { Device::write_bulk };
+                let writes = write(device, &parts, synced, Purpose::Batch(self.next_flight), now);
                 self.flights.insert(
                     self.next_flight,
                     Flight { write_queue: index, batch, writes, unsent, synced, started: now },
@@ -437,7 +447,7 @@ impl WriteQueues {
         for (&key, Flight { unsent, writes, .. }) in &mut self.flights {
             if !unsent.is_empty() && (*writes == 0 || !is_paced) {
                 let len = if is_paced { portion_len(unsent) } else { unsent.len() };
-                *writes += device.write(&unsent[..len], false, Purpose::Batch(key), now);
+                *writes += device.write_bulk(&unsent[..len], false, Purpose::Batch(key), now);
                 unsent.drain(..len);
             }
         }

@@ -14,7 +14,7 @@ use super::allocation::{self, AllocationError};
 use super::lock::open_exclusive;
 use super::ring::Ring;
 use super::volatile::memory_file_system;
-use crate::{ALIGN_BYTES, Completion, Disk, DiskOp};
+use crate::{ALIGN_BYTES, Completion, Disk, DiskOp, Task};
 
 /// A real disk, from [`Reactor::open_disk`](super::Reactor::open_disk). Dropping it waits for what
 /// the kernel has in flight.
@@ -112,6 +112,18 @@ impl Disk for DirectDisk {
     fn submit(&mut self, token: u64, op: DiskOp) {
         op.assert_aligned(self.sector_bytes);
         self.ring.borrow_mut().queue(token, op);
+    }
+
+    fn submit_prepared(&mut self, prepare: Task<Vec<(u64, DiskOp)>>) {
+        let sector_bytes = self.sector_bytes;
+        self.ring.borrow_mut().queue_prepared(move || {
+            prepare().into_iter().inspect(move |(_, op)| op.assert_aligned(sector_bytes))
+        });
+    }
+
+    fn offload(&mut self, token: u64, task: Task) -> bool {
+        self.ring.borrow_mut().offload(token, task);
+        true
     }
 
     fn hurry(&mut self) {

@@ -12,6 +12,9 @@ use rustix::io::Errno;
 
 use super::tcp::{self, Peer};
 
+/// A Unix socket's buffer does not grow as TCP's does, and by default a reply of 1 MiB waits five times for its reader.
+const UNIX_SEND_BYTES: usize = 1 << 20;
+
 pub struct Listener {
     pub socket: OwnedFd,
     /// A Unix socket's file and its inode, to remove it unless it has become someone else's.
@@ -46,10 +49,17 @@ impl Listener {
         self.ready && !self.starved
     }
 
+    fn tune(&self, socket: &OwnedFd) -> io::Result<()> {
+        match self.file {
+            Some(_) => Ok(rustix::net::sockopt::set_socket_send_buffer_size(socket, UNIX_SEND_BYTES)?),
+            None => tcp::tune(socket, self.peer),
+        }
+    }
+
     pub fn accept(&mut self) -> Option<OwnedFd> {
         while self.ready {
             match rustix::net::accept_with(&self.socket, tcp::FLAGS) {
-                Ok(socket) if self.file.is_some() || tcp::tune(&socket, self.peer).is_ok() => {
+                Ok(socket) if self.tune(&socket).is_ok() => {
                     self.starved = false;
                     return Some(socket);
                 }

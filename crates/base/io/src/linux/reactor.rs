@@ -110,6 +110,13 @@ impl Reactor {
         self.sockets.io_budget.is_long = are_long;
     }
 
+    /// Lets each of its disks start this many threads for long reads, and says whether they also copy bulk writes.
+    pub fn set_disk_workers(&mut self, threads: usize, take_writes: bool) {
+        for ring in self.rings.iter().filter_map(Weak::upgrade) {
+            ring.borrow_mut().set_workers(threads, take_writes, self.waker());
+        }
+    }
+
     /// How much bulk it takes from one connection in a turn.
     pub fn turn_bytes(&self) -> usize {
         self.sockets.io_budget.turn_bytes()

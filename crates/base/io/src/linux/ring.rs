@@ -6,20 +6,22 @@ use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
 use io_uring::types::{Fd, FsyncFlags, Timespec};
 use io_uring::{IoUring, opcode, squeue};
-use parvol_types::limits::DISK_DEPTH;
+use parvol_types::limits::{BULK_TURN_BYTES, DISK_DEPTH, DISK_WORKER_BYTES};
 use slab::Slab;
 
+use super::Waker;
+use super::disk_workers::{Affinity, DiskWorkers};
 use super::io_budget::{self, IoBudget};
-use crate::{Completion, DiskOp};
+use crate::{Completion, DiskOp, Task};
 
 /// Small, because a ring counts against `ulimit -l`, which all of a user's nodes share.
 const SUBMISSION_SLOTS: u32 = 64;
 
-/// On tmpfs, up to this much is copied on the spot. io_uring would hand it to a thread, and waking
-/// that takes longer than the copy.
+/// On tmpfs, up to this much is copied by the loop or its workers. io_uring would wake a thread for each transfer.
 const COPY_INLINE_BYTES: usize = 1 << 20;
 
 /// How long an operation that the kernel did not carry out waits before it is submitted again.
@@ -66,6 +68,21 @@ impl Job {
         }
     }
 
+    /// Carries it out on a file in memory.
+    fn copy(mut self, file: &File) -> Progress {
+        let result = match &mut self.op {
+            DiskOp::Read { offset, buffer } => file.read_exact_at(buffer, *offset),
+            // A write holds the file's lock, for which an urgent one may be waiting.
+            DiskOp::Write { offset, bytes, .. } => {
+                (bytes.chunks(BULK_TURN_BYTES).zip((*offset..).step_by(BULK_TURN_BYTES)))
+                    .try_for_each(|(part, offset)| file.write_all_at(part, offset))
+            }
+            DiskOp::Sync => Ok(()),
+            DiskOp::Allocate { .. } => unreachable!("an allocation is left to the kernel's threads"),
+        };
+        Progress::Copied(self, result)
+    }
+
     fn entry(&mut self, fd: Fd) -> squeue::Entry {
         if self.is_pausing {
             return opcode::Timeout::new(&RETRY_PAUSE).build();
@@ -86,9 +103,18 @@ impl Job {
     }
 }
 
+/// What a worker has done.
+enum Progress {
+    Prepared(u64, DiskOp),
+    Copied(Job, io::Result<()>),
+    Ran(u64),
+}
+
 pub struct Ring {
+    workers: DiskWorkers<Vec<Progress>>,
+    workers_take_writes: bool,
     ring: IoUring,
-    file: File,
+    file: Arc<File>,
     size_bytes: u64,
     in_memory: bool,
     waiting: VecDeque<Job>,
@@ -107,8 +133,19 @@ impl Ring {
         // before 5.19 cannot be told so.
         let cooperative = builder.clone().setup_coop_taskrun().build(SUBMISSION_SLOTS);
         let ring = cooperative.or_else(|_| builder.build(SUBMISSION_SLOTS))?;
-        let (waiting, long_writes, flying, done) = Default::default();
-        Ok(Self { ring, file, size_bytes, in_memory, waiting, long_writes, flying, done })
+        let (waiting, long_writes, flying, done, workers, workers_take_writes) = Default::default();
+        Ok(Self {
+            workers,
+            workers_take_writes,
+            ring,
+            file: file.into(),
+            size_bytes,
+            in_memory,
+            waiting,
+            long_writes,
+            flying,
+            done,
+        })
     }
 
     /// As of the writes that have finished. Asking the kernel would make it stamp the next write
@@ -140,6 +177,63 @@ impl Ring {
         }
     }
 
+    pub fn set_workers(&mut self, threads: usize, take_writes: bool, owner: Waker) {
+        (self.workers.allowed, self.workers_take_writes) = (Some((threads, owner)), take_writes);
+    }
+
+    pub fn queue_prepared<I: Iterator<Item = (u64, DiskOp)>>(
+        &mut self,
+        prepare: impl FnOnce() -> I + Send + 'static,
+    ) {
+        if !self.workers_take_writes {
+            return prepare().for_each(|(token, op)| self.queue(token, op));
+        }
+        let in_memory = self.in_memory.then(|| self.file.clone());
+        self.delegate(Affinity::First, move || {
+            let advance = |(token, op)| match &in_memory {
+                Some(file) => Job::new(token, op).copy(file),
+                None => Progress::Prepared(token, op),
+            };
+            prepare().map(advance).collect()
+        });
+    }
+
+    pub fn offload(&mut self, token: u64, task: Task) {
+        self.delegate(Affinity::Any, move || {
+            task();
+            vec![Progress::Ran(token)]
+        });
+    }
+
+    fn delegate(&mut self, affinity: Affinity, work: impl FnOnce() -> Vec<Progress> + Send + 'static) {
+        self.workers.run(affinity, work).into_iter().flatten().for_each(|it| self.note(it));
+    }
+
+    fn note(&mut self, progress: Progress) {
+        match progress {
+            Progress::Prepared(token, op) => self.queue(token, op),
+            Progress::Copied(job, result) => self.finish(job, result),
+            Progress::Ran(token) => self.done.push_back(Completion { token, result: Ok(None) }),
+        }
+    }
+
+    /// Gives the waiting reads of a file in memory to the workers, if they are long together.
+    fn delegate_reads(&mut self) {
+        let is_read = |job: &Job| matches!(job.op, DiskOp::Read { .. });
+        if self.waiting.iter().filter(|job| is_read(job)).map(Job::len).sum::<usize>() < DISK_WORKER_BYTES {
+            return;
+        }
+        let mut reads: VecDeque<_>;
+        (reads, self.waiting) = self.waiting.drain(..).partition(is_read);
+        while !reads.is_empty() {
+            let (file, mut bytes) = (self.file.clone(), 0);
+            let jobs = Vec::from_iter(std::iter::from_fn(|| {
+                (bytes < COPY_INLINE_BYTES).then(|| reads.pop_front())?.inspect(|job| bytes += job.len())
+            }));
+            self.delegate(Affinity::Any, move || jobs.into_iter().map(|job| job.copy(&file)).collect());
+        }
+    }
+
     pub fn has_long_writes(&self) -> bool {
         !self.long_writes.is_empty()
     }
@@ -159,6 +253,9 @@ impl Ring {
     /// Starts what is waiting. True if there is a completion to poll.
     pub fn turn(&mut self) -> bool {
         self.reap();
+        if self.in_memory {
+            self.delegate_reads();
+        }
         while self.flying.len() < DISK_DEPTH && !self.waiting.is_empty() {
             self.fill();
             self.enter(0);
@@ -175,11 +272,16 @@ impl Ring {
     }
 
     pub fn wait(&mut self) -> Option<Completion> {
-        self.waiting.extend(self.long_writes.drain(..));
-        while !self.turn() && self.is_busy() {
-            self.enter(1);
+        loop {
+            self.waiting.extend(self.long_writes.drain(..));
+            if self.turn() {
+                return self.done.pop_front();
+            } else if let Some(progress) = self.workers.wait() {
+                progress.into_iter().for_each(|it| self.note(it));
+            } else if !self.has_long_writes() {
+                self.is_busy().then(|| self.enter(1))?;
+            }
         }
-        self.done.pop_front()
     }
 
     fn fill(&mut self) {
@@ -189,7 +291,7 @@ impl Ring {
         {
             if self.in_memory && job.len() <= COPY_INLINE_BYTES && !matches!(job.op, DiskOp::Allocate { .. })
             {
-                self.copy_inline(job);
+                self.note(job.copy(&self.file));
                 continue;
             }
             let key = self.flying.insert(job);
@@ -198,16 +300,6 @@ impl Ring {
             // or frees until its completion has been reaped; `drop` waits for that.
             unsafe { self.ring.submission().push(&entry) }.expect("the queue is not full");
         }
-    }
-
-    fn copy_inline(&mut self, mut job: Job) {
-        let result = match &mut job.op {
-            DiskOp::Read { offset, buffer } => self.file.read_exact_at(buffer, *offset),
-            DiskOp::Write { offset, bytes, .. } => self.file.write_all_at(bytes, *offset),
-            DiskOp::Sync => Ok(()),
-            DiskOp::Allocate { .. } => unreachable!("an allocation is left to the kernel's threads"),
-        };
-        self.finish(job, result);
     }
 
     /// Submits everything, and blocks until that many completions are there.
@@ -223,6 +315,9 @@ impl Ring {
     }
 
     fn reap(&mut self) {
+        while let Some(progress) = self.workers.poll() {
+            progress.into_iter().for_each(|it| self.note(it));
+        }
         loop {
             let Some(entry) = self.ring.completion().next() else { return };
             let job = self.flying.remove(entry.user_data() as usize);

@@ -461,6 +461,12 @@ impl Disk for VirtDisk {
         state.flying.insert((due, order), Flying { token, op, writes_before: state.medium.writes() });
     }
 
+    fn offload(&mut self, token: u64, task: crate::Task) -> bool {
+        task();
+        self.state().done.push_back(Completion { token, result: Ok(None) });
+        true
+    }
+
     fn poll(&mut self) -> Option<Completion> {
         self.state().done.pop_front()
     }

@@ -29,6 +29,7 @@ pub struct Session {
     pub expected_bytes: usize,
     /// Whether it is in the queue for handshakes.
     pub queued: bool,
+    pub is_urgent: bool,
     /// Whether a `Drained` is owed.
     pub backed_up: bool,
     /// Whether the other end has half-closed the connection, and all that it sent is decrypted.
@@ -66,6 +67,7 @@ impl Session {
             nothing: BytesMut::new(),
             expected_bytes: 0,
             queued: false,
+            is_urgent: false,
             backed_up: false,
             has_opened_all: false,
             pieces: VecDeque::new(),

@@ -40,6 +40,29 @@ fn a_stream_gets_workers_that_end_with_it_and_short_messages_get_none() {
 }
 
 #[test]
+fn long_messages_leave_a_loop_that_has_time_to_spare_and_come_with_digests() {
+    let policy = Policy {
+        busy_percent: 101,
+        streamed_bytes: 1024,
+        long_streamed_bytes: 1024,
+        ..Policy::for_cores(1024)
+    };
+    let rig = &mut Rig::new(Mode::Threaded, true, policy);
+    let (dialled, accepted) = rig.connect();
+    rig.callee.start_reading(accepted);
+    let (page, long) = (random_payload(16 << 10), random_payload(1 << 20));
+    for _ in 0..500 {
+        exchange(rig, dialled, &page);
+        assert_eq!(rig.caller.transport.threads() + rig.callee.transport.threads(), 0);
+    }
+    rig.until(|rig| {
+        wire::send_with(&mut rig.caller.net(), dialled, &0u64, &long);
+        rig.until(|rig| !rig.callee.frames.is_empty());
+        rig.callee.frames.remove(0).1.payload.digest().len() == 3 && rig.caller.transport.threads() == 1
+    });
+}
+
+#[test]
 fn an_urgent_connection_stays_on_the_loop() {
     let rig = &mut Rig::new(Mode::Threaded, false, eager(usize::MAX));
     let (dialled, accepted) = rig.connect();

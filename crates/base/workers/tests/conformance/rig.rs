@@ -76,7 +76,10 @@ impl End {
     pub fn new(mode: Mode, credential: Option<Credential>, policy: Policy) -> Self {
         let mut reactor = Reactor::new().unwrap();
         reactor.set_polling(Polling::Never);
-        let transport = ThreadedTransport::new(TlsTransport::new(credential, None, Callers::Cluster), policy);
+        let transport = ThreadedTransport::new(TlsTransport::new(credential, None, Callers::Cluster), policy)
+            .with_digester(wire::payload_digester(|bytes| {
+                bytes.iter().take(3).map(|&byte| byte.into()).collect()
+            }));
         let (events, reading, frames, errors) = Default::default();
         Self { reactor, transport, events, reading, frames, errors, finished_after: None, mode }
     }
@@ -93,7 +96,14 @@ impl End {
     fn read(&mut self, conn: Conn) {
         while let Some(frame) = wire::receive(&mut self.net(), conn).transpose() {
             match frame {
-                Ok(frame) => self.frames.push((conn, frame)),
+                Ok(frame) => {
+                    let mut pairs = frame.payload.digest().iter().zip(frame.payload.bytes());
+                    assert!(
+                        pairs.all(|(&hash, &byte)| hash == u64::from(byte)),
+                        "it has another frame's digest"
+                    );
+                    self.frames.push((conn, frame));
+                }
                 Err(error) => {
                     self.errors.push(error);
                     self.net().close(conn);

@@ -80,7 +80,7 @@ fn run_node(handle: &NodeHandle, requests: Receiver<Request>) -> Result<()> {
 
     let failed = |error| plan.shared.retired.note(&label, &error);
     let tls = TlsTransport::new(plan.credential.as_ref().map(Credential::latest), None, Callers::Cluster);
-    let transport = ThreadedTransport::new(tls, Policy::for_this_machine());
+    let transport = ThreadedTransport::new(tls, Policy::for_this_machine()).with_digester(node.digester());
     let end = serve(&mut node, &mut reactor, transport, &requests, &control, handle).map_err(failed)?;
     if let End::Duplicate(address) = end {
         drop(reactor);

@@ -271,7 +271,13 @@ impl ClientReads {
     }
 
     /// Without `bytes` the blocks were damaged, and the request is returned.
-    pub fn on_read(&mut self, turn: &mut Turn, id: ReadId, bytes: Option<Bytes>) -> Option<Request> {
+    pub fn on_read(
+        &mut self,
+        turn: &mut Turn,
+        id: ReadId,
+        bytes: Option<Bytes>,
+        crc: Option<u32>,
+    ) -> Option<Request> {
         let at = self.reads.iter().position(|read| read.awaited().any(|awaited| awaited == id))?;
         let Some(bytes) = bytes else {
             let read = self.reads.remove(at).expect("it was just seen");
@@ -287,7 +293,7 @@ impl ClientReads {
             *digest = digest_of(&bytes);
         } else {
             turn.context.scheduler.hold(bytes.len() as u64);
-            read.request.payload = Payload::new(bytes);
+            read.request.payload = Payload::with_checksum(bytes, crc);
         }
         self.finish_read(turn, at);
         None

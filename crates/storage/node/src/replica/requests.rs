@@ -412,8 +412,8 @@ impl Requests {
     }
 
     /// After damage the read starts again, round and all: repaired blocks may be newer than its round.
-    pub fn on_read(&mut self, turn: &mut Turn, id: ReadId, bytes: Option<Bytes>) {
-        if let Some(request) = self.reads.on_read(turn, id, bytes) {
+    pub fn on_read(&mut self, turn: &mut Turn, id: ReadId, bytes: Option<Bytes>, crc: Option<u32>) {
+        if let Some(request) = self.reads.on_read(turn, id, bytes, crc) {
             self.parked.park_or_refuse(turn, request, RequestError::Busy);
         }
     }

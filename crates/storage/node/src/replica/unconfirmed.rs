@@ -69,5 +69,12 @@ pub(super) fn append(context: &mut NodeContext, chunk: ChunkId, entry: &Entry, p
     if Channel::for_payload(payload) == Channel::Urgent {
         context.scheduler.note_awaited(context.now);
     }
-    context.store.append_as(payload.class(), chunk, entry.id, saved::encode(entry), payload.bytes().clone());
+    context.store.append_digested(
+        payload.class(),
+        chunk,
+        entry.id,
+        saved::encode(entry),
+        payload.bytes(),
+        payload.digest(),
+    );
 }

@@ -340,7 +340,7 @@ impl Run {
                     assert_eq!(ticket, expected);
                     self.twin.saved(step);
                 }
-                Event::Read { id, result: Err(damage) } if self.has_lost_pages => {
+                Event::Read { id, result: Err(damage), .. } if self.has_lost_pages => {
                     let (tags, first) = self.reads.remove(&id).expect("one event for each read");
                     let first = first.expect("a lost page has damaged an entry") as usize;
                     let mut damaged = damage.0.into_iter().flat_map(sectors);
@@ -348,7 +348,8 @@ impl Run {
                     assert!(damaged.all(is_old), "a lost page has damaged a later write");
                     self.reached.push("a read met a lost page");
                 }
-                Event::Read { id, result } => {
+                Event::Read { id, result, crc } => {
+                    assert!(crc.is_none() || crc == result.as_deref().ok().map(crc_fast::crc32_iscsi));
                     assert!(Some(tags_of(&result.unwrap())) == self.reads.remove(&id).map(|read| read.0))
                 }
                 Event::Failed(error) => {
