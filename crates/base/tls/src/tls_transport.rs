@@ -126,6 +126,11 @@ impl TlsTransport {
         }
     }
 
+    /// Whether a connection on this thread uses TLS.
+    pub fn is_encrypted(&self, conn: Conn) -> bool {
+        self.sessions.contains_key(&conn)
+    }
+
     /// See [`Net::principal`].
     pub fn principal(&self, conn: Conn) -> Principal {
         match self.sessions.get(&conn) {
@@ -364,8 +369,7 @@ impl<N: Net> Net for TlsNet<'_, N> {
     }
 
     fn has_unread_input(&mut self, conn: Conn) -> bool {
-        let is_encrypted = self.tls_transport.sessions.contains_key(&conn);
-        is_encrypted && self.net.inbox(conn).is_some_and(|sealed| !sealed.is_empty())
+        self.tls_transport.is_encrypted(conn) && self.net.inbox(conn).is_some_and(|sealed| !sealed.is_empty())
             || self.net.has_unread_input(conn)
     }
 

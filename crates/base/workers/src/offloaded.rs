@@ -140,7 +140,7 @@ impl Offloaded {
         }
         if !self.outbox.is_empty() {
             self.unreported_bytes += self.outbox.len();
-            pool.send(self.worker, Command::Send(self.conn, std::mem::take(&mut self.outbox)));
+            pool.send(self.worker, Command::Send(self.conn, self.outbox.take()));
         }
         // Less than this cannot be what fills the window.
         if self.taken_bytes >= OFFLOAD_WINDOW_BYTES / 4 {

@@ -12,6 +12,8 @@ pub struct Policy {
     pub process_threads: usize,
     /// The most workers of one loop. Further connections share them.
     pub loop_threads: usize,
+    /// The same for connections without long messages, and one more under TLS. Fewer workers need fewer wake-ups.
+    pub page_threads: usize,
     /// The most threads that copy and check for one disk.
     pub disk_threads: usize,
     /// How often a loop considers offloading.
@@ -37,6 +39,7 @@ impl Policy {
         Self {
             process_threads: cores.saturating_sub(RESERVED_CORES) / 2,
             loop_threads: 4,
+            page_threads: 2,
             disk_threads: (cores / RESERVED_CORES).min(3),
             period: Duration::from_millis(40),
             busy_percent: 85,
@@ -57,6 +60,12 @@ impl Policy {
         let in_linger = |bytes, time| (bytes as f64 * self.linger.div_duration_f64(time) * 0.75) as usize;
         let (own, long) = (in_linger(bytes, elapsed), in_linger(self.long_streamed_bytes, self.period));
         if has_long_messages && own >= long { Some(long) } else { is_saturated.then_some(own) }
+    }
+
+    /// A connection gets a worker of its own while its loop has fewer than this.
+    pub(crate) fn most_threads(&self, has_long_messages: bool, is_encrypted: bool) -> usize {
+        let for_pages = self.page_threads + usize::from(is_encrypted);
+        if has_long_messages { self.loop_threads } else { self.loop_threads.min(for_pages) }
     }
 
     /// What a connection at the threshold streams in this time.

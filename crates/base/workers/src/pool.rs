@@ -61,8 +61,8 @@ impl Pool {
     }
 
     /// Chooses the worker for one more connection: a new one if that is allowed, or else the least loaded.
-    pub fn assign(&mut self, policy: &Policy, owner: Waker) -> Option<WorkerId> {
-        if self.workers.len() < policy.loop_threads
+    pub fn assign(&mut self, policy: &Policy, most_threads: usize, owner: Waker) -> Option<WorkerId> {
+        if self.workers.len() < most_threads
             && let Some(permit) = Permit::take(policy.process_threads)
             && let Err(error) = self.start(*policy, owner, permit)
         {

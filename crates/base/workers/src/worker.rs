@@ -6,7 +6,9 @@ use std::sync::mpsc::{Receiver, Sender};
 use std::time::Duration;
 
 use bytes::BytesMut;
-use parvol_io::{Conn, Digest, Digester, Framing, Net, NetEvent, Outbox, Reactor, Remote, Scan, Waker, now};
+use parvol_io::{
+    Conn, Digest, Digester, Framing, Net, NetEvent, Outbox, Polling, Reactor, Remote, Scan, Waker, now,
+};
 use parvol_tls::{Detached, TlsTransport};
 use parvol_types::Time;
 use parvol_types::limits::{BULK_TURN_BYTES, OFFLOAD_WINDOW_BYTES, WORKER_KEPT_RECEIVE_BYTES};
@@ -107,6 +109,8 @@ pub struct Worker {
 impl Worker {
     pub fn new(mut reactor: Reactor, policy: Policy, sender: Sender<(Conn, Report)>, owner: Waker) -> Self {
         reactor.set_long_turns(true);
+        // Nothing here is urgent, and polling would more than double a node's processor time for each write.
+        reactor.set_polling(Polling::Never);
         let mut tls = TlsTransport::default();
         for blocks in [reactor.net().blocks(), tls.blocks()] {
             blocks.kept_bytes = WORKER_KEPT_RECEIVE_BYTES;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::os::fd::OwnedFd;
 
 use bytes::BytesMut;
-use parvol_types::limits::INBOX_BYTES;
+use parvol_types::limits::{INBOX_BYTES, RECEIVE_BLOCK_BYTES, SHORT_TRANSFER_BYTES};
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::io::Errno;
 
@@ -22,6 +22,8 @@ pub struct Connection {
     pub socket: Option<OwnedFd>,
     pub inbox: BytesMut,
     pub expected_bytes: usize,
+    /// What it received last was part of a message that has a block of its own.
+    pub brings_long: bool,
     pub outbox: Outbox,
     /// The socket may hold bytes, and epoll will not say so again.
     pub readable: bool,
@@ -107,6 +109,10 @@ impl Connection {
     pub fn receive(&mut self, blocks: &mut Blocks, io_budget: &mut IoBudget) -> Option<NetEvent> {
         let room = self.room();
         let socket = self.socket.as_ref().filter(|_| self.can_receive())?;
+        // The next is likely to be long too, and what is read before its length is known must then be copied.
+        let awaits_long = self.expected_bytes > RECEIVE_BLOCK_BYTES;
+        let was_long = std::mem::replace(&mut self.brings_long, awaits_long);
+        let room = if was_long && !awaits_long { room.min(2 * SHORT_TRANSFER_BYTES) } else { room };
         match blocks.receive(socket, &mut self.inbox, room, io_budget.turn_bytes()) {
             Ok(Received { bytes: bytes @ 1.., more }) => {
                 io_budget.note(bytes, self.brings_bulk);

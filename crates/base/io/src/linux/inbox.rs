@@ -70,13 +70,15 @@ impl Blocks {
         append: impl FnOnce(&mut BytesMut) -> T,
     ) -> T {
         let is_last = inbox.as_ptr_range().end == self.free.as_ptr();
-        if inbox.len() <= MOVE_BYTES {
+        if inbox.len() <= MOVE_BYTES && (room <= RECEIVE_BLOCK_BYTES || inbox.is_empty()) {
             self.make_room();
             if inbox.as_ptr_range().end != self.free.as_ptr() {
                 self.free.extend_from_slice(&std::mem::take(inbox));
             }
         } else if !is_last || self.free.capacity() < room {
-            if inbox.capacity() - inbox.len() < least {
+            // A short inbox is cheap to move, so it gets room for its whole message at once.
+            let needed = if inbox.len() <= MOVE_BYTES { room } else { least };
+            if inbox.capacity() - inbox.len() < needed {
                 let size = (inbox.len() + room.max(inbox.len())).next_multiple_of(RECEIVE_BLOCK_BYTES);
                 let mut block = self.take(size);
                 self.keep(block.split_off(block.capacity()), size);

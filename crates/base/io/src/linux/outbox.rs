@@ -44,6 +44,15 @@ impl Outbox {
         self.len == 0
     }
 
+    /// Takes its bytes, and leaves room for as many again.
+    pub fn take(&mut self) -> Self {
+        let (pieces, copied) = (
+            VecDeque::with_capacity(self.pieces.len().max(KEPT_PIECES / 2)),
+            BytesMut::with_capacity(self.copied.len().max(KEPT_BYTES / 2)),
+        );
+        std::mem::replace(self, Self { pieces, copied, ..Self::default() })
+    }
+
     /// Moves its bytes to the end of a connection's queue.
     pub fn queue_on(self, net: &mut impl Net, conn: Conn) {
         let mut copied = &self.copied[..];
