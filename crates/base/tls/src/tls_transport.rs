@@ -118,7 +118,8 @@ impl TlsTransport {
     /// See [`Sockets::attach`]. A connection that has been admitted needs no credential here.
     pub fn attach(&mut self, sockets: &mut Sockets, conn: Conn, Detached { socket, session }: Detached) {
         sockets.attach(conn, socket);
-        if let Some(session) = session {
+        if let Some(mut session) = session {
+            session.backed_up = true;
             self.sessions.insert(conn, session);
             for set in [&mut self.unsealed, &mut self.unopened, &mut self.holding] {
                 set.insert(conn);
@@ -211,9 +212,9 @@ impl<N: Net> TlsNet<'_, N> {
             }
             (NetEvent::Received(_), Some(_)) => return self.open(conn),
             (NetEvent::Drained(_), Some(session)) => {
-                // If more is to be encrypted, it is `flush` that will tell of the end.
-                session.backed_up = session.unsealed_bytes() > 0;
-                return (!session.backed_up).then_some(event);
+                // The event may be older than the last flush, which may have queued more or told of the end already.
+                let is_left = session.unsealed_bytes() + self.net.unsent_bytes(conn) > 0;
+                return (std::mem::replace(&mut session.backed_up, is_left) && !is_left).then_some(event);
             }
             (NetEvent::Closed(_), Some(_)) => drop(self.tls_transport.forget(conn)),
             _ => {}

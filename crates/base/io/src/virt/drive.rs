@@ -78,6 +78,8 @@ struct State {
     flying: BTreeMap<(Time, u64), Flying>,
     submitted: u64,
     done: VecDeque<Completion>,
+    /// A task takes no time, but its completion is an event like any other.
+    has_run_task: bool,
     /// Counts openings, to tell the present handle from a dead process's.
     opening: u64,
     powered: bool,
@@ -113,6 +115,7 @@ impl Drive {
             flying: BTreeMap::new(),
             submitted: 0,
             done: VecDeque::new(),
+            has_run_task: false,
             opening: 0,
             powered: true,
             completions_until_power_loss: None,
@@ -259,12 +262,16 @@ impl Drive {
 
     pub(super) fn next_event(&self) -> Option<Time> {
         let state = self.0.borrow();
+        if state.has_run_task {
+            return Some(state.clock.get());
+        }
         let (due, _) = state.next_to_finish().filter(|_| !state.stalled)?;
         Some(state.clock.get().max(due))
     }
 
     pub(super) fn run(&self) {
         let now = self.0.borrow().clock.get();
+        self.0.borrow_mut().has_run_task = false;
         while self.next_event() == Some(now) {
             self.0.borrow_mut().finish_next();
         }
@@ -464,11 +471,14 @@ impl Disk for VirtDisk {
     fn offload(&mut self, token: u64, task: crate::Task) -> bool {
         task();
         self.state().done.push_back(Completion { token, result: Ok(None) });
+        self.state().has_run_task = true;
         true
     }
 
     fn poll(&mut self) -> Option<Completion> {
-        self.state().done.pop_front()
+        let mut state = self.state();
+        state.has_run_task &= state.done.len() > 1;
+        state.done.pop_front()
     }
 
     /// Takes no virtual time, since the clock is everyone's.

@@ -155,6 +155,13 @@ impl Disk for RecordedDisk {
         self.inputs.output(|| self.disk.submit(token, op));
     }
 
+    fn offload(&mut self, token: u64, task: crate::Task) -> bool {
+        // The task changes the process's memory, so a replay runs it too.
+        task();
+        self.inputs.output(|| _ = self.disk.offload(token, Box::new(|| {})));
+        true
+    }
+
     fn poll(&mut self) -> Option<Completion> {
         self.inputs.input(|| self.disk.poll())
     }
