@@ -356,5 +356,6 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [335](bugs/335-drain-of-the-last-empty-disk.md): The empty disk that a drain depended on could be drained too.
 - [420](bugs/420-move-undone-on-a-dead-leaders-report.md): A move was undone on the last report of a dead leader.
 - [440](bugs/440-salvage-beside-a-move.md): A salvage gave up when a replica moved.
+- [465](bugs/465-early-drained-under-tls.md): Under TLS, `Drained` could come early or twice.
 - [441](bugs/441-hidden-columns-of-the-dashboard.md): The dashboard hid the last columns of its volumes.
 - [405](bugs/405-salvage-reads-a-replica-that-has-changed.md): A salvage copied old bytes from a source that had restarted, and said that nothing was missing.
