@@ -16,7 +16,7 @@ use crate::trouble::{Condition, Load, Subject};
 use crate::workload::Workload;
 
 const ORDERINGS: [&str; 2] = ["parallel", "strict"];
-/// The depth of the workloads as they are defined, at which the targets are judged.
+/// The depth of the workloads as they are defined.
 const FULL_DEPTH: u32 = 64;
 
 #[derive(Args, Clone, Debug)]

@@ -5,14 +5,12 @@ use std::fmt;
 
 use serde::Serialize;
 
-use super::ORDERINGS;
+use super::{FULL_DEPTH, ORDERINGS};
 use crate::options::Options;
 use crate::report::{DELIVERED, Figures, Spread, delivered};
 use crate::trouble::{Condition, Outcome, footer, table};
 use crate::workload::{Job, Workload};
 
-/// The pages a second that are offered for each one that may be in flight. A shallow queue can carry no more.
-const RATE_PER_DEPTH: u32 = 150;
 /// Each figure with parallel ordering, and then with strict.
 const HEADER: [&str; 11] = [
     "condition",
@@ -41,8 +39,9 @@ impl Case {
         if self.workload == Workload::Pages {
             return self.workload.jobs_at_depth(self.depth);
         }
-        let mut jobs = options.trouble.steady(true);
-        let per_second = jobs[1].per_second.min(Some(self.depth * RATE_PER_DEPTH));
+        let mut jobs = options.trouble.steady();
+        // A shallow queue cannot carry the whole rate.
+        let per_second = jobs[1].per_second.map(|rate| (rate * self.depth).div_ceil(FULL_DEPTH));
         jobs[1] = Job { depth: self.depth, per_second, ..jobs[1] };
         jobs
     }
@@ -72,11 +71,10 @@ pub struct Results {
 
 impl Results {
     pub fn new(options: &Options, sweep_seconds: u64, durable: bool) -> Self {
-        let (Options { rounds, seconds, size, .. }, [appends, pages]) =
-            (options, options.trouble.rates(true));
+        let (Options { rounds, seconds, size, .. }, [appends, pages]) = (options, options.trouble.rates);
         let settings = format!(
             "Medians of {rounds} rounds; one chunk of {} MiB, MTU 1500. The log's waits in us: {seconds} s of {appends} \
-             appends a second beside {RATE_PER_DEPTH} pages for each in flight, {pages} at most. Pages/s: {sweep_seconds} s flat out",
+             appends a second beside {pages} pages times depth/{FULL_DEPTH}. Pages/s: {sweep_seconds} s flat out",
             size >> 20
         );
         Self { settings, durable, is_brief: options.brief, trials: Vec::new() }

@@ -43,12 +43,10 @@ pub struct Settings {
     /// Do not measure what a neighbour, a drain or a rebuild gets on an idle cluster
     #[arg(long, requires = "trouble")]
     skip_alone: bool,
-    /// Appends and pages a second, in place of steady's
-    #[arg(long, value_parser = rates, default_value = "1000,12000", value_name = "APPENDS,PAGES")]
-    rates: [u32; 2],
-    /// The same with packets of 1,500 bytes, which cost far more on loopback: for loss, and all of --blocking
-    #[arg(long, value_parser = rates, default_value = "500,3000", value_name = "APPENDS,PAGES")]
-    small_packet_rates: [u32; 2],
+    /// Appends and pages a second; for --blocking 500,4000, which strict ordering can carry too
+    #[arg(long, value_parser = rates, value_name = "APPENDS,PAGES")]
+    #[arg(default_value = "1000,12000", default_value_if("is_wanted", "true", "500,4000"))]
+    pub rates: [u32; 2],
 }
 
 impl Settings {
@@ -56,13 +54,9 @@ impl Settings {
         self.trouble.is_some()
     }
 
-    pub fn rates(&self, has_small_packets: bool) -> [u32; 2] {
-        if has_small_packets { self.small_packet_rates } else { self.rates }
-    }
-
     /// The log, and the pages.
-    pub fn steady(&self, has_small_packets: bool) -> Vec<Job> {
-        let jobs = Workload::Steady.jobs().into_iter().zip(self.rates(has_small_packets));
+    pub fn steady(&self) -> Vec<Job> {
+        let jobs = Workload::Steady.jobs().into_iter().zip(self.rates);
         jobs.map(|(job, rate)| Job { per_second: Some(rate), ..job }).collect()
     }
 }
@@ -92,7 +86,7 @@ pub fn bench(options: &Options, data: &Path, scratch: &Path, durable: bool) -> R
         };
         for &condition in chosen.unwrap_or(Condition::value_variants()) {
             let (seconds, has_small_packets) = (options.seconds, condition.lost_per_thousand() > 0);
-            let load = Load { jobs: settings.steady(has_small_packets), seconds, has_small_packets };
+            let load = Load { jobs: settings.steady(), seconds, has_small_packets };
             let idle = Load { jobs: Vec::new(), seconds: seconds.min(MOST_SECONDS_ALONE), has_small_packets };
             for subject in &mut subjects {
                 let healthy = measure(subject, Condition::Healthy, &load)?;

@@ -133,12 +133,8 @@ pub struct Results {
 
 impl Results {
     pub fn new(options: &Options, durable: bool) -> Self {
-        let [[appends, pages], [fewer_appends, fewer_pages]] =
-            [false, true].map(|it| options.trouble.rates(it));
-        let settings = format!(
-            "{}; {appends} appends and {pages} pages a second, or {fewer_appends} and {fewer_pages} with loss",
-            options.describe()
-        );
+        let [appends, pages] = options.trouble.rates;
+        let settings = format!("{}; {appends} appends and {pages} pages a second", options.describe());
         Self { settings, durable, is_brief: options.brief, trials: Vec::new() }
     }
 }
