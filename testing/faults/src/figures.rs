@@ -25,9 +25,11 @@ const REPORTED: Duration = Duration::from_millis(1500);
 /// One measurement.
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum Figure {
-    /// A node that leads 130 loaded chunks is killed, paused or cut off, with holes in its followers' logs
+    /// The longest wait of any page write when a node that leads 130 loaded chunks fails, and when it returns
+    Waits,
+    /// The time until all those chunks serve again, with holes in the followers' logs
     Failover,
-    /// Its disk hangs; the disks are loop devices for this
+    /// Both, when its disk hangs; the disks are loop devices for this
     HungDisk,
     /// One node is dead, and another returns from a crash, a power cut, a pause or a cut
     SecondFault,
@@ -61,12 +63,18 @@ impl Figure {
         let plan = Plan { capacity_mib: 4096, breakable_disks: false, ..Plan::default() };
         let many = pages(3 * LEADS as u64, 64 * MIB);
         match self {
+            Self::Waits => Rig::run(&plan, many, |rig| {
+                [Fault::Kill, Fault::Pause, Fault::CutOff]
+                    .into_iter()
+                    .try_for_each(|it| waits(rig, it, effort))
+            }),
             Self::Failover => Rig::run(&plan, many, |rig| {
                 [Fault::Kill, Fault::Pause, Fault::CutOff]
                     .into_iter()
                     .try_for_each(|it| failover(rig, it, effort))
             }),
             Self::HungDisk => Rig::run(&Plan { breakable_disks: true, ..plan }, many, |rig| {
+                waits(rig, Fault::HungDisk, effort)?;
                 failover(rig, Fault::HungDisk, effort)
             }),
             Self::SecondFault => Rig::run(&Plan { breakable_disks: true, ..plan }, many, |rig| {
@@ -89,6 +97,37 @@ impl Figure {
 
 fn pages(chunks: u64, chunk: u64) -> Shape {
     Shape { chunks, workload: Workload { mix: Mix::Pages, chunk, reach: MIB, seed: 0 }, io_timeout: None }
+}
+
+/// The other nodes need to win one election for each chunk that the node led.
+fn waits(rig: &mut Rig, fault: Fault, effort: Effort) -> Result<()> {
+    let ([mut before, mut during, mut after], mut needless) = ([const { Vec::new() }; 3], 0);
+    rig.load.set_rate(STEADY);
+    for _ in 0..effort.repeats {
+        let (node, led) = busiest_leader(rig)?;
+        let longest = |rig: &Rig| pass(REPORTED).map(|()| rig.load.take_longest_wait());
+        rig.load.take_longest_wait();
+        before.push(longest(rig)?);
+        let elections = admin::total("elections", &[node])?;
+        let cure = fault.inflict(rig, node, node, &mut rand::rng())?;
+        pass(REPORTED)?;
+        // A request counts when it ends, so none may be left waiting for the cure.
+        rig.quiesce()?;
+        during.push(rig.load.take_longest_wait());
+        rig.load.set_rate(STEADY);
+        longest(rig)?;
+        cure(rig)?;
+        busiest_leader(rig)?;
+        after.push(longest(rig)?);
+        needless += (admin::total("elections", &[node])? - elections).saturating_sub(led.len() as u64);
+    }
+    rig.quiesce()?;
+    rig.load.sweep()?;
+    let [before, during, after] = [before, during, after].map(spread);
+    report(&format!(
+        "{fault:?}, longest wait: {during}; on its return {after}; healthy {before}; \
+         {needless} needless elections on the other nodes"
+    ))
 }
 
 fn failover(rig: &mut Rig, fault: Fault, effort: Effort) -> Result<()> {

@@ -111,6 +111,11 @@ impl Load {
         self.shared.recorder.totals()
     }
 
+    /// Of the owners' requests that have ended since this was last asked.
+    pub fn take_longest_wait(&self) -> Duration {
+        self.shared.recorder.take_longest_wait()
+    }
+
     /// How many requests the newest owner has in flight.
     pub fn in_flight(&self) -> usize {
         self.newest().map_or(0, |session| session.in_flight())

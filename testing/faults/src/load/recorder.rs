@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
 use std::sync::Mutex;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::sector::Salt;
 use crate::MIB;
@@ -39,6 +39,7 @@ struct Book {
     file: BufWriter<File>,
     failure: io::Result<()>,
     totals: Totals,
+    longest_wait: Duration,
     /// Every mebibyte that a write may have changed.
     touched: BTreeSet<u64>,
 }
@@ -46,7 +47,13 @@ struct Book {
 impl Recorder {
     pub fn create(path: &Path) -> io::Result<Self> {
         let file = BufWriter::with_capacity(1 << 16, File::create(path)?);
-        let book = Book { file, failure: Ok(()), totals: Totals::default(), touched: BTreeSet::new() };
+        let book = Book {
+            file,
+            failure: Ok(()),
+            totals: Totals::default(),
+            longest_wait: Duration::ZERO,
+            touched: BTreeSet::new(),
+        };
         let (salt, began) = (Salt(rand::random()), Instant::now());
         Ok(Self { salt, began, last_reading: Mutex::new(0), book: Mutex::new(book) })
     }
@@ -69,6 +76,8 @@ impl Recorder {
             Record::Attached(_) => book.totals.owners += 1,
             Record::Ended(exchange) if exchange.owner == READER => book.totals.read_beside += 1,
             Record::Ended(exchange) => {
+                let wait = Duration::from_nanos(exchange.ended.0 - exchange.sent.0);
+                book.longest_wait = book.longest_wait.max(wait);
                 book.totals.served += u64::from(exchange.answer.is_success());
                 book.totals.failed += u64::from(!exchange.answer.is_success());
                 book.totals.refused += u64::from(exchange.answer == Answer::Refused);
@@ -82,6 +91,10 @@ impl Recorder {
 
     pub fn totals(&self) -> Totals {
         self.book.lock().unwrap().totals
+    }
+
+    pub fn take_longest_wait(&self) -> Duration {
+        std::mem::take(&mut self.book.lock().unwrap().longest_wait)
     }
 
     pub fn touched(&self) -> Vec<u64> {
