@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use rustix::process::Signal;
 
+use crate::crowding;
 use crate::history::{Request, Verb};
 use crate::lab::network::{Host, Loss, Share};
 use crate::lab::process::start_on;
@@ -22,6 +23,10 @@ pub enum Fault {
     /// It is killed again and again while it recovers.
     CrashLoop,
     Pause,
+    /// It is stopped again and again, mostly too briefly to be taken for dead.
+    Stutter,
+    /// Another volume is used flat out.
+    GreedyNeighbour,
     /// A clean shutdown of its machine.
     Reboot,
     CutOff,
@@ -87,6 +92,8 @@ impl Fault {
                 cluster.node(node)?.signal(Signal::STOP)?;
                 cure(move |rig| rig.cluster.node(node)?.signal(Signal::CONT))
             }
+            Self::Stutter => crowding::stutter(rig, node, rng),
+            Self::GreedyNeighbour => crowding::add_greedy_neighbour(rig, rng),
             Self::CutOff => lose(rig, Loss::both_ways(host, None, Share::All)),
             Self::Mute => lose(rig, vec![Loss { from: Some(host), to: None, share: Share::All }]),
             Self::Deaf => lose(rig, vec![Loss { from: None, to: Some(host), share: Share::All }]),

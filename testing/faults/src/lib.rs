@@ -7,13 +7,14 @@
 //! | [`check`] | judges a history |
 //! | [`lab`] | runs a cluster in namespaces of its own, with networks and disks that can be broken |
 //! | `rig` | a lab under load, and what must be true of it after any fault |
-//! | `fault`, `holes`, [`nemesis`] | the faults, and how a seed draws them |
+//! | `fault`, `holes`, `crowding`, [`nemesis`] | the faults, and how a seed draws them |
 //! | [`partial`] | nodes that fail in part |
 //! | [`scenarios`] | the promises that chance does not pin down |
 //! | [`figures`] | how long clients wait |
 //! | [`scale`] | hundreds of nodes and volumes on one machine |
 
 pub mod check;
+mod crowding;
 mod fault;
 pub mod figures;
 pub mod history;

@@ -43,6 +43,9 @@ const LOSSES: &[Fault] = &[FailedDisk, PowerLoss, WipedDisk, OldDisk, FlippedBit
 const NEW_OWNERS: &[Fault] =
     &[KillGateway, KillGatewayTwice, Takeover, TakeoverFromPaused, TakeoverFromCutOff];
 const OTHERS: &[Fault] = &[FullDisk, Drain, Resize, KillEveryNode, PowerLossEverywhere, KillManager];
+const CROWDING: &[Fault] = &[Stutter, GreedyNeighbour];
+/// The short run and some scenarios rely on the faults that the seeds below this one deal.
+const FIRST_WITH_CROWDING: u64 = 100;
 
 /// Inflicts at least that many faults on a new cluster. Of consecutive seeds, every second has TLS, every
 /// third has three nodes and not five, and every fifth has a gateway that gives up on requests quickly.
@@ -88,6 +91,7 @@ fn play(base: &Plan, seed: u64, faults: u64, takes_snapshots: bool) -> Result<Ta
         while rig.tally.get("faults") < faults {
             if deck.is_empty() {
                 deck = [OUTAGES, LOSSES, NEW_OWNERS, OTHERS].concat();
+                deck.extend(CROWDING.iter().filter(|_| seed >= FIRST_WITH_CROWDING));
                 deck.retain(|fault| plan.nodes > 3 || ![LostForGood, Drain].contains(fault));
                 deck.shuffle(&mut rng);
             }
@@ -158,7 +162,7 @@ fn endure(
 
     // Some cures wait for the cluster, which the other fault may be holding up.
     cures.sort_by_key(|(fault, _)| match fault {
-        FullDisk | Drain | LostForGood => 1,
+        FullDisk | Drain | LostForGood | GreedyNeighbour => 1,
         _ => 2 * u8::from(NEW_OWNERS.contains(fault)),
     });
     for (fault, cure) in cures {
@@ -208,7 +212,7 @@ fn expect_service(rig: &mut Rig, episode: &[Fault], when: &str) -> Result<()> {
 
 fn nodes_struck(fault: Fault) -> u32 {
     match fault {
-        KillManager | Drain | Resize => 0,
+        KillManager | Drain | Resize | GreedyNeighbour => 0,
         _ if NEW_OWNERS.contains(&fault) => 0,
         // A full disk may stall new writes (C11).
         KillEveryNode | PowerLossEverywhere | FullDisk => 2,

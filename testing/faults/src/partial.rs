@@ -13,7 +13,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::Tally;
-use crate::fault::{Cure, cure, lose};
+use crate::fault::{Cure, Fault, cure, lose};
 use crate::history::{Request, Verb};
 use crate::lab::cluster::Plan;
 use crate::lab::network::{Host, Loss, Share};
@@ -47,6 +47,10 @@ pub enum PartialFault {
     BlockedPort,
     /// It is drained while one of its followers can be called, but cannot call its peers.
     OneWayCutDuringMove,
+    /// It is stopped again and again.
+    Stutter,
+    /// Another volume is used flat out, on every node.
+    GreedyNeighbour,
 }
 
 /// Inflicts each of these faults once, in an order that the seed fixes. Every second seed has TLS.
@@ -75,7 +79,7 @@ impl PartialFault {
         let &(node, chunk) = led.choose(rng).context("no chunk has a leader")?;
         let follower = chunk.replicas.iter().copied().find(|&it| it != node).context("it has no follower")?;
         rig.note(format_args!("{self:?} (node {node}, follower {follower})"));
-        let end = self.inflict(rig, node, follower)?;
+        let end = self.inflict(rig, node, follower, rng)?;
         rig.tally.add("faults", 1);
         rig.tally.add(&format!("faults: {self:?}"), 1);
 
@@ -99,7 +103,7 @@ impl PartialFault {
         rig.settle()
     }
 
-    fn inflict(self, rig: &mut Rig, node: u32, follower: u32) -> Result<Cure> {
+    fn inflict(self, rig: &mut Rig, node: u32, follower: u32, rng: &mut impl Rng) -> Result<Cure> {
         let host = Some(Host::Node(node));
         match self {
             Self::HungReads => {
@@ -115,6 +119,8 @@ impl PartialFault {
             Self::GetsOnlySmallPackets => lose(rig, vec![Loss { from: None, to: host, share: Share::Large }]),
             Self::BlockedPort => lose(rig, vec![Loss { from: None, to: host, share: Share::Calls }]),
             Self::OneWayCutDuringMove => cut_during_move(rig, node, follower),
+            Self::Stutter => Fault::Stutter.inflict(rig, node, follower, rng),
+            Self::GreedyNeighbour => Fault::GreedyNeighbour.inflict(rig, node, follower, rng),
         }
     }
 }

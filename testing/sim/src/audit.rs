@@ -112,6 +112,7 @@ impl Simulation {
             Fault::FillFileSystem,
             Fault::Isolate,
             Fault::Pause,
+            Fault::Stutter,
             Fault::Kill,
         ] {
             self.cure(fault, node);

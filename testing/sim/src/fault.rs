@@ -13,11 +13,13 @@ use rand::Rng as _;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use crate::machine::{Machine, PORT};
+use crate::process::Stutter;
 use crate::recorder::{act_as, count};
 use crate::verification::Verification;
 use crate::{Probe, Simulation, sectors};
 
 const MOST_GATEWAYS: usize = 8;
+const FLOOD_DEPTH: usize = 512;
 
 macro_rules! faults {
     ($($(#[$doc:meta])* $name:ident,)*) => {
@@ -124,6 +126,10 @@ faults! {
     Grow,
     /// A volume is deleted and another is made.
     ReplaceVolume,
+    /// The process is stopped again and again, mostly too briefly to be taken for dead.
+    Stutter,
+    /// A volume's client sends a long burst, with a very deep queue.
+    Flood,
 }
 
 impl Fault {
@@ -159,6 +165,8 @@ impl Simulation {
         match fault {
             Fault::Kill | Fault::Lose => machine.kill(),
             Fault::Pause => machine.pause(true),
+            Fault::Stutter => machine.stutter = Some(Stutter::draw(rng)),
+            Fault::Flood => self.flood(),
             Fault::PowerLoss => machine.lose_power(),
             Fault::Blackout => self.machines.iter_mut().for_each(Machine::lose_power),
             Fault::PowerLossInRecovery => {
@@ -250,6 +258,7 @@ impl Simulation {
                 }
             }
             Fault::Pause => machine.pause(false),
+            Fault::Stutter => machine.stutter = None,
             Fault::Isolate => {
                 machine.host.isolate(false);
                 machine.is_isolated = false;
@@ -280,6 +289,7 @@ impl Simulation {
             }
             Fault::Reset | Fault::HoldUp | Fault::BadSectors | Fault::FlipData | Fault::FlipMetadata => {}
             Fault::Inspect
+            | Fault::Flood
             | Fault::Verify
             | Fault::SaveMemory
             | Fault::SaveGateways
@@ -342,6 +352,14 @@ impl Simulation {
             Fault::TakeOverFromPaused => self.gateways[old].process.is_paused = true,
             Fault::TakeOverFromIsolated => self.gateways[old].isolate(true),
             _ => {}
+        }
+    }
+
+    fn flood(&mut self) {
+        let volume = self.any_volume();
+        if let Some(owner) = self.gateways.iter_mut().rfind(|gateway| gateway.id == volume) {
+            owner.flood(FLOOD_DEPTH);
+            count("floods", 1);
         }
     }
 

@@ -61,6 +61,8 @@ pub(crate) struct Gateway {
     in_flight: BTreeMap<RequestId, InFlight>,
     /// How many of those are stalled for lack of space, and so do not count towards the workload's depth.
     stalled: usize,
+    /// The least depth until the appetite is spent.
+    flood_depth: usize,
     submitted: u64,
     /// The trims that have timed out and go on, since the volume was last idle.
     overdue_trims: Vec<Range>,
@@ -120,6 +122,7 @@ impl Gateway {
             late_reply: None,
             in_flight: BTreeMap::new(),
             stalled: 0,
+            flood_depth: 0,
         }
     }
 
@@ -185,6 +188,11 @@ impl Gateway {
     /// Changes how many requests it keeps in flight.
     pub fn set_depth(&mut self, depth: usize) {
         self.workload.depth = depth;
+    }
+
+    /// Has it send about so many requests at once, whatever the workload's depth.
+    pub fn flood(&mut self, requests: usize) {
+        (self.flood_depth, self.appetite) = (requests, self.appetite.max(requests as u64));
     }
 
     pub fn size_bytes(&self) -> u64 {
@@ -331,6 +339,9 @@ impl Gateway {
                     history.next_write(),
                 );
                 self.appetite = self.appetite.saturating_sub(cost(&request));
+                if self.appetite == 0 {
+                    self.flood_depth = 0;
+                }
                 request
             });
             let turn = history.issue(self.epoch, &request);
@@ -408,7 +419,7 @@ impl Gateway {
     }
 
     fn may_submit(&self) -> bool {
-        self.is_hungry() && self.in_flight.len() < self.workload.depth + self.stalled
+        self.is_hungry() && self.in_flight.len() < self.workload.depth.max(self.flood_depth) + self.stalled
     }
 }
 

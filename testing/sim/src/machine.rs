@@ -13,7 +13,7 @@ use parvol_types::limits::{GIB, KIB, MIN_STORE_BYTES, STORE_MARGIN_BYTES};
 use parvol_types::{Incarnation, NodeId, Time};
 use rand::Rng as _;
 
-use crate::process::Process;
+use crate::process::{Process, Stutter};
 use crate::recorder::{act_as, count};
 use crate::snapshot::Snapshot;
 use crate::{Capacity, Plan, Rng, Violation};
@@ -36,6 +36,7 @@ pub(crate) struct Machine {
     pub is_restoring: bool,
     /// Cut off from the manager.
     pub is_isolated: bool,
+    pub stutter: Option<Stutter>,
     /// Whether its disk has ever been damaged, which may keep it from opening.
     pub is_damaged: bool,
     /// Whether release 0.1.0 would take its disk for current, by a file in its memory or the mark of a clean shutdown.
@@ -101,6 +102,7 @@ impl Machine {
             snapshot: None,
             is_restoring: false,
             is_isolated: false,
+            stutter: None,
             is_damaged: false,
             has_witness: true,
         }
@@ -221,6 +223,7 @@ impl Machine {
             node.check_invariants();
         }
         process.stepped(now, node.deadline());
+        self.stutter.iter_mut().for_each(|stutter| stutter.after_step(process));
         if node.is_superseded() || *is_superseded {
             assert!(*is_restored, "node {} has returned to an old trust id", self.id);
             count("old copies that stopped", 1);

@@ -68,7 +68,8 @@ fn main() -> ExitCode {
             partial_failures,
             rollbacks,
         } => {
-            let from = from.unwrap_or_else(|| rand::random_range(1..1_000_000) * 1_000_000);
+            let from = from
+                .unwrap_or_else(|| Plan::FIRST_WITH_CROWDING + rand::random_range(1..1_000_000) * 1_000_000);
             let is_wanted = |plan: &Plan| {
                 (!short_of_space || plan.is_short_of_space())
                     && (!partial_failures || plan.partial_failure.is_some())

@@ -22,8 +22,13 @@ pub(crate) const ANSWER_WITHIN: Duration = Duration::from_secs(17);
 /// Long enough for a node that has lost the lead to be offered it again.
 const LASTS_AT_LEAST: Duration = Duration::from_secs(12);
 const PAGE_BYTES: u64 = 16 * KIB;
-/// Each of two volumes keeps this many writes of 1 MiB in flight, which is all that a node will queue.
-const LOAD_DEPTH: usize = 32;
+/// Each of two volumes keeps this much in flight, which is all that a node will queue.
+const SATURATING: Greed = Greed { reads: false, request_bytes: MIB, depth: 32 };
+const GREEDS: [Greed; 3] = [
+    Greed { reads: true, request_bytes: MIB, depth: 64 },
+    Greed { reads: false, request_bytes: MIB, depth: 64 },
+    Greed { reads: false, request_bytes: 8 * KIB, depth: 512 },
+];
 /// What they overwrite. It lies outside the arenas.
 const LOAD_RANGE: Range = Range::new(24 * MIB, 8 * MIB);
 
@@ -42,18 +47,28 @@ pub enum PartialFailure {
     CutDuringMove,
     /// Every disk is slow, two volumes saturate them, and one node is killed.
     SaturatedDisks,
+    /// One node's process is stopped again and again.
+    StutteringNode,
+    /// Every disk is slow, and another volume saturates them with large reads, large writes or small writes (C24).
+    GreedyNeighbour,
 }
 
 impl PartialFailure {
     /// Every kind.
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 8] = [
         Self::HungReads,
         Self::HungDisk,
         Self::WrongMtu,
         Self::BlockedPort,
         Self::CutDuringMove,
         Self::SaturatedDisks,
+        Self::StutteringNode,
+        Self::GreedyNeighbour,
     ];
+
+    pub(crate) fn is_crowding(self) -> bool {
+        matches!(self, Self::StutteringNode | Self::GreedyNeighbour)
+    }
 }
 
 /// A partial failure under way.
@@ -67,9 +82,18 @@ struct Outage {
     loads: Vec<Load>,
 }
 
+/// What a load keeps in flight.
+#[derive(Clone, Copy)]
+struct Greed {
+    reads: bool,
+    request_bytes: u64,
+    depth: usize,
+}
+
 /// A volume that saturates the disks.
 struct Load {
     volume: VolumeId,
+    greed: Greed,
     answers: u64,
     answered_at: Time,
 }
@@ -142,8 +166,17 @@ impl Simulation {
                 outage.usable_nodes -= 1;
             }
             PartialFailure::SaturatedDisks => {
-                self.saturate_disks(&mut outage)?;
+                self.saturate_disks(&mut outage, &[SATURATING; 2])?;
                 self.inflict(Fault::Kill, node);
+            }
+            PartialFailure::StutteringNode => {
+                (outage.useless, outage.usable_nodes) = (None, nodes.len());
+                self.inflict(Fault::Stutter, node);
+            }
+            PartialFailure::GreedyNeighbour => {
+                (outage.useless, outage.usable_nodes) = (None, nodes.len());
+                let greed = one_of(&mut self.rng, GREEDS);
+                self.saturate_disks(&mut outage, &[greed])?;
             }
         }
         Ok(outage)
@@ -167,13 +200,15 @@ impl Simulation {
         Ok(is_from_all)
     }
 
-    fn saturate_disks(&mut self, outage: &mut Outage) -> Result<(), Violation> {
-        for _ in 0..2 {
+    fn saturate_disks(&mut self, outage: &mut Outage, greeds: &[Greed]) -> Result<(), Violation> {
+        for &greed in greeds {
             let volume = self.create_volume(1).expect("the manager is up");
             self.detach(volume);
             self.demand("an attachment", |simulation| simulation.attach(volume, None).is_some())?;
-            self.owner(volume).set_depth(LOAD_DEPTH);
-            outage.loads.push(Load { volume, answers: 0, answered_at: self.now() });
+            self.owner(volume).set_depth(greed.depth);
+            // What was never written is read without the disk.
+            self.owner(volume).writes.extend(cut(LOAD_RANGE, MIB).filter(|_| greed.reads));
+            outage.loads.push(Load { volume, greed, answers: 0, answered_at: self.now() });
         }
         self.demand_answers()?;
         for machine in &self.machines {
@@ -221,8 +256,10 @@ impl Simulation {
     /// Returns whether the load has been answered lately.
     fn feed(&mut self, load: &mut Load) -> bool {
         let (now, owner) = (self.now(), self.owner(load.volume));
-        while owner.writes.len() < LOAD_DEPTH {
-            owner.writes.extend(cut(LOAD_RANGE, MIB));
+        let Greed { reads, request_bytes, depth } = load.greed;
+        while owner.writes.len() + owner.script.len() < depth {
+            let ranges = cut(LOAD_RANGE, request_bytes);
+            if reads { owner.script.extend(ranges.map(Request::Read)) } else { owner.writes.extend(ranges) }
         }
         if std::mem::replace(&mut load.answers, owner.requests_ended()) != load.answers {
             load.answered_at = now;

@@ -77,11 +77,14 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// This seed and all later ones take snapshots of volumes. None of them is short of space, since the simulator's
+    /// This seed and as many again take snapshots of volumes. None of them is short of space, since the simulator's
     /// account of who may stall does not know what snapshots hold.
     pub const FIRST_WITH_SNAPSHOTS: u64 = 1_000_000_000_000;
     /// Tests rely on what the seeds below this one reach.
     pub const FIRST_WITH_READERS: u64 = 10_000;
+    /// From here on the seeds begin again, and some have stuttering nodes and greedy volumes too. Tests and the pages
+    /// of bugs rely on what the earlier ones draw.
+    pub const FIRST_WITH_CROWDING: u64 = 2 * Self::FIRST_WITH_SNAPSHOTS;
 
     /// What a seed draws.
     pub fn draw(seed: u64) -> Self {
@@ -90,8 +93,12 @@ impl Plan {
         let volumes: Vec<u64> =
             (0..one_of(rng, [1, 1, 2, 3])).map(|_| rng.random_range(1..=most_chunks)).collect();
         let share = one_of(rng, [0.1, 0.25, 0.5, 1.0]);
-        let mut faults: Vec<Fault> = Fault::ALL.into_iter().filter(|_| rng.random_bool(share)).collect();
-        faults.push(one_of(rng, Fault::ALL));
+        let is_crowded = seed >= Self::FIRST_WITH_CROWDING;
+        let (mut kinds, mut partial_failures) = (Fault::ALL.to_vec(), PartialFailure::ALL.to_vec());
+        kinds.retain(|it| is_crowded || !matches!(it, Fault::Stutter | Fault::Flood));
+        partial_failures.retain(|it| is_crowded || !it.is_crowding());
+        let mut faults: Vec<Fault> = kinds.iter().copied().filter(|_| rng.random_bool(share)).collect();
+        faults.push(one_of(rng, kinds));
         let rounds = rng.random_range(1..=3);
         let plan = Self {
             seed,
@@ -130,7 +137,7 @@ impl Plan {
             faults_per_round: one_of(rng, [12, 40, 100]) / rounds,
             fault_gap: Duration::from_millis(one_of(rng, [10, 100, 400, 1500])),
             sets_metadata_back: seed % 4 == 3,
-            takes_snapshots: seed >= Self::FIRST_WITH_SNAPSHOTS,
+            takes_snapshots: seed % Self::FIRST_WITH_CROWDING >= Self::FIRST_WITH_SNAPSHOTS,
             has_readers: seed >= Self::FIRST_WITH_READERS && seed.is_multiple_of(3),
             metadata_mistake: None,
             #[cfg(feature = "planted-faults")]
@@ -139,7 +146,7 @@ impl Plan {
         };
         match rng.random_range(0..3) {
             0 if !plan.takes_snapshots => plan.short_of_space(rng),
-            1 if rng.random() => plan.with_partial_failure(one_of(rng, PartialFailure::ALL)),
+            1 if rng.random() => plan.with_partial_failure(one_of(rng, partial_failures)),
             2 if rng.random() => Self { rollback: Some(one_of(rng, Rollback::ALL)), ..plan },
             _ if rng.random() => Self { fails_over: true, ..plan },
             _ => Self { has_unnoticed_restore: rng.random_ratio(1, 3), ..plan },
@@ -267,6 +274,7 @@ fn latency(rng: &mut Rng) -> Latency {
     Latency::micros(least, most).with_tail(chance, Duration::from_millis(millis))
 }
 
-pub(crate) fn one_of<T: Copy, const N: usize>(rng: &mut Rng, choices: [T; N]) -> T {
-    choices[rng.random_range(0..N)]
+pub(crate) fn one_of<T: Copy>(rng: &mut Rng, choices: impl AsRef<[T]>) -> T {
+    let choices = choices.as_ref();
+    choices[rng.random_range(0..choices.len())]
 }

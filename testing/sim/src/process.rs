@@ -8,6 +8,8 @@ use std::time::Duration;
 use parvol_types::Time;
 use rand::{Rng as _, SeedableRng};
 
+use crate::plan::one_of;
+use crate::recorder::count;
 use crate::{Plan, Rng};
 
 /// How many steps in a row may ask for another at once.
@@ -72,5 +74,28 @@ impl Process {
 
     pub fn is_spinning(&self) -> bool {
         self.spins > MOST_SPINS
+    }
+}
+
+/// Stops a process each time that it has run for a while, as a crowded hypervisor does.
+pub(crate) struct Stutter {
+    stopped: Duration,
+    running: Duration,
+    next_stop: Time,
+}
+
+impl Stutter {
+    pub fn draw(rng: &mut Rng) -> Self {
+        let [stopped, running] =
+            one_of(rng, [[20, 20], [20, 2], [100, 20], [400, 100]]).map(Duration::from_millis);
+        Self { stopped, running, next_stop: Time::default() }
+    }
+
+    pub fn after_step(&mut self, process: &mut Process) {
+        if process.busy_until >= self.next_stop {
+            process.busy_until = process.busy_until + self.stopped;
+            self.next_stop = process.busy_until + self.running;
+            count("stutters", 1);
+        }
     }
 }

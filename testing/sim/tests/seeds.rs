@@ -3,7 +3,7 @@
 use std::num::NonZero;
 use std::thread::available_parallelism;
 
-use parvol_sim::{PartialFailure, Plan, run, soak};
+use parvol_sim::{Fault, PartialFailure, Plan, run, soak};
 
 const SEEDS: u64 = 400;
 
@@ -146,7 +146,11 @@ fn missing_defences_against_old_metadata_are_caught() {
 
 /// Plays the first seeds that begin with a partial failure, without the storms that follow it.
 fn endure(failure: PartialFailure, seeds: usize) {
-    let plans = (SEEDS..).map(Plan::draw).filter(|plan| plan.partial_failure == Some(failure)).take(seeds);
+    endure_from(SEEDS, failure, seeds);
+}
+
+fn endure_from(first: u64, failure: PartialFailure, seeds: usize) {
+    let plans = (first..).map(Plan::draw).filter(|plan| plan.partial_failure == Some(failure)).take(seeds);
     let soak = soak(plans.map(|plan| Plan { rounds: 0, ..plan }), threads(), |_| true);
     let failures: Vec<String> = soak.failed.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{} of {seeds} failed\n{}", failures.len(), failures.join("\n"));
@@ -180,4 +184,20 @@ fn chunks_serve_and_are_repaired_after_a_one_way_cut_during_a_move() {
 #[test]
 fn chunks_serve_and_are_repaired_on_saturated_disks() {
     endure(PartialFailure::SaturatedDisks, 8);
+}
+
+#[test]
+fn chunks_serve_beside_a_stuttering_node() {
+    endure_from(Plan::FIRST_WITH_CROWDING, PartialFailure::StutteringNode, 16);
+}
+
+#[test]
+fn storms_with_stutters_and_floods_keep_every_promise() {
+    let has_both = |plan: &Plan| [Fault::Stutter, Fault::Flood].iter().all(|it| plan.faults.contains(it));
+    let plans = (Plan::FIRST_WITH_CROWDING..).map(Plan::draw).filter(has_both).take(24);
+    let soak = soak(plans, threads(), |soak| soak.failed.is_empty());
+    if let Some(failed) = soak.failed.first() {
+        panic!("{failed}");
+    }
+    assert!(soak.reached["stutters"] > 0 && soak.reached["floods"] > 0);
 }

@@ -18,6 +18,10 @@ pub enum Mix {
     Pages,
     /// Whole pages, one request in sixteen a read, and half of them to an eighth of the chunks
     Skewed,
+    /// A mebibyte each, and seven in eight of them reads
+    LargeReads,
+    /// The same with writes
+    LargeWrites,
 }
 
 /// What a load draws its requests from.
@@ -39,7 +43,7 @@ impl Workload {
         match self.mix {
             Mix::Everything => 64,
             Mix::Pages => 4,
-            Mix::Skewed => 1,
+            Mix::Skewed | Mix::LargeReads | Mix::LargeWrites => 1,
         }
     }
 
@@ -48,7 +52,9 @@ impl Workload {
         let (verb, length, alignment) = match self.mix {
             Mix::Everything => (verb(rng), self.length(rng), if rng.random_bool(0.5) { PAGE } else { 1 }),
             Mix::Pages => (Verb::Write, PAGE, PAGE),
-            Mix::Skewed => (if rng.random_ratio(1, 16) { Verb::Read } else { Verb::Write }, PAGE, PAGE),
+            Mix::Skewed => (read_if(rng.random_ratio(1, 16)), PAGE, PAGE),
+            Mix::LargeReads => (read_if(rng.random_ratio(7, 8)), MIB, PAGE),
+            Mix::LargeWrites => (read_if(rng.random_ratio(1, 8)), MIB, PAGE),
         };
         // A quarter of the requests fall within a 256th of the reach.
         let distance = (rng.random::<f64>().powi(4) * self.reach as f64) as u64;
@@ -75,11 +81,15 @@ impl Workload {
         let chunks = volume.div_ceil(self.chunk);
         let border = match self.mix {
             Mix::Everything if rng.random_bool(0.25) => 1,
-            Mix::Everything | Mix::Pages => rng.random_range(0..=chunks),
+            Mix::Everything | Mix::Pages | Mix::LargeReads | Mix::LargeWrites => rng.random_range(0..=chunks),
             Mix::Skewed => (rng.random::<f64>().powi(3) * (chunks + 1) as f64) as u64,
         };
         volume.min(self.chunk * border)
     }
+}
+
+fn read_if(is_read: bool) -> Verb {
+    if is_read { Verb::Read } else { Verb::Write }
 }
 
 fn verb(rng: &mut impl Rng) -> Verb {
