@@ -37,18 +37,21 @@ pub fn back_up(dev: &Dev, directory: &Path) -> Result<Window> {
 }
 
 fn keep<T>(dev: &Dev, count: u32, work: impl FnOnce() -> Result<T>) -> Result<(T, Window)> {
-    let used_bytes =
-        || Ok::<_, anyhow::Error>(dev.ask(&format!("volume show {VOLUME}"))?["used_bytes"].as_u64());
-    let unshared = used_bytes()?;
     for number in 0..count {
         dev.ask(&format!("snapshot create {VOLUME}@s{number}"))?;
         pass(APART)?;
     }
-    await_that("the snapshots hold space", || Ok(used_bytes()? > unshared))?;
+    await_that("the snapshots hold space", || hold_space(dev))?;
     let (done, start) = (work()?, Instant::now());
     for number in 0..count {
         dev.ask(&format!("snapshot delete {VOLUME}@s{number} --yes"))?;
     }
-    await_that("their space is free", || Ok(used_bytes()? <= unshared))?;
+    await_that("their space is free", || Ok(!hold_space(dev)?))?;
     Ok((done, start..Instant::now()))
+}
+
+/// Whether the volume takes more than its size. Nodes report a chunk's size only when it has changed by a few percent.
+fn hold_space(dev: &Dev) -> Result<bool> {
+    let volume = dev.ask(&format!("volume show {VOLUME}"))?;
+    Ok(volume["used_bytes"].as_u64() > volume["size"].as_u64().map(|size| size + size / 15))
 }
