@@ -54,9 +54,12 @@ fn main() -> ExitCode {
 }
 
 fn draw(file: &Path) -> Result<()> {
-    let read = || fs::read_to_string(file)?.parse::<Summary>();
-    let summary = read().with_context(|| format!("cannot read {}", file.display()))?;
-    plot::draw(&summary, &file.with_extension("svg"))
+    let (failure, picture) = (|| format!("cannot read {}", file.display()), file.with_extension("svg"));
+    let text = fs::read_to_string(file).with_context(failure)?;
+    if blocking::plot::can_draw(&text) {
+        return blocking::plot::draw(&text, &picture);
+    }
+    plot::draw(&text.parse::<Summary>().with_context(failure)?, &picture)
 }
 
 fn bench(options: &Options) -> Result<()> {

@@ -87,7 +87,7 @@ pub struct Options {
     /// Also write every run's figures to this file as JSON
     #[arg(long, value_name = "FILE", conflicts_with = "is_wanted")]
     pub save: Option<PathBuf>,
-    /// Measure nothing: plot a file from --save, --json or --brief, as the same name with .svg
+    /// Measure nothing: plot a file from --save, --json, --brief or --blocking, as the same name with .svg
     #[arg(long, value_name = "FILE", exclusive = true)]
     pub draw: Option<PathBuf>,
     /// Measure nothing: serve the floor at this socket until killed, with its files in --dir

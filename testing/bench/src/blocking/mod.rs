@@ -1,7 +1,7 @@
 //! Head-of-line blocking: what a slow replica or a lost packet does to log appends, and how much of
 //! that out-of-order acks prevent. Every condition is made for real, outside the code that ships.
 
-mod plot;
+pub mod plot;
 mod results;
 
 use std::collections::BTreeSet;
@@ -50,19 +50,24 @@ pub fn bench(options: &Options, data: &Path, scratch: &Path, durable: bool) -> R
     ensure!(options.size <= options.chunk_size, "a node is the leader only if the volume is one chunk");
     let settings = &options.blocking;
     let sweep_seconds = settings.sweep_seconds.unwrap_or(options.seconds);
-    let start = |ordering: &str| {
+    let start = |ordering: &str, data: &Path, scratch: &Path| {
         let mut options = options.clone();
         options.ordering = ordering.into();
         let build =
             Build { name: ordering.into(), binary: options.binaries().swap_remove(0), tls: options.tls };
         Subject::start(&options, build, data, scratch, durable)
     };
-    let mut subjects = ORDERINGS.into_iter().map(start).collect::<Result<Vec<_>>>()?;
 
     let mut results = Results::new(options, sweep_seconds, durable);
     // The healthy run is what the others are compared with.
     let conditions: BTreeSet<_> = settings.conditions.iter().copied().chain([Condition::Healthy]).collect();
     for round in 1..=options.rounds {
+        // Two clusters that are alike can differ by a third in speed, for as long as they run.
+        let (data, scratch) = (tempfile::tempdir_in(data)?, tempfile::tempdir_in(scratch)?);
+        let subjects = ORDERINGS.into_iter().map(|ordering| start(ordering, data.path(), scratch.path()));
+        let mut subjects = subjects.collect::<Result<Vec<_>>>()?;
+        // So that nobody always goes first.
+        subjects.rotate_left(round as usize % 2);
         for case in conditions.iter().flat_map(|&condition| cases(condition, &settings.depths)) {
             let seconds = if case.workload == Workload::Steady { options.seconds } else { sweep_seconds };
             let load = Load { jobs: case.jobs(options), seconds, has_small_packets: true };
@@ -72,12 +77,11 @@ pub fn bench(options: &Options, data: &Path, scratch: &Path, durable: bool) -> R
                 results.trials.push(Trial { case, outcome });
             }
         }
-        // So that nobody always goes first.
-        subjects.rotate_left(1);
+        subjects.iter().try_for_each(Subject::compare_replicas)?;
     }
-    subjects.iter().try_for_each(Subject::compare_replicas)?;
     println!("{}", if options.json { serde_json::to_string(&results)? } else { results.to_string() });
-    plot::draw(&results, &settings.plot).with_context(|| format!("cannot draw {}", settings.plot.display()))
+    plot::draw(&results.to_string(), &settings.plot)
+        .with_context(|| format!("cannot draw {}", settings.plot.display()))
 }
 
 /// Pages flat out are the experiment in the PolarFS paper.
