@@ -70,7 +70,8 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [hot-path.md](hot-path.md): short transfers go first, and bulk in rations.
 - [worker-threads.md](worker-threads.md): a connection that carries a stream of bulk moves to a thread of its own, and back.
 - [transport.md](transport.md): nodes and clients pull whole, verified frames, wherever the bytes are moved.
-- [head-of-line-blocking.md](head-of-line-blocking.md): keeping a lost packet or a slow replica away from log appends.
+- [head-of-line-blocking.md](head-of-line-blocking.md): keeping a lost packet or a slow replica away from log appends, and what out-of-order acks gain.
+- [measuring-trouble.md](measuring-trouble.md): the log's tail beside neighbours, rebuilds and slow nodes: the method, and where it started.
 - [floor.md](floor.md): the reference that `make bench` compares a volume with, and how a run is ordered.
 - [database-traces.md](database-traces.md): what PostgreSQL and MariaDB send to a volume, and how `make bench` replays it.
 - [volume-limits.md](volume-limits.md): a token bucket in the gateway, whose debt never delays the log.
