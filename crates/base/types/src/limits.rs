@@ -133,14 +133,18 @@ pub const SERVER_DISKS: usize = 128;
 pub const NODE_CONNECTIONS: usize = 16 * 1024;
 /// The most data that a node holds for requests that wait and reads in flight, but for the last one.
 pub const NODE_HELD_BYTES: u64 = 256 * MIB;
+/// It holds up to half as much again for volumes that each hold less than this.
+pub const TENANT_HELD_BYTES: u64 = MIB;
 /// The most payload that all its groups together keep for followers that lag.
 pub const NODE_RETAIN_BYTES: u64 = 2 * GIB;
 /// The most parked requests of one replica, and the most reads in progress.
 pub const REPLICA_REQUESTS: usize = 4096;
-/// A node stops reading pages from its sockets while this much waits for its disk, or less if the disk is slow.
+/// The longest window: what one flow of reads or writes may have waiting for a disk. It is less if the disk is slow or shared.
 pub const DISK_BACKLOG_BYTES: u64 = 32 * MIB;
-/// It goes on reading a kind of payload while less than this much of that kind waits.
+/// The shortest, for all flows together. So much of each kind of payload may always wait.
 pub const QUEUE_SHARE_BYTES: u64 = MIB;
+/// A volume's budget of urgent writes on one disk. Each counts as 64 KiB at least, so that is 5,120 short ones.
+pub const URGENT_BYTES_PER_SECOND: u64 = 320 * MIB;
 /// The most that waits on one connection to a peer, but for the last entry.
 pub const PEER_BACKLOG_BYTES: u64 = 16 * MIB;
 /// The same for a spare connection.
@@ -280,6 +284,10 @@ pub const RESERVED_SPACE_BYTES: u64 = 32 * MIB;
 pub const RESERVED_SPACE_SEGMENTS: usize = 160;
 /// The most batches in flight.
 pub const BATCHES_IN_FLIGHT: usize = 20;
+/// A longer read than this yields to a log on the same disk.
+pub const LONG_READ_BYTES: u64 = 128 * KIB;
+/// It is then given to the disk in parts of this length.
+pub const READ_SLICE_BYTES: u64 = 64 * KIB;
 /// The most disk reads in flight for one read of a chunk.
 pub const READ_PARTS_IN_FLIGHT: usize = 32;
 

@@ -11,6 +11,8 @@ pub enum TrafficClass {
     Urgent,
     /// It is batched with others.
     Bulk,
+    /// The gateway has marked more writes as urgent than a log has, so the leader has made this one bulk.
+    Demoted,
 }
 
 impl TrafficClass {

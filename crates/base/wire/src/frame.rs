@@ -33,6 +33,7 @@ pub const PREFIX_BYTES: usize = size_of::<Prefix>();
 
 const MAGIC: [u8; 2] = *b"pv";
 const URGENT: u32 = 1;
+const DEMOTED: u32 = 2;
 
 /// One message.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -113,7 +114,12 @@ pub fn encode_head<H: Serialize>(header: &H, payload: &Payload) -> impl Deref<Ta
         payload_bytes: (payload.len() as u32).into(),
         header_checksum: crc32c(header).into(),
         payload_checksum: payload.checksum().into(),
-        flags: if payload.class() == TrafficClass::Urgent { URGENT } else { 0 }.into(),
+        flags: match payload.class() {
+            TrafficClass::Urgent => URGENT,
+            TrafficClass::Bulk => 0,
+            TrafficClass::Demoted => DEMOTED,
+        }
+        .into(),
     };
     prefix.copy_from_slice(Prefix { checksum: crc32c(fields.as_bytes()).into(), fields }.as_bytes());
     head
@@ -170,7 +176,11 @@ impl RawFrame {
             return Err(FrameError::Malformed);
         };
         let checksum = fields.payload_checksum.get();
-        let class = if fields.flags.get() & URGENT == 0 { TrafficClass::Bulk } else { TrafficClass::Urgent };
+        let class = match fields.flags.get() & (URGENT | DEMOTED) {
+            0 => TrafficClass::Bulk,
+            URGENT => TrafficClass::Urgent,
+            _ => TrafficClass::Demoted,
+        };
         bytes.advance(head_bytes);
         // An empty slice of the stream would keep all of its memory alive.
         let payload = if bytes.is_empty() {

@@ -29,11 +29,25 @@ pub(crate) enum Channel {
     Control,
     /// It has a spare connection, for when the first waits for a lost packet.
     Urgent,
+    /// So has this one. A node may hold reads back, and a log must not wait behind them.
+    ShortReads,
     Pages,
     Bulk,
 }
 
 impl Channel {
+    pub fn for_read(bytes: u64) -> Self {
+        match Self::for_transfer(TrafficClass::by_size(bytes), bytes) {
+            Self::Urgent => Self::ShortReads,
+            channel => channel,
+        }
+    }
+
+    /// The place of its spare connection, if it is urgent enough to have one.
+    pub fn spare(self) -> Option<usize> {
+        [Self::Urgent, Self::ShortReads].iter().position(|&urgent| urgent == self)
+    }
+
     pub fn for_transfer(class: TrafficClass, bytes: u64) -> Self {
         if class == TrafficClass::Urgent {
             Self::Urgent
@@ -50,8 +64,8 @@ struct Link {
     address: SocketAddr,
     /// Whether the connections lead to an earlier address.
     moved: bool,
-    channels: [Option<Conn>; 4],
-    spare: Option<Conn>,
+    channels: [Option<Conn>; 5],
+    spares: [Option<Conn>; 2],
     /// Until then a channel that has no connection uses another's.
     stands_in_until: Time,
     /// Since when the node has owed an answer and said nothing.
@@ -107,8 +121,8 @@ impl Links {
             let link = self.links.entry(node.node).or_insert(Link {
                 address: node.address,
                 moved: false,
-                channels: [None; 4],
-                spare: None,
+                channels: [None; 5],
+                spares: [None; 2],
                 stands_in_until: Time::default(),
                 quiet_since: None,
                 pinged: None,
@@ -225,7 +239,7 @@ impl Links {
         let stand_in = if may_dial { None } else { link.working_conn(&self.nodes) };
         let dial = || {
             let conn = net.connect_node(node, link.address);
-            if channel == Channel::Urgent {
+            if channel.spare().is_some() {
                 net.set_class(conn, TrafficClass::Urgent);
             }
             wire::send(net, conn, &self.hello);
@@ -239,11 +253,12 @@ impl Links {
     }
 
     /// Sends a node's small requests over its spare connection from now on, if they use `slow`.
-    pub fn avoid(&mut self, node: NodeId, slow: Conn) {
+    pub fn avoid(&mut self, (node, channel): (NodeId, Channel), slow: Conn) {
         if let Some(link) = self.links.get_mut(&node)
-            && link.channels[Channel::Urgent as usize] == Some(slow)
+            && let Some(spare) = channel.spare()
+            && link.channels[channel as usize] == Some(slow)
         {
-            std::mem::swap(&mut link.channels[Channel::Urgent as usize], &mut link.spare);
+            std::mem::swap(&mut link.channels[channel as usize], &mut link.spares[spare]);
         }
     }
 
@@ -291,7 +306,7 @@ impl Links {
         };
         link.stands_in_until = now + OVERDUE + 4 * (now - since);
         link.pinged.take_if(|_| link.channels[Channel::Control as usize] == Some(conn));
-        for slot in link.channels.iter_mut().chain([&mut link.spare]) {
+        for slot in link.channels.iter_mut().chain(&mut link.spares) {
             slot.take_if(|open| *open == conn);
         }
         self.nodes.remove(&conn);
@@ -301,7 +316,7 @@ impl Links {
     /// Closes all of a node's connections. What they carried is lost.
     pub fn hang_up(&mut self, now: Time, net: &mut impl Transport, node: NodeId) {
         let link = self.links.get_mut(&node).expect("only a known node is hung up on");
-        for conn in link.channels.iter_mut().chain([&mut link.spare]).filter_map(Option::take) {
+        for conn in link.channels.iter_mut().chain(&mut link.spares).filter_map(Option::take) {
             self.nodes.remove(&conn);
             net.close(conn);
         }
@@ -338,7 +353,7 @@ impl Links {
 impl Link {
     /// One that the node has answered on. The one for pings is the last choice, since data would hold them up.
     fn working_conn(&self, connections: &BTreeMap<Conn, Connection>) -> Option<Conn> {
-        let open = self.channels.into_iter().chain([self.spare]).flatten();
+        let open = self.channels.into_iter().chain(self.spares).flatten();
         open.rev().find(|conn| connections[conn].new_since.is_none())
     }
 

@@ -1,12 +1,12 @@
 //! Connections that others opened: who is calling, and how fast they may talk.
 
+mod admission;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parvol_io::Conn;
-use parvol_types::limits::{
-    CLIENT_UNSENT_BYTES, NODE_CONNECTIONS, SMALL_WRITE_BYTES, UNAUTHENTICATED_CALLERS,
-};
+use parvol_types::limits::{NODE_CONNECTIONS, SMALL_WRITE_BYTES, UNAUTHENTICATED_CALLERS};
 use parvol_types::request::RequestError;
 use parvol_types::timing::SILENCE;
 use parvol_types::{ClusterId, DiskId, Epoch, NodeId, ReplicaId, Term, Time, TrustId, VolumeId};
@@ -15,10 +15,11 @@ use parvol_wire::{Caller, DiskIdentity, Frame, FrameError, Request, RequestBody,
 use crate::access::{self, Quotas};
 use crate::context::{NodeContext, Turn};
 use crate::disk_history;
+use crate::health::Grade;
 use crate::replica::Client;
 use crate::replicas::Replicas;
 use crate::roll_call;
-use crate::{CreditGrant, GroupMessage, Measurement, PeerMessage, Recognition};
+use crate::{CreditGrant, Measurement, PeerMessage, Recognition};
 
 const HELLO_WITHIN: Duration = Duration::from_secs(10);
 /// A running gateway checks some chunk of its volume several times in this time, and the node reports twice.
@@ -249,49 +250,18 @@ impl InboundState {
                         *self = Self::Echoed;
                         return Ok(Flow::Drained);
                     }
-                    let is_repair = matches!(
-                        frame.header,
-                        PeerMessage::Group { group_message: GroupMessage::Resync(..), .. }
-                    );
-                    let may_change = frame.header.may_change_a_replica();
-                    if may_change && is_journal_behind(turn)
-                        || !turn.context.scheduler.admits(&turn.context.store, &frame.payload, is_repair)
-                    {
-                        turn.context.health.note_behind(turn.context.now);
-                        *held = Some(Box::new(frame));
-                        return Ok(Flow::Held { had_turn });
-                    }
-                    // This also holds a copy that is starting on an idle disk, so the node does not count as behind.
-                    if is_repair
-                        && !frame.payload.is_empty()
-                        && turn.context.scheduler.is_resync_queue_full(&turn.context.store)
-                    {
+                    if !admission::admit_from_peer(turn.context, replicas, caller.0, &frame) {
                         *held = Some(Box::new(frame));
                         return Ok(Flow::Held { had_turn });
                     }
                     from_peer(turn, replicas, conn, caller, frame)?;
                 }
                 Self::Client(volume, held, checked) => {
-                    let Some(frame) = next_frame(turn, conn, held)? else { return Ok(Flow::Drained) };
+                    let Some(mut frame) = next_frame(turn, conn, held)? else { return Ok(Flow::Drained) };
                     if let RequestBody::Extents { epoch, .. } = frame.header.ask {
                         *checked = Some((turn.context.now, epoch));
                     }
-                    let is_reading = turn.net.unsent_bytes(conn) as u64 <= CLIENT_UNSENT_BYTES;
-                    let may_change =
-                        matches!(frame.header.ask, RequestBody::Command(_) | RequestBody::Fence(_));
-                    let needs_disk = frame.header.ask != RequestBody::Ping;
-                    // A leader that has been restored must make no entry. The gateway's old connections to it are dead.
-                    let continuity = &turn.context.peers.continuity;
-                    if may_change && !continuity.is_isolated() && !continuity.admits(conn) {
-                        *held = Some(Box::new(frame));
-                        return Ok(Flow::Held { had_turn });
-                    }
-                    if !is_reading
-                        || may_change && is_journal_behind(turn)
-                        || needs_disk
-                            && !turn.context.scheduler.admits(&turn.context.store, &frame.payload, false)
-                    {
-                        turn.context.health.note_behind(turn.context.now);
+                    if !admission::admit_from_client(turn, replicas, (conn, *volume), &mut frame) {
                         *held = Some(Box::new(frame));
                         return Ok(Flow::Held { had_turn });
                     }
@@ -329,11 +299,6 @@ fn admit(
     } else {
         Err(CloseReason::Overtaken)
     }
-}
-
-/// Changes without a payload add to the journal too, and only this holds them back.
-fn is_journal_behind(turn: &Turn) -> bool {
-    turn.context.store.journal_backlog().is_half_full()
 }
 
 fn next_frame<H: serde::de::DeserializeOwned>(
@@ -411,6 +376,12 @@ fn from_peer(
             parvol_wire::send(turn.net, conn, &PeerMessage::ChallengeReply(number))
         }
         PeerMessage::KeepAlive => keep_alive(turn, conn),
+        // A group does without a follower that is slow.
+        PeerMessage::SlowDown(slowdown) => {
+            if !is_old_copy && turn.context.peers.health(node).grade() == Grade::Good {
+                turn.context.scheduler.on_slowdown(node, slowdown, turn.context.now);
+            }
+        }
         PeerMessage::RecallCredit => turn.context.peers.ping_now(node, turn.context.now),
         PeerMessage::Prove => turn.context.peers.continuity.on_asked_to_prove(turn.net, conn),
         PeerMessage::Reopened(identity) => {

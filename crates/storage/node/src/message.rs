@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use parvol_consensus::{Body, Checkpoint, Message, Provenance};
 use parvol_types::set_back::{Cookie, Sighting, Testimony};
-use parvol_types::{BootId, ChunkId, Index, NodeId, Range, ReplicaId, ServerId, Term, TrustId};
+use parvol_types::{BootId, ChunkId, Index, NodeId, Range, ReplicaId, ServerId, Term, TrustId, VolumeId};
 use parvol_wire::DiskIdentity;
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +51,8 @@ pub enum PeerMessage {
     },
     /// You have more credit than I can spare: ping me now.
     RecallCredit,
+    /// Admit this volume's writes more slowly for a moment: they make others wait for my disk.
+    SlowDown(Slowdown),
     /// From one replica to another.
     Group {
         /// The group.
@@ -76,6 +78,15 @@ pub enum PeerMessage {
     ChallengeReply(u64),
     /// From the caller: does this connection still carry anything? From the other end: it does, or I am holding it back.
     KeepAlive,
+}
+
+/// How far a follower wants one volume's writes slowed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slowdown {
+    /// Whose writes.
+    pub volume: VolumeId,
+    /// The time from one to the next, as a percentage of the time that the leader's disk needs for it.
+    pub percent: u16,
 }
 
 /// What a node tells a peer about its ability to work.

@@ -102,7 +102,7 @@ impl Node {
                 stale_disk_detector: StaleDiskDetector::new(disks, config.id, found.disk, found.trust),
                 peers: Peers::new(&config, found.trust, now),
                 health: NodeHealth::new(config.disk_timeout),
-                scheduler: Scheduler::new(now),
+                scheduler: Scheduler::new(config.id, now),
                 space: Default::default(),
                 reservations: Default::default(),
                 resync_pacer: ResyncPacer::new(config.copy_bytes_per_second),
@@ -186,7 +186,10 @@ impl Node {
             }
             on_store_event(turn, &mut self.replicas, &mut self.scrub, event)?;
         }
-        turn.context.scheduler.measure_speed(&turn.context.store, now);
+        for (leader, slowdown) in turn.context.scheduler.advance(&mut turn.context.store, now) {
+            let message = PeerMessage::SlowDown(slowdown);
+            turn.context.peers.send(turn.net, now, leader, Channel::Control, &message, &Payload::EMPTY);
+        }
         self.replicas.answer_abandoned(turn);
         self.inbound.advance(turn, &mut self.replicas, cluster);
         while let Some(event) = turn.net.poll() {
@@ -253,7 +256,6 @@ impl Node {
         turn.net.flush();
         turn.context.store.keep_free(turn.context.space.write_floor_bytes(&turn.context.store));
         turn.context.store.flush(now);
-        turn.context.scheduler.measure_backlog(&turn.context.store, now);
         turn.context.health.disk.measure(turn.context.store.disk_stats(), now);
 
         let is_due = self.housekeeping.take_if(|due| *due <= now).is_some();
@@ -439,7 +441,7 @@ fn on_store_event(
             }
         }
         Event::Read { id, result, crc } => {
-            let reading = turn.context.scheduler.finish_read(id);
+            let reading = turn.context.scheduler.finish_read(id, turn.context.now);
             if let Ok(bytes) = &result {
                 assert_eq!(bytes.len() as u64, reading.bytes, "a read returns all that it asked for");
             }
@@ -454,8 +456,10 @@ fn on_store_event(
                 _ => {}
             }
             // An isolated node refuses its clients when it stops its replicas.
-            let is_void = matches!(reading.purpose, ReadPurpose::Client | ReadPurpose::ClientIntent(_))
-                && turn.context.peers.continuity.is_isolated();
+            let is_void = matches!(
+                reading.purpose,
+                ReadPurpose::Owner | ReadPurpose::Reader | ReadPurpose::ClientIntent(_)
+            ) && turn.context.peers.continuity.is_isolated();
             if let Some(replica) =
                 replicas.touch(reading.chunk).filter(|replica| replica.id() == reading.replica)
                 && !is_void

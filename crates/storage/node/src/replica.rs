@@ -566,7 +566,7 @@ impl Replica {
             }
         }
         match (purpose, result.ok()) {
-            (ReadPurpose::Client | ReadPurpose::ClientIntent(_), bytes) => {
+            (ReadPurpose::Owner | ReadPurpose::Reader | ReadPurpose::ClientIntent(_), bytes) => {
                 self.requests.on_read(turn, id, bytes, crc)
             }
             (ReadPurpose::Entry { to, message }, Some(bytes)) => {

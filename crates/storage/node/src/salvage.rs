@@ -29,7 +29,7 @@ fn start(
 ) -> Result<Option<ResponseBody>, RequestError> {
     let (info, continuity) = (replica.info(), &context.peers.continuity);
     // Replicas are reopened only when no read is in flight.
-    if context.scheduler.held_bytes() >= NODE_HELD_BYTES / 2
+    if context.scheduler.memory.bytes() >= NODE_HELD_BYTES / 2
         || continuity.is_isolated() && continuity.can_rejoin()
     {
         return Err(RequestError::Busy);

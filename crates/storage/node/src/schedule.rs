@@ -1,97 +1,296 @@
-//! What the node's disk takes on next, and what must wait.
+//! What the node's disk takes on next, and what must wait (C24).
 //!
-//! The [`Scheduler`] admits each payload before it is stored, knows every read in flight, counts the memory
-//! that waiting work holds, and says when the groups that were held back try again.
+//! A request is admitted at its leader, where a refusal holds up only a connection of its own volume. It needs three
+//! things: room in its flow's window (`window`), its turn among the tenants that wait (`flows`), and the time that its
+//! pace allows, if it has been slowed for the sake of another volume's log (`steering`). A follower takes what leaders
+//! send, and tells them whom to slow.
+//!
+//! The order of requests is never a matter of safety here. Each connection keeps its order, a write names the
+//! writes that it must follow, and a read chooses its blocks and its round only once it is admitted.
+//!
+//! The [`Scheduler`] also knows every read in flight, counts the memory that waiting work holds, and says when
+//! whatever was held back tries again.
 
-mod backlog;
-mod disk_speed;
+mod cost;
+mod flow;
+mod flows;
+mod log;
+mod memory;
 mod reads;
 mod scrub;
+mod steering;
+mod unwritten;
+mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parvol_store::{ReadId, WriteQueue};
-use parvol_types::limits::KIB;
-use parvol_types::{ChunkId, Time};
+use parvol_types::limits::{DISK_BACKLOG_BYTES, KIB, LONG_READ_BYTES, QUEUE_SHARE_BYTES, URGENT_WRITE_BYTES};
+use parvol_types::timing::{BEAT, HICCUP, TICK};
+use parvol_types::{ChunkId, NodeId, Time, TrafficClass, VolumeId};
 use parvol_wire::Payload;
 
-use self::backlog::Backlog;
-use self::disk_speed::DiskSpeed;
+pub(crate) use self::flow::Tenant;
+use self::flows::Flows;
+use self::memory::HeldMemory;
 pub(crate) use self::reads::{PendingRead, ReadPurpose};
 pub(crate) use self::scrub::{Scrub, ScrubProgress};
+use self::steering::{MOST_SLOWDOWN, Steering};
+use self::unwritten::{Unwritten, Write};
+use self::window::Windows;
+use crate::Slowdown;
 use crate::context::Store;
 
-/// How often the node tries again to send to a peer that is behind, or to read from a connection that it holds.
-const RETRY_EVERY: Duration = Duration::from_millis(1);
+/// How often usage is measured and limits are steered.
+const PERIOD: Duration = BEAT.saturating_mul(2);
 /// With this much waiting for the disk, pages a second matter more than the wait of any one page.
 const STREAM_BYTES: u64 = 64 * KIB;
-/// How long after an urgent write or a read the node expects it to be under way, or another to come.
-const AWAITED_FOR: Duration = Duration::from_millis(100);
+
+/// Why a request may not start yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Wait {
+    /// The disk has enough to do.
+    Disk,
+    /// Its tenant has been slowed.
+    Pace,
+}
 
 pub(crate) struct Scheduler {
-    backlog: Backlog,
-    disk_speed: DiskSpeed,
+    node: NodeId,
+    read_flows: Flows,
+    write_flows: Flows,
+    windows: Windows,
+    steering: Steering,
+    period_began: Time,
+    unwritten: Unwritten,
     reads: BTreeMap<ReadId, PendingRead>,
-    held_bytes: u64,
+    /// The length of all reads that have started, and of those that have ended.
+    read_totals: (u64, u64),
+    pub memory: HeldMemory,
     /// Groups that have entries for a peer whose backlog is full, or that wait for credit.
     blocked: BTreeSet<ChunkId>,
     retry_at: Option<Time>,
+    /// When the first request that waits for its pace may start.
+    paced_until: Option<Time>,
     last_awaited: Time,
 }
 
 impl Scheduler {
-    pub fn new(now: Time) -> Self {
+    pub fn new(node: NodeId, now: Time) -> Self {
         Self {
-            backlog: Backlog::new(now),
-            disk_speed: DiskSpeed::default(),
+            node,
+            read_flows: Flows::default(),
+            write_flows: Flows::default(),
+            windows: Windows::default(),
+            steering: Steering::default(),
+            period_began: now,
+            unwritten: Unwritten::default(),
             reads: BTreeMap::new(),
-            held_bytes: 0,
+            read_totals: (0, 0),
+            memory: HeldMemory::default(),
             blocked: BTreeSet::new(),
             retry_at: None,
+            paced_until: None,
             last_awaited: Time::default(),
         }
     }
 
-    /// Called in each step, once the disk's completions have been handled.
-    pub fn measure_speed(&mut self, store: &Store, now: Time) {
-        self.disk_speed.measure(
-            now,
-            store.written_bytes(),
-            store.disk_latency(),
-            !store.disk_wait(now).is_zero(),
-        );
+    /// Called in each step, once the disk's completions have been handled. Returns what to ask of which leaders.
+    pub fn advance(&mut self, store: &mut Store, now: Time) -> Vec<(NodeId, Slowdown)> {
+        let (started_bytes, read_bytes) = self.read_totals;
+        self.unwritten.update(store, &mut self.write_flows, now);
+        self.read_flows.cost.note_outstanding(started_bytes - read_bytes);
+        let is_busy = self.has_reads() || self.unwritten.bytes() > 0;
+        self.windows.measure((read_bytes, store.written_bytes()), store.disk_latency(), is_busy, now);
+        self.paced_until = None;
+        self.read_flows.begin_step(now);
+        self.write_flows.begin_step(now);
+        let elapsed = now - self.period_began;
+        if elapsed < PERIOD {
+            return Vec::new();
+        }
+        self.period_began = now;
+        self.memory.forget_idle();
+        self.steering.end_period(&mut self.read_flows, &mut self.write_flows, elapsed, now);
+        store.set_long_read_window(self.steering.read_window_bytes);
+        let active: Vec<_> = self.read_flows.active(now).chain(self.write_flows.active(now)).collect();
+        self.windows.flows = active.len() as u64;
+        self.windows.has_several_tenants = active.iter().any(|tenant| *tenant != active[0]);
+
+        let mut requests = Vec::new();
+        for (&tenant, flow) in self.read_flows.by_tenant.iter_mut().chain(&mut self.write_flows.by_tenant) {
+            if let Some(slowdown) = flow.slowdown {
+                flow.set_pace(self.node, slowdown, now);
+                if let Tenant::Owner(volume) = tenant {
+                    let request = Slowdown { volume, percent: (100.0 * slowdown) as u16 };
+                    requests.extend(flow.leaders.iter().map(|&leader| (leader, request)));
+                }
+            }
+            flow.leaders.clear();
+        }
+        requests
     }
 
-    /// Called at the end of each step.
-    pub fn measure_backlog(&mut self, store: &Store, now: Time) {
-        self.backlog.measure(store, now);
+    /// A follower asks for a volume's writes to be slowed. They are priced by this node's disk, so one that is slower
+    /// cannot hold the volume to its own speed (C7).
+    pub fn on_slowdown(&mut self, from: NodeId, Slowdown { volume, percent }: Slowdown, now: Time) {
+        if let Some(flow) = self.write_flows.by_tenant.get_mut(&Tenant::Owner(volume)) {
+            flow.set_pace(from, (f64::from(percent) / 100.0).min(MOST_SLOWDOWN), now);
+        }
     }
 
-    /// Whether a payload may be stored now: not while the disk is behind, or is growing to make room. A full
-    /// disk is no reason to wait here, since that would hold up the trims and reads behind the payload.
-    pub fn admits(&self, store: &Store, payload: &Payload, is_resync: bool) -> bool {
-        let bytes = payload.len() as u64;
-        let queue = match bytes {
-            0 => return true,
-            _ if is_resync => WriteQueue::Background,
-            _ => store.queue_for(payload.class(), bytes),
+    /// Whether a volume's urgent writes are treated as bulk: it is slowed, and they are more than any log's.
+    pub fn demotes(&self, volume: VolumeId) -> bool {
+        let flow = self.write_flows.by_tenant.get(&Tenant::Owner(volume));
+        flow.is_some_and(|flow| flow.is_paced() && flow.log.is_over_budget())
+    }
+
+    /// Takes on a gateway's write, or a piece of a resync. `is_follower` picks the other nodes that will store it.
+    pub fn admit_write(
+        &mut self,
+        store: &Store,
+        tenant: Tenant,
+        payload: &Payload,
+        is_follower: impl Fn(NodeId) -> bool,
+        now: Time,
+    ) -> Result<(), Wait> {
+        let (bytes, node) = (payload.len() as u64, self.node);
+        let (queue, window_bytes, least_bytes) = match tenant {
+            Tenant::Background => (WriteQueue::Background, self.windows.install_bytes(self.entry_bytes()), 1),
+            _ => (
+                store.queue_for(payload.class(), bytes),
+                self.windows.write_bytes(self.entry_bytes()),
+                self.windows.least_bytes(),
+            ),
         };
-        self.backlog.admits(store, queue) && (store.has_room(bytes) || store.room_bytes() < bytes)
+        let is_urgent = payload.class() == TrafficClass::Urgent && tenant != Tenant::Background;
+        // A log is not paced, and runs up no debt that could shut out its volume's pages.
+        let uses = |other| !is_urgent && (other == node || is_follower(other));
+        let flow = self.write_flows.flow(tenant, now);
+        let (due, outstanding_bytes) = (flow.due(uses), flow.outstanding_bytes);
+        self.await_pace(due, now)?;
+        // A log does not wait for the turn that its volume's pages have used up. They wait the longer for it.
+        let may_overdraw = is_urgent && outstanding_bytes[queue as usize] + bytes < URGENT_WRITE_BYTES;
+        if !self.has_room(store, outstanding_bytes, queue, (window_bytes, least_bytes))
+            || !(self.write_flows.has_turn(tenant, now) || may_overdraw)
+            || is_growing(store, bytes)
+        {
+            self.write_flows.note_refused(tenant, now);
+            return Err(Wait::Disk);
+        }
+        let flow = self.write_flows.charge(tenant, bytes, uses, now);
+        if payload.class() != TrafficClass::Bulk {
+            flow.log.note_claim(bytes);
+        }
+        let write = Write { tenant, bytes, is_entry: false, urgent_since: is_urgent.then_some(now) };
+        self.unwritten.push(queue, write, &mut self.write_flows, now);
+        Ok(())
+    }
+
+    /// Takes on a payload that a leader has admitted, unless this disk is far behind.
+    pub fn admit_entry(
+        &mut self,
+        store: &Store,
+        leader: NodeId,
+        volume: VolumeId,
+        payload: &Payload,
+        now: Time,
+    ) -> Result<(), Wait> {
+        let (tenant, bytes) = (Tenant::Owner(volume), payload.len() as u64);
+        let queue = store.queue_for(payload.class(), bytes);
+        let own_bytes = self.unwritten.bytes() - self.entry_bytes();
+        let window_bytes = self.windows.entry_bytes() - own_bytes.min(self.windows.entry_bytes() / 2);
+        if !self.has_room(store, self.unwritten.entry_bytes, queue, (window_bytes, QUEUE_SHARE_BYTES)) {
+            self.steering.has_held_entries = true;
+            return Err(Wait::Disk);
+        }
+        if is_growing(store, bytes) {
+            return Err(Wait::Disk);
+        }
+        let time = self.write_flows.cost.time(bytes);
+        let flow = self.write_flows.flow(tenant, now);
+        flow.used += time;
+        if !flow.leaders.contains(&leader) {
+            flow.leaders.push(leader);
+        }
+        if payload.class() != TrafficClass::Bulk {
+            flow.log.note_claim(bytes);
+        }
+        let urgent_since = (payload.class() == TrafficClass::Urgent).then_some(now);
+        self.unwritten.push(
+            queue,
+            Write { tenant, bytes, is_entry: true, urgent_since },
+            &mut self.write_flows,
+            now,
+        );
+        Ok(())
+    }
+
+    /// Whether a client's read may start. It is charged when it does.
+    pub fn admit_read(&mut self, tenant: Tenant, now: Time) -> Result<(), Wait> {
+        let flow = self.read_flows.flow(tenant, now);
+        let (due, outstanding_bytes) = (flow.due(|_| true), flow.outstanding_bytes[0]);
+        self.await_pace(due, now)?;
+        if outstanding_bytes >= self.windows.read_bytes(self.entry_bytes())
+            || !self.read_flows.has_turn(tenant, now)
+        {
+            self.read_flows.note_refused(tenant, now);
+            return Err(Wait::Disk);
+        }
+        Ok(())
+    }
+
+    fn await_pace(&mut self, due: Time, now: Time) -> Result<(), Wait> {
+        if due <= now {
+            return Ok(());
+        }
+        self.paced_until = Some(self.paced_until.map_or(due, |other| other.min(due)));
+        Err(Wait::Pace)
+    }
+
+    /// Whether one more payload may join a queue. Urgent ones have a window of their own.
+    fn has_room(
+        &self,
+        store: &Store,
+        outstanding_bytes: [u64; 4],
+        queue: WriteQueue,
+        (window_bytes, least_bytes): (u64, u64),
+    ) -> bool {
+        let (queued_bytes, metadata_bytes) =
+            (outstanding_bytes[queue as usize], store.metadata_backlog_bytes());
+        let (bytes, all_bytes) = match queue {
+            WriteQueue::Urgent => (queued_bytes, store.queued_bytes(queue)),
+            _ => (outstanding_bytes.iter().sum(), self.unwritten.bytes()),
+        };
+        // Each flow may exceed its window by one request, which many flows would add up to too much.
+        all_bytes < 4 * DISK_BACKLOG_BYTES
+            && (bytes + metadata_bytes < window_bytes
+                || queued_bytes < least_bytes && metadata_bytes < DISK_BACKLOG_BYTES)
+    }
+
+    fn entry_bytes(&self) -> u64 {
+        self.unwritten.entry_bytes.iter().sum()
     }
 
     /// How much all resyncs together may have waiting for the disk.
     pub fn resync_queue_bytes(&self) -> u64 {
-        self.disk_speed.resync_queue_bytes()
+        self.windows.background_bytes(self.entry_bytes())
     }
 
-    pub fn is_resync_queue_full(&self, store: &Store) -> bool {
-        store.queued_bytes(WriteQueue::Background) >= self.resync_queue_bytes()
+    /// When a resync or the scrub may start its next read.
+    pub fn next_background_read(&self) -> Time {
+        self.read_flows.by_tenant.get(&Tenant::Background).map(|flow| flow.due(|_| true)).unwrap_or_default()
     }
 
     /// Records a read that the store has been given. Its bytes count as held until it ends.
-    pub fn track_read(&mut self, id: ReadId, read: PendingRead) {
-        self.hold(read.bytes);
+    pub fn track_read(&mut self, id: ReadId, read: PendingRead, now: Time) {
+        self.memory.hold(read.tenant().unwrap_or(Tenant::Background), read.bytes);
+        self.read_totals.0 += read.bytes;
+        self.steering.has_long_reads |= read.bytes > LONG_READ_BYTES;
+        if let Some(tenant) = read.tenant() {
+            self.read_flows.charge(tenant, read.bytes, |_| true, now).outstanding_bytes[0] += read.bytes;
+        }
         let earlier = self.reads.insert(id, read);
         assert!(earlier.is_none(), "two reads in flight have the same id");
     }
@@ -100,24 +299,15 @@ impl Scheduler {
         !self.reads.is_empty()
     }
 
-    pub fn finish_read(&mut self, id: ReadId) -> PendingRead {
+    pub fn finish_read(&mut self, id: ReadId, now: Time) -> PendingRead {
         let read = self.reads.remove(&id).expect("every read is tracked");
-        self.release(read.bytes);
-        self.disk_speed.note_read(read.bytes);
+        self.memory.release(read.tenant().unwrap_or(Tenant::Background), read.bytes);
+        self.read_totals.1 += read.bytes;
+        self.read_flows.cost.note_ended(read.bytes, 1);
+        if let Some(tenant) = read.tenant() {
+            self.read_flows.flow(tenant, now).outstanding_bytes[0] -= read.bytes;
+        }
         read
-    }
-
-    /// The memory that the reads in flight will return, and that requests hold while they wait.
-    pub fn held_bytes(&self) -> u64 {
-        self.held_bytes
-    }
-
-    pub fn hold(&mut self, bytes: u64) {
-        self.held_bytes += bytes;
-    }
-
-    pub fn release(&mut self, bytes: u64) {
-        self.held_bytes -= bytes;
     }
 
     /// Has a group advanced again soon, because it waits for something that causes no event.
@@ -128,7 +318,7 @@ impl Scheduler {
     /// Sets the time of the next retry, if any group is blocked or any connection is held.
     pub fn plan_retry(&mut self, is_any_connection_held: bool, now: Time) {
         if is_any_connection_held || !self.blocked.is_empty() {
-            self.retry_at.get_or_insert(now + RETRY_EVERY);
+            self.retry_at.get_or_insert(now + TICK);
         }
     }
 
@@ -138,7 +328,7 @@ impl Scheduler {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.retry_at
+        self.retry_at.into_iter().chain(self.paced_until).min()
     }
 
     /// The node has taken on an urgent write or a read, which a client is likely to be waiting for.
@@ -148,7 +338,7 @@ impl Scheduler {
 
     /// Whether all the node's work is a queue of pages.
     pub fn is_streaming(&self, store: &Store, now: Time) -> bool {
-        store.backlog_bytes() >= STREAM_BYTES && now - self.last_awaited >= AWAITED_FOR
+        store.backlog_bytes() >= STREAM_BYTES && now - self.last_awaited >= HICCUP
     }
 
     /// The size of the reads in flight that `wanted` picks. It looks at all of them.
@@ -162,7 +352,22 @@ impl Scheduler {
 
     /// `request_bytes` is the memory that all replicas' waiting requests hold.
     pub fn check_invariants(&self, request_bytes: u64) {
-        assert_eq!(self.held_bytes, self.read_bytes(|_| true) + request_bytes, "the count of held memory");
+        assert_eq!(
+            self.memory.bytes(),
+            self.read_bytes(|_| true) + request_bytes,
+            "the count of held memory"
+        );
         assert!(self.blocked.is_empty() || self.retry_at.is_some(), "a blocked group will never try again");
+        self.unwritten.check_invariants(&self.write_flows);
+        for (&tenant, flow) in &self.read_flows.by_tenant {
+            let bytes = self.read_bytes(|read| read.tenant() == Some(tenant));
+            assert_eq!(flow.outstanding_bytes[0], bytes, "the count of the reads of {tenant:?}");
+        }
     }
+}
+
+/// Whether the store is making room for a payload. A full one is no reason to wait, since that would hold up the trims
+/// and reads behind the payload.
+fn is_growing(store: &Store, bytes: u64) -> bool {
+    !store.has_room(bytes) && store.room_bytes() >= bytes
 }

@@ -187,8 +187,10 @@ impl<D: Disk> Store<D> {
                 if outcome.is_err() {
                     self.paging.note_read_error(id);
                 }
+                self.reads.leave_window(id, run);
                 let answer =
                     self.reads.done(id, run, outcome.ok().flatten(), &mut self.space, &mut self.device);
+                self.reads.resume(&mut self.device);
                 answer.into_iter().for_each(|answer| self.finish_read(id, answer));
             }
             (Purpose::Assembly(id), _) => {

@@ -1,17 +1,17 @@
 //! Reads in flight. Each takes its extents at the call and pins them, which makes it a snapshot.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::{self, Receiver};
 
 use bytes::Bytes;
 use parvol_io::{Buffer, Disk};
 use parvol_types::Range;
-use parvol_types::limits::{DISK_WORKER_BYTES, READ_PARTS_IN_FLIGHT};
+use parvol_types::limits::{DISK_WORKER_BYTES, LONG_READ_BYTES, READ_PARTS_IN_FLIGHT};
 
 use crate::assembly::{Assembly, Fetched, Part};
 use crate::checksum::Key;
 use crate::device::{Device, Purpose};
-use crate::layout::{Extents, Piece, Run, SEGMENT_BLOCKS};
+use crate::layout::{Extents, Piece, Run, SEGMENT_BLOCKS, blocks_for};
 use crate::space::Space;
 use crate::write_queues::WriteQueues;
 use crate::{Damage, ReadId};
@@ -40,20 +40,81 @@ enum Stage {
     Finished(Finished),
 }
 
+/// Keeps the disk's queue short for a log, by giving it long reads a little at a time.
+#[derive(Default)]
+struct LongReads {
+    window_bytes: Option<u64>,
+    in_flight_bytes: u64,
+    /// Those with a part that waits for the window, oldest first.
+    waiting: BTreeSet<ReadId>,
+}
+
+impl LongReads {
+    fn has_room(&self) -> bool {
+        // A part is seldom as long as it may be, and two short ones must not double the shortest window.
+        self.window_bytes.is_none_or(|bytes| self.in_flight_bytes <= bytes / 2)
+    }
+
+    fn start_parts(&mut self, id: ReadId, read: &mut Read, device: &mut Device<impl Disk>) {
+        while read.in_flight.len() < READ_PARTS_IN_FLIGHT
+            && read.fetched_bytes < UNCHECKED_BYTES
+            && let Some(part) = read.waiting.last()
+        {
+            if read.range.len > LONG_READ_BYTES {
+                if !self.has_room() {
+                    self.waiting.insert(id);
+                    return;
+                }
+                self.in_flight_bytes += part.run.len_bytes() as u64;
+            }
+            device.read(id, part.run);
+            read.in_flight.extend(read.waiting.pop());
+        }
+    }
+
+    fn part_blocks(&self) -> u32 {
+        self.window_bytes.map_or(SEGMENT_BLOCKS, |bytes| blocks_for(bytes).min(SEGMENT_BLOCKS.into()) as u32)
+    }
+}
+
 pub struct Reads {
     key: Key,
+    long: LongReads,
     reads: BTreeMap<ReadId, Read>,
     next: u64,
 }
 
 impl Reads {
     pub fn new(key: Key) -> Self {
-        Self { key, reads: BTreeMap::new(), next: 0 }
+        Self { key, long: LongReads::default(), reads: BTreeMap::new(), next: 0 }
     }
 
     pub fn next_id(&mut self) -> ReadId {
         self.next += 1;
         ReadId(self.next)
+    }
+
+    pub fn set_window(&mut self, bytes: Option<u64>, device: &mut Device<impl Disk>) {
+        self.long.window_bytes = bytes;
+        self.resume(device);
+    }
+
+    /// Gives back a part's room in the window. Call it before [`Self::done`], and [`Self::resume`] after.
+    pub fn leave_window(&mut self, id: ReadId, run: Run) {
+        if self.reads[&id].range.len > LONG_READ_BYTES {
+            self.long.in_flight_bytes -= run.len_bytes() as u64;
+        }
+    }
+
+    /// Starts the parts that the window has room for.
+    pub fn resume(&mut self, device: &mut Device<impl Disk>) {
+        while self.long.has_room()
+            && let Some(id) = self.long.waiting.pop_first()
+        {
+            if let Some(read) = self.reads.get_mut(&id) {
+                self.long.start_parts(id, read, device);
+            }
+        }
     }
 
     /// Reads `range`, which is `extents` and zeroes. Gives the answer if the disk is not needed.
@@ -80,7 +141,7 @@ impl Reads {
         let mut read =
             Read { range, waiting, in_flight, fetched, fetched_bytes: 0, stage: Stage::Open(assembly) };
         // The header of a batch between two pieces is cheaper to read than to avoid.
-        read.waiting = plan(stored, 1);
+        read.waiting = plan(stored, 1, self.long.part_blocks());
         self.advance(id, read, device)
     }
 
@@ -120,13 +181,7 @@ impl Reads {
     }
 
     fn advance(&mut self, id: ReadId, mut read: Read, device: &mut Device<impl Disk>) -> Option<Finished> {
-        while read.in_flight.len() < READ_PARTS_IN_FLIGHT
-            && read.fetched_bytes < UNCHECKED_BYTES
-            && let Some(part) = read.waiting.pop()
-        {
-            device.read(id, part.run);
-            read.in_flight.push(part);
-        }
+        self.long.start_parts(id, &mut read, device);
         let is_last = read.in_flight.is_empty() && read.waiting.is_empty();
         let mut assembly = match read.stage {
             Stage::Finished(answer) => return Some(answer),
@@ -158,16 +213,14 @@ impl Reads {
     }
 }
 
-/// Groups extents whose pieces are no more than `gap` blocks apart.
-fn plan(mut extents: Extents, gap: u32) -> Vec<Part> {
+/// Groups extents whose pieces are no more than `gap` blocks apart, in parts of up to `most_blocks`.
+fn plan(mut extents: Extents, gap: u32, most_blocks: u32) -> Vec<Part> {
     extents.sort_unstable_by_key(|extent| (extent.piece, extent.start));
     let mut parts: Vec<Part> = Vec::new();
     for extent in extents {
         let run = extent.piece.run();
         match parts.last_mut() {
-            Some(part)
-                if run.start <= part.run.end() + gap && run.end() - part.run.start <= SEGMENT_BLOCKS =>
-            {
+            Some(part) if run.start <= part.run.end() + gap && run.end() - part.run.start <= most_blocks => {
                 part.run.len = part.run.len.max(run.end() - part.run.start);
                 part.extents.push(extent);
             }

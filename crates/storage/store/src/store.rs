@@ -174,6 +174,11 @@ impl<D: Disk> Store<D> {
         self.read_layer(self.layer_of(view.into()), range)
     }
 
+    /// Limits how much of long reads the disk is given at once. The rest waits, and still shows the blocks as they were.
+    pub fn set_long_read_window(&mut self, bytes: Option<u64>) {
+        self.reads.set_window(bytes, &mut self.device);
+    }
+
     /// Reads an entry's payload and reports [`Event::Read`], or gives `None` if it is not held.
     pub fn read_entry(&mut self, chunk: ChunkId, id: EntryId) -> Option<ReadId> {
         let held = self.state.chunks.get(&chunk)?.held.get(&id)?;

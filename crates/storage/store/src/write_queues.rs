@@ -66,7 +66,7 @@ impl WriteQueue {
         match class {
             _ if payload_bytes > BATCH_BYTES => Self::Large,
             TrafficClass::Urgent => Self::Urgent,
-            TrafficClass::Bulk => Self::Pages,
+            TrafficClass::Bulk | TrafficClass::Demoted => Self::Pages,
         }
     }
 }

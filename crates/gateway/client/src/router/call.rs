@@ -7,7 +7,7 @@ use parvol_types::limits::{KIB, MAX_EXTENTS, SECTOR_BYTES};
 use parvol_types::reader::LiveQuery;
 use parvol_types::request::{Command, Op, Outcome};
 use parvol_types::timing::{Backoff, ELECTION, GIVE_UP, MEMORY, OVERDUE, SILENCE};
-use parvol_types::{NodeId, Range, Time, TrafficClass};
+use parvol_types::{NodeId, Range, Time};
 use parvol_wire::{Payload, Request, RequestBody, ResponseBody, SnapshotQuery, Transport};
 
 use super::route::Route;
@@ -52,7 +52,7 @@ impl Call {
     pub fn new(request: Option<RequestId>, message: Request, payload: Payload) -> Self {
         let channel = match (&message.ask, message.ask.data_range()) {
             (RequestBody::Command(_), _) => Channel::for_transfer(payload.class(), payload.len() as u64),
-            (_, Some(range)) => Channel::for_transfer(TrafficClass::by_size(range.len), range.len),
+            (_, Some(range)) => Channel::for_read(range.len),
             (RequestBody::Extents { .. } | RequestBody::Snapshot(..) | RequestBody::Live(_), _) => {
                 Channel::Pages
             }
@@ -121,7 +121,7 @@ impl Call {
     }
 
     fn is_small(&self) -> bool {
-        self.channel == Channel::Urgent && self.payload.len() as u64 <= SMALL_CALL_BYTES
+        self.channel.spare().is_some() && self.payload.len() as u64 <= SMALL_CALL_BYTES
     }
 
     /// How long a small call has been with its node.
@@ -201,7 +201,7 @@ impl Call {
             }
             return None;
         }
-        links.avoid(sent.node, sent.conn);
+        links.avoid((sent.node, self.channel), sent.conn);
         Some(self.send(now, net, links, leader, route, vouching))
     }
 

@@ -32,8 +32,8 @@ impl Channel {
         match (Self::by_size(payload.len() as u64), payload.class()) {
             (Self::Control, _) => Self::Control,
             (_, TrafficClass::Urgent) => Self::Urgent,
-            (Self::Urgent, TrafficClass::Bulk) => Self::Page,
-            (channel, TrafficClass::Bulk) => channel,
+            (Self::Urgent, _) => Self::Page,
+            (channel, _) => channel,
         }
     }
 

@@ -243,7 +243,7 @@ impl BlockRepair {
         let view = self.replica.view(&context.store, layer);
         if !is_fair
             || group.blocks_through().min(layers::end_of(view)) < through
-            || context.scheduler.held_bytes() >= 2 * NODE_HELD_BYTES
+            || context.scheduler.memory.bytes() >= 2 * NODE_HELD_BYTES
         {
             return self.reply(turn, group, from, id, None);
         }

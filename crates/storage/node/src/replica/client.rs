@@ -9,6 +9,7 @@ use parvol_wire::{Payload, RequestBody, Response, ResponseBody};
 
 use super::reads::Read;
 use crate::context::Turn;
+use crate::schedule::Tenant;
 
 /// Where an answer goes.
 #[derive(Clone, Copy)]
@@ -64,6 +65,7 @@ impl Client {
 
 pub(super) struct Request {
     pub client: Client,
+    pub tenant: Tenant,
     pub ask: RequestBody,
     pub expected: Expected,
     pub freshness: Option<Freshness>,

@@ -69,9 +69,8 @@ impl ReplicaInfo {
         (layer, bytes): (Index, u64),
         purpose: ReadPurpose,
     ) {
-        context
-            .scheduler
-            .track_read(read, PendingRead { chunk: self.chunk, replica: self.id, bytes, layer, purpose });
+        let pending = PendingRead { chunk: self.chunk, replica: self.id, bytes, layer, purpose };
+        context.scheduler.track_read(read, pending, context.now);
     }
 
     /// The part of a range that lies in the chunk.

@@ -61,7 +61,7 @@ pub(super) fn start(
                 return Err(RequestError::Busy);
             }
             let overlay = intent.map(|intent| Overlay::start(context, replica, intent, range));
-            let blocks = replica.read_blocks(context, TOP, range, ReadPurpose::Client);
+            let blocks = replica.read_blocks(context, TOP, range, ReadPurpose::Reader);
             Ok(((round, ResponseBody::LiveData(Box::new(borders)), Some(blocks)), overlay))
         }
         LiveQuery::Extents(range) => {

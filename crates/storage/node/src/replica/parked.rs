@@ -20,12 +20,13 @@ impl ParkedRequests {
     /// Lets a request wait a while for an election, a predecessor, room or a block repair.
     pub fn park_or_refuse(&mut self, turn: &mut Turn, request: Request, refusal: RequestError) {
         let context = &mut *turn.context;
+        // What waits must leave memory for reads, and writes that wait for disk space must leave some for trims.
+        let limit_bytes = NODE_HELD_BYTES / 4 * if request.payload.is_empty() { 3 } else { 2 };
         if context.now < request.client.asked_at + SILENCE
             && self.parked.len() < REPLICA_REQUESTS
-            // What waits must leave memory for reads, and writes that wait for disk space must leave some for trims.
-            && context.scheduler.held_bytes() < NODE_HELD_BYTES / 4 * if request.payload.is_empty() { 3 } else { 2 }
+            && context.scheduler.memory.has_room(request.tenant, limit_bytes)
         {
-            context.scheduler.hold(request.held_bytes());
+            context.scheduler.memory.hold(request.tenant, request.held_bytes());
             self.parked.push_back(request);
         } else {
             request.client.answer(turn, Err(refusal));
@@ -37,9 +38,9 @@ impl ParkedRequests {
     pub fn hold_or_refuse(&mut self, turn: &mut Turn, request: Request) {
         let context = &mut *turn.context;
         let has_place = self.parked.len() < REPLICA_REQUESTS / 4 * 3
-            && context.scheduler.held_bytes() < NODE_HELD_BYTES / 8 * 3;
+            && context.scheduler.memory.has_room(request.tenant, NODE_HELD_BYTES / 8 * 3);
         if has_place || request.client.asked_at < context.now {
-            context.scheduler.hold(request.held_bytes());
+            context.scheduler.memory.hold(request.tenant, request.held_bytes());
             self.parked.push_back(request);
         } else {
             request.client.answer(turn, Err(RequestError::Busy));
@@ -47,7 +48,9 @@ impl ParkedRequests {
     }
 
     pub fn pop(&mut self, scheduler: &mut Scheduler) -> Option<Request> {
-        self.parked.pop_front().inspect(|request| scheduler.release(request.held_bytes()))
+        self.parked
+            .pop_front()
+            .inspect(|request| scheduler.memory.release(request.tenant, request.held_bytes()))
     }
 
     pub fn count(&self) -> usize {

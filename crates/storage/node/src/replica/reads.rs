@@ -20,7 +20,7 @@ use super::digest::digest_of;
 use super::live_reads::{self, Overlay};
 use crate::context::{NodeContext, Turn};
 use crate::layers::{self, TOP};
-use crate::schedule::{ReadPurpose, Scheduler};
+use crate::schedule::{ReadPurpose, Scheduler, Tenant};
 
 /// A read whose blocks are chosen, and that waits for them or for its round.
 pub(super) struct Read {
@@ -75,34 +75,40 @@ impl ClientReads {
             .map_err(|refusal| group.fenced_read(epoch).unwrap_or(refusal))?;
         let round = group.read(epoch, range)?;
         context.scheduler.note_awaited(context.now);
-        Ok((round, ResponseBody::Data, Some(replica.read_blocks(context, TOP, range, ReadPurpose::Client))))
+        Ok((round, ResponseBody::Data, Some(replica.read_blocks(context, TOP, range, ReadPurpose::Owner))))
     }
 
     /// Starts the round of a read that fetches no blocks.
     fn start_round(
         &self,
         context: &NodeContext,
+        replica: &ReplicaInfo,
         group: &mut Group,
         epoch: Epoch,
         range: Range,
     ) -> Result<Round, RequestError> {
-        self.may_wait_for_round(context)?;
+        self.may_wait_for_round(context, replica)?;
         group.read(epoch, range)
     }
 
-    fn may_wait_for_round(&self, context: &NodeContext) -> Result<(), RequestError> {
-        let crowded =
-            self.reads.len() >= REPLICA_REQUESTS || context.scheduler.held_bytes() >= NODE_HELD_BYTES / 2;
-        if crowded { Err(RequestError::Busy) } else { Ok(()) }
+    /// A reader has passed a stricter check before.
+    fn is_crowded(&self, context: &NodeContext, replica: &ReplicaInfo, limit_bytes: u64) -> bool {
+        self.reads.len() >= REPLICA_REQUESTS
+            || !context.scheduler.memory.has_room(Tenant::Owner(replica.chunk.volume), limit_bytes)
+    }
+
+    fn may_wait_for_round(&self, context: &NodeContext, replica: &ReplicaInfo) -> Result<(), RequestError> {
+        if self.is_crowded(context, replica, NODE_HELD_BYTES / 2) { Err(RequestError::Busy) } else { Ok(()) }
     }
 
     pub fn start_check(
         &self,
         context: &NodeContext,
+        replica: &ReplicaInfo,
         group: &mut Group,
         epoch: Epoch,
     ) -> Result<Started, RequestError> {
-        let round = self.start_round(context, group, epoch, Range::new(0, SECTOR_BYTES))?;
+        let round = self.start_round(context, replica, group, epoch, Range::new(0, SECTOR_BYTES))?;
         Ok((round, ResponseBody::Checked(Box::new(group.status())), None))
     }
 
@@ -114,7 +120,7 @@ impl ClientReads {
         epoch: Epoch,
         range: Range,
     ) -> Result<Started, RequestError> {
-        let round = self.start_round(context, group, epoch, range)?;
+        let round = self.start_round(context, replica, group, epoch, range)?;
         Ok((round, extents_answer(range, context.store.extents(replica.chunk, range))?, None))
     }
 
@@ -151,7 +157,7 @@ impl ClientReads {
             }
             SnapshotQuery::Read(range) => self.may_read(context, replica, repair, range).map(|()| range)?,
             SnapshotQuery::Extents(range) | SnapshotQuery::Changes(_, range) => {
-                self.may_wait_for_round(context)?;
+                self.may_wait_for_round(context, replica)?;
                 Some(range)
                     .filter(|it| it.is_sectors_within(replica.chunk_bytes))
                     .ok_or(RequestError::Invalid)?
@@ -177,7 +183,7 @@ impl ClientReads {
                 }
             }
             SnapshotQuery::Read(_) | SnapshotQuery::Digest(_) => {
-                let blocks = replica.read_blocks(context, layer, range, ReadPurpose::Client);
+                let blocks = replica.read_blocks(context, layer, range, ReadPurpose::Reader);
                 return Ok((round, ResponseBody::Data, Some(blocks)));
             }
         };
@@ -213,7 +219,7 @@ impl ClientReads {
             stamp: if layer == TOP { context.store.max_stamp(view, range) } else { layer },
             next_written,
         };
-        Ok((Round::default(), answer, Some(replica.read_blocks(context, layer, range, ReadPurpose::Client))))
+        Ok((Round::default(), answer, Some(replica.read_blocks(context, layer, range, ReadPurpose::Reader))))
     }
 
     fn may_read(
@@ -226,8 +232,7 @@ impl ClientReads {
         if range.len > MAX_REQUEST_BYTES || !range.is_sectors_within(replica.chunk_bytes) {
             return Err(RequestError::Invalid);
         }
-        let crowded =
-            self.reads.len() >= REPLICA_REQUESTS || context.scheduler.held_bytes() >= NODE_HELD_BYTES;
+        let crowded = self.is_crowded(context, replica, NODE_HELD_BYTES);
         if crowded || repair.overlaps(range) { Err(RequestError::Busy) } else { Ok(()) }
     }
 
@@ -242,7 +247,7 @@ impl ClientReads {
     ) {
         let (request, overlay) = (Request { payload: Payload::EMPTY, ..request }, overlay.map(Box::new));
         let read = Read { request, round, answer, applied, blocks, overlay };
-        scheduler.hold(read.held_bytes());
+        scheduler.memory.hold(read.request.tenant, read.held_bytes());
         self.reads.push_back(read);
     }
 
@@ -281,18 +286,18 @@ impl ClientReads {
         let at = self.reads.iter().position(|read| read.awaited().any(|awaited| awaited == id))?;
         let Some(bytes) = bytes else {
             let read = self.reads.remove(at).expect("it was just seen");
-            turn.context.scheduler.release(read.held_bytes());
+            turn.context.scheduler.memory.release(read.request.tenant, read.held_bytes());
             return Some(read.request);
         };
         let read = &mut self.reads[at];
         read.blocks.take_if(|blocks| *blocks == id);
         if let Some(overlay) = read.overlay.as_mut().filter(|overlay| overlay.reading == Some(id)) {
             overlay.on_read(&bytes);
-            turn.context.scheduler.hold(overlay.bytes.len() as u64);
+            turn.context.scheduler.memory.hold(read.request.tenant, overlay.bytes.len() as u64);
         } else if let ResponseBody::Digest { digest, .. } = &mut read.answer {
             *digest = digest_of(&bytes);
         } else {
-            turn.context.scheduler.hold(bytes.len() as u64);
+            turn.context.scheduler.memory.hold(read.request.tenant, bytes.len() as u64);
             read.request.payload = Payload::with_checksum(bytes, crc);
         }
         self.finish_read(turn, at);
@@ -303,7 +308,7 @@ impl ClientReads {
         if self.reads[at].awaited().next().is_some() || self.lacks_round(&self.reads[at]) {
             return false;
         }
-        turn.context.scheduler.release(self.reads[at].held_bytes());
+        turn.context.scheduler.memory.release(self.reads[at].request.tenant, self.reads[at].held_bytes());
         let Read { request: Request { client, payload, .. }, answer, applied, overlay, .. } =
             self.reads.remove(at).expect("it was just seen");
         let payload = match overlay {
@@ -330,7 +335,7 @@ impl ClientReads {
 
     pub fn cancel_oldest(&mut self, scheduler: &mut Scheduler) -> Option<Request> {
         let read = self.reads.pop_front()?;
-        scheduler.release(read.held_bytes());
+        scheduler.memory.release(read.request.tenant, read.held_bytes());
         Some(Request { payload: Payload::EMPTY, ..read.request })
     }
 

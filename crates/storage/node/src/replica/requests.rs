@@ -24,7 +24,7 @@ use super::recent::RecentAccesses;
 use crate::context::{NodeContext, Turn};
 use crate::layers;
 use crate::peers::Channel;
-use crate::schedule::Scheduler;
+use crate::schedule::{Scheduler, Tenant};
 use crate::space::allowance;
 
 /// A replica leaves an interval between its requests to lead, so that the group has a leader to fence in between.
@@ -57,7 +57,9 @@ impl Replica {
         payload: Payload,
     ) {
         turn.context.resync_pacer.note_foreground(turn.context.now);
-        self.serve(turn, Request { client, ask, expected, freshness, payload, full_round: None });
+        let volume = self.chunk.volume;
+        let tenant = if ask.epoch().is_some() { Tenant::Owner(volume) } else { Tenant::Readers(volume) };
+        self.serve(turn, Request { client, tenant, ask, expected, freshness, payload, full_round: None });
     }
 
     /// Tries the parked requests again. Returns whether any got further.
@@ -135,7 +137,7 @@ impl Replica {
             }
             RequestBody::Salvage(_) => unreachable!("the node answers it"),
             RequestBody::Check(epoch) => {
-                self.requests.reads.start_check(turn.context, &mut self.group, epoch).map(Some)
+                self.requests.reads.start_check(turn.context, &info, &mut self.group, epoch).map(Some)
             }
             RequestBody::Ping | RequestBody::Lead | RequestBody::Identify | RequestBody::Vouch(_) => {
                 let answer = self.answer_in_any_role(turn, client, ask);
@@ -216,7 +218,10 @@ impl Replica {
     ) -> Result<(), RequestError> {
         let bytes = ask.data_range().map_or(0, |range| range.len.min(MAX_REQUEST_BYTES));
         if self.requests.reads.count() + self.requests.parked.count() >= READER_REQUESTS
-            || context.scheduler.held_bytes() + bytes > READER_HELD_BYTES
+            || !context
+                .scheduler
+                .memory
+                .has_room(Tenant::Readers(self.chunk.volume), READER_HELD_BYTES - bytes)
         {
             Err(RequestError::Busy)
         } else if self.group.is_serving() && self.group.term() < expected.floor {

@@ -326,7 +326,8 @@ impl Pass {
             && shared.piece_read_bytes
                 < context.scheduler.resync_queue_bytes() / pacer.active_passes().max(1) as u64
             && !is_repairing;
-        may_send.then(|| if self.is_first { pacer.next_piece() } else { context.now }.max(self.waits_until))
+        let due = if self.is_first { pacer.next_piece() } else { context.now };
+        may_send.then(|| due.max(self.waits_until).max(context.scheduler.next_background_read()))
     }
 
     fn start_piece(&mut self, turn: &mut Turn, shared: &mut SharedByPasses) {

@@ -3,6 +3,7 @@
 use parvol_consensus::Message;
 use parvol_types::{ChunkId, EntryId, Index, Range, ReplicaId};
 
+use super::Tenant;
 use crate::Piece;
 use crate::replica::Client;
 use crate::resync::IncomingPass;
@@ -17,8 +18,22 @@ pub(crate) struct PendingRead {
     pub purpose: ReadPurpose,
 }
 
+impl PendingRead {
+    /// Whose share it takes. What a group needs in order to go on takes nobody's.
+    pub fn tenant(&self) -> Option<Tenant> {
+        match self.purpose {
+            ReadPurpose::Owner => Some(Tenant::Owner(self.chunk.volume)),
+            ReadPurpose::Reader | ReadPurpose::Salvage(_) => Some(Tenant::Readers(self.chunk.volume)),
+            ReadPurpose::Piece { .. } | ReadPurpose::Scrub(_) => Some(Tenant::Background),
+            _ => None,
+        }
+    }
+}
+
 pub(crate) enum ReadPurpose {
-    Client,
+    Owner,
+    /// Any other client.
+    Reader,
     /// The payload of an intent that a reader's read shows.
     ClientIntent(EntryId),
     /// The payload of the entry in a message that waits to be sent.

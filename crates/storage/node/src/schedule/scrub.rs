@@ -92,6 +92,10 @@ impl Scrub {
         if self.due.is_none_or(|due| context.now < due) {
             return;
         }
+        if !self.is_pausing && context.now < context.scheduler.next_background_read() {
+            self.due = Some(context.scheduler.next_background_read());
+            return;
+        }
         self.is_pausing = false;
         self.next_save = self.next_save.min(context.now + SAVE_EVERY);
         let Some(replica) = replicas.first_from(self.chunk) else {

@@ -62,7 +62,11 @@ impl Client {
         Self { interval, ..self }
     }
 
-    fn next_request(&mut self, now: Time) -> Option<Request> {
+    pub fn note_answer(&mut self, now: Time) {
+        (self.in_flight, self.waiting_since) = (self.in_flight - 1, now);
+    }
+
+    pub fn next_request(&mut self, now: Time) -> Option<Request> {
         if self.in_flight == self.depth || now < self.next_at {
             return None;
         }
@@ -139,8 +143,7 @@ impl Load {
         }
         while let Some(completion) = cluster.volume.poll() {
             completion.result.unwrap();
-            let client = &mut self.clients[self.in_flight.remove(&completion.id).unwrap()];
-            (client.in_flight, client.waiting_since) = (client.in_flight - 1, now);
+            self.clients[self.in_flight.remove(&completion.id).unwrap()].note_answer(now);
         }
     }
 

@@ -24,6 +24,7 @@ mod restored_owners;
 mod roll_calls;
 mod scrub;
 mod shared_machines;
+mod sharing;
 mod slow_disks;
 mod slow_leaders;
 mod slow_links;

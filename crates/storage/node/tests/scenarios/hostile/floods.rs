@@ -99,3 +99,22 @@ fn writes_that_are_marked_as_urgent_leave_another_volume_a_share_of_the_disk() {
     owner.cluster.machines.iter().for_each(|it| it.drive.set_bytes_per_second(None));
     owner.check();
 }
+
+#[test]
+fn reads_that_fill_the_memory_of_a_node_leave_another_volume_some() {
+    let mut owner = HostileOwner::start([512; 3], MIN_CHUNK_BYTES);
+    owner.await_first_volume();
+    (1..3).for_each(|at| owner.cluster.machines[at].is_paused = true);
+    let ask = RequestBody::Read { epoch: owner.epoch, range: Range::new(0, 4 * MIB) };
+    (0..NODE_HELD_BYTES / (2 * MIB)).for_each(|_| owner.send(0, 0, ask.clone()));
+    owner.flush();
+    owner.cluster.run_within(SECOND / 20, |_| false);
+    let read_bytes = |owner: &HostileOwner| owner.cluster.machines[0].drive.counts().read_bytes;
+    let before = read_bytes(&owner);
+    owner.cluster.submit(Request::Read(Range::new(0, 16 * KIB)));
+    owner.cluster.run_within(SECOND / 50, |_| false);
+    assert!(read_bytes(&owner) >= before + 16 * KIB, "the read did not start");
+    (1..3).for_each(|at| owner.cluster.machines[at].is_paused = false);
+    assert!(owner.cluster.reply_within(SECOND) == Some(Reply::Data(owner.cluster.page(0))));
+    owner.check();
+}

@@ -65,6 +65,10 @@ impl HostileOwner {
         owner
     }
 
+    pub fn flush(&mut self) {
+        self.net.flush();
+    }
+
     pub fn chunks(&self) -> std::ops::Range<u32> {
         0..self.layout.chunks.len() as u32
     }
