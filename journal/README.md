@@ -357,6 +357,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [350](bugs/350-new-manager-takes-the-owner-for-dead.md): A new manager refused snapshots of a volume whose owner was running.
 - [335](bugs/335-drain-of-the-last-empty-disk.md): The empty disk that a drain depended on could be drained too.
 - [420](bugs/420-move-undone-on-a-dead-leaders-report.md): A move was undone on the last report of a dead leader.
+- [430](bugs/430-resync-behind-reads.md): A follower was never resynced while reads saturated its leader's disk.
 - [440](bugs/440-salvage-beside-a-move.md): A salvage gave up when a replica moved.
 - [465](bugs/465-early-drained-under-tls.md): Under TLS, `Drained` could come early or twice.
 - [441](bugs/441-hidden-columns-of-the-dashboard.md): The dashboard hid the last columns of its volumes.

@@ -832,3 +832,24 @@ fn the_operator_is_needed_if_the_newcomer_is_lost_too() -> Outcome {
     assert!(cluster.run_until(LONG, |cluster| cluster.is_idle())?, "`node trust` did not help");
     Ok(())
 }
+
+/// Bug 430. The reads would keep the leader's disk busy for twice as long as this waits.
+#[test]
+fn a_follower_is_resynced_while_reads_saturate_its_leaders_disk() -> Outcome {
+    let mut plan = Plan::plain(1);
+    plan.node.group.retain_entries = 2;
+    plan.node.group.checkpoint_entries = 1;
+    let (mut cluster, [_, follower, _]) = start(plan)?;
+    let mebibytes = || (8..16).map(|at| Range::new(at * MIB, MIB));
+    cluster.inflict(Fault::Kill, follower);
+    mebibytes().try_for_each(|range| write(&mut cluster, range))?;
+    cluster.run_for(LONG)?;
+    (1..=3).for_each(|node| cluster.drive(NodeId(node)).set_bytes_per_second(Some(10 * MIB)));
+    mebibytes().cycle().take(1200).try_for_each(|range| cluster.submit(VOLUME, Request::Read(range)))?;
+    cluster.cure(Fault::Kill, follower);
+    cluster.run_for(2 * LONG)?;
+
+    assert!(!cluster.is_idle(), "the reads ended too soon");
+    assert_eq!(cluster.report(follower).expect("it runs").replicas[0].data_bytes, 8 * MIB);
+    Ok(())
+}

@@ -192,6 +192,11 @@ fn chunks_serve_beside_a_stuttering_node() {
 }
 
 #[test]
+fn chunks_serve_beside_a_greedy_neighbour() {
+    endure_from(Plan::FIRST_WITH_CROWDING, PartialFailure::GreedyNeighbour, 8);
+}
+
+#[test]
 fn storms_with_stutters_and_floods_keep_every_promise() {
     let has_both = |plan: &Plan| [Fault::Stutter, Fault::Flood].iter().all(|it| plan.faults.contains(it));
     let plans = (Plan::FIRST_WITH_CROWDING..).map(Plan::draw).filter(has_both).take(24);
