@@ -75,6 +75,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [floor.md](floor.md): the reference that `make bench` compares a volume with, and how a run is ordered.
 - [database-traces.md](database-traces.md): what PostgreSQL and MariaDB send to a volume, and how `make bench` replays it.
 - [fair-scheduler.md](fair-scheduler.md): one scheduler for each disk, which admits at the leader and slows whoever delays a log.
+- [pacing-resyncs.md](pacing-resyncs.md): rebuilds follow one steered rate with a floor, at both ends; a lower fixed rate alone gained little.
 - [volume-limits.md](volume-limits.md): a token bucket in the gateway, whose debt never delays the log.
 - [urgent-writes.md](urgent-writes.md): telling a log from pages by its behaviour and not by its size.
 - [one-round-trip.md](one-round-trip.md): writing to all three replicas from the gateway, and why two round trips stay.

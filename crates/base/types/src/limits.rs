@@ -153,6 +153,8 @@ pub const SPARE_BACKLOG_BYTES: u64 = MIB;
 pub const CLIENT_UNSENT_BYTES: u64 = 64 * MIB;
 /// How many streamed copies a node starts at once.
 pub const NODE_COPIES: usize = 4;
+/// No log slows a node's sending of copies, its receiving of them or its scrub below this.
+pub const LEAST_BACKGROUND_BYTES_PER_SECOND: u64 = 64 * MIB;
 /// The most that a copy, a repair or the scrub reads at a time.
 pub const REPAIR_PIECE_BYTES: u64 = 256 * KIB;
 /// The most payload of one copy that is unacknowledged, but for the last piece. It is less for a slow follower.

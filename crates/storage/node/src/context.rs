@@ -14,7 +14,7 @@ use crate::health::{self, NodeHealth};
 use crate::links::GroupLinks;
 use crate::meters::Meters;
 use crate::peers::Peers;
-use crate::resync::ResyncPacer;
+use crate::resync::ResyncSlots;
 use crate::schedule::Scheduler;
 use crate::space::{Reservations, Space};
 use crate::{Condition, Config};
@@ -37,7 +37,7 @@ pub(crate) struct NodeContext {
     pub scheduler: Scheduler,
     pub space: Space,
     pub reservations: Reservations,
-    pub resync_pacer: ResyncPacer,
+    pub resync_slots: ResyncSlots,
     pub meters: Meters,
     /// Empty between uses, and kept for its memory.
     pub effects: Vec<Effect>,
@@ -51,7 +51,7 @@ pub(crate) struct Turn<'a> {
 
 impl Turn<'_> {
     pub fn links(&mut self, chunk: ChunkId) -> GroupLinks<'_> {
-        GroupLinks { context: self.context, net: self.net, chunk }
+        GroupLinks { context: self.context, net: self.net, chunk, catch_up: None }
     }
 }
 

@@ -23,7 +23,7 @@ impl Node {
         context.space.check_invariants();
         context.reservations.check_invariants(|chunk| replicas.get(chunk).is_some());
         let active_passes: usize = replicas.iter().map(Replica::active_passes).sum();
-        assert_eq!(context.resync_pacer.active_passes(), active_passes, "the pacer's count of passes");
+        assert_eq!(context.resync_slots.active_passes(), active_passes, "the slots's count of passes");
         context.peers.check_invariants(|node| {
             context
                 .scheduler

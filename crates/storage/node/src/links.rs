@@ -7,12 +7,15 @@ use parvol_wire::Transport;
 
 use crate::context::NodeContext;
 use crate::health::is_disk_slow;
+use crate::resync::CatchUp;
 
 /// The node as one group sees it.
 pub(crate) struct GroupLinks<'a> {
     pub context: &'a mut NodeContext,
     pub net: &'a dyn Transport,
     pub chunk: ChunkId,
+    /// Present where the group may send entries to a learner.
+    pub catch_up: Option<&'a mut CatchUp>,
 }
 
 impl Links for GroupLinks<'_> {
@@ -49,6 +52,15 @@ impl Links for GroupLinks<'_> {
     }
 
     fn reserve(&mut self, node: NodeId, payload_bytes: u64) -> bool {
+        let NodeContext { scheduler, now, .. } = &mut *self.context;
+        if self
+            .catch_up
+            .as_mut()
+            .is_some_and(|it| !it.admit_entry(&mut scheduler.background, node, payload_bytes, *now))
+        {
+            scheduler.block(self.chunk);
+            return false;
+        }
         // The entries that are not yet queued may be reads of the log, which an election's saves wait behind.
         let has_share = self.context.peers.reserved_bytes(node, payload_bytes) < QUEUE_SHARE_BYTES;
         let fits = (has_share || !is_disk_slow(&self.context.store, self.context.now))

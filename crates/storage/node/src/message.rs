@@ -309,6 +309,8 @@ pub struct Piece {
     pub stamp: Index,
     /// Whether the piece may use the follower's headroom.
     pub may_use_headroom: bool,
+    /// Whether it was written during an earlier pass. The follower then takes it as fast as it would an entry.
+    pub is_catching_up: bool,
 }
 
 impl Piece {

@@ -23,7 +23,6 @@ use crate::peers::{Channel, Peers};
 use crate::reopen::Activity;
 use crate::replica::Replica;
 use crate::replicas::Replicas;
-use crate::resync::ResyncPacer;
 use crate::roll_call;
 use crate::saved::{self, SavedNode};
 use crate::schedule::{ReadPurpose, Scheduler, Scrub};
@@ -102,10 +101,10 @@ impl Node {
                 stale_disk_detector: StaleDiskDetector::new(disks, config.id, found.disk, found.trust),
                 peers: Peers::new(&config, found.trust, now),
                 health: NodeHealth::new(config.disk_timeout),
-                scheduler: Scheduler::new(config.id, now),
+                scheduler: Scheduler::new(config.id, config.copy_bytes_per_second, now),
                 space: Default::default(),
                 reservations: Default::default(),
-                resync_pacer: ResyncPacer::new(config.copy_bytes_per_second),
+                resync_slots: Default::default(),
                 meters: Meters::new(now),
                 effects: Vec::new(),
             },

@@ -40,6 +40,7 @@ use self::report::ReportCache;
 use self::spec::ReplicaSpec;
 use crate::context::{NodeContext, Turn};
 use crate::health::{Grade, LeaderChoice, PeerChange, QuorumWatch, Watchdog};
+use crate::links::GroupLinks;
 use crate::peers::Channel;
 use crate::resync::{IncomingPass, ResyncReceiver, ResyncSender};
 use crate::saved::{self, MetadataCopy, SavedReplica};
@@ -233,7 +234,8 @@ impl Replica {
 
     fn poll(&mut self, turn: &mut Turn) {
         let mut effects = std::mem::take(&mut turn.context.effects);
-        self.group.poll(&mut turn.links(self.chunk), &mut effects);
+        let catch_up = Some(self.resync_sender.catch_up());
+        self.group.poll(&mut GroupLinks { catch_up, ..turn.links(self.chunk) }, &mut effects);
         self.note_standby_bytes(turn.context);
         self.unconfirmed.write_confirmed(turn.context, self.chunk, &self.group);
         effects.drain(..).for_each(|effect| self.carry_out_own(turn, effect, &Payload::EMPTY));
@@ -517,7 +519,7 @@ impl Replica {
             {
                 return;
             }
-            context.resync_pacer.note_foreground(context.now);
+            context.scheduler.background.note_foreground(context.now);
             if Channel::for_payload(payload) == Channel::Urgent && self.group.has_stored(entry.id) {
                 context.peers.divert_acks(from.node, context.now);
             }

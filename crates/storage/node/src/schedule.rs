@@ -11,6 +11,7 @@
 //! The [`Scheduler`] also knows every read in flight, counts the memory that waiting work holds, and says when
 //! whatever was held back tries again.
 
+mod background;
 mod cost;
 mod flow;
 mod flows;
@@ -31,6 +32,7 @@ use parvol_types::timing::{BEAT, HICCUP, TICK};
 use parvol_types::{ChunkId, NodeId, Time, TrafficClass, VolumeId};
 use parvol_wire::Payload;
 
+pub(crate) use self::background::{BackgroundPace, BackgroundWork};
 pub(crate) use self::flow::Tenant;
 use self::flows::Flows;
 use self::memory::HeldMemory;
@@ -62,6 +64,7 @@ pub(crate) struct Scheduler {
     write_flows: Flows,
     windows: Windows,
     steering: Steering,
+    pub background: BackgroundPace,
     period_began: Time,
     unwritten: Unwritten,
     reads: BTreeMap<ReadId, PendingRead>,
@@ -77,13 +80,14 @@ pub(crate) struct Scheduler {
 }
 
 impl Scheduler {
-    pub fn new(node: NodeId, now: Time) -> Self {
+    pub fn new(node: NodeId, copy_bytes_per_second: u64, now: Time) -> Self {
         Self {
             node,
             read_flows: Flows::default(),
             write_flows: Flows::default(),
             windows: Windows::default(),
             steering: Steering::default(),
+            background: BackgroundPace::new(copy_bytes_per_second),
             period_began: now,
             unwritten: Unwritten::default(),
             reads: BTreeMap::new(),
@@ -112,7 +116,13 @@ impl Scheduler {
         }
         self.period_began = now;
         self.memory.forget_idle();
-        self.steering.end_period(&mut self.read_flows, &mut self.write_flows, elapsed, now);
+        self.steering.end_period(
+            &mut self.read_flows,
+            &mut self.write_flows,
+            &mut self.background,
+            elapsed,
+            now,
+        );
         store.set_long_read_window(self.steering.read_window_bytes);
         let active: Vec<_> = self.read_flows.active(now).chain(self.write_flows.active(now)).collect();
         self.windows.flows = active.len() as u64;
@@ -185,6 +195,14 @@ impl Scheduler {
         }
         let write = Write { tenant, bytes, is_entry: false, urgent_since: is_urgent.then_some(now) };
         self.unwritten.push(queue, write, &mut self.write_flows, now);
+        Ok(())
+    }
+
+    /// Takes on a piece of a resync.
+    pub fn admit_piece(&mut self, store: &Store, payload: &Payload, now: Time) -> Result<(), Wait> {
+        self.await_pace(self.background.due(BackgroundWork::Receive), now)?;
+        self.admit_write(store, Tenant::Background, payload, |_| false, now)?;
+        self.background.pay(BackgroundWork::Receive, payload.len() as u64, now);
         Ok(())
     }
 
@@ -276,11 +294,6 @@ impl Scheduler {
     /// How much all resyncs together may have waiting for the disk.
     pub fn resync_queue_bytes(&self) -> u64 {
         self.windows.background_bytes(self.entry_bytes())
-    }
-
-    /// When a resync or the scrub may start its next read.
-    pub fn next_background_read(&self) -> Time {
-        self.read_flows.by_tenant.get(&Tenant::Background).map(|flow| flow.due(|_| true)).unwrap_or_default()
     }
 
     /// Records a read that the store has been given. Its bytes count as held until it ends.

@@ -24,7 +24,7 @@ pub(super) fn admit_from_peer(
         _ if frame.payload.is_empty() => Ok(()),
         // This also holds a resync that is starting on an idle disk, so the node does not count as behind.
         PeerMessage::Group { group_message: GroupMessage::Resync(..), .. } => {
-            return scheduler.admit_write(store, Tenant::Background, &frame.payload, |_| false, *now).is_ok();
+            return scheduler.admit_piece(store, &frame.payload, *now).is_ok();
         }
         PeerMessage::Group { chunk, .. } if replicas.get(chunk).is_some() => {
             scheduler.admit_entry(store, from, chunk.volume, &frame.payload, *now)

@@ -56,7 +56,7 @@ impl Replica {
         freshness: Option<Freshness>,
         payload: Payload,
     ) {
-        turn.context.resync_pacer.note_foreground(turn.context.now);
+        turn.context.scheduler.background.note_foreground(turn.context.now);
         let volume = self.chunk.volume;
         let tenant = if ask.epoch().is_some() { Tenant::Owner(volume) } else { Tenant::Readers(volume) };
         self.serve(turn, Request { client, tenant, ask, expected, freshness, payload, full_round: None });
@@ -340,7 +340,7 @@ impl Replica {
         self.note_standby_bytes(turn.context);
         if let Admission::Appended(id) = admission {
             client.ticks = Some(self.requests.recent.note_command(turn.context.now, command).count);
-            self.resync_sender.throttle().note_admitted(turn.context.now, id.index, command.op, payload);
+            self.resync_sender.note_admitted(turn.context.now, id.index, command.op, payload);
         }
         if admission == Admission::Pending && Channel::for_payload(payload) == Channel::Urgent {
             self.repeat(turn, command);

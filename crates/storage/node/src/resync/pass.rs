@@ -9,16 +9,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use parvol_consensus::{Checkpoint, Group, planted};
 use parvol_types::limits::{COPY_WINDOW_PIECES, EXTENT_BYTES, MIN_CHUNK_BYTES, REPAIR_PIECE_BYTES};
+use parvol_types::timing::{BEAT, TICK};
 use parvol_types::{Index, Range, ReplicaId, Time};
 use parvol_wire::Payload;
 use rand::Rng;
 
-use super::ResyncPacer;
 use super::plan::LayerPlan;
 use super::resume::{InterruptedPasses, SentRecord};
 use super::source::{self, IndexNotCached};
 use super::throttle::WriteThrottle;
 use super::window::SendWindow;
+use super::{CatchUp, ResyncSlots};
 use crate::blocks::{BLOCK_BYTES, BlockSet, nonzero_parts, slice_of};
 use crate::context::{NodeContext, Turn};
 use crate::peers::Channel;
@@ -27,10 +28,8 @@ use crate::schedule::ReadPurpose;
 use crate::{GroupMessage, Piece, ResumePoint, ResyncMessage};
 
 /// A part of the follower's index that a refused piece made it read is still cached after this long.
-const FIRST_PROBE_AFTER: Duration = Duration::from_millis(10);
-const PROBE_AFTER: Duration = Duration::from_millis(250);
-/// How long the store is given to read a part of its index.
-const INDEX_RETRY: Duration = Duration::from_millis(1);
+const FIRST_PROBE_AFTER: Duration = TICK.saturating_mul(10);
+const PROBE_AFTER: Duration = BEAT.saturating_mul(10);
 
 /// What all passes of one leader share. It outlives each of them.
 #[derive(Default)]
@@ -39,6 +38,7 @@ pub(super) struct SharedByPasses {
     pub piece_read_bytes: u64,
     pub interrupted: InterruptedPasses,
     pub throttle: WriteThrottle,
+    pub catch_up: CatchUp,
 }
 
 /// Every block that an entry after a slot has changed on the leader.
@@ -85,7 +85,7 @@ pub(super) struct Pass {
     pause: Option<Pause>,
     /// It does nothing before this, while the store reads its index.
     waits_until: Time,
-    /// Whether the [`ResyncPacer`] counts it.
+    /// Whether the [`ResyncSlots`] counts it.
     is_active: bool,
     window: SendWindow,
     pieces_in_flight: usize,
@@ -130,7 +130,7 @@ impl Pass {
             let purpose = ReadPurpose::Intent { pass: id, entry: intent.entry };
             replica.read_entry(context, intent.entry, intent.range.len, purpose);
         }
-        context.resync_pacer.note_activity(false, true);
+        context.resync_slots.note_activity(false, true);
         Self {
             replica,
             to,
@@ -162,8 +162,8 @@ impl Pass {
     }
 
     /// Must be called before the pass is dropped. Returns what the next one can use.
-    pub fn end(&mut self, pacer: &mut ResyncPacer) -> (SendWindow, Option<SentRecord>) {
-        self.set_active(pacer, false);
+    pub fn end(&mut self, slots: &mut ResyncSlots) -> (SendWindow, Option<SentRecord>) {
+        self.set_active(slots, false);
         (std::mem::take(&mut self.window), self.record.take())
     }
 
@@ -226,7 +226,7 @@ impl Pass {
         }
         let has_more = self.phase == Phase::Sending && self.todo.bytes() > 0;
         if has_more && self.pause.is_none() && group.resync_must_only_trim(to) {
-            self.pause(&mut turn.context.resync_pacer, now + PROBE_AFTER, false);
+            self.pause(&mut turn.context.resync_slots, now + PROBE_AFTER, false);
         }
         if let Some(pause) = self.pause
             && self.probe_at().is_some_and(|due| due <= now)
@@ -317,23 +317,27 @@ impl Pass {
         shared: &SharedByPasses,
         is_repairing: bool,
     ) -> Option<Time> {
-        let pacer = &context.resync_pacer;
+        let slots = &context.resync_slots;
         let may_send = self.phase == Phase::Sending
             && self.todo.bytes() > 0
             && self.to_trim.bytes() == 0
             && self.pause.is_none()
             && self.has_window()
             && shared.piece_read_bytes
-                < context.scheduler.resync_queue_bytes() / pacer.active_passes().max(1) as u64
+                < context.scheduler.resync_queue_bytes() / slots.active_passes().max(1) as u64
             && !is_repairing;
-        let due = if self.is_first { pacer.next_piece() } else { context.now };
-        may_send.then(|| due.max(self.waits_until).max(context.scheduler.next_background_read()))
+        may_send
+            .then(|| shared.catch_up.due(&context.scheduler.background, self.to.node).max(self.waits_until))
     }
 
     fn start_piece(&mut self, turn: &mut Turn, shared: &mut SharedByPasses) {
         let context = &mut *turn.context;
         // Neither disk must take so long over a piece that it counts as stalled. The store reads whole extents.
-        let bytes = self.window.piece_bytes().min(context.scheduler.resync_queue_bytes() / 4);
+        let bytes = self
+            .window
+            .piece_bytes()
+            .min(context.scheduler.background.piece_bytes())
+            .min(context.scheduler.resync_queue_bytes() / 4);
         let most_bytes = self.piece_bytes.min((bytes / EXTENT_BYTES).max(1) * EXTENT_BYTES);
         let mut describe = |bytes| {
             source::describe_first(
@@ -361,9 +365,12 @@ impl Pass {
         }
         self.bytes_in_flight += piece.written_bytes();
         shared.piece_read_bytes += piece.range.len;
-        if self.is_first {
-            context.resync_pacer.pay(context.now, piece.written_bytes());
-        }
+        shared.catch_up.pay(
+            &mut context.scheduler.background,
+            self.to.node,
+            piece.written_bytes(),
+            context.now,
+        );
         self.replica.read_blocks(
             context,
             piece.layer,
@@ -402,7 +409,7 @@ impl Pass {
             group.resync_may_use_headroom(self.to, unstored_bytes, &mut turn.links(self.replica.chunk));
         let own = piece.range.gaps(&piece.inherited);
         let written = own.flat_map(|part| nonzero_parts(part, &slice_of(bytes, piece.range, part))).collect();
-        Piece { written, may_use_headroom, ..piece }
+        Piece { written, may_use_headroom, is_catching_up: !self.is_first, ..piece }
     }
 
     /// When to probe. Only one thing is then unanswered, so the answer needs no name.
@@ -553,11 +560,11 @@ impl Pass {
                         self.todo.remove(range);
                         self.written.remove(range);
                         self.piece_bytes = (2 * self.piece_bytes).min(REPAIR_PIECE_BYTES);
-                        self.pause(&mut context.resync_pacer, now, false);
-                    } else if context.resync_pacer.has_vacancy() {
-                        self.set_active(&mut context.resync_pacer, true);
+                        self.pause(&mut context.resync_slots, now, false);
+                    } else if context.resync_slots.has_vacancy() {
+                        self.set_active(&mut context.resync_slots, true);
                     } else {
-                        self.pause(&mut context.resync_pacer, now + PROBE_AFTER, false);
+                        self.pause(&mut context.resync_slots, now + PROBE_AFTER, false);
                     }
                 }
             }
@@ -574,7 +581,7 @@ impl Pass {
                 // The pieces before it may free room as soon as they are durable.
                 let is_lasting = range.len == 0;
                 let wait = if is_lasting { PROBE_AFTER } else { FIRST_PROBE_AFTER };
-                self.pause(&mut context.resync_pacer, now + wait, is_lasting);
+                self.pause(&mut context.resync_slots, now + wait, is_lasting);
             }
             (
                 &ResyncMessage::Got(_, bytes, _)
@@ -649,17 +656,17 @@ impl Pass {
         self.written.insert(range);
     }
 
-    fn pause(&mut self, pacer: &mut ResyncPacer, probe_at: Time, is_lasting: bool) {
-        self.set_active(pacer, false);
+    fn pause(&mut self, slots: &mut ResyncSlots, probe_at: Time, is_lasting: bool) {
+        self.set_active(slots, false);
         self.pause = Some(Pause { probe_at: Some(probe_at), is_lasting });
     }
 
-    fn set_active(&mut self, pacer: &mut ResyncPacer, is_active: bool) {
-        pacer.note_activity(std::mem::replace(&mut self.is_active, is_active), is_active);
+    fn set_active(&mut self, slots: &mut ResyncSlots, is_active: bool) {
+        slots.note_activity(std::mem::replace(&mut self.is_active, is_active), is_active);
     }
 
     fn wait_for_index(&mut self, now: Time) {
-        self.waits_until = now + INDEX_RETRY;
+        self.waits_until = now + TICK;
     }
 
     pub fn is_active(&self) -> bool {

@@ -206,6 +206,9 @@ impl ResyncReceiver {
         {
             return ResyncMessage::Refused;
         }
+        if piece.is_catching_up {
+            context.scheduler.background.note_catching_up(context.now);
+        }
         let is_shadowed = sink::is_shadowed(&mut context.store, view, piece);
         if is_shadowed == Some(true) {
             return ResyncMessage::Shadowed(piece.range, bytes);

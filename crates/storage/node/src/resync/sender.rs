@@ -2,30 +2,23 @@
 //!
 //! A pass fails when messages may have been lost. The next one then [goes on](super::resume) where it was.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use parvol_consensus::Group;
-use parvol_types::{NodeId, Range, ReplicaId, Time};
+use parvol_types::request::Op;
+use parvol_types::timing::{HANG_UP, POLL, SILENCE};
+use parvol_types::{Index, NodeId, Range, ReplicaId, Time};
 use parvol_wire::Payload;
 
-use super::STALLED_AFTER;
 use super::pass::{ChangedBlocks, Pass, SharedByPasses};
-use super::throttle::WriteThrottle;
+use super::throttle::{WriteThrottle, cost_bytes};
 use super::window::SendWindow;
+use super::{CatchUp, STALLED_AFTER};
 use crate::blocks::BlockSet;
 use crate::context::{NodeContext, Turn};
 use crate::peers::Channel;
 use crate::replica::ReplicaInfo;
 use crate::schedule::{ReadPurpose, Scheduler};
 use crate::{GroupMessage, Piece, ResyncMessage};
-
-/// A pass that fails after this long without progress may have a dead connection, whichever side gave up first.
-const SILENT_AFTER: Duration = Duration::from_secs(2);
-const RETRY_AFTER: Duration = Duration::from_millis(200);
-const QUEUE_RETRY: Duration = Duration::from_millis(10);
-/// A resync is reported as making progress for this long after a piece of it was stored.
-const PROGRESS_LASTS: Duration = Duration::from_secs(5);
 
 pub(crate) struct ResyncSender {
     replica: ReplicaInfo,
@@ -78,15 +71,15 @@ impl ResyncSender {
 
     /// Drops every resync without telling the group. It must be called before the sender is dropped.
     pub fn stop(&mut self, context: &mut NodeContext) {
-        (self.shared.interrupted, self.shared.throttle) = Default::default();
+        (self.shared.interrupted, self.shared.throttle, self.shared.catch_up) = Default::default();
         for pass in std::mem::take(&mut self.resyncs).iter_mut().filter_map(Resync::pass) {
-            pass.end(&mut context.resync_pacer);
+            pass.end(&mut context.resync_slots);
         }
     }
 
     /// The replica no longer leads. It may be elected again at once, as after a vouch, and then resumes its passes.
     pub fn on_deposed(&mut self, context: &mut NodeContext, group: &Group) {
-        self.shared.throttle = WriteThrottle::default();
+        (self.shared.throttle, self.shared.catch_up) = Default::default();
         for mut resync in std::mem::take(&mut self.resyncs) {
             resync.interrupt(context, group, &mut self.shared);
         }
@@ -107,28 +100,31 @@ impl ResyncSender {
             match &mut resync.stage {
                 Stage::Queued if !turn.context.is_up_for(chunk, to.node) => resync.fail(now),
                 Stage::Queued
-                    if turn.context.resync_pacer.has_vacancy()
+                    if turn.context.resync_slots.has_vacancy()
                         || resync.changed.is_some()
                         || group.waits_for_resync(to, &turn.links(chunk)) =>
                 {
                     resync.begin_pass(turn, replica, group, shared)
                 }
-                Stage::Queued => resync.due = now + QUEUE_RETRY,
+                Stage::Queued => resync.due = now + POLL,
                 Stage::Passing(pass) if pass.is_done() => {
-                    (resync.window, _) = pass.end(&mut turn.context.resync_pacer);
+                    (resync.window, _) = pass.end(&mut turn.context.resync_slots);
                     turn.context.meters.counters.copies += 1;
+                    shared.catch_up.begin(to, group);
                     (resync.stage, resync.due, is_told) = (Stage::Finished, now + STALLED_AFTER, true);
                     group.handle_resync_ended(to);
                 }
                 Stage::Passing(pass) if pass.has_failed() || is_due => {
                     tracing::info!(%chunk, %to, "a resync failed, and will start again");
                     turn.context.peers.check_path(to.node, now);
-                    let was_silent = resync.due - now <= STALLED_AFTER - SILENT_AFTER;
+                    // It may have a dead connection, whichever side gave up first, unless it waited for this node's disk.
+                    let was_silent =
+                        resync.due - now <= STALLED_AFTER - HANG_UP && shared.piece_read_bytes == 0;
                     if was_silent && !turn.context.peers.health(to.node).is_busy() {
                         turn.context.peers.reconnect(turn.net, now, to.node);
                     }
                     resync.interrupt(turn.context, group, shared);
-                    resync.fail(now + RETRY_AFTER);
+                    resync.fail(now + SILENCE);
                 }
                 Stage::Passing(pass) => pass.advance(turn, group, shared, is_repairing),
                 Stage::Failed if is_due => {
@@ -156,10 +152,21 @@ impl ResyncSender {
         &mut self.shared.throttle
     }
 
+    pub fn catch_up(&mut self) -> &mut CatchUp {
+        &mut self.shared.catch_up
+    }
+
+    /// A well-formed command has got a slot.
+    pub fn note_admitted(&mut self, now: Time, index: Index, op: Op, payload: &Payload) {
+        self.shared.catch_up.note_write(cost_bytes(op));
+        self.shared.throttle.note_admitted(now, index, op, payload);
+    }
+
     /// Counts what followers have stored from the log. The parked writes must be tried next, in their order.
     pub fn advance_throttle(&mut self, context: &NodeContext, group: &Group) {
         let is_resyncing = |to| self.resyncs.iter().any(|resync| resync.to == to && !resync.is_finished());
         self.shared.throttle.advance(&context.peers, group, is_resyncing, context.now);
+        self.shared.catch_up.update(group, |to| self.shared.throttle.is_behind(to));
     }
 
     /// The blocks of a range have changed, so the next pass must send them.
@@ -197,8 +204,8 @@ impl ResyncSender {
         if matches!(reply, ResyncMessage::NoRoom(..))
             || matches!(reply, ResyncMessage::Got(_, 1.., _) | ResyncMessage::GotIntentPart(_)) && !is_opening
         {
-            resync.progressing_until = context.now + PROGRESS_LASTS;
-            context.resync_pacer.note_progress(resync.progressing_until);
+            resync.progressing_until = context.now + STALLED_AFTER;
+            context.resync_slots.note_progress(resync.progressing_until);
         }
         let Stage::Passing(pass) = &mut resync.stage else { return };
         if pass.id() != id || *reply != ResyncMessage::Refused {
@@ -260,7 +267,7 @@ impl ResyncSender {
         self.resyncs.iter().filter(|resync| resync.to == follower).any(|resync| {
             let is_queued = matches!(resync.stage, Stage::Queued);
             context.now
-                < if is_queued { context.resync_pacer.progressing_until() } else { resync.progressing_until }
+                < if is_queued { context.resync_slots.progressing_until() } else { resync.progressing_until }
         })
     }
 
@@ -321,7 +328,7 @@ impl Resync {
 
     /// Ends its pass, if it has one, and keeps what a later one needs to resume.
     fn interrupt(&mut self, context: &mut NodeContext, group: &Group, shared: &mut SharedByPasses) {
-        let record = self.pass().and_then(|pass| pass.end(&mut context.resync_pacer).1);
+        let record = self.pass().and_then(|pass| pass.end(&mut context.resync_slots).1);
         if let (Some(record), Some(changed)) = (record, &self.changed) {
             shared.interrupted.keep(group, record, &changed.blocks);
         }

@@ -101,6 +101,7 @@ pub(super) fn describe_first(
         inherited,
         stamp: store.max_stamp(view, range),
         may_use_headroom: false,
+        is_catching_up: false,
     })
 }
 

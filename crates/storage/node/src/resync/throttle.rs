@@ -19,6 +19,7 @@ use std::time::Duration;
 use parvol_consensus::{Group, Links};
 use parvol_types::limits::{MIB, REPAIR_PIECE_BYTES, REPLICAS, URGENT_WRITE_BYTES};
 use parvol_types::request::Op;
+use parvol_types::timing::{Backoff, MEMORY, OVERDUE, STUCK};
 use parvol_types::{Index, Range, ReplicaId, Time, TrafficClass};
 use parvol_wire::Payload;
 
@@ -33,16 +34,10 @@ const SETBACKS_TO_GIVE_UP: u32 = 8;
 const LEAST_BYTES_PER_SECOND: u64 = 2 * MIB;
 const GREATEST_SHORTFALL: u64 = 8;
 /// How far it may fall behind that rate.
-const GRACE: Duration = Duration::from_secs(1);
-/// How long a suspension lasts. It doubles each time.
-const FIRST_SUSPENSION: Duration = Duration::from_secs(1);
-const LONGEST_SUSPENSION: Duration = Duration::from_secs(64);
-/// However large the last write was, the next waits no longer than this.
-const LONGEST_GAP: Duration = Duration::from_secs(3);
+const GRACE: Duration = OVERDUE;
+const SUSPENSION: Backoff = Backoff::doubling(OVERDUE, 6);
 /// The most that may be written at once after a quiet time.
 const BURST_BYTES: i64 = 2 * MIB as i64;
-/// A follower that has stored nothing for this long starts afresh.
-const FORGET_AFTER: Duration = Duration::from_secs(60);
 
 /// One throttle for each follower that has been sent a resync, and has not caught up since.
 #[derive(Default)]
@@ -63,7 +58,7 @@ struct FollowerThrottle {
     /// The slot and cost of each write that the follower may yet get from the log.
     unstored: VecDeque<(Index, u64)>,
     state: State,
-    next_suspension: Duration,
+    suspensions: u32,
 }
 
 enum State {
@@ -75,7 +70,7 @@ enum State {
 }
 
 /// What a resync has to send for an operation. A trim is sent without data, but for its edges.
-fn cost_bytes(op: Op) -> u64 {
+pub(super) fn cost_bytes(op: Op) -> u64 {
     match op {
         Op::Write(range) | Op::Prepare(_, range) | Op::Decide(_, range) => {
             (range.end().div_ceil(BLOCK_BYTES) - range.offset / BLOCK_BYTES) * BLOCK_BYTES
@@ -101,7 +96,7 @@ impl FollowerThrottle {
             last_progress: now,
             unstored: VecDeque::new(),
             state: State::Off { since: now, written_bytes: 0, until: now },
-            next_suspension: FIRST_SUSPENSION,
+            suspensions: 0,
         }
     }
 
@@ -136,14 +131,16 @@ impl FollowerThrottle {
         if let State::On { until, .. } = self.state
             && (until <= now || !peers.is_up(node) || peers.is_full(node))
         {
-            self.state = State::Off { since: now, written_bytes: 0, until: now + self.next_suspension };
-            self.next_suspension = (2 * self.next_suspension).min(LONGEST_SUSPENSION);
+            self.state =
+                State::Off { since: now, written_bytes: 0, until: now + SUSPENSION.after(self.suspensions) };
+            self.suspensions += 1;
         }
     }
 
+    /// However large the last write was, the next waits no longer than [`STUCK`].
     fn holds_back(&self, now: Time) -> bool {
         matches!(self.state, State::On { until, credit_bytes: ..0, last_write, .. }
-            if now < until.min(last_write + LONGEST_GAP))
+            if now < until.min(last_write + STUCK))
     }
 
     /// Forgets the writes through a slot, and returns their cost.
@@ -185,7 +182,7 @@ impl WriteThrottle {
     }
 
     /// A well-formed command has got a slot.
-    pub fn note_admitted(&mut self, now: Time, index: Index, op: Op, payload: &Payload) {
+    pub(super) fn note_admitted(&mut self, now: Time, index: Index, op: Op, payload: &Payload) {
         let bytes = cost_bytes(op);
         for throttle in self.followers.iter_mut().filter(|_| bytes > 0) {
             assert!(
@@ -226,6 +223,11 @@ impl WriteThrottle {
         self.is_holding
     }
 
+    /// Whether a follower has been sent a resync, and has not caught up since.
+    pub(super) fn is_behind(&self, to: ReplicaId) -> bool {
+        self.followers.iter().any(|it| it.to == to)
+    }
+
     /// Whether a follower is so slow that its resync will not end under this load.
     pub(super) fn is_outrun(&self, to: ReplicaId) -> bool {
         self.followers.iter().any(|it| it.to == to && it.setbacks_in_a_row >= SETBACKS_TO_GIVE_UP)
@@ -252,7 +254,7 @@ impl WriteThrottle {
             let is_learner = !group.latest_members().has_voter(throttle.to);
             let goal =
                 if is_learner { Index(group.held_slots().end.0 - 1) } else { group.applied().prefix() };
-            (is_resyncing(throttle.to) || stored < goal) && now - throttle.last_progress < FORGET_AFTER
+            (is_resyncing(throttle.to) || stored < goal) && now - throttle.last_progress < MEMORY
         });
     }
 

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use parvol_types::Time;
 use parvol_types::limits::{COPY_WINDOW_BYTES, EXTENT_BYTES, KIB, REPAIR_PIECE_BYTES};
+use parvol_types::timing::OVERDUE;
 
 /// It is counted from the sending, so the leader's own disk has no part in it.
-const LATE_AFTER: Duration = Duration::from_secs(1);
+const LATE_AFTER: Duration = OVERDUE;
 const LEAST_BYTES: u64 = 64 * KIB;
 
 #[derive(Default)]

@@ -22,7 +22,7 @@ const QUIET_PERIODS: u32 = 8;
 const FLOOR_PERIODS: u32 = 1024;
 
 /// What else the disk has done in a period.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Company {
     Quiet,
     /// Nothing that could be slowed any further.

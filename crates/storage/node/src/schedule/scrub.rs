@@ -5,7 +5,7 @@ use std::time::Duration;
 use parvol_types::limits::REPAIR_PIECE_BYTES;
 use parvol_types::{ChunkId, Index, Range, Time};
 
-use super::{ReadPurpose, Scheduler};
+use super::{BackgroundWork, ReadPurpose, Scheduler};
 use crate::context::NodeContext;
 use crate::layers;
 use crate::replicas::Replicas;
@@ -92,8 +92,8 @@ impl Scrub {
         if self.due.is_none_or(|due| context.now < due) {
             return;
         }
-        if !self.is_pausing && context.now < context.scheduler.next_background_read() {
-            self.due = Some(context.scheduler.next_background_read());
+        if !self.is_pausing && context.now < context.scheduler.background.due(BackgroundWork::Scrub) {
+            self.due = Some(context.scheduler.background.due(BackgroundWork::Scrub));
             return;
         }
         self.is_pausing = false;
@@ -120,6 +120,7 @@ impl Scrub {
             (Some(first), _) => {
                 let range = Range::new(first.offset, REPAIR_PIECE_BYTES.min(rest.end() - first.offset));
                 replica.info().read_blocks(context, self.layer, range, ReadPurpose::Scrub(range));
+                context.scheduler.background.pay(BackgroundWork::Scrub, range.len, context.now);
                 self.due = None;
             }
             (None, Some(resume)) => self.offset = resume,

@@ -7,6 +7,7 @@ use std::time::Duration;
 use parvol_types::Time;
 use parvol_types::limits::{CELL_NODES, DISK_BACKLOG_BYTES, READ_SLICE_BYTES};
 
+use super::BackgroundPace;
 use super::flow::{Flow, Tenant};
 use super::flows::Flows;
 use super::log::Company;
@@ -40,14 +41,22 @@ pub(super) struct Steering {
 }
 
 impl Steering {
-    pub fn end_period(&mut self, reads: &mut Flows, writes: &mut Flows, elapsed: Duration, now: Time) {
+    pub fn end_period(
+        &mut self,
+        reads: &mut Flows,
+        writes: &mut Flows,
+        background: &mut BackgroundPace,
+        elapsed: Duration,
+        now: Time,
+    ) {
         let were_reads_waiting = reads.cost.was_never_idle();
         reads.end_period(elapsed, now);
         writes.end_period(elapsed, now);
-        let logs = self.assess_logs(reads, writes, elapsed, now);
+        let logs = self.assess_logs(reads, writes, background.company(), elapsed, now);
 
         let worst = logs.iter().map(|log| log.pressure).reduce(f64::max);
         let read_usage: f64 = reads.by_tenant.values().map(|flow| flow.usage).sum();
+        background.end_period(worst, elapsed);
         self.read_window_bytes = worst.map(|pressure| {
             let pressure = match were_reads_waiting {
                 true if read_usage < FLOOR / MARGIN => PRESSURES.0,
@@ -62,7 +71,7 @@ impl Steering {
         let is_crowded = self.has_held_entries
             && writes.active(now).filter(|it| matches!(it, Tenant::Owner(_))).count() > 1;
         for (&tenant, flow) in reads.by_tenant.iter_mut().chain(&mut writes.by_tenant) {
-            if flow.slowdown.is_none() && flow.usage <= FLOOR {
+            if tenant == Tenant::Background || flow.slowdown.is_none() && flow.usage <= FLOOR {
                 continue;
             }
             let others = logs.iter().filter(|log| log.tenant != tenant);
@@ -80,7 +89,14 @@ impl Steering {
         (self.has_long_reads, self.has_held_entries) = (false, false);
     }
 
-    fn assess_logs(&self, reads: &Flows, writes: &mut Flows, elapsed: Duration, now: Time) -> Vec<Protected> {
+    fn assess_logs(
+        &self,
+        reads: &Flows,
+        writes: &mut Flows,
+        background: Company,
+        elapsed: Duration,
+        now: Time,
+    ) -> Vec<Protected> {
         let flows = reads.by_tenant.iter().chain(&writes.by_tenant);
         let heavy: Vec<_> =
             flows.map(|(&tenant, flow)| (tenant, flow.usage)).filter(|it| it.1 > FLOOR / 4.0).collect();
@@ -93,7 +109,7 @@ impl Steering {
                 None if !self.has_long_reads => Company::Quiet,
                 _ => Company::AtFloor,
             };
-            flow.log.end_period(elapsed, company, now);
+            flow.log.end_period(elapsed, company.max(background), now);
             let pressure = flow.log.pressure(now)?.clamp(PRESSURES.0, PRESSURES.1);
             let usage = flow.usage + reads.by_tenant.get(&tenant).map_or(0.0, |flow| flow.usage);
             Some(Protected { tenant, pressure, usage })

@@ -56,6 +56,36 @@ fn a_new_replica_joins_under_any_flood() {
     }
 }
 
+/// The chunk is written twice as fast as it may be copied, and the log holds all that the new replica misses.
+#[test]
+fn a_learner_catches_up_at_a_steady_pace_without_slowing_the_writes() {
+    let mut cluster = Cluster::start(1, |config| config.copy_bytes_per_second = MIB / 2);
+    cluster.write(0..512);
+    cluster.settle();
+    cluster.run_within(60 * SECOND, |_| false);
+    let mut load = Load::new([Client::writer(0, PAGE).scattered().every(SECOND / 64)]);
+    load.run(&mut cluster, SECOND);
+    let usual = written_in_a_second(&mut cluster, &mut load);
+    cluster.start_move(2);
+    let mut most_entries = 0;
+    for _ in 0..40 {
+        let before = cluster.counters(0).entries_resent;
+        assert!(written_in_a_second(&mut cluster, &mut load) >= usual * 9 / 10);
+        most_entries = most_entries.max(cluster.counters(0).entries_resent - before);
+    }
+    assert!(cluster.counters(0).copies > 0);
+    // That is twice the writes and the copy's rate, and the last 256, which it is sent as a voter.
+    assert!(
+        (1..=450).contains(&most_entries),
+        "{most_entries} of {} entries went in one second",
+        cluster.counters(0).entries_resent
+    );
+    assert_eq!(cluster.report(0).replicas[0].leading.as_ref().unwrap().learners, []);
+    load.finish(&mut cluster);
+    cluster.finish_move(2);
+    cluster.read_back();
+}
+
 #[test]
 fn slowed_writes_recover_at_once_if_the_follower_fails() {
     let faults: [fn(&mut Cluster); 5] = [
