@@ -361,5 +361,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [430](bugs/430-resync-behind-reads.md): A follower was never resynced while reads saturated its leader's disk.
 - [440](bugs/440-salvage-beside-a-move.md): A salvage gave up when a replica moved.
 - [465](bugs/465-early-drained-under-tls.md): Under TLS, `Drained` could come early or twice.
+- [485](bugs/485-refused-requests-spend-the-owners-share.md): Refused requests spent the owner's share of the disk.
+- [486](bugs/486-unbounded-pace-after-a-hang.md): One request could hold a slowed volume for minutes.
 - [441](bugs/441-hidden-columns-of-the-dashboard.md): The dashboard hid the last columns of its volumes.
 - [405](bugs/405-salvage-reads-a-replica-that-has-changed.md): A salvage copied old bytes from a source that had restarted, and said that nothing was missing.

@@ -8,7 +8,7 @@ use parvol_wire::{Frame, Request, RequestBody, SnapshotQuery};
 use crate::context::{NodeContext, Turn};
 use crate::replicas::Replicas;
 use crate::schedule::{Tenant, Wait};
-use crate::{GroupMessage, PeerMessage};
+use crate::{GroupMessage, PeerMessage, access};
 
 pub(super) fn admit_from_peer(
     context: &mut NodeContext,
@@ -52,8 +52,12 @@ pub(super) fn admit_from_client(
     {
         return is_admitted(turn.context, Err(Wait::Disk));
     }
-    // What will be refused costs the disk nothing.
+    // What will be refused costs the disk nothing, and must not spend the share of the volume's owner.
     let Some(replica) = replicas.get(*chunk).filter(|_| chunk.volume == volume) else { return true };
+    let is_fenced = ask.epoch().is_some_and(|epoch| epoch < replica.group().chunk_state().epoch);
+    if is_fenced || !access::may_ask(turn.net.principal(conn), ask) {
+        return true;
+    }
     let NodeContext { scheduler, store, now, .. } = &mut *turn.context;
     let outcome = match ask {
         RequestBody::Digest { .. } | RequestBody::Snapshot(_, SnapshotQuery::Digest(_)) => {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use parvol_types::timing::{SILENCE, TICK};
+use parvol_types::timing::{OVERDUE, SILENCE, TICK};
 use parvol_types::{NodeId, Time, VolumeId};
 
 use super::log::Log;
@@ -78,11 +78,27 @@ impl Flow {
         // A step may come late, and that time is made up for.
         let earliest = Time { nanos: now.nanos.saturating_sub(TICK.as_nanos() as u64) };
         for pace in self.paces.iter_mut().filter(|pace| uses(pace.node)) {
-            pace.paid_until = pace.paid_until.max(earliest) + time.mul_f64(pace.slowdown);
+            // Just after a disk has hung, its costs are far too high.
+            pace.paid_until =
+                (pace.paid_until.max(earliest) + time.mul_f64(pace.slowdown)).min(now + OVERDUE);
         }
     }
 
     pub fn is_active(&self, now: Time) -> bool {
         self.outstanding_bytes != [0; 4] || now - self.active_at < SILENCE
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_request_holds_a_flow_for_a_second_at_most_however_often_its_pace_is_renewed() {
+        let (mut flow, start, second) = (Flow::default(), Time::default(), Duration::from_secs(1));
+        flow.set_pace(NodeId(1), 2.0, start);
+        flow.pay(60 * second, |_| true, start);
+        flow.set_pace(NodeId(1), 2.0, start + second);
+        assert_eq!(flow.due(|_| true), start + second);
     }
 }

@@ -4,11 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parvol_client::{RequestId, State, Volume};
+use parvol_io::Net;
 use parvol_io::virt::{Latency, NetConfig, VirtNet};
 use parvol_types::control::Layout;
 use parvol_types::limits::{KIB, MIB};
 use parvol_types::ownership::OwnerReply;
-use parvol_types::{Epoch, Time, VolumeId};
+use parvol_types::request::{Command, Op};
+use parvol_types::{ChunkId, Epoch, Range, Seq, Time, VolumeId};
+use parvol_wire::{Caller, Hello, Payload, RequestBody};
 
 use crate::SECOND;
 use crate::cluster::Cluster;
@@ -40,6 +43,7 @@ struct SharedCluster {
     cluster: Cluster,
     tenants: Vec<Tenant>,
     streams: Vec<Stream>,
+    every_millisecond: Box<dyn FnMut()>,
 }
 
 impl SharedCluster {
@@ -63,7 +67,12 @@ impl SharedCluster {
             let net = cluster.world.host([10, 0, 3, number as u8]).start();
             Tenant { volume, net, in_flight: BTreeMap::new() }
         };
-        let mut shared = Self { tenants: (0..tenants).map(attach).collect(), cluster, streams: Vec::new() };
+        let mut shared = Self {
+            tenants: (0..tenants).map(attach).collect(),
+            cluster,
+            streams: Vec::new(),
+            every_millisecond: Box::new(|| {}),
+        };
         shared.pass(SECOND);
         assert!(shared.tenants.iter().all(|tenant| tenant.volume.state() != State::Attaching));
         for tenant in &mut shared.tenants {
@@ -87,9 +96,10 @@ impl SharedCluster {
     }
 
     fn pass(&mut self, time: Duration) {
-        let Self { cluster, tenants, streams } = self;
+        let Self { cluster, tenants, streams, every_millisecond } = self;
         let end = cluster.world.now() + time;
         while cluster.world.now() < end {
+            every_millisecond();
             cluster.run_within(Duration::from_millis(1), |cluster| {
                 tenants.iter_mut().enumerate().for_each(|(at, it)| it.step(at, streams, cluster.world.now()));
                 false
@@ -194,6 +204,8 @@ fn urgent_writes_gain_nothing() {
 #[test]
 fn a_log_keeps_its_tail_beside_long_reads() {
     let mut shared = SharedCluster::with_one_leader(2, 500);
+    // Otherwise the followers could commit the log without the leader's disk.
+    shared.cluster.kill(2);
     let ([healthy], [alone]) = (shared.run([(0, log())]), shared.run([(1, reader(MIB, 32))]));
     assert!(alone.answers >= 480, "a volume that is alone gets {alone:?}");
     for tenant in [1, 0] {
@@ -234,4 +246,31 @@ fn a_light_volume_waits_little_among_many_greedy_ones() {
     let services = shared.run([log, reads, pages, a, b, c, d]);
     assert!(services[..3].iter().all(|it| it.p99 < SECOND / 4), "{services:?}");
     assert!(services.iter().all(|it| it.answers >= 4), "{services:?}");
+}
+
+#[test]
+fn a_fenced_owner_does_not_spend_its_successors_urgent_budget() {
+    let mut shared = SharedCluster::with_one_leader(2, 500);
+    // Otherwise the followers could commit the log without the leader's disk.
+    shared.cluster.kill(2);
+    let [healthy] = shared.run([(0, log())]);
+    let (layout, volume) = (shared.cluster.layout(), VolumeId(2));
+    let mut net = shared.cluster.world.host([10, 0, 4, 1]).start();
+    let conn = net.connect(layout.nodes[0].address);
+    parvol_wire::send(&mut net, conn, &Hello { cluster: layout.cluster, from: Caller::Client { volume } });
+    let command = Command {
+        epoch: Epoch::new(0),
+        seq: Seq(1),
+        after: Default::default(),
+        op: Op::Write(Range::new(0, 512)),
+        fingerprint: Default::default(),
+    };
+    let request = parvol_wire::Request::new(1, ChunkId { volume, index: 0 }, RequestBody::Command(command));
+    let payload = Payload::new(vec![1; 512].into());
+    shared.every_millisecond = Box::new(move || {
+        (0..8).for_each(|_| parvol_wire::send_with(&mut net, conn, &request, &payload));
+        net.flush();
+    });
+    let [log, _] = shared.run([(0, log()), (1, reader(MIB, 32))]);
+    assert!(log.p99 < 2 * healthy.p99, "{log:?} against {healthy:?}");
 }
