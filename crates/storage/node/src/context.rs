@@ -77,6 +77,17 @@ impl NodeContext {
         self.health.is_up_for(&self.peers, chunk, peer)
     }
 
+    /// Grades this node again if pongs have come. Returns whether the verdict has changed.
+    pub fn assess_health(&mut self) -> bool {
+        let Some(trips) = self.peers.round_trips.take() else { return false };
+        let hang = self.health.disk.hang(
+            self.store.disk_wait(self.now),
+            || self.scheduler.read_bytes(|_| true),
+            self.now,
+        );
+        self.health.assess(&mut self.peers, trips, hang, self.now)
+    }
+
     pub fn condition(&self, peer: NodeId) -> Condition {
         self.health.condition(&self.store, &self.peers, peer, self.now)
     }

@@ -94,6 +94,8 @@ pub struct Slowdown {
 pub struct Condition {
     /// How long its disk has kept it waiting, if that is more than its `disk_timeout`.
     pub stalled_for: Option<Duration>,
+    /// How long its disk keeps an operation waiting, now or as a rule.
+    pub disk_wait: Duration,
     /// Whether entries wait for its disk.
     pub is_behind: bool,
     /// Whether its last check of the path to the peer failed.

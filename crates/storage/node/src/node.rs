@@ -220,9 +220,7 @@ impl Node {
                 |replica| replica.on_peer_changed(turn.context, peer, change),
             );
         }
-        if let Some(trips) = turn.context.peers.round_trips.take()
-            && turn.context.health.assess(&mut turn.context.peers, trips, now)
-        {
+        if turn.context.assess_health() {
             self.report_version += 1;
             self.replicas.touch_where(|replica| replica.group().is_leader(), |_| {});
         }

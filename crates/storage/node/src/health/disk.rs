@@ -3,9 +3,11 @@
 //! For a saturated disk that is all it can do, and for any other it is the least that it can. Followers store the same
 //! writes as their leader, but serve no reads. So they [check](DiskEstimate::check) their disks when it asks.
 
+use std::time::Duration;
+
 use parvol_store::{DiskStats, IoStats};
 use parvol_types::limits::{KIB, MIB, SECTOR_BYTES};
-use parvol_types::timing::{HICCUP, SLOW};
+use parvol_types::timing::{HICCUP, RETRANSMIT, SLOW};
 use parvol_types::{Range, Time};
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -27,6 +29,8 @@ pub(crate) struct DiskEstimate {
     /// The store's totals when the open period began, and now.
     began: DiskStats,
     totals: DiskStats,
+    /// When an operation last ended.
+    progressed: Time,
     is_checking: bool,
     next_check: Time,
 }
@@ -42,10 +46,11 @@ impl DiskEstimate {
     /// A period lasts until an operation has ended.
     pub fn measure(&mut self, totals: DiskStats, now: Time) {
         let count = |stats: DiskStats| stats.reads.operations + stats.writes.operations;
-        if count(std::mem::replace(&mut self.totals, totals)) < count(totals)
-            && self.window.close_if_due(self.open(), now)
-        {
-            self.began = totals;
+        if count(std::mem::replace(&mut self.totals, totals)) < count(totals) {
+            self.progressed = now;
+            if self.window.close_if_due(self.open(), now) {
+                self.began = totals;
+            }
         }
     }
 
@@ -71,6 +76,16 @@ impl DiskEstimate {
             periods.fold((0, 0), |sum, it| (sum.0 + it.reads.bytes, sum.1 + it.writes.bytes));
         (speed.latency >= SLOW && speed.bytes_per_second < SLOW_BYTES_PER_SECOND)
             .then_some(SuspectDisk { speed, mostly_reads: read > written })
+    }
+
+    /// For how long the disk has ended nothing, if that is unusually long. It has kept an operation waiting for `wait`. Its
+    /// `read_bytes` are allowed for, since a peer's disk has no such reads to show how long they take.
+    pub fn hang(&self, wait: Duration, read_bytes: impl Fn() -> u64, now: Time) -> Option<Duration> {
+        let for_reads = || Duration::from_millis(1000 * read_bytes() / SLOW_BYTES_PER_SECOND) * SLOWER_BY;
+        let usual = || self.window.latest().map_or(Duration::ZERO, |it| (it.reads + it.writes).latency());
+        Some(wait.min(now - self.progressed))
+            .filter(|&hang| hang / SLOWER_BY >= usual())
+            .filter(|&hang| hang.checked_sub(HICCUP + RETRANSMIT).is_some_and(|excess| excess >= for_reads()))
     }
 
     /// Reads a little of some replica's data, unless the disk is reading anyway. It is a different place each time, so

@@ -50,10 +50,16 @@ impl NodeHealth {
         Self { disk_timeout, ..Self::default() }
     }
 
-    /// Called after pongs have come. Returns whether the verdict has changed.
-    pub fn assess(&mut self, peers: &mut Peers, trips: RoundTrips, now: Time) -> bool {
+    /// Called after pongs have come, with the disk's [hang](DiskEstimate::hang). Returns whether the verdict has changed.
+    pub fn assess(
+        &mut self,
+        peers: &mut Peers,
+        trips: RoundTrips,
+        hang: Option<Duration>,
+        now: Time,
+    ) -> bool {
         let disk = self.disk.suspect(now);
-        let is_pressing = trips.on_busy_links >= SLOW || self.verdict.is_some();
+        let is_pressing = trips.on_busy_links >= SLOW || hang.is_some() || self.verdict.is_some();
         let is_due = (trips.on_any_link >= SLOW || disk.is_some()) && !self.rest.is_on(now);
         if is_due {
             self.rest.note_fault(HOLD_DOWN, now);
@@ -76,6 +82,8 @@ impl NodeHealth {
         };
         let found = if self.comparison.is_some() && is_outdone(&|peer| peer.has_quicker_links(now)) {
             Some(Slowness::Answers)
+        } else if hang.is_some_and(|hang| is_outdone(&|peer| peer.has_written_during(hang))) {
+            Some(Slowness::Disk)
         } else {
             disk.filter(|&disk| is_outdone(&|peer| peer.has_faster_disk(disk))).map(|_| Slowness::Disk)
         };
@@ -120,6 +128,7 @@ impl NodeHealth {
         let other_links = || peers.watched(now).filter_map(|peer| peer.link.usual_delay(now)).min();
         Condition {
             stalled_for: Some(store.disk_wait(now)).filter(|&wait| wait >= self.disk_timeout),
+            disk_wait: disk_wait(store, now),
             is_behind: self.is_behind(store, now),
             is_slow: self.slowness(now).is_some(),
             has_failed_path_check: peers.health(to).path_check.has_failed(),

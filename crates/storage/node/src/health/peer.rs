@@ -85,6 +85,12 @@ impl PeerHealth {
         delay >= SLOW && self.condition.quickest_link.is_some_and(|quickest| quickest <= delay / SLOWER_BY)
     }
 
+    /// Whether a hang of this node's disk is not one that they share.
+    pub(super) fn has_written_during(&self, hang: Duration) -> bool {
+        let Condition { disk_wait, writes, .. } = self.condition;
+        writes.is_some_and(|writes| writes.latency.max(disk_wait) <= hang / SLOWER_BY)
+    }
+
     pub(super) fn has_faster_disk(&self, own: SuspectDisk) -> bool {
         let theirs = if own.mostly_reads { self.condition.reads } else { self.condition.writes };
         theirs.is_some_and(|theirs| own.speed.is_outdone_by(theirs))

@@ -43,6 +43,10 @@ impl<T: Copy> Window<T> {
         self.within(HICCUP * PERIODS as u32, now)
     }
 
+    pub fn latest(&self) -> Option<T> {
+        self.periods[PERIODS - 1].map(|(_, it)| it)
+    }
+
     fn within(&self, age: Duration, now: Time) -> impl Iterator<Item = T> + Clone {
         self.periods.iter().flatten().filter(move |(ended, _)| now - *ended <= age).map(|&(_, it)| it)
     }

@@ -83,6 +83,15 @@ fn a_leader_whose_disk_has_a_high_latency_hands_over_within_a_second() {
 }
 
 #[test]
+fn a_leader_whose_disk_hangs_under_writes_hands_over_before_its_peers_give_up_on_it() {
+    let (mut cluster, mut load) = under_load();
+    cluster.machines[0].drive.stall(true);
+    let stall = load.run(&mut cluster, 3 * SECOND);
+    assert!(stall < SECOND / 4, "a client waited {stall:?}");
+    assert_eq!(slowness(&cluster), [Some(Slowness::Disk), None, None]);
+}
+
+#[test]
 fn an_idle_node_whose_packets_are_delayed_is_found_too() {
     let mut cluster = Cluster::with_data(1);
     cluster.machines[0].host.delay(100 * MILLISECOND);
@@ -100,7 +109,7 @@ fn a_follower_that_stutters_is_named_and_changes_no_leader() {
 
 #[test]
 fn a_cluster_that_is_busy_everywhere_holds_no_election() {
-    let causes: [fn(&mut Cluster, &mut Load); 6] = [
+    let causes: [fn(&mut Cluster, &mut Load); 7] = [
         |cluster, load| _ = stutter(cluster, load, &[0, 1, 2], 10 * SECOND),
         |cluster, _| {
             let latency = Latency::micros(1_000, 30_000);
@@ -116,6 +125,12 @@ fn a_cluster_that_is_busy_everywhere_holds_no_election() {
         |cluster, load| {
             cluster.limit_disks([15; 3]);
             load.add(Client::reader(2, MIB).flat_out(8));
+        },
+        |cluster, load| {
+            for is_hung in [true, false] {
+                cluster.machines.iter().for_each(|it| it.drive.stall(is_hung));
+                load.run(cluster, SECOND / 2);
+            }
         },
         // One long hiccup in each second is not slowness.
         |cluster, load| {
