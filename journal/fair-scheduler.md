@@ -50,4 +50,53 @@ From `node/tests/scenarios/sharing.rs`.
 | 100 MiB/s; 64 reads of 1 MiB against 32 of 64 KiB | 60 and 40 MiB/s |
 | 20 MiB/s; 1,024 urgent writes of 8 KiB against 128 bulk ones of 12 KiB | 832 and 735 a second |
 | 500 MiB/s; a log beside 32 reads of 1 MiB, of another volume or its own | p99 1.02 and 1.05 times the healthy one. The reads keep 64 and 69% |
+| The same reads with a follower down, so that each append needs the leader's disk | 1.3 times. The reads keep 60% |
 | 300 MiB/s; a log beside writes that share only its followers | 1.2 times. The writes keep 49% |
+
+## On real processes
+**These runs only steer.** Each is one round of 2 s on 256 MiB, with four nodes on one virtual disk, under `steady`, and was read back. Healthy tails varied threefold between runs, so the times are given too, in µs.
+"Before" is d901690, in rounds of 1 s. "After" is 9991424, which also has the disk workers. Every run after delivered over 99%.
+
+| Beside | Before: healthy, p99, delivered | After: healthy, p99 | Ratio, of 2 | The neighbour kept, of 33% |
+|---|---|---|---|---|
+| Disk, 1 MiB reads | 5,502, 143,220, 1% | 1,804, 3,182 | 1.8 | **19%** |
+| Disk, 1 MiB writes | 2,516, 5,609, 39% | 2,377, 2,221 | 0.9 | **32%** |
+| Disk, 4 KiB writes | 990, 3,228, 73% | 2,640, 3,022 | 1.1 | **29%** |
+| tmpfs, 1 MiB reads | 277, 1,254, 100% | 794, 645 | 0.8 | 41% |
+| tmpfs, 1 MiB writes | 322, 4,121, 90% | 295, 894 | **3.0** | 36% |
+| tmpfs, 4 KiB writes | 426, 969, 100% | 319, 1,005 | **3.2** | **30%** |
+
+The first four ratios are flattered by slow healthy runs. Against the usual 1,000 on the disk and 300 on tmpfs, they would be 2.2 to 3.2.
+
+Each part by itself, on tmpfs and without the disk workers. [fair-scheduler.patch](fair-scheduler.patch) has the switches, for a version shortly before 9991424.
+
+| Beside | Variant | Healthy, p99 | The neighbour, MB/s |
+|---|---|---|---|
+| 4 KiB writes | Demoted, not paced | 241, 954 | 274 |
+| | Not demoted, and so not paced either | 1,428, 3,085 | 203 |
+| | **Both** | 312, 556; and 406, 1,651 | 132; 104 |
+| | Both, released in bursts of 1 ms so that they share sends | 362, 643 | 131 |
+| 1 MiB reads | Parts of 128 KiB | 312, 715 | 976 |
+| | **Parts of 64 KiB** | 267, 392 | 802 |
+| 1 MiB writes | Paced | 305, 2,395 | 662 |
+
+So pacing alone does little for the tail beside long writes. It took the disk workers to bring 2,395 to 894.
+
+**A volume that is alone** lost nothing on tmpfs, in three alternating rounds of 1 s. This was not measured on the disk.
+
+| A second | Without the scheduler | With it |
+|---|---|---|
+| `pages` | 60,763, 71,765, 64,743 | 61,379, 64,442, 70,831 |
+| `large-reads` | 1,655, 1,864, 2,824 | 2,233, 2,110, 2,133 |
+
+**`deep-log` gained nothing clear.** On the disk its p99 was 2,146, 5,865 and 4,424 against 2,540, 6,717 and 5,014 at d901690, and about 900 locally. One more run had 7,832.
+Our guess that the reads were its cause was mostly wrong. With plain fio, the log alone had 1,335 to 1,843, and 1,712 to 3,325 beside the reads. On tmpfs it had 370 to 651, and 436 to 700.
+The benchmark's 4 ms there came with a store that was still growing and with verified reads, and we did not tell those apart. A log that does not wait for its last write is
+[not recognised](urgent-writes.md#what-is-left), so most of its writes are probably bulk. That is the next thing to try.
+
+## The distance left
+- Reads on the disk keep too little. The likely cause is that the peak decays while the store's own window makes their queue stand, and that parts of 64 KiB are too short for this disk. With 128 KiB and a floor of 36% they had 469 MB/s, and now 431.
+- A peak of requests is seen only in the 50 ms before a neighbour is slowed, and is lower than what it gets alone.
+- Paced short writes arrive one by one, and probably cost the loops several times as much each. Their runs fall into two groups, and we do not know why. There is no profile.
+- The floor is for each volume, so three greedy ones fill a disk. They then get equal shares, and the log's tail is not protected.
+- A slowed volume's page reads share a connection with its page writes, and wait for their pace.

@@ -33,7 +33,6 @@ An append is two or three trips in series, and each waits for whatever three nod
   and lost only on a disk in its slow state. A scattered batch's sync is also a second round through an io_uring thread.
 - **Waits of 186 to 423 ms on tmpfs.** A file grows by one `fallocate` of up to 1 GiB, which holds the inode's lock, and the loop's own inline write then blocks.
   Allocating in steps of 1 MiB should end that. It has not been reproduced.
-- **`deep-log`** has a p99 of 3 ms on tmpfs too. Long reads are checked and copied on the loop, and nothing paces them.
 - Journal commits and zeroing are written from the heap, and not from huge pages.
 
 ## The deciding threads
