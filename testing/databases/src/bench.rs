@@ -16,6 +16,9 @@ use crate::probe::{Probe, p99};
 use crate::site::{MountPoint, Site};
 
 const DISKS: [&str; 2] = ["local disk", "volume"];
+/// A mount may hold a 64th of a node in dirty pages. With nodes only as large as the volume, the kernel would throttle
+/// the database as it does on no real cluster. A node's file grows only as far as it needs to.
+const NODE_MIB: u64 = 64 << 10;
 
 #[derive(Args)]
 pub struct Options {
@@ -42,7 +45,8 @@ pub struct Disks<'a> {
 
 impl<'a> Disks<'a> {
     pub fn new(site: &'a Site) -> Result<Self> {
-        let (cluster, local) = (Cluster::start(site, "10G")?, site.disk.path().join("local"));
+        let cluster = Cluster::with_node_capacity(site, "10G", NODE_MIB.max(site.disk_mib()))?;
+        let local = site.disk.path().join("local");
         fs::create_dir(&local)?;
         Ok(Self { local: MountPoint::showing(site, &local)?, host: cluster.mount("--format")?, cluster })
     }

@@ -26,9 +26,13 @@ pub struct Host {
 
 impl<'a> Cluster<'a> {
     pub fn start(site: &'a Site, chunk_size: &str) -> Result<Self> {
+        Self::with_node_capacity(site, chunk_size, site.disk_mib())
+    }
+
+    pub fn with_node_capacity(site: &'a Site, chunk_size: &str, node_mib: u64) -> Result<Self> {
         let binary = site.options.parvol.clone().unwrap_or(env::current_exe()?.with_file_name("parvol"));
         let (mib, dir) = (site.disk_mib(), site.disk.path().join("cluster"));
-        let dev = Dev::start(binary, &format!("--node-capacity {mib}M"), dir, site.scratch.path())?;
+        let dev = Dev::start(binary, &format!("--node-capacity {node_mib}M"), dir, site.scratch.path())?;
         let cluster = Self { site, restarted: Vec::new(), dev };
         cluster.dev.ask(&format!("volume create db --size {mib}M --chunk-size {chunk_size}"))?;
         Ok(cluster)
