@@ -2,7 +2,8 @@
 //!
 //! A database waits for its log and not for its pages, and size does not tell them apart: PostgreSQL
 //! writes both in units of 8 KiB. A *log* is a sequence of writes of which each continues or rewrites
-//! the end of the last, and is issued only after that one was answered. Writes to a log are urgent. Other
+//! the end of the last, and is issued only after that one was answered. A log with many writes in flight is
+//! known instead by their uneven lengths, which a file that is being copied lacks. Writes to a log are urgent. Other
 //! small writes are urgent too, unless they are so many that they would delay a log.
 //!
 //! `journal/urgent-writes.md` has the traces and measurements behind the constants.
@@ -22,7 +23,8 @@ const ADVANCES_TO_CONFIRM: u8 = 3;
 /// How far before the end of the last write an append may begin. A log rewrites its last, partly
 /// filled block, and these are the block sizes in use.
 const LOG_BLOCK_BYTES: [u64; 5] = [0, SECTOR_BYTES, 4 * KIB, 8 * KIB, 16 * KIB];
-const MOST_LOGS: usize = 8;
+/// Enough for a log that is striped over eight files, beside pages that pass for one by chance.
+const MOST_LOGS: usize = 12;
 /// A long flush reaches us as several writes at once, so a log may have a few in a row that did not wait.
 const MOST_CONFIDENCE: u8 = 8;
 /// A block that is rewritten more often than this without the log advancing is a hot page.
@@ -37,6 +39,8 @@ const LOG_IDLE_AFTER: Duration = Duration::from_secs(1);
 const STRAY_WRITES_PER_SECOND: u64 = 200;
 /// Beyond this rate, appends that are not small are a file being copied.
 const LONG_APPEND_BYTES_PER_SECOND: u64 = 128 * MIB;
+/// The same for appends of uneven lengths, which are less likely to be one.
+const UNEVEN_APPEND_BYTES_PER_SECOND: u64 = 256 * MIB;
 
 /// The last write of a sequence.
 #[derive(Clone, Copy, Debug)]
@@ -44,9 +48,17 @@ struct Tail {
     /// Where the sequence began.
     start: u64,
     end: u64,
+    len: u64,
     request: RequestId,
-    /// For a candidate, how often it has advanced. For a log, it falls with each write that did not wait.
+    /// For a candidate, how often it has advanced. For a log, it falls with each write that was unlike a log's.
     confidence: u8,
+}
+
+impl Tail {
+    /// Whether the next write has another length, and neither can be a full part of a longer write.
+    fn is_uneven_with(&self, next: Range) -> bool {
+        next.offset == self.end && next.len != self.len && next.len.max(self.len) < URGENT_WRITE_BYTES
+    }
 }
 
 #[derive(Debug)]
@@ -106,13 +118,15 @@ impl Classifier {
         range: Range,
         is_answered: impl Fn(RequestId) -> bool,
     ) -> TrafficClass {
+        let is_uneven = self.logs.iter().any(|log| log.tail.is_uneven_with(range));
         let is_append = self.extends_log(now, request, range, &is_answered)
             || self.extends_candidate(now, request, range, &is_answered);
         let is_urgent = match (is_append, range.len <= SMALL_WRITE_BYTES) {
             (true, true) => true,
             (true, false) => {
-                self.long_appends.admits(now, range.len, LONG_APPEND_BYTES_PER_SECOND)
-                    && range.len <= URGENT_WRITE_BYTES
+                let rate =
+                    if is_uneven { UNEVEN_APPEND_BYTES_PER_SECOND } else { LONG_APPEND_BYTES_PER_SECOND };
+                self.long_appends.admits(now, range.len, rate) && range.len <= URGENT_WRITE_BYTES
             }
             (false, true) => {
                 self.strays.admits(now, 1, STRAY_WRITES_PER_SECOND)
@@ -142,14 +156,14 @@ impl Classifier {
             return false;
         };
         let log = &mut self.logs[at];
-        let confidence = if is_answered(log.tail.request) {
+        let confidence = if is_answered(log.tail.request) || log.tail.is_uneven_with(range) {
             MOST_CONFIDENCE.min(log.tail.confidence + 1)
         } else {
             log.tail.confidence - 1
         };
         let rewrites = if range.end() == log.tail.end { log.rewrites + 1 } else { 0 };
         *log = Log {
-            tail: Tail { end: range.end(), request, confidence, ..log.tail },
+            tail: Tail { end: range.end(), len: range.len, request, confidence, ..log.tail },
             rewrites,
             written_at: now,
         };
@@ -170,7 +184,7 @@ impl Classifier {
     ) -> bool {
         let earlier =
             ends_within(range).find_map(|end| self.candidates[slot(end)].take_if(|tail| tail.end == end));
-        let earlier = earlier.filter(|tail| is_answered(tail.request));
+        let earlier = earlier.filter(|tail| is_answered(tail.request) || tail.is_uneven_with(range));
         let confidence = match earlier {
             None => 0,
             Some(tail) if range.end() == tail.end => tail.confidence,
@@ -178,7 +192,7 @@ impl Classifier {
             Some(tail) => tail.confidence + 1,
         };
         let start = earlier.map_or(range.offset, |tail| tail.start);
-        let tail = Tail { start, end: range.end(), request, confidence };
+        let tail = Tail { start, end: range.end(), len: range.len, request, confidence };
         if confidence < ADVANCES_TO_CONFIRM {
             self.candidates[slot(tail.end)] = Some(tail);
             return false;

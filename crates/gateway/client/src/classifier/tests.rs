@@ -86,6 +86,43 @@ fn sequential_writes_that_do_not_wait_are_bulk() {
     assert!((0..1000).all(|page| !writer.write(page * 16 * KIB, 16 * KIB, page % 8 == 0)));
 }
 
+/// How many of 10,000 appends of 4 to 60 KiB are urgent, if none waits and each follows so many pages.
+fn urgent_uneven_appends(pages: usize) -> usize {
+    let (mut writer, mut end) = (Writer::new(), LOG_START);
+    let is_urgent = |_: &u32| {
+        writer.pages(pages, 16 * KIB);
+        let len = writer.rng.random_range(1..16) * 4 * KIB;
+        end += len;
+        writer.write(end - len, len, false)
+    };
+    (0..10_000).filter(is_urgent).count()
+}
+
+#[test]
+fn a_log_with_many_writes_in_flight_is_known_by_their_uneven_lengths() {
+    let urgent = urgent_uneven_appends(3);
+    assert!(urgent >= 9_990, "{urgent}");
+}
+
+#[test]
+fn of_a_flood_of_uneven_appends_only_the_small_ones_stay_urgent() {
+    let urgent = urgent_uneven_appends(0);
+    assert!(urgent < 3_000, "{urgent}");
+}
+
+#[test]
+fn a_log_that_is_striped_over_several_files_is_urgent_in_each() {
+    for files in [2, 8] {
+        let mut writer = Writer::new();
+        let mut append = |number: u64| {
+            writer.pages(5, 16 * KIB);
+            writer.write((1 + number % files) * LOG_START + number / files * 16 * KIB, 16 * KIB, true)
+        };
+        (0..100).for_each(|number| _ = append(number));
+        assert!((100..1000).all(append), "{files} files");
+    }
+}
+
 #[test]
 fn a_file_that_is_copied_one_write_at_a_time_soon_becomes_bulk() {
     let mut writer = Writer::new();
