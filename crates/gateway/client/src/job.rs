@@ -63,7 +63,7 @@ pub(crate) struct Job {
     pub data_bytes: u64,
     id: RequestId,
     kind: Kind,
-    class: TrafficClass,
+    pub class: TrafficClass,
     first_chunk: usize,
     /// The offset of that chunk in the volume.
     base: u64,

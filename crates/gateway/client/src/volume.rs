@@ -366,6 +366,11 @@ impl Volume {
         Ok(id)
     }
 
+    /// Whether a request in progress is a write that no client is thought to wait for.
+    pub fn is_bulk(&self, id: RequestId) -> bool {
+        self.jobs.get(&id).is_some_and(|job| job.class != TrafficClass::Urgent)
+    }
+
     /// Gives up a request whose caller has gone. It has no [`Completion`] after all. A change keeps its
     /// place in the order and goes on, but a write is cancelled if its chunk keeps refusing it. One that
     /// has yet to be sent is dropped as soon as any write stalls.

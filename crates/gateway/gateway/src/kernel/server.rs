@@ -8,6 +8,7 @@
 //! A write that lies within an earlier write need not wait, since repeating the earlier one undoes it whole. That lets a
 //! hot page be written more than once in a round trip.
 
+use std::collections::VecDeque;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::rc::Rc;
@@ -25,6 +26,8 @@ use crate::FrontEnd;
 
 /// How soon it tries again to send replies that the kernel had no room for.
 const FLUSH_RETRY: Duration = Duration::from_millis(1);
+/// A loop device ends each request on the gateway's core, in about 15 µs, and a batch of pages ends all at once.
+const BULK_ANSWERS_PER_TURN: usize = 4;
 
 /// Serves a volume through a [`Connection`].
 pub struct Server<S: Session> {
@@ -39,6 +42,8 @@ pub struct Server<S: Session> {
     has_unread_input: bool,
     /// In the order of arrival.
     pending: Vec<Pending<S::Slot>>,
+    /// Bulk writes that have ended. They are answered a few at a time, so that other requests can pass.
+    ended_bulk: VecDeque<Completion>,
     /// Whether a request has been answered since the held ones were last looked at, or one of them lacked only room.
     must_retry_held: bool,
     next_flush: Option<Time>,
@@ -52,6 +57,7 @@ struct Pending<Slot> {
     /// Until it is submitted.
     held: Option<Request>,
     id: Option<RequestId>,
+    is_bulk: bool,
     /// From its end until every earlier request that it conflicts with has been answered.
     result: Option<Result<Reply, Failure>>,
 }
@@ -100,12 +106,17 @@ impl<S: Session> FrontEnd for Server<S> {
             && let Some(slot) = self.receive()
         {
             copied_bytes += self.take(now, volume, slot);
+            if self.is_newest_the_only_urgent_write() {
+                break;
+            }
         }
     }
 
     fn complete(&mut self, _: &mut impl Net, Completion { id, result }: Completion) {
-        let at = self.pending.iter().position(|pending| pending.id == Some(id));
-        let at = at.expect("only this front end makes requests");
+        let at = self.position(id);
+        if self.pending[at].is_bulk {
+            return self.ended_bulk.push_back(Completion { id, result });
+        }
         let result = match (&self.overlay, result) {
             (Some(overlay), Ok(Reply::Data(data))) => overlay
                 .cover(self.pending[at].range.offset, data)
@@ -117,6 +128,10 @@ impl<S: Session> FrontEnd for Server<S> {
     }
 
     fn resume(&mut self, now: Time, _: &mut impl Net, volume: &mut Volume) -> bool {
+        for _ in 0..BULK_ANSWERS_PER_TURN {
+            let Some(Completion { id, result }) = self.ended_bulk.pop_front() else { break };
+            self.finish(self.position(id), result);
+        }
         self.session.flush();
         self.next_flush = self.session.has_unsent_replies().then(|| now + FLUSH_RETRY);
         std::mem::take(&mut self.must_retry_held) && self.submit_from(0, now, volume)
@@ -124,7 +139,7 @@ impl<S: Session> FrontEnd for Server<S> {
 
     fn deadline(&self) -> Option<Time> {
         let can_read = self.input.is_some() && self.has_unread_input && self.session.has_room();
-        can_read.then(Time::default).or(self.next_flush)
+        (can_read || !self.ended_bulk.is_empty()).then(Time::default).or(self.next_flush)
     }
 
     fn clients(&self) -> usize {
@@ -136,7 +151,7 @@ impl<S: Session> FrontEnd for Server<S> {
     }
 
     fn has_unsent_replies(&self, _: &impl Net) -> bool {
-        self.session.has_unsent_replies()
+        self.session.has_unsent_replies() || !self.ended_bulk.is_empty()
     }
 }
 
@@ -151,9 +166,25 @@ impl<S: Session> Server<S> {
             input: None,
             has_unread_input: false,
             pending: Vec::new(),
+            ended_bulk: VecDeque::new(),
             must_retry_held: false,
             next_flush: None,
         })
+    }
+
+    fn position(&self, id: RequestId) -> usize {
+        self.pending
+            .iter()
+            .position(|pending| pending.id == Some(id))
+            .expect("only this front end makes requests")
+    }
+
+    /// Such a write is sent at once. Where there are many, they gain more from sharing a send.
+    fn is_newest_the_only_urgent_write(&self) -> bool {
+        let is_urgent = |it: &Pending<_>| it.kind == Kind::Write && it.id.is_some() && !it.is_bulk;
+        self.pending
+            .split_last()
+            .is_some_and(|(newest, rest)| is_urgent(newest) && !rest.iter().any(is_urgent))
     }
 
     fn receive(&mut self) -> Option<S::Slot> {
@@ -186,6 +217,7 @@ impl<S: Session> Server<S> {
             arrived: now,
             held: Some(request),
             id: None,
+            is_bulk: false,
             result: None,
         });
         self.submit_from(self.pending.len() - 1, now, volume);
@@ -210,7 +242,11 @@ impl<S: Session> Server<S> {
                     Some(overlay.zero(range).map_err(|_| Failure::ReadOnly))
                 }
                 (Some(request), _) => {
-                    volume.submit(now, request).map(|id| pending.id = Some(id)).err().map(Err)
+                    let submitted = volume.submit(now, request);
+                    submitted
+                        .map(|id| (pending.id, pending.is_bulk) = (Some(id), volume.is_bulk(id)))
+                        .err()
+                        .map(Err)
                 }
                 (None, _) => None,
             };

@@ -95,6 +95,25 @@ fn rewrites_of_a_page_are_sent_together_and_answered_in_order() {
 }
 
 #[test]
+fn an_urgent_write_is_answered_ahead_of_pages_that_ended_before_it() {
+    let pages = Vec::from_iter((0..20).map(|page| write(page, page * 16384, 16384, 1)));
+    let mut rig = Rig::holding(0, &pages[..10]);
+    rig.driver.write_all(&[pages[10..].concat(), write(20, 20 * 16384, 512, 2)].concat()).unwrap();
+    rig.gateway.front_end.open(&mut Reactor::new().unwrap()).unwrap();
+    rig.run();
+    assert_eq!(rig.writes_sent(), 21);
+    rig.script.hold(|_| false);
+    let end = rig.script.world.now() + Duration::from_millis(20);
+    while rig.script.world.now() < end {
+        rig.script.step();
+        rig.script.world.wait(Some(end));
+    }
+    rig.run();
+    assert_eq!(rig.reply(), 20);
+    assert_eq!(BTreeSet::from_iter((0..20).map(|_| rig.reply())), (0..20).collect());
+}
+
+#[test]
 fn a_write_waits_for_an_earlier_one_that_would_tear_it_if_repeated() {
     let mut rig = Rig::holding(0, &[write(1, 0, 1024, 1), write(2, 512, 1024, 2), write(3, 1024, 512, 3)]);
     assert_eq!(rig.writes_sent(), 1);
