@@ -115,6 +115,9 @@ pub trait Disk {
     /// Starts what has been submitted now, ahead of whatever else the loop has queued.
     fn hurry(&mut self) {}
 
+    /// Like [`Self::hurry`], but long writes do not wait for their share of a turn either.
+    fn hurry_writes(&mut self) {}
+
     /// A finished operation, if there is one.
     fn poll(&mut self) -> Option<Completion>;
 
@@ -154,6 +157,10 @@ impl<P: DerefMut<Target: Disk>> Disk for P {
 
     fn hurry(&mut self) {
         (**self).hurry();
+    }
+
+    fn hurry_writes(&mut self) {
+        (**self).hurry_writes();
     }
 
     fn poll(&mut self) -> Option<Completion> {

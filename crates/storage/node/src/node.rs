@@ -198,6 +198,7 @@ impl Node {
             self.saving = Some(ticket);
             self.inbound.advance(turn, &mut self.replicas, cluster);
         }
+        hurry_own_writes(turn);
         let reservations =
             || turn.context.reservations.totals(|chunk| self.replicas.get(chunk).map(Replica::group));
         turn.context.peers.advance(
@@ -377,6 +378,15 @@ impl Node {
                 .map(Replica::chunk);
             self.replicas.touch_where(|replica| Some(replica.chunk()) == greatest, Replica::compact);
         }
+    }
+}
+
+/// A leader's write waits for the echo, so its challenge is queued ahead of the entries. A follower's waits for nothing.
+fn hurry_own_writes(Turn { context, net }: &mut Turn) {
+    if context.peers.continuity.decisions.deadline().is_some() {
+        context.peers.challenge(*net, context.now);
+    } else {
+        context.store.start_urgent_writes(context.now);
     }
 }
 

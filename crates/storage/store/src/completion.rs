@@ -26,12 +26,22 @@ impl<D: Disk> Store<D> {
         self.events.pop_front()
     }
 
+    /// Has the disk start on the urgent appends so far, ahead of the rest of the owner's step.
+    pub fn start_urgent_writes(&mut self, now: Time) {
+        if self.write_queues.has_urgent_batch() && !self.failed {
+            self.now = now;
+            self.launch(self.journal_need());
+            self.device.disk.hurry_writes();
+        }
+    }
+
     /// Starts the writes that are due. What was issued since the last call shares them.
     pub fn flush(&mut self, now: Time) {
         if self.failed {
             return;
         }
         self.now = now;
+        self.start_urgent_writes(now);
         self.launch(self.journal_need());
         self.space.reclaim(self.journal.durable());
         self.compact();

@@ -487,6 +487,12 @@ impl WriteQueues {
         batch.entries
     }
 
+    /// Whether an urgent batch waits only for the next launch.
+    pub fn has_urgent_batch(&self) -> bool {
+        let urgent = &self.write_queues[URGENT];
+        !urgent.queue.is_empty() && urgent.in_flight < DEPTHS[URGENT]
+    }
+
     /// The pages of the index that have yet to start.
     pub fn index_bytes(&self) -> u64 {
         self.write_queues[INDEX..]

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::os::fd::OwnedFd;
 
 use bytes::BytesMut;
-use parvol_types::limits::{INBOX_BYTES, RECEIVE_BLOCK_BYTES, SHORT_TRANSFER_BYTES};
+use parvol_types::limits::{INBOX_BYTES, RECEIVE_BLOCK_BYTES, SHORT_TRANSFER_BYTES, SOCKET_TURN_BYTES};
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::io::Errno;
 
@@ -113,7 +113,8 @@ impl Connection {
         let awaits_long = self.expected_bytes > RECEIVE_BLOCK_BYTES;
         let was_long = std::mem::replace(&mut self.brings_long, awaits_long);
         let room = if was_long && !awaits_long { room.min(2 * SHORT_TRANSFER_BYTES) } else { room };
-        match blocks.receive(socket, &mut self.inbox, room, io_budget.turn_bytes()) {
+        let most = if self.is_urgent { SOCKET_TURN_BYTES } else { io_budget.turn_bytes() };
+        match blocks.receive(socket, &mut self.inbox, room, most) {
             Ok(Received { bytes: bytes @ 1.., more }) => {
                 io_budget.note(bytes, self.brings_bulk);
                 io_budget.has_urgent_input |= self.is_urgent;

@@ -130,6 +130,11 @@ impl Disk for DirectDisk {
         self.ring.borrow_mut().turn();
     }
 
+    fn hurry_writes(&mut self) {
+        self.ring.borrow_mut().admit_all_writes();
+        self.hurry();
+    }
+
     fn poll(&mut self) -> Option<Completion> {
         self.ring.borrow_mut().poll()
     }

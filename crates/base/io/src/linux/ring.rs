@@ -242,8 +242,12 @@ impl Ring {
     pub fn admit_long_writes(&mut self, io_budget: &mut IoBudget) {
         if self.has_long_writes() && io_budget.may_write() {
             io_budget.note(self.long_writes.iter().map(Job::len).sum(), true);
-            self.waiting.extend(self.long_writes.drain(..));
+            self.admit_all_writes();
         }
+    }
+
+    pub fn admit_all_writes(&mut self) {
+        self.waiting.extend(self.long_writes.drain(..));
     }
 
     pub fn is_busy(&self) -> bool {
@@ -273,7 +277,7 @@ impl Ring {
 
     pub fn wait(&mut self) -> Option<Completion> {
         loop {
-            self.waiting.extend(self.long_writes.drain(..));
+            self.admit_all_writes();
             if self.turn() {
                 return self.done.pop_front();
             } else if let Some(progress) = self.workers.wait() {
