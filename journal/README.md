@@ -50,6 +50,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [resume.md](resume.md): how a host recognises its own dead attachment.
 - [fuse-front-end.md](fuse-front-end.md): the gateway serves FUSE itself, and what a database gains from each setting of its device.
 - [database-speed.md](database-speed.md): where a database waits on a mount, hop by hop, and the three changes that shortened it.
+- [commit-path.md](commit-path.md): one commit traced through the kernel and the disk, the roofline, and seven options.
 - [outliving-the-gateway.md](outliving-the-gateway.md): a mount restarts its gateway, and unanswered requests wait in shared memory.
 - [losing-a-mount.md](losing-a-mount.md): a fenced mount shuts its file system down and kills its writers; a takeover begins with a trial mount.
 

@@ -13,7 +13,7 @@ log's writes are that small, and 91% of its other writes are. Half of MariaDB's 
 | The write continues the last one exactly | It is true of only 5 log writes in each trace, and of 4% of MariaDB's data writes. |
 | **It continues or rewrites the end of a write that has been answered, three times in a row** | Chosen. |
 
-The gateway remembers the ends of 512 recent writes, and follows up to eight logs. The class travels in each frame, so that the leader's
+The gateway remembers the ends of 512 recent writes, and follows up to twelve logs. The class travels in each frame, so that the leader's
 connections and every replica's store follow the gateway's decision. It is not stored, so an entry that is sent again from a log is classed by size.
 
 | Share that is urgent | Log: by size | by behaviour | Data: by size | by behaviour |
@@ -63,7 +63,14 @@ A node holds pages back from its disk while an urgent write is in flight, but st
 for up to 1 ms. Commit 8e6d8b7 does that, with `PARVOL_TRIAL_HOLD_MICROS=1000`. In five alternating rounds of 3 s on 768 MiB, `steady` had a p50 of 528 µs against 481 without
 the hold, and a p99 of 1,139 against 1,106. We did not find out why, and did not try it at full size.
 
+## Logs that do not wait
+A log with 32 writes in flight continues a write that has not been answered, as a file that is being copied does. But its writes are as long as the commits that they hold, while a copy's are
+all of one length, or are cut at 256 KiB. So a write that continues the last one exactly, with another length, now counts as if it had waited.
+In a test with appends of 4 to 60 KiB, 99.9% are urgent, where size alone makes it 13%. In the two traces, no data write ends three such steps in a row. Of the file system's journal writes, 97 of 110 and 3 of 26 do.
+
+Two logs were already recognised. One that was striped over eight files was not always, because the table held only eight, and now and then a page passes for a log.
+
 ## What is left
 - A node believes a gateway's classes. Bulk writes cannot starve, but one volume's urgent writes can delay another's.
 - The gateway still reads a long append from its NBD client in the same portions as pages.
-- A log that does not wait for its last write is not recognised, and is classed by size.
+- A log is classed by size if it does not wait and its writes are all of one length, or if each write begins a fixed distance after the last.
