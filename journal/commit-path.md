@@ -59,7 +59,8 @@ with new stores. The data was not checked. The *cycle* is the time from one writ
 | 1 to 4, and 6 | 4,493 | 815 / 2,184 | 644 / 1,917 | |
 | 1 to 4, and no loop ever sleeps | 4,807 | 778 / 1,851 | | |
 
-So all that helps takes about 40 µs from 820, and a tenth from the tails.
+So all that helps takes about 40 µs from 820, and a tenth from the tails. With options 1 to 4, sysbench made 3,210 a second against 3,161 without and 5,045 locally.
+pgbench with one client and nothing else made 949 against 927, and 972 locally. The set that was kept was not timed as a whole in this trial.
 
 - Each answer to the loop device costs the gateway 15 µs, since `ksoftirqd` takes its core to end the request. Thirty pages that ended together kept the log waiting for 400 µs.
   With one answer in a turn, pgbench's pages took 17% longer, so a turn has four.
@@ -82,6 +83,11 @@ the local disk took 48 µs (40 to 52), 0.1.0 took 153 (127 to 169), and d901690 
 
 In a trace, a read spent 113 µs behind the front end: 54 from the leader's submission to the disk's completion, which hides the round to the followers, and 59 in two hops and four steps of a loop.
 The goal of twice the local read leaves 48 µs for those and for the client's own hop to the gateway. It is missed, at 3.0.
+
+## What it costs elsewhere
+
+With the kept options, on a busy machine and a volume of 200 chunks without TLS, an idle mount and its gateway used 0.34% of a core. The gateway was killed five times under
+4,000 writes a second, and the longest wait was 92 ms.
 
 ## Wrong guesses
 

@@ -5,20 +5,7 @@
 
 ## The urgent path and the databases
 
-Steer by the median time from one write of the log to the next, which has thousands of samples. pgbench's rate has 10% of noise, or 70 µs,
-so the options that "gained nothing" in earlier trials may each have gained 10 to 40 µs.
-
-| Suspect | Why | Experiment |
-|---|---|---|
-| **The benchmark's dirty limit** | A mount may hold half the reserve dirty, and the reserve is a 32nd of a node. The benchmark's nodes of 1.5 GiB give 24 MiB, where real nodes give 8 GiB and the local side has no limit. The kernel then writes pages back all the time, and may put the log's writer to sleep. It cannot explain MariaDB's direct writes, or `steady`. | Give the nodes a realistic capacity, and compare whole runs. That would correct the benchmark, and be no gain. The limit itself must stay (C11). |
-| Two flushes in series | The disk has one queue and no FUA, so the second copy waits for the first one's flush, with the leader's write in between. | Write the leader's copy at the first ack. With a disk for each replica that turns the second of three into the slower of two, so judge it with `--own-disks`. |
-| The loop device's completion | A reply only raises a soft interrupt, which runs when the gateway next gives up its core. | Yield straight after an urgent reply. Perhaps 5 to 15 µs. |
-| Hops cost three times their microbenchmarks | 28 µs against 6 for a small message, and 50 against 19 for 40 KiB. The hashes are only 5 µs of that. Urgent connections carry data one way, so each message may cause an inline ack. | Time each system call. Try delayed acks, and sending in parts of 16 KiB so that both ends copy at once. One io_uring for sockets would save only 1 µs a hop. |
-| The file system's journal | Each write of the log in a new tick updates the inode, and can wait for a commit behind a checkpoint. | `lazytime`; 32 requests together with no throttling. |
-| A read's buffer and connection | It is a fresh, zeroed heap block, and a reply of 16 KiB counts as bulk, so it never extends the polling window. | Huge-page slots for reads. The steps add up to about 2.5 times a local read of 43 µs. |
-
-The third and fourth rows may give 20 to 40 of the 90 µs that pgbench needs. Followers that acknowledge to the gateway may give 30,
-but must now respect [full rounds](full-rounds.md) and the checksums in acks.
+These have since been measured: see [commit-path.md](commit-path.md).
 
 ## The disk
 
