@@ -16,6 +16,7 @@ So does one whose last writes an absent voter lacks, since nothing then shows th
 ## What did not work
 - **The first guess,** from reading alone, blamed the follower's list of its own changes ([383](383-resync-leaves-a-forked-write.md)), which is coarse with a cold index. A trace showed that list to be empty.
 - **Letting such an overwrite use the last part of the headroom.** The follower's room was exactly zero.
+- **Stamping every run of zeroes.** An independent review noted that a short one within written data splits an extent, which takes room. Those are left alone.
 - **Comparing stamps instead of bytes** was rejected on paper. Compaction fills a short trim's gap with zeroes and keeps the older stamp, so equal stamps do not prove equal bytes.
 
 ## Test

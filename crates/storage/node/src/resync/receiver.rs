@@ -158,7 +158,7 @@ impl ResyncReceiver {
     }
 
     /// Stamps are coarse, so a follower is also sent data that lies near a trim and has not changed. If it has no
-    /// room for that, it keeps its own equal bytes, and stores only the piece's zeroes, for their stamp.
+    /// room for that, it keeps its own equal bytes.
     pub fn on_compared(
         &mut self,
         turn: &mut Turn,
@@ -171,7 +171,7 @@ impl ResyncReceiver {
             ResyncMessage::Refused
         } else if is_equal {
             let view = self.replica.view(&turn.context.store, piece.layer);
-            sink::install_zeroes(&mut turn.context.store, view, piece);
+            sink::stamp_zeroes(&mut turn.context.store, view, piece);
             self.acknowledge(piece.range, 0)
         } else {
             ResyncMessage::NoRoom(Range::default(), 0)

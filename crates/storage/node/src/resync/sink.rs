@@ -7,9 +7,9 @@ use parvol_types::limits::{MAX_COUNTER, space_for_entry, space_for_trim};
 use parvol_types::{Index, Range};
 use parvol_wire::Payload;
 
-use crate::Piece;
 use crate::blocks::BLOCK_BYTES;
 use crate::context::{NodeContext, Store};
+use crate::{Piece, layers};
 
 /// The other functions take only pieces that pass this check.
 pub(super) fn is_well_formed(piece: &Piece, chunk_bytes: u64) -> bool {
@@ -74,8 +74,16 @@ pub(super) fn is_shadowed(store: &mut Store, view: View, piece: &Piece) -> Optio
     Some(false)
 }
 
-pub(super) fn install_zeroes(store: &mut Store, view: View, piece: &Piece) {
-    piece.range.gaps(&piece.data()).for_each(|gap| store.zero(view, gap, piece.stamp));
+/// Gives a piece's stamp to its zeroes, which the follower has already, wherever that takes no room. A short run of
+/// them would split an extent if it lies within written data, and would add one above a snapshot.
+pub(super) fn stamp_zeroes(store: &mut Store, view: View, piece: &Piece) {
+    let has_parent =
+        layers::end_before(store, view.chunk, piece.layer) > Index(0) || store.is_merging(view.chunk);
+    for gap in piece.range.gaps(&piece.data()) {
+        if space_for_trim(gap) == 0 || !has_parent && !store.may_hold_data(view, gap) {
+            store.zero(view, gap, piece.stamp);
+        }
+    }
 }
 
 /// Returns whether all of the piece was stored.
@@ -83,7 +91,7 @@ pub(super) fn install_zeroes(store: &mut Store, view: View, piece: &Piece) {
 /// Each sector changes once, straight to the leader's value. Zeroing the whole range first would
 /// let a crash leave zeroes where no entry will ever put the data back.
 pub(super) fn install(store: &mut Store, view: View, piece: &Piece, payload: &Payload) -> bool {
-    install_zeroes(store, view, piece);
+    piece.range.gaps(&piece.data()).for_each(|gap| store.zero(view, gap, piece.stamp));
     let mut rest = payload.bytes().clone();
     for part in &piece.written {
         // The file may have yet to grow.
