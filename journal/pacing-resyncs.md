@@ -33,6 +33,14 @@ A drain also took eight times as long as a death in a large cell, since the drai
 
 A lower rate alone gained little. The scheduler, the rate and the catching up were not measured apart.
 
+| A rebuild beside all of `steady` (12,000 pages a second) | MB/s | Log p99, healthy | In the rebuild | Its p99.9 | Delivered |
+|---|---|---|---|---|---|
+| On the disk, where the healthy run delivered only 97% | 174 | 3,015 | 2,568 | 4,974 | **94%** |
+| On tmpfs | 159 | 310 | **686** | 2,605 | 100% |
+
+So at that load both miss the goal of twice the healthy p99 with 98% delivered. With no load the rebuild did 423 MB/s over 1.9 s, the manager's rounds included, where the disk takes about 1 GB/s of writes.
+That was not profiled. The store has one install in flight at a time, which is the first suspect. The changes to drains and balancing are tested by counts, and were not timed.
+
 **The roofline.** With no drain, fio read and wrote 160 MB/s on the same disk. The log's p99, as the median of three windows of 0.8 s, went from 1,257 to 1,371 for the reads alone.
 With synced writes to fresh space it was 2,461 in pieces of 64 KiB and 1,561 in 256 KiB. Unsynced writes, and writes to used space, gave 2,200 to 2,900. The windows of one kind differ by more than the kinds do.
 So the bytes alone cost this disk 1.2 to 2.3 times its tail, and unsynced installs were not built.
