@@ -63,8 +63,8 @@ pub const HANDSHAKES_PER_TURN: usize = 4 * ACCEPTS_PER_TURN;
 pub const UNAUTHENTICATED_CALLERS: usize = 1024;
 /// The same for a gateway's NBD clients that have yet to choose an export.
 pub const NBD_UNAUTHENTICATED_CONNECTIONS: usize = 256;
-/// The most connections to a node for one volume, or from one peer. Each needs up to seven.
-pub const CALLER_CONNECTIONS: usize = 16;
+/// The most connections to a node for one volume, or from one peer. A gateway needs up to nine, and a takeover has two.
+pub const CALLER_CONNECTIONS: usize = 18;
 /// The most connections to a manager with one credential. The oldest makes room.
 pub const CREDENTIAL_CONNECTIONS: usize = 1024;
 /// The most connections to a manager that asks for no credential.

@@ -33,12 +33,15 @@ pub(crate) enum Channel {
     ShortReads,
     Pages,
     Bulk,
+    /// Half of the long reads, since one thread sends all that one connection carries.
+    LongReads,
 }
 
 impl Channel {
-    pub fn for_read(bytes: u64) -> Self {
+    pub fn for_read(bytes: u64, tag: u64) -> Self {
         match Self::for_transfer(TrafficClass::by_size(bytes), bytes) {
             Self::Urgent => Self::ShortReads,
+            Self::Bulk if tag % 2 == 1 => Self::LongReads,
             channel => channel,
         }
     }
@@ -64,7 +67,7 @@ struct Link {
     address: SocketAddr,
     /// Whether the connections lead to an earlier address.
     moved: bool,
-    channels: [Option<Conn>; 5],
+    channels: [Option<Conn>; 6],
     spares: [Option<Conn>; 2],
     /// Until then a channel that has no connection uses another's.
     stands_in_until: Time,
@@ -121,7 +124,7 @@ impl Links {
             let link = self.links.entry(node.node).or_insert(Link {
                 address: node.address,
                 moved: false,
-                channels: [None; 5],
+                channels: [None; 6],
                 spares: [None; 2],
                 stands_in_until: Time::default(),
                 quiet_since: None,

@@ -52,7 +52,7 @@ impl Call {
     pub fn new(request: Option<RequestId>, message: Request, payload: Payload) -> Self {
         let channel = match (&message.ask, message.ask.data_range()) {
             (RequestBody::Command(_), _) => Channel::for_transfer(payload.class(), payload.len() as u64),
-            (_, Some(range)) => Channel::for_read(range.len),
+            (_, Some(range)) => Channel::for_read(range.len, message.tag),
             (RequestBody::Extents { .. } | RequestBody::Snapshot(..) | RequestBody::Live(_), _) => {
                 Channel::Pages
             }
@@ -150,7 +150,8 @@ impl Call {
         } else {
             // A node that keeps its connection owes an answer, however slow it is. But it answers only the last copy to
             // arrive, and that can be an old one from a connection that we have closed. This covers that rare loss.
-            let first = if self.channel == Channel::Bulk { GIVE_UP + OVERDUE } else { OVERDUE };
+            let is_long = matches!(self.channel, Channel::Bulk | Channel::LongReads);
+            let first = if is_long { GIVE_UP + OVERDUE } else { OVERDUE };
             Backoff::doubling(first, MOST_DOUBLINGS).after(earlier)
         };
         self.copies += 1;
