@@ -127,8 +127,7 @@ impl TlsTransport {
         }
     }
 
-    /// Whether a connection on this thread uses TLS.
-    pub fn is_encrypted(&self, conn: Conn) -> bool {
+    fn is_encrypted(&self, conn: Conn) -> bool {
         self.sessions.contains_key(&conn)
     }
 

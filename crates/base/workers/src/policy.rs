@@ -12,7 +12,7 @@ pub struct Policy {
     pub process_threads: usize,
     /// The most workers of one loop. Further connections share them.
     pub loop_threads: usize,
-    /// The same for connections without long messages, and one more under TLS. Fewer workers need fewer wake-ups.
+    /// The same for connections without long messages: enough for one group's leader.
     pub page_threads: usize,
     /// The most threads that copy and check for one disk.
     pub disk_threads: usize,
@@ -39,7 +39,7 @@ impl Policy {
         Self {
             process_threads: cores.saturating_sub(RESERVED_CORES) / 2,
             loop_threads: 4,
-            page_threads: 2,
+            page_threads: 3,
             disk_threads: (cores / RESERVED_CORES).min(3),
             period: Duration::from_millis(40),
             busy_percent: 85,
@@ -63,9 +63,8 @@ impl Policy {
     }
 
     /// A connection gets a worker of its own while its loop has fewer than this.
-    pub(crate) fn most_threads(&self, has_long_messages: bool, is_encrypted: bool) -> usize {
-        let for_pages = self.page_threads + usize::from(is_encrypted);
-        if has_long_messages { self.loop_threads } else { self.loop_threads.min(for_pages) }
+    pub(crate) fn most_threads(&self, has_long_messages: bool) -> usize {
+        if has_long_messages { self.loop_threads } else { self.loop_threads.min(self.page_threads) }
     }
 
     /// What a connection at the threshold streams in this time.

@@ -121,8 +121,7 @@ impl ThreadedTransport {
             else {
                 continue;
             };
-            let is_encrypted = self.tls.is_encrypted(conn);
-            let most_threads = self.policy.most_threads(has_long_messages, is_encrypted);
+            let most_threads = self.policy.most_threads(has_long_messages);
             let Some(worker) = self.pool.assign(&self.policy, most_threads, reactor.waker()) else { return };
             self.offloaded.insert(conn, Offloaded::new(&self.tls.over(reactor.net()), conn, worker));
             let detached = self.tls.detach(reactor.net(), conn).expect("it was just seen to be open");

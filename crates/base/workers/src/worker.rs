@@ -109,8 +109,6 @@ pub struct Worker {
 impl Worker {
     pub fn new(mut reactor: Reactor, policy: Policy, sender: Sender<(Conn, Report)>, owner: Waker) -> Self {
         reactor.set_long_turns(true);
-        // Nothing here is urgent, and polling would more than double a node's processor time for each write.
-        reactor.set_polling(Polling::Never);
         let mut tls = TlsTransport::default();
         for blocks in [reactor.net().blocks(), tls.blocks()] {
             blocks.kept_bytes = WORKER_KEPT_RECEIVE_BYTES;
@@ -142,6 +140,13 @@ impl Worker {
             if now >= self.reviewed_at + self.policy.linger {
                 self.give_up_quiet_connections(now);
             }
+            // Few connections mean few groups, whose every hop would wait for a wake-up. With many, polling would
+            // double a node's processor time for each write and gain little.
+            self.reactor.set_polling(if self.connections.len() == 1 {
+                Polling::Adaptive
+            } else {
+                Polling::Never
+            });
             self.tls.wait(&mut self.reactor, Some(self.reviewed_at + self.policy.linger));
         }
     }
