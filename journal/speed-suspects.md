@@ -28,7 +28,6 @@ First time what is new on every write: the checksum in each ack, the chain of ha
 
 | Suspect | Remedy |
 |---|---|
-| Over many chunks each node has about five streaming connections, so some 21 threads poll. That would explain three times the CPU for a write | Let workers sleep, or share one, while the loop is saturated |
 | A gateway's health check, every 400 ms, counts as an awaited read and shortens the turns for 100 ms | Do not count it |
 | Each step makes several system calls for acks, challenges and echoes | One frame and one send for each peer and turn |
 | `Replica::advance` runs every component three or four times a page, with about 20 lookups of peers | Advance a replica once a turn, and cache the peers' state |

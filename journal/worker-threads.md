@@ -65,7 +65,9 @@ up to 359a8ac, with the data read back. These are [all the runs](figures-of-0.2.
 
 The rule was meant to keep workers out of `steady`. Four loops cannot use over four cores, so it seems that they still start there.
 
-## What is left
+## What was left
+
+[A later change](payloads-off-the-loop.md) moved most of this off the loops.
 
 With workers, all three nodes' loops are saturated by the store, and the workers are idle for about half of the time.
 
