@@ -796,7 +796,7 @@ An independent review read the first three changes, and found them as strict. It
 | `known_issue_an_election_after_a_restart_applies_a_trim_again_over_its_successor`, `an_election_does_not_apply_a_write_again_over_its_successor` | They are four of twelve cases, each of which demands that the later write stays and the election waits, and the wrong block with `MergeAnyBranches` planted. | None yet. |
 | The golden bytes of a chunk state, in version 4 | They now end with the entries that were applied past a hole. No release has written that version. | None yet. |
 | Those that plant any fault in consensus | Each also switches off the merge's check of preconditions, which hid the harm of `ChainNoEntries`, `AppendPastForgottenFence`, `NoSeal` and `RetryOverSuccessor`. | Weaker: these tests no longer run the merge that ships. |
-| `followers_without_any_spare_room_keep_up_with_a_leader_that_has_room` | For a while it waited 5 s before it restarted every node, which avoided [bug 356](bugs/356-resync-of-trims-to-a-full-follower.md). The wait is gone, and so is the expected failure that had the old timing. | As strict as at first. |
+| `followers_without_any_spare_room_keep_up_with_a_leader_that_has_room` | For a while it waited 5 s before it restarted every node, which avoided [bug 356](bugs/356-resync-of-trims-to-a-full-follower.md). The wait is gone, and so is the expected failure that had the old timing. | As strict as at first, but its timing has shifted again, and it no longer meets that bug. |
 | The expected failures of bugs 114 and 130 | They now demand that the copy ends. Those of 130 try more speeds. | Stricter. Not reviewed. |
 | The golden bytes of a replica's state, in version 4 | They now end with `unforked_through`. No release has written that version. | As strict. |
 | The model's resync, once replicas compare their logs | It begins where the follower says, as a node's does, and not where the leader thinks. | None yet. |

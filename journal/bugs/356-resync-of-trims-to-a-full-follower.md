@@ -20,4 +20,6 @@ So does one whose last writes an absent voter lacks, since nothing then shows th
 - **Comparing stamps instead of bytes** was rejected on paper. Compaction fills a short trim's gap with zeroes and keeps the older stamp, so equal stamps do not prove equal bytes.
 
 ## Test
-`followers_without_any_spare_room_keep_up_with_a_leader_that_has_room` in `node/tests/scenarios/hostile/journal.rs`. No test has a follower without room whose bytes differ from the hash.
+`followers_without_any_spare_room_keep_up_with_a_leader_that_has_room` in `node/tests/scenarios/hostile/journal.rs` failed before the fix and passed with it, as did one other timing.
+**No test guards the fix now.** An independent review found that a longer saved state has since shifted that test's timing, so that it never reaches the comparison.
+A paused follower that misses more trims than the log keeps was tried as a replacement, and caught up without the fix too. Nor does any test have a follower whose bytes differ from the hash.
