@@ -88,6 +88,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [balancing-by-bytes.md](balancing-by-bytes.md): replicas move off nodes that fill up, without fighting the balance of their numbers.
 - [way-out-of-a-full-cluster.md](way-out-of-a-full-cluster.md): a reserve to release, and a limit on a mount's dirty data.
 - [pings.md](pings.md): when nodes ping each other, and what else a lightly loaded node should not do.
+- [grades.md](grades.md): how a node finds that it is slower than its peers, and why a pause still costs 400 ms.
 - [one-active-manager.md](one-active-manager.md): one manager acts, and every change is one transaction.
 - [old-metadata.md](old-metadata.md): random identities, versions that the nodes check, and rebuilding the metadata from them.
 - [tls.md](tls.md): mutual TLS below the seam, grants that nodes check alone, and what they cost.
