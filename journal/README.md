@@ -71,6 +71,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [hot-path.md](hot-path.md): short transfers go first, and bulk in rations.
 - [worker-threads.md](worker-threads.md): a connection that carries a stream of bulk moves to a thread of its own, and back.
 - [payloads-off-the-loop.md](payloads-off-the-loop.md): workers hash, copy and check bulk, and poll only for one connection.
+- [work-per-page.md](work-per-page.md): rings in place of trees; what allocators, shared challenges and thirty peers cost.
 - [transport.md](transport.md): nodes and clients pull whole, verified frames, wherever the bytes are moved.
 - [head-of-line-blocking.md](head-of-line-blocking.md): keeping a lost packet or a slow replica away from log appends, and what out-of-order acks gain.
 - [measuring-trouble.md](measuring-trouble.md): the log's tail beside neighbours, rebuilds and slow nodes: the method, and where it started.

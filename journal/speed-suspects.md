@@ -24,15 +24,9 @@ An append is two or three trips in series, and each waits for whatever three nod
 
 ## The deciding threads
 
-First time what is new on every write: the checksum in each ack, the chain of hashes, and `Preconditions::of`, which walks unapplied slots. Check too that fio is not the limit near 80,000 pages a second.
-
 | Suspect | Remedy |
 |---|---|
 | A gateway's health check, every 400 ms, counts as an awaited read and shortens the turns for 100 ms | Do not count it |
-| Each step makes several system calls for acks, challenges and echoes | One frame and one send for each peer and turn |
-| `Replica::advance` runs every component three or four times a page, with about 20 lookups of peers | Advance a replica once a turn, and cache the peers' state |
-| About a dozen B-trees are touched for each page, most with dense, rising keys. An entry is encoded twice | Rings and slabs; encode once |
-| An idle node builds a report of all its replicas each second | Report from a set of those that changed |
 | In a cold start, pre-votes back off to 3 s and redials to 2 s | Reset both when a peer's connection comes up |
 
-Fat LTO and one codegen unit are untried.
+Fat LTO and one codegen unit are untimed.
