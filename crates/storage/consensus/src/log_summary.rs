@@ -17,6 +17,8 @@ pub struct LogSummary {
     pub is_comparable: bool,
     /// Whether it has led that term, and has run since.
     pub has_led: bool,
+    /// Whether it is letting others stand.
+    pub has_withdrawn: bool,
     /// It has released the entries through this slot.
     pub base: Index,
     /// The slots that it has.

@@ -24,6 +24,7 @@ impl Group {
             position: self.log_position().0,
             is_comparable: self.foreign.is_none_or(|foreign| term_history.continues(foreign)),
             has_led: self.roll.has_led(term_history.term()),
+            has_withdrawn: self.withdrawn > 0,
             base: log.base,
             known: log.accepted.known.clone(),
             answerable: answerable.clone(),

@@ -124,9 +124,11 @@ impl Group {
     }
 
     /// A candidate gives way to a better one that has what it lacks, since that one would not vote for it.
+    /// If that one has withdrawn, the third voter may supply the entries. [`Self::may_merge`] waits until it has.
     pub(super) fn give_way_if_outdone(&mut self, links: &mut impl Links) {
         let mine = self.log_position().0;
-        let is_better = |open: &Open| open.ahead.as_ref().is_some_and(|it| it.position > mine);
+        let is_better =
+            |open: &Open| open.ahead.as_ref().is_some_and(|it| it.position > mine && !it.has_withdrawn);
         if self.roll.open.iter().any(is_better) && !self.roll.is_settled(is_better, links) {
             let none = LogPosition { term_history: Term(0), prefix: Index(0) };
             let better = self.roll.open.iter().filter(|open| is_better(open));

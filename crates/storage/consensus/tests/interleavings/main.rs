@@ -1,5 +1,6 @@
 //! Rare interleavings, played by hand. Each once lost a write, misordered one, or stalled a group.
 
+mod giving_way;
 mod past_holes;
 mod salvage;
 mod stage;

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use parvol_consensus::{
-    Admission, Asked, Effect, Entry, Group, HardState, Links, Message, Ordering, Recovered, Settings,
+    Admission, Asked, Effect, Entry, Group, HardState, Links, Message, Ordering, Recovered, RollCall,
+    Settings,
 };
 use parvol_types::control::{InitialConfig, Target};
 use parvol_types::format::{Codec, decode_all, encode_after};
@@ -62,10 +63,19 @@ pub struct Letter {
     pub message: Message,
 }
 
-/// Which nodes are up.
-pub struct Up(pub [bool; 4]);
+/// Which nodes are up, and the clock, without which no roll is called.
+#[derive(Clone, Copy)]
+pub struct Up(pub [bool; 4], pub Option<u64>);
 
 impl Links for Up {
+    fn clock(&self) -> Option<u64> {
+        self.1
+    }
+
+    fn is_lost(&mut self, node: NodeId, _: RollCall) -> bool {
+        !self.is_up(node)
+    }
+
     fn is_up(&self, node: NodeId) -> bool {
         self.0[node.0 as usize]
     }
@@ -100,13 +110,17 @@ impl Stage {
             in_flight: VecDeque::new(),
             answered: Vec::new(),
             copies: Vec::new(),
-            up: Up([true; 4]),
+            up: Up([true; 4], None),
             starts: 0,
         };
         stage.time_out(A);
         stage.calm();
         assert!(stage.group(A).is_serving());
         stage
+    }
+
+    pub fn call_rolls(&mut self) {
+        self.up.1 = Some(0);
     }
 
     pub fn group(&mut self, who: usize) -> &mut Group {
@@ -193,7 +207,7 @@ impl Stage {
             if !passes(&letter) {
                 held.push(letter);
             } else if self.up.0[letter.to] {
-                let up = Up(self.up.0);
+                let up = self.up;
                 self.group(letter.to).handle_message(id(letter.from), letter.message, &up);
                 self.step(letter.to);
             }
