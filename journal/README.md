@@ -369,4 +369,5 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [486](bugs/486-unbounded-pace-after-a-hang.md): One request could hold a slowed volume for minutes.
 - [441](bugs/441-hidden-columns-of-the-dashboard.md): The dashboard hid the last columns of its volumes.
 - [405](bugs/405-salvage-reads-a-replica-that-has-changed.md): A salvage copied old bytes from a source that had restarted, and said that nothing was missing.
+- [410](bugs/410-giving-way-to-a-stalled-voter.md): Candidates gave way to a leader whose disk had hung.
 - [475](bugs/475-giving-way-to-a-withdrawn-leader.md): Two sound replicas kept giving way to a leader that could not read.

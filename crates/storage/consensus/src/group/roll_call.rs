@@ -124,11 +124,16 @@ impl Group {
     }
 
     /// A candidate gives way to a better one that has what it lacks, since that one would not vote for it.
-    /// If that one has withdrawn, the third voter may supply the entries. [`Self::may_merge`] waits until it has.
+    /// If that one has withdrawn or is not up, the third voter may supply the entries.
+    /// [`Self::may_merge`] waits until it has.
     pub(super) fn give_way_if_outdone(&mut self, links: &mut impl Links) {
         let mine = self.log_position().0;
-        let is_better =
-            |open: &Open| open.ahead.as_ref().is_some_and(|it| it.position > mine && !it.has_withdrawn);
+        let absent: Vec<_> =
+            self.roll.open.iter().map(|open| open.peer).filter(|peer| !links.is_up(peer.node)).collect();
+        let is_better = |open: &Open| {
+            !absent.contains(&open.peer)
+                && open.ahead.as_ref().is_some_and(|it| it.position > mine && !it.has_withdrawn)
+        };
         if self.roll.open.iter().any(is_better) && !self.roll.is_settled(is_better, links) {
             let none = LogPosition { term_history: Term(0), prefix: Index(0) };
             let better = self.roll.open.iter().filter(|open| is_better(open));

@@ -1,9 +1,10 @@
-//! A candidate gives way to a voter that is ahead of it, unless that one has given way itself (bug 475).
+//! A candidate gives way to a voter that is ahead of it, unless that one has given way itself (bug 475) or is stalled
+//! (bug 410).
 
 use crate::stage::{A, B, C, Stage};
 
-/// A gives up the lead, and cannot send any entry. B has the first of its two answered writes, and C the second.
-fn after_a_has_withdrawn() -> Stage {
+/// B has the first of A's two answered writes, and C the second.
+fn with_a_write_on_each_follower() -> Stage {
     let mut stage = Stage::new();
     stage.call_rolls();
     stage.calm();
@@ -12,13 +13,13 @@ fn after_a_has_withdrawn() -> Stage {
         stage.run_among(&[A, follower]);
     }
     assert_eq!(stage.answered, [1, 2]);
-    stage.group(A).withdraw();
     stage
 }
 
 #[test]
 fn two_followers_that_have_everything_between_them_take_over() {
-    let mut stage = after_a_has_withdrawn();
+    let mut stage = with_a_write_on_each_follower();
+    stage.group(A).withdraw();
     stage.run_if(|letter| letter.from != A || letter.message.entry().is_none());
     assert_eq!(stage.leader(), Some(B));
     assert!(stage.has_applied(B, 1) && stage.has_applied(B, 2));
@@ -40,4 +41,32 @@ fn they_still_wait_if_one_has_forgotten_an_answered_write() {
     stage.calm();
     let leader = stage.leader().expect("A stands again");
     assert!(stage.has_applied(leader, 1));
+}
+
+fn elect_beside_a_stalled_leader(stage: &mut Stage) {
+    stage.stall(A);
+    [B, C].into_iter().for_each(|who| stage.group(who).handle_disconnect(crate::stage::id(A).node));
+    [B, C].into_iter().for_each(|who| _ = stage.time_out(who));
+    stage.run();
+}
+
+#[test]
+fn two_such_followers_take_over_from_a_stalled_leader() {
+    let mut stage = with_a_write_on_each_follower();
+    elect_beside_a_stalled_leader(&mut stage);
+    assert!(stage.group(B).is_serving() && stage.has_applied(B, 1) && stage.has_applied(B, 2));
+}
+
+#[test]
+fn they_still_wait_for_a_stalled_leader_that_alone_has_an_answered_write() {
+    let mut stage = Stage::new();
+    stage.call_rolls();
+    stage.calm();
+    let snapshot = (stage.group(C).clone(), stage.replicas[C].disk.clone());
+    stage.write(A, 1);
+    stage.run_among(&[A, C]);
+    (stage.replicas[C].group, stage.replicas[C].disk) = snapshot;
+    let term = stage.group(B).term();
+    elect_beside_a_stalled_leader(&mut stage);
+    assert!(stage.group(B).term() > term && !stage.group(B).is_leader() && !stage.group(C).is_leader());
 }

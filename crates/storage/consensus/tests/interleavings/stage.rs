@@ -63,9 +63,9 @@ pub struct Letter {
     pub message: Message,
 }
 
-/// Which nodes are up, and the clock, without which no roll is called.
+/// Which nodes run, the clock, without which no roll is called, and the node that is stalled.
 #[derive(Clone, Copy)]
-pub struct Up(pub [bool; 4], pub Option<u64>);
+pub struct Up(pub [bool; 4], pub Option<u64>, pub Option<NodeId>);
 
 impl Links for Up {
     fn clock(&self) -> Option<u64> {
@@ -73,11 +73,15 @@ impl Links for Up {
     }
 
     fn is_lost(&mut self, node: NodeId, _: RollCall) -> bool {
-        !self.is_up(node)
+        !self.0[node.0 as usize]
+    }
+
+    fn is_stalled(&self, node: NodeId) -> bool {
+        self.2 == Some(node)
     }
 
     fn is_up(&self, node: NodeId) -> bool {
-        self.0[node.0 as usize]
+        self.0[node.0 as usize] && !self.is_stalled(node)
     }
 
     fn is_drained(&self, _: NodeId) -> bool {
@@ -110,13 +114,19 @@ impl Stage {
             in_flight: VecDeque::new(),
             answered: Vec::new(),
             copies: Vec::new(),
-            up: Up([true; 4], None),
+            up: Up([true; 4], None, None),
             starts: 0,
         };
         stage.time_out(A);
         stage.calm();
         assert!(stage.group(A).is_serving());
         stage
+    }
+
+    /// Its peers do without it, and it still answers their roll calls.
+    pub fn stall(&mut self, who: usize) {
+        self.up.2 = Some(id(who).node);
+        self.replicas[who].slow_disk = true;
     }
 
     pub fn call_rolls(&mut self) {

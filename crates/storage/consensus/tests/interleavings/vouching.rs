@@ -31,7 +31,7 @@ fn a_vouch_elects_only_if_one_of_its_voters_has_its_blocks() {
         group.handle_message(
             voters[1],
             Message { term: Term(0), body: Body::PreVoteReply(voter) },
-            &crate::stage::Up([true; 4], None),
+            &crate::stage::Up([true; 4], None, None),
         );
         assert_eq!(group.awaits_votes(), !is_log_only);
     }
