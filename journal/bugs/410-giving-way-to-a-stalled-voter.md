@@ -11,4 +11,4 @@ But a stalled peer gets no votes. That went on until it counted as lost, which t
 A candidate gives way only to a voter that is up. It still does not merge while it lacks what the stalled one may have answered.
 
 ## Test
-The last two of `consensus/tests/interleavings/giving_way.rs`.
+The last two of `consensus/tests/interleavings/giving_way.rs`. In one run each, the waits were then 796 and 775 ms.
