@@ -118,7 +118,11 @@ impl<'a> Fio<'a> {
         self.scratch.join(format!("{}-{stream}-{writer}.iolog", self.label))
     }
 
-    fn describe(&self, Job { stream, depth, per_second, kib: (least, most) }: Job, writer: u32) -> String {
+    fn describe(
+        &self,
+        Job { stream, depth, per_second, is_even, kib: (least, most) }: Job,
+        writer: u32,
+    ) -> String {
         let depth = (depth + writer) / self.writers;
         let part_of = |bytes: u64| {
             let bound = |writer| {
@@ -144,7 +148,7 @@ impl<'a> Fio<'a> {
             text += &format!(" --do_verify=0 --write_iolog={}", self.log(stream, writer).display());
         }
         if let Some(rate) = per_second {
-            let process = if stream.is_log() { "linear" } else { "poisson" };
+            let process = if is_even { "linear" } else { "poisson" };
             // fio paces by bytes, and would convert a rate of requests at the least size.
             text += &format!(" --rate={} --rate_process={process}", u64::from(rate * (least + most)) * 512);
         }

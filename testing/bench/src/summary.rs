@@ -31,6 +31,8 @@ impl Headline {
             | Workload::DeepLog
             | Workload::TwoLogs
             | Workload::StripedLog
+            | Workload::PoissonLog
+            | Workload::EagerLog
             | Workload::Postgresql
             | Workload::Mariadb => Self::P99,
             Workload::Pages

@@ -22,6 +22,10 @@ pub enum Workload {
     TwoLogs,
     /// Like steady, with each append 256 KiB after the last
     StripedLog,
+    /// Like steady, with the appends at random times
+    PoissonLog,
+    /// Like steady, with each append straight after the last
+    EagerLog,
     /// The recorded writes of PostgreSQL under pgbench
     Postgresql,
     /// The recorded writes of MariaDB under sysbench
@@ -71,6 +75,8 @@ pub struct Job {
     pub depth: u32,
     /// `None` is flat out.
     pub per_second: Option<u32>,
+    /// Whether that rate is kept by equal intervals, and not by random ones.
+    pub is_even: bool,
     /// The least and the most in one request. Every multiple of the least in that range is equally likely.
     pub kib: (u32, u32),
 }
@@ -78,7 +84,7 @@ pub struct Job {
 impl Job {
     fn new(stream: Stream, depth: u32, per_second: Option<u32>) -> Self {
         let kib = if stream.is_log() { 4 } else { 16 };
-        Self { stream, depth, per_second, kib: (kib, kib) }
+        Self { stream, depth, per_second, is_even: stream.is_log(), kib: (kib, kib) }
     }
 }
 
@@ -124,7 +130,7 @@ impl Workload {
 
     /// Whether it offers a rate, which a target may fail to deliver.
     pub fn is_paced(self) -> bool {
-        self.trace().is_some() || self.jobs()[0].per_second.is_some()
+        self.trace().is_some() || self.jobs().iter().any(|job| job.per_second.is_some())
     }
 
     /// What fio runs, which is nothing for a trace.
@@ -143,6 +149,8 @@ impl Workload {
             }
             Self::TwoLogs => vec![log(1_000), job(Stream::SecondLog, 1, Some(1_000)), pages(12_000)],
             Self::StripedLog => vec![job(Stream::StripedLog, 1, Some(1_000)), pages(12_000)],
+            Self::PoissonLog => vec![Job { is_even: false, ..log(1_000) }, pages(12_000)],
+            Self::EagerLog => vec![job(Stream::Log, 1, None), pages(12_000)],
             Self::Postgresql | Self::Mariadb => Vec::new(),
             Self::Busy => vec![log(2_000), pages(38_000)],
             Self::Pages => vec![job(Stream::Pages, 64, None)],

@@ -76,7 +76,7 @@ impl Condition {
             Self::DeepWrites => (Stream::Pages, 8, 1024),
             _ => return None,
         };
-        Some(Job { stream, depth, per_second: None, kib: (kib, kib) })
+        Some(Job { stream, depth, per_second: None, is_even: false, kib: (kib, kib) })
     }
 
     /// Whether it is work that goes as fast as it is let, and so is also measured alone.

@@ -59,7 +59,7 @@ impl Volume {
     }
 
     fn sweep(&self, stream: Stream) -> Result<()> {
-        let job = Job { stream, depth: 16, per_second: None, kib: (1024, 1024) };
+        let job = Job { stream, depth: 16, per_second: None, is_even: false, kib: (1024, 1024) };
         let mebibytes = self.size_bytes >> 20;
         let offsets = (0..mebibytes).map(move |it| (it * SCATTER % mebibytes) << 20);
         self.start_at(job, offsets)?.finish().map(drop)
