@@ -43,7 +43,7 @@ pub const WORKER_KEPT_RECEIVE_BYTES: usize = 64 << 20;
 /// How many of a disk's operations the kernel has at once. The rest wait their turn.
 pub const DISK_DEPTH: usize = 256;
 /// The size of the buffers in huge pages that a process writes from: a store's longest batch and its header.
-pub const WRITE_SLOT_BYTES: usize = 272 << 10;
+pub const WRITE_SLOT_BYTES: usize = 528 << 10;
 /// How many of those it has. Further writes use the heap.
 pub const WRITE_SLOTS: usize = 15;
 /// The sizes of the buffers in huge pages that a process reads into. A read of under a quarter of one uses the heap.

@@ -1,7 +1,8 @@
-//! Keeps the disk's queue short while log appends are arriving.
+//! Decides when bulk goes to the disk while log appends are arriving.
 //!
-//! An append waits for whatever the disk was given before it. So a batch of pages is then written in
-//! *portions*, each after the last has ended, and one sync follows them all.
+//! An append waits for whatever the disk was given before it. If the log is regular, bulk is written in the *pause*
+//! after an append, and held when the next is near. Otherwise a batch is written in *portions*, each after the last
+//! has ended, and one sync follows them all. `journal/writing-in-pauses.md` has the measurements.
 
 use std::time::Duration;
 
@@ -17,26 +18,136 @@ const PORTION_COST: u64 = 24;
 /// A disk that never finishes an append sooner than this would spend most of its time idle between
 /// portions, and its appends would gain little.
 const FAST_APPEND: Duration = Duration::from_micros(400);
-/// For this long after a fast append, another is expected.
+/// For this long after an append, another is expected.
 const APPENDS_CONTINUE: Duration = Duration::from_millis(20);
-/// With more batches than this waiting, portions are too slow for the load, and batches go whole.
-const MOST_WAITING_BATCHES: usize = 2;
+/// How many appends, and how many batches of pages, a forecast goes by.
+const SAMPLES: usize = 16;
+
+/// How a write queue may give bulk to the disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pace {
+    Held,
+    /// One batch at a time, in portions.
+    Portions,
+    /// One whole batch at a time.
+    Batches,
+    Free,
+}
+
+/// The last few values of a duration.
+#[derive(Default)]
+struct Samples {
+    values: [Duration; SAMPLES],
+    next: usize,
+}
+
+impl Samples {
+    fn add(&mut self, value: Duration) {
+        self.values[self.next] = value;
+        self.next = (self.next + 1) % SAMPLES;
+    }
+
+    /// The least and the greatest, without two outliers at each end.
+    fn usual_range(&self) -> [Duration; 2] {
+        let mut sorted = self.values;
+        sorted.sort_unstable();
+        [sorted[2], sorted[SAMPLES - 3]]
+    }
+}
 
 #[derive(Default)]
 pub struct Pacing {
-    until: Time,
+    now: Time,
+    appends_in_flight: usize,
+    /// Whether bulk may start in this turn of the event loop whatever the log does.
+    is_open: bool,
+    /// When the disk last got an append while it had none, and when it last finished all that it had.
+    started: Time,
+    ended: Time,
+    /// From one such start to the next, and from an end to the next start.
+    periods: Samples,
+    pauses: Samples,
+    /// What a batch that started in a pause took.
+    batch_times: Samples,
+    /// Bulk that starts between these times would be in the way of the next append.
+    forecast: Option<[Time; 2]>,
+    portions_until: Time,
 }
 
 impl Pacing {
-    pub fn append_ended(&mut self, started: Time, now: Time) {
-        if now - started < FAST_APPEND {
-            self.until = now + APPENDS_CONTINUE;
+    pub fn set_time(&mut self, now: Time) {
+        self.now = now;
+    }
+
+    pub fn append_started(&mut self) {
+        if self.appends_in_flight == 0 {
+            self.periods.add(self.now - self.started);
+            self.pauses.add(self.now - self.ended);
+            self.started = self.now;
+        }
+        self.appends_in_flight += 1;
+    }
+
+    pub fn append_ended(&mut self, started: Time) {
+        self.appends_in_flight -= 1;
+        // So a stream of appends cannot starve bulk.
+        self.open();
+        if self.now - started < FAST_APPEND {
+            self.portions_until = self.now + APPENDS_CONTINUE;
+        }
+        self.forecast = None;
+        if self.appends_in_flight == 0 {
+            self.ended = self.now;
+            self.forecast = self.make_forecast();
         }
     }
 
-    /// Whether pages go in portions, and one batch at a time.
-    pub fn applies(&self, waiting_batches: usize, now: Time) -> bool {
-        now < self.until && waiting_batches <= MOST_WAITING_BATCHES
+    pub fn paced_batch_ended(&mut self, started: Time) {
+        self.batch_times.add(self.now - started);
+    }
+
+    /// A log that follows a clock has a regular period, and one that follows its last answer a regular pause.
+    fn make_forecast(&self) -> Option<[Time; 2]> {
+        let (periods, pauses) = (self.periods.usual_range(), self.pauses.usual_range());
+        let [earliest, latest] = std::cmp::min_by_key(
+            periods.map(|period| self.started + period),
+            pauses.map(|pause| self.ended + pause),
+            |&[earliest, latest]| latest - earliest,
+        );
+        let is_regular = latest - earliest < periods[0] / 2 && periods[1] < APPENDS_CONTINUE;
+        let has_pauses = pauses[1] > periods[1] / 2;
+        (is_regular && has_pauses).then(|| {
+            let [_, batch_time] = self.batch_times.usual_range();
+            let spare = (earliest - self.now).saturating_sub(batch_time);
+            [self.now + spare, latest + batch_time.min(periods[0] / 2)]
+        })
+    }
+
+    /// Holds nothing until the turn ends.
+    pub fn open(&mut self) {
+        self.is_open = true;
+    }
+
+    pub fn end_turn(&mut self) {
+        self.is_open = false;
+    }
+
+    /// A write queue that `is_behind` would fall further behind if it were paced.
+    pub fn pace(&self, is_behind: bool) -> Pace {
+        match self.forecast {
+            _ if self.appends_in_flight > 0 && !self.is_open => Pace::Held,
+            _ if is_behind => Pace::Free,
+            _ if self.held_until().is_some() => Pace::Held,
+            Some([_, overdue]) if self.now < overdue => Pace::Batches,
+            _ if self.now < self.portions_until => Pace::Portions,
+            _ => Pace::Free,
+        }
+    }
+
+    /// When bulk stops waiting for an append that has yet to come.
+    pub fn held_until(&self) -> Option<Time> {
+        let [near, overdue] = self.forecast.filter(|_| !self.is_open)?;
+        (near..overdue).contains(&self.now).then_some(overdue)
     }
 }
 

@@ -16,12 +16,18 @@ use crate::batch::{self, Header};
 use crate::checksum::Key;
 use crate::device::{Device, Purpose, joined};
 use crate::layout::{BLOCK_BYTES, PIECE_BLOCKS, Piece, Pieces, Run, SEGMENT_BLOCKS, blocks_for};
-use crate::pacing::{Pacing, portion_len};
+use crate::pacing::{Pace, Pacing, portion_len};
 use crate::record::{Entry, Position, encode};
 use crate::space::{HeaderReuse, Pool, ReservedSpace, Space, WriteSize};
 
-/// The most payload in a batch. A longer one takes so long that the journal's extra round is cheap.
+/// The payload of a full batch, and the longest that a header describes. A longer one takes so long that the journal's extra round is cheap.
 const BATCH_BYTES: u64 = 256 * KIB;
+/// A full batch of pages that cannot start yet grows to this.
+const LONG_BATCH_BYTES: u64 = 2 * BATCH_BYTES;
+/// With more pages than this waiting, pacing is too slow for the load.
+const MOST_PACED_PAGE_BYTES: u64 = 2 * BATCH_BYTES;
+/// The same for other bulk, which comes several batches at a time.
+const MOST_PACED_BYTES: u64 = 8 * BATCH_BYTES;
 
 /// A batch that is more scattered than this shares one sync, at the price of a second round.
 const MOST_SYNCED_WRITES: usize = 2;
@@ -75,6 +81,10 @@ fn write_size(write_queue: usize) -> WriteSize {
     if write_queue == URGENT { WriteSize::Short } else { WriteSize::Long }
 }
 
+fn most_batch_bytes(write_queue: usize) -> u64 {
+    if write_queue == PAGES { LONG_BATCH_BYTES } else { BATCH_BYTES }
+}
+
 /// How soon the journal needs the payloads that its records wait for.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum JournalNeed {
@@ -108,6 +118,7 @@ struct Flight {
     /// Whether it is durable once `writes` have ended. Never while a part is unsent.
     synced: bool,
     started: Time,
+    pace: Pace,
 }
 
 /// A header that recovery may need, which keeps its blocks pinned and its segment named.
@@ -126,12 +137,18 @@ struct QueueState {
     in_flight: usize,
     /// The payload that is queued or in flight.
     backlog_bytes: u64,
+    /// The part of that which is queued.
+    waiting_bytes: u64,
 }
 
 impl QueueState {
+    fn has_full_batch(&self) -> bool {
+        self.queue.len() > 1 || self.waiting_bytes > BATCH_BYTES
+    }
+
     /// Whether a full batch waits for a disk that is slow, and could be given more.
     fn is_falling_behind(&self, flights: &BTreeMap<u64, Flight>, now: Time) -> bool {
-        self.queue.len() > 1
+        self.has_full_batch()
             && self.in_flight < SLOW_DISK_DEPTH
             && flights.first_key_value().is_some_and(|(_, oldest)| now - oldest.started > SLOW_DISK)
     }
@@ -140,9 +157,7 @@ impl QueueState {
 pub struct WriteQueues {
     pub key: Key,
     write_queues: [QueueState; 6],
-    /// Whether a log append has ended since the last turn of the event loop.
-    has_append_ended: bool,
-    pacing: Pacing,
+    pub pacing: Pacing,
     pub reserved_space: ReservedSpace,
     header_reuse: HeaderReuse,
     /// For headers that do not fit before their payload.
@@ -155,8 +170,8 @@ pub struct WriteQueues {
     unjournaled: VecDeque<Unjournaled>,
     /// What reads must take from memory, by block.
     unwritten: BTreeMap<u32, Bytes>,
-    /// The write queue of each batch that has just ended, and when it began. Only the next launch is told the time.
-    landed: Vec<(usize, Time)>,
+    /// The write queue of each batch that has just ended, and when and how it began. Only the next launch is told the time.
+    landed: Vec<(usize, Time, Pace)>,
     pub sync_times: Histogram,
     pub written_bytes: u64,
 }
@@ -166,7 +181,6 @@ impl WriteQueues {
         Self {
             key,
             write_queues: Default::default(),
-            has_append_ended: false,
             pacing: Pacing::default(),
             reserved_space: ReservedSpace::default(),
             header_reuse: HeaderReuse::default(),
@@ -209,7 +223,7 @@ impl WriteQueues {
         let blocks = blocks_for(payload_bytes);
         let joins = self.write_queues[write_queue].queue.back().is_some_and(|batch| {
             batch.body.len() + batch::most_bytes(entry, blocks) <= batch::BODY_BYTES
-                && batch.payload_bytes + payload_bytes <= BATCH_BYTES
+                && batch.payload_bytes + payload_bytes <= most_batch_bytes(write_queue)
         });
         let mut header_follows = false;
         if !joins {
@@ -319,13 +333,14 @@ impl WriteQueues {
                 checksum: self.key.piece_checksum(run.start, payload, start..start + bytes.len(), digest),
             });
             let queue = &mut self.write_queues[write_queue].queue;
-            if queue.back().is_none_or(|batch| batch.payload_bytes + len > BATCH_BYTES) {
+            if queue.back().is_none_or(|batch| batch.payload_bytes + len > most_batch_bytes(write_queue)) {
                 queue.push_back(Batch { first: position, ..Batch::default() });
             }
             let batch = queue.back_mut().expect("a batch is open");
             batch.payload_bytes += len;
             batch.parts.push((run.start, bytes.clone()));
             self.write_queues[write_queue].backlog_bytes += len;
+            self.write_queues[write_queue].waiting_bytes += len;
             self.unwritten.insert(run.start, bytes);
         }
         pieces
@@ -353,19 +368,20 @@ impl WriteQueues {
         cursor.take(blocks)
     }
 
-    /// Whether anything but a log append may start now. It waits for the appends in flight, but only
-    /// until one of them ends, so a stream of appends cannot starve it.
+    /// Whether work that nobody waits for may start now.
     pub fn may_start_bulk(&self) -> bool {
-        self.write_queues[URGENT].in_flight == 0 || self.has_append_ended
+        self.pace(PAGES) != Pace::Held
     }
 
-    /// The event loop's turn is over.
-    pub fn end_turn(&mut self) {
-        self.has_append_ended = false;
-    }
-
-    fn is_paced(&self, index: usize, now: Time) -> bool {
-        index == PAGES && self.pacing.applies(self.write_queues[PAGES].queue.len(), now)
+    fn pace(&self, index: usize) -> Pace {
+        let waiting_bytes = self.write_queues[index].waiting_bytes;
+        match index {
+            URGENT => Pace::Free,
+            PAGES => self.pacing.pace(waiting_bytes > MOST_PACED_PAGE_BYTES),
+            LARGE | BACKGROUND => self.pacing.pace(waiting_bytes > MOST_PACED_BYTES),
+            _ if self.may_start_bulk() => Pace::Free,
+            _ => Pace::Held,
+        }
     }
 
     fn may_start(&self, index: usize, need: JournalNeed, now: Time) -> bool {
@@ -373,15 +389,14 @@ impl WriteQueues {
         let depth = DEPTHS[if need == JournalNeed::Awaited { index.min(LARGE) } else { index }];
         let has_depth = write_queue.in_flight < depth
             || index == PAGES && write_queue.is_falling_behind(&self.flights, now);
-        let has_full_batch = write_queue.queue.len() > 1;
-        // A batch costs a header and a sync whatever its length, so it grows until the disk is free.
-        let gathers = write_queue.in_flight > 0 && (!has_full_batch || self.is_paced(index, now));
         has_depth
-            && match index {
-                URGENT => true,
-                PAGES => self.may_start_bulk() && !gathers,
-                LARGE | BACKGROUND => self.may_start_bulk(),
-                _ => self.may_start_bulk() && (has_full_batch || need >= JournalNeed::Now),
+            && match (self.pace(index), index) {
+                (Pace::Held, _) => false,
+                (Pace::Portions | Pace::Batches, _) => write_queue.in_flight == 0,
+                // A batch costs a header and a sync whatever its length, so it grows until the disk is free.
+                (Pace::Free, PAGES) => write_queue.in_flight == 0 || write_queue.has_full_batch(),
+                (Pace::Free, INDEX..) => write_queue.has_full_batch() || need >= JournalNeed::Now,
+                (Pace::Free, _) => true,
             }
     }
 
@@ -395,15 +410,18 @@ impl WriteQueues {
         device: &mut Device<impl Disk>,
         now: Time,
     ) {
-        for (write_queue, started) in self.landed.drain(..) {
+        self.pacing.set_time(now);
+        for (write_queue, started, pace) in self.landed.drain(..) {
             self.sync_times.record(now - started);
             if write_queue == URGENT {
-                self.pacing.append_ended(started, now);
+                self.pacing.append_ended(started);
+            } else if pace == Pace::Batches {
+                self.pacing.paced_batch_ended(started);
             }
         }
         for index in 0..self.write_queues.len() {
-            if index == PAGES && self.may_start_bulk() {
-                self.continue_pages(device, now);
+            if index == PAGES {
+                self.continue_batches(device, now);
             }
             while !self.write_queues[index].queue.is_empty()
                 && self.may_start(index, need, now)
@@ -425,27 +443,34 @@ impl WriteQueues {
                 }
                 parts.extend_from_slice(&batch.parts);
                 parts.sort_unstable_by_key(|&(block, _)| block);
+                let pace = self.pace(index);
                 let unsent =
-                    if self.is_paced(index, now) { parts.split_off(portion_len(&parts)) } else { Vec::new() };
+                    if pace == Pace::Portions { parts.split_off(portion_len(&parts)) } else { Vec::new() };
                 let synced =
                     index == URGENT || unsent.is_empty() && joined(&parts).count() <= MOST_SYNCED_WRITES;
                 let write = if index == URGENT { Device::write } else { Device::write_bulk };
                 let writes = write(device, &parts, synced, Purpose::Batch(self.next_flight), now);
+                self.write_queues[index].waiting_bytes -= batch.payload_bytes;
                 self.flights.insert(
                     self.next_flight,
-                    Flight { write_queue: index, batch, writes, unsent, synced, started: now },
+                    Flight { write_queue: index, batch, writes, unsent, synced, started: now, pace },
                 );
                 self.next_flight += 1;
                 self.write_queues[index].in_flight += 1;
+                if index == URGENT {
+                    self.pacing.append_started();
+                }
             }
         }
     }
 
     /// Starts the next portion of a batch whose last has ended, or all the rest if pacing has stopped.
-    fn continue_pages(&mut self, device: &mut Device<impl Disk>, now: Time) {
-        let is_paced = self.is_paced(PAGES, now);
-        for (&key, Flight { unsent, writes, .. }) in &mut self.flights {
-            if !unsent.is_empty() && (*writes == 0 || !is_paced) {
+    fn continue_batches(&mut self, device: &mut Device<impl Disk>, now: Time) {
+        let paces: [Pace; INDEX] = std::array::from_fn(|index| self.pace(index));
+        let unfinished = self.flights.iter_mut().filter(|(_, flight)| !flight.unsent.is_empty());
+        for (&key, Flight { write_queue, unsent, writes, .. }) in unfinished {
+            let is_paced = paces[*write_queue] == Pace::Portions;
+            if paces[*write_queue] != Pace::Held && (*writes == 0 || !is_paced) {
                 let len = if is_paced { portion_len(unsent) } else { unsent.len() };
                 *writes += device.write_bulk(&unsent[..len], false, Purpose::Batch(key), now);
                 unsent.drain(..len);
@@ -473,12 +498,11 @@ impl WriteQueues {
         if flight.writes > 0 {
             return Vec::new();
         }
-        let Flight { write_queue, batch, started, .. } =
+        let Flight { write_queue, batch, started, pace, .. } =
             self.flights.remove(&key).expect("the batch is in flight");
-        self.landed.push((write_queue, started));
+        self.landed.push((write_queue, started, pace));
         self.written_bytes += batch.payload_bytes;
         self.write_queues[write_queue].in_flight -= 1;
-        self.has_append_ended |= write_queue == URGENT;
         self.write_queues[write_queue].backlog_bytes -= batch.payload_bytes;
         for (block, bytes) in batch.parts {
             self.unwritten.remove(&block);
