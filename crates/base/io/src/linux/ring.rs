@@ -24,6 +24,9 @@ const SUBMISSION_SLOTS: u32 = 64;
 /// On tmpfs, up to this much is copied by the loop or its workers. io_uring would wake a thread for each transfer.
 const COPY_INLINE_BYTES: usize = 1 << 20;
 
+/// An allocation locks the file against writes. On tmpfs it takes 0.2 to 0.4 ms for each MiB, so it goes in steps.
+const MEMORY_ALLOCATION_STEP_BYTES: u64 = 1 << 20;
+
 /// How long an operation that the kernel did not carry out waits before it is submitted again.
 static RETRY_PAUSE: Timespec = Timespec::new().nsec(1_000_000);
 /// After about half a minute of that, the error is reported. Peers do without the node much sooner.
@@ -34,6 +37,8 @@ struct Job {
     op: DiskOp,
     /// A short transfer is continued, which either finishes it or brings out the reason.
     done_bytes: usize,
+    /// How much of an allocation its earlier steps have made.
+    allocated_bytes: u64,
     retries: u32,
     /// Whether its entry is the pause before a retry. A pause in the ring wakes the loop as any
     /// completion does, and keeps it from spinning.
@@ -42,7 +47,7 @@ struct Job {
 
 impl Job {
     fn new(token: u64, op: DiskOp) -> Self {
-        Self { token, op, done_bytes: 0, retries: 0, is_pausing: false }
+        Self { token, op, done_bytes: 0, allocated_bytes: 0, retries: 0, is_pausing: false }
     }
 
     /// Whether an error says only that the kernel did not carry the operation out: it was interrupted, was
@@ -58,6 +63,10 @@ impl Job {
             _ => false,
         };
         is_transient && self.retries < MOST_RETRIES
+    }
+
+    fn has_another_step(&self) -> bool {
+        matches!(self.op, DiskOp::Allocate { len, .. } if len - self.allocated_bytes > MEMORY_ALLOCATION_STEP_BYTES)
     }
 
     fn len(&self) -> usize {
@@ -83,7 +92,7 @@ impl Job {
         Progress::Copied(self, result)
     }
 
-    fn entry(&mut self, fd: Fd) -> squeue::Entry {
+    fn entry(&mut self, fd: Fd, in_memory: bool) -> squeue::Entry {
         if self.is_pausing {
             return opcode::Timeout::new(&RETRY_PAUSE).build();
         }
@@ -97,7 +106,11 @@ impl Job {
                 .offset(*offset + done as u64)
                 .rw_flags(if *sync { libc::RWF_DSYNC } else { 0 })
                 .build(),
-            DiskOp::Allocate { offset, len } => opcode::Fallocate::new(fd, *len).offset(*offset).build(),
+            DiskOp::Allocate { offset, len } => {
+                let rest = *len - self.allocated_bytes;
+                let step = if in_memory { rest.min(MEMORY_ALLOCATION_STEP_BYTES) } else { rest };
+                opcode::Fallocate::new(fd, step).offset(*offset + self.allocated_bytes).build()
+            }
             DiskOp::Sync => opcode::Fsync::new(fd).flags(FsyncFlags::DATASYNC).build(),
         }
     }
@@ -299,7 +312,8 @@ impl Ring {
                 continue;
             }
             let key = self.flying.insert(job);
-            let entry = self.flying[key].entry(Fd(self.file.as_raw_fd())).user_data(key as u64);
+            let entry =
+                self.flying[key].entry(Fd(self.file.as_raw_fd()), self.in_memory).user_data(key as u64);
             // SAFETY: the entry points at a static, or into heap memory that `flying` owns and nothing touches
             // or frees until its completion has been reaped; `drop` waits for that.
             unsafe { self.ring.submission().push(&entry) }.expect("the queue is not full");
@@ -339,6 +353,9 @@ impl Ring {
                 return self.finish(job, Err(io::ErrorKind::Unsupported.into()));
             }
             Err(_) => return self.finish(job, Err(io::Error::from_raw_os_error(-result))),
+            Ok(_) if self.in_memory && job.has_another_step() => {
+                job.allocated_bytes += MEMORY_ALLOCATION_STEP_BYTES
+            }
             Ok(len) if job.done_bytes + len == job.len() => return self.finish(job, Ok(())),
             Ok(len) if is_read && (len == 0 || len % 512 != 0) => {
                 return self.finish(job, Err(io::ErrorKind::UnexpectedEof.into()));

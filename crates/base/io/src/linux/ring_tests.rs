@@ -76,3 +76,15 @@ fn a_short_write_is_continued_and_an_empty_one_means_no_room() {
     assert!(bytes[..512] == [0; 512] && bytes[512..] == [1; BLOCK - 512]);
     assert_eq!(after(&mut ring, write(1), 0).unwrap_err().kind(), io::ErrorKind::WriteZero);
 }
+
+#[test]
+fn an_allocation_in_memory_goes_in_steps_and_is_reported_whole() {
+    let mut ring = Ring::new(tempfile::tempfile().unwrap(), 0, true).unwrap();
+    let (offset, len) = (BLOCK as u64, 3 * MEMORY_ALLOCATION_STEP_BYTES + BLOCK as u64);
+    ring.queue(0, DiskOp::Allocate { offset, len });
+    ring.fill();
+    ring.enter(1);
+    assert_eq!(ring.file.metadata().unwrap().len(), offset + MEMORY_ALLOCATION_STEP_BYTES);
+    ring.wait().unwrap().result.unwrap();
+    assert_eq!((ring.file.metadata().unwrap().len(), ring.size_bytes()), (offset + len, offset + len));
+}
