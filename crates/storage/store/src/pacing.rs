@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parvol_types::Time;
+use parvol_types::timing::TICK;
 
 use crate::layout::blocks_for;
 
@@ -18,7 +19,9 @@ const PORTION_COST: u64 = 24;
 /// A disk that never finishes an append sooner than this would spend most of its time idle between
 /// portions, and its appends would gain little.
 const FAST_APPEND: Duration = Duration::from_micros(400);
-/// For this long after an append, another is expected.
+/// A log has stopped if it is silent for this many of its longer pauses.
+const SILENT_PAUSES: u32 = 3;
+/// No append is expected later than this after the last.
 const APPENDS_CONTINUE: Duration = Duration::from_millis(20);
 /// How many appends, and how many batches of pages, a forecast goes by.
 const SAMPLES: usize = 16;
@@ -93,7 +96,8 @@ impl Pacing {
         // So a stream of appends cannot starve bulk.
         self.open();
         if self.now - started < FAST_APPEND {
-            self.portions_until = self.now + APPENDS_CONTINUE;
+            let [_, pause] = self.pauses.usual_range();
+            self.portions_until = self.now + (pause * SILENT_PAUSES).clamp(TICK, APPENDS_CONTINUE);
         }
         self.forecast = None;
         if self.appends_in_flight == 0 {

@@ -24,10 +24,10 @@ use crate::space::{HeaderReuse, Pool, ReservedSpace, Space, WriteSize};
 const BATCH_BYTES: u64 = 256 * KIB;
 /// A full batch of pages that cannot start yet grows to this.
 const LONG_BATCH_BYTES: u64 = 2 * BATCH_BYTES;
-/// With more pages than this waiting, pacing is too slow for the load.
-const MOST_PACED_PAGE_BYTES: u64 = 2 * BATCH_BYTES;
-/// The same for other bulk, which comes several batches at a time.
-const MOST_PACED_BYTES: u64 = 8 * BATCH_BYTES;
+/// With more than this waiting in a write queue, pacing is too slow for the load.
+const MOST_PACED_BYTES: u64 = 2 * BATCH_BYTES;
+/// The same for copies, which come several batches at a time and which nobody waits for.
+const MOST_PACED_BACKGROUND_BYTES: u64 = 8 * BATCH_BYTES;
 
 /// A batch that is more scattered than this shares one sync, at the price of a second round.
 const MOST_SYNCED_WRITES: usize = 2;
@@ -139,9 +139,16 @@ struct QueueState {
     backlog_bytes: u64,
     /// The part of that which is queued.
     waiting_bytes: u64,
+    /// The most that has been since the queue was last empty. A burst is not paced, down to its last batch.
+    peak_bytes: u64,
 }
 
 impl QueueState {
+    fn note_started(&mut self, payload_bytes: u64) {
+        self.peak_bytes = if self.queue.is_empty() { 0 } else { self.peak_bytes.max(self.waiting_bytes) };
+        self.waiting_bytes -= payload_bytes;
+    }
+
     fn has_full_batch(&self) -> bool {
         self.queue.len() > 1 || self.waiting_bytes > BATCH_BYTES
     }
@@ -374,11 +381,12 @@ impl WriteQueues {
     }
 
     fn pace(&self, index: usize) -> Pace {
-        let waiting_bytes = self.write_queues[index].waiting_bytes;
+        let QueueState { waiting_bytes, peak_bytes, .. } = self.write_queues[index];
+        let peak_bytes = peak_bytes.max(waiting_bytes);
         match index {
             URGENT => Pace::Free,
-            PAGES => self.pacing.pace(waiting_bytes > MOST_PACED_PAGE_BYTES),
-            LARGE | BACKGROUND => self.pacing.pace(waiting_bytes > MOST_PACED_BYTES),
+            PAGES | LARGE => self.pacing.pace(peak_bytes > MOST_PACED_BYTES),
+            BACKGROUND => self.pacing.pace(peak_bytes > MOST_PACED_BACKGROUND_BYTES),
             _ if self.may_start_bulk() => Pace::Free,
             _ => Pace::Held,
         }
@@ -450,7 +458,7 @@ impl WriteQueues {
                     index == URGENT || unsent.is_empty() && joined(&parts).count() <= MOST_SYNCED_WRITES;
                 let write = if index == URGENT { Device::write } else { Device::write_bulk };
                 let writes = write(device, &parts, synced, Purpose::Batch(self.next_flight), now);
-                self.write_queues[index].waiting_bytes -= batch.payload_bytes;
+                self.write_queues[index].note_started(batch.payload_bytes);
                 self.flights.insert(
                     self.next_flight,
                     Flight { write_queue: index, batch, writes, unsent, synced, started: now, pace },

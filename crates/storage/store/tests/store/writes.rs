@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parvol_io::virt::{DriveConfig, Latency};
-use parvol_store::{Change, Event, Recovered, Walk};
+use parvol_store::{Change, Event, Recovered, Walk, WriteQueue};
 use parvol_types::limits::{GIB, KIB, MIB};
-use parvol_types::{EntryId, Index, Range, TrafficClass};
+use parvol_types::{EntryId, Index, Range, Time, TrafficClass};
 
 use crate::rig::{BLOCK, CHUNK, PAGE, Rig, chunk, id, payload};
 
@@ -202,6 +202,63 @@ fn a_batch_in_portions_is_reported_only_when_all_of_it_is_durable() {
             break;
         }
     }
+}
+
+/// Advances the time to `until`, giving the store its turns.
+fn run_until(rig: &mut Rig, until: Time) {
+    while rig.world.now() < until {
+        let now = rig.world.now();
+        while let Some(event) = rig.store().poll() {
+            rig.events.push(event);
+        }
+        rig.store().flush(now);
+        rig.world.wait(Some(now + Duration::from_micros(10)));
+    }
+}
+
+/// A store whose disk takes 100 µs and has had an append each millisecond, with ten pages between two. The next
+/// append is due. Also gives how many of the last 50 appends found the disk busy.
+fn beside_a_regular_log() -> (Rig, usize) {
+    let (mut rig, _) = Rig::new(128 * MIB);
+    rig.store().has_room(64 * MIB);
+    rig.settle();
+    rig.drive.set_latency(Latency::micros(100, 100));
+    let mut met = 0;
+    for round in 0..80 {
+        met += usize::from(round >= 30 && rig.drive.in_flight() > 0);
+        rig.append(BLOCK);
+        let start = rig.world.now();
+        for page in 0..10 {
+            run_until(&mut rig, start + Duration::from_micros(50 + 100 * page));
+            rig.append(PAGE);
+        }
+        run_until(&mut rig, start + Duration::from_millis(1));
+        assert!(rig.store().queued_bytes(WriteQueue::Pages) < 10 * PAGE);
+    }
+    (rig, met)
+}
+
+#[test]
+fn a_regular_log_finds_the_disk_idle() {
+    let (_, met) = beside_a_regular_log();
+    assert!(met <= 5, "{met} of 50 appends met other writes");
+}
+
+#[test]
+fn pages_do_not_wait_long_for_an_append_that_never_comes() {
+    let (mut rig, _) = beside_a_regular_log();
+    let (start, (id, _)) = (rig.world.now(), rig.append(PAGE));
+    rig.until_appended(id);
+    assert!((101..=500).contains(&(rig.world.now() - start).as_micros()));
+}
+
+#[test]
+fn stopping_writes_the_pages_that_wait_for_an_append() {
+    let (mut rig, _) = beside_a_regular_log();
+    let (id, _) = rig.append(PAGE);
+    rig.close();
+    rig.lose_power();
+    assert!(rig.reopen().chunks[0].entries.iter().any(|entry| entry.id == id && !entry.damaged));
 }
 
 /// A store with less than a third of its space free.
