@@ -14,7 +14,7 @@ use crate::layout::blocks_for;
 
 /// An operation takes a disk about as long as this many blocks.
 const OPERATION_COST: u64 = 4;
-/// A portion ends once it costs this much: five pages in a row, or three that are scattered.
+/// The shortest portion costs this much: five pages in a row, or three that are scattered.
 const PORTION_COST: u64 = 24;
 /// A disk that never finishes an append sooner than this would spend most of its time idle between
 /// portions, and its appends would gain little.
@@ -136,12 +136,12 @@ impl Pacing {
         self.is_open = false;
     }
 
-    /// A write queue that `is_behind` would fall further behind if it were paced.
+    /// A write queue that `is_behind` needs the disk's whole depth, but it too keeps out of an append's way.
     pub fn pace(&self, is_behind: bool) -> Pace {
         match self.forecast {
             _ if self.appends_in_flight > 0 && !self.is_open => Pace::Held,
-            _ if is_behind => Pace::Free,
             _ if self.held_until().is_some() => Pace::Held,
+            _ if is_behind => Pace::Free,
             Some([_, overdue]) if self.now < overdue => Pace::Batches,
             _ if self.now < self.portions_until => Pace::Portions,
             _ => Pace::Free,
@@ -155,11 +155,13 @@ impl Pacing {
     }
 }
 
-/// How many of `parts`, each with its block, make the next portion.
-pub fn portion_len(parts: &[(u32, Bytes)]) -> usize {
+/// How many of `parts`, each with its block, make the next portion. Portions grow with the write queue's backlog,
+/// so that it seldom falls behind and has to write everything at once.
+pub fn portion_len(parts: &[(u32, Bytes)], backlog_bytes: u64) -> usize {
+    let most_cost = PORTION_COST.max(blocks_for(backlog_bytes) * 3 / 8);
     let (mut cost, mut end) = (0, None);
     let fitting = parts.iter().take_while(|(block, bytes)| {
-        let (fits, block, blocks) = (cost < PORTION_COST, u64::from(*block), blocks_for(bytes.len() as u64));
+        let (fits, block, blocks) = (cost < most_cost, u64::from(*block), blocks_for(bytes.len() as u64));
         cost += blocks + if end == Some(block) { 0 } else { OPERATION_COST };
         end = Some(block + blocks);
         fits

@@ -451,9 +451,12 @@ impl WriteQueues {
                 }
                 parts.extend_from_slice(&batch.parts);
                 parts.sort_unstable_by_key(|&(block, _)| block);
-                let pace = self.pace(index);
-                let unsent =
-                    if pace == Pace::Portions { parts.split_off(portion_len(&parts)) } else { Vec::new() };
+                let (pace, backlog_bytes) = (self.pace(index), self.write_queues[index].backlog_bytes);
+                let unsent = if pace == Pace::Portions {
+                    parts.split_off(portion_len(&parts, backlog_bytes))
+                } else {
+                    Vec::new()
+                };
                 let synced =
                     index == URGENT || unsent.is_empty() && joined(&parts).count() <= MOST_SYNCED_WRITES;
                 let write = if index == URGENT { Device::write } else { Device::write_bulk };
@@ -479,7 +482,8 @@ impl WriteQueues {
         for (&key, Flight { write_queue, unsent, writes, .. }) in unfinished {
             let is_paced = paces[*write_queue] == Pace::Portions;
             if paces[*write_queue] != Pace::Held && (*writes == 0 || !is_paced) {
-                let len = if is_paced { portion_len(unsent) } else { unsent.len() };
+                let backlog_bytes = self.write_queues[*write_queue].backlog_bytes;
+                let len = if is_paced { portion_len(unsent, backlog_bytes) } else { unsent.len() };
                 *writes += device.write_bulk(&unsent[..len], false, Purpose::Batch(key), now);
                 unsent.drain(..len);
             }
