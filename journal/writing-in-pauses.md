@@ -72,7 +72,8 @@ A model of the allocator alone counted writes for each page, with a skew of 0.9.
 
 ## Long waits on tmpfs
 One `fallocate` of up to 1 GiB holds the inode's lock, for which the event loop's own write waits. On tmpfs it now goes in steps of 1 MiB.
-That this caused the single waits of 186 to 423 ms was reasoned, and not measured.
+In a small program on a busy machine, a writer's longest wait was 684, 631 and 466 ms beside one call, and 8 to 9 ms beside steps.
+That fits the volume's single waits of 186 to 423 ms, which were not measured again.
 
 ## What to try next
 - Find where the convoy of `pages` waits. A write takes 2,100, of which the disk has about 800.
