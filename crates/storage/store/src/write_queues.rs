@@ -29,7 +29,7 @@ const MOST_PACED_BYTES: u64 = 2 * BATCH_BYTES;
 /// The same for copies, which come several batches at a time and which nobody waits for.
 const MOST_PACED_BACKGROUND_BYTES: u64 = 8 * BATCH_BYTES;
 
-/// A batch that is more scattered than this shares one sync, at the price of a second round.
+/// A batch with more writes than this for each `BATCH_BYTES` shares one sync, at the price of a second round.
 const MOST_SYNCED_WRITES: usize = 2;
 
 /// Urgent payloads up to `BATCH_BYTES`, in batches with headers.
@@ -457,8 +457,9 @@ impl WriteQueues {
                 } else {
                     Vec::new()
                 };
-                let synced =
-                    index == URGENT || unsent.is_empty() && joined(&parts).count() <= MOST_SYNCED_WRITES;
+                let most_synced =
+                    MOST_SYNCED_WRITES * batch.payload_bytes.div_ceil(BATCH_BYTES).max(1) as usize;
+                let synced = index == URGENT || unsent.is_empty() && joined(&parts).count() <= most_synced;
                 let write = if index == URGENT { Device::write } else { Device::write_bulk };
                 let writes = write(device, &parts, synced, Purpose::Batch(self.next_flight), now);
                 self.write_queues[index].note_started(batch.payload_bytes);
