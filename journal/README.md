@@ -372,3 +372,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [405](bugs/405-salvage-reads-a-replica-that-has-changed.md): A salvage copied old bytes from a source that had restarted, and said that nothing was missing.
 - [410](bugs/410-giving-way-to-a-stalled-voter.md): Candidates gave way to a leader whose disk had hung.
 - [475](bugs/475-giving-way-to-a-withdrawn-leader.md): Two sound replicas kept giving way to a leader that could not read.
+- [505](bugs/505-slower-follower-under-a-flood.md): A slower follower is in sync only for moments under a flood.
