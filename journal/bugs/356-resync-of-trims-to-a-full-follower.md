@@ -20,6 +20,11 @@ So does one whose last writes an absent voter lacks, since nothing then shows th
 - **Comparing stamps instead of bytes** was rejected on paper. Compaction fills a short trim's gap with zeroes and keeps the older stamp, so equal stamps do not prove equal bytes.
 
 ## Test
-`followers_without_any_spare_room_keep_up_with_a_leader_that_has_room` in `node/tests/scenarios/hostile/journal.rs` failed before the fix and passed with it, as did one other timing.
-**No test guards the fix now.** An independent review found that a longer saved state has since shifted that test's timing, so that it never reaches the comparison.
-A paused follower that misses more trims than the log keeps was tried as a replacement, and caught up without the fix too. Nor does any test have a follower whose bytes differ from the hash.
+In `node/tests/scenarios/compared_pieces.rs` a follower misses more trims than the log keeps, and returns with a reserve so large that it has no spare room.
+- `a_full_follower_whose_bytes_are_equal_ends_its_resync_without_room` fails if no hash is taken to match.
+- `a_full_follower_whose_bytes_differ_stays_behind_until_it_has_room` also misses a short trim. If every hash is taken to match, its resync ends, and the replicas differ afterwards.
+
+Neither checks the stamps that the follower gives to its zeroes.
+
+The first test was `followers_without_any_spare_room_keep_up_with_a_leader_that_has_room`. An independent review found that a longer saved state had shifted its timing, so that it never reached the comparison.
+A follower that misses only trims of unwritten space does not reach it either, since those leave no stamp.
