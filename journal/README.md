@@ -373,3 +373,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [410](bugs/410-giving-way-to-a-stalled-voter.md): Candidates gave way to a leader whose disk had hung.
 - [475](bugs/475-giving-way-to-a-withdrawn-leader.md): Two sound replicas kept giving way to a leader that could not read.
 - [505](bugs/505-slower-follower-under-a-flood.md): A slower follower is in sync only for moments under a flood.
+- [495](bugs/495-saved-state-outgrows-its-reserve.md): An owner can make a saved state longer than the reserve counts it. **Open.**

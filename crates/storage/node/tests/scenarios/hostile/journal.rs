@@ -2,9 +2,11 @@
 //! manager would give these nodes.
 
 use parvol_io::virt::Latency;
+use parvol_store::{Options, Store};
 use parvol_types::Range;
 use parvol_types::limits::{
-    CAPACITY_PER_REPLICA_BYTES, KIB, MIB, MIN_CHUNK_BYTES, SESSION_COMMANDS, WINDOW_ENTRIES, max_replicas,
+    CAPACITY_PER_REPLICA_BYTES, KIB, MIB, MIN_CHUNK_BYTES, REPLICA_METADATA_BYTES, SESSION_COMMANDS,
+    WINDOW_ENTRIES, max_replicas,
 };
 use parvol_types::request::Op;
 use parvol_wire::RequestBody;
@@ -38,7 +40,8 @@ fn cancel(owner: &mut HostileOwner, numbers: impl Iterator<Item = u64>) {
     perform(owner, numbers.map(|seq| (seq, CANCEL)));
 }
 
-/// A chunk saves which commands its last two owners have sent, and these numbers make that record longest.
+/// A chunk saves which commands its last two owners have sent, and these numbers make that record long.
+/// Bug 495 has longer ones.
 fn make_states_longest(owner: &mut HostileOwner) {
     for _ in 0..2 {
         owner.fence();
@@ -73,6 +76,23 @@ fn the_longest_saved_states_fit_on_full_nodes_through_takeovers_and_elections() 
         owner.wait(5 * SECOND);
     }
     owner.check();
+}
+
+/// Bug 495.
+#[test]
+#[should_panic(expected = "is longer than the reserve counts it")]
+fn known_issue_an_owner_makes_a_saved_state_longer_than_the_reserve_counts_it() {
+    let mut owner = HostileOwner::start([CAPACITY_MIB; 3], MIN_CHUNK_BYTES);
+    for _ in 0..2 {
+        owner.fence();
+        cancel(&mut owner, (64..=SESSION_COMMANDS).step_by(64).flat_map(|seq| [seq - 1, seq]));
+    }
+    owner.wait(2 * SECOND);
+    owner.cluster.kill(0);
+    let options = Options { node: owner.layout.nodes[0].node, ..Options::new(CAPACITY_MIB * MIB, 0) };
+    let (_, found) = Store::open(owner.cluster.machines[0].drive.open(), options).unwrap();
+    let bytes = found.chunks.iter().map(|chunk| chunk.state.len() as u64).max().unwrap();
+    assert!(bytes <= REPLICA_METADATA_BYTES, "a state of {bytes} bytes is longer than the reserve counts it");
 }
 
 #[test]
