@@ -806,3 +806,13 @@ An independent review read the first three changes, and found them as strict. It
 | `a_salvage_follows_a_replica_that_is_moved`, `a_volume_that_is_being_written_is_not_salvaged` | The first leaves the drained node running, so that it refuses the reads as in the recipe. A dead source has its own test. The second demands its sentence exactly once. | None yet. |
 | The expected failures of bugs 80 and 109 | They now demand the hand-over, with the same workloads and limits. | Stricter. Not reviewed. |
 | `disks/copies.rs`, where it waits for a node to miss two peers | The log now calls such a peer `Down`, and not `Silent`. | None yet. |
+
+## Scheduling and health
+
+| Test | The change | Verdict of an independent review |
+|---|---|---|
+| The model's random walks | Half of the links that were `Down` are now `Stalled`, and `Step::Stand` drops `TimeoutNowReply`. | The coverage differs. The assertions do not. |
+| The recipes of `operate.md` | The test causes the faults, in the same order. `ok-to-stop` is asked by host. | As strict, except that no recipe asks by a node's id. |
+| `sharing.rs` | After its first runs failed, it lost the virtual network's random tail, and came to compare shares by cost instead of by bytes. | None yet. |
+| `Stage`, in the interleavings | Its commands have fingerprints, and it may have a clock. | None yet. |
+| The store's model, and the workers' rig | They also check a read's CRC, and each digest. | None yet. |
