@@ -1,7 +1,8 @@
 # Every run behind the figures of 0.2.0
 
+The manual quotes [the runs of 1225a59](#the-runs-of-1225a59), at the end of this page. Before those,
 359a8ac ("new") and d0e0d35 ("old") ran in turn on an idle machine: 32 virtual cores (AMD EPYC), Linux 6.18, one virtual disk under ext4.
-[Performance](../docs/performance.md) and [Databases](../docs/databases.md#speed) have the commands and the goals. Times are in µs.
+[Performance](../docs/performance.md) and [Databases](../docs/databases.md#speed) have the goals and the commands, but these earlier runs had `--size 2G --age 3G` on the disk, and `--age 1G` and one writer in memory. Times are in µs.
 
 ## What went wrong
 
@@ -111,3 +112,108 @@ The chain of hashes of [bug 380](bugs/380-follower-joins-two-lives.md) is later 
 | read, p50 | 151, 125, 144 | 146, 146, 140 |
 | pages a second | 35,971, 46,209, 35,068 | 47,332, 42,115, 47,108 |
 | many, a second | 39,082, 44,158, 38,565 | 45,830, 45,018, 38,166 |
+
+## The runs of 1225a59
+
+d0e0d35 ("old") and 1225a59 ("new") ran in turn, three times, on a machine of the same kind that ran nothing else. A pass was: old on the disk and in memory, then new's databases, disk and memory.
+The new benchmark drove both. No node was left running after any turn.
+
+**The machine's host was busy after the first pass.** The virtual cores waited for real ones for 0.15, 51 and 27 s in all during old's turns, and for 1.8, 467 and 39 s during new's, which last 2.5 times as long.
+So only the first pass is quiet, and the second hit new hardest. No run was dropped or repeated.
+
+Old's third run on the disk reached its limit of 80 s after it had reported its figures, so its replicas were not compared. Every other part ended well.
+Not run: `commit`, `read`, `deep-log`, `steady` in memory, TLS, four cores, pgbench with one client, and `steady` on files.
+
+The databases' cells have transactions a second / their p99 / the commit p99. The local disk always went first.
+
+| | Pass | Local disk | Volume |
+|---|---|---|---|
+| PostgreSQL | 1 | 7,611 / 6,177 / 2,572 | 4,809 / 9,909 / 3,869 |
+| | 2 | 3,372 / 19,440 / 9,502 | 2,450 / 32,514 / 15,696 |
+| | 3 | 6,240 / 8,463 / 4,331 | 4,786 / 10,784 / 4,522 |
+| MariaDB | 1 | 5,019 / 21,110 / 8,045 | 2,991 / 44,170 / 15,560 |
+| | 2 | 3,990 / 26,200 / 9,216 | 2,171 / 58,920 / 20,705 |
+| | 3 | 4,852 / 21,890 / 8,229 | 2,500 / 50,110 / 19,061 |
+
+On the disk, each version had its own runs of local and floor.
+
+| Workload | Target | Pass | A second | % delivered | p50 | p99 | p99.9 | Maximum | CPU each: nodes + gateway |
+|---|---|---|---|---|---|---|---|---|---|
+| steady | old's local | 1 | 13,047 | 99.9 | 183 | 545 | 1,204 | 1,498 |  |
+| steady | old's floor | 1 | 13,111 | 100 | 424 | 4,227 | 5,407 | 8,875 |  |
+| steady | old | 1 | 13,101 | 99.9 | 545 | 3,850 | 5,472 | 9,848 | 223+71 |
+| steady | new's local | 1 | 13,063 | 99.9 | 191 | 627 | 11,469 | 31,091 |  |
+| steady | new's floor | 1 | 13,037 | 99.9 | 444 | 897 | 1,384 | 2,348 |  |
+| steady | new | 1 | 13,013 | 100 | 684 | 2,073 | 3,490 | 4,501 | 287+76 |
+| steady | old's local | 2 | 13,012 | 100 | 276 | 1,729 | 5,538 | 7,963 |  |
+| steady | old's floor | 2 | 8,276 | 28.7 | 2,146 | 18,219 | 105,382 | 104,858 |  |
+| steady | old | 2 | 4,241 | 16.1 | 5,341 | 19,268 | 34,865 | 34,854 | 246+70 |
+| steady | new's local | 2 | 13,021 | 99.6 | 309 | 2,343 | 5,997 | 9,159 |  |
+| steady | new's floor | 2 | 12,500 | 49.2 | 1,090 | 11,731 | 18,481 | 28,021 |  |
+| steady | new | 2 | 9,408 | 56.3 | 979 | 7,045 | 9,634 | 9,905 | 348+66 |
+| steady | old's local | 3 | 12,972 |  | 293 | 1,090 |  |  |  |
+| steady | old's floor | 3 | 12,971 |  | 569 | 5,603 |  |  |  |
+| steady | old | 3 | 13,167 |  | 522 | 1,712 |  |  |  |
+| steady | new's local | 3 | 13,186 | 99.9 | 309 | 4,686 | 10,027 | 18,240 |  |
+| steady | new's floor | 3 | 13,167 | 100 | 510 | 1,434 | 3,129 | 7,901 |  |
+| steady | new | 3 | 13,108 | 99.9 | 791 | 2,277 | 3,359 | 4,536 | 272+75 |
+| pages | old's local | 1 | 55,656 | 100 | 995 | 1,729 | 2,998 | 16,118 |  |
+| pages | old's floor | 1 | 42,249 | 100 | 1,417 | 3,621 | 6,521 | 14,464 |  |
+| pages | old | 1 | 22,851 | 100 | 2,703 | 5,276 | 8,716 | 10,525 | 138+39 |
+| pages | new's local | 1 | 47,845 | 100 | 1,270 | 2,605 | 3,228 | 4,444 |  |
+| pages | new's floor | 1 | 47,137 | 100 | 1,319 | 2,040 | 2,736 | 8,813 |  |
+| pages | new | 1 | 29,344 | 100 | 2,114 | 3,883 | 5,538 | 6,821 | 238+31 |
+| pages | old's local | 2 | 13,681 | 100 | 3,949 | 13,959 | 20,316 | 22,044 |  |
+| pages | old's floor | 2 | 8,188 | 100 | 5,603 | 31,326 | 48,497 | 56,471 |  |
+| pages | old | 2 | 10,576 | 100 | 3,490 | 26,870 | 38,011 | 47,067 | 168+38 |
+| pages | new's local | 2 | 31,809 | 100 | 1,483 | 8,356 | 14,352 | 18,916 |  |
+| pages | new's floor | 2 | 9,865 | 100 | 4,555 | 27,656 | 69,730 | 69,523 |  |
+| pages | new | 2 | 4,905 | 100 | 11,862 | 32,113 | 40,632 | 46,617 | 238+49 |
+| pages | old's local | 3 | 61,443 |  | 954 | 2,212 |  |  |  |
+| pages | old's floor | 3 | 34,074 |  | 1,810 | 3,293 |  |  |  |
+| pages | old | 3 | 19,492 |  | 3,228 | 5,669 |  |  |  |
+| pages | new's local | 3 | 47,343 | 100 | 1,253 | 2,572 | 4,227 | 6,215 |  |
+| pages | new's floor | 3 | 42,815 | 100 | 1,450 | 2,408 | 3,817 | 9,854 |  |
+| pages | new | 3 | 12,200 | 100 | 3,260 | 10,682 | 219,152 | 384,780 | 252+37 |
+
+In memory, "many" is `pages` with chunks of 64 MiB, 256 in flight and three writers.
+
+| Workload | Target | Pass | A second | % delivered | p50 | p99 | p99.9 | Maximum | CPU each: nodes + gateway |
+|---|---|---|---|---|---|---|---|---|---|
+| busy | old | 1 | 21,134 | 50.3 | 338 | 643 | 2,834 | 4,125 | 141+47 |
+| busy | old | 2 | 17,050 | 39.6 | 403 | 1,204 | 3,752 | 5,328 | 174+57 |
+| busy | old | 3 | 22,815 | 54.7 | 317 | 733 | 3,490 | 4,898 | 125+41 |
+| busy | new | 1 | 41,172 | 99.9 | 428 | 938 | 1,810 | 2,947 | 189+66 |
+| busy | new | 2 | 20,136 | 45.3 | 618 | 8,159 | 13,697 | 14,568 | 218+76 |
+| busy | new | 3 | 40,911 | 87.6 | 553 | 971 | 2,572 | 3,008 | 195+70 |
+| pages | old | 1 | 30,981 | 100 | 1,925 | 3,916 | 5,997 | 7,813 | 96+32 |
+| pages | old | 2 | 30,004 | 100 | 1,876 | 4,358 | 7,242 | 9,242 | 98+31 |
+| pages | old | 3 | 28,784 | 100 | 1,991 | 5,538 | 11,469 | 11,910 | 102+33 |
+| pages | new | 1 | 47,352 | 100 | 1,253 | 3,129 | 5,538 | 7,745 | 169+59 |
+| pages | new | 2 | 41,585 | 100 | 1,368 | 4,948 | 7,897 | 13,198 | 188+65 |
+| pages | new | 3 | 57,016 | 100 | 1,057 | 2,671 | 6,455 | 10,736 | 149+49 |
+| many | old | 1 | 34,131 | 100 | 7,045 | 20,054 | 33,817 | 38,613 | 88+29 |
+| many | old | 2 | 28,280 | 100 | 8,978 | 18,219 | 25,035 | 27,941 | 106+34 |
+| many | old | 3 | 29,119 | 100 | 8,028 | 19,005 | 30,015 | 34,616 | 102+33 |
+| many | new | 1 | 77,625 | 100 | 3,097 | 7,111 | 18,743 | 24,582 | 133+38 |
+| many | new | 2 | 47,260 | 100 | 4,948 | 12,780 | 16,908 | 25,014 | 166+57 |
+| many | new | 3 | 48,122 | 100 | 4,948 | 11,469 | 14,877 | 18,881 | 176+49 |
+| large-writes | old | 1 | 505 | 100 | 28,967 | 50,594 | 69,730 | 71,975 | 5447+1430 |
+| large-writes | old | 2 | 351 | 100 | 39,059 | 94,896 | 107,479 | 107,079 | 6476+1860 |
+| large-writes | old | 3 | 589 | 100 | 25,559 | 44,302 | 49,021 | 49,336 | 4706+1359 |
+| large-writes | new | 1 | 1,273 | 100 | 11,600 | 20,578 | 36,962 | 40,970 | 6436+2140 |
+| large-writes | new | 2 | 517 | 100 | 30,015 | 50,594 | 56,361 | 56,825 | 7905+2248 |
+| large-writes | new | 3 | 1,222 | 100 | 11,862 | 21,889 | 37,487 | 41,900 | 6823+2185 |
+| large-reads | old | 1 | 828 | 100 | 18,481 | 27,656 | 28,705 | 28,614 | 1328+1094 |
+| large-reads | old | 2 | 455 | 100 | 31,588 | 71,827 | 77,070 | 76,647 | 1771+1510 |
+| large-reads | old | 3 | 715 | 100 | 23,200 | 30,278 | 32,375 | 32,473 | 1458+1276 |
+| large-reads | new | 1 | 2,233 | 100 | 5,472 | 15,663 | 16,908 | 16,850 | 1641+1146 |
+| large-reads | new | 2 | 1,745 | 100 | 7,963 | 15,794 | 17,695 | 17,631 | 1875+1432 |
+| large-reads | new | 3 | 2,065 | 100 | 6,455 | 13,828 | 15,139 | 15,190 | 1693+1380 |
+
+These are worse, and none was profiled.
+
+- **New's third `pages` on the disk had a write that waited 385 ms,** and made 12,200 a second, while local and floor just before it were well. That is about what an election after a pause costs. Whether the host or the nodes caused it is not known.
+- In the quiet pass, `steady`'s p99 is 2,073 where 359a8ac had 1,466 and 1,614 beside a like floor, on another machine and a larger volume. Its median is 26% above old's.
+- MariaDB's commit p99 is 15.6 ms in the quiet pass, where 359a8ac had 12.7 and 13.0. PostgreSQL's fell from 4.8 to 3.9. Neither rate moved.
+- The nodes spend 1.7 times old's CPU on a page, on the disk and in memory.
