@@ -5,6 +5,7 @@
 ## How it showed
 The simulator's greedy neighbour keeps 512 writes of 8 KiB in flight, on disks of 8 or 10 MiB/s. In seeds 2000000000514 and 2000700000573 its own chunk had two current copies whenever the simulator looked (C13).
 The first of them is in `chunks_serve_beside_a_greedy_neighbour`. It passes since the store writes [in a log's pauses](../writing-in-pauses.md), which only moved its timing.
+At 1225a59, five of 4,500 new seeds ended this way. All keep 32 entries or fewer, and in one, 2000800002072, the writes are of 1 MiB.
 
 ## Probable cause
 This is from the first seed's trace, and from reading. The leader slows the chunk's writes until the follower has caught up, and then admits all that wait at once.
