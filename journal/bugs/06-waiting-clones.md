@@ -21,7 +21,7 @@ the manager and from every peer that reports, cannot be told from a move, and is
 is about an old copy that starts at the address that it last had.
 
 ## Test
-`a_duplicate_is_not_accepted_because_the_manager_has_missed_the_node` (`manager/tests/repair.rs`) was answered `Current`.
+`a_duplicate_is_not_accepted_because_the_manager_has_missed_the_node` (`manager/tests/repair/duplicates.rs`) was answered `Current`.
 In `parvol/tests/disks/copies.rs`, `a_blank_disk_that_was_refused_a_nodes_id_stays_refused`,
 `a_refused_copy_replaces_the_original_only_if_told_to_and_the_original_then_stops` and
 `a_clone_that_starts_while_no_manager_runs_does_not_replace_the_node` saw the duplicate serve or go on running.

@@ -19,7 +19,7 @@ The same command records the old disk as an old copy, so that it does not vote i
 
 ## Test
 `no_majority_needs_two_disks_of_one_node` (`node/tests/scenarios`) loses the leader or the follower at that moment, and got no answer to
-its read. `status_says_what_a_chunk_needs_when_a_node_is_lost_during_a_rebuild_on_the_same_node` (`manager/tests/repair.rs`) covers the manager,
+its read. `status_says_what_a_chunk_needs_when_a_node_is_lost_during_a_rebuild_on_the_same_node` (`manager/tests/repair/replaced_disks.rs`) covers the manager,
 which at first accepted the old disk again as a voter.
 
 ## What did not work

@@ -15,7 +15,7 @@ last members go finds all of them stuck, and the node is failing. A node that re
 for a judgement for at most 30 s (see [bug 111](111-useless-node-that-keeps-restarting.md)). Nothing changes with a `repair_wait` of 30 s or more.
 
 ## Test
-In `manager/tests/repair.rs`, `with_a_short_repair_wait_a_useless_node_is_named_before_it_is_emptied` and
+In `manager/tests/repair/failing_nodes.rs`, `with_a_short_repair_wait_a_useless_node_is_named_before_it_is_emptied` and
 `a_useless_node_that_was_restarted_is_named_before_it_is_emptied` find the node `Up` without the fix.
 `a_useless_node_that_restarts_too_often_to_be_judged_is_emptied` checks the other direction. On real processes: the audit's parts `useless-disk` and `useless-link`,
 which passed unchanged at their first run with the fix.

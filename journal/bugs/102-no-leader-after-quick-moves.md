@@ -22,7 +22,7 @@ The versions of the manager's API and of a node's saved state are now 3, and the
 
 ## Test
 - `node/tests/scenarios/missed_moves.rs`. Without the fix, both scenarios fail with "two sound voters do not serve".
-- `every_member_is_told_of_a_leaving_one_until_the_move_ends` in `manager/tests/repair.rs`.
+- `every_member_is_told_of_a_leaving_one_until_the_move_ends` in `manager/tests/repair/interrupted_moves.rs`.
 - `a_leaving_member_is_heard_until_the_manager_ends_the_move` in `node/tests/scenarios/hostile/peer.rs`.
 - `a_store_that_holds_an_earlier_nodes_states_is_refused_and_left_alone` in `store/tests/store/garbage.rs`.
 - The model's walks now try the loss of each disk during changes of members, which found bug [108](108-voter-promoted-twice.md). The model does not check senders.

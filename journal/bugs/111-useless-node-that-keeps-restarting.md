@@ -17,6 +17,6 @@ The manager counts the starts that did not help (`manager/src/cluster/stuck.rs`)
 The counts are kept in memory like the rest of the judgement, so a manager that takes over starts them again.
 
 ## Test
-In `manager/tests/repair.rs`, `a_useless_node_that_keeps_restarting_is_avoided` and `restarts_that_do_not_help_stop_clearing_a_useless_node`
+In `manager/tests/repair/failing_nodes.rs`, `a_useless_node_that_keeps_restarting_is_avoided` and `restarts_that_do_not_help_stop_clearing_a_useless_node`
 fail without the fix. `rolling_restarts_make_no_sound_node_a_failing_one` and `a_node_that_restarts_did_not_help_returns_by_a_trial_or_with_a_new_disk`
 check the other direction.

@@ -12,4 +12,4 @@ The move then counted against the limit that its own correction had to pass.
 A move counts as a copy only if the group has refused no member of its target.
 
 ## Test
-`a_removed_voter_that_a_recovery_names_does_not_count_as_its_leaders_one_copy` in `manager/tests/repair.rs`.
+`a_removed_voter_that_a_recovery_names_does_not_count_as_its_leaders_one_copy` in `manager/tests/repair/recoveries.rs`.

@@ -15,4 +15,4 @@ After a refusal, the manager goes back to a voter that is in sync even if its no
 that the group already has, so nothing is copied. The leader's next report clears the node and ends the move.
 
 ## Test
-`a_successor_on_an_avoided_node_is_kept_if_the_voter_was_reinstated_too_late` in `manager/tests/repair.rs`. Without the fix, the move does not end.
+`a_successor_on_an_avoided_node_is_kept_if_the_voter_was_reinstated_too_late` in `manager/tests/repair/interrupted_moves.rs`. Without the fix, the move does not end.

@@ -14,4 +14,4 @@ and balancing then moved none back. A first test without that order of events pa
 A node that starts on another disk has no stuck members.
 
 ## Test
-`a_new_disk_gets_its_share_although_the_replicas_of_the_old_one_were_stuck` in `manager/tests/repair.rs`, which failed before the fix.
+`a_new_disk_gets_its_share_although_the_replicas_of_the_old_one_were_stuck` in `manager/tests/repair/failing_nodes.rs`, which failed before the fix.

@@ -16,7 +16,7 @@ have no copy that progresses or waits behind others that do. The manager times t
 - A failing node gets a trial every ten minutes, so it returns by itself after an outage of the network.
 
 ## Test
-In `manager/tests/repair.rs`: `a_node_that_reports_and_does_no_work_is_named_avoided_and_replaced` (without the fix the node is `Up`) and
+In `manager/tests/repair/failing_nodes.rs`: `a_node_that_reports_and_does_no_work_is_named_avoided_and_replaced` (without the fix the node is `Up`) and
 `a_new_node_that_does_no_work_holds_up_no_repair_and_can_be_removed` (the cluster stays degraded).
 `neither_slow_copies_nor_short_hangs_get_a_member_replaced` checks the other direction. On real processes:
 `a_node_that_reports_and_that_nobody_can_call_is_replaced` in `parvol/tests/healing.rs`.

@@ -18,7 +18,7 @@
 
 ## Test
 1. `a_removed_voter_that_a_recovery_names_is_replaced` and `a_voter_whose_disk_a_recovery_did_not_know_is_not_taken_for_lost`
-   (`manager/tests/repair.rs`) ended with the chunk degraded.
+   (`manager/tests/repair/recoveries.rs`) ended with the chunk degraded.
 2. `a_clean_restart_under_old_metadata_keeps_the_nodes_vote` (`parvol/tests/metadata.rs`): the read never returned.
    `a_clean_restart_during_a_recovery_keeps_the_nodes_vote` does the same during a recovery.
 3. `a_node_passes_over_a_manager_of_another_cluster` (`manager/tests/stores.rs`): the heartbeat was rejected.

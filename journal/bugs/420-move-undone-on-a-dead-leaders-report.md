@@ -13,4 +13,4 @@ To make room for a repair, the manager reinstates or retires a member only while
 Reports can still cross, so this narrows the window to one heartbeat. The older guards stay: a group refuses a member that it has removed, and a member is retired only if two others were in sync.
 
 ## Test
-`any_run_of_faults_ends_whole` in `manager/tests/repair.rs`, which now runs 1,500 seeds instead of 300.
+`any_run_of_faults_ends_whole` in `manager/tests/repair/lost_nodes.rs`, which now runs 1,500 seeds instead of 300.

@@ -12,5 +12,5 @@ And the members of a replaced disk, which stay stuck until they are rebuilt, cou
 A chunk that lacks a copy and has no other place tries an avoided node at once. The members of a replaced disk do not count.
 
 ## Test
-In `manager/tests/repair.rs`: `an_avoided_node_is_tried_at_once_for_a_copy_that_has_no_other_place` (health stayed degraded without the fix) and
+In `manager/tests/repair/failing_nodes.rs`: `an_avoided_node_is_tried_at_once_for_a_copy_that_has_no_other_place` (health stayed degraded without the fix) and
 `the_members_of_a_replaced_disk_do_not_make_its_node_a_failing_one` (the node was `Failing`).

@@ -11,4 +11,4 @@ It came with the fix of bug 28. The fix of bug 50 tried an avoided node only for
 Any replica that must move and has no other place tries an avoided node at once. The old member stays until the new one has caught up, so nothing is risked.
 
 ## Test
-`a_drain_that_has_no_other_place_tries_an_avoided_node_at_once` in `manager/tests/repair.rs`. Without the fix, the node is still draining.
+`a_drain_that_has_no_other_place_tries_an_avoided_node_at_once` in `manager/tests/repair/failing_nodes.rs`. Without the fix, the node is still draining.

@@ -10,4 +10,4 @@ The last resort of [bug 50](50-avoided-node-is-no-last-resort.md) chose its node
 It makes that check too.
 
 ## Test
-`an_avoided_node_is_not_tried_beyond_its_replica_limit` in `manager/tests/repair.rs`. Without the fix the node was given 80 replicas, where 32 are allowed.
+`an_avoided_node_is_not_tried_beyond_its_replica_limit` in `manager/tests/repair/failing_nodes.rs`. Without the fix the node was given 80 replicas, where 32 are allowed.
