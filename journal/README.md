@@ -374,3 +374,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [475](bugs/475-giving-way-to-a-withdrawn-leader.md): Two sound replicas kept giving way to a leader that could not read.
 - [505](bugs/505-slower-follower-under-a-flood.md): A slower follower is in sync only for moments under a flood.
 - [495](bugs/495-saved-state-outgrows-its-reserve.md): An owner can make a saved state longer than the reserve counts it. **Open.**
+- [520](bugs/520-learner-destroyed-before-its-group-dropped-it.md): A learner was destroyed before its group had dropped it.

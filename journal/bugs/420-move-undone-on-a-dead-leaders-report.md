@@ -11,6 +11,7 @@ the manager takes the dead leader's list of voters for the present one.
 ## Fix
 To make room for a repair, the manager reinstates or retires a member only while the nodes of the leader's in-sync followers all report that they reach the leader's.
 Reports can still cross, so this narrows the window to one heartbeat. The older guards stay: a group refuses a member that it has removed, and a member is retired only if two others were in sync.
+[520](520-learner-destroyed-before-its-group-dropped-it.md) closes the window for retiring. Reinstating on an old report destroys nothing, and costs one more move.
 
 ## Test
 `any_run_of_faults_ends_whole` in `manager/tests/repair/lost_nodes.rs`, which now runs 1,500 seeds instead of 300.

@@ -17,8 +17,9 @@ pub(super) struct Serving<'a> {
 }
 
 impl Serving<'_> {
-    /// Whether a member was reinstated too late: the group had just removed it, and takes nobody back.
-    pub fn has_refused(&self, record: &ChunkRecord, member: &Member) -> bool {
+    /// Whether the group has committed the record's generation without this member. It takes nobody back, so this
+    /// stays true however old the report is. A member of the target was then reinstated too late.
+    pub fn has_dropped(&self, record: &ChunkRecord, member: &Member) -> bool {
         let mut members = self.report.voters.iter().chain(&self.report.learners);
         self.report.generation == record.generation && members.all(|&other| other != member.replica)
     }

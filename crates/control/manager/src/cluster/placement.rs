@@ -175,7 +175,7 @@ impl Placer {
             if let Some(serving) = cluster.serving(now, chunk, record)
                 && placer[joiner.replica.node].is_welcoming()
                 && !cluster.is_lost(joiner)
-                && !record.target.iter().any(|member| serving.has_refused(record, member))
+                && !record.target.iter().any(|member| serving.has_dropped(record, member))
                 && !cluster.is_stuck(now, chunk, serving, joiner)
             {
                 placer.site_mut(serving.leader).sending += 1;

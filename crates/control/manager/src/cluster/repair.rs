@@ -118,7 +118,7 @@ impl Cluster {
             record.target.iter().find(gone).or_else(|| record.target.iter().find(unwanted))
         } else {
             // A recovery from a node that missed the end of a move can name any removed voter, not only the newest.
-            let refused = record.target.iter().find(|member| serving.has_refused(record, member));
+            let refused = record.target.iter().find(|member| serving.has_dropped(record, member));
             let has_failed = |member: &&Member| gone(member) || self.cannot_join(now, chunk, serving, member);
             refused.or(Some(record.newest()).filter(has_failed))
         }?;
@@ -220,7 +220,7 @@ impl Cluster {
             return None;
         }
         let company = placer.company(record, need.member);
-        let refused = Some(need.member).filter(|member| need.serving.has_refused(record, member));
+        let refused = Some(need.member).filter(|member| need.serving.has_dropped(record, member));
         let in_the_way = record.leaving.iter().chain(refused).find(|member| {
             let site = &placer[member.replica.node];
             let votes = need.serving.report.voters.contains(&member.replica);
@@ -240,11 +240,13 @@ impl Cluster {
             is_safe.then(|| placer.replace_with(record, need.member, from, *in_the_way))?
         } else {
             let is_idle = placer[to].repairing() < self.policy.copies_per_node;
-            // It may have been promoted since that report, so the other two must be able to do without it.
+            // A learner may have been promoted since the report. One that the group has dropped never is.
+            let is_dropped = need.serving.has_dropped(record, in_the_way);
             let others =
                 self.in_sync(record, need.serving.report).filter(|member| record.target.contains(member));
             let is_spare = others.filter(|&member| member != need.member).count() >= REPLICAS - 1;
-            (is_idle && is_spare).then(|| placer.replace(record, need.member, from, to, need.bytes))?
+            (is_idle && is_dropped && is_spare)
+                .then(|| placer.replace(record, need.member, from, to, need.bytes))?
         };
         next.leaving.retain(|member| member != in_the_way);
         Some(next)

@@ -5,7 +5,7 @@ use parvol_types::limits::GIB;
 use parvol_types::{NodeId, ReplicaId};
 
 use crate::world::{self, REPAIR_WAIT, World};
-use crate::{A_WHILE, assert_whole, state_of, with_volume};
+use crate::{A_WHILE, ask, assert_whole, state_of, with_volume};
 
 #[test]
 fn a_new_member_that_dies_midway_is_replaced_in_turn() {
@@ -126,4 +126,34 @@ fn a_successor_on_an_avoided_node_is_kept_if_the_voter_was_reinstated_too_late()
     assert_eq!((&chunk.replicas, &chunk.leaving), (&chunk.in_sync, &vec![]), "the move did not end");
     assert_eq!(world.cluster.node_spec(first[0], 0).unwrap().removals.len(), 1);
     assert_eq!(state_of(&world, joiner.0), NodeState::Up);
+}
+
+#[test]
+fn a_learner_is_not_destroyed_until_its_group_has_committed_a_target_without_it() {
+    let mut world = with_volume(5, 1);
+    let first = world.chunks("db")[0].replicas.clone();
+    let joiner =
+        |world: &World| *world.chunks("db")[0].replicas.iter().find(|it| !first.contains(it)).unwrap();
+    (world.node(first[0].0).up, world.copying) = (false, false);
+    world.pass(REPAIR_WAIT);
+    let (learner, leader) = (joiner(&world), world.chunks("db")[0].leader.unwrap());
+    let with_the_learner = world.heartbeat(leader);
+    world.node(learner.0).cut_off = true;
+    world.pass(REPAIR_WAIT);
+
+    // Its successor fills up, which leaves its own disk as the only place. The leader has not had the
+    // second target, so it may promote the learner at any moment and then remove the dead voter.
+    let successor = joiner(&world);
+    (world.node(successor.0).full, world.node(learner.0).cut_off) = (true, false);
+    for beat in [world.heartbeat(successor), world.heartbeat(learner), with_the_learner] {
+        ask(&mut world, &beat);
+    }
+    world.decide(|cluster, now| Ok(cluster.repair(now))).unwrap();
+    assert_eq!(world.cluster.node_spec(learner, 0).unwrap().removals, []);
+
+    world.settle();
+    assert_eq!(joiner(&world), learner);
+    world.copying = true;
+    world.settle();
+    assert_whole(&world);
 }
