@@ -217,6 +217,6 @@ pub(crate) fn deliver_delayed(turn: &mut Turn, replicas: &mut Replicas) {
 /// A learner waits for nobody, because the voter that it replaces may be lost.
 fn is_known_to_voters(turn: &Turn, group: &Group) -> bool {
     let (members, me) = (group.latest_members(), group.id());
-    let knows = |voter: &ReplicaId| *voter == me || turn.context.peers.has_stored_trust_id(voter.node);
+    let knows = |voter: &ReplicaId| *voter == me || turn.context.peers.table.has_stored_trust_id(voter.node);
     !members.has_voter(me) || members.voters.iter().all(knows)
 }

@@ -19,7 +19,7 @@ use crate::health::Grade;
 use crate::replica::Client;
 use crate::replicas::Replicas;
 use crate::roll_call;
-use crate::{CreditGrant, Measurement, PeerMessage, Recognition};
+use crate::{CreditGrant, Measurement, PeerMessage, Pong, Recognition};
 
 const HELLO_WITHIN: Duration = Duration::from_secs(10);
 /// A running gateway checks some chunk of its volume several times in this time, and the node reports twice.
@@ -245,7 +245,7 @@ impl InboundState {
                         turn.context.peers.continuity.end_lease(conn, caller.0);
                         // A probe says that the caller hears nothing, so this node's connections to it may be dead.
                         if frame.payload.is_empty() {
-                            turn.context.peers.ping_now(caller.0, turn.context.now);
+                            turn.context.peers.table.ping_now(caller.0, turn.context.now);
                         }
                         *self = Self::Echoed;
                         return Ok(Flow::Drained);
@@ -290,7 +290,7 @@ fn admit(
 ) -> Result<(NodeId, DiskId, TrustId), CloseReason> {
     let NodeContext { peers, stale_disk_detector, .. } = &mut *turn.context;
     // Taking it for the latest copy would stop the one that the managers have accepted.
-    if disk.address.is_some_and(|it| peers.is_elsewhere(node, it))
+    if disk.address.is_some_and(|it| peers.table.is_elsewhere(node, it))
         && stale_disk_detector.history.is_restored(node, disk)
     {
         Err(CloseReason::LeftBehind)
@@ -338,29 +338,32 @@ fn from_peer(
         PeerMessage::Ping { claim, cookie, is_new, measure } => {
             let context = &mut *turn.context;
             if measure.is_some() {
-                context.peers.watch(node, context.now);
-                context.peers.watch_references(context.now);
+                context.peers.table.watch(node, context.now);
+                context.peers.table.watch_references(context.now);
             }
             if measure == Some(Measurement::LinksAndReads) {
                 context.health.note_disk_check_wanted(context.now);
             }
             context.peers.on_ping(conn, node, context.now);
-            let grant = if context.peers.knows(node) && !is_old_copy {
-                context.space.grant(&context.store, node, claim, context.peers.count(), context.now)
+            let grant = if context.peers.table.knows(node) && !is_old_copy {
+                context.space.grant(&context.store, node, claim, context.peers.table.count(), context.now)
             } else {
                 CreditGrant::default()
             };
-            let has_called_before =
-                context.peers.knows(node) && context.peers.continuity.has_called_before(node, trust, conn);
+            let has_called_before = context.peers.table.knows(node)
+                && context.peers.continuity.has_called_before(node, trust, conn);
             let cookie = cookie.filter(|_| !is_old_copy);
-            let shown =
-                context.peers.knows(node).then(|| context.peers.cookies.on_ping(context.now, node, cookie));
-            let pong = PeerMessage::Pong {
+            let shown = context
+                .peers
+                .table
+                .knows(node)
+                .then(|| context.peers.cookies.on_ping(context.now, node, cookie));
+            let pong = Pong {
                 node: context.config.id,
                 host: context.config.host,
                 boot: context.config.boot,
                 server: context.config.server,
-                condition: Box::new(context.condition(node)),
+                condition: context.condition(node),
                 grant,
                 recognition,
                 has_called_before,
@@ -368,7 +371,7 @@ fn from_peer(
                 shown: shown.flatten(),
                 testimony: is_new.then(|| Box::new(context.peers.cookies.testimony(context.now))),
             };
-            parvol_wire::send(turn.net, conn, &pong);
+            parvol_wire::send(turn.net, conn, &PeerMessage::Pong(Box::new(pong)));
         }
         // A peer that has much to read yet asks again.
         PeerMessage::Challenge(_) if turn.net.unsent_bytes(conn) as u64 > SMALL_WRITE_BYTES / 2 => {}
@@ -378,25 +381,22 @@ fn from_peer(
         PeerMessage::KeepAlive => keep_alive(turn, conn),
         // A group does without a follower that is slow.
         PeerMessage::SlowDown(slowdown) => {
-            if !is_old_copy && turn.context.peers.health(node).grade() == Grade::Good {
+            if !is_old_copy && turn.context.peers.table.health(node).grade() == Grade::Good {
                 turn.context.scheduler.on_slowdown(node, slowdown, turn.context.now);
             }
         }
-        PeerMessage::RecallCredit => turn.context.peers.ping_now(node, turn.context.now),
+        PeerMessage::RecallCredit => turn.context.peers.table.ping_now(node, turn.context.now),
         PeerMessage::Prove => turn.context.peers.continuity.on_asked_to_prove(turn.net, conn),
         PeerMessage::Reopened(identity) => {
             if !is_old_copy || turn.context.stale_disk_detector.history.is_latest(node, disk, identity.trust)
             {
                 *caller = admit(turn, conn, node, &identity, Some(trust))?;
                 if identity.trust != trust {
-                    turn.context.peers.note_lost_messages(node);
+                    turn.context.peers.table.note_lost_messages(node);
                 }
             }
         }
-        PeerMessage::Pong { .. }
-        | PeerMessage::Proved
-        | PeerMessage::ChallengeReply(_)
-        | PeerMessage::Echo => {
+        PeerMessage::Pong(_) | PeerMessage::Proved | PeerMessage::ChallengeReply(_) | PeerMessage::Echo => {
             return Err(FrameError::Malformed.into());
         }
         PeerMessage::Group { .. } if is_old_copy || !turn.context.peers.continuity.admits(conn) => {}
@@ -420,7 +420,7 @@ fn from_client(
         Client { conn, tag, asked_at: turn.context.now, term: Term(0), ticks: None, is_untrusted: false };
     if ask == RequestBody::Ping {
         let is_busy =
-            !frame.payload.is_empty() && (turn.context.is_behind() || turn.context.peers.is_any_busy());
+            !frame.payload.is_empty() && (turn.context.is_behind() || turn.context.peers.table.is_any_busy());
         let answer = if is_busy { Err(RequestError::Busy) } else { Ok(ResponseBody::Pong) };
         parvol_wire::send_with(turn.net, conn, &client.response(answer), &frame.payload);
     } else if chunk.volume != volume || !access::may_ask(turn.net.principal(conn), &ask) {

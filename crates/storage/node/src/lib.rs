@@ -38,7 +38,7 @@ mod space;
 pub use config::{Config, HostId};
 pub use message::{
     AssignmentMessage, BlockRepairMessage, Condition, CreditGrant, CreditRequest, DiskSpeed, GroupMessage,
-    Measurement, PeerMessage, Piece, Recognition, ResumePoint, ResyncMessage, Slowdown,
+    Measurement, PeerMessage, Piece, Pong, Recognition, ResumePoint, ResyncMessage, Slowdown,
 };
 pub use node::{Node, OpenError};
 pub use node_spec::SpecError;

@@ -44,7 +44,7 @@ impl Links for GroupLinks<'_> {
     }
 
     fn is_stalled(&self, node: NodeId) -> bool {
-        self.context.peers.is_stalled(node)
+        self.context.peers.table.is_stalled(node)
     }
 
     fn is_drained(&self, node: NodeId) -> bool {
@@ -76,7 +76,7 @@ impl Links for GroupLinks<'_> {
         let room = if node == config.id {
             space.room(store, demand, *now)
         } else {
-            peers.use_credit(node, *now, |credit| credit.room(demand)).unwrap_or(Room::No)
+            peers.table.use_credit(node, *now, |credit| credit.room(demand)).unwrap_or(Room::No)
         };
         if room == Room::Pending {
             scheduler.block(self.chunk);
@@ -86,25 +86,25 @@ impl Links for GroupLinks<'_> {
 
     fn has_standby_room(&mut self, node: NodeId, bytes: u64) -> bool {
         let bytes = bytes + self.context.reservations.standby_bytes_except(self.chunk);
-        self.context.peers.use_credit(node, self.context.now, |credit| credit.has_standby_room(bytes))
+        self.context.peers.table.use_credit(node, self.context.now, |credit| credit.has_standby_room(bytes))
             == Some(true)
     }
 
     fn has_spare_room(&mut self, node: NodeId, bytes: u64) -> bool {
-        self.context.peers.use_credit(node, self.context.now, |credit| credit.has_spare_room(bytes))
+        self.context.peers.table.use_credit(node, self.context.now, |credit| credit.has_spare_room(bytes))
             == Some(true)
     }
 
     fn is_full(&self, node: NodeId) -> bool {
-        self.context.peers.is_full(node)
+        self.context.peers.table.is_full(node)
     }
 
     fn headroom_bytes(&self, node: NodeId) -> u64 {
-        self.context.peers.headroom_bytes(node)
+        self.context.peers.table.headroom_bytes(node)
     }
 
     fn take_room(&mut self, node: NodeId, demand: Demand) {
-        self.context.peers.use_credit(node, self.context.now, |credit| credit.spend(demand));
+        self.context.peers.table.use_credit(node, self.context.now, |credit| credit.spend(demand));
         self.context.reservations.note_reserved(self.chunk);
     }
 }

@@ -12,6 +12,7 @@ use crate::HostId;
 
 /// The header of a frame between nodes. Only a `Pong`, a `Proved`, a `KeepAlive`, an `Echo` or the answer to a roll call goes back along the caller's connection.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly every message is of the largest kind")]
 pub enum PeerMessage {
     /// Are you there?
     Ping {
@@ -25,30 +26,7 @@ pub enum PeerMessage {
         measure: Option<Measurement>,
     },
     /// I am.
-    Pong {
-        /// Who answers, in case the address has changed hands.
-        node: NodeId,
-        /// Its machine.
-        host: Option<HostId>,
-        /// That machine's present boot.
-        boot: Option<BootId>,
-        /// Its process.
-        server: Option<ServerId>,
-        /// How well it works.
-        condition: Box<Condition>,
-        /// The answer to the ping's claim.
-        grant: CreditGrant,
-        /// What it knows of the disk that the caller's hello named.
-        recognition: Recognition,
-        /// Whether the caller's present run has pinged on an earlier connection too.
-        has_called_before: bool,
-        /// The latest of that disk's trust ids that it knows and the caller has not named.
-        unnamed: Option<TrustId>,
-        /// The latest cookie that it holds of the caller's.
-        shown: Option<Sighting>,
-        /// For a caller that is new to pass on.
-        testimony: Option<Box<Testimony>>,
-    },
+    Pong(Box<Pong>),
     /// You have more credit than I can spare: ping me now.
     RecallCredit,
     /// Admit this volume's writes more slowly for a moment: they make others wait for my disk.
@@ -78,6 +56,33 @@ pub enum PeerMessage {
     ChallengeReply(u64),
     /// From the caller: does this connection still carry anything? From the other end: it does, or I am holding it back.
     KeepAlive,
+}
+
+/// The answer to a ping.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pong {
+    /// Who answers, in case the address has changed hands.
+    pub node: NodeId,
+    /// Its machine.
+    pub host: Option<HostId>,
+    /// That machine's present boot.
+    pub boot: Option<BootId>,
+    /// Its process.
+    pub server: Option<ServerId>,
+    /// How well it works.
+    pub condition: Condition,
+    /// The answer to the ping's claim.
+    pub grant: CreditGrant,
+    /// What it knows of the disk that the caller's hello named.
+    pub recognition: Recognition,
+    /// Whether the caller's present run has pinged on an earlier connection too.
+    pub has_called_before: bool,
+    /// The latest of that disk's trust ids that it knows and the caller has not named.
+    pub unnamed: Option<TrustId>,
+    /// The latest cookie that it holds of the caller's.
+    pub shown: Option<Sighting>,
+    /// For a caller that is new to pass on.
+    pub testimony: Option<Box<Testimony>>,
 }
 
 /// How far a follower wants one volume's writes slowed.

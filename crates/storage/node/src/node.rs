@@ -215,7 +215,7 @@ impl Node {
             self.saving = save_disk_history(turn.context, saved).or(self.saving);
             self.report_version += 1;
         }
-        while let Some((peer, change)) = turn.context.peers.changed.pop() {
+        while let Some((peer, change)) = turn.context.peers.table.changed.pop() {
             self.replicas.touch_where(
                 |replica| replica.knows(peer),
                 |replica| replica.on_peer_changed(turn.context, peer, change),
@@ -356,8 +356,8 @@ impl Node {
 
         let NodeContext { space, store, peers, now, .. } = &mut self.context;
         // Doing this only when a peer goes down would miss a ping of its own that arrives later.
-        space.forget_where(|peer| !peers.is_up(peer));
-        for peer in space.overpromised(store, peers.count(), *now) {
+        space.forget_where(|peer| !peers.table.is_up(peer));
+        for peer in space.overpromised(store, peers.table.count(), *now) {
             peers.send(net, *now, peer, Channel::Control, &PeerMessage::RecallCredit, &Payload::EMPTY);
         }
         net.flush();
@@ -394,7 +394,7 @@ fn hurry_own_writes(Turn { context, net }: &mut Turn) {
 fn save_disk_history(context: &mut NodeContext, saved: &mut SavedNode) -> Option<Ticket> {
     let NodeContext { stale_disk_detector, peers, store, .. } = context;
     std::mem::take(&mut stale_disk_detector.is_unsaved).then(|| {
-        stale_disk_detector.shrink(|node| peers.knows(node));
+        stale_disk_detector.shrink(|node| peers.table.knows(node));
         saved.disks = stale_disk_detector.history.clone();
         stale_disk_detector.is_saving = true;
         store.save_node(saved::encode(saved), true)

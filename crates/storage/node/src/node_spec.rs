@@ -109,7 +109,7 @@ impl Node {
     /// founder is down, since the chunk's first election then needs it.
     fn may_make(&self, assignment: &Assignment) -> bool {
         let founders = &assignment.initial_config.voters;
-        let is_down = |id: &ReplicaId| *id != assignment.replica && !self.context.peers.is_up(id.node);
+        let is_down = |id: &ReplicaId| *id != assignment.replica && !self.context.peers.table.is_up(id.node);
         let is_needed = founders.contains(&assignment.replica) && founders.iter().any(is_down);
         has_room_for_replica(&self.context.store) || is_needed && self.context.store.has_room_for_state()
     }
@@ -235,7 +235,7 @@ impl Node {
             newness: self.newness(),
             testimonies: self.testimonies(),
             running_owners: self.inbound.running_owners(self.context.now),
-            reachable_peers: self.context.peers.reachable().collect(),
+            reachable_peers: self.context.peers.table.reachable().collect(),
             counters: self.context.meters.counters,
             meters: self.context.meters.report(&self.context.store, self.context.now),
         }

@@ -173,7 +173,7 @@ impl Replica {
             // The era's vouch may have named a clone of this disk, which a peer has met since it last answered.
             self.group
                 .peers()
-                .for_each(|peer| turn.context.peers.recheck_trust_id(peer.node, turn.context.now));
+                .for_each(|peer| turn.context.peers.table.recheck_trust_id(peer.node, turn.context.now));
         }
         self.quorum.update(turn.context, self.chunk, &self.group);
         let is_stuck = self.watchdog.advance(turn, self.chunk, &self.group, &self.resync_sender);
@@ -207,7 +207,7 @@ impl Replica {
 
         let waits_for = self.group.timer(&turn.links(self.chunk));
         self.timer.note_saving(turn.context.now, !self.urgent_saves.is_empty());
-        let is_reachable = |peer: &ReplicaId| turn.context.peers.is_reachable(peer.node);
+        let is_reachable = |peer: &ReplicaId| turn.context.peers.table.is_reachable(peer.node);
         let reachable = self.group.awaits_votes().then(|| self.group.peers().filter(is_reachable).count());
         self.timer.note_reachable_peers(reachable);
         let due = self.timer.set(turn.context, waits_for, self.group.term());
@@ -605,7 +605,7 @@ impl Replica {
         self.group.handle_disconnect(node);
         self.timer.forget_failures();
         // A disk that takes long over each operation stalls and recovers in turns.
-        let can_do_without = || self.group.has_quorum(|node| context.peers.is_up(node));
+        let can_do_without = || self.group.has_quorum(|node| context.peers.table.is_up(node));
         if change == PeerChange::Disrupted || change == PeerChange::Stalled && can_do_without() {
             self.resync_sender.on_peer_changed(node);
         }

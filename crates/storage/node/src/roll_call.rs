@@ -28,8 +28,8 @@ pub(crate) fn answer_if_unable(
     let Body::Compare(question, theirs) = &message.body else { return };
     let (peers, now) = (&mut turn.context.peers, turn.context.now);
     // If the replica's own answer is lost, this finds out before the question is repeated.
-    peers.need_news_of(node, now);
-    let can_call = peers.continuity.admits(conn) && peers.is_reachable(node);
+    peers.table.need_news_of(node, now);
+    let can_call = peers.continuity.admits(conn) && peers.table.is_reachable(node);
     let replica = replicas.get(chunk).filter(|replica| replica.id() == to);
     if replica.is_some_and(|replica| can_call || !replica.knows(node)) {
         return;

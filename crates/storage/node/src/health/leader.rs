@@ -89,7 +89,7 @@ impl LeaderChoice {
     pub fn request_lead(&mut self, context: &mut NodeContext, group: &mut Group) {
         self.stays_until = context.now + MEMORY;
         if let Some(leader) = group.leader().filter(|&leader| leader != group.id()) {
-            context.peers.check_path(leader.node, context.now);
+            context.peers.table.check_path(leader.node, context.now);
         }
         group.request_lead();
     }
@@ -120,9 +120,11 @@ impl LeaderChoice {
         let context = &mut *turn.context;
         // A transfer ends every resync, and would make a long one start again. A full successor would hand back.
         let could_lead = |id: &ReplicaId| {
-            *id != group.id() && !context.peers.is_full(id.node) && !(is_resyncing && grade == Grade::Good)
+            *id != group.id()
+                && !context.peers.table.is_full(id.node)
+                && !(is_resyncing && grade == Grade::Good)
         };
-        let graded = |id: ReplicaId| (id, context.peers.health(id.node).grade_as_successor(now));
+        let graded = |id: ReplicaId| (id, context.peers.table.health(id.node).grade_as_successor(now));
         let followers: Vec<_> = in_sync.into_iter().filter(could_lead).map(graded).collect();
         match choose_leader(grade, &followers, self.preferred, chunk.index as usize) {
             Choice::Resign => {
@@ -134,9 +136,11 @@ impl LeaderChoice {
                 group.transfer(successor);
                 self.choose_at = now + HICCUP;
             }
-            Choice::HandTo(successor) if !context.peers.health(successor.node).path_check.has_passed(now) => {
-                context.peers.check_path(successor.node, now);
-                context.peers.ping_now(successor.node, now);
+            Choice::HandTo(successor)
+                if !context.peers.table.health(successor.node).path_check.has_passed(now) =>
+            {
+                context.peers.table.check_path(successor.node, now);
+                context.peers.table.ping_now(successor.node, now);
                 self.choose_at = now + RETRANSMIT;
             }
             Choice::HandTo(successor) => {
@@ -157,7 +161,7 @@ impl LeaderChoice {
     }
 
     fn prefers_another(&self, context: &NodeContext, group: &Group) -> bool {
-        self.preferred.is_some_and(|other| other != group.id() && context.peers.is_up(other.node))
+        self.preferred.is_some_and(|other| other != group.id() && context.peers.table.is_up(other.node))
     }
 }
 

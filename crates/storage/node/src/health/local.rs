@@ -69,7 +69,7 @@ impl NodeHealth {
         let measurement = if needs_reads { Measurement::LinksAndReads } else { Measurement::Links };
         self.comparison = ends.filter(|&ends| now < ends).map(|ends| (measurement, ends));
         if self.comparison.is_some() {
-            peers.watch_references(now);
+            peers.table.watch_references(now);
         }
         // Once its chunks have gone, nothing else would show that the disk is still slow.
         if needs_reads && self.verdict.is_some() {
@@ -78,7 +78,7 @@ impl NodeHealth {
 
         let is_outdone = |by: &dyn Fn(&PeerHealth) -> bool| {
             let is_better = |peer: &&PeerHealth| peer.grade() == Grade::Good && by(peer);
-            2 * peers.watched(now).filter(is_better).count() > peers.watched(now).count()
+            2 * peers.table.watched(now).filter(is_better).count() > peers.table.watched(now).count()
         };
         let found = if self.comparison.is_some() && is_outdone(&|peer| peer.has_quicker_links(now)) {
             Some(Slowness::Answers)
@@ -124,14 +124,14 @@ impl NodeHealth {
 
     /// What a pong to a peer says.
     pub fn condition(&self, store: &Store, peers: &Peers, to: NodeId, now: Time) -> Condition {
-        let link_delay = peers.health(to).link.usual_delay(now);
-        let other_links = || peers.watched(now).filter_map(|peer| peer.link.usual_delay(now)).min();
+        let link_delay = peers.table.health(to).link.usual_delay(now);
+        let other_links = || peers.table.watched(now).filter_map(|peer| peer.link.usual_delay(now)).min();
         Condition {
             stalled_for: Some(store.disk_wait(now)).filter(|&wait| wait >= self.disk_timeout),
             disk_wait: disk_wait(store, now),
             is_behind: self.is_behind(store, now),
             is_slow: self.slowness(now).is_some(),
-            has_failed_path_check: peers.health(to).path_check.has_failed(),
+            has_failed_path_check: peers.table.health(to).path_check.has_failed(),
             quickest_link: link_delay.filter(|&delay| delay >= SLOW).and_then(|_| other_links()),
             reads: self.disk.speed(|stats| stats.reads, now),
             writes: self.disk.speed(|stats| stats.writes, now),
@@ -154,7 +154,7 @@ impl NodeHealth {
 
     /// Whether a group may rely on a peer. A stalled one is better than no majority.
     pub fn is_up_for(&self, peers: &Peers, chunk: ChunkId, peer: NodeId) -> bool {
-        peers.is_up(peer) || peers.is_stalled(peer) && self.without_quorum.contains(&chunk)
+        peers.table.is_up(peer) || peers.table.is_stalled(peer) && self.without_quorum.contains(&chunk)
     }
 
     pub fn set_needs_stalled_peers(&mut self, chunk: ChunkId, needs_them: bool) {

@@ -36,7 +36,7 @@ impl Attempt {
     fn next(self, context: &NodeContext, leader: Option<ReplicaId>) -> Self {
         let (now, wait) = (context.now, STUCK + WRITES_AWAITED * context.disk_wait());
         match (self, leader) {
-            (_, Some(leader)) if !context.peers.is_stalled(leader.node) => Self::None,
+            (_, Some(leader)) if !context.peers.table.is_stalled(leader.node) => Self::None,
             (Self::None, _) => Self::WithoutStalled(now),
             (Self::WithoutStalled(since), _) if now - since >= wait => Self::Failed,
             (Self::Failed, Some(_)) => Self::FollowsStalled(now),
@@ -52,10 +52,12 @@ impl QuorumWatch {
         // Its own members are out of date if a newer one stands, and that one has a majority in reach.
         let voters = &group.chunk_state().members.voters;
         let is_newer = |id: ReplicaId| voters.iter().all(|voter| voter.serial < id.serial);
-        let has_newer_voter = self.last_poller.is_some_and(|id| is_newer(id) && context.peers.is_up(id.node));
-        let has_quorum = has_newer_voter || group.has_quorum(|node| context.peers.is_up(node));
+        let has_newer_voter =
+            self.last_poller.is_some_and(|id| is_newer(id) && context.peers.table.is_up(id.node));
+        let has_quorum = has_newer_voter || group.has_quorum(|node| context.peers.table.is_up(node));
         // The attempt goes on while a slow peer is stalled now and then, but one that was absent gets a new one.
-        let awaits_return = !has_quorum && group.peers().any(|peer| !context.peers.is_reachable(peer.node));
+        let awaits_return =
+            !has_quorum && group.peers().any(|peer| !context.peers.table.is_reachable(peer.node));
         self.attempt = if awaits_return { Attempt::None } else { self.attempt.next(context, group.leader()) };
         let can_do_without = has_quorum && matches!(self.attempt, Attempt::None | Attempt::WithoutStalled(_));
         context.health.set_needs_stalled_peers(chunk, !can_do_without);
@@ -71,11 +73,11 @@ impl QuorumWatch {
     }
 
     pub fn note_poller(&mut self, context: &NodeContext, from: ReplicaId) {
-        if !context.peers.is_stalled(from.node) {
+        if !context.peers.table.is_stalled(from.node) {
             self.last_poller = Some(from);
         }
         // A sound peer has given up on the stalled leader too, so the two try again without it.
-        if context.peers.is_up(from.node) && matches!(self.attempt, Attempt::FollowsStalled(_)) {
+        if context.peers.table.is_up(from.node) && matches!(self.attempt, Attempt::FollowsStalled(_)) {
             self.attempt = Attempt::None;
         }
     }

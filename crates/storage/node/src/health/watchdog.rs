@@ -70,15 +70,16 @@ impl Watchdog {
             let mut idle_periods = 0;
             match before.iter().find(|earlier| earlier.node == node) {
                 Some(earlier) if earlier.stored == stored => {
-                    peers.check_path(node, turn.context.now);
+                    peers.table.check_path(node, turn.context.now);
                     peers.send_keep_alives(turn.net, turn.context.now, node);
                     // A quiet link's pongs are too rare to say whether the peer is busy.
-                    peers.ping_now(node, turn.context.now);
-                    idle_periods = if peers.health(node).is_busy() { 0 } else { earlier.idle_periods + 1 };
+                    peers.table.ping_now(node, turn.context.now);
+                    idle_periods =
+                        if peers.table.health(node).is_busy() { 0 } else { earlier.idle_periods + 1 };
                 }
                 earlier => is_any_storing |= earlier.is_some(),
             }
-            if idle_periods > 0 && idle_periods % RECONNECT_AFTER_PERIODS == 0 && peers.is_up(node) {
+            if idle_periods > 0 && idle_periods % RECONNECT_AFTER_PERIODS == 0 && peers.table.is_up(node) {
                 // The group then asks the follower where it stands, and one that is mute is no longer in sync.
                 peers.reconnect(turn.net, turn.context.now, node);
             }
@@ -94,22 +95,24 @@ fn holds_up_sound_voters(turn: &mut Turn, chunk: ChunkId, group: &Group) -> bool
     // by resigning, so it must have no slow start to repeat, and for a silent voter no reads that it serves.
     let (context, is_serving) = (&*links.context, group.is_serving());
     let may_try = group.is_untrusted() || !context.is_behind();
-    let may_take_part =
-        |node| context.is_up_for(chunk, node) || may_try && (!is_serving || context.peers.is_reachable(node));
+    let may_take_part = |node| {
+        context.is_up_for(chunk, node) || may_try && (!is_serving || context.peers.table.is_reachable(node))
+    };
     group.holds_up_sound_voters(may_take_part, &links)
 }
 
 /// Whether a successor would wait just as long: for a voter's resync, for room, or for a busy peer.
 fn has_reason_to_wait(context: &NodeContext, group: &Group, resyncs: &ResyncSender) -> bool {
     let peers = &context.peers;
-    let has_path = |node| peers.is_reachable(node) && !peers.health(node).is_path_down();
+    let has_path = |node| peers.table.is_reachable(node) && !peers.table.health(node).is_path_down();
     let is_resync_slow = |to: ReplicaId| {
         group.latest_members().has_voter(to)
-            && (resyncs.is_catching_up(context, to) || has_path(to.node) && peers.is_full(to.node))
+            && (resyncs.is_catching_up(context, to) || has_path(to.node) && peers.table.is_full(to.node))
     };
     // An untrusted replica that lacks a path to a voter would not serve however fast the others were.
     let could_serve = !group.is_untrusted() || group.has_quorum(has_path);
-    let is_busy = |peer: ReplicaId| peers.is_reachable(peer.node) && peers.health(peer.node).is_busy();
+    let is_busy =
+        |peer: ReplicaId| peers.table.is_reachable(peer.node) && peers.table.health(peer.node).is_busy();
     resyncs.followers().any(is_resync_slow) || could_serve && group.peers().any(is_busy)
 }
 
@@ -117,7 +120,7 @@ fn has_reason_to_wait(context: &NodeContext, group: &Group, resyncs: &ResyncSend
 /// and helps to elect another only once its own path is down too.
 fn check_paths_of_resyncs(turn: &mut Turn, group: &Group, resyncs: &ResyncSender) {
     let peers = &mut turn.context.peers;
-    if resyncs.is_active() && group.peers().any(|peer| peers.health(peer.node).is_path_down()) {
-        resyncs.followers().for_each(|to| peers.check_path(to.node, turn.context.now));
+    if resyncs.is_active() && group.peers().any(|peer| peers.table.health(peer.node).is_path_down()) {
+        resyncs.followers().for_each(|to| peers.table.check_path(to.node, turn.context.now));
     }
 }

@@ -98,7 +98,7 @@ impl AssignmentCheck {
                 self.tell(turn, from, AssignmentMessage::Holder(node));
             }
             AssignmentMessage::AskHolder(_) => {}
-            AssignmentMessage::Holder(node) if turn.context.peers.knows(node) => {
+            AssignmentMessage::Holder(node) if turn.context.peers.table.knows(node) => {
                 self.holders.retain(|&(holder, until)| holder != node && now < until);
                 self.holders.push((node, now + CONFIRMED_FOR));
             }
@@ -111,7 +111,8 @@ impl AssignmentCheck {
     }
 
     fn ask(&self, turn: &mut Turn, members: impl Iterator<Item = ReplicaId>, question: AssignmentMessage) {
-        let mut members: Vec<_> = members.filter(|member| turn.context.peers.is_up(member.node)).collect();
+        let mut members: Vec<_> =
+            members.filter(|member| turn.context.peers.table.is_up(member.node)).collect();
         members.sort_unstable();
         members.dedup();
         members.into_iter().for_each(|member| self.tell(turn, member, question));

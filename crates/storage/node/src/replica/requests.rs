@@ -190,8 +190,9 @@ impl Replica {
     /// Whether the gateway could have been restored together with some of the voters, and not with all (C8).
     fn needs_full_round(&self, context: &NodeContext, request: &Request) -> bool {
         let Some(machine) = request.freshness.as_ref().and_then(|it| it.machine) else { return false };
-        let boot =
-            |node| if node == context.config.id { context.config.boot } else { context.peers.boot(node) };
+        let boot = |node| {
+            if node == context.config.id { context.config.boot } else { context.peers.table.boot(node) }
+        };
         let voters = self.group.counted_voters();
         let beside = voters.iter().filter(|voter| boot(voter.node) == Some(machine)).count();
         (1..voters.len()).contains(&beside) && !planted!(context.config.group, ServeWithoutFullRound)
@@ -279,7 +280,8 @@ impl Replica {
         let nodes = BTreeSet::from_iter(members.map(|member| member.node));
         // Being known only to a voter that may be leaving would keep this replica out of a vouch too.
         let knows = |&node: &NodeId| {
-            context.peers.has_stored_trust_id(node) || planted!(context.config.group, VouchOutsideTarget)
+            context.peers.table.has_stored_trust_id(node)
+                || planted!(context.config.group, VouchOutsideTarget)
         };
         let known_to = nodes.into_iter().filter(knows).collect();
         ResponseBody::Identity(

@@ -202,7 +202,7 @@ impl Pass {
         let (now, chunk, to) = (turn.context.now, self.replica.chunk, self.to);
         // Blocks that only overwrite fit on a full node, so a pause may be a whole chunk away.
         let lacks_room =
-            self.pause.is_some_and(|pause| pause.is_lasting) || turn.context.peers.is_full(to.node);
+            self.pause.is_some_and(|pause| pause.is_lasting) || turn.context.peers.table.is_full(to.node);
         if matches!(self.phase, Phase::Planning { .. } | Phase::Sending)
             && group.must_cut_resync_short(to, lacks_room, &turn.links(chunk))
         {

@@ -116,11 +116,11 @@ impl ResyncSender {
                 }
                 Stage::Passing(pass) if pass.has_failed() || is_due => {
                     tracing::info!(%chunk, %to, "a resync failed, and will start again");
-                    turn.context.peers.check_path(to.node, now);
+                    turn.context.peers.table.check_path(to.node, now);
                     // It may have a dead connection, whichever side gave up first, unless it waited for this node's disk.
                     let was_silent =
                         resync.due - now <= STALLED_AFTER - HANG_UP && shared.piece_read_bytes == 0;
-                    if was_silent && !turn.context.peers.health(to.node).is_busy() {
+                    if was_silent && !turn.context.peers.table.health(to.node).is_busy() {
                         turn.context.peers.reconnect(turn.net, now, to.node);
                     }
                     resync.interrupt(turn.context, group, shared);

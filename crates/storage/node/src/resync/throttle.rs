@@ -129,7 +129,7 @@ impl FollowerThrottle {
     fn suspend_if_due(&mut self, peers: &Peers, now: Time) {
         let node = self.to.node;
         if let State::On { until, .. } = self.state
-            && (until <= now || !peers.is_up(node) || peers.is_full(node))
+            && (until <= now || !peers.table.is_up(node) || peers.table.is_full(node))
         {
             self.state =
                 State::Off { since: now, written_bytes: 0, until: now + SUSPENSION.after(self.suspensions) };

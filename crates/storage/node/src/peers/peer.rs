@@ -1,0 +1,149 @@
+//! What a node knows of one peer, and what a pong changes of that.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use parvol_io::Conn;
+use parvol_types::timing::{OVERDUE, STUCK};
+use parvol_types::{BootId, NodeId, Time};
+use parvol_wire::Transport;
+
+use super::channels::{Channel, PeerChannels};
+use super::dialer::Dialer;
+use super::pings::PingSchedule;
+use crate::health::{PeerChange, PeerHealth, RoundTrips};
+use crate::space::Credit;
+use crate::{HostId, Pong, Recognition};
+
+pub(super) struct Peer {
+    pub id: NodeId,
+    pub address: SocketAddr,
+    pub channels: PeerChannels,
+    pub pings: PingSchedule,
+    pub health: PeerHealth,
+    pub credit: Credit,
+    /// As of its last pong.
+    pub boot: Option<BootId>,
+    /// Whether it is on this host, so that the link to it says nothing of the network.
+    is_local: bool,
+    /// Whether its last pong said that it has durably stored this disk's trust id.
+    pub has_stored_trust_id: bool,
+    /// Whether the next pong was asked for early, to prove a connection.
+    pub is_asked_for_proof: bool,
+    /// Whether the unanswered ping left before this node drew that id, or had it rechecked.
+    was_asked_too_early: bool,
+    may_reconnect_at: Time,
+    next_keep_alives: Time,
+    /// The connection on which it last pinged this node, while that seems to be open.
+    pub pinged_on: Option<Conn>,
+}
+
+impl Peer {
+    pub fn new(node: NodeId, address: SocketAddr, now: Time) -> Self {
+        Self {
+            id: node,
+            address,
+            channels: PeerChannels::default(),
+            pings: PingSchedule::new(now),
+            health: PeerHealth::new(node),
+            credit: Credit::default(),
+            boot: None,
+            is_local: false,
+            has_stored_trust_id: false,
+            is_asked_for_proof: false,
+            was_asked_too_early: false,
+            may_reconnect_at: now,
+            next_keep_alives: now,
+            pinged_on: None,
+        }
+    }
+
+    pub fn time_round_trip(&mut self, trips: &mut RoundTrips, now: Time) {
+        let Some(due) = self.pings.due_since() else { return };
+        self.health.link.on_pong(due, now);
+        trips.on_any_link = trips.on_any_link.max(now - due);
+        if self.pings.is_hot(now) {
+            trips.on_busy_links = trips.on_busy_links.max(now - due);
+        }
+    }
+
+    pub fn is_comparable(&self) -> bool {
+        self.health.is_reachable() && !self.is_local
+    }
+
+    pub fn forget_recognition(&mut self) {
+        self.has_stored_trust_id = false;
+        self.was_asked_too_early = self.pings.unanswered_since().is_some();
+    }
+
+    pub fn due(&self, timeout: Duration) -> Time {
+        self.pings.due(timeout, self.health.is_reachable())
+    }
+
+    pub fn on_ping_sent(&mut self, now: Time) {
+        self.pings.on_ping_sent(now);
+        self.was_asked_too_early = false;
+    }
+
+    /// What a pong says of this disk's present trust id, if its ping left late enough to tell.
+    pub fn recognition(&self, pong: &Pong) -> Option<Recognition> {
+        Some(pong.recognition).filter(|_| !self.was_asked_too_early)
+    }
+
+    /// `own_wait` is how long this node's disk takes.
+    pub fn on_pong(
+        &mut self,
+        net: &dyn Transport,
+        pong: &Pong,
+        own_host: Option<HostId>,
+        own_wait: Duration,
+        now: Time,
+    ) -> Option<PeerChange> {
+        (self.boot, self.is_local) = (pong.boot, pong.host.is_some() && pong.host == own_host);
+        self.health.has_mute_connection =
+            now < self.next_keep_alives + OVERDUE && self.channels.is_any_mute(now);
+        self.credit.on_grant(pong.grant);
+        if let Some(recognition) = self.recognition(pong) {
+            self.has_stored_trust_id = recognition == Recognition::Stored;
+        }
+        let is_stalled = pong.condition.stalled_for.is_some() || self.health.is_stalled();
+        self.pings.on_pong(is_stalled || self.credit.is_unsettled() || !self.has_stored_trust_id, now);
+        // A proof comes just as a new socket fills, which says nothing of whether its bytes get through.
+        let has_moving_queue =
+            !std::mem::take(&mut self.is_asked_for_proof) && self.channels.has_moving_queue(net);
+        self.health.on_pong(pong.condition, has_moving_queue, own_wait, now)
+    }
+
+    /// The channels on which to send keep-alives now. There are none if that has just been done.
+    pub fn start_keep_alives(&mut self, now: Time) -> Vec<Channel> {
+        if !self.health.is_reachable() || now < self.next_keep_alives {
+            return Vec::new();
+        }
+        self.next_keep_alives = now + OVERDUE;
+        self.channels.expect_keep_alives(now)
+    }
+
+    /// False if the connections have just been replaced.
+    pub fn start_reconnect(&mut self, now: Time) -> bool {
+        let is_due = self.may_reconnect_at <= now;
+        if is_due {
+            self.may_reconnect_at = now + STUCK;
+        }
+        is_due
+    }
+
+    pub fn advance_path_check(&mut self, net: &mut dyn Transport, dialer: &Dialer, now: Time) {
+        if !self.health.is_reachable() {
+            // The check would fail for that reason alone, and hold up the peer's return.
+            self.health.path_check.cancel(net);
+        }
+        let had_failed = self.health.path_check.has_failed();
+        self.health
+            .path_check
+            .advance(now, net, |net, payload| dialer.echo(net, self.id, self.address, payload));
+        if self.health.path_check.has_failed() && !had_failed {
+            tracing::warn!(peer = %self.id, "a peer answers pings, but no large message on a new connection");
+            self.pings.hurry(now);
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! All of a node's peers: what their pongs have said, and when one next needs attention. It does no I/O.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use parvol_types::control::NodeAddress;
+use parvol_types::{BootId, NodeId, Time};
+
+use super::peer::Peer;
+use crate::health::{PeerChange, PeerHealth};
+use crate::space::Credit;
+
+/// How many peers a node measures its links against, beside those that are busy anyway.
+const REFERENCE_PEERS: usize = 3;
+
+pub(crate) struct PeerTable {
+    id: NodeId,
+    peers: BTreeMap<NodeId, Peer>,
+    /// The health of every node that is not a peer.
+    unknown: PeerHealth,
+    next_due: Option<Time>,
+    /// Peers whose health has changed, or to which messages may have been lost.
+    pub changed: Vec<(NodeId, PeerChange)>,
+}
+
+impl PeerTable {
+    pub(super) fn new(id: NodeId) -> Self {
+        Self {
+            id,
+            peers: BTreeMap::new(),
+            unknown: PeerHealth::unknown(),
+            next_due: None,
+            changed: Vec::new(),
+        }
+    }
+
+    /// Returns the peers that are gone, or have another address.
+    pub(super) fn configure(&mut self, addresses: &[NodeAddress], now: Time) -> Vec<Peer> {
+        let mut before = std::mem::take(&mut self.peers);
+        for &NodeAddress { node, address } in addresses {
+            let peer = if before.get(&node).is_some_and(|peer| peer.address == address) {
+                before.remove(&node).expect("it was just seen")
+            } else {
+                self.changed.push((node, PeerChange::Disrupted));
+                Peer::new(node, address, now)
+            };
+            self.peers.insert(node, peer);
+        }
+        self.changed.extend(before.keys().map(|&node| (node, PeerChange::Disrupted)));
+        self.next_due = Some(now);
+        before.into_values().collect()
+    }
+
+    pub(super) fn get(&self, node: NodeId) -> Option<&Peer> {
+        self.peers.get(&node)
+    }
+
+    pub(super) fn get_mut(&mut self, node: NodeId) -> Option<&mut Peer> {
+        self.peers.get_mut(&node)
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = &Peer> {
+        self.peers.values()
+    }
+
+    pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Peer> {
+        self.peers.values_mut()
+    }
+
+    pub(super) fn ids(&self) -> impl Iterator<Item = NodeId> {
+        self.peers.keys().copied()
+    }
+
+    pub(super) fn next_due(&self) -> Option<Time> {
+        self.next_due
+    }
+
+    pub(super) fn mark_due(&mut self, now: Time) {
+        self.next_due = Some(now);
+    }
+
+    /// Finds the next ping, timeout or path check, or `other` if that is sooner.
+    pub(super) fn reschedule(&mut self, timeout: Duration, other: Option<Time>) {
+        let deadlines = self
+            .iter()
+            .flat_map(|peer| peer.health.path_check.deadline().into_iter().chain([peer.due(timeout)]));
+        self.next_due = deadlines.chain(other).min();
+    }
+
+    pub(super) fn note_silence(&mut self, now: Time, node: NodeId) {
+        let change = self.peers.get_mut(&node).and_then(|peer| peer.health.on_silence(now));
+        self.changed.extend(change.map(|change| (node, change)));
+    }
+
+    /// Messages to or from a peer may have been dropped.
+    pub fn note_lost_messages(&mut self, node: NodeId) {
+        if self.is_reachable(node) {
+            self.changed.push((node, PeerChange::Disrupted));
+        }
+    }
+
+    /// Has a peer that seems to answer pinged soon.
+    pub fn need_news_of(&mut self, node: NodeId, now: Time) {
+        if self
+            .peers
+            .get_mut(&node)
+            .is_some_and(|peer| peer.health.is_reachable() && peer.pings.need_news(now))
+        {
+            self.next_due = Some(now);
+        }
+    }
+
+    pub fn health(&self, node: NodeId) -> &PeerHealth {
+        self.peers.get(&node).map_or(&self.unknown, |peer| &peer.health)
+    }
+
+    /// The machine on which a peer last answered.
+    pub fn boot(&self, node: NodeId) -> Option<BootId> {
+        self.peers.get(&node)?.boot
+    }
+
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.health(node).is_up()
+    }
+
+    pub fn is_stalled(&self, node: NodeId) -> bool {
+        self.health(node).is_stalled()
+    }
+
+    pub fn is_reachable(&self, node: NodeId) -> bool {
+        self.health(node).is_reachable()
+    }
+
+    pub fn is_any_busy(&self) -> bool {
+        self.peers.values().any(|peer| peer.health.is_up() && peer.health.is_busy())
+    }
+
+    /// Starts to check the path to a peer, unless that has just been done.
+    pub fn check_path(&mut self, node: NodeId, now: Time) {
+        if let Some(peer) = self.peers.get_mut(&node).filter(|peer| peer.health.is_reachable()) {
+            peer.health.path_check.request(now);
+            self.next_due = self.next_due.into_iter().chain(peer.health.path_check.deadline()).min();
+        }
+    }
+
+    /// Has a peer pinged on every beat for a while.
+    pub fn watch(&mut self, node: NodeId, now: Time) {
+        if self.peers.get_mut(&node).is_some_and(|peer| peer.is_comparable() && peer.pings.watch(now)) {
+            self.next_due = Some(now);
+        }
+    }
+
+    /// The same for the few peers that follow this node, so that no node is everyone's reference.
+    pub fn watch_references(&mut self, now: Time) {
+        let in_turn = self.peers.range(self.id..).chain(self.peers.range(..self.id));
+        let references = in_turn.filter(|(_, peer)| peer.is_comparable()).take(REFERENCE_PEERS);
+        for node in Vec::from_iter(references.map(|(&node, _)| node)) {
+            self.watch(node, now);
+        }
+    }
+
+    /// The peers on other hosts that answer, and are pinged on every beat.
+    pub fn watched(&self, now: Time) -> impl Iterator<Item = &PeerHealth> {
+        let is_watched = move |peer: &&Peer| peer.is_comparable() && peer.pings.is_watched(now);
+        self.peers.values().filter(is_watched).map(|peer| &peer.health)
+    }
+
+    /// In ascending order.
+    pub fn reachable(&self) -> impl Iterator<Item = NodeId> {
+        self.peers.iter().filter(|(_, peer)| peer.health.is_reachable()).map(|(&node, _)| node)
+    }
+
+    pub fn count(&self) -> usize {
+        self.peers.len()
+    }
+
+    pub fn knows(&self, node: NodeId) -> bool {
+        self.peers.contains_key(&node)
+    }
+
+    /// Whether the managers have given the peer another address than this one.
+    pub fn is_elsewhere(&self, node: NodeId, address: SocketAddr) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.address != address)
+    }
+
+    pub fn has_stored_trust_id(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.has_stored_trust_id)
+    }
+
+    /// Makes that false until the peer has answered a new ping.
+    pub fn recheck_trust_id(&mut self, node: NodeId, now: Time) {
+        self.peers.get_mut(&node).into_iter().for_each(Peer::forget_recognition);
+        self.ping_now(node, now);
+    }
+
+    /// Whether a peer was refusing writes when it last answered a ping.
+    pub fn is_full(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.credit.is_peer_full())
+    }
+
+    /// Lets `action` use a peer's credit, and pings the peer if more is then needed.
+    pub fn use_credit<T>(
+        &mut self,
+        node: NodeId,
+        now: Time,
+        action: impl FnOnce(&mut Credit) -> T,
+    ) -> Option<T> {
+        let credit = &mut self.peers.get_mut(&node)?.credit;
+        let result = action(credit);
+        if credit.is_urgent() {
+            self.ping_now(node, now);
+        }
+        Some(result)
+    }
+
+    /// Pings a peer in this step or the next, unless a ping is unanswered.
+    pub fn ping_now(&mut self, node: NodeId, now: Time) {
+        if self.peers.get_mut(&node).is_some_and(|peer| peer.pings.hurry(now)) {
+            self.next_due = Some(now);
+        }
+    }
+
+    /// The room that a peer keeps from writes, as of its last grant.
+    pub fn headroom_bytes(&self, node: NodeId) -> u64 {
+        self.peers.get(&node).map_or(0, |peer| peer.credit.headroom_bytes())
+    }
+}
