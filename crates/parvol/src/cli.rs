@@ -83,6 +83,9 @@ pub enum Command {
     /// Run and operate storage nodes
     #[command(subcommand)]
     Node(NodeCommand),
+    /// Show who runs which version, and finish an upgrade
+    #[command(subcommand)]
+    Cluster(crate::admin::ClusterCommand),
     /// Run a manager
     #[command(subcommand)]
     Manager(ManagerCommand),

@@ -31,6 +31,9 @@ const EXAMPLES: &[(&str, &[&str])] = &[
             "parvol events --after 0 --limit 0 --json",
         ],
     ),
+    ("cluster versions", &["parvol cluster versions"]),
+    ("cluster upgrade", &["parvol cluster upgrade", "parvol cluster upgrade --json"]),
+    ("cluster events", &["parvol cluster events --kind upgrade"]),
     ("top", &["parvol top", "parvol top --once"]),
     (
         "volume create",

@@ -52,6 +52,7 @@ fn run(cli: &Cli) -> Result<()> {
         Command::Status { wait: None, .. } => admin()?.status().map(drop),
         Command::Status { wait: Some(limit), .. } => admin()?.wait_until_settled(*limit),
         Command::Events(options) => admin()?.events(options),
+        Command::Cluster(command) => admin()?.cluster(command),
         Command::Top { once } => admin()?.top(*once),
         Command::Backup(command) => admin::backups::run(global, command),
         Command::Volume(command) => match command {

@@ -16,6 +16,7 @@ use parvol_api::{HEARTBEAT, Heartbeat, HeartbeatReply, Location, WatchCursor};
 use parvol_testbed::wait_until;
 use parvol_tls::Role;
 use parvol_types::control::NodeReport;
+use parvol_types::version::{Level, Program};
 use parvol_types::{DiskId, Incarnation, NodeId, ServerId, TrustId};
 
 use crate::control::Control;
@@ -58,6 +59,8 @@ pub fn first_heartbeat(options: &Options, id: NodeId) -> Heartbeat {
     // Real ids are random, and take as much room in the metadata as this.
     let unique = u64::MAX - u64::from(id.0);
     let report = NodeReport {
+        program: Program::OWN,
+        level: Level::OLDEST,
         node: id,
         server: Some(ServerId(server.into())),
         cluster: None,

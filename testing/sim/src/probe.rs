@@ -35,7 +35,7 @@ impl Probe {
     pub fn connect(&mut self, simulation: &mut Simulation, node: NodeId, from: Option<Caller>) -> Conn {
         let conn = self.net.connect(simulation.machine(node).host.address(PORT));
         if let Some(from) = from {
-            parvol_wire::send(&mut self.net, conn, &Hello { cluster: CLUSTER, from });
+            parvol_wire::send(&mut self.net, conn, &Hello::new(CLUSTER, from));
         }
         conn
     }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::access::CredentialId;
 use crate::meters::NodeMeters;
 use crate::set_back::Testimony;
+use crate::version::{Level, Program};
 use crate::{
     ChunkId, ClusterId, DiskId, Epoch, Index, MetadataVersion, NodeId, ReplicaId, ServerId, SnapshotId, Term,
     TrustId, VolumeId,
@@ -29,6 +30,8 @@ pub struct NodeAddress {
 pub struct Layout {
     /// The cluster, which nodes check when a gateway connects.
     pub cluster: ClusterId,
+    /// Its level. The gateway sends nothing of a higher one.
+    pub level: Level,
     /// The volume.
     pub volume: VolumeId,
     /// Its size. The last chunk may be partly outside it.
@@ -59,6 +62,8 @@ pub struct IoLimits {
 pub struct NodeSpec {
     /// The cluster. A disk belongs for ever to the first one whose orders it obeys.
     pub cluster: ClusterId,
+    /// Its level, which the node stores. A lower one than it has stored changes nothing.
+    pub level: Level,
     /// The disk that these orders are for. Any other ignores them.
     pub disk: DiskId,
     /// The metadata that they come from.
@@ -151,6 +156,10 @@ pub struct NodeReport {
     pub server: Option<ServerId>,
     /// The cluster that its disk belongs to, once it has obeyed orders.
     pub cluster: Option<ClusterId>,
+    /// What it runs.
+    pub program: Program,
+    /// The cluster's level, as its store has it.
+    pub level: Level,
     /// Its disk. If this changes, every replica that the node had is lost.
     pub disk: DiskId,
     /// Its disk's present trust.

@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 
 use crate::access::CredentialId;
 use crate::control::NodeAddress;
+use crate::version::{Level, Levels, Program, Version};
 use crate::{
     ChunkId, ClusterId, DiskId, EntryId, Epoch, Incarnation, Index, MetadataVersion, NodeId, ReplicaId, Seq,
     SnapshotId, Term, TimelineId, TrustId, VolumeId,
@@ -163,6 +164,10 @@ layout!(every format {
     struct ChunkId { volume: VolumeId, index: u32 };
     struct ReplicaId { node: NodeId, serial: u32 };
     struct EntryId { index: Index, term: Term };
+    struct Level { 0: u16 };
+    struct Levels { oldest: Level, newest: Level };
+    struct Version { 0: [u16; 3] };
+    struct Program { version: Version, levels: Levels };
     struct NodeAddress { node: NodeId, address: SocketAddr };
 });
 

@@ -120,6 +120,8 @@ pub const BACKGROUND_FREEZES: usize = 8;
 pub const READER_CONNECTIONS: usize = 8 * CALLER_CONNECTIONS;
 /// The most readers of one volume that a manager lists.
 pub const SHOWN_READERS: usize = 64;
+/// The standby managers whose versions the active one keeps.
+pub const STANDBY_MANAGERS: usize = 64;
 /// A reader's request is taken only while its replica has fewer requests than this, which leaves the owner the rest.
 pub const READER_REQUESTS: usize = REPLICA_REQUESTS / 4;
 /// The same for what its node holds with it. Nothing of an owner's is refused below this.

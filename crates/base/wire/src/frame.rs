@@ -26,8 +26,9 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::payload::{Payload, crc32c};
 
-/// The version of the frames and of every message in them.
-pub const VERSION: u16 = 3;
+/// The version of the frames and of the hello. What follows a hello depends on the cluster's
+/// [level](parvol_types::version::Level).
+pub const VERSION: u16 = 4;
 /// The length of the part that every frame begins with.
 pub const PREFIX_BYTES: usize = size_of::<Prefix>();
 

@@ -8,6 +8,7 @@ use parvol_types::reader::{Borders, LiveQuery};
 use parvol_types::request::{Applied, Command, Outcome, RequestError};
 use parvol_types::salvage::{Holdings, Patch, SalvageRequest};
 use parvol_types::set_back::Testimony;
+use parvol_types::version::Levels;
 use parvol_types::vouch::{ChunkStatus, Expected, Identity, Vouch};
 use parvol_types::{
     ChunkId, ClusterId, DiskId, Epoch, Index, NodeId, Range, ReplicaId, SnapshotId, Term, TrustId, VolumeId,
@@ -15,12 +16,23 @@ use parvol_types::{
 use serde::{Deserialize, Serialize};
 
 /// The first frame of every connection. It has no reply: a node that dislikes it hangs up.
+///
+/// It is the same at every level, so that any two programs can find out whether they work together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
+    /// From the cluster's level, as far as the caller knows, to the highest at which its program works.
+    pub levels: Levels,
     /// The cluster that the caller means to reach.
     pub cluster: ClusterId,
     /// Who is calling, which decides what the later frames are.
     pub from: Caller,
+}
+
+impl Hello {
+    /// The hello of a caller that does not know the cluster's level.
+    pub fn new(cluster: ClusterId, from: Caller) -> Self {
+        Self { levels: Levels::OWN, cluster, from }
+    }
 }
 
 /// Who opened a connection.

@@ -32,7 +32,7 @@ fn frames() -> impl Strategy<Value = Frame<Request>> {
 /// A prefix with a right checksum, as an attacker would make it.
 fn forged_prefix(header_bytes: u64, payload_bytes: u64, header: &[u8]) -> BytesMut {
     let checksum = |bytes: &[u8]| Payload::new(Bytes::copy_from_slice(bytes)).checksum();
-    let mut prefix = BytesMut::from(&b"pv\x03\x00"[..]);
+    let mut prefix = BytesMut::from(&b"pv\x04\x00"[..]);
     for word in [header_bytes as u32, payload_bytes as u32, checksum(header), 0, 0] {
         prefix.extend(word.to_le_bytes());
     }

@@ -16,6 +16,7 @@ pub mod remote;
 pub mod reporter;
 mod snapshots;
 mod stop_check;
+mod versions;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -26,6 +27,7 @@ use parvol_types::control::{IoLimits, Layout, NodeCounters, NodeReport};
 use parvol_types::limits::{DEFAULT_CHUNK_BYTES, MAX_NAME_BYTES};
 use parvol_types::set_back::Cookie;
 use parvol_types::text::escape;
+use parvol_types::version::{Level, Program};
 use parvol_types::{ChunkId, ClusterId, Epoch, Incarnation, NodeId, ReplicaId, Term, VolumeId};
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -41,6 +43,9 @@ pub use self::snapshots::{
     CreateSnapshot, SnapshotSeen, SnapshotState, SnapshotView, check_snapshot_name, split_snapshot_name,
 };
 pub use self::stop_check::StopCheck;
+pub use self::versions::{
+    ClusterMember, MemberRole, Ping, ProgramCount, Upgrade, Versions, header as version_header,
+};
 
 /// How often a node reports when nothing changes.
 pub const HEARTBEAT: Duration = Duration::from_secs(1);
@@ -52,19 +57,6 @@ pub const LONG_POLL: Duration = Duration::from_secs(5);
 /// A response header: the manager cannot use its metadata, so it may have been deposed without knowing.
 /// The caller should try the other managers first next time.
 pub const CUT_OFF: &str = "parvol-cut-off";
-
-/// A header of requests and responses, which holds [`VERSION`].
-pub const VERSION_HEADER: &str = "parvol-version";
-/// The version of everything in this module, and of the orders and reports that it carries.
-pub const VERSION: &str = "4";
-
-/// What a caller is told of a manager of another version.
-pub fn other_version(manager: &str) -> String {
-    format!(
-        "{manager} is not of this version of parvol, and versions cannot be mixed, so nothing was changed; run \
-         the same version everywhere"
-    )
-}
 
 /// Where a node is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -295,6 +287,8 @@ pub struct ReaderReport {
     pub name: String,
     /// Drawn at random when it starts.
     pub token: u64,
+    /// What it runs.
+    pub program: Program,
 }
 
 /// Gives up a volume. It does nothing if the volume has had a later owner.
@@ -336,6 +330,10 @@ pub struct Status {
     pub dashboard: String,
     /// The cluster's identity.
     pub cluster: ClusterId,
+    /// It uses only the messages and stored formats of this level.
+    pub level: Level,
+    /// What its members run, the oldest first. There are several during an upgrade.
+    pub programs: Vec<ProgramCount>,
     /// Its chunks.
     pub chunks: ChunkCounts,
     /// Its nodes.

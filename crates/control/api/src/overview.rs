@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use parvol_types::Epoch;
 use parvol_types::meters::VolumeMeters;
+use parvol_types::version::Program;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -16,6 +17,8 @@ pub struct GatewayReport {
     pub epoch: Epoch,
     /// Its process, on its own host.
     pub pid: Option<u32>,
+    /// What it runs. Absent if a manager reports in its name.
+    pub program: Option<Program>,
     /// How long it has been attached.
     pub uptime: Duration,
     /// Whether it fails every request because a node refused one of its commands as invalid.

@@ -7,6 +7,7 @@ use parvol_types::limits::{
     NODE_REPLICAS,
 };
 use parvol_types::ownership::SnapshotFailure;
+use parvol_types::version::{Level, Program};
 
 /// A request that cannot be granted. Repeating it unchanged will not help, unless it is answered with 425.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -157,6 +158,18 @@ pub enum Rejection {
     SnapshotWithdrawn,
     #[error("{0} has snapshots, which would be lost with it; delete them first, or add --force")]
     HasSnapshots(String),
+    #[error("this manager has just started, and has yet to hear who runs which version; try again shortly")]
+    MembersNotYetHeard,
+    #[error(
+        "not everything can work at level {level}: {members}; upgrade those (`parvol cluster versions` lists all), or if \
+         they are gone for good, use `parvol node remove` or `parvol volume detach`"
+    )]
+    MembersBehind { level: Level, members: String },
+    #[error(
+        "the cluster is at level {level}, and this is {program}; nothing was changed, so install {}, which the manager runs",
+        Program::OWN.version
+    )]
+    OtherLevel { level: Level, program: Program },
     #[error("there is no node {0}; `parvol node list` shows those that exist")]
     NoSuchNode(NodeId),
     #[error("node {0} is not reporting; start it and try again")]

@@ -11,6 +11,7 @@ use parvol_types::control::{Inventory, NodeSpec};
 use parvol_types::limits::{MAX_CONTROL_BYTES, MAX_MESSAGE_BYTES};
 use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::text::printable;
+use parvol_types::version::{Level, Levels, Program};
 use parvol_types::{ClusterId, Epoch, NodeId, VolumeId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -19,9 +20,9 @@ use ureq::http::{HeaderMap, Method, Request, Response, StatusCode, header};
 use crate::{
     AdminState, Attach, Attachment, AuditEvent, AuditQuery, BeginFill, CUT_OFF, Create, CreateSnapshot,
     CredentialView, Edition, Failure, FillProgress, GatewayReport, Heartbeat, HeartbeatReply, LONG_POLL,
-    Location, NodeView, Overview, Owner, Rejection, Release, Reserve, Resize, Revoke, Revoked, SetLimits,
-    SnapshotView, Status, StopCheck, VERSION, VERSION_HEADER, VolumeIdentity, VolumeSummary, VolumeView,
-    WatchCursor, check_name, check_snapshot_name, checksum, https, names, other_version,
+    Location, NodeView, Overview, Owner, Ping, Rejection, Release, Reserve, Resize, Revoke, Revoked,
+    SetLimits, SnapshotView, Status, StopCheck, Upgrade, Versions, VolumeIdentity, VolumeSummary, VolumeView,
+    WatchCursor, check_name, check_snapshot_name, checksum, https, names, version_header,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -61,7 +62,7 @@ pub enum CallError {
 pub struct Managers {
     addresses: Arc<[String]>,
     active: Arc<AtomicUsize>,
-    /// For each address, whether its last answer was from this version of parvol.
+    /// For each address, whether its last answer was from a program that has a level in common with this one.
     is_compatible: Arc<[AtomicBool]>,
     agent: ureq::Agent,
     credential: Option<Credential>,
@@ -113,11 +114,18 @@ impl Managers {
         self.with_timeout(CONNECT_TIMEOUT).get("ping")
     }
 
+    /// The same from the standby manager at `address`, which tells the active one its version.
+    pub fn ping_as_standby(&self, address: &str) -> Result<(), CallError> {
+        let query =
+            serde_urlencoded::to_string(Ping { standby: Some(address.into()) }).expect("requests serialise");
+        self.with_timeout(CONNECT_TIMEOUT).get(&format!("ping?{query}"))
+    }
+
     /// Whether any of them answers, be it only as a standby.
     pub fn is_any_running(&self) -> bool {
         let managers = self.with_timeout(CONNECT_TIMEOUT);
         let answer = |turn| managers.attempt_if_compatible(turn, &Method::GET, "/v1/cluster", None);
-        (0..self.addresses.len()).any(|turn| matches!(answer(turn), Ok(Some(_))))
+        (0..self.addresses.len()).any(|turn| matches!(answer(turn), Ok(Ok(_))))
     }
 
     /// Which cluster they manage.
@@ -133,6 +141,16 @@ impl Managers {
     /// The status, the rates of every node and volume, and recent events.
     pub fn overview(&self) -> Result<Overview, CallError> {
         self.get("overview")
+    }
+
+    /// The cluster's level, and what each member runs.
+    pub fn versions(&self) -> Result<Versions, CallError> {
+        self.get("versions")
+    }
+
+    /// Raises the cluster's level. The manager gives the nodes a moment to store it.
+    pub fn upgrade(&self, level: Level) -> Result<Versions, CallError> {
+        self.with_timeout(self.timeout + LONG_POLL).post("upgrade", &Upgrade { level })
     }
 
     /// Part of the audit log, the oldest first.
@@ -436,17 +454,17 @@ impl Managers {
             for turn in (first..first + count).map(|turn| turn % count) {
                 let address = &self.addresses[turn];
                 match self.attempt_if_compatible(turn, method, path, body) {
-                    Ok(None) => refusal = Some(other_version(&format!("the server at {address}"))),
-                    Ok(Some(response)) if response.status() == StatusCode::MISDIRECTED_REQUEST => {
+                    Ok(Err(program)) => refusal = Some(other_version(address, program)),
+                    Ok(Ok(response)) if response.status() == StatusCode::MISDIRECTED_REQUEST => {
                         refusal = Some(reason(&response))
                     }
-                    Ok(Some(response)) if NOT_ACTIVE.contains(&response.status()) => {
+                    Ok(Ok(response)) if NOT_ACTIVE.contains(&response.status()) => {
                         excuses.push(format!("{address}: {}", reason(&response)))
                     }
                     Err(error) => {
                         excuses.push(format!("{address}: {}", error.to_string().trim_start_matches("io: ")))
                     }
-                    Ok(Some(response)) => {
+                    Ok(Ok(response)) => {
                         let next = turn + usize::from(response.headers().contains_key(CUT_OFF));
                         self.active.store(next % count, Ordering::Relaxed);
                         if response.status() != StatusCode::TOO_EARLY || Instant::now() >= deadline {
@@ -466,24 +484,25 @@ impl Managers {
         }
     }
 
-    /// Gives `None` if that manager is of another version. An early one would act without checking, so no
-    /// change is sent to an address until it has answered as this version.
+    /// Gives what that manager runs in place of its answer, if it has no level in common with this program. An early
+    /// one would act without checking, so no change is sent to an address until it has named such a level.
     fn attempt_if_compatible(
         &self,
         turn: usize,
         method: &Method,
         path: &str,
         body: Option<(&str, &[u8])>,
-    ) -> Result<Option<Response<Vec<u8>>>, ureq::Error> {
+    ) -> Result<Result<Response<Vec<u8>>, Option<Program>>, ureq::Error> {
         let is_compatible = &self.is_compatible[turn];
         let needs_check = method != Method::GET && !is_compatible.load(Ordering::Relaxed);
-        if needs_check && self.attempt_if_compatible(turn, &Method::GET, "/v1/cluster", None)?.is_none() {
-            return Ok(None);
+        if needs_check
+            && let Err(program) = self.attempt_if_compatible(turn, &Method::GET, "/v1/cluster", None)?
+        {
+            return Ok(Err(program));
         }
-        let is_ours = |response: &Response<_>| is_this_version(response.headers());
-        let response =
-            self.attempt(method, &self.addresses[turn], path, body).map(|it| Some(it).filter(is_ours));
-        is_compatible.store(matches!(response, Ok(Some(_))), Ordering::Relaxed);
+        let response = self.attempt(method, &self.addresses[turn], path, body);
+        let response = response.map(|response| check_version(response.headers()).map(|()| response));
+        is_compatible.store(matches!(response, Ok(Ok(_))), Ordering::Relaxed);
         response
     }
 
@@ -498,7 +517,7 @@ impl Managers {
         let request = Request::builder().method(method).uri(format!("http://{address}{path}"));
         let request = request
             .header(header::CONTENT_TYPE, kind)
-            .header(VERSION_HEADER, VERSION)
+            .header(version_header::NAME, version_header::own())
             .header(checksum::HEADER, checksum::of_request(method, path, body))
             .body(body)?;
         let request = self
@@ -522,15 +541,30 @@ impl Managers {
         }
         // A damaged path matches no route, so nothing has checked it. That must not pass for a missing volume.
         let is_unchecked = path.starts_with("/v1/") && !response.headers().contains_key(checksum::HEADER);
-        if is_unchecked && response.status() == StatusCode::NOT_FOUND && is_this_version(response.headers()) {
+        if is_unchecked
+            && response.status() == StatusCode::NOT_FOUND
+            && check_version(response.headers()).is_ok()
+        {
             return Err(std::io::Error::other("the request was damaged on its way").into());
         }
         Ok(response.map(|_| body))
     }
 }
 
-fn is_this_version(headers: &HeaderMap) -> bool {
-    headers.get(VERSION_HEADER).is_some_and(|version| version == VERSION)
+fn check_version(headers: &HeaderMap) -> Result<(), Option<Program>> {
+    match headers.get(version_header::NAME).and_then(version_header::parse) {
+        Some(program) if program.levels.overlaps(Levels::OWN) => Ok(()),
+        other => Err(other),
+    }
+}
+
+fn other_version(address: &str, program: Option<Program>) -> String {
+    let theirs = program.map_or("parvol 0.1.0, or no manager".into(), |program| program.to_string());
+    format!(
+        "the server at {address} is {theirs}, and this is {}; these versions cannot be mixed, so run the managers' \
+         version",
+        Program::OWN
+    )
 }
 
 fn volume_path(name: &str) -> Result<String, CallError> {

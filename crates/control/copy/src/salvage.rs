@@ -11,6 +11,7 @@ use parvol_api::remote::Managers;
 use parvol_backup::{Error, Extents, Progress, Sink, Source, VolumeError};
 use parvol_types::control::{Layout, NodeAddress};
 use parvol_types::salvage::SalvageRequest;
+use parvol_types::version::Level;
 use parvol_types::{NodeId, Range};
 use parvol_wire::ResponseBody;
 use serde::Serialize;
@@ -54,6 +55,7 @@ impl Salvage {
         let members =
             volume.chunks.iter().map(|it| it.replicas.iter().chain(&it.leaving).copied().filter(is_known));
         let layout = Layout {
+            level: Level::OLDEST,
             cluster: managers.cluster()?,
             volume: volume.summary.id,
             size_bytes: volume.summary.size,

@@ -151,6 +151,8 @@ const CLUSTER: &[Metric<ClusterFigures>] = &[
     ("cluster_capacity_bytes", "The capacity of the nodes that are up", Gauge(|c| c.status.capacity_bytes as f64)),
     ("cluster_used_bytes", "How much of that is used", Gauge(|c| c.status.used_bytes as f64)),
     ("cluster_promised_bytes", "What the volumes would take if written in full", Gauge(|c| c.status.promised_bytes as f64)),
+    ("cluster_level", "The level of the messages and stored formats in use", Gauge(|c| c.status.level.0.into())),
+    ("cluster_versions", "How many versions of parvol its members run", Gauge(|c| c.status.programs.len() as f64)),
     ("cluster_repair_replicas", "Replicas yet to be placed anew", Gauge(|c| c.status.repair.map_or(0.0, |r| r.replicas_left as f64))),
     ("cluster_repair_bytes", "About how much is left to copy", Gauge(|c| c.status.repair.map_or(0.0, |r| r.bytes_left as f64))),
     ("cluster_repair_seconds", "About how long that will take; absent while it is blocked",

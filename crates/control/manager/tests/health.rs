@@ -37,8 +37,14 @@ fn report_for(world: &mut World, seconds: u32, meters: impl Fn(Duration) -> Volu
     for second in 1..=seconds {
         world.pass(SECOND);
         let (epoch, uptime) = (world.cluster.latest_epoch(id).unwrap(), world.now - Default::default());
-        let report =
-            GatewayReport { epoch, pid: None, uptime, broken: false, meters: meters(second * SECOND) };
+        let report = GatewayReport {
+            epoch,
+            pid: None,
+            program: None,
+            uptime,
+            broken: false,
+            meters: meters(second * SECOND),
+        };
         assert!(world.cluster.hear_gateway(world.now, id, &report));
     }
 }

@@ -151,7 +151,7 @@ fn a_gateway_that_lies_overflows_nothing() {
         monitor.hear(
             world.now,
             id,
-            GatewayReport { epoch: Epoch::new(1), pid: None, uptime, broken: false, meters },
+            GatewayReport { epoch: Epoch::new(1), pid: None, program: None, uptime, broken: false, meters },
         );
     }
     assert_eq!(look(&mut world, &mut monitor).history[0].writes.bytes_per_second, u64::MAX);

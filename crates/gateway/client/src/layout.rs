@@ -3,6 +3,7 @@
 use parvol_types::Range;
 use parvol_types::control::Layout;
 use parvol_types::limits::{MAX_CHUNK_BYTES, MIN_CHUNK_BYTES, SECTOR_BYTES};
+use parvol_types::version::LaterLevel;
 
 /// Why a layout cannot be used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -19,9 +20,13 @@ pub enum LayoutError {
     /// It was to replace a later one.
     #[error("the layout is out of date: the volume has grown since")]
     Shrunk,
+    /// This program is too old for the cluster.
+    #[error(transparent)]
+    Level(#[from] LaterLevel),
 }
 
 pub(crate) fn check(layout: &Layout) -> Result<(), LayoutError> {
+    LaterLevel::check(layout.level)?;
     let sound = (MIN_CHUNK_BYTES..=MAX_CHUNK_BYTES).contains(&layout.chunk_bytes)
         && (layout.chunk_bytes | layout.size_bytes).is_multiple_of(SECTOR_BYTES)
         && layout.size_bytes.div_ceil(layout.chunk_bytes) == layout.chunks.len() as u64;

@@ -107,7 +107,7 @@ pub(crate) struct Links {
 
 impl Links {
     pub fn new(layout: &Layout) -> Self {
-        let hello = Hello { cluster: layout.cluster, from: Caller::Client { volume: layout.volume } };
+        let hello = Hello::new(layout.cluster, Caller::Client { volume: layout.volume });
         let mut links = Self { hello, volume: layout.volume, links: BTreeMap::new(), nodes: BTreeMap::new() };
         links.set_layout(layout);
         links
@@ -120,6 +120,7 @@ impl Links {
     }
 
     pub fn set_layout(&mut self, layout: &Layout) {
+        self.hello.levels.oldest = self.hello.levels.oldest.max(layout.level);
         for node in &layout.nodes {
             let link = self.links.entry(node.node).or_insert(Link {
                 address: node.address,

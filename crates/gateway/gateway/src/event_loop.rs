@@ -9,6 +9,7 @@ use parvol_io::{Reactor, now};
 use parvol_tls::{Credential, Grant};
 use parvol_types::control::IoLimits;
 use parvol_types::ownership::{OwnerQuery, OwnerReply};
+use parvol_types::version::Program;
 use parvol_types::{Epoch, Time};
 use parvol_workers::ThreadedTransport;
 use tracing::warn;
@@ -179,7 +180,8 @@ impl<F: FrontEnd> EventLoop<F> {
                 let (uptime, broken) =
                     (now - self.began, matches!(self.state, State::Broken { .. } | State::Restored { .. }));
                 let (epoch, pid) = (self.epoch, Some(std::process::id()));
-                reply.send(GatewayReport { epoch, pid, uptime, broken, meters: volume.meters(now) }).ok();
+                let (program, meters) = (Some(Program::OWN), volume.meters(now));
+                reply.send(GatewayReport { epoch, pid, program, uptime, broken, meters }).ok();
             }
             Message::IsAttaching(reply) => _ = reply.send(self.state == State::Attaching),
             Message::CheckHealth(chunk) => volume.check_health(chunk),

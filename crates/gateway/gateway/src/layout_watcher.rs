@@ -8,6 +8,7 @@ use parvol_api::{Owner, WatchCursor};
 use parvol_io::mailbox::Mailbox;
 use parvol_tls::Credential;
 use parvol_types::access::VolumeKey;
+use tracing::warn;
 
 use crate::event_loop::Message;
 
@@ -25,6 +26,7 @@ impl LayoutWatcher {
     /// Passes on each new layout and owner, until the event loop has gone.
     pub fn run(mut self) {
         let (mut seen, mut signer, mut granted_by) = (WatchCursor::default(), None, None);
+        let mut last_refusal = None;
         loop {
             // A grant lasts only as long as its signer's certificate, so each new one signs afresh.
             let renewed = self.managers.credential().and_then(Credential::renewed);
@@ -34,7 +36,7 @@ impl LayoutWatcher {
             let message = match self.managers.layout(self.volume.volume, seen) {
                 Ok(None) => continue,
                 Ok(Some((tag, attachment))) => {
-                    seen = tag;
+                    (seen, last_refusal) = (tag, None);
                     if attachment.layout.cluster != self.volume.cluster {
                         continue;
                     }
@@ -53,7 +55,12 @@ impl LayoutWatcher {
                     thread::sleep(RETRY / 10);
                     continue;
                 }
-                Err(_) => {
+                Err(error) => {
+                    if let CallError::Rejected(refusal) = error
+                        && last_refusal.as_ref() != Some(&refusal)
+                    {
+                        warn!("the managers refuse this attachment: {}", last_refusal.insert(refusal));
+                    }
                     thread::sleep(RETRY);
                     continue;
                 }

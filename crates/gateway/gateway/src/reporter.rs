@@ -6,6 +6,7 @@ use parvol_api::HEARTBEAT;
 use parvol_api::remote::Managers;
 use parvol_io::mailbox::Mailbox;
 use parvol_types::VolumeId;
+use parvol_types::version::Program;
 
 use crate::event_loop::Message;
 
@@ -22,7 +23,7 @@ pub(crate) fn run(managers: Managers, volume: VolumeId, mailbox: &Mailbox<Messag
 
 /// The same for an attachment that owns nothing. It is only listed.
 pub(crate) fn run_reader(managers: &Managers, volume: VolumeId, name: String, mailbox: &Mailbox<Message>) {
-    let report = parvol_api::ReaderReport { name, token: rand::random() };
+    let report = parvol_api::ReaderReport { name, token: rand::random(), program: Program::OWN };
     while mailbox.ask(Message::IsAttaching).is_some() {
         managers.report_reader(volume, &report).ok();
         thread::sleep(HEARTBEAT);

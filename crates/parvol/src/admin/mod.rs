@@ -1,6 +1,7 @@
 //! The commands that ask a manager something and print its answer.
 
 pub mod backups;
+mod cluster;
 mod copies;
 mod credentials;
 mod detach;
@@ -22,6 +23,7 @@ use parvol_api::remote::Managers;
 use parvol_manager::server::DashboardProxy;
 use serde_json::json;
 
+pub use self::cluster::ClusterCommand;
 pub use self::guards::{Unhealthy, check_health};
 pub use self::snapshots::SnapshotCommand;
 use crate::cli::Global;

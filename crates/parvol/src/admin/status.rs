@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use parvol_api::{Health, Repair, Status};
 
+use super::cluster::versions_line;
 use super::{Admin, dashboard};
 use crate::output::{report, with_sentences, word};
 use crate::size::Size;
@@ -111,6 +112,7 @@ fn describe(status: &Status) -> String {
         format!("promised   {}", promised(status)),
     ];
     lines.extend(status.repair.map(|repair| format!("repair     {}", progress(repair))));
+    lines.push(format!("version    {}", versions_line(status)));
     lines.push(format!("dashboard  {}", dashboard(status)));
     let warnings = status.warnings.iter().map(|warning| format!("Warning: {warning}"));
     with_sentences(lines.join("\n"), status.problems.iter().cloned().chain(warnings))

@@ -81,7 +81,7 @@ pub fn run(global: &Global) -> Result<()> {
         Place::Etcd(etcd) => Arc::new(etcd),
     };
     // An etcd that is out of reach is waited for, and its version is then checked with the first read.
-    if let Err(error @ StoreError::OtherVersion { .. }) = check_version(&*store) {
+    if let Err(error @ (StoreError::OtherVersion { .. } | StoreError::Level(_))) = check_version(&*store) {
         bail!(error);
     }
     security::watch(credential.as_ref())?;

@@ -135,7 +135,7 @@ pub fn nbds(gateway: SocketAddr, credential: &Path) -> String {
 }
 
 pub fn as_user_of(key: VolumeKey) -> Hello {
-    Hello { cluster: key.cluster, from: Caller::Client { volume: key.volume } }
+    Hello::new(key.cluster, Caller::Client { volume: key.volume })
 }
 
 /// A connection to node 1.

@@ -12,6 +12,7 @@ use parvol_tls::{Grant, Role};
 use parvol_types::control::NodeReport;
 use parvol_types::request::{Command, Op, RequestError};
 use parvol_types::salvage::SalvageRequest;
+use parvol_types::version::{Level, Program};
 use parvol_types::{Epoch, Incarnation, NodeId, Range, Seq};
 use parvol_wire::{Caller, Hello, Payload, RequestBody, ResponseBody};
 
@@ -136,7 +137,7 @@ fn nodes_let_a_reader_only_read() {
     let (credential, managers) = (load(&dir), cluster.managers(&dir));
     let grant = managers.read_grant(mine.volume).unwrap();
     assert!(managers.read_grant(theirs.volume).is_err());
-    let hello = Hello { cluster: mine.cluster, from: Caller::Reader { volume: mine.volume } };
+    let hello = Hello::new(mine.cluster, Caller::Reader { volume: mine.volume });
     let mut reader = Intruder::call(&cluster, credential.client_config(), grant.as_ref(), hello);
     let (invalid, range) = (Some(Err(RequestError::Invalid)), Range::new(0, 512));
     let read = RequestBody::Live(parvol_types::reader::LiveQuery::Read { range, committed: None });
@@ -171,7 +172,7 @@ fn only_a_node_speaks_as_that_node() {
     let (mine, grant) = (cluster.key("mine"), cluster.take(&client, "mine").unwrap().grant);
     let passes_for = |credential: &Path, grant: Option<&Grant>, id| {
         let from = Caller::Node { node: NodeId(id), disk: Default::default() };
-        let hello = Hello { cluster: mine.cluster, from };
+        let hello = Hello::new(mine.cluster, from);
         let mut peer = Intruder::call(&cluster, load(credential).client_config(), grant, hello);
         peer.send(&PeerMessage::Ping {
             claim: Default::default(),
@@ -192,6 +193,8 @@ fn only_a_node_speaks_as_that_node() {
     assert!(!Intruder::call(&cluster, load(&second).client_config(), None, as_user_of(mine)).gets_in());
 
     let report = NodeReport {
+        program: Program::OWN,
+        level: Level::OLDEST,
         node: NodeId(3),
         cluster: None,
         disk: 1.into(),

@@ -13,6 +13,7 @@ use parvol_api::{
 };
 use parvol_types::control::{Assignment, LeaderReport, NodeReport, ReplicaReport};
 use parvol_types::limits::GIB;
+use parvol_types::version::{Level, Program};
 use parvol_types::{Histogram, NodeId, ReplicaId};
 use tempfile::TempDir;
 
@@ -124,6 +125,8 @@ fn first_beat(id: u32) -> Heartbeat {
     let location =
         Location { address, host: format!("store-{id:03}"), rack: Some(format!("rack-{}", id % 30 + 1)) };
     let report = NodeReport {
+        program: Program::OWN,
+        level: Level::OLDEST,
         node: NodeId(id),
         cluster: None,
         disk: u64::from(id).into(),

@@ -9,6 +9,7 @@ use parvol_io::Conn;
 use parvol_types::limits::{NODE_CONNECTIONS, SMALL_WRITE_BYTES, UNAUTHENTICATED_CALLERS};
 use parvol_types::request::RequestError;
 use parvol_types::timing::SILENCE;
+use parvol_types::version::Levels;
 use parvol_types::{ClusterId, DiskId, Epoch, NodeId, ReplicaId, Term, Time, TrustId, VolumeId};
 use parvol_wire::{Caller, DiskIdentity, Frame, FrameError, Request, RequestBody, ResponseBody};
 
@@ -43,6 +44,8 @@ enum InboundState {
 enum CloseReason {
     #[error(transparent)]
     Frame(#[from] FrameError),
+    #[error("it works at {caller}, and this node at {own}")]
+    Level { caller: Levels, own: Levels },
     #[error("it belongs to another cluster, or this node has yet to learn its own")]
     Cluster,
     #[error("it says that it is what its credential does not")]
@@ -117,11 +120,13 @@ impl Inbound {
                 self.on_received(turn, replicas, cluster, conn);
             }
             Err(close_reason) => {
-                if matches!(close_reason, CloseReason::Frame(FrameError::Version(_)))
-                    && self.next_warning <= turn.context.now
+                if matches!(
+                    close_reason,
+                    CloseReason::Frame(FrameError::Version(_)) | CloseReason::Level { .. }
+                ) && self.next_warning <= turn.context.now
                 {
                     tracing::warn!(
-                        "refusing a caller, since {close_reason}; run the same version of parvol everywhere"
+                        "refusing a caller, since {close_reason}; install the newer version of parvol at the end that lacks it"
                     );
                     self.next_warning = turn.context.now + WARN_EVERY;
                 }
@@ -220,6 +225,10 @@ impl InboundState {
                     }
                     if !access::may_greet(turn.net.principal(conn), &hello) {
                         return Err(CloseReason::Impostor);
+                    }
+                    let own = Levels::own_from(turn.context.store.level());
+                    if !own.overlaps(hello.levels) {
+                        return Err(CloseReason::Level { caller: hello.levels, own });
                     }
                     *self = match hello.from {
                         Caller::Client { volume } | Caller::Reader { volume } => {

@@ -9,6 +9,7 @@ use parvol_store::{Event, RecoveredChunk, Ticket};
 use parvol_types::control::Assignment;
 use parvol_types::limits::NODE_RETAIN_BYTES;
 use parvol_types::timing::BEAT;
+use parvol_types::version::{Level, Levels};
 use parvol_types::{ChunkId, ClusterId, MetadataVersion, NodeId, Time, TrustId};
 use parvol_wire::{Caller, Hello, Payload, Transport};
 use rand::{Rng, SeedableRng};
@@ -64,6 +65,8 @@ pub struct Node {
     /// When the node next looks at its space and its report, which is a beat after any work.
     housekeeping: Option<Time>,
     was_full: bool,
+    /// The level that its hello names.
+    announced_level: Level,
 }
 
 impl Node {
@@ -89,6 +92,7 @@ impl Node {
         }
         let disks = saved.as_ref().map(|saved| saved.disks.clone()).unwrap_or_default();
         let scrubbed = saved.as_ref().map(|saved| saved.scrub).unwrap_or_default();
+        let announced_level = store.level();
         let mut node = Self {
             context: NodeContext {
                 config,
@@ -121,6 +125,7 @@ impl Node {
             scrub: Scrub::resume(scrubbed, config.scrub_pause, now),
             housekeeping: None,
             was_full: false,
+            announced_level,
         };
         node.configure_peers();
         for chunk in found.chunks {
@@ -146,10 +151,18 @@ impl Node {
             );
             let from = Caller::Node { node: saved.id, disk };
             self.context.peers.configure(
-                Hello { cluster: saved.cluster, from },
+                Hello { levels: Levels::own_from(self.announced_level), cluster: saved.cluster, from },
                 &saved.peers,
                 self.context.now,
             );
+        }
+    }
+
+    fn announce_level(&mut self) {
+        if self.announced_level != self.context.store.level() {
+            self.announced_level = self.context.store.level();
+            self.configure_peers();
+            self.report_version += 1;
         }
     }
 
@@ -256,6 +269,7 @@ impl Node {
         turn.context.store.flush(now);
         turn.context.health.disk.measure(turn.context.store.disk_stats(), now);
 
+        self.announce_level();
         let is_due = self.housekeeping.take_if(|due| *due <= now).is_some();
         if is_due {
             self.keep_house(net);

@@ -7,6 +7,7 @@ use parvol_types::access::CredentialId;
 use parvol_types::control::{Assignment, Inventory, Newness, NodeReport, NodeSpec};
 use parvol_types::limits::{MAX_ASSIGNED_MEMBERS, MAX_CHUNK_BYTES, MAX_RECORD_BYTES, MAX_REVOCATIONS};
 use parvol_types::set_back::{Cookie, Testimony};
+use parvol_types::version::{LaterLevel, Program};
 use parvol_types::{ReplicaId, Time};
 
 use crate::Node;
@@ -24,6 +25,9 @@ pub enum SpecError {
     /// node has obeyed. Old metadata could otherwise make a destroyed replica again, empty (C16).
     #[error("the orders are out of date")]
     Stale,
+    /// This program is too old for the cluster.
+    #[error(transparent)]
+    Level(#[from] LaterLevel),
 }
 
 impl Node {
@@ -37,7 +41,9 @@ impl Node {
         if node_spec.disk != self.context.disk || !follows {
             return Err(SpecError::Stale);
         }
+        LaterLevel::check(node_spec.level)?;
 
+        self.context.store.raise_level(node_spec.level);
         let id = self.context.config.id;
         let kept = self.saved.iter().filter(|_| node_spec.keep_peers).flat_map(|saved| &saved.peers);
         let peers: BTreeMap<_, _> = kept.chain(&node_spec.peers).map(|&peer| (peer.node, peer)).collect();
@@ -218,6 +224,8 @@ impl Node {
         NodeReport {
             node: self.context.config.id,
             cluster: self.cluster(),
+            program: Program::OWN,
+            level: self.context.store.level(),
             disk: self.context.disk,
             trust: self.context.trust,
             version: self.durable_version,

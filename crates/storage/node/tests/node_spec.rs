@@ -4,12 +4,14 @@ use parvol_io::virt::{DriveConfig, World};
 use parvol_node::{Config, Node, Ordering, SpecError, StoreOptions};
 use parvol_types::control::{NodeAddress, NodeSpec};
 use parvol_types::limits::MIB;
+use parvol_types::version::Level;
 use parvol_types::{ClusterId, MetadataVersion, NodeId, TimelineId};
 
 fn node_spec(node: &Node, version: (u64, u64), ancestor: (u64, u64)) -> NodeSpec {
     let [version, ancestor] = [version, ancestor]
         .map(|(timeline, revision)| MetadataVersion { timeline: TimelineId(timeline), revision });
     NodeSpec {
+        level: Level::OLDEST,
         cluster: ClusterId(1),
         disk: node.report().disk,
         version,

@@ -7,6 +7,7 @@
 use parvol_io::Disk;
 use parvol_types::Time;
 use parvol_types::limits::JOURNAL_BACKLOG_BYTES;
+use parvol_types::version::Level;
 
 use crate::device::{Device, Purpose};
 use crate::journal::Journal;
@@ -50,6 +51,8 @@ enum Phase {
 pub struct Checkpoints {
     published: Superblock,
     phase: Phase,
+    /// What the superblocks are to say once no sweep is under way.
+    wanted_level: Level,
     requested: bool,
     /// How much the sweep has yet to add, and the journal's length when that was worked out.
     owed_bytes: u64,
@@ -88,11 +91,26 @@ impl Checkpoints {
 
     pub fn resume(published: Superblock, progress: Option<Progress>) -> Self {
         let phase = progress.map_or(Phase::Idle, Phase::Sweeping);
-        Self { published, phase, requested: false, owed_bytes: 0, counted_bytes: 0 }
+        Self {
+            published,
+            phase,
+            wanted_level: published.level,
+            requested: false,
+            owed_bytes: 0,
+            counted_bytes: 0,
+        }
     }
 
     pub fn request(&mut self) {
         self.requested = true;
+    }
+
+    pub fn level(&self) -> Level {
+        self.published.level
+    }
+
+    pub fn raise_level(&mut self, level: Level) {
+        self.wanted_level = self.wanted_level.max(level);
     }
 
     /// Whether a commit is needed just to get a sweep started.
@@ -162,6 +180,10 @@ impl Checkpoints {
     }
 
     pub fn publish(&mut self, device: &mut Device<impl Disk>, now: Time) {
+        if self.wanted_level > self.published.level && matches!(self.phase, Phase::Idle) {
+            let superblock = Superblock { level: self.wanted_level, ..self.published };
+            self.phase = Phase::Publishing { superblock, copy: 0, in_flight: false };
+        }
         if let Phase::Publishing { superblock, copy, in_flight: in_flight @ false } = &mut self.phase {
             device.submit(superblock.write_op(*copy), Purpose::Superblock, Some(now));
             *in_flight = true;

@@ -63,6 +63,7 @@ mod write_queues;
 use std::io;
 
 use bytes::Bytes;
+use parvol_types::version::LaterLevel;
 use parvol_types::{ChunkId, DiskId, EntryId, Index, NodeId, Range, TrustId, limits};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -321,6 +322,9 @@ pub enum OpenError {
     /// The disk holds a store of another version.
     #[error("the store has format version {0}, which this parvol cannot read; run the version that wrote it")]
     Version(u32),
+    /// The store may hold what only a later version understands.
+    #[error(transparent)]
+    Level(#[from] LaterLevel),
     /// The disk is not blank, and has no sound superblock.
     #[error(
         "it holds data but no superblock of a store: it is something else, or a store that has lost both; check \

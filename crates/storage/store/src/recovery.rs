@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use parvol_io::{Disk, DiskOp};
 use parvol_types::limits::OPEN_VERIFY_BYTES;
+use parvol_types::version::Level;
 use parvol_types::{ChunkId, DiskId, Time, TrustId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -196,6 +197,7 @@ fn format(
         start: FIRST_PAGE,
         whole_at: Position(0),
         node: options.node,
+        level: Level::OLDEST,
     };
     let last = Summary { blocks, written: blocks, ..Summary::default() };
     Ok(Found {

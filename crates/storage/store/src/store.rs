@@ -9,6 +9,7 @@ use parvol_types::limits::{
     MAX_ENTRY_HEADER_BYTES, MAX_REQUEST_BYTES, MAX_STATE_BYTES, SECTOR_BYTES, space_for_trim,
 };
 use parvol_types::meters::StoreMeters;
+use parvol_types::version::Level;
 use parvol_types::{ChunkId, EntryId, Index, Range, Time, TrafficClass, TrustId};
 
 use crate::appends::Appends;
@@ -388,6 +389,17 @@ impl<D: Disk> Store<D> {
     pub fn scrub_metadata(&mut self) {
         self.checkpoints.request();
         self.paging.start_scrub();
+    }
+
+    /// The level that both superblocks durably have. A program that cannot work at it refuses the store, so nothing of
+    /// a higher level may be stored.
+    pub fn level(&self) -> Level {
+        self.checkpoints.level()
+    }
+
+    /// Raises [`Self::level`] in the background. It never falls.
+    pub fn raise_level(&mut self, level: Level) {
+        self.checkpoints.raise_level(level);
     }
 
     /// The disk.

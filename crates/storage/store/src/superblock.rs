@@ -6,8 +6,9 @@ use bytes::Bytes;
 use crc_fast::crc32_iscsi;
 use parvol_io::{Buffer, Disk, DiskOp};
 use parvol_types::limits::MIB;
+use parvol_types::version::{LaterLevel, Level};
 use parvol_types::{DiskId, NodeId};
-use zerocopy::little_endian::{U32, U64};
+use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::checksum::Checksum;
@@ -46,6 +47,7 @@ struct Fields {
     blocks: [U32; 2],
     previous: Checksum,
     node: U32,
+    level: U16,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,6 +60,8 @@ pub struct Superblock {
     /// Replay from `start` has the whole state once it has reached this position.
     pub whole_at: Position,
     pub node: NodeId,
+    /// Nothing in the store is of a higher level.
+    pub level: Level,
 }
 
 /// The offsets of the copies that the disk is long enough to have.
@@ -90,7 +94,8 @@ impl Copies {
     /// The copy to recover from.
     pub fn newest(&self) -> Option<Superblock> {
         let newest = self.0.iter().flatten().max_by_key(|copy| copy.start.number)?;
-        Some(Superblock { version: VERSION, ..*newest })
+        let level = self.0.iter().flatten().map(|copy| copy.level).fold(Level::OLDEST, Ord::max);
+        Some(Superblock { version: VERSION, level, ..*newest })
     }
 
     pub fn label(&self) -> Option<Label> {
@@ -119,6 +124,7 @@ impl Superblock {
             blocks: self.start.blocks.map(U32::new),
             previous: self.start.previous,
             node: self.node.0.into(),
+            level: self.level.0.into(),
         };
         let mut block = Buffer::padded([fields.as_bytes()].into_iter(), BLOCK_BYTES as usize);
         let sum = crc32_iscsi(&block[4..]);
@@ -135,6 +141,8 @@ impl Superblock {
         if !(OLDEST_VERSION..=VERSION).contains(&version) {
             return Err(OpenError::Version(version));
         }
+        let level = Level(fields.level.get());
+        LaterLevel::check(level)?;
         let start = Link {
             number: fields.number.get(),
             blocks: fields.blocks.map(U32::get),
@@ -147,6 +155,7 @@ impl Superblock {
             start,
             whole_at: Position(fields.whole_at.get()),
             node: NodeId(fields.node.get()),
+            level,
         }))
     }
 }

@@ -56,7 +56,7 @@ pub fn encode(header: u64, payload: &Payload) -> Vec<u8> {
 }
 
 pub fn hello() -> Hello {
-    Hello { cluster: ClusterId::default(), from: Caller::Client { volume: VolumeId::default() } }
+    Hello::new(ClusterId::default(), Caller::Client { volume: VolumeId::default() })
 }
 
 pub struct End {

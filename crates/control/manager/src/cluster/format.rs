@@ -11,6 +11,7 @@ use parvol_types::access::CredentialId;
 use parvol_types::control::{InitialConfig, IoLimits};
 use parvol_types::format::{Codec, decode_all, encode_after};
 use parvol_types::ownership::SnapshotFailure;
+use parvol_types::version::{Level, Program};
 use parvol_types::{
     ChunkId, ClusterId, DiskId, Epoch, Incarnation, NodeId, ReplicaId, SnapshotId, Term, TimelineId, TrustId,
     VolumeId, layout,
@@ -74,7 +75,7 @@ layout!([V3] {
         trusted: Option<TrustId>; unused (Option<ShutdownMark>, (Vec<Incarnation>, Option<ShutdownMark>)),
         revision: u64,
         earlier: Vec<(DiskId, TrustId)>,
-    } without { trusted_at: 0 };
+    } without { trusted_at: 0, program: None };
     struct ChunkRecord {
         initial_config: InitialConfig,
         generation: u64,
@@ -119,6 +120,7 @@ layout!([V4] {
         revision: u64,
         earlier: Vec<(DiskId, TrustId)>,
         trusted_at: u64,
+        program: Option<Program>,
     };
     struct ChunkRecord {
         initial_config: InitialConfig,
@@ -151,6 +153,7 @@ layout!([V3, V4] {
         7 => Audited(ordinal: u64, event: AuditEvent),
         8 => Revoked(list: RevocationList),
         9 => Snapshots(id: VolumeId, list: SnapshotList),
+        10 => Level(level: Level),
     };
     struct AuditEvent {
         id: u64,

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use parvol_api::{GATEWAY_SILENCE, GatewayReport, GatewayState, HEARTBEAT};
 use parvol_types::meters::VolumeMeters;
+use parvol_types::version::Program;
 use parvol_types::{Epoch, Time, VolumeId};
 
 use super::Cluster;
@@ -28,6 +29,7 @@ pub(super) struct Gateways(BTreeMap<VolumeId, Reported>);
 struct Reported {
     epoch: Epoch,
     pid: Option<u32>,
+    program: Option<Program>,
     at: Time,
     broken: bool,
     failures: u64,
@@ -73,7 +75,7 @@ fn successes(meters: &VolumeMeters) -> u64 {
 
 impl Gateways {
     fn hear(&mut self, now: Time, volume: VolumeId, report: &GatewayReport) {
-        let GatewayReport { epoch, pid, uptime, broken, ref meters } = *report;
+        let GatewayReport { epoch, pid, program, uptime, broken, ref meters } = *report;
         let before = self.0.get(&volume).filter(|before| before.epoch == epoch);
         let oldest_made = uptime.saturating_sub(meters.oldest_wait);
         let unmoved = before.filter(|before| before.oldest_made == oldest_made);
@@ -81,6 +83,7 @@ impl Gateways {
         let reported = Reported {
             epoch,
             pid,
+            program,
             at: now,
             broken,
             failures: meters.failures,
@@ -115,6 +118,13 @@ impl Cluster {
     pub(super) fn gateway_pid(&self, volume: VolumeId) -> Option<u32> {
         let record = self.with_reported_owner(volume);
         self.gateways.0.get(&volume).filter(|last| record.owner.is_some() && last.epoch == record.epoch)?.pid
+    }
+
+    /// If the volume has an owner, what that runs, unless it has not said so to this manager.
+    pub(super) fn owner_program(&self, now: Time, volume: VolumeId) -> Option<Option<Program>> {
+        self.gateway(now, volume)?;
+        let last = self.gateways.0.get(&volume).filter(|last| Some(last.epoch) == self.latest_epoch(volume));
+        Some(last.and_then(|last| last.program))
     }
 
     /// For how long the owner of a volume that exists has been silent, if it is.

@@ -37,6 +37,7 @@ mod stuck;
 mod succession;
 mod timelines;
 mod usage;
+mod versions;
 mod views;
 mod volumes;
 mod waiting;
@@ -48,6 +49,7 @@ use std::time::Duration;
 
 use parvol_types::limits::CAPACITY_PER_REPLICA_BYTES;
 use parvol_types::ownership::Sessions;
+use parvol_types::version::Level;
 use parvol_types::{BootId, ChunkId, ClusterId, Epoch, NodeId, Term, Time, VolumeId};
 
 use self::audit_log::AuditLog;
@@ -135,6 +137,8 @@ pub struct Cluster {
     handovers: Handovers,
     audit_log: AuditLog,
     revocations: RevocationList,
+    level: Level,
+    managers: versions::KnownManagers,
     /// Each with the token of the request that made it.
     deleted: BTreeMap<VolumeId, u64>,
     /// The chunks with a member leaving.
@@ -174,6 +178,8 @@ impl Cluster {
             handovers: Handovers::default(),
             audit_log: AuditLog::default(),
             revocations: RevocationList::default(),
+            level: Level::OLDEST,
+            managers: Default::default(),
             deleted: BTreeMap::new(),
             moving: BTreeSet::new(),
             moved: 0,
@@ -201,6 +207,7 @@ impl Cluster {
                 Change::Outdated(node) => self.staleness.outdated = Some(node),
                 Change::Audited(ordinal, event) => self.audit_log.insert(ordinal, event),
                 Change::Revoked(list) => self.put_revocations(list),
+                Change::Level(level) => self.put_level(level),
             }
         }
         self.forget_stored_periods();

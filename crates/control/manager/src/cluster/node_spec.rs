@@ -53,6 +53,7 @@ impl Cluster {
         }
         Some(NodeSpec {
             cluster: self.id,
+            level: self.level,
             disk: node.record.disk,
             version,
             ancestor: ancestor.unwrap_or_else(|| self.timelines.previous_end()),
@@ -92,6 +93,7 @@ impl Cluster {
         let floors = self.chunks_of(id).map(|(chunk, record)| (chunk.index, record.floor));
         let layout = Layout {
             cluster: self.id,
+            level: self.level,
             volume: id,
             size_bytes: volume.size_bytes,
             chunk_bytes: volume.chunk_bytes,

@@ -149,6 +149,8 @@ impl Cluster {
         let id = report.node;
         if report.cluster.is_some_and(|cluster| cluster != self.id) {
             return Err(Rejection::ForeignDisk(id));
+        } else if !report.program.levels.contains(self.level) {
+            return Err(Rejection::OtherLevel { level: self.level, program: report.program });
         }
         let mut names = location.rack.iter().chain([&location.host]);
         if report.capacity_bytes == 0 || names.any(|name| name.is_empty() || name.len() > MAX_NAME_BYTES) {

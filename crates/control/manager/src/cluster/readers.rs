@@ -5,19 +5,30 @@ use std::collections::BTreeMap;
 use parvol_api::{GATEWAY_SILENCE, ReaderReport, Rejection};
 use parvol_types::limits::{MAX_NAME_BYTES, SHOWN_READERS};
 use parvol_types::text::printable;
+use parvol_types::version::Program;
 use parvol_types::{Time, VolumeId};
 
 use super::{Change, Cluster, VolumeRecord};
 
-/// Each reader's name by its token, and when it last reported. None of it is stored.
+/// Each volume's readers by their tokens. None of it is stored.
 #[derive(Debug, Default)]
-pub(super) struct Readers(BTreeMap<VolumeId, BTreeMap<u64, (String, Time)>>);
+pub(super) struct Readers(BTreeMap<VolumeId, BTreeMap<u64, KnownReader>>);
+
+#[derive(Debug)]
+pub(super) struct KnownReader {
+    pub name: String,
+    pub program: Program,
+    reported_at: Time,
+}
 
 impl Readers {
-    pub fn of(&self, now: Time, volume: VolumeId) -> Vec<String> {
+    pub fn running(&self, now: Time, volume: VolumeId) -> impl Iterator<Item = &KnownReader> {
         let readers = self.0.get(&volume).into_iter().flat_map(BTreeMap::values);
-        let mut names: Vec<_> =
-            readers.filter(|(_, at)| now - *at < GATEWAY_SILENCE).map(|it| it.0.clone()).collect();
+        readers.filter(move |reader| now - reader.reported_at < GATEWAY_SILENCE)
+    }
+
+    pub fn of(&self, now: Time, volume: VolumeId) -> Vec<String> {
+        let mut names: Vec<_> = self.running(now, volume).map(|reader| reader.name.clone()).collect();
         names.sort();
         names
     }
@@ -32,9 +43,15 @@ impl Cluster {
     pub fn hear_reader(&mut self, now: Time, volume: VolumeId, report: &ReaderReport) {
         if self.volumes.contains_key(&volume) {
             let readers = self.readers.0.entry(volume).or_default();
-            readers.retain(|&token, (_, at)| now - *at < GATEWAY_SILENCE && token != report.token);
+            readers.retain(|&token, it| now - it.reported_at < GATEWAY_SILENCE && token != report.token);
+            // A full list must still show the reader that an upgrade would shut out first.
+            let is_newer = |it: &KnownReader| it.program.levels.newest > report.program.levels.newest;
+            if readers.len() >= SHOWN_READERS && readers.values().all(is_newer) {
+                readers.pop_last();
+            }
             if readers.len() < SHOWN_READERS {
-                readers.insert(report.token, (printable(&report.name, 3 * MAX_NAME_BYTES), now));
+                let name = printable(&report.name, 3 * MAX_NAME_BYTES);
+                readers.insert(report.token, KnownReader { name, program: report.program, reported_at: now });
             }
         }
     }

@@ -4,6 +4,7 @@ use parvol_api::{AdminState, AuditEvent, Location, Owner, Reserve};
 use parvol_types::control::{InitialConfig, IoLimits, NodeReport, Target};
 use parvol_types::limits::{EARLIER_TRUST_IDS, MAX_CHUNK_BYTES, MAX_COUNTER, MIN_CHUNK_BYTES, REPLICAS};
 use parvol_types::text::escape;
+use parvol_types::version::{Level, Program};
 use parvol_types::{ChunkId, DiskId, Epoch, NodeId, ReplicaId, Term, TrustId, VolumeId};
 
 use super::fills::Fill;
@@ -37,6 +38,8 @@ pub enum Change {
     Audited(u64, AuditEvent),
     /// These credentials are revoked.
     Revoked(RevocationList),
+    /// The operator has raised the cluster's level to this.
+    Level(Level),
 }
 
 /// A node.
@@ -57,6 +60,8 @@ pub struct NodeRecord {
     pub(super) revision: u64,
     /// The disks and trust ids that it reported before the present ones, oldest first.
     pub(super) earlier: Vec<(DiskId, TrustId)>,
+    /// What it last ran, if that is known.
+    pub(super) program: Option<Program>,
 }
 
 impl NodeRecord {
@@ -97,6 +102,7 @@ impl NodeRecord {
             trusted_at: 0,
             revision: 0,
             earlier: Vec::new(),
+            program: Some(report.program),
         }
     }
 }

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use parvol_api::{AdminState, Location};
 use parvol_types::control::{InitialConfig, Inventory, ReplicaInventory, ReplicaReport};
 use parvol_types::limits::{MAX_NAME_BYTES, MAX_VOLUME_CHUNKS, REPLICAS, TRANSACTION_OPS};
+use parvol_types::version::Level;
 use parvol_types::{ChunkId, ClusterId, DiskId, NodeId, ReplicaId, Time, TimelineId, TrustId, VolumeId};
 use serde::Serialize;
 
@@ -104,6 +105,11 @@ impl Survey {
         })
     }
 
+    /// The highest level that a node has stored.
+    pub fn level(&self) -> Level {
+        self.members().map(|(_, inventory)| inventory.report.level).fold(Level::OLDEST, Ord::max)
+    }
+
     /// Whether this metadata already has all that the nodes know.
     pub fn agrees_with(&self, metadata: &Cluster) -> bool {
         self.cluster() == Some(metadata.id)
@@ -116,7 +122,7 @@ impl Survey {
 
     /// Gives `None` if no node belongs to a cluster. `timeline` must be random.
     ///
-    /// Of the `old` metadata only the audit log is kept, and deletions and revocations, which are never undone.
+    /// Of the `old` metadata only the audit log is kept, and deletions, revocations and the level, which are never undone.
     /// With `is_complete` the operator says that no other node has data, so replicas that were not found are made again, empty.
     pub fn rebuild(&self, timeline: TimelineId, old: Option<&Cluster>, is_complete: bool) -> Option<Rebuilt> {
         let cluster = self.cluster()?;
@@ -132,6 +138,7 @@ impl Survey {
             vec![Change::Timeline(Timeline { id: timeline, first_revision: revision, is_recovery: true })];
         changes.extend(deleted.into_iter().map(|(id, token)| Change::Deleted(id, token)));
         changes.extend(old.iter().flat_map(|old| old.audit_log.records()));
+        changes.push(Change::Level(old.map_or(Level::OLDEST, Cluster::level).max(self.level())));
         let revoked = self.members().flat_map(|(_, inventory)| inventory.revoked.iter().copied());
         changes.extend(
             old.map(|old| old.revocations.clone()).unwrap_or_default().merged_with(revision, revoked),
@@ -235,6 +242,7 @@ impl Survey {
                         admin_state: AdminState::Serve,
                         disk,
                         trust: NO_TRUST,
+                        program: None,
                         ..peer.clone()
                     }
                 });

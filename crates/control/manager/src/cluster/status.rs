@@ -47,6 +47,8 @@ impl Cluster {
             health: findings.health(),
             dashboard,
             cluster: self.id,
+            level: self.level,
+            programs: self.programs(now),
             chunks: findings.chunks,
             nodes: NodeCounts { total, up, down: total - up - unknown, unknown },
             volumes: self.volumes.len(),

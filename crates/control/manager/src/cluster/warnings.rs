@@ -16,6 +16,7 @@ impl Cluster {
             .chain(self.slowness_warnings(now))
             .chain(self.space_warnings(now))
             .chain(self.rack_warning())
+            .chain(self.upgrade_warning(now))
             .collect()
     }
 

@@ -8,6 +8,7 @@ pub(crate) mod state;
 use std::time::SystemTime;
 
 use parvol_types::limits::{TRANSACTION_BYTES, TRANSACTION_OPS};
+use parvol_types::version::LaterLevel;
 
 pub use self::embedded::Embedded;
 pub use self::etcd::Etcd;
@@ -35,6 +36,9 @@ pub enum StoreError {
         /// The metadata's format.
         found: u8,
     },
+    /// It is sound, and this program is too old for the cluster.
+    #[error(transparent)]
+    Level(#[from] LaterLevel),
 }
 
 impl StoreError {

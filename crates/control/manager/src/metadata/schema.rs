@@ -6,6 +6,7 @@
 //! head                              the revision, and a checksum of all under state/
 //! state/deleted/VOLUME
 //! state/event/KIND/SLOT             the audit log, a ring for each kind
+//! state/level                       the cluster's level; the lowest, if this is absent
 //! state/node/NODE
 //! state/outdated                    present once a node has shown that the metadata is old
 //! state/revoked                     the revoked credentials
@@ -21,6 +22,7 @@
 //! anything else and `head` with every decision, and an older program refuses the metadata when it sees either.
 
 use parvol_types::limits::AUDIT_EVENTS_PER_KIND;
+use parvol_types::version::LaterLevel;
 use parvol_types::{ClusterId, TimelineId, VolumeId};
 
 use super::{Entry, MetadataStore, Op, StoreError};
@@ -31,6 +33,7 @@ pub const MANAGER_LOCK: &str = "seat";
 pub const CHALLENGE: &str = "challenge";
 pub const STATE: &str = "state/";
 pub const REVOKED: &str = "state/revoked";
+pub const LEVEL: &str = "state/level";
 pub const HEAD: &str = "head";
 
 /// Up to this format, the checksum left out the format byte.
@@ -77,14 +80,25 @@ fn verify(entry: &Entry) -> Result<(u8, &[u8]), StoreError> {
     }
 }
 
-/// Fails if the store holds sound metadata in a format that this program cannot read, which nothing may overwrite.
+/// Fails if the store holds sound metadata of a level or in a format that this program cannot read, which nothing may
+/// overwrite.
 pub fn check_version(store: &dyn MetadataStore) -> Result<(), StoreError> {
+    check_level(store.get(LEVEL)?.as_ref())?;
     for key in [MANAGER_LOCK, HEAD] {
         if let Some(Err(error @ StoreError::OtherVersion { .. })) = store.get(key)?.as_ref().map(verify) {
             return Err(error);
         }
     }
     Ok(())
+}
+
+/// Takes the value of [`LEVEL`]. It is checked before any other record is read, since one of a later level would pass
+/// for damage. Damage to this one is left for the whole load to report.
+pub fn check_level(entry: Option<&Entry>) -> Result<(), LaterLevel> {
+    match entry.map(decode) {
+        Some(Ok(Change::Level(level))) => LaterLevel::check(level),
+        _ => Ok(()),
+    }
 }
 
 fn checksum(format: u8, key: &str, body: &[u8]) -> [u8; 4] {
@@ -110,6 +124,7 @@ pub fn ops(changes: &[Change]) -> Vec<Op> {
             Change::Timeline(timeline) => format!("{STATE}timeline/{:020}", timeline.first_revision),
             Change::Outdated(_) => format!("{STATE}outdated"),
             Change::Revoked(_) => REVOKED.into(),
+            Change::Level(_) => LEVEL.into(),
             Change::Audited(ordinal, event) => {
                 format!("{STATE}event/{}/{:05}", event.kind, ordinal % AUDIT_EVENTS_PER_KIND)
             }

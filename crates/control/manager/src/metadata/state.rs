@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use parvol_types::ClusterId;
 
-use super::schema::{self, HEAD, Head, STATE};
+use super::schema::{self, HEAD, Head, LEVEL, STATE};
 use super::{Entry, MetadataStore, Op, StoreError, Transaction};
 use crate::cluster::Change;
 
@@ -28,6 +28,7 @@ impl Scan {
     /// Gives the records in the order in which they are applied.
     pub fn check(self, cluster: ClusterId) -> Result<(Stored, Vec<Change>), StoreError> {
         let Self(head, entries) = self;
+        schema::check_level(entries.iter().find(|entry| entry.key == LEVEL))?;
         let changes = entries.iter().map(schema::decode).collect::<Result<_, _>>()?;
         let mut stored = Stored::empty(cluster, 0, head.as_ref().map_or(0, |head| head.revision));
         entries.iter().for_each(|entry| _ = stored.set(&entry.key, Some(checksum(&entry.value))));

@@ -72,6 +72,10 @@ impl Caller {
         self.role().is_none_or(|role| role.may_be(node)).then_some(()).ok_or(Rejection::Forbidden)
     }
 
+    pub fn check_manager(&self) -> Result<(), Rejection> {
+        matches!(self.role(), None | Some(Role::Manager)).then_some(()).ok_or(Rejection::Forbidden)
+    }
+
     /// Keeps a client to the volumes that its credential names.
     pub fn check_volume(&self, cluster: ClusterId, volume: VolumeId) -> Result<(), Rejection> {
         match self.role() {

@@ -12,7 +12,7 @@ use parvol_api::remote::Managers;
 use parvol_tls::Credential;
 use parvol_types::{ClusterId, TimelineId};
 
-use crate::metadata::schema::{self, CHALLENGE, HEAD, Holder, MANAGER_LOCK, STATE};
+use crate::metadata::schema::{self, CHALLENGE, HEAD, Holder, LEVEL, MANAGER_LOCK, STATE};
 use crate::metadata::{MetadataStore, Op, StoreError, Transaction};
 
 /// How often the active manager looks for a challenge, and a standby for the active manager.
@@ -52,11 +52,13 @@ impl ManagerLock {
         };
         // Whoever has won a race for the seat is not the holder that was read.
         let winner = || Ok(Err(Self::inspect(store)?.1.map_or(holder.address.clone(), |(_, winner)| winner)));
+        let active = || Managers::new(vec![holder.address.clone()]).with_credential(credential.cloned());
+        if holder.address != address && active().ping_as_standby(address).is_ok() {
+            return Ok(Err(holder.address));
+        }
+        // A manager that is too old for the cluster must neither take the seat nor disturb its holder.
+        schema::check_level(store.get(LEVEL)?.as_ref())?;
         if holder.address != address {
-            if Managers::new(vec![holder.address.clone()]).with_credential(credential.cloned()).ping().is_ok()
-            {
-                return Ok(Err(holder.address));
-            }
             // A challenge is a value and its answer an empty one. Standbys share an open challenge.
             let challenge = match store.get(CHALLENGE)?.filter(|entry| !entry.value.is_empty()) {
                 Some(open) => Some(open.revision),

@@ -199,6 +199,7 @@ impl Manager {
         {
             let active_manager = Arc::new(active_manager);
             active_manager.read(|cluster, _| self.refuse(cluster.revocations()));
+            active_manager.update(|cluster, _| cluster.set_address(&self.address));
             let mut signer = self.credential();
             *lock(&self.state) = Ok(active_manager.clone());
             tracing::info!(cluster = %manager_lock.cluster, "active at {}", self.address);

@@ -20,6 +20,7 @@ use parvol_api::{Heartbeat, HeartbeatReply, Location};
 use parvol_tls::Credential;
 use parvol_types::control::Inventory;
 use parvol_types::limits::MAX_CONTROL_BYTES;
+use parvol_types::version::LaterLevel;
 use parvol_types::{Incarnation, NodeId, Time};
 
 use super::access::{Caller, keep_out_web_pages, keep_to_roles};
@@ -63,6 +64,9 @@ pub enum RecoveryError {
          recovery with that version"
     )]
     LaterFormat(NodeId, u8),
+    /// This program is too old for the cluster.
+    #[error(transparent)]
+    Level(#[from] LaterLevel),
     /// There was nothing to rebuild it from.
     #[error(
         "no node of any cluster reported, so nothing was changed; start the nodes, and check that their \
@@ -124,6 +128,7 @@ impl Recovery {
             own.revocations().extend(&old.revocations().ids());
         }
         let survey = survey(listener, credential, wait, old.as_ref())?;
+        LaterLevel::check(survey.level())?;
         if let Some((node, format)) = survey.later_format() {
             return Err(RecoveryError::LaterFormat(node, format));
         }
@@ -173,7 +178,7 @@ fn survey(
         .fallback(async || Denial::Unavailable("the metadata is being recovered".into()))
         .layer(DefaultBodyLimit::max(MAX_CONTROL_BYTES))
         .layer(middleware::from_fn_with_state(on_loopback, keep_out_web_pages))
-        .layer(middleware::from_fn(refuse_other_versions))
+        .layer(middleware::from_fn_with_state(None, refuse_other_versions))
         .with_state(gathered.clone());
     let (runtime, listener) = runtime(listener)?;
     runtime.spawn(listener::serve(listener, router, credential, Arc::default()));

@@ -8,17 +8,18 @@ mod nodes;
 mod own_attachment;
 mod snapshots;
 mod status_routes;
+mod versions;
 mod volumes;
 
 use std::sync::Arc;
 
-use axum::extract::{DefaultBodyLimit, FromRequestParts, State};
+use axum::extract::{DefaultBodyLimit, FromRequestParts, Query, State};
 use axum::http::request::Parts;
-use axum::http::{HeaderValue, StatusCode, header};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::{Json, Router, middleware};
-use parvol_api::{CUT_OFF, Failure, LONG_POLL, Rejection, WatchCursor};
+use axum::{Extension, Json, Router, middleware};
+use parvol_api::{CUT_OFF, Failure, LONG_POLL, Ping, Rejection, WatchCursor, version_header};
 use parvol_types::limits::MAX_API_REQUEST_BYTES;
 use parvol_types::{ClusterId, Time};
 use serde::Serialize;
@@ -36,7 +37,7 @@ use super::checksum;
 use super::holders::{Holder, take_turns};
 use super::json_errors::as_json;
 use super::strictness::refuse_undeclared;
-use super::version::refuse_other_versions;
+use super::version::{refuse_other_versions, unknown_call};
 use crate::cluster::{Change, Cluster, Topic};
 use crate::metrics::{self, Page};
 
@@ -57,7 +58,7 @@ type Routes = OpenApiRouter<Arc<Manager>>;
         (name = "nodes", description = "What `parvol node` does"),
         (name = "credentials", description = "What `parvol tls` asks"),
         (name = "gateways", description = "What an attachment asks"),
-        (name = "internal", description = "What nodes ask, in postcard. It may change with any version."),
+        (name = "internal", description = "What nodes ask, in postcard. It may change with any level."),
     ),
     components(schemas(Failure, parvol_types::NodeId, parvol_types::VolumeId))
 )]
@@ -72,6 +73,7 @@ pub(super) fn router(manager: Arc<Manager>, on_loopback: bool) -> Router {
         detach::routes(),
         nodes::routes(),
         credentials::routes(),
+        versions::routes(),
     ];
     let (router, mut description) = parts.into_iter().fold(own, Routes::merge).split_for_parts();
     describe_failures(&mut description);
@@ -84,10 +86,11 @@ pub(super) fn router(manager: Arc<Manager>, on_loopback: bool) -> Router {
         .route_layer(middleware::map_response(as_json))
         .route_layer(middleware::from_fn(checksum::check_and_add))
         .route_layer(middleware::from_fn(keep_to_roles))
+        .fallback(unknown_call)
         .layer(DefaultBodyLimit::max(MAX_API_REQUEST_BYTES))
         .layer(middleware::from_fn(take_turns))
         .layer(middleware::from_fn_with_state(on_loopback, keep_out_web_pages))
-        .layer(middleware::from_fn(refuse_other_versions))
+        .layer(middleware::from_fn_with_state(Some(manager.clone()), refuse_other_versions))
         .layer(middleware::map_response_with_state(manager.clone(), mark_if_cut_off))
         .with_state(manager)
 }
@@ -105,7 +108,8 @@ fn describe_failures(description: &mut openapi::OpenApi) {
         .description(
             "307: ask the active manager, at `Location`. 400: an unknown parameter, or a body where none is taken. \
              403: not for this credential. 404: no such volume, snapshot or node. 409: refused. 412: it has changed \
-             since it was read. 421: this manager may have another cluster's metadata. 425: ask again shortly. \
+             since it was read. 421: this manager may have another cluster's metadata, or the caller's version does not \
+             work at the cluster's level. 425: ask again shortly. \
              503: ask another manager. A request that cannot be parsed, or whose body has an unknown field, gets \
              another 4xx.",
         )
@@ -195,9 +199,20 @@ impl Active {
 /// Succeed if this manager is active and can reach its metadata
 ///
 /// A standby answers 503 and does not redirect, so a load balancer can use this as its health check.
-#[utoipa::path(get, path = "/v1/ping", tag = "cluster", responses((status = OK, description = "Done.")))]
-async fn ping(active: Result<Active, Denial>) -> Answer {
+#[utoipa::path(get, path = "/v1/ping", tag = "cluster", params(Ping),
+    responses((status = OK, description = "Done.")))]
+async fn ping(
+    active: Result<Active, Denial>,
+    Extension(caller): Extension<Caller>,
+    Query(ping): Query<Ping>,
+    headers: HeaderMap,
+) -> Answer {
     let active = active.map_err(|denial| Denial::Unavailable(denial.to_string()))?;
+    let program = headers.get(version_header::NAME).and_then(version_header::parse);
+    if let Some((address, program)) = ping.standby.zip(program) {
+        caller.check_manager()?;
+        active.0.update(|cluster, now| cluster.hear_standby(now, &address, program));
+    }
     json(active.block(ActiveManager::confirm).await?)
 }
 
@@ -225,7 +240,7 @@ pub(super) fn unpack<T: DeserializeOwned>(body: &[u8]) -> Option<T> {
 }
 
 pub(super) fn garbled() -> Response {
-    failure(StatusCode::BAD_REQUEST, "the request is garbled; run the same version of parvol everywhere")
+    failure(StatusCode::BAD_REQUEST, "the request is garbled; only parvol's own roles can make this call")
 }
 
 pub(crate) fn failure(status: StatusCode, error: impl ToString) -> Response {

@@ -4,8 +4,8 @@ use std::io::{BufReader, Write};
 use std::sync::mpsc;
 use std::thread;
 
-use parvol_api::HeartbeatReply;
 use parvol_api::remote::CallError;
+use parvol_api::{HeartbeatReply, checksum};
 
 use crate::late_requests::Rig;
 use crate::late_requests::relay::{Relay, read_message, send};
@@ -13,7 +13,7 @@ use crate::{create, heartbeat, listen, reach, takeover};
 
 #[test]
 fn no_change_is_sent_to_a_manager_of_another_version() {
-    for version in ["", "parvol-version: 99\r\n"] {
+    for version in ["", "parvol-version: 99\r\n", "parvol-version: 9.0.0 98-99\r\n"] {
         let ((listener, address), (sender, requests)) = (listen(), mpsc::channel());
         thread::spawn(move || {
             for mut caller in listener.incoming().flatten().map(BufReader::new) {
@@ -45,6 +45,21 @@ fn a_caller_of_another_version_changes_nothing() {
         assert!(answer.contains("versions cannot be mixed"), "{answer}");
     }
     rig.direct.volume("db").unwrap();
+}
+
+#[test]
+fn a_newer_caller_is_served_if_it_works_at_the_clusters_level_and_is_told_of_a_call_that_is_missing() {
+    let rig = Rig::new();
+    let get = |path: &str, levels: &str| {
+        let checksum = checksum::of_request(&Default::default(), path, b"");
+        let headers =
+            format!("parvol-version: 9.0.0 {levels}\r\n{}: {}", checksum::HEADER, checksum.to_str().unwrap());
+        let request = format!("GET {path} HTTP/1.1\r\nhost: localhost\r\n{headers}\r\n\r\n");
+        String::from_utf8(send(&rig.address, request.as_bytes())).unwrap()
+    };
+    assert!(get("/v1/cluster", "1-99 and more").starts_with("HTTP/1.1 200"));
+    assert!(get("/v1/cluster", "98-99").contains("this is parvol 9.0.0, which works at levels 98 to 99"));
+    assert!(get("/v1/later", "1-99").contains("does not have this call; upgrade the managers"));
 }
 
 #[test]

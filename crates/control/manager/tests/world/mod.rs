@@ -14,6 +14,7 @@ use parvol_types::control::{
     Assignment, Inventory, LeaderReport, NodeCounters, NodeReport, ReplicaInventory, ReplicaReport, Target,
 };
 use parvol_types::limits::{GIB, REPLICAS, TRANSACTION_OPS};
+use parvol_types::version::{Level, Program};
 use parvol_types::{
     ChunkId, ClusterId, DiskId, Incarnation, Index, MetadataVersion, NodeId, ReplicaId, Term, Time,
     TimelineId, TrustId,
@@ -106,6 +107,8 @@ pub struct World {
 
 pub fn heartbeat(id: NodeId, location: Location, disk: DiskId) -> Heartbeat {
     let report = NodeReport {
+        program: Program::OWN,
+        level: Level::OLDEST,
         node: id,
         cluster: None,
         disk,

@@ -9,6 +9,7 @@ use parvol_io::{Conn, Net, NetEvent};
 use parvol_types::control::{Layout, NodeAddress};
 use parvol_types::limits::MIN_CHUNK_BYTES;
 use parvol_types::request::{Applied, Outcome, RequestError};
+use parvol_types::version::Level;
 use parvol_types::vouch::Identity;
 use parvol_types::{ClusterId, Incarnation, NodeId, ReplicaId, Term, VolumeId};
 use parvol_wire::{self as wire, Payload, Request, RequestBody, Response, ResponseBody};
@@ -84,6 +85,7 @@ impl Script {
 
     pub fn layout(&self, chunks: usize) -> Layout {
         Layout {
+            level: Level::OLDEST,
             floors: Vec::new(),
             cluster: ClusterId(1),
             volume: VolumeId(1),

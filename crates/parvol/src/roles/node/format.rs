@@ -94,7 +94,7 @@ fn contents(disk: &mut NodeDisk) -> Result<Option<String>> {
     Ok(match Label::read(&mut disk.disk) {
         Ok(Some(label)) => Some(format!("the store of node {}", label.node)),
         // It is probably sound and wanted, so `--force` is not suggested.
-        Err(error @ OpenError::Version(_)) => bail!(error),
+        Err(error @ (OpenError::Version(_) | OpenError::Level(_))) => bail!(error),
         _ => first_data(&mut disk.disk)?.map(|offset| format!("data of an unknown kind at byte {offset}")),
     })
 }

@@ -12,6 +12,7 @@ use parvol_types::control::{
 };
 use parvol_types::limits::{INDEX_MEMORY_BYTES, MIB, MIN_CHUNK_BYTES};
 use parvol_types::ownership::{OwnerQuery, OwnerReply, Sessions, SnapshotFailure};
+use parvol_types::version::Level;
 use parvol_types::{
     BootId, ChunkId, ClusterId, Epoch, MetadataVersion, NodeId, Range, ReplicaId, SnapshotId, Term, Time,
     TrustId, VolumeId,
@@ -459,6 +460,7 @@ impl Cluster {
             record: Vec::new(),
         };
         Some(NodeSpec {
+            level: Level::OLDEST,
             cluster: ClusterId(1),
             disk: node.report().disk,
             version: MetadataVersion { revision: self.generation, ..Default::default() },
@@ -703,6 +705,7 @@ fn layout(machines: &[Machine], chunks: u32) -> Layout {
     // A clone comes before its original, and hides it.
     let nodes: BTreeMap<_, _> = machines.iter().rev().map(|it| (it.member.node, address(it))).collect();
     Layout {
+        level: Level::OLDEST,
         cluster: ClusterId(1),
         volume: VolumeId(1),
         size_bytes: u64::from(chunks) * MIN_CHUNK_BYTES,

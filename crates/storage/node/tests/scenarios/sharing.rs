@@ -257,7 +257,7 @@ fn a_fenced_owner_does_not_spend_its_successors_urgent_budget() {
     let (layout, volume) = (shared.cluster.layout(), VolumeId(2));
     let mut net = shared.cluster.world.host([10, 0, 4, 1]).start();
     let conn = net.connect(layout.nodes[0].address);
-    parvol_wire::send(&mut net, conn, &Hello { cluster: layout.cluster, from: Caller::Client { volume } });
+    parvol_wire::send(&mut net, conn, &Hello::new(layout.cluster, Caller::Client { volume }));
     let command = Command {
         epoch: Epoch::new(0),
         seq: Seq(1),

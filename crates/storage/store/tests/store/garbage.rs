@@ -6,6 +6,7 @@ use bytes::Bytes;
 use parvol_io::virt::Image;
 use parvol_store::OpenError;
 use parvol_types::limits::MIB;
+use parvol_types::version::Level;
 use parvol_types::{Index, Range};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -187,4 +188,34 @@ fn a_store_of_version_5_is_raised_before_anything_is_written_and_survives_power_
         }
     }
     assert!([[5, 5], [6, 5], [6, 6]].iter().all(|step| seen.contains(step)), "{seen:?}");
+}
+
+/// The level is raised at every phase of a checkpoint, and the power fails at every step after that.
+#[test]
+fn a_store_that_has_reported_a_later_level_is_refused_and_any_other_opens_whole() {
+    let later = Level(Level::NEWEST.0 + 1);
+    let mut outcomes = std::collections::BTreeSet::new();
+    for (before, after) in (0..8).flat_map(|before| (0..12).map(move |after| (before, after))) {
+        let (mut rig, _) = Rig::new(4 * MIB);
+        let written = rig.write(0, 3 * PAGE);
+        rig.store().save(CHUNK, Bytes::new(), true);
+        rig.settle();
+        rig.store().scrub_metadata();
+        (0..before).for_each(|_| _ = rig.turn());
+        rig.store().raise_level(later);
+        rig.store().raise_level(Level::OLDEST);
+        let is_idle = (0..after).any(|_| !rig.turn());
+        let is_raised = rig.store().level() == later;
+        assert!(is_raised || !is_idle);
+        rig.lose_power();
+
+        let image = rig.drive.snapshot();
+        let opened = rig.try_open();
+        match &opened {
+            Ok(_) => assert!(!is_raised && rig.read(CHUNK, 0, 3 * PAGE) == Ok(written)),
+            Err(error) => assert!(matches!(error, OpenError::Level(_)) && rig.drive.snapshot() == image),
+        }
+        outcomes.insert((is_raised, opened.is_ok()));
+    }
+    assert_eq!(outcomes, [(false, true), (false, false), (true, false)].into());
 }

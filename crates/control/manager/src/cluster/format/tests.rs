@@ -71,6 +71,7 @@ fn records_of_who_did_what() {
     let (id, holder, state) = (CredentialId(2), Some("a".into()), CredentialState::Revoked);
     let credentials = vec![CredentialView { id, holder, expires_unix_seconds: Some(3), state }];
     assert_golden(V4, Change::Revoked(RevocationList { revision: 1, credentials }), "080101020101610103");
+    assert_golden(V4, Change::Level(Level(2)), "0a02");
 }
 
 #[test]
@@ -91,11 +92,14 @@ fn records_of_a_node() {
         trusted_at: 0,
         revision: 318,
         earlier: vec![(DiskId(319), TrustId(320))],
+        program: None,
     };
+    let levels = parvol_types::version::Levels { oldest: Level(4), newest: Level(5) };
+    let program = Some(Program { version: "1.2.3".parse().unwrap(), levels });
     assert_golden(
         V4,
-        Change::Node(NodeId(321), NodeRecord { trusted_at: 322, ..node.clone() }),
-        "00c102007f000001d9360168010172ba02020180808080808001bb02bc0201bd02be0201bf02c002c202",
+        Change::Node(NodeId(321), NodeRecord { trusted_at: 322, program, ..node.clone() }),
+        "00c102007f000001d9360168010172ba02020180808080808001bb02bc0201bd02be0201bf02c002c202010102030405",
     );
     assert_golden(
         V3,

@@ -186,7 +186,7 @@ impl HostileOwner {
         let chunk = ChunkId { volume: self.layout.volume, index };
         let conn = *self.connections.entry(at).or_insert_with(|| {
             let conn = self.net.connect(self.layout.nodes[at].address);
-            let hello = Hello { cluster: self.layout.cluster, from: Caller::Client { volume: chunk.volume } };
+            let hello = Hello::new(self.layout.cluster, Caller::Client { volume: chunk.volume });
             parvol_wire::send(&mut self.net, conn, &hello);
             conn
         });

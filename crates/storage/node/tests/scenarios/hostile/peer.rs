@@ -41,7 +41,7 @@ impl Outsider {
         let mut net = host.listen(7000);
         let conn = net.connect(layout.nodes[FOLLOWER].address);
         let from = Caller::Node { node: OUTSIDER.node, disk: Default::default() };
-        parvol_wire::send(&mut net, conn, &Hello { cluster: layout.cluster, from });
+        parvol_wire::send(&mut net, conn, &Hello::new(layout.cluster, from));
         Self { cluster, net, conn, greeted: Vec::new() }
     }
 

@@ -1,0 +1,173 @@
+//! Who runs which version, and when the cluster's level may rise (C20).
+//!
+//! A node's version is in its record, so it is known while the node is down. An owner that has not reported may be
+//! serving without the managers (C12), so it counts as too old. Managers and readers count only while they report: one
+//! that returns too old is refused, which costs no write.
+
+use std::collections::BTreeMap;
+
+use parvol_api::{ClusterMember, GATEWAY_SILENCE, MemberRole, ProgramCount, Rejection, Versions};
+use parvol_types::limits::{MAX_NAME_BYTES, STANDBY_MANAGERS};
+use parvol_types::text::printable;
+use parvol_types::version::{Level, Program};
+use parvol_types::{NodeId, Time};
+
+use super::{Change, Cluster, Topic};
+
+/// How many members a refusal names.
+const NAMED: usize = 4;
+
+/// This manager's address, and what each standby runs and when it last called. None of it is stored.
+#[derive(Debug, Default)]
+pub(super) struct KnownManagers {
+    own: String,
+    standbys: BTreeMap<String, (Program, Time)>,
+}
+
+/// A [`ClusterMember`] that borrows its words, so that counting allocates nothing.
+struct Seen<'a> {
+    role: MemberRole,
+    name: &'a dyn ToString,
+    detail: &'a str,
+    program: Option<Program>,
+}
+
+impl Seen<'_> {
+    fn works_at(&self, level: Level) -> bool {
+        self.program.is_some_and(|program| program.levels.contains(level))
+    }
+
+    fn view(&self, is_behind: bool) -> ClusterMember {
+        let Self { role, name, detail, program } = *self;
+        ClusterMember { role, name: name.to_string(), detail: detail.into(), program, is_behind }
+    }
+}
+
+impl Cluster {
+    /// Nothing of a higher level may be sent or stored.
+    pub fn level(&self) -> Level {
+        self.level
+    }
+
+    /// Says where others reach this manager.
+    pub fn set_address(&mut self, address: &str) {
+        self.managers.own = address.into();
+    }
+
+    /// Takes a standby manager's sign of life.
+    pub fn hear_standby(&mut self, now: Time, address: &str, program: Program) {
+        let (standbys, address) = (&mut self.managers.standbys, printable(address, MAX_NAME_BYTES));
+        standbys.retain(|known, (_, at)| now - *at < GATEWAY_SILENCE && *known != address);
+        if standbys.len() < STANDBY_MANAGERS {
+            standbys.insert(address, (program, now));
+        }
+    }
+
+    /// The level, and what each member runs.
+    pub fn versions(&self, now: Time) -> Versions {
+        let (level, next_level) = (self.level, next_level(&self.programs(now)));
+        let members = self.members(now).map(|it| it.view(next_level > level && !it.works_at(next_level)));
+        Versions { level, next_level, members: members.collect(), pending_nodes: self.nodes_without_level() }
+    }
+
+    /// The nodes that are not known to have stored the cluster's level.
+    pub fn nodes_without_level(&self) -> Vec<NodeId> {
+        let lacking = self.nodes.iter().filter(|(_, node)| {
+            let stored = node.heard.as_ref().map_or(Level::OLDEST, |heard| heard.report.level);
+            !node.is_removed() && stored < self.level
+        });
+        lacking.map(|(&id, _)| id).collect()
+    }
+
+    /// Raises the level, if every member can work at the new one.
+    pub fn upgrade(&self, now: Time, level: Level) -> Result<Vec<Change>, Rejection> {
+        if level <= self.level {
+            return Ok(Vec::new());
+        } else if now - self.started < GATEWAY_SILENCE {
+            return Err(Rejection::MembersNotYetHeard);
+        }
+        let mut behind = self.members(now).filter(|member| !member.works_at(level));
+        let mut named = Vec::from_iter(behind.by_ref().take(NAMED).map(|it| it.view(true).to_string()));
+        named.extend(Some(behind.count()).filter(|&more| more > 0).map(|more| format!("and {more} more")));
+        match named.is_empty() {
+            true => Ok(vec![Change::Level(level)]),
+            false => Err(Rejection::MembersBehind { level, members: named.join(", ") }),
+        }
+    }
+
+    pub(super) fn put_level(&mut self, level: Level) {
+        self.level = level.max(Level::OLDEST);
+        self.news.extend(self.nodes.keys().copied().map(Topic::NodeSpec));
+        self.announce_layouts();
+    }
+
+    /// Each program that some member is known to run, the oldest first.
+    pub(super) fn programs(&self, now: Time) -> Vec<ProgramCount> {
+        let mut counts = BTreeMap::new();
+        for (role, program) in self.members(now).filter_map(|member| Some((member.role, member.program?))) {
+            let count =
+                counts.entry(program).or_insert(ProgramCount { program, managers: 0, nodes: 0, gateways: 0 });
+            *match role {
+                MemberRole::Manager => &mut count.managers,
+                MemberRole::Node => &mut count.nodes,
+                MemberRole::Gateway | MemberRole::Reader => &mut count.gateways,
+            } += 1;
+        }
+        counts.into_values().collect()
+    }
+
+    pub(super) fn upgrade_warning(&self, now: Time) -> Option<String> {
+        match self.programs(now)[..] {
+            [ProgramCount { program: oldest, .. }, .., ProgramCount { program: newest, .. }] => {
+                Some(format!(
+                    "Versions are mixed, from {} to {}; `parvol cluster versions` shows who runs which.",
+                    oldest.version, newest.version
+                ))
+            }
+            [ProgramCount { program, .. }] if program.levels.newest > self.level => Some(format!(
+                "The cluster is at level {}, and parvol {} can work at level {}. Once you no longer want a way back to \
+                 the version before, run `parvol cluster upgrade`.",
+                self.level, program.version, program.levels.newest
+            )),
+            _ => None,
+        }
+    }
+
+    fn members(&self, now: Time) -> impl Iterator<Item = Seen<'_>> {
+        let standbys = self.managers.standbys.iter().filter(move |(_, (_, at))| now - *at < GATEWAY_SILENCE);
+        let managers = [(&self.managers.own, "active", Program::OWN)]
+            .into_iter()
+            .chain(standbys.map(|(address, &(program, _))| (address, "standby", program)))
+            .map(|(name, detail, program)| Seen {
+                role: MemberRole::Manager,
+                name,
+                detail,
+                program: Some(program),
+            });
+        let nodes = self.nodes.iter().filter(|(_, node)| !node.is_removed()).map(|(name, node)| {
+            let (detail, program) = (&node.record.location.host, node.record.program);
+            Seen { role: MemberRole::Node, name, detail, program }
+        });
+        let gateways = self.volumes.iter().flat_map(move |(&id, volume)| {
+            let name = &volume.record.name;
+            let owner = self.owner_program(now, id).map(|program| {
+                let detail = volume.record.owner.as_ref().map_or("unknown", |owner| &owner.name);
+                Seen { role: MemberRole::Gateway, name, detail, program }
+            });
+            let readers = self.readers.running(now, id).map(move |reader| Seen {
+                role: MemberRole::Reader,
+                name,
+                detail: &reader.name,
+                program: Some(reader.program),
+            });
+            owner.into_iter().chain(readers)
+        });
+        managers.chain(nodes).chain(gateways)
+    }
+}
+
+/// Gateways have no say in it, since any client could name a level that nobody else will ever reach.
+fn next_level(programs: &[ProgramCount]) -> Level {
+    let servers = programs.iter().filter(|count| count.managers + count.nodes > 0);
+    servers.map(|count| count.program.levels.newest).fold(Level::NEWEST, Ord::max)
+}
