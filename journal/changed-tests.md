@@ -816,3 +816,9 @@ An independent review read the first three changes, and found them as strict. It
 | `sharing.rs` | After its first runs failed, it lost the virtual network's random tail, and came to compare shares by cost instead of by bytes. | None yet. |
 | `Stage`, in the interleavings | Its commands have fingerprints, and it may have a clock. | None yet. |
 | The store's model, and the workers' rig | They also check a read's CRC, and each digest. | None yet. |
+
+## The managers' requests
+
+| Test | The change | Verdict of an independent review |
+|---|---|---|
+| `a_standby_takes_over_with_everything_that_was_decided` | A node that was up to date is no longer sent its assignments again. The test demands the same ones from a first poll, and all the rest of that node spec from the old cursor. | None yet. |

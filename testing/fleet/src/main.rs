@@ -5,9 +5,11 @@
 //! | `control` | runs the managers and etcd, and issues credentials |
 //! | `world` | what the disks hold, and what their groups do with their orders |
 //! | `servers`, `gateways` | call the managers as real ones do, through the client that ships |
+//! | `calls` | counts those calls |
 //! | `trial` | fills the cluster, breaks it, and prints how long things took |
 //! | `placement`, `risk` | place the chunks without processes, and count how likely simultaneous failures are to stall or lose a chunk |
 
+mod calls;
 mod control;
 mod gateways;
 mod placement;
@@ -23,8 +25,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::{Parser, value_parser};
-use parvol_types::NodeId;
 use parvol_types::limits::REPLICAS;
+use parvol_types::{Histogram, NodeId};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// Measures real managers on a real etcd, under simulated nodes and gateways. The defaults are the target.
@@ -98,6 +100,13 @@ fn main() -> Result<()> {
 fn spawn(work: impl FnOnce() + Send + 'static) -> Result<Thread> {
     let spawned = thread::Builder::new().stack_size(256 << 10).spawn(work);
     Ok(spawned.context("this machine allows too few threads for so many servers")?.thread().clone())
+}
+
+/// A histogram as long as that of a process that has served I/O for a while.
+fn latencies() -> Histogram {
+    let mut histogram = Histogram::default();
+    (1..1000).for_each(|step| histogram.record(Duration::from_millis(50) / step));
+    histogram
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

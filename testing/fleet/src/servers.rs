@@ -1,27 +1,27 @@
-//! Simulated servers. Each disk has its own client, and so two connections, with a real node's pauses and timeouts.
-//!
-//! A machine has too few threads for two to each disk, so one thread sends a server's heartbeats in turn.
+//! Simulated servers. As in a real one, each disk has two threads, with a real node's pauses and timeouts, and the disks
+//! share one link to the managers.
 
 use std::mem;
 use std::net::SocketAddr;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use parvol_api::remote::{CallError, Managers};
-use parvol_api::{HEARTBEAT, Heartbeat, HeartbeatReply, Location, WatchCursor};
+use parvol_api::remote::CallError;
+use parvol_api::server_link::{NodeLink, ServerLink};
+use parvol_api::{Heartbeat, HeartbeatReply, Location, WatchCursor};
 use parvol_testbed::wait_until;
 use parvol_tls::Role;
 use parvol_types::control::NodeReport;
+use parvol_types::set_back::{Holder, Testimony};
 use parvol_types::version::{Level, Program};
-use parvol_types::{DiskId, Incarnation, NodeId, ServerId, TrustId};
+use parvol_types::{DiskId, Incarnation, NodeId, ServerId, Time, TrustId};
 
+use crate::calls::Calls;
 use crate::control::Control;
 use crate::world::{CHUNK_BYTES, World};
-use crate::{Options, lock, spawn};
+use crate::{Options, latencies, lock, spawn};
 
 const PAUSE: Duration = Duration::from_millis(5);
 const RETRY: Duration = Duration::from_millis(200);
@@ -35,15 +35,7 @@ pub struct Servers {
     pub world: World,
     /// Set once the cluster has its volumes. Until then no disk asks for orders, which makes that far quicker.
     pub takes_orders: OnceLock<()>,
-    heartbeats: AtomicU64,
-    failures: AtomicU64,
-    longest_micros: AtomicU64,
-}
-
-pub struct Heartbeats {
-    pub sent: u64,
-    pub failed: u64,
-    pub longest: Duration,
+    pub heartbeats: Calls,
 }
 
 /// What a disk says before it has had any orders.
@@ -90,59 +82,51 @@ pub fn first_heartbeat(options: &Options, id: NodeId) -> Heartbeat {
 
 impl Servers {
     pub fn new(world: World) -> Self {
-        let (takes_orders, heartbeats, failures, longest_micros) = Default::default();
-        Self { world, takes_orders, heartbeats, failures, longest_micros }
+        Self { world, takes_orders: OnceLock::new(), heartbeats: Calls::default() }
     }
 
     /// Returns once a manager has enrolled each of the server's disks.
     pub fn start(self: &Arc<Self>, control: &Control, options: &Options, server: u32) -> Result<()> {
         let role = Role::Node(options.disks_of(server).collect());
         let credential = control.credential(role, &format!("server-{server}"))?;
-        let mut reporters = Vec::new();
+        let shared = ServerLink::new();
         for id in options.disks_of(server) {
-            let (first, managers, now) =
-                (first_heartbeat(options, id), control.client(&credential), Instant::now());
-            let mut reporter =
-                Reporter { id, first, managers, version: 0, began: now, pause_ends: now, due: now };
-            wait_until("a manager enrols the disk", || Ok(reporter.send(self)))?;
-            let (servers, managers) = (self.clone(), reporter.managers.clone());
-            spawn(move || servers.follow(id, &managers))?;
-            reporters.push(reporter);
+            let (mut first, link) =
+                (first_heartbeat(options, id), Arc::new(shared.join(control.client(&credential))));
+            let meters = &mut first.report.meters;
+            (meters.writes, meters.reads, meters.store.syncs) = (latencies(), latencies(), latencies());
+            let (began, cookies) = (Instant::now(), Holder::default());
+            let mut reporter = Reporter { id, first, link: link.clone(), version: 0, began, cookies };
+            wait_until("a manager enrols the disk", || {
+                Ok(link.managers().heartbeat(&reporter.next(&self.world, true)).is_ok())
+            })?;
+            let (following, reporting) = (self.clone(), self.clone());
+            spawn(move || following.follow(id, &link))?;
+            self.world.disk(id).reporter.set(spawn(move || reporting.report(reporter))?).ok();
         }
-        let servers = self.clone();
-        let thread = spawn(move || servers.report(reporters))?;
-        options.disks_of(server).for_each(|id| _ = self.world.disk(id).reporter.set(thread.clone()));
         Ok(())
     }
 
-    /// Those since the last call.
-    pub fn take_heartbeats(&self) -> Heartbeats {
-        Heartbeats {
-            sent: self.heartbeats.swap(0, Relaxed),
-            failed: self.failures.swap(0, Relaxed),
-            longest: Duration::from_micros(self.longest_micros.swap(0, Relaxed)),
-        }
-    }
-
-    fn report(&self, mut reporters: Vec<Reporter>) {
-        let next_turn = |it: &Reporter| {
-            if lock(&self.world.disk(it.id).state).has_news { it.pause_ends } else { it.due }
-        };
-        loop {
-            reporters.retain(|it| !self.world.disk(it.id).is_lost());
-            let Some(reporter) = reporters.iter_mut().min_by_key(|it| next_turn(it)) else { return };
-            match next_turn(reporter).checked_duration_since(Instant::now()) {
-                Some(wait) => thread::park_timeout(wait),
-                None => _ = reporter.send(self),
+    fn report(&self, mut reporter: Reporter) {
+        let disk = self.world.disk(reporter.id);
+        while !disk.is_lost() {
+            if !reporter.send(self) {
+                thread::sleep(RETRY);
+                continue;
+            }
+            thread::sleep(PAUSE);
+            let due = Instant::now() + reporter.link.until_next_heartbeat();
+            while !lock(&disk.state).has_news && Instant::now() < due {
+                thread::park_timeout(due.saturating_duration_since(Instant::now()));
             }
         }
     }
 
-    fn follow(&self, id: NodeId, managers: &Managers) {
+    fn follow(&self, id: NodeId, link: &NodeLink) {
         self.takes_orders.wait();
         let mut seen = WatchCursor::default();
         loop {
-            match managers.node_spec(id, seen) {
+            match link.node_spec(id, seen) {
                 _ if self.world.disk(id).is_lost() => return,
                 Ok(Some((cursor, spec))) => {
                     seen = cursor;
@@ -160,12 +144,10 @@ impl Servers {
 struct Reporter {
     id: NodeId,
     first: Heartbeat,
-    managers: Managers,
+    link: Arc<NodeLink>,
     version: u64,
     began: Instant,
-    /// When it may report news, and when it reports without any.
-    pause_ends: Instant,
-    due: Instant,
+    cookies: Holder,
 }
 
 impl Reporter {
@@ -175,20 +157,18 @@ impl Reporter {
         if reply == Ok(HeartbeatReply::Resend) {
             reply = self.call(servers, true);
         }
-        let is_taken = matches!(reply, Ok(HeartbeatReply::Current(_)));
-        self.pause_ends = Instant::now() + if is_taken { PAUSE } else { RETRY };
-        self.due = self.pause_ends + if is_taken { HEARTBEAT } else { Duration::ZERO };
-        is_taken
+        let Ok(HeartbeatReply::Current(cookie)) = reply else { return reply.is_ok() };
+        cookie.into_iter().for_each(|cookie| self.cookies.take(self.now(), cookie));
+        true
     }
 
     fn call(&mut self, servers: &Servers, is_complete: bool) -> Result<HeartbeatReply, CallError> {
         let beat = self.next(&servers.world, is_complete);
-        let start = Instant::now();
-        let reply = self.managers.heartbeat(&beat);
-        servers.heartbeats.fetch_add(1, Relaxed);
-        servers.failures.fetch_add(reply.is_err().into(), Relaxed);
-        servers.longest_micros.fetch_max(start.elapsed().as_micros() as u64, Relaxed);
-        reply
+        servers.heartbeats.count(|| self.link.heartbeat(&beat))
+    }
+
+    fn now(&self) -> Time {
+        Time::default() + self.began.elapsed()
     }
 
     fn next(&mut self, world: &World, is_complete: bool) -> Heartbeat {
@@ -212,6 +192,11 @@ impl Reporter {
             room_bytes: self.first.report.room_bytes.saturating_sub(used_bytes),
             replicas: listed.into_iter().map(|(chunk, replica)| world.describe(chunk, replica)).collect(),
             reachable_peers: peers,
+            testimonies: vec![Testimony {
+                node: self.id,
+                set_back: None,
+                manager: self.cookies.show(self.now()),
+            }],
             ..self.first.report.clone()
         };
         report.meters.uptime = self.began.elapsed();

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
-use std::{env, thread};
+use std::{env, fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use parvol_api::remote::Managers;
@@ -12,6 +12,7 @@ use parvol_api::{AdminState, Health, NodeState};
 use parvol_testbed::{pass, usage, wait_within};
 use parvol_types::NodeId;
 
+use crate::calls::Calls;
 use crate::control::Control;
 use crate::gateways::Gateway;
 use crate::servers::Servers;
@@ -28,6 +29,7 @@ struct Trial<'a> {
     control: Control,
     admin: Managers,
     servers: Arc<Servers>,
+    queries: Arc<Calls>,
     volumes: u32,
     lost: BTreeSet<NodeId>,
 }
@@ -41,11 +43,22 @@ pub fn run(options: &Options) -> Result<()> {
     let (shared, takes) = (servers.clone(), options.copy);
     spawn(move || shared.world.finish_copies(begun, takes))?;
     let volumes = options.volumes();
-    let mut trial = Trial { options, control, admin, servers, volumes: 0, lost: BTreeSet::new() };
+    let mut trial = Trial {
+        options,
+        control,
+        admin,
+        servers,
+        queries: Arc::default(),
+        volumes: 0,
+        lost: BTreeSet::new(),
+    };
 
     println!("{disks} disks, {volumes} volumes, {} chunks", u64::from(volumes) * u64::from(options.chunks));
-    println!("| | Seconds | Heartbeats | Failed | Longest, ms | Manager, % of a core | MiB | etcd, MiB |");
-    println!("|---|---:|---:|---:|---:|---:|---:|---:|");
+    println!(
+        "| | Seconds | Heartbeats | Failed | Longest, ms | Queries | Failed | Longest, ms | \
+         Manager, % of a core | MiB | Open files | etcd, MiB |"
+    );
+    println!("|---|{}", "---:|".repeat(11));
     trial.step("Enrol every disk", |it| {
         timed(|| {
             share_out(0..options.servers, |server| it.servers.start(&it.control, options, server)).map(drop)
@@ -55,7 +68,9 @@ pub fn run(options: &Options) -> Result<()> {
     trial.servers.takes_orders.set(()).ok();
     trial.step("Make every replica", |it| timed(|| it.await_health()))?;
     placement::check(options, &trial.servers.world.placement())?;
+    let (before, start) = (trial.requests()?, Instant::now());
     trial.step("Idle", |_| timed(|| pass(options.idle)))?;
+    let idle_rate = (trial.requests()? - before) / start.elapsed().as_secs_f64();
     trial.command("`status`", |admin| Ok(admin.status().map(drop)?))?;
     trial.command("`volume list`", |admin| Ok(admin.volumes().map(drop)?))?;
     trial.command("`node list`", |admin| Ok(admin.nodes().map(drop)?))?;
@@ -74,6 +89,7 @@ pub fn run(options: &Options) -> Result<()> {
         it.control.kill_active()?;
         timed(|| it.await_health())
     })?;
+    println!("The idle manager answered {idle_rate:.0} requests a second.");
     Ok(())
 }
 
@@ -81,21 +97,27 @@ impl Trial<'_> {
     /// Prints the time that `work` gives, and what the manager and the heartbeats did meanwhile.
     fn step(&mut self, name: &str, work: impl FnOnce(&mut Self) -> Result<Duration>) -> Result<()> {
         let pid = self.control.active()?.pid();
-        let (used, start, _) = (usage::cpu_time(pid)?, Instant::now(), self.servers.take_heartbeats());
+        let take_calls = |it: &Self| format!("{} | {}", it.servers.heartbeats.take(), it.queries.take());
+        let (used, start, _) = (usage::cpu_time(pid)?, Instant::now(), take_calls(self));
         let took = work(self).context(name.to_owned())?;
-        let (heartbeats, last) = (self.servers.take_heartbeats(), self.control.active()?.pid());
+        let (calls, last) = (take_calls(self), self.control.active()?.pid());
         let used = usage::cpu_time(last)? - if last == pid { used } else { Duration::ZERO };
         println!(
-            "| {name} | {:.3} | {} | {} | {} | {:.0} | {} | {:.1} |",
+            "| {name} | {:.3} | {calls} | {:.0} | {} | {} | {:.1} |",
             took.as_secs_f64(),
-            heartbeats.sent,
-            heartbeats.failed,
-            heartbeats.longest.as_millis(),
             100.0 * used.div_duration_f64(start.elapsed()),
             usage::resident_kib(last)? >> 10,
+            fs::read_dir(format!("/proc/{last}/fd"))?.count(),
             self.control.etcd.database_bytes() as f64 / f64::from(1 << 20)
         );
         Ok(())
+    }
+
+    /// How many the active manager has answered.
+    fn requests(&self) -> Result<f64> {
+        let page = String::from_utf8(self.admin.page("/metrics?relay=false")?.into_body())?;
+        let count = page.lines().find_map(|line| line.strip_prefix("parvol_manager_requests_total "));
+        Ok(count.context("the manager does not count its requests")?.parse()?)
     }
 
     fn command(&mut self, name: &str, call: impl Fn(&Managers) -> Result<()>) -> Result<()> {
@@ -109,7 +131,7 @@ impl Trial<'_> {
         };
         let gateways = share_out(numbers, create)?;
         self.volumes += count;
-        Gateway::start_all(gateways)
+        Gateway::start_all(gateways, &self.queries)
     }
 
     fn chunks(&self) -> usize {

@@ -3,17 +3,20 @@
 //! Nodes, gateways and the command line call the managers through [`remote`]. Nothing here depends on the server.
 
 mod audit;
+mod batcher;
 pub mod checksum;
 mod credentials;
 mod fill;
 mod health;
 pub mod https;
+pub mod layout_follower;
 pub mod names;
 mod overview;
 mod preconditions;
 mod rejection;
 pub mod remote;
 pub mod reporter;
+pub mod server_link;
 mod snapshots;
 mod stop_check;
 mod versions;
@@ -277,6 +280,17 @@ pub struct Edition {
     pub tag: WatchCursor,
     /// The layout and the epoch.
     pub attachment: Attachment,
+    /// If present, the layout's `chunks`, `nodes` and `floors`, and `reserve_bytes`, are only of these chunks. The
+    /// others are as the caller knows them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub changed: Option<Vec<u32>>,
+}
+
+/// What a caller has kept of the layout that came with its cursor.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
+pub struct LayoutSeen {
+    /// Its `size_bytes`. With this, the answer may describe only the chunks that have changed.
+    pub size: Option<u64>,
 }
 
 /// A sign of life from someone who reads a volume without owning it.

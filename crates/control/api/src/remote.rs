@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use parvol_tls::{Credential, Grant};
 use parvol_types::access::CredentialId;
-use parvol_types::control::{Inventory, NodeSpec};
+use parvol_types::control::Inventory;
 use parvol_types::limits::{MAX_CONTROL_BYTES, MAX_MESSAGE_BYTES};
 use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::text::printable;
@@ -17,6 +17,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use ureq::http::{HeaderMap, Method, Request, Response, StatusCode, header};
 
+use crate::server_link::{NewNodeSpec, NodeSpecPoll};
 use crate::{
     AdminState, Attach, Attachment, AuditEvent, AuditQuery, BeginFill, CUT_OFF, Create, CreateSnapshot,
     CredentialView, Edition, Failure, FillProgress, GatewayReport, Heartbeat, HeartbeatReply, LONG_POLL,
@@ -323,8 +324,18 @@ impl Managers {
         volume: VolumeId,
         seen: WatchCursor,
     ) -> Result<Option<(WatchCursor, Attachment)>, CallError> {
-        let edition: Option<Edition> = from_json(&self.long_poll(&format!("layouts/{volume}"), seen)?)?;
-        Ok(edition.map(|edition| (edition.tag, edition.attachment)))
+        Ok(self.edition(volume, seen, None)?.map(|edition| (edition.tag, edition.attachment)))
+    }
+
+    /// The same, for a caller that may have kept the layout `seen`. See [`crate::LayoutSeen`].
+    pub fn edition(
+        &self,
+        volume: VolumeId,
+        seen: WatchCursor,
+        size: Option<u64>,
+    ) -> Result<Option<Edition>, CallError> {
+        let size = size.map(|size| format!("size={size}&")).unwrap_or_default();
+        from_json(&self.long_poll(&format!("layouts/{volume}?{size}"), seen)?)
     }
 
     /// Reports as a volume's gateway. Gives a chunk that the manager cannot see, for the gateway to check.
@@ -334,7 +345,17 @@ impl Managers {
 
     /// Continues an owner's session.
     pub fn query_as_owner(&self, volume: VolumeId, query: &OwnerQuery) -> Result<OwnerReply, CallError> {
-        self.post_packed(&format!("layouts/{volume}/session"), query)
+        Ok(self.query_and_report(volume, query, None)?.0)
+    }
+
+    /// The same, with a [report](Self::report) and its answer.
+    pub fn query_and_report(
+        &self,
+        volume: VolumeId,
+        query: &OwnerQuery,
+        report: Option<&GatewayReport>,
+    ) -> Result<(OwnerReply, Option<u32>), CallError> {
+        self.post_packed(&format!("layouts/{volume}/session"), &(query, report))
     }
 
     /// Every node.
@@ -384,12 +405,18 @@ impl Managers {
     }
 
     /// Waits a while for orders other than those `seen`. The default tag gets some at once.
-    pub fn node_spec(
-        &self,
-        node: NodeId,
-        seen: WatchCursor,
-    ) -> Result<Option<(WatchCursor, NodeSpec)>, CallError> {
-        unpack(&self.long_poll(&format!("nodes/{node}/orders"), seen)?)
+    pub fn node_spec(&self, node: NodeId, seen: WatchCursor) -> Result<NewNodeSpec, CallError> {
+        unpack(&self.long_poll(&format!("nodes/{node}/orders?"), seen)?)
+    }
+
+    /// Reports as several nodes. A heartbeat that gets no reply must be sent [alone](Self::heartbeat).
+    pub fn heartbeats(&self, beats: &[Heartbeat]) -> Result<Vec<Option<HeartbeatReply>>, CallError> {
+        self.post_batch("batch/heartbeats", &beats, beats.len())
+    }
+
+    /// Waits until any of several nodes has new orders. Gives an answer for each.
+    pub fn node_specs(&self, poll: &NodeSpecPoll) -> Result<Vec<NewNodeSpec>, CallError> {
+        self.with_timeout(self.timeout + poll.wait).post_batch("batch/orders", poll, poll.seen.len())
     }
 
     /// Which volume has this name. Only a manager that can reach its metadata answers.
@@ -415,9 +442,20 @@ impl Managers {
         unpack(&self.call(&Method::POST, path, Some(("application/octet-stream", &body)))?)
     }
 
+    fn post_batch<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+        count: usize,
+    ) -> Result<Vec<T>, CallError> {
+        let replies: Vec<T> = self.post_packed(path, body)?;
+        if replies.len() == count { Ok(replies) } else { Err(garbled()) }
+    }
+
+    /// `path` ends where a parameter can follow.
     fn long_poll(&self, path: &str, seen: WatchCursor) -> Result<Vec<u8>, CallError> {
         let WatchCursor { manager_term, edition, revision } = seen;
-        let path = format!("{path}?tenure={manager_term}&edition={edition}&revision={revision}");
+        let path = format!("{path}tenure={manager_term}&edition={edition}&revision={revision}");
         self.with_timeout(self.timeout + LONG_POLL).call(&Method::GET, &path, None)
     }
 
@@ -592,7 +630,7 @@ fn unpack<T: DeserializeOwned>(body: &[u8]) -> Result<T, CallError> {
     postcard::from_bytes(body).map_err(|_| garbled())
 }
 
-fn garbled() -> CallError {
+pub(crate) fn garbled() -> CallError {
     CallError::Rejected(
         "the answer is garbled; check that the address is a manager of this version of parvol".into(),
     )

@@ -40,6 +40,8 @@ pub struct ManagerFigures {
     pub is_active: bool,
     /// Whether it is active and cannot reach or change its metadata.
     pub is_cut_off: bool,
+    /// How many requests it has answered.
+    pub requests: u64,
     /// When the first of the credentials that it uses or is shown expires, in seconds since 1970.
     pub first_expiry: Option<u64>,
 }
@@ -164,6 +166,7 @@ const CLUSTER: &[Metric<ClusterFigures>] = &[
 const MANAGER: &[Metric<ManagerFigures>] = &[
     ("manager_active", "Whether this manager is the active one", Gauge(|m| m.is_active.into())),
     ("manager_cut_off", "Whether it is active and cannot reach or change its metadata", Gauge(|m| m.is_cut_off.into())),
+    ("manager_requests", "Requests that it has answered", Counter(|m| m.requests)),
     ("cluster_credential_expiry_timestamp_seconds", "When the first credential in use expires", Gauge(|m| known(m.first_expiry))),
 ];
 

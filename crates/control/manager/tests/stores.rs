@@ -4,6 +4,7 @@ mod audit_log;
 mod late_requests;
 mod other_managers;
 mod strict_requests;
+mod traffic;
 mod world;
 
 use std::net::TcpListener;
@@ -202,7 +203,9 @@ fn a_standby_takes_over_with_everything_that_was_decided(store: Arc<dyn Metadata
     let (tag, before) = managers.node_spec(NodeId(1), WatchCursor::default()).unwrap().unwrap();
 
     drop(first);
-    let (_, after) = managers.node_spec(NodeId(1), tag).unwrap().unwrap();
+    let (_, changes) = managers.node_spec(NodeId(1), tag).unwrap().unwrap();
+    let (_, after) = managers.node_spec(NodeId(1), WatchCursor::default()).unwrap().unwrap();
+    assert_eq!(changes, parvol_types::control::NodeSpec { assignments: Vec::new(), ..after.clone() });
     assert!(after.version.revision > before.version.revision);
     assert_eq!((after.cluster, after.assignments), (before.cluster, before.assignments));
     let volume = attachment.layout.volume;

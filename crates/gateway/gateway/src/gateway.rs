@@ -1,5 +1,6 @@
 //! One attachment from start to end: take the volume, serve it, and release it.
 
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ use tracing::warn;
 use crate::event_loop::{EventLoop, Message};
 use crate::layout_watcher::LayoutWatcher;
 use crate::ownership::{self, TAKEOVER_TIMEOUT, Taken};
+use crate::reporter::Reporter;
 use crate::{AttachmentId, DataPath, Error, FrontEnd, Loss, manager_session, reader, reporter, wait_log};
 
 /// Which volume to attach, and how.
@@ -212,8 +214,7 @@ fn transport(
 ) -> ThreadedTransport {
     let callers = if front_end.requires_tls() { callers } else { Callers::Anyone };
     let tls = TlsTransport::new(managers.credential().cloned(), grant, callers);
-    ThreadedTransport::new(tls, Policy::for_this_machine())
-        .with_digester(std::sync::Arc::new(front_end.digester()))
+    ThreadedTransport::new(tls, Policy::for_this_machine()).with_digester(Arc::new(front_end.digester()))
 }
 
 /// Starts the threads that talk to the managers. Each ends when it finds that the event loop has gone.
@@ -230,12 +231,12 @@ fn start_threads(
         LayoutWatcher { managers: managers.clone(), volume, owner: Some(owner), mailbox: mailbox.clone() };
     mailbox::spawn("layout", move || watcher.run()).map_err(Error::Start)?;
     let (queries, to_carry) = mpsc::channel();
-    let (callee, replies) = (managers.clone(), mailbox.clone());
+    let reporter = Arc::new(Reporter::new(mailbox.clone()));
+    let (callee, replies) = (managers.clone(), reporter.clone());
     mailbox::spawn("session", move || manager_session::run(callee, volume.volume, to_carry, &replies))
         .map_err(Error::Start)?;
-    let (callee, asked) = (managers.clone(), mailbox.clone());
-    mailbox::spawn("wait log", move || wait_log::run(&callee, &name, &asked)).map_err(Error::Start)?;
-    mailbox::spawn("report", move || reporter::run(managers, volume.volume, &mailbox))
-        .map_err(Error::Start)?;
+    let callee = managers.clone();
+    mailbox::spawn("wait log", move || wait_log::run(&callee, &name, &mailbox)).map_err(Error::Start)?;
+    mailbox::spawn("report", move || reporter.run(&managers, volume.volume)).map_err(Error::Start)?;
     Ok(queries)
 }

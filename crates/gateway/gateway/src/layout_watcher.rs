@@ -3,8 +3,9 @@
 use std::thread;
 use std::time::Duration;
 
+use parvol_api::Owner;
+use parvol_api::layout_follower::LayoutFollower;
 use parvol_api::remote::{CallError, Managers};
-use parvol_api::{Owner, WatchCursor};
 use parvol_io::mailbox::Mailbox;
 use parvol_tls::Credential;
 use parvol_types::access::VolumeKey;
@@ -25,7 +26,8 @@ pub(crate) struct LayoutWatcher {
 impl LayoutWatcher {
     /// Passes on each new layout and owner, until the event loop has gone.
     pub fn run(mut self) {
-        let (mut seen, mut signer, mut granted_by) = (WatchCursor::default(), None, None);
+        let (mut follower, mut signer, mut granted_by) =
+            (LayoutFollower::new(self.volume.volume), None, None);
         let mut last_refusal = None;
         loop {
             // A grant lasts only as long as its signer's certificate, so each new one signs afresh.
@@ -33,10 +35,10 @@ impl LayoutWatcher {
             if (renewed.is_some() || granted_by != signer) && self.renew(renewed) {
                 granted_by = signer;
             }
-            let message = match self.managers.layout(self.volume.volume, seen) {
+            let message = match follower.next(&self.managers) {
                 Ok(None) => continue,
-                Ok(Some((tag, attachment))) => {
-                    (seen, last_refusal) = (tag, None);
+                Ok(Some(attachment)) => {
+                    last_refusal = None;
                     if attachment.layout.cluster != self.volume.cluster {
                         continue;
                     }
@@ -44,7 +46,7 @@ impl LayoutWatcher {
                     if let Some(credential) = self.managers.credential() {
                         credential.revocations().extend(&attachment.revoked);
                     }
-                    Message::Layout(Box::new(attachment))
+                    Message::Layout(Box::new(attachment.clone()))
                 }
                 Err(CallError::NotFound(_)) if self.managers.cluster() == Ok(self.volume.cluster) => {
                     self.mailbox.send(Message::Deleted);

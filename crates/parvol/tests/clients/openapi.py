@@ -107,6 +107,8 @@ call("post", "/v1/nodes/{id}/duty", "drain", id=4)
 call("get", "/v1/nodes/{id}", id=4)
 call("get", "/v1/nodes/{id}/orders", id=1)
 call("post", "/v1/heartbeats", b"", 400)
+call("post", "/v1/batch/heartbeats", b"", 400)
+call("post", "/v1/batch/orders", b"", 400)
 deadline = time.monotonic() + 90
 while not call("get", "/v1/overview")["events"]:
     assert time.monotonic() < deadline

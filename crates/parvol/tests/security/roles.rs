@@ -6,6 +6,7 @@ use std::net::TcpStream;
 use std::path::Path;
 
 use parvol_api::remote::CallError;
+use parvol_api::server_link::NodeSpecPoll;
 use parvol_api::{Heartbeat, Location, Owner, Reserve, WatchCursor};
 use parvol_node::PeerMessage;
 use parvol_tls::{Grant, Role};
@@ -232,6 +233,9 @@ fn only_a_node_speaks_as_that_node() {
     for impostor in [&second, &client, &cluster.path("tls/admin")] {
         let managers = || cluster.managers(impostor);
         assert_forbidden(managers().heartbeat(&empty_disk));
+        assert_forbidden(managers().heartbeats(std::slice::from_ref(&empty_disk)));
+        let seen = [2, 3].map(|id| (NodeId(id), WatchCursor::default())).into();
+        assert_forbidden(managers().node_specs(&NodeSpecPoll { seen, wait: Default::default() }));
         assert_forbidden(managers().node_spec(NodeId(3), WatchCursor::default()));
     }
 }

@@ -123,6 +123,8 @@ pub struct Cluster {
     policy: Policy,
     /// The metadata's, as of the last change applied.
     revision: u64,
+    /// The revision at which a node's address last changed.
+    readdressed_at: u64,
     timelines: Timelines,
     staleness: Staleness,
     /// A node that has not reported is taken to have been silent since then.
@@ -165,6 +167,7 @@ impl Cluster {
             id,
             policy,
             revision: 0,
+            readdressed_at: 0,
             timelines: Timelines::default(),
             staleness: Staleness::default(),
             started: now,
@@ -261,6 +264,7 @@ impl Cluster {
             node.heard = None;
         }
         if old.location.address != node.record.location.address {
+            self.readdressed_at = self.revision;
             self.news.extend(node.peers.keys().copied().map(Topic::NodeSpec));
             self.news.extend(node.chunks.keys().map(|chunk| Topic::Layout(chunk.volume)));
         }
@@ -304,6 +308,7 @@ impl Cluster {
     fn put_chunk(&mut self, id: ChunkId, record: ChunkRecord) {
         let volume = self.volumes.get_mut(&id.volume).expect("a chunk has a volume");
         let old = mem::replace(&mut volume.chunks[id.index as usize], record.clone());
+        volume.recent.changed_chunks.insert(id.index, self.revision);
         volume.recent.note_chunk(id.index, &old, &record);
         self.moved += usize::from(!old.leaving.is_empty() && record.leaving.is_empty());
         self.unlink(id, &old);

@@ -4,15 +4,25 @@ use std::collections::BTreeSet;
 
 use parvol_api::{Attachment, Rejection, Reserve};
 use parvol_types::control::{Assignment, Layout, NodeAddress, NodeSpec};
-use parvol_types::{ChunkId, NodeId, ReplicaId, Term, Time, VolumeId};
+use parvol_types::{ChunkId, MetadataVersion, NodeId, ReplicaId, Term, Time, VolumeId};
 
 use super::nodes::{DOWN_AFTER, Node};
 use super::records::{ChunkCopy, NodeCopy};
 use super::{Cluster, Topic};
 
 impl Cluster {
+    /// The `since` of a running node whose last orders had this version.
+    ///
+    /// A manager does not know when the records that it loaded last changed. But a node that had the last version of
+    /// the timeline before has them all, since a timeline's first decision changes none.
+    pub fn revision_of(&self, version: MetadataVersion) -> u64 {
+        let is_known =
+            version.timeline == self.timelines.current() || version == self.timelines.previous_end();
+        if is_known { version.revision } else { 0 }
+    }
+
     /// A node's orders, once it has registered and unless the metadata is outdated. If it has
-    /// obeyed orders of revision `since` from this very `Cluster`, what has not changed is left out; zero
+    /// obeyed orders of revision [`since`](Self::revision_of), what has not changed is left out; zero
     /// leaves out nothing.
     pub fn node_spec(&self, id: NodeId, since: u64) -> Option<NodeSpec> {
         let node = self.nodes.get(&id).filter(|_| self.staleness.outdated.is_none())?;
@@ -20,7 +30,8 @@ impl Cluster {
         let stored = node.heard.as_ref().map(|heard| heard.report.version);
         // A node that is still in an earlier timeline may have refused the last orders.
         let earlier = stored.filter(|stored| !stored.is_within(version));
-        let since = if node.changed > since || earlier.is_some() { 0 } else { since };
+        let since = earlier.map_or(since, |stored| since.min(self.revision_of(stored)));
+        let since = if node.changed > since { 0 } else { since };
         let ancestor = earlier.and_then(|stored| self.timelines.end_of(stored, version));
         let removals: Vec<_> = node.heard.iter().flat_map(|heard| &heard.doomed).copied().collect();
         // A new member waits for the removal of an old one on its disk, and must then be named again.
@@ -74,11 +85,42 @@ impl Cluster {
 
     /// A volume's layout and its latest epoch.
     pub fn attachment(&self, now: Time, id: VolumeId) -> Result<Attachment, Rejection> {
+        let chunks = self.volumes.get(&id).map_or(0, |volume| volume.chunks.len() as u32);
+        self.attachment_of(now, id, 0..chunks)
+    }
+
+    /// [`Self::confirmed_attachment`] for a caller that has `kept` the layout of this revision and size. If that leaves
+    /// out chunks, it comes with the indexes of those that it has.
+    pub fn attachment_since(
+        &self,
+        now: Time,
+        id: VolumeId,
+        kept: Option<(u64, u64)>,
+    ) -> Result<(Attachment, Option<Vec<u32>>), Rejection> {
+        self.check_metadata(now)?;
+        if let Some(((since, size_bytes), volume)) = kept.zip(self.volumes.get(&id))
+            && size_bytes == volume.record.size_bytes
+            && since >= self.readdressed_at
+            && self.check_confirmed(id).is_ok()
+        {
+            let changed = volume.recent.changed_chunks.iter().filter(|it| *it.1 > since).map(|it| *it.0);
+            return Ok((self.attachment_of(now, id, changed.clone())?, Some(changed.collect())));
+        }
+        Ok((self.confirmed_attachment(now, id)?, None))
+    }
+
+    fn attachment_of(
+        &self,
+        now: Time,
+        id: VolumeId,
+        indexes: impl Iterator<Item = u32> + Clone,
+    ) -> Result<Attachment, Rejection> {
         let missing =
             if self.deleted.contains_key(&id) { Rejection::VolumeGone } else { Rejection::VolumeUnknown };
         let volume = &self.volumes.get(&id).ok_or(missing)?.record;
-        let chunks: Vec<Vec<NodeId>> = self
-            .chunks_of(id)
+        let records = indexes.map(|index| ChunkId { volume: id, index }).map(|it| (it, self.chunk(it)));
+        let chunks: Vec<Vec<NodeId>> = records
+            .clone()
             .map(|(chunk, record)| {
                 let leader = self.serving(now, chunk, record);
                 let mut nodes = vec![leader.map_or(record.preferred_leader.node, |serving| serving.leader)];
@@ -90,7 +132,7 @@ impl Cluster {
                 nodes
             })
             .collect();
-        let floors = self.chunks_of(id).map(|(chunk, record)| (chunk.index, record.floor));
+        let floors = records.map(|(chunk, record)| (chunk.index, record.floor));
         let layout = Layout {
             cluster: self.id,
             level: self.level,

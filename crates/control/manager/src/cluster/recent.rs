@@ -16,6 +16,8 @@ pub(super) struct Recent {
     pub confirmed_bytes: Option<u64>,
     /// For each moving chunk, the targets before its present one, oldest first.
     pub earlier_targets: BTreeMap<u32, Vec<Target>>,
+    /// The revision at which each chunk last changed, if it has under this manager.
+    pub changed_chunks: BTreeMap<u32, u64>,
 }
 
 impl Recent {

@@ -117,7 +117,9 @@ pub(super) async fn keep_to_roles(
 fn allows(role: &Role, method: &Method, route: &str, node: Option<NodeId>) -> bool {
     match (route, role) {
         ("/v1/ping" | "/v1/cluster", _) => true,
-        ("/v1/heartbeats" | "/v1/inventories", role) => matches!(role, Role::Node(_)),
+        ("/v1/heartbeats" | "/v1/inventories" | "/v1/batch/heartbeats" | "/v1/batch/orders", role) => {
+            matches!(role, Role::Node(_))
+        }
         ("/v1/nodes/{id}/orders", role) => node.is_some_and(|node| role.may_be(node)),
         (_, Role::Admin) => true,
         ("/v1/volumes/{name}/snapshots/{snapshot}/backup", Role::Client(_) | Role::Reader(_)) => true,

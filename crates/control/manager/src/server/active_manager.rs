@@ -39,6 +39,7 @@ pub struct ActiveManager {
     pub manager_lock: ManagerLock,
     pub(super) watch: Watch,
     pub(super) detaches: Detaches,
+    pub(super) bulk_work: tokio::sync::Mutex<()>,
     store: Arc<dyn MetadataStore>,
     began: Instant,
     cluster: Mutex<Cluster>,
@@ -73,6 +74,7 @@ impl ActiveManager {
             manager_lock,
             watch: Watch::default(),
             detaches: Detaches::default(),
+            bulk_work: Default::default(),
             store,
             began: Instant::now(),
             cluster: Mutex::new(cluster),
@@ -152,15 +154,22 @@ impl ActiveManager {
         Ok(self.update(outcome)?)
     }
 
-    /// Takes in a heartbeat that changes no record, or gives it back for [`Self::admit`].
-    pub fn hear(&self, beat: Box<Heartbeat>) -> Result<HeartbeatReply, Box<Heartbeat>> {
-        self.update(|cluster, now| match cluster.admit(now, &beat) {
-            Ok(changes) if changes.is_empty() => Ok(cluster.hear(now, *beat)),
-            Err(Rejection::ForeignDisk(node)) => {
-                cluster.note_foreign(now, node);
-                Err(beat)
-            }
-            _ => Err(beat),
+    /// Takes in each heartbeat that changes no record, and gives the others back for [`Self::admit`]. Whoever waits for
+    /// the nodes' specs is woken once.
+    pub fn hear(
+        &self,
+        beats: impl IntoIterator<Item = Box<Heartbeat>>,
+    ) -> Vec<Result<HeartbeatReply, Box<Heartbeat>>> {
+        self.update(|cluster, now| {
+            let hear = |beat: Box<Heartbeat>| match cluster.admit(now, &beat) {
+                Ok(changes) if changes.is_empty() => Ok(cluster.hear(now, *beat)),
+                Err(Rejection::ForeignDisk(node)) => {
+                    cluster.note_foreign(now, node);
+                    Err(beat)
+                }
+                _ => Err(beat),
+            };
+            beats.into_iter().map(hear).collect()
         })
     }
 

@@ -15,7 +15,7 @@ pub async fn check_and_add(route: MatchedPath, request: Request, next: Next) -> 
     if !request.headers().contains_key(HEADER) {
         return next.run(request).await;
     }
-    let is_report = matches!(route.as_str(), "/v1/heartbeats" | "/v1/inventories");
+    let is_report = matches!(route.as_str(), "/v1/heartbeats" | "/v1/batch/heartbeats" | "/v1/inventories");
     let (head, body) = request.into_parts();
     let Ok(body) = to_bytes(body, if is_report { MAX_CONTROL_BYTES } else { MAX_API_REQUEST_BYTES }).await
     else {

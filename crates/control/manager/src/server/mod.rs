@@ -17,7 +17,7 @@ mod watch;
 
 use std::io;
 use std::net::TcpListener;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::SystemTime;
@@ -54,6 +54,8 @@ struct Manager {
     state: Mutex<Result<Arc<ActiveManager>, Denial>>,
     /// The problem, if it last found its metadata out of reach or refusing changes.
     cut_off: Mutex<Option<String>>,
+    /// How many requests it has answered.
+    requests: AtomicU64,
     stopping: AtomicBool,
 }
 
@@ -75,6 +77,7 @@ impl Server {
             holders: Arc::default(),
             state,
             cut_off: Mutex::default(),
+            requests: AtomicU64::new(0),
             stopping: AtomicBool::new(false),
         });
         let on_loopback = listener.local_addr()?.ip().to_canonical().is_loopback();

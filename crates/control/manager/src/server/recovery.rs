@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, State};
+use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Extension, Router, middleware};
 use parvol_api::remote::Managers;
@@ -27,7 +28,7 @@ use super::access::{Caller, keep_out_web_pages, keep_to_roles};
 use super::active_manager::{Denial, lock};
 use super::checksum;
 use super::manager_lock::{ManagerLock, random_timeline};
-use super::routes::{Answer, garbled, pack, unpack};
+use super::routes::{Answer, failure, garbled, pack, unpack};
 use super::version::refuse_other_versions;
 use super::{listener, runtime};
 use crate::cluster::{Cluster, Findings, Policy, Survey};
@@ -172,6 +173,7 @@ fn survey(
     let on_loopback = listener.local_addr()?.ip().to_canonical().is_loopback() && credential.is_none();
     let router = Router::new()
         .route("/v1/heartbeats", post(heartbeat))
+        .route("/v1/batch/heartbeats", post(async || failure(StatusCode::CONFLICT, "send each alone")))
         .route("/v1/inventories", post(inventory))
         .route_layer(middleware::from_fn(checksum::check_and_add))
         .route_layer(middleware::from_fn(keep_to_roles))

@@ -4,6 +4,7 @@
 
 mod credentials;
 mod detach;
+mod node_calls;
 mod nodes;
 mod own_attachment;
 mod snapshots;
@@ -11,7 +12,11 @@ mod status_routes;
 mod versions;
 mod volumes;
 
+use std::future::poll_fn;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::task::Poll;
+use std::time::Duration;
 
 use axum::extract::{DefaultBodyLimit, FromRequestParts, Query, State};
 use axum::http::request::Parts;
@@ -19,11 +24,12 @@ use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router, middleware};
-use parvol_api::{CUT_OFF, Failure, LONG_POLL, Ping, Rejection, WatchCursor, version_header};
+use parvol_api::{CUT_OFF, Failure, Ping, Rejection, WatchCursor, version_header};
 use parvol_types::limits::MAX_API_REQUEST_BYTES;
 use parvol_types::{ClusterId, Time};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::sync::MutexGuard;
 use utoipa::OpenApi;
 use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
@@ -40,6 +46,9 @@ use super::strictness::refuse_undeclared;
 use super::version::{refuse_other_versions, unknown_call};
 use crate::cluster::{Change, Cluster, Topic};
 use crate::metrics::{self, Page};
+
+/// How long bulk work waits for its turn. Callers wait 3 s for an answer.
+const BULK_WAIT: Duration = Duration::from_millis(1500);
 
 pub(super) type Answer = Result<Response, Denial>;
 type Routes = OpenApiRouter<Arc<Manager>>;
@@ -72,6 +81,7 @@ pub(super) fn router(manager: Arc<Manager>, on_loopback: bool) -> Router {
         snapshots::routes(),
         detach::routes(),
         nodes::routes(),
+        node_calls::routes(),
         credentials::routes(),
         versions::routes(),
     ];
@@ -91,11 +101,12 @@ pub(super) fn router(manager: Arc<Manager>, on_loopback: bool) -> Router {
         .layer(middleware::from_fn(take_turns))
         .layer(middleware::from_fn_with_state(on_loopback, keep_out_web_pages))
         .layer(middleware::from_fn_with_state(Some(manager.clone()), refuse_other_versions))
-        .layer(middleware::map_response_with_state(manager.clone(), mark_if_cut_off))
+        .layer(middleware::map_response_with_state(manager.clone(), count_and_mark))
         .with_state(manager)
 }
 
-async fn mark_if_cut_off(State(manager): State<Arc<Manager>>, mut response: Response) -> Response {
+async fn count_and_mark(State(manager): State<Arc<Manager>>, mut response: Response) -> Response {
+    manager.requests.fetch_add(1, Ordering::Relaxed);
     if lock(&manager.cut_off).is_some() {
         response.headers_mut().insert(CUT_OFF, HeaderValue::from_static("true"));
     }
@@ -177,22 +188,48 @@ impl Active {
         json(self.block(|active_manager| active_manager.decide(decide, |_, _| Ok(()))).await?)
     }
 
-    /// Waits until the topic's edition is not `seen`, and gives it. Whatever is read next is no older.
-    async fn news(&self, topic: Topic, seen: WatchCursor) -> Result<Option<WatchCursor>, Denial> {
+    /// A turn to take in or send all of some nodes' replicas, unless too many wait for one. A new manager is asked for
+    /// that by every node at once, and routine requests would time out behind it all.
+    async fn bulk_turn(&self) -> Option<MutexGuard<'_, ()>> {
+        tokio::time::timeout(BULK_WAIT, self.0.bulk_work.lock()).await.ok()
+    }
+
+    /// Waits until some topic's edition is not the one seen, and gives each that is not. Whatever is read next is no older.
+    async fn news(
+        &self,
+        topics: &[(Topic, WatchCursor)],
+        wait: Duration,
+    ) -> Result<Vec<Option<WatchCursor>>, Denial> {
         let manager_term = self.0.manager_lock.timeline.0;
-        if seen == WatchCursor::default() {
+        if topics.iter().any(|&(_, seen)| seen == WatchCursor::default()) {
             // The caller has just started, and cannot tell a deposed manager's word from the latest.
             self.block(ActiveManager::confirm).await?;
         }
-        let mut editions = self.0.follow(topic);
-        let changed =
-            editions.wait_for(|&edition| (manager_term, edition) != (seen.manager_term, seen.edition));
-        match tokio::time::timeout(LONG_POLL, changed).await {
-            Ok(edition) => {
-                Ok(Some(WatchCursor { manager_term, edition: *edition.map_err(|_| deposed())?, revision: 0 }))
-            }
-            Err(_) => Ok(None),
+        let if_new = |seen: WatchCursor, edition| {
+            ((manager_term, edition) != (seen.manager_term, seen.edition)).then_some(WatchCursor {
+                manager_term,
+                edition,
+                revision: 0,
+            })
+        };
+        let mut followed = Vec::from_iter(topics.iter().map(|&(topic, seen)| (self.0.follow(topic), seen)));
+        let mut changes = Vec::with_capacity(topics.len());
+        for (editions, seen) in &mut followed {
+            changes.push(Box::pin(async {
+                editions.wait_for(|&it| if_new(*seen, it).is_some()).await.map(drop)
+            }));
         }
+        let any = poll_fn(move |context| {
+            changes
+                .iter_mut()
+                .map(|it| it.as_mut().poll(context))
+                .find(Poll::is_ready)
+                .unwrap_or(Poll::Pending)
+        });
+        if let Ok(Err(_)) = tokio::time::timeout(wait, any).await {
+            return Err(deposed());
+        }
+        Ok(followed.iter().map(|(editions, seen)| if_new(*seen, *editions.borrow())).collect())
     }
 }
 

@@ -4,6 +4,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender, TryRecvError};
 use std::thread;
 use std::time::Duration;
@@ -11,7 +12,8 @@ use std::time::Duration;
 use anyhow::Result;
 use parvol_api::remote::{CallError, Managers};
 use parvol_api::reporter::Reporter;
-use parvol_api::{HEARTBEAT, Heartbeat, HeartbeatReply, WatchCursor};
+use parvol_api::server_link::NodeLink;
+use parvol_api::{Heartbeat, HeartbeatReply, WatchCursor};
 use parvol_io::mailbox::{self, Mailbox};
 use parvol_types::NodeId;
 use parvol_types::control::{Inventory, NodeReport, NodeSpec};
@@ -49,9 +51,9 @@ pub struct Control {
 }
 
 impl Control {
-    pub fn start(managers: Managers, reporter: Reporter, mailbox: Mailbox<Request>) -> Result<Self> {
+    pub fn start(link: Arc<NodeLink>, reporter: Reporter, mailbox: Mailbox<Request>) -> Result<Self> {
         let ((changed, changes), (reports, delivered)) = (mpsc::sync_channel(1), mpsc::sync_channel(1));
-        spawn("report", move || report(&managers, reporter, &mailbox, &changes, &delivered))?;
+        spawn("report", move || report(&link, reporter, &mailbox, &changes, &delivered))?;
         Ok(Self { changed, reports })
     }
 
@@ -73,13 +75,13 @@ fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
 
 /// Sends a report as a heartbeat, in full if the manager asks for that.
 pub fn send(
-    managers: &Managers,
+    call: impl Fn(&Heartbeat) -> Result<HeartbeatReply, CallError>,
     reporter: &mut Reporter,
     report: NodeReport,
 ) -> Result<HeartbeatReply, CallError> {
     let beat = reporter.next(report);
-    match managers.heartbeat(&beat)? {
-        HeartbeatReply::Resend => managers.heartbeat(&reporter.complete(beat)),
+    match call(&beat)? {
+        HeartbeatReply::Resend => call(&reporter.complete(beat)),
         heard => Ok(heard),
     }
 }
@@ -96,7 +98,7 @@ pub fn may_be_running(address: SocketAddr) -> String {
 }
 
 fn report(
-    managers: &Managers,
+    link: &Arc<NodeLink>,
     mut reporter: Reporter,
     mailbox: &Mailbox<Request>,
     changes: &Receiver<()>,
@@ -107,7 +109,7 @@ fn report(
         && let Ok(report) = delivered.recv()
     {
         let id = report.node;
-        let error = match send(managers, &mut reporter, report) {
+        let error = match send(|beat| link.heartbeat(beat), &mut reporter, report) {
             Ok(HeartbeatReply::Current(Some(cookie))) => {
                 mailbox.send(Request::Keep(cookie));
                 None
@@ -123,7 +125,7 @@ fn report(
             Ok(HeartbeatReply::Wait(address)) => Some(CallError::TooEarly(may_be_running(address))),
             Ok(HeartbeatReply::SendInventory) => mailbox
                 .ask(Request::Inventory)
-                .and_then(|inventory| managers.send_inventory(reporter.location(), &inventory).err()),
+                .and_then(|inventory| link.managers().send_inventory(reporter.location(), &inventory).err()),
             heard => heard.err(),
         };
         match (&trouble, &error) {
@@ -141,13 +143,12 @@ fn report(
         if let Some(heard) = &following {
             heard.try_send(()).ok();
         } else {
-            let (managers, mailbox, (heard, hearings)) =
-                (managers.clone(), mailbox.clone(), mpsc::sync_channel(1));
-            let spawned = spawn("node spec", move || follow(&managers, id, &mailbox, &hearings));
+            let (link, mailbox, (heard, hearings)) = (link.clone(), mailbox.clone(), mpsc::sync_channel(1));
+            let spawned = spawn("node spec", move || follow(&link, id, &mailbox, &hearings));
             following = spawned.is_ok().then_some(heard);
         }
         thread::sleep(PAUSE);
-        if changes.recv_timeout(HEARTBEAT) == Err(RecvTimeoutError::Disconnected) {
+        if changes.recv_timeout(link.until_next_heartbeat()) == Err(RecvTimeoutError::Disconnected) {
             return;
         }
     }
@@ -155,10 +156,10 @@ fn report(
 
 /// `hearings` tells of each report that a manager has taken. A new manager is then asked at once, since
 /// only its node spec lets this node notice if the metadata is later set back (C16).
-fn follow(managers: &Managers, id: NodeId, mailbox: &Mailbox<Request>, hearings: &Receiver<()>) {
+fn follow(link: &NodeLink, id: NodeId, mailbox: &Mailbox<Request>, hearings: &Receiver<()>) {
     let mut seen = WatchCursor::default();
     loop {
-        match managers.node_spec(id, seen) {
+        match link.node_spec(id, seen) {
             Ok(None) if hearings.try_recv() == Err(TryRecvError::Disconnected) => return,
             Ok(None) => {}
             Ok(Some((tag, node_spec))) => {

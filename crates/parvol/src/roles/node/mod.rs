@@ -15,6 +15,7 @@ mod start;
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::SystemTime;
 
@@ -46,7 +47,7 @@ enum End {
 
 /// Runs one disk on this thread, until it fails or is asked to stop.
 fn run_node(handle: &NodeHandle, requests: Receiver<Request>) -> Result<()> {
-    let plan @ NodePlan { disk: config, location, managers, .. } = &handle.plan;
+    let plan @ NodePlan { disk: config, location, .. } = &handle.plan;
     let go_on = || !handle.is_stopping();
     if !address::wait_for(config.listen, go_on) {
         return Ok(());
@@ -65,9 +66,10 @@ fn run_node(handle: &NodeHandle, requests: Receiver<Request>) -> Result<()> {
     start::check_not_refused(&mut node, plan.replace)?;
     let listening = reactor.net().listen_tcp(config.listen);
     listening.with_context(|| format!("cannot listen on {}", config.listen))?;
+    let link = Arc::new(plan.shared.link.join(plan.managers.clone()));
     let mut reporter = Reporter::new(location.clone(), incarnation);
     if let Some(HeartbeatReply::Duplicate(address)) =
-        start::register(&node, managers, &mut reporter, node.may_be_clone(), go_on)?
+        start::register(&node, &link.managers(), &mut reporter, node.may_be_clone(), go_on)?
     {
         return start::stop_duplicate(node, address);
     }
@@ -76,7 +78,7 @@ fn run_node(handle: &NodeHandle, requests: Receiver<Request>) -> Result<()> {
         "node {} listens on {} and holds {replicas} replicas on disk {disk:016x}",
         config.id, config.listen
     );
-    let control = Control::start(managers.clone(), reporter, handle.mailbox())?;
+    let control = Control::start(link.clone(), reporter, handle.mailbox())?;
 
     let failed = |error| plan.shared.retired.note(&label, &error);
     let tls = TlsTransport::new(plan.credential.as_ref().map(Credential::latest), None, Callers::Cluster);
@@ -88,7 +90,7 @@ fn run_node(handle: &NodeHandle, requests: Receiver<Request>) -> Result<()> {
     } else if let End::Replaced = end {
         // Its next run will not know that the machine was set back.
         if node.testimonies().iter().any(|it| it.set_back.is_some()) {
-            control::send_last(managers, Reporter::new(location.clone(), incarnation), node.report());
+            control::send_last(&link.managers(), Reporter::new(location.clone(), incarnation), node.report());
         }
         bail!(
             "another copy of this disk has taken over as node {}; run only one of them, and if you start this one \
@@ -101,7 +103,7 @@ fn run_node(handle: &NodeHandle, requests: Receiver<Request>) -> Result<()> {
     let report = node.report();
     node.stop().map_err(failed)?;
     if !handle.is_overdue() {
-        control::send_last(managers, Reporter::new(location.clone(), incarnation), report);
+        control::send_last(&link.managers(), Reporter::new(location.clone(), incarnation), report);
     }
     info!("node {} has stopped", config.id);
     Ok(())

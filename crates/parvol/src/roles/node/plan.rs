@@ -6,6 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use parvol_api::Location;
 use parvol_api::remote::Managers;
+use parvol_api::server_link::ServerLink;
 use parvol_tls::{Credential, Revocations, Role};
 use parvol_types::ServerId;
 
@@ -20,6 +21,7 @@ pub struct Shared {
     pub config: ServerConfig,
     pub retired: RetiredDisks,
     pub revocations: Revocations,
+    pub link: Arc<ServerLink>,
     host: String,
 }
 
@@ -30,6 +32,7 @@ impl Shared {
             config: config.fixed_keys(),
             retired: RetiredDisks::new(retired_dir),
             revocations: Revocations::default(),
+            link: ServerLink::new(),
             host: config.host.clone().unwrap_or_else(process::host_name),
         })
     }

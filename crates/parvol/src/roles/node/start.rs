@@ -63,7 +63,7 @@ pub fn register(
     let managers = managers.with_timeout(REGISTER_TIMEOUT);
     let mut is_waiting = false;
     loop {
-        let reason = match control::send(&managers, reporter, node.report()) {
+        let reason = match control::send(|beat| managers.heartbeat(beat), reporter, node.report()) {
             Ok(HeartbeatReply::Wait(address)) => control::may_be_running(address),
             Err(error) if is_waiting || needs_answer => {
                 format!("this disk has been moved or copied, and {error}")

@@ -1,24 +1,19 @@
-//! Nodes, for operators and for the nodes themselves.
+//! Nodes, for operators.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use axum::body::Bytes;
-use axum::extract::{DefaultBodyLimit, Path, Query};
+use axum::extract::{Path, Query};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
-use parvol_api::{
-    AdminState, AuditEvent, HEARTBEAT, Heartbeat, NodeSeen, NodeView, Rejection, Reserve, StopCheck,
-    WatchCursor,
-};
-use parvol_types::limits::MAX_CONTROL_BYTES;
+use parvol_api::{AdminState, AuditEvent, HEARTBEAT, NodeSeen, NodeView, Rejection, Reserve, StopCheck};
 use parvol_types::{NodeId, Time};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::{Active, Answer, Routes, failure, garbled, json, pack, unpack};
-use crate::cluster::{Change, Cluster, Topic};
+use super::{Active, Answer, Routes, failure, json};
+use crate::cluster::{Change, Cluster};
 use crate::server::access::Caller;
 
 /// How long `ok-to-stop` waits for a node to report. One that has not by then does not count.
@@ -32,8 +27,6 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(set_admin_state))
         .routes(routes!(set_reserve))
         .routes(routes!(trust))
-        .routes(routes!(node_spec))
-        .merge(Routes::new().routes(routes!(heartbeat)).layer(DefaultBodyLimit::max(MAX_CONTROL_BYTES)))
 }
 
 /// Every node that has not been removed
@@ -145,38 +138,4 @@ async fn trust(
 ) -> Answer {
     let event = caller.did("trust", &format!("node {id}"), "");
     command(active.informed()?, id, seen, event, move |cluster, now| cluster.trust(now, id)).await
-}
-
-/// Report as a node
-#[utoipa::path(post, path = "/v1/heartbeats", tag = "internal", params(NodeSeen),
-    request_body(content_type = "application/octet-stream"),
-    responses((status = OK, content_type = "application/octet-stream")))]
-async fn heartbeat(
-    active: Active,
-    Extension(caller): Extension<Caller>,
-    Query(seen): Query<NodeSeen>,
-    body: Bytes,
-) -> Answer {
-    let Some(beat) = unpack::<Box<Heartbeat>>(&body) else { return Ok(garbled()) };
-    caller.check_node(beat.report.node)?;
-    match active.0.hear(beat) {
-        Ok(heard) => pack(heard),
-        Err(beat) => pack(active.block(move |active_manager| active_manager.admit(&beat, seen)).await?),
-    }
-}
-
-/// Wait a few seconds for orders other than those seen
-#[utoipa::path(get, path = "/v1/nodes/{id}/orders", tag = "internal", params(("id" = NodeId, Path), WatchCursor),
-    responses((status = OK, content_type = "application/octet-stream")))]
-async fn node_spec(active: Active, Path(id): Path<NodeId>, Query(seen): Query<WatchCursor>) -> Answer {
-    if !active.0.read(|cluster, _| cluster.has(Topic::NodeSpec(id))) {
-        return Err(Rejection::NoSuchNode(id).into());
-    }
-    active.0.read(Cluster::check_metadata)?;
-    let tag = active.news(Topic::NodeSpec(id), seen).await?;
-    pack(tag.and_then(|tag| {
-        let since = if seen.manager_term == tag.manager_term { seen.revision } else { 0 };
-        let node_spec = active.0.read(|cluster, _| cluster.node_spec(id, since))?;
-        Some((WatchCursor { revision: node_spec.version.revision, ..tag }, node_spec))
-    }))
 }

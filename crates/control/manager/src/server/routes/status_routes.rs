@@ -101,6 +101,7 @@ async fn metrics(
     let figures = ManagerFigures {
         is_active: active.is_ok(),
         is_cut_off: active.is_ok() && lock(&manager.cut_off).is_some(),
+        requests: manager.requests.load(std::sync::atomic::Ordering::Relaxed),
         first_expiry: first_expiry.map(|at| at.as_secs()),
     };
     let mut page = Page { manager: Some(figures), ..Page::default() };

@@ -7,8 +7,9 @@ use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use parvol_api::{
-    Attach, Attachment, BeginFill, Create, Delete, Edition, FillProgress, GatewayReport, Owner, Rejection,
-    Release, Resize, SetLimits, VolumeIdentity, VolumeSeen, VolumeSummary, VolumeView, WatchCursor,
+    Attach, Attachment, BeginFill, Create, Delete, Edition, FillProgress, GatewayReport, LONG_POLL,
+    LayoutSeen, Owner, Rejection, Release, Resize, SetLimits, VolumeIdentity, VolumeSeen, VolumeSummary,
+    VolumeView, WatchCursor,
 };
 use parvol_tls::Grant;
 use parvol_types::access::VolumeKey;
@@ -278,7 +279,7 @@ async fn release(
 /// Wait a few seconds for a layout other than the one seen
 ///
 /// Null if none came.
-#[utoipa::path(get, path = "/v1/layouts/{volume}", tag = "gateways", params(("volume" = VolumeId, Path), WatchCursor),
+#[utoipa::path(get, path = "/v1/layouts/{volume}", tag = "gateways", params(("volume" = VolumeId, Path), WatchCursor, LayoutSeen),
     responses((status = OK, body = Option<Edition>)))]
 async fn layout(
     active: Active,
@@ -286,15 +287,34 @@ async fn layout(
     Extension(caller): Extension<Caller>,
     Path(volume): Path<VolumeId>,
     Query(seen): Query<WatchCursor>,
+    Query(kept): Query<LayoutSeen>,
 ) -> Answer {
     caller.check_volume(active.0.manager_lock.cluster, volume)?;
     let active = active.current()?;
-    let exists = active.0.read(|cluster, _| cluster.has(Topic::Layout(volume)));
-    let tag = if exists { active.news(Topic::Layout(volume), seen).await? } else { Some(seen) };
+    let (topic, manager_term) = (Topic::Layout(volume), active.0.manager_lock.timeline.0);
+    let kept = kept.size.filter(|_| seen.manager_term == manager_term).map(|size| (seen.revision, size));
+    let read = |tag| {
+        active.0.read(|cluster, now| {
+            let (attachment, changed) = cluster.attachment_since(now, volume, kept)?;
+            Ok(Edition {
+                tag: WatchCursor { revision: cluster.version().revision, ..tag },
+                attachment,
+                changed,
+            })
+        })
+    };
+    let exists = active.0.read(|cluster, _| cluster.has(topic));
+    let tag = if exists { active.news(&[(topic, seen)], LONG_POLL).await?[0] } else { Some(seen) };
     let Some(tag) = tag else { return json(()) };
-    let attachment = active.0.read(|cluster, now| cluster.confirmed_attachment(now, volume))?;
-    let signer = manager.credential().and_then(|own| own.id());
-    json(Edition { tag, attachment: Attachment { signer, ..attachment } })
+    let mut edition = match read(tag) {
+        // A new manager has every gateway waiting for this, and they would keep asking.
+        Err(Rejection::Unconfirmed) => {
+            read(active.news(&[(topic, tag)], CONFIRMATION_WAIT).await?[0].unwrap_or(tag))
+        }
+        edition => edition,
+    }?;
+    edition.attachment.signer = manager.credential().and_then(|own| own.id());
+    json(edition)
 }
 
 /// Report an attachment's measurements, in postcard
@@ -311,17 +331,24 @@ async fn report(
 ) -> Answer {
     caller.check_volume(active.0.manager_lock.cluster, volume)?;
     let Some(report) = unpack::<GatewayReport>(&body) else { return Ok(garbled()) };
-    let (now, is_owner) = active.0.update(|cluster, now| (now, cluster.hear_gateway(now, volume, &report)));
+    pack(hear_report(&active, volume, report))
+}
+
+/// Gives a chunk whose health the gateway should check.
+fn hear_report(active: &Active, volume: VolumeId, report: GatewayReport) -> Option<u32> {
+    let (now, is_owner, unseen_chunk) = active.0.update(|cluster, now| {
+        (now, cluster.hear_gateway(now, volume, &report), cluster.unseen_chunk(now, volume))
+    });
     if is_owner {
         lock(&active.0.watch.monitor).hear(now, volume, report);
     }
-    pack(active.0.read(|cluster, now| cluster.unseen_chunk(now, volume)))
+    unseen_chunk
 }
 
 /// Continue an owner's session, in postcard
 ///
 /// The answer names the latest epoch and the targets of the chunks asked about. An owner needs them to end its
-/// takeover and to vouch for replicas.
+/// takeover and to vouch for replicas. A report may come with the query.
 #[utoipa::path(post, path = "/v1/layouts/{volume}/session", tag = "gateways", params(("volume" = VolumeId, Path)),
     request_body(content_type = "application/octet-stream"),
     responses((status = OK, content_type = "application/octet-stream")))]
@@ -333,8 +360,9 @@ async fn session(
     body: Bytes,
 ) -> Answer {
     caller.check_volume(active.0.manager_lock.cluster, volume)?;
-    let Some(query) = unpack::<OwnerQuery>(&body) else { return Ok(garbled()) };
-    pack(continue_session(&active, &manager, volume, query).await?)
+    let Some((query, report)) = unpack::<(_, Option<_>)>(&body) else { return Ok(garbled()) };
+    let reply = continue_session(&active, &manager, volume, query).await?;
+    pack((reply, report.and_then(|report| hear_report(&active, volume, report))))
 }
 
 pub(super) async fn continue_session(
