@@ -31,12 +31,15 @@ package: ## A Debian package, in target/package/
 	scripts/package target/release/parvol target/package
 
 ##@ Test it
-.PHONY: test check lint crates short-faults try-install need-test-tools
+.PHONY: test check golden lint crates short-faults try-install need-test-tools
 
 test: lint crates short-faults try-install ## Everything: the last four below
 
 check: lint need-test-tools ## For each commit: lint, and all but the longest tests           ARGS="a_test_name"
 	cargo nextest run $(TESTED) --profile check $(ARGS)
+
+golden: ## Rewrite the golden files of the messages, after a change that docs/compatibility.md allows
+	UPDATE_GOLDEN=1 cargo test $(TESTED) --quiet --test golden --bin parvol golden_
 
 lint: ## Formatting and clippy, with planted faults and as it ships
 	cargo fmt --all --check
@@ -135,6 +138,6 @@ need-databases:
 	$(RELEASE) --package parvol-databases
 
 # Rust links with the C compiler, and the TLS library has parts in C.
-run package try-install lint need-test-tools short-faults faults audit soak prove bench failover scale scale-managers need-databases: need-compiler
+run package try-install golden lint need-test-tools short-faults faults audit soak prove bench failover scale scale-managers need-databases: need-compiler
 need-compiler:
 	scripts/need gcc libc6-dev

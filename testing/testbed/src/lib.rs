@@ -4,6 +4,7 @@
 
 mod dev;
 mod etcd;
+pub mod golden;
 pub mod ports;
 mod process;
 mod s3;

@@ -106,3 +106,20 @@ pub fn receive<T: DeserializeOwned>(socket: impl AsFd) -> Option<(T, Vec<OwnedFd
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use parvol_testbed::golden::{assert_file, json_samples};
+
+    use super::*;
+
+    #[test]
+    fn golden_messages_between_a_mount_and_its_gateway() {
+        let head =
+            format!("protocol {PROTOCOL}, {} bytes of commands\n", parvol_client::COMMAND_RECORD_BYTES);
+        assert_file(
+            "mount.txt",
+            &[head, json_samples::<Command>("mount"), json_samples::<Report>("gateway")].concat(),
+        );
+    }
+}

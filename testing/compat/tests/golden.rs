@@ -1,0 +1,111 @@
+//! What the roles say to each other is pinned in `golden/`, so that no change breaks a neighbouring version unseen (C20).
+
+use std::fmt::{Debug, Write};
+use std::net::TcpListener;
+use std::sync::Arc;
+
+use parvol_api::remote::Managers;
+use parvol_api::{
+    Attach, Edition, GatewayReport, Heartbeat, HeartbeatReply, Location, ReaderReport, WatchCursor, checksum,
+};
+use parvol_manager::metadata::Embedded;
+use parvol_manager::server::Server;
+use parvol_node::PeerMessage;
+use parvol_testbed::golden::{assert_file, json_samples, samples};
+use parvol_testbed::{TEST_TIMEOUT, memory_dir};
+use parvol_tls::Grant;
+use parvol_types::TrafficClass;
+use parvol_types::control::{Inventory, NodeSpec};
+use parvol_types::ownership::{OwnerQuery, OwnerReply};
+use parvol_wire::{Hello, Payload, Request, Response, encode_head};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+
+fn hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+/// Each variant's sample, and its bytes.
+fn packed<T: Serialize + DeserializeOwned + Debug>(title: &str) -> String {
+    let describe = |(variant, value): (String, T)| {
+        let bytes = postcard::to_stdvec(&value).unwrap();
+        assert_eq!(format!("{:?}", postcard::from_bytes::<T>(&bytes).unwrap()), format!("{value:?}"));
+        format!("# {title}: {variant}\n# {value:?}\n{}\n", hex(&bytes))
+    };
+    samples().into_iter().map(describe).collect()
+}
+
+#[test]
+fn golden_frames() {
+    let frame = |class| {
+        let head = encode_head(&7u8, &Payload::new("payload".into()).with_class(class));
+        format!("# the head of a frame: {class:?}\n{}\n", hex(&head))
+    };
+    let parts = [
+        [TrafficClass::Urgent, TrafficClass::Bulk, TrafficClass::Demoted].map(frame).concat(),
+        packed::<Grant>("grant"),
+        packed::<Hello>("hello"),
+        packed::<Request>("request"),
+        packed::<Response>("response"),
+        packed::<PeerMessage>("between nodes"),
+    ];
+    assert_file("frames.txt", &parts.concat());
+}
+
+#[test]
+fn golden_bodies_of_calls() {
+    let parts = [
+        format!(
+            "{}: {:?}\n",
+            checksum::HEADER,
+            checksum::of_request(&Default::default(), "/path?query", b"body")
+        ),
+        format!("{}: {:?}\n", checksum::HEADER, checksum::of_answer(Default::default(), b"body")),
+        packed::<Heartbeat>("heartbeat"),
+        packed::<HeartbeatReply>("its answer"),
+        packed::<Option<(WatchCursor, NodeSpec)>>("node spec"),
+        packed::<(Location, Inventory)>("inventory"),
+        packed::<GatewayReport>("gateway's report"),
+        packed::<OwnerQuery>("owner's session"),
+        packed::<OwnerReply>("its answer"),
+        json_samples::<Attach>("attach"),
+        json_samples::<Edition>("layout"),
+        json_samples::<ReaderReport>("reader"),
+    ];
+    assert_file("bodies.txt", &parts.concat());
+}
+
+/// Every call, parameter and JSON type, a line each.
+#[test]
+fn golden_api() {
+    let (dir, listener) = (memory_dir("golden").unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let address = listener.local_addr().unwrap().to_string();
+    let store = Arc::new(Embedded::open(&dir.path().join("metadata")).unwrap());
+    let _server = Server::start(listener, address.clone(), store, Default::default(), None).unwrap();
+    let page = Managers::new(vec![address]).with_retry_for(TEST_TIMEOUT).page("/v1/openapi.json").unwrap();
+    let mut api: Value = serde_json::from_slice(page.body()).unwrap();
+    remove_prose(&mut api);
+    api.sort_all_objects();
+    let mut text = String::new();
+    for (name, item) in
+        [&api["paths"], &api["components"]["schemas"]].iter().flat_map(|it| it.as_object().unwrap())
+    {
+        writeln!(text, "{name} {item}").unwrap();
+    }
+    assert_file("api.txt", &text);
+}
+
+fn remove_prose(value: &mut Value) {
+    match value {
+        Value::Object(fields) => {
+            fields.retain(|name, field| {
+                field.is_object()
+                    || !["description", "summary", "operationId", "tags"].contains(&name.as_str())
+            });
+            fields.values_mut().for_each(remove_prose);
+        }
+        Value::Array(items) => items.iter_mut().for_each(remove_prose),
+        _ => {}
+    }
+}
