@@ -22,7 +22,7 @@ Urgent writes and trims pass the others while they take no more than half of wha
 The leader does not wait for a follower that is down, full, hung, or slower than an eighth of the writes or than 2 MiB/s (C7). If eight passes in a row do not shrink,
 it reports that follower as stuck, so that a manager replaces the replica (C13). [The architecture](../../docs/architecture.md#a-copy-under-load) has the details.
 
-This costs speed. A flooded chunk can run at a sixteenth of its rate until the copy ends, and does so again each time that a slower follower falls out of the log.
+This costs speed. A flooded chunk can run at a sixteenth of its rate until the copy ends, and then goes at the follower's rate ([505](505-slower-follower-under-a-flood.md)).
 Beside a very slow follower its writes pause for about a second at each attempt, which is once a minute in the long run.
 Writes that are not urgent wait for all that came before them, which took up to 9 s behind 32 MiB.
 

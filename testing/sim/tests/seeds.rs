@@ -198,8 +198,7 @@ fn chunks_serve_beside_a_greedy_neighbour() {
 
 /// Bug 505: redundancy must come back under load (C13). This plan keeps two entries for a follower that lags.
 #[test]
-#[should_panic(expected = "waited in vain for three copies")]
-fn known_issue_a_slower_follower_is_in_sync_only_for_moments_under_a_flood() {
+fn a_slower_follower_stays_in_sync_under_a_flood() {
     let plan = Plan { rounds: 0, ..Plan::draw(2_000_700_000_573) };
     let plans = (plan.seed..).take(24).map(|seed| Plan { seed, ..plan.clone() });
     if let Some(failed) = soak(plans, threads(), |soak| soak.failed.is_empty()).failed.first() {

@@ -287,6 +287,11 @@ impl Group {
         effects.append(&mut self.effects);
     }
 
+    /// What it was opened with.
+    pub fn settings(&self) -> &Settings {
+        &self.settings
+    }
+
     /// This replica.
     pub fn id(&self) -> ReplicaId {
         self.me

@@ -191,7 +191,7 @@ impl Replica {
         self.repair.advance(turn, &mut self.group);
         loop {
             self.poll(turn);
-            self.resync_sender.advance_throttle(turn.context, &self.group);
+            self.resync_sender.advance_throttle(turn.context, &mut self.group);
             // A request that is parked again may have made its leader stand in a later term.
             let term = self.group.term();
             let admitted = self.retry_parked(turn) || self.group.term() != term;

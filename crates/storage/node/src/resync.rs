@@ -20,11 +20,13 @@
 //! | `slots` | how many passes a node sends at once |
 //! | `catch_up` | how fast a follower is sent what was written during its first pass |
 //! | `throttle` | how far a chunk's writes are slowed while its passes do not shrink |
+//! | `flow_control` | how far they may then run ahead of a follower that is slower than they are |
 //! | `resume` | what need not be sent again after a pass has failed |
 //!
 //! Only `source` and `sink` know how the store lays out a chunk.
 
 mod catch_up;
+mod flow_control;
 mod own_changes;
 mod pass;
 mod plan;

@@ -42,6 +42,16 @@ impl Group {
         demands.map(Demand::bytes).sum()
     }
 
+    /// Says whether the host bounds the writes that a follower has yet to store. The log then keeps all that the follower has
+    /// been sent, even beyond its own bounds.
+    pub fn set_paced(&mut self, follower: ReplicaId, is_paced: bool) {
+        if let Role::Leader(leader) = &mut self.role
+            && let Some(peer) = leader.follower(follower)
+        {
+            peer.is_paced = is_paced;
+        }
+    }
+
     /// Releases every applied entry, for a host that is short of memory. A follower that needed one
     /// gets a copy instead.
     pub fn compact(&mut self) {
@@ -119,7 +129,12 @@ impl Group {
                 };
                 let everywhere = leader.followers.iter().map(needed_after).min();
                 let bound = self.log.base_within(self.settings.retain_entries, self.settings.retain_bytes);
-                everywhere.unwrap_or_default().max(bound)
+                let bound = bound.min(self.log.applied.prefix());
+                // A resync would only repeat what is on its way, and flow control bounds that.
+                let is_served =
+                    |peer: &&Progress| peer.is_paced && peer.sent >= bound && !peer.is_short_of_room();
+                let served = leader.followers.iter().filter(is_served).map(|peer| peer.stored.prefix());
+                everywhere.unwrap_or_default().max(served.fold(bound, Index::min))
             }
             Role::Follower(follower) => follower.leader_base,
             Role::Candidate(_) => Index(0),

@@ -81,6 +81,7 @@ pub(super) struct Progress {
     /// The first slot that was sent and not stored at the last timeout, and for how many it has been.
     pub stuck: Option<(Index, u8)>,
     pub resyncing: bool,
+    pub is_paced: bool,
     /// The last round that it confirmed, and the last that it confirmed while not untrusted.
     pub confirmed: Round,
     pub vouched: Round,

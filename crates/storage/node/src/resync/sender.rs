@@ -163,7 +163,7 @@ impl ResyncSender {
     }
 
     /// Counts what followers have stored from the log. The parked writes must be tried next, in their order.
-    pub fn advance_throttle(&mut self, context: &NodeContext, group: &Group) {
+    pub fn advance_throttle(&mut self, context: &NodeContext, group: &mut Group) {
         let is_resyncing = |to| self.resyncs.iter().any(|resync| resync.to == to && !resync.is_finished());
         self.shared.throttle.advance(&context.peers, group, is_resyncing, context.now);
         self.shared.catch_up.update(group, |to| self.shared.throttle.is_behind(to));

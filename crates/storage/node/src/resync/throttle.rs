@@ -8,21 +8,23 @@
 //! A database's log must not wait behind a flood. So urgent writes and trims pass those that wait, as long as they
 //! take no more than half of what is admitted.
 //!
+//! Once such a follower has caught up, [flow control](super::flow_control) keeps it in sync for as long as the flood lasts.
+//!
 //! A chunk must not depend on a follower that it has a majority without (C7). So the throttle is suspended within
 //! [`GRACE`] if the follower stops or is very slow, and at once if it is down or full. The exception is a new replica of a
 //! chunk that is short of one, once it has been reported as stuck and is still there: it need only do
 //! [`LEAST_BYTES_PER_SECOND`], since it must catch up just once (C13).
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use parvol_consensus::{Group, Links};
+use parvol_consensus::{Group, Links, Settings};
 use parvol_types::limits::{MIB, REPAIR_PIECE_BYTES, REPLICAS, URGENT_WRITE_BYTES};
 use parvol_types::request::Op;
 use parvol_types::timing::{Backoff, MEMORY, OVERDUE, STUCK};
 use parvol_types::{Index, Range, ReplicaId, Time, TrafficClass};
 use parvol_wire::Payload;
 
+use super::flow_control::{Backlog, Writes};
 use crate::blocks::BLOCK_BYTES;
 use crate::peers::Peers;
 
@@ -39,12 +41,13 @@ const SUSPENSION: Backoff = Backoff::doubling(OVERDUE, 6);
 /// The most that may be written at once after a quiet time.
 const BURST_BYTES: i64 = 2 * MIB as i64;
 
-/// One throttle for each follower that has been sent a resync, and has not caught up since.
+/// One throttle for each follower that has lately been sent a resync, or been waited for.
 #[derive(Default)]
 pub(crate) struct WriteThrottle {
     followers: Vec<FollowerThrottle>,
-    /// Whether a write waits. Later ones then wait behind it, so that none starves.
+    /// Whether a write waits for credit. Later ones then wait behind it, so that none starves.
     is_holding: bool,
+    advanced_at: Time,
 }
 
 struct FollowerThrottle {
@@ -54,9 +57,15 @@ struct FollowerThrottle {
     setbacks_in_a_row: u32,
     /// Whether it began as a learner, while fewer than [`REPLICAS`] voters were in sync.
     is_needed: bool,
-    last_progress: Time,
-    /// The slot and cost of each write that the follower may yet get from the log.
-    unstored: VecDeque<(Index, u64)>,
+    is_behind: bool,
+    /// Whether it has caught up, and fallen out of the log again although it stayed up.
+    has_relapsed: bool,
+    /// Whether a write waits for its backlog.
+    is_awaited: bool,
+    /// When that was last so, or when it last made progress while it was behind.
+    last_use: Time,
+    /// The writes that the follower may yet get from the log.
+    unstored: Writes,
     state: State,
     suspensions: u32,
 }
@@ -65,8 +74,29 @@ enum State {
     /// It measures the rate of writes, and does not slow them before `until`.
     Off { since: Time, written_bytes: u64, until: Time },
     /// Progress moves `until` on, by the time that it would take at `least_bytes_per_second`.
-    /// A write that passes others is charged to both credits, and does not count as the last write.
-    On { until: Time, least_bytes_per_second: u64, credit_bytes: i64, passing_bytes: i64, last_write: Time },
+    On { until: Time, least_bytes_per_second: u64, limit: Limit },
+}
+
+enum Limit {
+    /// While the follower is behind. A write that passes others is charged to both credits, and does not count as the last write.
+    Credit { credit_bytes: i64, passing_bytes: i64, last_write: Time },
+    /// Once it has caught up.
+    Backlog(Backlog),
+}
+
+impl Limit {
+    fn charge(&mut self, now: Time, index: Index, bytes: u64, is_urgent: bool) {
+        match self {
+            Self::Credit { credit_bytes, passing_bytes: passing_bytes @ 1.., .. } if is_urgent => {
+                *credit_bytes -= bytes as i64;
+                *passing_bytes -= bytes as i64;
+            }
+            Self::Credit { credit_bytes, last_write, .. } => {
+                (*credit_bytes, *last_write) = ((*credit_bytes).max(0) - bytes as i64, now)
+            }
+            Self::Backlog(backlog) => backlog.push(index, bytes, is_urgent),
+        }
+    }
 }
 
 /// What a resync has to send for an operation. A trim is sent without data, but for its edges.
@@ -93,43 +123,52 @@ impl FollowerThrottle {
             setbacks: 0,
             setbacks_in_a_row: 0,
             is_needed: false,
-            last_progress: now,
-            unstored: VecDeque::new(),
+            is_behind: true,
+            has_relapsed: false,
+            is_awaited: false,
+            last_use: now,
+            unstored: Writes::default(),
             state: State::Off { since: now, written_bytes: 0, until: now },
             suspensions: 0,
         }
     }
 
     fn note_progress(&mut self, now: Time, bytes: u64) {
-        self.last_progress = now;
-        match &mut self.state {
-            State::On { until, least_bytes_per_second, credit_bytes, passing_bytes, .. } => {
-                let earned = Duration::from_secs_f64(bytes as f64 / *least_bytes_per_second as f64);
-                *until = (*until + earned).min(now + GRACE);
+        if self.is_behind {
+            self.last_use = now;
+        }
+        if let State::On { until, least_bytes_per_second, limit } = &mut self.state {
+            let earned = Duration::from_secs_f64(bytes as f64 / *least_bytes_per_second as f64);
+            *until = (*until + earned).min(now + GRACE);
+            if let Limit::Credit { credit_bytes, passing_bytes, .. } = limit {
                 *credit_bytes = (*credit_bytes + bytes as i64 / 2).min(BURST_BYTES);
                 *passing_bytes = (*passing_bytes + bytes as i64 / 4).min(BURST_BYTES);
             }
-            &mut State::Off { since, written_bytes, until } => {
-                if self.setbacks >= SETBACKS_TO_THROTTLE && until <= now {
-                    let rate = (written_bytes as f64 / (now - since).max(GRACE).as_secs_f64()) as u64;
-                    let is_last_resort = self.is_needed && self.setbacks >= SETBACKS_TO_GIVE_UP;
-                    let share = if is_last_resort { 0 } else { rate / GREATEST_SHORTFALL };
-                    self.state = State::On {
-                        until: now + GRACE,
-                        least_bytes_per_second: share.max(LEAST_BYTES_PER_SECOND),
-                        credit_bytes: BURST_BYTES,
-                        passing_bytes: BURST_BYTES,
-                        last_write: now,
-                    };
-                }
-            }
+        } else if self.is_behind
+            && self.setbacks >= SETBACKS_TO_THROTTLE
+            && let Some(least_bytes_per_second) = self.least_useful_rate(now)
+        {
+            let limit =
+                Limit::Credit { credit_bytes: BURST_BYTES, passing_bytes: BURST_BYTES, last_write: now };
+            self.state = State::On { until: now + GRACE, least_bytes_per_second, limit };
         }
     }
 
-    fn suspend_if_due(&mut self, peers: &Peers, now: Time) {
-        let node = self.to.node;
+    /// What the follower would have to store in a second, if the throttle may be turned on now.
+    fn least_useful_rate(&self, now: Time) -> Option<u64> {
+        let State::Off { since, written_bytes, until } = self.state else { return None };
+        let rate = (written_bytes as f64 / (now - since).max(GRACE).as_secs_f64()) as u64;
+        let share = if self.is_last_resort() { 0 } else { rate / GREATEST_SHORTFALL };
+        (until <= now).then_some(share.max(LEAST_BYTES_PER_SECOND))
+    }
+
+    fn is_last_resort(&self) -> bool {
+        self.is_needed && self.setbacks >= SETBACKS_TO_GIVE_UP
+    }
+
+    fn suspend_if_due(&mut self, is_failing: bool, now: Time) {
         if let State::On { until, .. } = self.state
-            && (until <= now || !peers.table.is_up(node) || peers.table.is_full(node))
+            && (until <= now || is_failing)
         {
             self.state =
                 State::Off { since: now, written_bytes: 0, until: now + SUSPENSION.after(self.suspensions) };
@@ -139,14 +178,37 @@ impl FollowerThrottle {
 
     /// However large the last write was, the next waits no longer than [`STUCK`].
     fn holds_back(&self, now: Time) -> bool {
-        matches!(self.state, State::On { until, credit_bytes: ..0, last_write, .. }
+        matches!(self.state, State::On { until, limit: Limit::Credit { credit_bytes: ..0, last_write, .. }, .. }
             if now < until.min(last_write + STUCK))
     }
 
-    /// Forgets the writes through a slot, and returns their cost.
-    fn take_through(&mut self, index: Index) -> u64 {
-        let count = self.unstored.partition_point(|&(slot, _)| slot <= index);
-        self.unstored.drain(..count).map(|(_, bytes)| bytes).sum()
+    /// Only its suspensions still count against it.
+    fn note_relapse(&mut self, now: Time) {
+        let until = if let State::Off { until, .. } = self.state { until } else { now };
+        let state = State::Off { since: now, written_bytes: 0, until };
+        *self = Self { has_relapsed: true, state, suspensions: self.suspensions, ..Self::new(self.to, now) };
+    }
+
+    fn backlog(&mut self) -> Option<&mut Backlog> {
+        if let State::On { limit: Limit::Backlog(backlog), .. } = &mut self.state {
+            Some(backlog)
+        } else {
+            None
+        }
+    }
+
+    /// It is taken to be slower than the writes if they had to be slowed for it, or if it had caught up before.
+    fn note_caught_up(&mut self, now: Time, settings: &Settings) {
+        let least_rate = match self.state {
+            State::On { least_bytes_per_second, .. } => Some(least_bytes_per_second),
+            State::Off { .. } => self.least_useful_rate(now).filter(|_| self.has_relapsed),
+        };
+        if let Some(least_bytes_per_second) = least_rate.filter(|_| !self.is_last_resort()) {
+            tracing::info!(follower = %self.to, "a follower is slower than the writes, so they go at its rate");
+            let limit = Limit::Backlog(Backlog::new(settings));
+            self.state = State::On { until: now + GRACE, least_bytes_per_second, limit };
+        }
+        (self.is_behind, self.last_use) = (false, now);
     }
 }
 
@@ -157,6 +219,9 @@ impl WriteThrottle {
             self.followers.push(FollowerThrottle::new(to, now));
         }
         let throttle = self.of(to).expect("it was just made");
+        if !throttle.is_behind {
+            throttle.note_relapse(now);
+        }
         let before = std::mem::replace(&mut throttle.pass_bytes, bytes);
         let is_setback = if is_resumed { bytes >= before } else { bytes > before - before / 4 };
         throttle.setbacks += u32::from(is_setback);
@@ -177,7 +242,7 @@ impl WriteThrottle {
         if let Some(throttle) = self.of(to) {
             throttle.is_needed |=
                 group.report(links).is_some_and(|it| !it.voters.contains(&to) && it.in_sync.len() < REPLICAS);
-            throttle.take_through(index);
+            throttle.unstored.take_through(index);
         }
     }
 
@@ -185,20 +250,10 @@ impl WriteThrottle {
     pub(super) fn note_admitted(&mut self, now: Time, index: Index, op: Op, payload: &Payload) {
         let bytes = cost_bytes(op);
         for throttle in self.followers.iter_mut().filter(|_| bytes > 0) {
-            assert!(
-                throttle.unstored.back().is_none_or(|&(last, _)| last < index),
-                "slots are given in order"
-            );
-            throttle.unstored.push_back((index, bytes));
+            throttle.unstored.push(index, bytes);
             match &mut throttle.state {
                 State::Off { written_bytes, .. } => *written_bytes += bytes,
-                State::On { credit_bytes, passing_bytes: passing_bytes @ 1.., .. } if is_urgent(payload) => {
-                    *credit_bytes -= bytes as i64;
-                    *passing_bytes -= bytes as i64;
-                }
-                State::On { credit_bytes, last_write, .. } => {
-                    (*credit_bytes, *last_write) = ((*credit_bytes).max(0) - bytes as i64, now)
-                }
+                State::On { limit, .. } => limit.charge(now, index, bytes, is_urgent(payload)),
             }
         }
     }
@@ -210,8 +265,15 @@ impl WriteThrottle {
         {
             return false;
         }
-        let is_used_up =
-            |throttle: &FollowerThrottle| matches!(throttle.state, State::On { passing_bytes: ..=0, .. });
+        for throttle in &mut self.followers {
+            if throttle.backlog().is_some_and(|backlog| backlog.holds_back(is_urgent(payload))) {
+                (throttle.is_awaited, throttle.last_use) = (true, now);
+                return true;
+            }
+        }
+        let is_used_up = |throttle: &FollowerThrottle| {
+            matches!(throttle.state, State::On { limit: Limit::Credit { passing_bytes: ..=0, .. }, .. })
+        };
         if is_urgent(payload) && !self.followers.iter().any(is_used_up) {
             return false;
         }
@@ -220,41 +282,58 @@ impl WriteThrottle {
     }
 
     pub fn is_holding(&self) -> bool {
-        self.is_holding
+        self.is_holding || self.followers.iter().any(|it| it.is_awaited)
     }
 
     /// Whether a follower has been sent a resync, and has not caught up since.
     pub(super) fn is_behind(&self, to: ReplicaId) -> bool {
-        self.followers.iter().any(|it| it.to == to)
+        self.followers.iter().any(|it| it.to == to && it.is_behind)
     }
 
     /// Whether a follower is so slow that its resync will not end under this load.
     pub(super) fn is_outrun(&self, to: ReplicaId) -> bool {
-        self.followers.iter().any(|it| it.to == to && it.setbacks_in_a_row >= SETBACKS_TO_GIVE_UP)
+        self.followers
+            .iter()
+            .any(|it| it.to == to && it.is_behind && it.setbacks_in_a_row >= SETBACKS_TO_GIVE_UP)
     }
 
-    /// Counts what followers have stored from the log, and forgets those that have caught up.
+    /// Counts what followers have stored from the log, and notes which have caught up.
     pub(super) fn advance(
         &mut self,
         peers: &Peers,
-        group: &Group,
+        group: &mut Group,
         is_resyncing: impl Fn(ReplicaId) -> bool,
         now: Time,
     ) {
         self.is_holding = false;
+        let elapsed = now - std::mem::replace(&mut self.advanced_at, now);
         self.followers.retain_mut(|throttle| {
             let Some(stored) = group.stored_by(throttle.to) else { return false };
-            throttle.suspend_if_due(peers, now);
-            let bytes = throttle.take_through(stored);
+            let was_awaited = std::mem::take(&mut throttle.is_awaited);
+            if let State::On { until, limit: Limit::Backlog(backlog), .. } = &mut throttle.state {
+                backlog.advance(stored, group.applied());
+                // A follower that holds nothing up may store as little as it likes.
+                if !was_awaited {
+                    *until = (*until + elapsed).min(now + GRACE);
+                }
+            }
+            let is_failing = !peers.table.is_up(throttle.to.node) || peers.table.is_full(throttle.to.node);
+            throttle.suspend_if_due(is_failing, now);
+            let bytes = throttle.unstored.take_through(stored);
             if bytes > 0 {
                 throttle.note_progress(now, bytes);
             }
-            throttle.take_through(Index(group.held_slots().start.0 - 1));
+            throttle.unstored.take_through(Index(group.held_slots().start.0 - 1));
             // A learner is promoted only once it is close to the end of the log, which a deep queue keeps far ahead.
             let is_learner = !group.latest_members().has_voter(throttle.to);
             let goal =
                 if is_learner { Index(group.held_slots().end.0 - 1) } else { group.applied().prefix() };
-            (is_resyncing(throttle.to) || stored < goal) && now - throttle.last_progress < MEMORY
+            if throttle.is_behind && !is_resyncing(throttle.to) && stored >= goal {
+                throttle.note_caught_up(now, group.settings());
+            }
+            let is_kept = (throttle.is_behind || !is_failing) && now - throttle.last_use < MEMORY;
+            group.set_paced(throttle.to, is_kept && throttle.backlog().is_some());
+            is_kept
         });
     }
 

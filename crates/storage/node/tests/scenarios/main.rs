@@ -29,6 +29,7 @@ mod sharing;
 mod slow_disks;
 mod slow_leaders;
 mod slow_links;
+mod slower_followers;
 mod snapshots;
 mod space;
 mod split_votes;

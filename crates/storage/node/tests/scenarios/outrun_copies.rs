@@ -8,6 +8,14 @@ use crate::SECOND;
 use crate::cluster::{Cluster, PAGE};
 use crate::load::{Client, Load};
 
+pub const FOLLOWER_FAULTS: [fn(&mut Cluster); 5] = [
+    |cluster| cluster.machines[2].drive.stall(true),
+    |cluster| cluster.machines[2].drive.set_bytes_per_second(Some(MIB)),
+    |cluster| cluster.machines[2].host.isolate(true),
+    |cluster| cluster.machines[0].host.cut_large_packets_to(&cluster.machines[2].host),
+    |cluster| cluster.kill(2),
+];
+
 fn flood() -> Client {
     Client::writer(0, MIB).flat_out(32).scattered()
 }
@@ -28,7 +36,7 @@ fn return_to(flood: Client, mib_per_second: [u64; 3], is_wiped: bool) -> (Cluste
     (cluster, load)
 }
 
-fn written_in_a_second(cluster: &mut Cluster, load: &mut Load) -> u64 {
+pub fn written_in_a_second(cluster: &mut Cluster, load: &mut Load) -> u64 {
     let before = cluster.counters(0).write_bytes;
     load.run(cluster, SECOND);
     cluster.counters(0).write_bytes - before
@@ -88,14 +96,7 @@ fn a_learner_catches_up_at_a_steady_pace_without_slowing_the_writes() {
 
 #[test]
 fn slowed_writes_recover_at_once_if_the_follower_fails() {
-    let faults: [fn(&mut Cluster); 5] = [
-        |cluster| cluster.machines[2].drive.stall(true),
-        |cluster| cluster.machines[2].drive.set_bytes_per_second(Some(MIB)),
-        |cluster| cluster.machines[2].host.isolate(true),
-        |cluster| cluster.machines[0].host.cut_large_packets_to(&cluster.machines[2].host),
-        |cluster| cluster.kill(2),
-    ];
-    for (at, fault) in faults.into_iter().enumerate() {
+    for (at, fault) in FOLLOWER_FAULTS.into_iter().enumerate() {
         let (mut cluster, mut load) = throttled();
         fault(&mut cluster);
         let before = cluster.counters(0).write_bytes;

@@ -1,0 +1,98 @@
+//! Keeps a slower follower in sync under a flood, by bounding the writes that it has yet to store.
+//!
+//! Without this it would fall out of the log as soon as it had caught up, and the chunk would have two current copies
+//! for most of the flood (C13). The flood goes at the follower's rate instead, which is twice what the
+//! [throttle](super::throttle) would leave it for each resync.
+//!
+//! A database's log never waits here. Urgent writes do only while more are outstanding than a log has, and they alone
+//! fill the backlog: a gateway calls all small writes urgent if their volume has no log.
+
+use std::collections::VecDeque;
+
+use parvol_consensus::{IndexSet, Settings};
+use parvol_types::Index;
+use parvol_types::limits::COPY_WINDOW_BYTES;
+
+/// The backlog may take this fraction of the leader's log. The rest is for urgent writes, and the follower's hiccups.
+const SHARE_OF_LOG: u64 = 4;
+/// Other writes may have this fraction of the backlog, however many urgent ones there are.
+const LEAST_BULK_SHARE: u64 = 8;
+/// This many urgent writes at once are a flood.
+const FLOOD_DEPTH: usize = 32;
+
+/// The writes that one follower has yet to store.
+pub(super) struct Backlog {
+    limit_bytes: u64,
+    /// What the shortest write counts as, since the log is bounded in entries too.
+    least_write_bytes: u64,
+    bulk: Writes,
+    urgent: Writes,
+    unapplied_urgent: Vec<Index>,
+    /// How many urgent writes have asked for a slot since the last [`Self::advance`], and how many in the turn before.
+    asking_urgent: [usize; 2],
+}
+
+/// The slot and cost of each of some writes.
+#[derive(Default)]
+pub(super) struct Writes {
+    slots: VecDeque<(Index, u64)>,
+    bytes: u64,
+}
+
+impl Backlog {
+    pub fn new(settings: &Settings) -> Self {
+        // A short log would otherwise allow too little in flight to keep a disk busy. It keeps what has been sent.
+        let limit_bytes = (settings.retain_bytes / SHARE_OF_LOG).max(COPY_WINDOW_BYTES);
+        let limit_entries = (settings.retain_entries / SHARE_OF_LOG).max(settings.window * 3 / 4).max(1);
+        Self {
+            limit_bytes,
+            least_write_bytes: limit_bytes.div_ceil(limit_entries),
+            bulk: Writes::default(),
+            urgent: Writes::default(),
+            unapplied_urgent: Vec::new(),
+            asking_urgent: [0; 2],
+        }
+    }
+
+    /// Whether a write that asks for a slot must wait.
+    pub fn holds_back(&mut self, is_urgent: bool) -> bool {
+        if !is_urgent {
+            return self.bulk.bytes + self.urgent.bytes >= self.limit_bytes
+                && self.bulk.bytes >= self.limit_bytes / LEAST_BULK_SHARE;
+        }
+        let [asking, asked] = &mut self.asking_urgent;
+        *asking += 1;
+        self.urgent.bytes >= self.limit_bytes
+            && self.unapplied_urgent.len() + *asking.max(asked) >= FLOOD_DEPTH
+    }
+
+    pub fn push(&mut self, slot: Index, bytes: u64, is_urgent: bool) {
+        self.unapplied_urgent.extend(is_urgent.then_some(slot));
+        let writes = if is_urgent { &mut self.urgent } else { &mut self.bulk };
+        writes.push(slot, bytes.max(self.least_write_bytes));
+    }
+
+    /// Takes the follower's stored prefix, and what the leader has applied. Every write that waits asks again next.
+    pub fn advance(&mut self, stored: Index, applied: &IndexSet<Index>) {
+        self.bulk.take_through(stored);
+        self.urgent.take_through(stored);
+        self.unapplied_urgent.retain(|&slot| !applied.contains(slot));
+        self.asking_urgent = [0, self.asking_urgent[0]];
+    }
+}
+
+impl Writes {
+    pub fn push(&mut self, slot: Index, bytes: u64) {
+        assert!(self.slots.back().is_none_or(|&(last, _)| last < slot), "slots are given in order");
+        self.slots.push_back((slot, bytes));
+        self.bytes += bytes;
+    }
+
+    /// Forgets the writes through a slot, and returns their cost.
+    pub fn take_through(&mut self, index: Index) -> u64 {
+        let count = self.slots.partition_point(|&(slot, _)| slot <= index);
+        let bytes = self.slots.drain(..count).map(|(_, bytes)| bytes).sum();
+        self.bytes -= bytes;
+        bytes
+    }
+}

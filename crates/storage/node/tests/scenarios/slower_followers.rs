@@ -1,0 +1,79 @@
+//! A follower whose disk is slower than a flood stays in sync, and no log waits for it (bug 505).
+
+use parvol_types::limits::{KIB, MIB};
+
+use crate::SECOND;
+use crate::cluster::{Cluster, PAGE};
+use crate::load::{Client, Load};
+use crate::outrun_copies::{FOLLOWER_FAULTS, written_in_a_second};
+
+fn pages() -> Client {
+    Client::writer(0, 4 * PAGE).flat_out(32).scattered()
+}
+
+/// The disks take 20 MiB a second, but for machine 2's. The log holds 16 MiB.
+fn flood_beside_a_follower_at(mib_per_second: u64, flood: Client) -> (Cluster, Load) {
+    let mut cluster = Cluster::with_capacities(1, [128; 3]);
+    cluster.limit_disks([20, 20, mib_per_second]);
+    let mut load = Load::new([flood]);
+    let is_resynced = load.run_until(&mut cluster, 60 * SECOND, |cluster| cluster.counters(0).copies > 0);
+    assert!(is_resynced, "the follower never fell out of the log");
+    load.run(&mut cluster, 30 * SECOND);
+    (cluster, load)
+}
+
+/// The last flood is urgent, since its volume has no log.
+#[test]
+fn a_slower_follower_stays_in_sync_and_the_flood_goes_at_its_rate() {
+    let floods = [(MIB, 32), (8 * KIB, 128)].map(|(bytes, depth)| Client::writer(0, bytes).flat_out(depth));
+    for flood in floods {
+        let (mut cluster, mut load) = flood_beside_a_follower_at(10, flood.clone().scattered());
+        let before = cluster.counters(0).write_bytes;
+        let has_relapsed = load.run_until(&mut cluster, 70 * SECOND, |cluster| !cluster.is_whole());
+        assert!(!has_relapsed, "the follower fell out of the log again under {flood:?}");
+        let rate = (cluster.counters(0).write_bytes - before) / 70;
+        assert!(rate > 8 * MIB, "{flood:?} went at {rate} bytes a second");
+        load.finish(&mut cluster);
+        cluster.check();
+    }
+}
+
+#[test]
+fn a_flood_regains_its_rate_as_soon_as_the_follower_does() {
+    let (mut cluster, mut load) = flood_beside_a_follower_at(10, pages());
+    assert!(written_in_a_second(&mut cluster, &mut load) < 12 * MIB);
+    cluster.limit_disks([20; 3]);
+    load.run(&mut cluster, SECOND);
+    assert!(written_in_a_second(&mut cluster, &mut load) > 16 * MIB);
+}
+
+#[test]
+fn a_log_does_not_wait_for_a_slower_follower_that_fails_and_the_flood_only_briefly() {
+    for (at, fault) in FOLLOWER_FAULTS.into_iter().enumerate() {
+        let (mut cluster, mut load) = flood_beside_a_follower_at(10, pages());
+        load.add(Client::log(0));
+        assert!(written_in_a_second(&mut cluster, &mut load) < 12 * MIB && cluster.is_whole());
+        fault(&mut cluster);
+        let before = cluster.counters(0).write_bytes;
+        // That is how long the follower is waited for. Afterwards the flood fills the other two disks.
+        let first_stall = load.run(&mut cluster, SECOND);
+        let log_stall = load.longest_wait(1);
+        assert!(log_stall < SECOND / 5, "with fault {at} the log waited {log_stall:?}");
+        let stall = load.run(&mut cluster, 9 * SECOND).max(first_stall);
+        assert!(stall < 3 * SECOND / 2, "with fault {at} the flood waited {stall:?}");
+        let written = cluster.counters(0).write_bytes - before;
+        assert!(written > 10 * 12 * MIB, "with fault {at} only {} MiB were written", written / MIB);
+    }
+}
+
+/// Each write is longer than the log, and the other two commit it first.
+#[test]
+fn a_follower_is_not_resynced_for_entries_that_are_on_their_way() {
+    let mut cluster = Cluster::start(1, |config| config.group.retain_bytes = MIB);
+    cluster.limit_disks([40, 40, 20]);
+    let mut load = Load::new([Client::writer(0, 2 * MIB).flat_out(8)]);
+    load.run(&mut cluster, 30 * SECOND);
+    let before = cluster.counters(0).copies;
+    assert!(!load.run_until(&mut cluster, 10 * SECOND, |cluster| !cluster.is_whole()));
+    assert_eq!(cluster.counters(0).copies, before);
+}
