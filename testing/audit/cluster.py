@@ -13,13 +13,17 @@ from typing import NamedTuple
 from disk import Disk
 from local import drop, shell
 
-MANAGER, GATEWAYS, CLIENT = 20, (30, 31), 254  # A node's host has its number.
+MANAGER, GATEWAYS, BYSTANDER, CLIENT = 20, (30, 31), 32, 254  # A node's host has its number.
 NODE_PORT, MANAGER_PORT, GATEWAY_PORT = 7200, 7100, 11000
 VOLUME = "audit"
 
 
 def ip(host):
     return f"192.0.2.{host}"
+
+
+def toml(settings):
+    return "".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items())
 
 
 class Plan(NamedTuple):
@@ -32,9 +36,14 @@ class Plan(NamedTuple):
     tcp: bool = True  # Whether NBD is served on a port, and not on a Unix socket.
     longest: bool = False  # Whether the load includes writes of up to 32 MiB.
     loses_cache: bool = False  # Whether the drives can lose power.
+    disks_per_server: int = 1  # A server has the host and the control group of its first node.
+    file_system: str | None = None  # The load goes through a mount of this, and not over NBD.
+    first_release: bool = False  # Whether the cluster starts with the program of 0.1.0.
 
 
 class Process:
+    view = None  # What a gateway's requests are recorded as, unless it is an owner.
+
     def __init__(self, name, host, logs, *command):
         self.name, self.host, self.may_end, self.log = name, host, False, logs / f"{name}.log"
         with open(self.log, "a") as log:
@@ -57,8 +66,9 @@ class Process:
 
 
 class Cluster:
-    def __init__(self, plan, binary, logs, cgroup_prefix):
-        self.plan, self.binary, self.logs = plan, binary, logs
+    def __init__(self, plan, binary, first_release, logs, cgroup_prefix):
+        self.plan, self.todays_binary, self.logs = plan, binary, logs
+        self.binary = first_release if plan.first_release else binary
         self.ids = list(range(1, plan.nodes + 1))
         self.processes, self.nodes, self.managers, self.etcd = [], {}, [], None
         self.addresses = [f"{ip(MANAGER)}:{MANAGER_PORT + n}" for n in range(2 if plan.etcd else 1)]
@@ -66,7 +76,7 @@ class Cluster:
         self.settings = {node: {} for node in self.ids}
         shell("ip link set lo up; ip link add hub address 02:00:00:00:00:01 up type bridge")
         shell(f"ip addr add {ip(CLIENT)}/24 dev hub; ip netns attach m{CLIENT} 1")
-        self.hosts = [*self.ids, MANAGER, *GATEWAYS]
+        self.hosts = [*self.ids, MANAGER, *GATEWAYS, BYSTANDER]
         for m in self.hosts:
             shell(
                 f"ip netns add m{m}; ip link add v{m} up master hub type veth peer name eth0 netns m{m};"
@@ -76,9 +86,12 @@ class Cluster:
         self.disks = {node: Disk(node, size, cgroup_prefix, plan.loses_cache) for node in self.ids}
         self.cut_off = set()
 
+    def is_first_release(self):
+        return self.binary != self.todays_binary
+
     def configure(self, name, credential, **settings):
         settings |= dict(credential=f"{credential}-tls") if self.plan.tls else {}
-        Path(f"{name}.toml").write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items()))
+        Path(f"{name}.toml").write_text(toml(settings))
         return f"{name}.toml"
 
     def spawn(self, name, host, *command):
@@ -115,7 +128,7 @@ class Cluster:
             await self.issue(f"node-{node}", "node", node)
 
     async def issue_to_clients(self):
-        await self.issue("gateway", "client", VOLUME, *(f"--host={ip(host)}" for host in GATEWAYS))
+        await self.issue("gateway", "client", VOLUME, *(f"--host={ip(host)}" for host in (*GATEWAYS, BYSTANDER)))
         await self.issue("client", "client", VOLUME)
 
     async def start(self):
@@ -125,7 +138,7 @@ class Cluster:
         self.configure("admin", "admin", managers=self.addresses)
         self.configure("gateway", "gateway", managers=self.addresses)
         self.start_control()
-        for node in self.ids:
+        for node in self.ids[:: self.plan.disks_per_server]:
             self.start_node(node)
 
     def start_etcd(self):
@@ -148,22 +161,34 @@ class Cluster:
         for process in self.managers + ([self.etcd] if self.etcd and etcd_too else []):
             await process.stop()
 
+    def disks_of(self, server):
+        return list(range(server, server + self.plan.disks_per_server))
+
     def start_node(self, node, **changes):
         self.settings[node] |= changes
         name, disk = f"node-{node}", self.disks[node]
-        settings = dict(id=node, listen=f"{ip(node)}:{NODE_PORT}", managers=self.addresses, data=str(disk.data))
-        settings |= dict(capacity=f"{self.plan.capacity_mib}M", host=f"host-{node}")
-        config = self.configure(name, name, allow_volatile_store=True, **settings | self.settings[node])
+        settings, *further = [
+            dict(id=id, listen=f"{ip(node)}:{NODE_PORT + id - node}", data=str(self.disks[id].data)) for id in self.disks_of(node)
+        ]
+        settings |= dict(managers=self.addresses, capacity=f"{self.plan.capacity_mib}M", host=f"host-{node}")
+        settings |= {} if self.is_first_release() else dict(allow_volatile_store=True)
+        config = self.configure(name, name, **settings | self.settings[node])
+        with open(config, "a") as file:
+            file.writelines(f"[[disk]]\n{toml(table)}" for table in further)
         limited = "sh", "-c", f'echo $$ > {disk.cgroup}/cgroup.procs; exec "$@"', "sh"
         self.nodes[node] = self.spawn(name, node, *limited, self.binary, "node", "run", "--config", config, *self.insecure)
 
     def start_gateway(self, owner, *flags):
-        host = GATEWAYS[owner % 2]
-        address = (ip(host), GATEWAY_PORT + owner) if self.plan.tcp else f"gateway-{owner}.sock"
+        flags = () if self.is_first_release() else flags  # It has no --shared, and lets every connection write.
+        return self.start_attachment(f"gateway-{owner}", GATEWAYS[owner % 2], VOLUME, "--force", *flags, owner=owner)
+
+    def start_attachment(self, name, host, *words, owner=0, view=None):
+        port = GATEWAY_PORT + len(self.processes)
+        address = (ip(host), port) if self.plan.tcp else f"{port}.sock"
         where = ("--listen", "%s:%d" % address) if self.plan.tcp else ("--socket", address)
-        command = self.binary, "attach", VOLUME, "--force", "--config", "gateway.toml", *where, *flags, *self.insecure
-        gateway = self.spawn(f"gateway-{owner}", host, *command)
-        gateway.owner, gateway.address = owner, address
+        command = self.binary, "attach", *words, "--config", "gateway.toml", *where, *self.insecure
+        gateway = self.spawn(name, host, *command)
+        gateway.owner, gateway.address, gateway.view = owner, address, view
         return gateway
 
     async def lose(self, rules):

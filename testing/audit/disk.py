@@ -63,10 +63,10 @@ class Disk:
         shell(f"umount --lazy '{self.mount}'; rm {self.file}")
         self.make()
 
-    def limit(self, reads=0, writes=0):
+    def limit(self, reads=0, writes=0, cgroup=None):
         """In bytes a second. Zero is no limit."""
         device = self.mount.stat().st_dev
-        set_limits(self.cgroup, f"{os.major(device)}:{os.minor(device)}", reads, writes)
+        set_limits(cgroup or self.cgroup, f"{os.major(device)}:{os.minor(device)}", reads, writes)
 
     def wipe(self):
         shutil.rmtree(self.data)

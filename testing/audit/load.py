@@ -61,8 +61,8 @@ class Record:
 class Client:
     """A connection whose requests are recorded."""
 
-    def __init__(self, record, connection, owner, unruly=False):
-        self.record, self.connection, self.owner, self.unruly = record, connection, owner, unruly
+    def __init__(self, record, connection, owner, unruly=False, view=None):
+        self.record, self.connection, self.owner, self.unruly, self.view = record, connection, owner, unruly, view
         self.wire, self.flying, self.errors = next(record.wires), {}, []
         record.clients.add(self)
 
@@ -87,12 +87,17 @@ class Client:
                 entry["unruly"] = True
                 if error == nbd.LOST:
                     entry.setdefault("arrived", math.inf)
+            if self.view:
+                entry["view"] = self.view
             del self.flying[cookie]
-            self.record.write(entry)
+            self.keep(entry)
 
         cookie = self.connection.send(kind, start * SECTOR, (end - start) * SECTOR, data, answered)
         self.flying[cookie] = entry
         return entry
+
+    def keep(self, entry):
+        self.record.write(entry)
 
     def mark_arrivals(self):
         """For a client that will close or be replaced: what has reached the gateway comes before its successor (C3)."""
@@ -165,10 +170,10 @@ def streams(dice, chunks, trims=True, longest=False):
 
 
 class Load:
-    """The streams, and a read and a write that probe each chunk, on one owner until `stop`."""
+    """The streams, and a read and a write that probe each chunk, on one gateway until `stop`."""
 
-    def __init__(self, trial, streams):
-        self.trial, self.gateway, self.stopping, self.clients = trial, trial.gateway, False, []
+    def __init__(self, trial, streams, gateway=None):
+        self.trial, self.gateway, self.stopping, self.clients = trial, gateway or trial.gateway, False, []
         self.tasks = [asyncio.create_task(self.run(stream)) for stream in streams]
 
     def with_probes(self, writing=True):

@@ -4,6 +4,7 @@ import asyncio
 import struct
 
 READ, WRITE, DISCONNECT, FLUSH, TRIM, ZEROES, STATUS = 0, 1, 2, 3, 4, 6, 7
+CHANGES = WRITE, TRIM, ZEROES
 EPERM, EIO, EINVAL, ENOSPC, ESHUTDOWN = 1, 5, 22, 28, 108
 LOST = -1  # The connection ended before the answer came.
 UNSENT = -2  # It ended before the whole request had left the client.

@@ -9,6 +9,9 @@ from dataclasses import dataclass
 
 import nbd
 
+REFUSED = nbd.EPERM, nbd.ESHUTDOWN, nbd.UNSENT
+READER = "reader"
+
 
 @dataclass(eq=False)
 class Request:
@@ -26,6 +29,7 @@ class Request:
     deadline: float = 0.0
     unruly: bool = False  # Its client hangs, dies or is cut off, so the gateway may refuse it and its wait means nothing.
     arrived: float | None = None  # When it was known to have reached the gateway, if that is not when it was answered.
+    view: str | None = None  # Unless it was sent to an owner: READER, or the snapshot whose bytes it must get.
 
     def conflicts(self, other):
         return self.start < other.end and other.start < self.end and (self.kind, other.kind) != (nbd.READ, nbd.READ)

@@ -22,6 +22,7 @@ from desk import Desk
 from load import Record
 from local import Room, shell
 from machine import WATCH
+from mounted import MountedTrial
 from planted import Planted
 from recipes import Recipes
 from trial import Trial
@@ -45,9 +46,10 @@ def judge(path):
 def run_trial(options, logs):
     plan, faults = TRIALS[options.name]
     prefix = f"{options.cgroups}-{options.name}"
-    cluster = Cluster(plan, options.parvol, logs, prefix)
+    cluster = Cluster(plan, options.parvol, options.first, logs, prefix)
     try:
-        asyncio.run(Trial(cluster, Record("record.jsonl"), options.seed).run(faults))
+        kind = MountedTrial if plan.file_system else Trial
+        asyncio.run(kind(cluster, Record("record.jsonl"), options.seed).run(faults))
     finally:
         disk.lift_limits(prefix)
         for process in cluster.processes:
@@ -67,7 +69,7 @@ def run_script(options, logs):
 def run_suite(options):
     """A test's first line of documentation names its promises."""
     Desk.binary = Recipes.binary = options.parvol
-    shell("ip link set lo up; mount -t tmpfs none /dev/shm")
+    shell("ip link set lo up")
     tests = list(unittest.defaultTestLoader.loadTestsFromTestCase(SUITES[options.name]))
     labels = {test.id(): test.shortDescription() or "" for test in tests}
     result = unittest.TextTestRunner(verbosity=2).run(unittest.TestSuite(tests))
@@ -80,7 +82,7 @@ def run_part(options):
     """As the first process of new namespaces. Disks and the record are in memory, which goes with the namespaces."""
     logs = Path(options.dir).resolve()
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    shell(f"mkdir '{logs}/memory'; mount -t tmpfs none '{logs}/memory'; mount -t tmpfs none /run")
+    shell(f"mkdir '{logs}/memory'; mount -t tmpfs none '{logs}/memory'; mount -t tmpfs none /run; mount -t tmpfs none /dev/shm")
     os.chdir(logs / "memory")
     tempfile.tempdir = os.getcwd()
     if options.name in SUITES:
@@ -102,7 +104,7 @@ class Part:
         shutil.rmtree(self.dir, ignore_errors=True)
         self.dir.mkdir(parents=True)
         alone = "unshare", "--pid", "--fork", "--kill-child", "--mount-proc", "--net"
-        flags = [f"--{key}={getattr(options, key)}" for key in ("parvol", "etcd", "faketime", "seed", "patience")]
+        flags = [f"--{key}={getattr(options, key)}" for key in ("parvol", "first", "etcd", "faketime", "seed", "patience")]
         command = *alone, sys.executable, os.path.abspath(sys.argv[0]), "part", name, self.dir, f"--cgroups={cgroups}"
         with open(self.dir / "diary.log", "w") as diary:
             how = dict(stdin=subprocess.DEVNULL, stdout=diary, stderr=diary, start_new_session=True)
@@ -138,6 +140,10 @@ class Part:
 def run_all(options):
     """Returns what is wrong, or None."""
     waiting, running, results = list(options.only or PARTS), [], {}
+    if "first-release" in waiting and not options.first:
+        if options.only:
+            return "The part first-release needs --first."
+        waiting.remove("first-release")
     for number in signal.SIGTERM, signal.SIGHUP:
         signal.signal(number, signal.default_int_handler)
     try:

@@ -68,8 +68,25 @@ PROMISES = {
     60: "Health is never unavailable while replicas move and I/O is served",
     61: "A disk that was restored together with the metadata gives no answer before it has caught up",
     62: "The loss of a machine with a node and the gateway on it needs no operator",
+    63: "A snapshot is one instant of the whole volume; one that is cut short is completed or leaves nothing",
+    64: "A snapshot never changes, through crashes, power cuts, bad or full disks, lost metadata and the deletion of others",
+    65: "A backup or a clone has its snapshot's bytes, also if it was interrupted; a damaged backup is refused",
+    66: "A read-only attachment sees every acknowledged write, and no part of one",
+    67: "A reader cannot write, never holds up the writer, and reads through takeovers and with no owner",
+    68: "Through a mount, no read is stale and no direct or synced write is lost, also after a takeover",
+    69: "A mount outlives its gateway, in order and with no error",
+    70: "A mount never takes its volume back from a later owner, and kills its writers once it has lost it",
+    71: "`--resume` takes a volume back only from a dead attachment of the same host",
+    72: "A mounted volume grows under load",
+    73: "No volume, backup or rebuild starves another volume",
+    74: "A volume keeps to its limits and gets at least half of them, also with a new owner or no manager",
+    75: "A server's disks fail and are replaced one by one, and no chunk has two replicas on one server",
+    76: "A revoked credential opens nothing, also after restarts with no manager, and a new one works",
+    77: "`parvol events` lists each change once, in order and by whom, through the managers' crashes",
+    78: "What an earlier release stored opens whole, also if the upgrade crashes, and that release then leaves it alone",
+    79: "Without `--shared`, a newer writer closes the older, and an older connection's changes are refused",
 }
-LEFT_TO_OTHERS = {49: "see `make bench`"}
+LEFT_TO_OTHERS = {49: "see `make bench`", 78: "it needs --first"}
 
 SECTIONS = {1: [2], 2: [5], 3: [3], 4: [6], 5: [9], 6: [13], 7: [17, 18], 8: [19], 9: [23, 24, 25], 10: [27, 29]}
 SECTIONS |= {11: [30], 12: [21], 13: [36], 14: [44], 15: [47]}
@@ -88,6 +105,10 @@ REQUESTS = {
     39: "health_samples",
     50: "abandoned_writes_that_had_arrived",
     51: "extents_called_zero",
+    63: "snapshots",
+    64: "reads_of_snapshots",
+    66: "reads_by_readers",
+    68: "blocks_through_mounts",
 }
 
 

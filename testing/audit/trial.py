@@ -9,7 +9,7 @@ import time
 import load
 import nbd
 from checker import LONGEST_WAIT
-from cluster import VOLUME
+from cluster import BYSTANDER, VOLUME
 from connection import Connection
 
 PATIENCE = 90  # Seconds for whatever is promised to happen by itself, with no time given.
@@ -117,8 +117,18 @@ class Trial:
         nodes = await self.cluster.ask("node", "list") or []
         return [node["state"] for node in nodes] == ["up"] * self.plan.nodes, nodes
 
+    async def nodes_are(self, promises, state, ids):
+        async def look():
+            states = {node["id"]: node["state"] for node in await self.cluster.ask("node", "list") or []}
+            return all(states.get(id) == state for id in ids), states
+
+        await self.expect(promises, f"nodes {ids} are {state}", look, 30)
+
+    async def volume(self):
+        return await self.cluster.ask("volume", "show", VOLUME) or {}
+
     async def placement(self):
-        return (await self.cluster.ask("volume", "show", VOLUME) or {}).get("chunks", [])
+        return (await self.volume()).get("chunks", [])
 
     async def busiest_leader(self):
         leaders = [chunk["leader"] for chunk in await self.placement()]
@@ -128,7 +138,7 @@ class Trial:
         gateway = gateway or self.gateway
         credential = "client-tls" if self.plan.tls and self.plan.tcp else None
         connection = await Connection.open(gateway.address, credential, structured)
-        return load.Client(self.record, connection, gateway.owner, unruly)
+        return load.Client(self.record, connection, gateway.owner, unruly, gateway.view)
 
     def begin_attach(self, timeout=None, shared=True):
         self.owners += 1
@@ -139,9 +149,8 @@ class Trial:
         flags = (["--io-timeout", timeout] if timeout else []) + (["--shared"] if shared else [])
         return self.cluster.start_gateway(self.owners, *flags)
 
-    async def attach(self, timeout=None, gateway=None, promises="P14", shared=True):
-        """Takes the volume over, and moves the load to the new owner if that lets several connections write."""
-        gateway, since = gateway or self.begin_attach(timeout, shared), time.monotonic()
+    async def listens(self, promises, what, gateway):
+        since = time.monotonic()
         while True:
             try:
                 (await self.connect(gateway=gateway)).close()
@@ -149,11 +158,30 @@ class Trial:
             except OSError as error:
                 if not gateway.running() or time.monotonic() > since + PATIENCE:
                     found = f"({self.machine(since)}) {error}; {gateway.log.read_text()[-600:]}"
-                    self.judge(promises, "a takeover ends", False, found)
-                    raise Stopped("a takeover ends") from None
+                    self.judge(promises, what, False, found)
+                    raise Stopped(what) from None
                 await asyncio.sleep(0.02)
+        self.judge(promises, what, True)
+        return gateway
+
+    async def attach_beside(self, promises, name, *flags, view=None):
+        """Attaches what leaves the owner alone: a reader, a snapshot or another volume."""
+        gateway = self.cluster.start_attachment(f"beside-{name}", BYSTANDER, name, *flags, view=view)
+        return await self.listens(promises, f"{name} can be attached", gateway)
+
+    async def ends(self, promises, what, process, code):
+        async def look():
+            return not process.running(), process.log.read_text()[-400:]
+
+        process.may_end = True
+        await self.require(promises, what, look)
+        found = process.child.returncode
+        self.judge(promises, f"{what}, and exits with {code}", found == code, (found, (await look())[1]))
+
+    async def attach(self, timeout=None, gateway=None, promises="P14", shared=True):
+        """Takes the volume over, and moves the load to the new owner if that lets several connections write."""
+        gateway = await self.listens(promises, "a takeover ends", gateway or self.begin_attach(timeout, shared))
         self.record.note("ready", owner=gateway.owner)
-        self.judge(promises, "a takeover ends", True)
         if self.load:
             self.load.ask_again()
         self.gateway = gateway
@@ -191,9 +219,9 @@ class Trial:
         await asyncio.sleep(seconds)
         self.record.note("stalled", promises=promises, since=since)
 
-    async def sweep(self, promises, lanes=None):
+    async def sweep(self, promises, lanes=None, gateway=None):
         """Reads every lane that has been used."""
-        client = await self.connect()
+        client = await self.connect(gateway=gateway)
         for lane in sorted(self.record.lanes if lanes is None else lanes):
             for start in range(lane.start, lane.end, 16 * load.MIB):
                 client.send(nbd.READ, lane, start, min(lane.end, start + 16 * load.MIB))

@@ -189,10 +189,27 @@ async def dawdle(t):
         client.close()
 
 
+async def newest_writes(t):
+    oldest, older, newer = [await t.connect() for _ in range(3)]
+    lane = fresh_lane(t)
+    for client, kind in (older, nbd.WRITE), (newer, nbd.WRITE), (oldest, nbd.WRITE), (oldest, nbd.READ):
+        client.send(kind, lane)
+        await answered(t, client, "each of three connections is answered")
+    t.judge("P79", "the older writer is closed", not older.connection.alive, "it is open")
+    newer.close()
+    for kind in nbd.TRIM, nbd.READ:
+        oldest.send(kind, lane)
+    await answered(t, oldest, "an older connection is answered once the writer has left")
+    t.judge("P79", "only an older connection's changes are refused", oldest.errors == [nbd.EPERM] * 2, oldest.errors)
+    for client in oldest, older:
+        client.close()
+
+
 async def replace_the_writer(t):
     """Without --shared, a successor that writes is safe from its predecessor, whatever becomes of that."""
     await t.load.stop()
     await t.attach(shared=False)
+    await newest_writes(t)
     for how in "closes", "resets", "wakes", "half-closes":
         await hang(t, how, reading=False)
     for silently in (False, t.plan.tcp) * 2:

@@ -29,6 +29,16 @@ async def storm(t, nodes, seconds):
     await asyncio.gather(*map(strike, nodes))
 
 
+async def crash_managers(t, seconds):
+    t.say("managers crash at random")
+    end = asyncio.get_running_loop().time() + seconds
+    while asyncio.get_running_loop().time() < end:
+        await asyncio.sleep(t.dice.uniform(1, 5))
+        n = t.dice.randrange(len(t.cluster.managers))
+        await t.cluster.managers[n].stop()
+        t.cluster.managers[n] = t.cluster.start_manager(n)
+
+
 async def takeovers(t):
     """From a live, a paused, a killed and a cut-off owner, and after one that was killed while it attached."""
     for how in t.dice.sample(("live", "paused", "killed", "cut off", "abandoned"), 5):

@@ -88,6 +88,46 @@ async def tls(t):
     await t.attach()
 
 
+async def revocation(t):
+    c = t.cluster
+    await c.issue("stolen", "client", VOLUME)
+    await c.issue("dismissed", "admin")
+    thief = await Connection.open(t.gateway.address, "stolen-tls")
+
+    async def is_closed():
+        return not thief.alive, "it is open"
+
+    await t.does("P76", "tls", "revoke", "stolen-tls", "dismissed-tls")
+    await t.expect("P76", "the gateway closes a revoked client's connection", is_closed, 30)
+    await asyncio.gather(takeovers(t), storm(t, c.ids[:1], 6))
+    await c.kill_control()
+    c.start_control()
+    await t.settle("P76")
+    for credential in "stolen", "dismissed":
+        await is_refused(t, "P76", f"{credential}-tls")
+        await may_not(t, "P76", credential, "volume", "show", VOLUME)
+
+    await t.does("P76", "tls", "revoke", "gateway-tls")
+    await t.stalled("P76")
+    await c.kill_control()
+    for node in c.ids:
+        await c.nodes[node].stop()
+        c.start_node(node)
+    await t.stalled("P76", 6)
+    c.start_control()
+    await t.does("P76", "volume", "show", VOLUME)
+    await c.issue_to_clients()
+    await t.settle("P76")
+
+    node = await t.busiest_leader()
+    await t.does("P76", "node", "ok-to-stop", node)
+    await t.does("P76", "tls", "revoke", f"node-{node}-tls")
+    await t.serving("P76", f"while node {node}'s credential is revoked", 5)
+    await t.nodes_are("P76", "down", [node])
+    await c.issue(f"node-{node}", "node", node)
+    await t.settle("P76")
+
+
 def talk_nonsense(doors, dice):
     openings = b"", b"\xff" * 64, b"\0\0\0\3IHAVEOPT", b"POST /v1/volumes HTTP/1.1\r\nContent-Length: 9999999999\r\n\r\n"
     for door in doors * 100:
