@@ -135,7 +135,7 @@ impl Simulation {
         }
         ready.retain(|key, _| self.histories.contains_key(&key.0));
         asked.retain(|(volume, request)| {
-            match cluster.created_snapshot(now, &volume.to_string(), request) {
+            match cluster.created_snapshot(&volume.to_string(), request) {
                 Err(Rejection::SnapshotUnderWay(_)) => return true,
                 Err(_) => count("snapshots given up", 1),
                 Ok(view) => {
@@ -200,7 +200,7 @@ impl Simulation {
 
     fn holds_only_listed_snapshots(&self) -> bool {
         let Some(cluster) = &self.control.cluster else { return false };
-        let listed = cluster.all_snapshots(self.now());
+        let listed = cluster.all_snapshots();
         let is_listed = |id| listed.iter().any(|view| view.id == id);
         let replicas = self.groups().into_values().flatten();
         listed.iter().all(|view| view.state == parvol_api::SnapshotState::Ready)

@@ -62,10 +62,10 @@ pub struct ClusterFigures {
 /// A node's report, with its replicas counted.
 #[derive(Debug)]
 pub struct NodeFigures {
-    report: NodeReport,
-    replicas: usize,
-    leaders: usize,
-    untrusted_replicas: usize,
+    pub(crate) report: NodeReport,
+    pub(crate) replicas: usize,
+    pub(crate) leaders: usize,
+    pub(crate) untrusted_replicas: usize,
 }
 
 impl NodeFigures {

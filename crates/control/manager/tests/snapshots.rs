@@ -44,7 +44,7 @@ fn so_it_does_before_it_gives_up_one_that_is_being_taken() {
     world.decide(|_, _| earlier.cluster.create_snapshot(earlier.now, "db", &request(), 0)).unwrap();
     let is_under_way = |world: &mut World| {
         world.settle();
-        let outcome = world.cluster.created_snapshot(world.now, "db", &request());
+        let outcome = world.cluster.created_snapshot("db", &request());
         matches!(outcome, Err(Rejection::SnapshotUnderWay(_)))
     };
     assert!(is_under_way(&mut world));

@@ -8,7 +8,7 @@ use parvol_types::{Epoch, NodeId, Time, VolumeId};
 
 use super::Cluster;
 use super::health::Assessment;
-use super::nodes::Node;
+use super::nodes::{Hearing, Node};
 use super::records::Member;
 use crate::metrics::NodeFigures;
 
@@ -76,7 +76,13 @@ impl Cluster {
     /// What the nodes that are up would each tell Prometheus.
     pub fn node_figures(&self, now: Time) -> Vec<NodeFigures> {
         let live = self.nodes.values().filter_map(|node| node.live(now));
-        live.map(|heard| NodeFigures::new(&heard.report, heard.replicas.values())).collect()
+        let figures = |Hearing { report, replicas, .. }: &Hearing| NodeFigures {
+            report: report.clone(),
+            replicas: replicas.len(),
+            leaders: replicas.leading(),
+            untrusted_replicas: replicas.untrusted(),
+        };
+        live.map(figures).collect()
     }
 
     /// What repair and balancing have before them.
@@ -86,22 +92,23 @@ impl Cluster {
         let unwanted = |node: &Node| {
             node.lost() + if is_leaving(node) { node.load() } else { self.written_off_members(now, node) }
         };
+        let moving = self.index.moving();
         let mut waiting = self.nodes.values().map(unwanted).sum();
         // Repair can leave nodes uneven for good, as racks demand, so only balancing goes by their shares.
         let is_sound =
             |member: &Member| !self.is_lost(member) && !is_leaving(&self.nodes[&member.replica.node]);
-        let is_balancing = self.moving.iter().all(|&chunk| self.chunk(chunk).leaving.iter().all(is_sound));
-        if waiting == 0 && !self.moving.is_empty() && is_balancing {
+        let is_balancing = moving.iter().all(|&chunk| self.chunk(chunk).leaving.iter().all(is_sound));
+        if waiting == 0 && !moving.is_empty() && is_balancing {
             waiting = self.shortfall(self.nodes.values().filter(|node| !is_leaving(node)));
         }
-        let copying = self.moving.iter().filter_map(|&chunk| self.serving(now, chunk, self.chunk(chunk)));
+        let copying = moving.iter().filter_map(|&chunk| self.serving(now, chunk, self.chunk(chunk)));
         let begun = copying.filter(|serving| serving.report.copy_bytes_left > 0).count();
         let live = self.nodes.values().filter_map(|node| node.live(now));
         let (bytes, held) = live.fold((0u64, 0), |(bytes, held), heard| {
             (bytes.saturating_add(heard.report.used_bytes), held + heard.replicas.len())
         });
-        let replicas = waiting + self.moving.len();
-        let replica_bytes = bytes / held.saturating_sub(self.moving.len()).max(1) as u64;
+        let replicas = waiting + moving.len();
+        let replica_bytes = bytes / held.saturating_sub(moving.len()).max(1) as u64;
         Backlog {
             replicas,
             unbegun: replicas - begun,

@@ -1,10 +1,11 @@
 //! What the reports say of one chunk's group.
 
-use parvol_types::control::{LeaderReport, ReplicaReport};
+use parvol_types::control::LeaderReport;
 use parvol_types::limits::REPLICAS;
-use parvol_types::{ChunkId, NodeId, ReplicaId, Time};
+use parvol_types::{ChunkId, NodeId, ReplicaId, Term, Time};
 
 use super::records::Member;
+use super::replicas::ReportedReplica;
 use super::{ChunkRecord, Cluster};
 
 /// A group that has a leader with a majority.
@@ -45,25 +46,34 @@ impl Cluster {
     }
 
     /// What a member says of itself, if its node is up and has made it.
-    pub(super) fn word_of(&self, now: Time, chunk: ChunkId, member: &Member) -> Option<&ReplicaReport> {
+    pub(super) fn word_of(&self, now: Time, chunk: ChunkId, member: &Member) -> Option<&ReportedReplica> {
         self.nodes[&member.replica.node].live(now)?.replicas.get(&(chunk, member.replica))
     }
 
+    pub(super) fn has_untrusted_member(&self, now: Time, chunk: ChunkId, record: &ChunkRecord) -> bool {
+        let may_be = |member: &&Member| {
+            self.nodes[&member.replica.node].live(now).is_some_and(|heard| heard.replicas.untrusted() > 0)
+        };
+        record.members().filter(may_be).any(|it| self.word_of(now, chunk, it).is_some_and(|it| it.untrusted))
+    }
+
     pub(super) fn serving(&self, now: Time, chunk: ChunkId, record: &ChunkRecord) -> Option<Serving<'_>> {
-        let claims = record.members().filter_map(|member| self.word_of(now, chunk, member));
-        let claim = claims.filter(|claim| claim.leading.is_some()).max_by_key(|claim| claim.term)?;
-        let report = claim.leading.as_ref()?;
+        let claims = record.members().filter_map(|member| {
+            let word = self.word_of(now, chunk, member)?;
+            Some((word.term, member.replica.node, word.leading.as_deref()?))
+        });
+        let (term, leader, report) = claims.max_by_key(|claim| claim.0)?;
         let in_sync = self.in_sync(record, report).count();
         let votes = |voter: &ReplicaId| {
             record.members().filter(|member| member.replica == *voter).any(|member| {
                 if report.in_sync.contains(voter) {
                     !self.is_lost(member)
                 } else {
-                    self.votes_although_full(now, chunk, member, claim)
+                    self.votes_although_full(now, chunk, member, leader, term)
                 }
             })
         };
-        is_majority(&report.voters, votes).then_some(Serving { leader: claim.replica.node, report, in_sync })
+        is_majority(&report.voters, votes).then_some(Serving { leader, report, in_sync })
     }
 
     /// Whether a follower's node has lost touch with the leader's, whose report may then be the last of a dead node.
@@ -82,13 +92,14 @@ impl Cluster {
         now: Time,
         chunk: ChunkId,
         member: &Member,
-        leader: &ReplicaReport,
+        leader: NodeId,
+        term: Term,
     ) -> bool {
         let node = member.replica.node;
-        let heard = self.nodes[&leader.replica.node].live(now);
+        let heard = self.nodes[&leader].live(now);
         self.nodes[&node].is_full(now)
             && heard.is_some_and(|heard| heard.report.reachable_peers.contains(&node))
-            && self.word_of(now, chunk, member).is_some_and(|own| own.term == leader.term && !own.untrusted)
+            && self.word_of(now, chunk, member).is_some_and(|own| own.term == term && !own.untrusted)
     }
 
     pub(super) fn in_sync<'a>(

@@ -14,13 +14,24 @@ use super::Cluster;
 /// By then every node that is up has reported again.
 const UNDECIDED_FOR: Duration = HEARTBEAT.saturating_mul(3);
 
-/// When each was last known to serve.
 #[derive(Debug, Default)]
-pub(super) struct Handovers(BTreeMap<ChunkId, Time>);
+pub(super) struct Handovers {
+    /// When each was last known to serve.
+    served: BTreeMap<ChunkId, Time>,
+    pruned_at: Time,
+}
 
 impl Handovers {
     pub fn may_have_new_leader(&self, now: Time, chunk: ChunkId) -> bool {
-        self.0.get(&chunk).is_some_and(|&served| now - served < UNDECIDED_FOR)
+        self.served.get(&chunk).is_some_and(|&served| now - served < UNDECIDED_FOR)
+    }
+
+    fn note(&mut self, now: Time, chunks: Vec<ChunkId>) {
+        if now - self.pruned_at >= UNDECIDED_FOR {
+            self.served.retain(|_, served| now - *served < UNDECIDED_FOR);
+            self.pruned_at = now;
+        }
+        self.served.extend(chunks.into_iter().map(|chunk| (chunk, now)));
     }
 }
 
@@ -28,19 +39,15 @@ impl Cluster {
     /// Those of the chunks that a heartbeat has news of that serve before it is taken in.
     pub(super) fn served_before(&self, now: Time, beat: &Heartbeat) -> Vec<ChunkId> {
         let changed = beat.report.replicas.iter().map(|replica| replica.chunk);
-        changed.chain(beat.gone.iter().map(|key| key.0)).filter(|&chunk| self.serves(now, chunk)).collect()
+        changed
+            .chain(beat.gone.iter().map(|key| key.0))
+            .filter(|&chunk| self.leader(now, chunk).is_some())
+            .collect()
     }
 
     /// Notes which of them no longer do.
     pub(super) fn note_handovers(&mut self, now: Time, mut served: Vec<ChunkId>) {
-        served.retain(|&chunk| !self.serves(now, chunk));
-        self.handovers.0.retain(|_, served| now - *served < UNDECIDED_FOR);
-        self.handovers.0.extend(served.into_iter().map(|chunk| (chunk, now)));
-    }
-
-    fn serves(&self, now: Time, chunk: ChunkId) -> bool {
-        let volume = self.volumes.get(&chunk.volume);
-        let record = volume.and_then(|volume| volume.chunks.get(chunk.index as usize));
-        record.is_some_and(|record| self.serving(now, chunk, record).is_some())
+        served.retain(|&chunk| self.leader(now, chunk).is_none());
+        self.handovers.note(now, served);
     }
 }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use parvol_api::{AdminState, ChunkCounts, GatewayState, Health, NodeState};
 use parvol_types::limits::REPLICAS;
 use parvol_types::{ChunkId, DiskId, NodeId, Time, VolumeId};
+use rustc_hash::FxHashSet;
 
 use super::groups::Serving;
 use super::nodes::{DOWN_AFTER, Node};
@@ -106,6 +107,8 @@ pub(super) struct Assessment<'a> {
     pub now: Time,
     /// The nodes that do not report and may be running.
     unknown: BTreeSet<NodeId>,
+    /// The nodes that hold replicas, and are absent or full.
+    troubled: FxHashSet<NodeId>,
 }
 
 impl<'a> Assessment<'a> {
@@ -122,7 +125,9 @@ impl<'a> Assessment<'a> {
         let has_been_missed = |node| cluster.downtime(now, node).is_some_and(|down| down >= DOWN_AFTER);
         let silent = cluster.nodes.iter().filter(|(_, node)| node.is_silent(now) || has_been_missed(node));
         let unknown = silent.filter(|(id, node)| may_be_running(id, node)).map(|(&id, _)| id).collect();
-        Self { cluster, now, unknown }
+        let full = cluster.nodes.iter().filter(|(_, node)| node.is_full(now) && !node.chunks.is_empty());
+        let troubled = cluster.presence.absent(now).chain(full.map(|(&id, _)| id)).collect();
+        Self { cluster, now, unknown, troubled }
     }
 
     pub fn is_unknown(&self, id: NodeId) -> bool {
@@ -142,18 +147,24 @@ impl<'a> Assessment<'a> {
         }
     }
 
-    /// Walks these volumes' chunks.
+    /// The volume's chunks of which there may be anything to say.
+    pub fn doubtful_chunks(&self, volume: VolumeId) -> impl Iterator<Item = ChunkId> {
+        let is_troubled = |node: &NodeId| self.troubled.contains(node);
+        self.cluster.doubtful_chunks(volume, (!self.troubled.is_empty()).then_some(is_troubled))
+    }
+
     pub fn findings(&self, volumes: impl IntoIterator<Item = VolumeId>) -> Findings {
         let mut found = Findings::default();
         for volume in volumes {
             let gateway = self.cluster.gateway(self.now, volume);
             let troubled = gateway.filter(|(state, _)| *state != GatewayState::Serving);
             found.gateways.extend(troubled.map(|(state, time)| (volume, state, time)));
-            for (chunk, record) in self.cluster.chunks_of(volume) {
+            found.chunks.total += self.cluster.volumes[&volume].chunks.len();
+            for chunk in self.doubtful_chunks(volume) {
+                let record = self.cluster.chunk(chunk);
                 let (serving, fault) = self.chunk(chunk, record);
                 let copying = serving.map_or(0, |serving| serving.report.copy_bytes_left);
                 found.copy_bytes_left = found.copy_bytes_left.saturating_add(copying);
-                found.chunks.total += 1;
                 found.chunks.moving += usize::from(!record.leaving.is_empty());
                 let Some(fault) = fault else { continue };
                 found.chunks.leaderless += usize::from(fault.health() == Health::Unavailable);
@@ -273,24 +284,20 @@ impl<'a> Assessment<'a> {
 
 impl Cluster {
     /// A host without which the group's voters have no majority, unless the operator has accepted that.
-    fn indispensable_host(&self, serving: Serving) -> Option<String> {
-        let voters = &serving.report.voters;
-        let hosts =
-            || voters.iter().filter_map(|voter| Some(&self.nodes.get(&voter.node)?.record.location.host));
+    pub(super) fn indispensable_host(&self, serving: Serving) -> Option<String> {
+        let nodes = || serving.report.voters.iter().filter_map(|voter| self.nodes.get(&voter.node));
         // Of four voters, the first two are a majority, so the last two may share a host.
-        let is_shared = |&host: &&String| hosts().filter(|&other| other == host).count() > 1;
-        let host = hosts().take(REPLICAS - 1).find(is_shared)?;
-        (!self.policy.allow_shared_hosts).then(|| host.clone())
+        let shares_its_host = |node: &&Node| nodes().filter(|other| other.host == node.host).count() > 1;
+        let node = nodes().take(REPLICAS - 1).find(shares_its_host)?;
+        (!self.policy.allow_shared_hosts).then(|| node.record.location.host.clone())
     }
 
     /// A chunk of the volume that only its gateway can tell the health of.
     pub fn unseen_chunk(&self, now: Time, volume: VolumeId) -> Option<u32> {
-        let silent = self.nodes.values().filter(|node| node.is_silent(now) && !node.chunks.is_empty());
-        if silent.count() < MAJORITY || !self.volumes.contains_key(&volume) {
-            return None;
-        }
-        let unseen = self.chunks_of(volume).find(|(_, record)| self.has_silent_majority(now, record));
-        unseen.map(|(chunk, _)| chunk.index)
+        self.presence.absent(now).filter(|node| self.nodes[node].is_silent(now)).nth(MAJORITY - 1)?;
+        let mut doubtful =
+            self.doubtful_chunks(volume, Some(|&node: &NodeId| self.presence.is_absent(now, node)));
+        doubtful.find(|&chunk| self.has_silent_majority(now, self.chunk(chunk))).map(|chunk| chunk.index)
     }
 
     fn has_silent_majority(&self, now: Time, record: &ChunkRecord) -> bool {

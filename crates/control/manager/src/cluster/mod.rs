@@ -6,28 +6,36 @@
 mod audit_log;
 mod balance;
 mod cells;
+mod chunk_index;
 mod claims;
 mod cluster_summary;
 mod fills;
 pub(crate) mod format;
+mod founding;
 mod gateways;
 mod groups;
 mod handovers;
 mod health;
+mod invariants;
 mod node_spec;
 mod nodes;
 mod obstacles;
 mod owners;
 mod periods;
 mod placement;
+mod planner;
 mod preconditions;
+mod presence;
 mod readers;
 mod recent;
 mod records;
 mod recovery;
+mod removals;
 mod repair;
+mod replicas;
 mod reserve;
 mod revocations;
+mod sites;
 mod snapshots;
 mod space;
 mod staleness;
@@ -45,18 +53,25 @@ mod warnings;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use indexmap::IndexMap;
 use parvol_types::limits::CAPACITY_PER_REPLICA_BYTES;
 use parvol_types::ownership::Sessions;
 use parvol_types::version::Level;
 use parvol_types::{BootId, ChunkId, ClusterId, Epoch, NodeId, Term, Time, VolumeId};
+use rustc_hash::FxBuildHasher;
 
 use self::audit_log::AuditLog;
+use self::cells::Cells;
+use self::chunk_index::ChunkIndex;
 pub use self::cluster_summary::{Backlog, ClusterSummary, VolumeSummary};
 use self::gateways::Gateways;
 use self::handovers::Handovers;
-use self::nodes::Node;
+use self::nodes::{Node, WARM_UP};
+pub use self::planner::Planner;
+use self::presence::Presence;
 use self::recent::Recent;
 pub use self::records::{Change, ChunkRecord, NodeRecord, VolumeRecord};
 pub use self::recovery::{Findings, Rebuilt, Survey};
@@ -129,8 +144,16 @@ pub struct Cluster {
     staleness: Staleness,
     /// A node that has not reported is taken to have been silent since then.
     started: Time,
-    nodes: BTreeMap<NodeId, Node>,
-    volumes: BTreeMap<VolumeId, Volume>,
+    /// Until when it waits for the nodes that it has not heard.
+    warm_at: Time,
+    /// This and the next are in the order of their ids. Assessing a chunk takes a dozen lookups in them.
+    nodes: IndexMap<NodeId, Node, FxBuildHasher>,
+    volumes: IndexMap<VolumeId, Volume, FxBuildHasher>,
+    cells: Cells,
+    presence: Presence,
+    index: ChunkIndex,
+    /// The nodes that may hold a [stray](removals) of each chunk.
+    strays: BTreeSet<(ChunkId, NodeId)>,
     names: BTreeMap<String, VolumeId>,
     gateways: Gateways,
     readers: readers::Readers,
@@ -143,9 +166,7 @@ pub struct Cluster {
     managers: versions::KnownManagers,
     /// Each with the token of the request that made it.
     deleted: BTreeMap<VolumeId, u64>,
-    /// The chunks with a member leaving.
-    moving: BTreeSet<ChunkId>,
-    /// How many of those have lost it since this manager started.
+    /// How many moves have ended since this manager started.
     moved: usize,
     /// The floors that leaders have reported and that are yet to be stored.
     new_periods: BTreeMap<ChunkId, Term>,
@@ -171,8 +192,13 @@ impl Cluster {
             timelines: Timelines::default(),
             staleness: Staleness::default(),
             started: now,
-            nodes: BTreeMap::new(),
-            volumes: BTreeMap::new(),
+            warm_at: now + WARM_UP,
+            nodes: IndexMap::default(),
+            volumes: IndexMap::default(),
+            cells: Cells::default(),
+            presence: Presence::default(),
+            index: ChunkIndex::default(),
+            strays: BTreeSet::new(),
             names: BTreeMap::new(),
             gateways: Gateways::default(),
             readers: Default::default(),
@@ -184,7 +210,6 @@ impl Cluster {
             level: Level::OLDEST,
             managers: Default::default(),
             deleted: BTreeMap::new(),
-            moving: BTreeSet::new(),
             moved: 0,
             new_periods: BTreeMap::new(),
             unsettled_snapshots: BTreeSet::new(),
@@ -213,7 +238,6 @@ impl Cluster {
                 Change::Level(level) => self.put_level(level),
             }
         }
-        self.forget_stored_periods();
         if self.timelines.starts_at(revision) {
             self.volumes.values_mut().for_each(|volume| volume.recent = Recent::default());
             self.owner_sessions = Sessions::new(self.timelines.current(), self.machine, self.started);
@@ -248,52 +272,62 @@ impl Cluster {
         (0..).map(move |index| ChunkId { volume, index }).zip(&self.volumes[&volume].chunks)
     }
 
-    fn chunks(&self) -> impl Iterator<Item = (ChunkId, &ChunkRecord)> {
-        self.volumes.keys().flat_map(|&volume| self.chunks_of(volume))
+    fn find_chunk(&self, id: ChunkId) -> Option<&ChunkRecord> {
+        self.volumes.get(&id.volume)?.chunks.get(id.index as usize)
     }
 
     fn put_node(&mut self, id: NodeId, record: NodeRecord) {
         self.news.insert(Topic::NodeSpec(id));
+        let (cell, (host, rack)) = (record.cell, self.cells.number_domains(&record));
+        self.cells.assign(id, self.nodes.get(&id).map(|node| node.record.cell), cell, self.stirs);
         let Some(node) = self.nodes.get_mut(&id) else {
-            self.nodes.insert(id, Node::new(record, self.revision));
+            self.nodes.insert_sorted(id, Node::new(record, self.revision, host, rack));
+            self.index.add_node(id);
             return;
         };
         let old = mem::replace(&mut node.record, record);
-        node.changed = self.revision;
-        if old.disk != node.record.disk {
-            node.heard = None;
-        }
+        let has_new_disk = old.disk != node.record.disk;
+        let has_moved = (old.cell, node.host, node.rack) != (cell, host, rack);
+        (node.changed, node.host, node.rack) = (self.revision, host, rack);
         if old.location.address != node.record.location.address {
             self.readdressed_at = self.revision;
             self.news.extend(node.peers.keys().copied().map(Topic::NodeSpec));
             self.news.extend(node.chunks.keys().map(|chunk| Topic::Layout(chunk.volume)));
+        }
+        if has_new_disk || has_moved {
+            let forgotten = node.heard.take_if(|_| has_new_disk);
+            let reported = forgotten.iter().flat_map(|heard| heard.replicas.chunks());
+            let chunks = Vec::from_iter(reported.chain(node.chunks.keys().copied()));
+            self.reassess(id, chunks);
         }
     }
 
     fn put_volume(&mut self, id: VolumeId, record: VolumeRecord) {
         self.names.insert(record.name.clone(), id);
         let was_confirmed = self.volumes.contains_key(&id) && self.check_confirmed(id).is_ok();
-        let mut old = self.volumes.remove(&id);
-        if let Some(old) = old.as_mut().filter(|old| old.record.size_bytes < record.size_bytes) {
+        self.news.insert(Topic::Layout(id));
+        let Some(old) = self.volumes.get_mut(&id) else {
+            let (chunks, snapshots, reported_epoch, usage, recent) = Default::default();
+            self.volumes
+                .insert_sorted(id, Volume { record, chunks, snapshots, reported_epoch, usage, recent });
+            return;
+        };
+        if old.record.size_bytes < record.size_bytes {
             if was_confirmed {
                 old.recent.confirmed_bytes = Some(old.record.size_bytes);
             }
             self.staleness.unconfirmed.insert(id, self.revision);
         }
-        let is_progress = old.as_ref().is_some_and(|old| record.is_progress_of(&old.record));
-        let (chunks, snapshots, reported_epoch, usage, recent) = old
-            .map(|old| (old.chunks, old.snapshots, old.reported_epoch, old.usage, old.recent))
-            .unwrap_or_default();
+        let is_progress = record.is_progress_of(&old.record);
+        old.record = record;
         // Every replica keeps a copy of the record.
-        for (index, chunk) in (0..).zip(&chunks).filter(|_| !is_progress) {
+        for (index, chunk) in (0..).zip(&old.chunks).filter(|_| !is_progress) {
             for node in chunk.members().map(|member| member.replica.node) {
                 let held = &mut self.nodes.get_mut(&node).expect("nodes are never forgotten").chunks;
                 held.insert(ChunkId { volume: id, index }, self.revision);
                 self.news.insert(Topic::NodeSpec(node));
             }
         }
-        self.volumes.insert(id, Volume { record, chunks, snapshots, reported_epoch, usage, recent });
-        self.news.insert(Topic::Layout(id));
     }
 
     fn found(&mut self, first: ChunkId, records: Vec<ChunkRecord>) {
@@ -303,6 +337,9 @@ impl Cluster {
         let chunks = &mut self.volumes.get_mut(&first.volume).expect("a chunk has a volume").chunks;
         assert_eq!(chunks.len(), first.index as usize, "runs of chunks adjoin");
         chunks.extend(records);
+        for index in first.index..chunks.len() as u32 {
+            self.reindex(ChunkId { index, ..first });
+        }
     }
 
     fn put_chunk(&mut self, id: ChunkId, record: ChunkRecord) {
@@ -317,10 +354,9 @@ impl Cluster {
             self.note_replaced(id, member.replica);
         }
         self.note_misfit(id, &old, &record);
-        // Either may show that a replica of which the record knows nothing is finished with.
-        if old.unverified || !old.leaving.is_empty() && record.leaving.is_empty() {
-            self.nodes.keys().copied().collect::<Vec<_>>().into_iter().for_each(|node| self.review(node, id));
-        }
+        self.reindex(id);
+        self.review_strays(id..=id);
+        self.forget_stored_period(id);
         self.news.insert(Topic::Layout(id.volume));
     }
 
@@ -331,7 +367,10 @@ impl Cluster {
         self.gateways.forget(id);
         self.readers.forget(id);
         self.owner_sessions.forget(id);
-        let Some(volume) = self.volumes.remove(&id) else { return };
+        let Some(volume) = self.volumes.shift_remove(&id) else { return };
+        self.index.remove_volume(id);
+        self.review_strays(all_chunks(id));
+        self.new_periods.retain(|chunk, _| chunk.volume != id);
         self.names.remove(&volume.record.name);
         self.nodes.values_mut().for_each(|node| node.misfits.retain(|chunk, _| chunk.volume != id));
         for (index, record) in (0..).zip(&volume.chunks) {
@@ -341,11 +380,26 @@ impl Cluster {
         self.news.insert(Topic::Layout(id));
     }
 
-    /// Enters a chunk in the indexes that spare every decision a walk over all chunks.
+    /// Follows a change of the node that may matter to these chunks.
+    fn reassess(&mut self, node: NodeId, mut chunks: Vec<ChunkId>) {
+        self.presence.set(node, self.nodes[&node].expiry());
+        chunks.sort();
+        chunks.dedup();
+        for chunk in chunks {
+            self.reindex(chunk);
+            self.review(node, chunk);
+        }
+    }
+
+    /// Enters a chunk with the nodes of its members.
     fn link(&mut self, id: ChunkId, record: &ChunkRecord) {
         for member in record.members() {
             let node = self.nodes.get_mut(&member.replica.node).expect("nodes are never forgotten");
             node.chunks.insert(id, self.revision);
+            if node.chunks.len() == 1 {
+                self.presence.set(member.replica.node, node.expiry());
+            }
+            self.cells.stir(node.record.cell, self.stirs);
             for peer in record.peers_of(member) {
                 *node.peers.entry(peer).or_default() += 1;
             }
@@ -354,9 +408,6 @@ impl Cluster {
             }
             node.preferred += usize::from(member.replica == record.preferred_leader);
             self.news.insert(Topic::NodeSpec(member.replica.node));
-        }
-        if !record.leaving.is_empty() {
-            self.moving.insert(id);
         }
         if record.unverified {
             self.staleness.unverified.insert(id);
@@ -368,6 +419,10 @@ impl Cluster {
         for member in record.members() {
             let node = self.nodes.get_mut(&member.replica.node).expect("nodes are never forgotten");
             node.chunks.remove(&id);
+            if node.chunks.is_empty() {
+                self.presence.set(member.replica.node, None);
+            }
+            self.cells.stir(node.record.cell, self.stirs);
             for peer in record.peers_of(member) {
                 let shared = node.peers.remove(&peer).expect("it was linked") - 1;
                 node.peers.extend((shared > 0).then_some((peer, shared)));
@@ -379,7 +434,11 @@ impl Cluster {
             self.news.insert(Topic::NodeSpec(member.replica.node));
             self.review(member.replica.node, id);
         }
-        self.moving.remove(&id);
         self.staleness.unverified.remove(&id);
     }
+}
+
+/// Every chunk that a volume could have.
+fn all_chunks(volume: VolumeId) -> RangeInclusive<ChunkId> {
+    ChunkId { volume, index: 0 }..=ChunkId { volume, index: u32::MAX }
 }

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 
 use parvol_api::{Attachment, Rejection, Reserve};
 use parvol_types::control::{Assignment, Layout, NodeAddress, NodeSpec};
-use parvol_types::{ChunkId, MetadataVersion, NodeId, ReplicaId, Term, Time, VolumeId};
+use parvol_types::{ChunkId, MetadataVersion, NodeId, Term, Time, VolumeId};
 
+use super::Cluster;
 use super::nodes::{DOWN_AFTER, Node};
 use super::records::{ChunkCopy, NodeCopy};
-use super::{Cluster, Topic};
 
 impl Cluster {
     /// The `since` of a running node whose last orders had this version.
@@ -122,8 +122,7 @@ impl Cluster {
         let chunks: Vec<Vec<NodeId>> = records
             .clone()
             .map(|(chunk, record)| {
-                let leader = self.serving(now, chunk, record);
-                let mut nodes = vec![leader.map_or(record.preferred_leader.node, |serving| serving.leader)];
+                let mut nodes = vec![self.leader(now, chunk).unwrap_or(record.preferred_leader.node)];
                 for member in record.members() {
                     if !nodes.contains(&member.replica.node) {
                         nodes.push(member.replica.node);
@@ -154,21 +153,6 @@ impl Cluster {
             signer: None,
             revoked: self.revocations.ids(),
         })
-    }
-
-    /// Dooms the node's replica of a chunk, if it reports one that the records prove to be finished with.
-    pub(super) fn review(&mut self, id: NodeId, chunk: ChunkId) {
-        let Some(heard) = self.nodes.get_mut(&id).and_then(|node| node.heard.as_mut()) else { return };
-        let record =
-            self.volumes.get(&chunk.volume).and_then(|volume| volume.chunks.get(chunk.index as usize));
-        let held = heard.replicas.range((chunk, ReplicaId::default())..).map(|(&key, _)| key);
-        for (_, replica) in held.take_while(|key| key.0 == chunk) {
-            let finished =
-                record.map_or(self.deleted.contains_key(&chunk.volume), |record| record.has_retired(replica));
-            if finished && heard.doomed.insert((chunk, replica)) {
-                self.news.insert(Topic::NodeSpec(id));
-            }
-        }
     }
 
     /// Whether the node cannot have used any of its replicas yet. A node that is restored with its memory to a time

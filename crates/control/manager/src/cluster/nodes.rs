@@ -9,9 +9,10 @@ use parvol_types::control::{LeaderReport, Newness, NodeReport, ReplicaReport, Sl
 use parvol_types::limits::{
     MAX_CHUNK_SNAPSHOTS, MAX_NAME_BYTES, NODE_CONNECTIONS, REPLICAS, REPORTED_MEMBERS, REPORTED_REPLICAS,
 };
-use parvol_types::{ChunkId, DiskId, Incarnation, NodeId, ReplicaId, ServerId, Time};
+use parvol_types::{ChunkId, DiskId, Incarnation, NodeId, ServerId, Time};
 
 use super::claims::Claims;
+use super::replicas::{ReplicaKey, ReportedReplicas};
 use super::reserve::needs_reserve;
 use super::space::Space;
 use super::stuck::StuckMembers;
@@ -21,12 +22,17 @@ use super::{Change, Cluster, NodeRecord, Topic};
 pub(super) const DOWN_AFTER: Duration = Duration::from_millis(3500);
 /// How long a new manager waits to hear from every node before it describes the cluster.
 pub(super) const WARM_UP: Duration = Duration::from_secs(2);
+/// It waits longer while nodes keep reporting for the first time, with gaps of less than this.
+const WARM_UP_GAP: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
 pub(super) struct Node {
     pub record: NodeRecord,
     /// The revision at which its record last changed.
     pub changed: u64,
+    /// The numbers of its host and its rack.
+    pub host: usize,
+    pub rack: usize,
     /// The chunks that have a member here, and the revision at which each last changed.
     pub chunks: BTreeMap<ChunkId, u64>,
     /// How many members of those chunks each other node has.
@@ -57,9 +63,9 @@ pub(super) struct Hearing {
     noted_space: Space,
     /// Without its replicas.
     pub report: NodeReport,
-    pub replicas: BTreeMap<(ChunkId, ReplicaId), ReplicaReport>,
+    pub replicas: ReportedReplicas,
     /// Those of them that the records prove to be finished with.
-    pub doomed: BTreeSet<(ChunkId, ReplicaId)>,
+    pub doomed: BTreeSet<ReplicaKey>,
 }
 
 impl Hearing {
@@ -68,9 +74,29 @@ impl Hearing {
         self.edition.0
     }
 
+    /// From when it no longer shows that the node is up.
+    fn expiry(&self) -> Time {
+        if self.stopped { Time::default() } else { self.at + DOWN_AFTER }
+    }
+
     /// Whether the heartbeat lists only what has changed since this.
     fn is_continued_by(&self, beat: &Heartbeat) -> bool {
         Some(self.edition) == beat.since.map(|since| (beat.incarnation, since))
+    }
+
+    /// Takes in a complete list of replicas, and gives their chunks.
+    fn replace(&mut self, replicas: Vec<ReplicaReport>) -> Vec<ChunkId> {
+        (self.replicas, self.doomed) = (ReportedReplicas::new(replicas), BTreeSet::new());
+        self.replicas.chunks().collect()
+    }
+
+    /// Gives the chunks with news. A change of size alone is none: the node's fill stands for all of those.
+    fn update(&mut self, gone: &[ReplicaKey], changed: Vec<ReplicaReport>) -> Vec<ChunkId> {
+        for key in gone {
+            self.replicas.remove(key);
+            self.doomed.remove(key);
+        }
+        changed.into_iter().filter_map(|report| self.replicas.update(report)).collect()
     }
 }
 
@@ -95,11 +121,13 @@ impl Node {
         self.heard.as_ref()?.report.newness.contact()
     }
 
-    pub fn new(record: NodeRecord, changed: u64) -> Self {
+    pub fn new(record: NodeRecord, changed: u64, host: usize, rack: usize) -> Self {
         let (chunks, peers, targeted, stuck, claims, misfits) = Default::default();
         Self {
             record,
             changed,
+            host,
+            rack,
             chunks,
             peers,
             targeted,
@@ -112,9 +140,25 @@ impl Node {
         }
     }
 
+    fn set_heard(&mut self, heard: Hearing) {
+        if self.load() == 0 {
+            self.unused_at = Some(heard.at);
+        }
+        self.unused_at.take_if(|_| {
+            heard.report.newness == Newness::None
+                && heard.replicas.chunks().any(|chunk| self.chunks.contains_key(&chunk))
+        });
+        self.heard = Some(heard);
+    }
+
     /// What it last said, if it is up.
     pub fn live(&self, now: Time) -> Option<&Hearing> {
-        self.heard.as_ref().filter(|heard| !heard.stopped && now - heard.at < DOWN_AFTER)
+        self.heard.as_ref().filter(|heard| now < heard.expiry())
+    }
+
+    /// From when it is absent, if it holds anything.
+    pub fn expiry(&self) -> Option<Time> {
+        (!self.chunks.is_empty()).then(|| self.heard.as_ref().map_or(Time::default(), Hearing::expiry))
     }
 
     pub fn is_full(&self, now: Time) -> bool {
@@ -196,7 +240,7 @@ impl Cluster {
             snapshots.len() > MAX_CHUNK_SNAPSHOTS
                 || [voters, learners, in_sync, stuck].iter().any(|list| list.len() > REPORTED_MEMBERS)
         };
-        kept.map_or(0, BTreeMap::len) + report.replicas.iter().filter(is_new).count() > REPORTED_REPLICAS
+        kept.map_or(0, |kept| kept.len()) + report.replicas.iter().filter(is_new).count() > REPORTED_REPLICAS
             || report.replicas.iter().filter_map(|replica| replica.leading.as_ref()).any(is_long)
             || report.reachable_peers.len().max(report.running_owners.len()) > NODE_CONNECTIONS
             || report.testimonies.len() > NODE_CONNECTIONS
@@ -215,7 +259,7 @@ impl Cluster {
         let Some(node) = self.nodes.get_mut(&id).filter(|node| node.record.disk == report.disk) else {
             return HeartbeatReply::Resend;
         };
-        let mut stirred = node.live(now).is_none() || !beat.gone.is_empty();
+        let mut stirred = node.live(now).is_none();
         let has_started = node.live(now).is_none_or(|heard| heard.edition.0 != beat.incarnation);
         if has_started {
             node.misfits.clear();
@@ -242,50 +286,43 @@ impl Cluster {
             node.heard.as_ref().map(|heard| heard.noted_space).filter(|noted| !space.differs_from(noted));
         stirred |= noted_space.is_none();
         let noted_space = noted_space.unwrap_or(space);
-        let (replicas, doomed) = match node.heard.take_if(|heard| heard.is_continued_by(&beat)) {
-            Some(heard) => (heard.replicas, heard.doomed),
-            None if beat.since.is_none() => Default::default(),
-            None => return HeartbeatReply::Resend,
-        };
+        let is_complete = beat.since.is_none();
+        if !is_complete && !node.heard.as_ref().is_some_and(|heard| heard.is_continued_by(&beat)) {
+            return HeartbeatReply::Resend;
+        }
         // Starts are counted, so neither a report that must be sent again nor a run's last is one.
         if has_started && !stopped {
             node.stuck.note_start(now, report.disk);
         }
-        let Heartbeat { mut report, .. } = beat;
+        let last = node.heard.take();
+        if last.is_none() && now < self.warm_at {
+            self.warm_at = self.warm_at.max(now + WARM_UP_GAP);
+        }
+        let Heartbeat { mut report, gone, .. } = beat;
         let changed = mem::take(&mut report.replicas);
+        let mut touched = Vec::from_iter(gone.iter().map(|key| key.0));
+        if let Some(last) = last.as_ref().filter(|last| is_complete || last.stopped != stopped) {
+            touched.extend(last.replicas.chunks());
+        }
+        let (replicas, doomed) = last.map(|last| (last.replicas, last.doomed)).unwrap_or_default();
         let mut heard =
             Hearing { at: now, edition, synced_at, stopped, noted_space, report, replicas, doomed };
-        for key in &beat.gone {
-            heard.replicas.remove(key);
-            heard.doomed.remove(key);
-        }
-        // A change of size alone is no news: the node's fill stands for all of those.
-        let is_news = |new: &&ReplicaReport| {
-            let old = heard.replicas.get(&(new.chunk, new.replica));
-            old.is_none_or(|old| ReplicaReport { data_bytes: new.data_bytes, ..old.clone() } != **new)
-        };
-        let chunks: Vec<_> = changed.iter().filter(is_news).map(|replica| replica.chunk).collect();
-        heard.replicas.extend(changed.iter().map(|each| ((each.chunk, each.replica), each.clone())));
-        if node.load() == 0 {
-            node.unused_at = Some(now);
-        }
-        node.unused_at.take_if(|_| {
-            heard.report.newness == Newness::None
-                && heard.replicas.keys().any(|(chunk, _)| node.chunks.contains_key(chunk))
-        });
-        node.heard = Some(heard);
-        self.note_handovers(now, served);
         self.note_epochs(id, &changed);
         self.note_periods(&changed);
         self.note_usage(id, &changed);
-        for chunk in chunks {
-            self.review(id, chunk);
-            self.note_stuck_members(now, chunk);
-            stirred = true;
-        }
+        let with_news = if is_complete { heard.replace(changed) } else { heard.update(&gone, changed) };
+        self.nodes[&id].set_heard(heard);
+        touched.extend(&with_news);
+        stirred |= !touched.is_empty();
+        self.reassess(id, touched);
+        self.note_handovers(now, served);
+        with_news.into_iter().for_each(|chunk| self.note_stuck_members(now, chunk));
         stirred |= self.judge_work_of(now, id);
-        self.confirm_volumes(now);
-        self.stirs += u64::from(stirred);
+        stirred |= self.confirm_volumes(now, id);
+        if stirred {
+            self.stirs += 1;
+            self.cells.stir(self.nodes[&id].record.cell, self.stirs);
+        }
         HeartbeatReply::Current(self.owner_sessions.cookie(now, id))
     }
 
@@ -317,7 +354,7 @@ impl Cluster {
 
     /// Whether this manager is so new that some healthy node may not have found it yet.
     pub fn is_warming_up(&self, now: Time) -> bool {
-        now - self.started < WARM_UP && self.nodes.values().any(|n| n.heard.is_none() && !n.is_removed())
+        now < self.warm_at && self.nodes.values().any(|n| n.heard.is_none() && !n.is_removed())
     }
 
     /// How long the node has been silent, if it is down.

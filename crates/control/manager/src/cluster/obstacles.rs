@@ -7,7 +7,8 @@ use parvol_types::{NodeId, Time};
 
 use super::Cluster;
 use super::nodes::Node;
-use super::placement::{Placer, Site};
+use super::placement::Placer;
+use super::sites::Site;
 
 impl Cluster {
     /// What blocks any of the rebuilds, moves and catch-ups that are due.
@@ -21,22 +22,23 @@ impl Cluster {
     }
 
     /// What would keep these nodes' replicas from being rebuilt. For a node that is up, those are the
-    /// replicas of an earlier disk and those that are stuck. Each is tried on the first node that it fits, the largest first.
+    /// replicas of an earlier disk and those that are stuck. Each is tried on the first node that it fits, in its
+    /// own cell if it can, the largest first.
     pub(super) fn obstacle_to_replacing(&self, now: Time, nodes: &[NodeId]) -> Option<Obstacle> {
         let mut replaced = Vec::new();
         for (id, node) in nodes.iter().map(|id| (*id, &self.nodes[id])) {
             let keeps_its_disk = node.record.admin_state == AdminState::Serve && node.live(now).is_some();
             for (chunk, record) in node.chunks.keys().map(|&chunk| (chunk, self.chunk(chunk))) {
                 let here = record.target.iter().find(|member| member.replica.node == id);
-                let serving = self.serving(now, chunk, record);
-                let is_stuck =
-                    |member| serving.is_some_and(|serving| self.is_stuck(now, chunk, serving, member));
+                let is_stuck = |member| {
+                    self.serving(now, chunk, record).is_some_and(|it| self.is_stuck(now, chunk, it, member))
+                };
                 let Some(member) =
                     here.filter(|member| !keeps_its_disk || self.is_lost(member) || is_stuck(member))
                 else {
                     continue;
                 };
-                if serving.is_none() {
+                if self.leader(now, chunk).is_none() {
                     return Some(Obstacle::NoMajority);
                 }
                 replaced.push((self.data_bytes(now, chunk, record), chunk, record, member));
@@ -48,7 +50,8 @@ impl Cluster {
             let company = placer.company(record, member);
             // A node that holds a leaving member counts too: repair takes that back if there is no other way.
             let is_eligible = |site: &&Site| site.up && !site.avoided && placer.may_join(site, &company);
-            let mut eligible = placer.sites.iter().filter(is_eligible).peekable();
+            let near = placer.cell(self.nodes[&member.replica.node].record.cell);
+            let mut eligible = near.chain(placer.sites()).filter(is_eligible).peekable();
             if eligible.peek().is_none() {
                 return Some(Obstacle::NoEligibleNode);
             }
@@ -57,10 +60,8 @@ impl Cluster {
                 return Some(Obstacle::ReplicaLimit);
             }
             let needed = |site: &Site| self.room_needed(now, chunk, member, site.id, bytes);
-            match vacant
-                .find(|site| !site.full && site.space.has_room_for_repair(needed(site)))
-                .map(|site| site.id)
-            {
+            let found = { vacant }.find(|site| !site.full && site.space.has_room_for_repair(needed(site)));
+            match found.map(|site| site.id) {
                 Some(id) => {
                     let site = placer.site_mut(id);
                     site.space.expect(bytes);
@@ -74,7 +75,7 @@ impl Cluster {
 
     /// What blocks the moves under way, or a replica that is catching up.
     fn obstacle_to_copies(&self, now: Time) -> Option<Obstacle> {
-        if self.moving.iter().any(|&chunk| self.serving(now, chunk, self.chunk(chunk)).is_none()) {
+        if self.index.moving().iter().any(|&chunk| self.leader(now, chunk).is_none()) {
             return Some(Obstacle::NoMajority);
         }
         let waits_for_room = |(&id, node): (&NodeId, &Node)| {

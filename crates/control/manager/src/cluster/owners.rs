@@ -80,15 +80,15 @@ impl Cluster {
                 .filter_map(|(index, _)| Some((*index, earlier.get(index)?.clone())))
                 .collect();
             let leaderless =
-                self.chunks_of(volume).filter(|&(chunk, it)| self.seems_leaderless(now, chunk, it));
-            reply.leaderless = leaderless.map(|(chunk, _)| chunk.index).collect();
+                self.unled_chunks(now, volume).filter(|&chunk| self.seems_leaderless(now, chunk));
+            reply.leaderless = leaderless.map(|chunk| chunk.index).collect();
         }
         Ok(reply)
     }
 
     /// A dead leader's last report still counts for a few seconds, so an untrusted replica is reason enough to look.
-    fn seems_leaderless(&self, now: Time, chunk: ChunkId, record: &ChunkRecord) -> bool {
-        record.members().any(|member| self.word_of(now, chunk, member).is_some_and(|word| word.untrusted))
-            || self.serving(now, chunk, record).is_none()
+    pub(super) fn seems_leaderless(&self, now: Time, chunk: ChunkId) -> bool {
+        let record = self.chunk(chunk);
+        self.has_untrusted_member(now, chunk, record) || self.serving(now, chunk, record).is_none()
     }
 }

@@ -20,11 +20,11 @@ impl Cluster {
         }
     }
 
-    /// Follows each change of the records.
-    pub(super) fn forget_stored_periods(&mut self) {
-        let mut periods = std::mem::take(&mut self.new_periods);
-        periods.retain(|&chunk, &mut floor| self.record_below(chunk, floor).is_some());
-        self.new_periods = periods;
+    /// Follows each change of the chunk's record.
+    pub(super) fn forget_stored_period(&mut self, chunk: ChunkId) {
+        if self.new_periods.get(&chunk).is_some_and(|&floor| self.record_below(chunk, floor).is_none()) {
+            self.new_periods.remove(&chunk);
+        }
     }
 
     pub(super) fn store_periods(&self) -> Vec<Change> {

@@ -1,95 +1,15 @@
 //! Choosing nodes for replicas. Founding, repair and balancing all choose here, by one order of merit.
 
-use std::collections::BTreeMap;
+use std::cell::OnceCell;
 use std::ops::Index;
 
-use parvol_api::{AdminState, Reserve};
-use parvol_types::control::InitialConfig;
-use parvol_types::limits::{REPLICAS, max_replicas};
-use parvol_types::{ChunkId, DiskId, Epoch, NodeId, ReplicaId, ServerId, Time, TrustId};
+use parvol_api::AdminState;
+use parvol_types::{ChunkId, NodeId, Time};
 
-use super::nodes::Node;
 use super::records::Member;
+use super::sites::Site;
 use super::space::{FILL_MARGIN, HIGH_FILL, Space};
 use super::{ChunkRecord, Cluster};
-
-/// A node, as placement sees it. Its counts include what the decision in hand has added.
-#[derive(Debug)]
-pub(super) struct Site {
-    pub id: NodeId,
-    disk: DiskId,
-    trust: TrustId,
-    host: usize,
-    server: Option<ServerId>,
-    pub rack: usize,
-    pub cell: u32,
-    pub capacity_bytes: u64,
-    max_replicas: usize,
-    pub serves: bool,
-    /// Whether it serves and has not been down for so long that it is written off.
-    pub counts: bool,
-    pub up: bool,
-    pub full: bool,
-    failing: bool,
-    /// Whether it is failing, and not yet due for a trial.
-    pub avoided: bool,
-    /// Whether it is due for an urgent trial, and no replica is moving to it already.
-    awaits_urgent_trial: bool,
-    pub space: Space,
-    reserve: Reserve,
-    /// Replicas count alike whatever they hold. Volumes are thin, so an empty one may yet fill, and a
-    /// volume of small chunks must spread as widely as any other.
-    pub load: usize,
-    pub preferred: usize,
-    pub sending: usize,
-    pub receiving: usize,
-    /// Those of `receiving` that replace a sound replica on a node that serves. Repair does not wait for them.
-    pub balancing: usize,
-}
-
-impl Site {
-    /// `count` for each byte of capacity.
-    pub fn share(&self, count: usize) -> f64 {
-        count as f64 / self.capacity_bytes as f64
-    }
-
-    /// The copies that it receives for repairs and drains.
-    pub fn repairing(&self) -> usize {
-        self.receiving - self.balancing
-    }
-
-    /// Whether it could take a replica, leaving aside how well it has worked.
-    pub fn is_open(&self) -> bool {
-        self.serves && self.up && !self.full
-    }
-
-    pub fn is_welcoming(&self) -> bool {
-        self.is_open() && !self.avoided
-    }
-
-    /// Whether it has as many replicas as its capacity and its event loop allow.
-    pub fn is_at_replica_limit(&self) -> bool {
-        self.load >= self.max_replicas
-    }
-
-    /// Whether it takes replicas that could as well stay where they are. A reserve is not released for those.
-    pub fn accepts_moves(&self) -> bool {
-        !self.avoided && self.has_place_for_move()
-    }
-
-    /// Whether it is avoided, and takes one replica that must leave a full node all the same.
-    pub fn accepts_urgent_trial(&self) -> bool {
-        self.avoided && self.awaits_urgent_trial && self.receiving == 0 && self.has_place_for_move()
-    }
-
-    fn has_place_for_move(&self) -> bool {
-        self.is_open() && self.reserve == Reserve::Held && !self.is_at_replica_limit()
-    }
-
-    fn member(&self, serial: u32) -> Member {
-        Member { replica: ReplicaId { node: self.id, serial }, disk: self.disk, trust: self.trust }
-    }
-}
 
 /// What is wrong with a site as company for a chunk's other replicas, the worst first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -102,141 +22,49 @@ struct Flaws {
     other_cell: usize,
 }
 
-/// The nodes, for the length of one decision.
-pub(super) struct Placer {
-    pub sites: Vec<Site>,
-    /// Positions in `sites`.
-    cells: BTreeMap<u32, Vec<usize>>,
+/// How far a replica would overfill a site, the site's replicas for its capacity, and a number that breaks ties.
+type Burden = (u32, u64, u64);
+
+/// How good a site is for a chunk's first replica. The least is the best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Rank(Flaws, Burden);
+
+/// The nodes, for the length of one decision. Each is looked at only when the decision comes to it.
+pub(super) struct Placer<'a> {
+    cluster: &'a Cluster,
+    now: Time,
+    /// In the order of the cluster's nodes.
+    sites: Vec<OnceCell<Box<Site>>>,
     distinct_hosts: bool,
-    /// A node with a higher fill is clearly fuller than the cluster, and is chosen last.
-    usual_fill: f64,
+    mean_fill: OnceCell<f64>,
 }
 
-impl Index<NodeId> for Placer {
+impl Index<NodeId> for Placer<'_> {
     type Output = Site;
 
     fn index(&self, id: NodeId) -> &Site {
-        &self.sites[self.position(id)]
+        self.sites[self.position(id)].get_or_init(|| Box::new(Site::new(self.cluster, self.now, id)))
     }
 }
 
-impl Placer {
-    pub fn new(cluster: &Cluster, now: Time) -> Self {
-        let mut numbers = BTreeMap::new();
-        let mut number = |name| {
-            let next = numbers.len();
-            *numbers.entry(name).or_insert(next)
-        };
-        let mut placer = Self {
-            sites: Vec::new(),
-            cells: BTreeMap::new(),
-            distinct_hosts: cluster.has_three_hosts(),
-            usual_fill: HIGH_FILL,
-        };
-        for (&id, node) in &cluster.nodes {
-            let (record, live) = (&node.record, node.live(now));
-            placer.cells.entry(record.cell).or_default().push(placer.sites.len());
-            placer.sites.push(Site {
-                id,
-                disk: record.disk,
-                trust: record.trust,
-                host: number(record.location.host.as_str()),
-                server: node.server(),
-                rack: number(record.rack()),
-                cell: record.cell,
-                capacity_bytes: record.capacity_bytes,
-                max_replicas: max_replicas(record.capacity_bytes, cluster.policy.capacity_per_replica_bytes),
-                serves: record.admin_state == AdminState::Serve,
-                counts: record.admin_state == AdminState::Serve && !cluster.is_dead(now, node),
-                up: live.is_some(),
-                full: node.is_full(now),
-                failing: node.is_failing(),
-                avoided: node.is_avoided(),
-                awaits_urgent_trial: node.is_due_for_urgent_trial(),
-                space: space_of(cluster, now, id, node),
-                reserve: record.reserve,
-                load: node.load(),
-                preferred: node.preferred,
-                sending: 0,
-                receiving: 0,
-                balancing: 0,
-            });
-        }
-        // A copy that cannot proceed holds up no other.
-        for &chunk in &cluster.moving {
-            let record = cluster.chunk(chunk);
-            let joiner = record.newest();
-            let site = placer.site_mut(joiner.replica.node);
-            site.awaits_urgent_trial = false;
-            // A full node has counted this already.
-            if !site.full && !cluster.is_lost(joiner) {
-                site.space.expect(cluster.missing_bytes(now, chunk, joiner));
-            }
-            if let Some(serving) = cluster.serving(now, chunk, record)
-                && placer[joiner.replica.node].is_welcoming()
-                && !cluster.is_lost(joiner)
-                && !record.target.iter().any(|member| serving.has_dropped(record, member))
-                && !cluster.is_stuck(now, chunk, serving, joiner)
-            {
-                placer.site_mut(serving.leader).sending += 1;
-                let is_balancing = record.leaving.iter().all(|member| {
-                    placer[member.replica.node].serves && serving.report.in_sync.contains(&member.replica)
-                });
-                let site = placer.site_mut(joiner.replica.node);
-                site.receiving += 1;
-                site.balancing += usize::from(is_balancing);
-                for member in &record.leaving {
-                    placer
-                        .site_mut(member.replica.node)
-                        .space
-                        .release(cluster.held_bytes(now, chunk, member));
-                }
-            }
-        }
-        let spaces = || placer.sites.iter().filter(|site| site.serves && site.up).map(|site| site.space);
-        let usable: f64 = spaces().map(|space| space.usable_bytes()).sum();
-        let used: f64 = spaces().map(|space| space.fill() * space.usable_bytes()).sum();
-        placer.usual_fill = HIGH_FILL.max(used / usable.max(1.0) + FILL_MARGIN);
-        placer
+impl<'c> Placer<'c> {
+    pub fn new(cluster: &'c Cluster, now: Time) -> Self {
+        let sites = cluster.nodes.keys().map(|_| OnceCell::new()).collect();
+        Self { cluster, now, sites, distinct_hosts: cluster.has_three_hosts(), mean_fill: OnceCell::new() }
     }
 
     pub fn site_mut(&mut self, id: NodeId) -> &mut Site {
-        let position = self.position(id);
-        &mut self.sites[position]
+        let position = self.position(self[id].id);
+        self.sites[position].get_mut().expect("it was just looked at")
+    }
+
+    /// Every node of the cluster.
+    pub fn sites(&self) -> impl Iterator<Item = &Site> {
+        self.cluster.nodes.keys().map(|&id| &self[id])
     }
 
     pub fn cell(&self, cell: u32) -> impl Iterator<Item = &Site> {
-        self.cells[&cell].iter().map(|&position| &self.sites[position])
-    }
-
-    /// A new chunk. One founder may be down if there is no other way, as in a cluster of three.
-    pub fn found(&mut self, chunk: ChunkId, epoch: Epoch) -> Option<ChunkRecord> {
-        let mut sites = Vec::with_capacity(REPLICAS);
-        while sites.len() < REPLICAS {
-            let fittest = self.fittest(&sites, |site| !site.is_at_replica_limit());
-            sites.push(self.emptiest(chunk, 0, fittest)?);
-        }
-        if 2 * sites.iter().filter(|site| site.up).count() <= REPLICAS {
-            return None;
-        }
-        let leader = least_leading(sites.iter().copied());
-        sites.sort_by_key(|site| site.id != leader);
-        let target: Vec<Member> = (1..).zip(sites).map(|(serial, site)| site.member(serial)).collect();
-        target.iter().for_each(|member| self.site_mut(member.replica.node).load += 1);
-        self.site_mut(leader).preferred += 1;
-        Some(ChunkRecord {
-            initial_config: InitialConfig {
-                voters: target.iter().map(|member| member.replica).collect(),
-                epoch,
-            },
-            generation: 0,
-            preferred_leader: target[0].replica,
-            vouched_successor: None,
-            target,
-            leaving: Vec::new(),
-            unverified: false,
-            floor: Default::default(),
-        })
+        self.cluster.cells.nodes(cell).map(|id| &self[id])
     }
 
     /// The chunk's next target, with a new member on `to` in place of `old`. `from` sends it `bytes`.
@@ -318,8 +146,8 @@ impl Placer {
                 return near;
             }
         }
-        let least = self.sites.iter().filter(eligible).map(|site| flaws(site, company)).min();
-        self.sites.iter().filter(eligible).filter(|site| Some(flaws(site, company)) == least).collect()
+        let least = self.sites().filter(eligible).map(|site| flaws(site, company)).min();
+        self.sites().filter(eligible).filter(|site| Some(flaws(site, company)) == least).collect()
     }
 
     /// The site that would have the fewest replicas for its capacity with one more, of those that `bytes`
@@ -331,25 +159,47 @@ impl Placer {
         bytes: u64,
         sites: impl IntoIterator<Item = &'a Site>,
     ) -> Option<&'a Site> {
+        sites.into_iter().min_by_key(|site| self.burden(chunk, bytes, site))
+    }
+
+    pub fn rank(&self, chunk: ChunkId, site: &Site) -> Rank {
+        Rank(flaws(site, &[]), self.burden(chunk, 0, site))
+    }
+
+    fn burden(&self, chunk: ChunkId, bytes: u64, site: &Site) -> Burden {
         let salt = scramble(chunk.volume.0.rotate_left(32) ^ u64::from(chunk.index));
         // Positive floats order as their bits do.
-        sites.into_iter().min_by_key(|site| {
-            (
-                self.overfill(site, bytes),
-                site.share(site.load + 1).to_bits(),
-                scramble(salt ^ u64::from(site.id.0)),
-            )
+        (
+            self.overfill(site, bytes),
+            site.share(site.load + 1).to_bits(),
+            scramble(salt ^ u64::from(site.id.0)),
+        )
+    }
+
+    /// By how many tenths `bytes` more would take the site clearly past the cluster's fill. Finer steps would send
+    /// all the chunks of a new volume, which are empty, to the three nodes that happen to be emptiest.
+    fn overfill(&self, site: &Site, bytes: u64) -> u32 {
+        let fill = site.space.fill_with(bytes);
+        if fill <= HIGH_FILL {
+            return 0;
+        }
+        ((fill - HIGH_FILL.max(self.mean_fill() + FILL_MARGIN)) * 10.0).ceil() as u32
+    }
+
+    /// Of the nodes that serve, as they last reported.
+    fn mean_fill(&self) -> f64 {
+        *self.mean_fill.get_or_init(|| {
+            let serving = self.cluster.nodes.values().filter(|it| it.record.admin_state == AdminState::Serve);
+            let spaces = serving.filter_map(|node| Some(Space::of(&node.live(self.now)?.report)));
+            let (used, usable) = spaces.fold((0.0, 0.0), |(used, usable), space| {
+                (used + space.fill() * space.usable_bytes(), usable + space.usable_bytes())
+            });
+            used / f64::max(usable, 1.0)
         })
     }
 
-    /// By how many tenths `bytes` more would take the site past the usual fill. Finer steps would send
-    /// all the chunks of a new volume, which are empty, to the three nodes that happen to be emptiest.
-    fn overfill(&self, site: &Site, bytes: u64) -> u32 {
-        ((site.space.fill_with(bytes) - self.usual_fill) * 10.0).ceil() as u32
-    }
-
     fn position(&self, id: NodeId) -> usize {
-        self.sites.binary_search_by_key(&id, |site| site.id).expect("nodes are never forgotten")
+        self.cluster.nodes.get_index_of(&id).expect("nodes are never forgotten")
     }
 }
 
@@ -368,26 +218,6 @@ fn flaws(site: &Site, company: &[&Site]) -> Flaws {
 pub(super) fn crowding(site: &Site, company: &[&Site]) -> (usize, usize) {
     let flaws = flaws(site, company);
     (flaws.same_host, flaws.same_rack)
-}
-
-/// A node's space, with what it is about to destroy and, if it is full, what it has had no room for.
-fn space_of(cluster: &Cluster, now: Time, id: NodeId, node: &Node) -> Space {
-    let Some(heard) = node.live(now) else { return Space::default() };
-    let mut space = Space::of(&heard.report);
-    heard.doomed.iter().for_each(|key| space.release(heard.replicas[key].data_bytes));
-    if heard.report.full {
-        for &chunk in node.chunks.keys() {
-            let mut target = cluster.chunk(chunk).target.iter();
-            let own = target.find(|member| member.replica.node == id && !cluster.is_lost(member));
-            space.expect(own.map_or(0, |member| cluster.missing_bytes(now, chunk, member)));
-        }
-    }
-    space
-}
-
-fn least_leading<'a>(sites: impl Iterator<Item = &'a Site>) -> NodeId {
-    let merit = |site: &&Site| (!site.is_welcoming(), site.share(site.preferred + 1).to_bits());
-    sites.min_by_key(merit).expect("a target is never empty").id
 }
 
 /// SplitMix64's finaliser.

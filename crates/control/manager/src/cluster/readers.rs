@@ -62,8 +62,8 @@ impl Cluster {
     }
 
     /// Notes that a snapshot has been backed up, unless a later one has.
-    pub fn note_backup(&self, now: Time, volume: &str, snapshot: &str) -> Result<Vec<Change>, Rejection> {
-        let (id, last_backup) = (self.lookup(volume)?, Some(self.snapshot(now, volume, snapshot)?.created));
+    pub fn note_backup(&self, volume: &str, snapshot: &str) -> Result<Vec<Change>, Rejection> {
+        let (id, last_backup) = (self.lookup(volume)?, Some(self.snapshot(volume, snapshot)?.created));
         let record = &self.volumes[&id].record;
         let is_newer = last_backup > record.last_backup;
         Ok(Vec::from_iter(

@@ -265,15 +265,16 @@ impl Cluster {
         let with_lost =
             self.nodes.values().filter(|node| node.lost() > 0).flat_map(|node| node.chunks.keys());
         let correct = |&chunk: &ChunkId| {
-            let mut record = self.chunk(chunk).clone();
+            let is_guessed = |member: &Member| member.trust == NO_TRUST && self.is_lost(member);
+            let mut record = Some(self.chunk(chunk)).filter(|it| it.members().any(is_guessed))?.clone();
             for member in record.target.iter_mut().chain(&mut record.leaving) {
-                if member.trust == NO_TRUST && self.word_of(now, chunk, member).is_some() {
+                if is_guessed(member) && self.word_of(now, chunk, member).is_some() {
                     member.disk = self.nodes[&member.replica.node].record.disk;
                 }
             }
             (record != *self.chunk(chunk)).then_some(Change::Chunk(chunk, record))
         };
-        let chunks: BTreeSet<_> = with_lost.chain(&self.moving).collect();
+        let chunks: BTreeSet<_> = with_lost.chain(self.index.moving()).collect();
         chunks.into_iter().filter_map(correct).take(TRANSACTION_OPS).collect()
     }
 }

@@ -4,7 +4,7 @@
 //! a repair outlives the manager that began it. A chunk without a leader is left exactly as it is: a new
 //! target could not help it, and would write off a member that may yet return.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use parvol_api::AdminState;
 use parvol_types::limits::{REPLICAS, TRANSACTION_OPS};
@@ -12,8 +12,9 @@ use parvol_types::{ChunkId, Time};
 
 use super::groups::Serving;
 use super::nodes::Node;
-use super::placement::{Placer, Site};
+use super::placement::Placer;
 use super::records::Member;
+use super::sites::Site;
 use super::{Change, ChunkRecord, Cluster};
 
 /// A member that must go.
@@ -33,9 +34,15 @@ impl Need<'_> {
 }
 
 impl Cluster {
-    /// The next steps of repair, at most one transaction's worth. Ask again once they are applied, after
-    /// each report with news, and now and then.
+    /// The next steps of repair anywhere, at most one transaction's worth. A [`Planner`](super::Planner) comes to the
+    /// same steps, a few cells at a time.
     pub fn repair(&self, now: Time) -> Vec<Change> {
+        self.repair_cells(now, self.cells.ids())
+    }
+
+    /// The same for these cells, of which it takes no more once the transaction is full. Steps that concern
+    /// whole volumes come first.
+    pub(super) fn repair_cells(&self, now: Time, mut cells: impl Iterator<Item = u32>) -> Vec<Change> {
         let floors = self.store_periods();
         if !floors.is_empty() {
             return floors;
@@ -56,41 +63,59 @@ impl Cluster {
         if !called_off.is_empty() {
             return called_off;
         }
-        let finished: Vec<_> = self.finished_moves(now).take(TRANSACTION_OPS).collect();
-        let needs = self.needs(now);
-        if !finished.is_empty() || needs.is_empty() {
-            return finished;
+        let (mut placer, mut planned) = (Placer::new(self, now), BTreeMap::new());
+        while planned.len() < TRANSACTION_OPS
+            && let Some(cell) = cells.next()
+        {
+            // A chunk that spans cells is met in each.
+            let (is_open, room) =
+                (|chunk: &ChunkId| !planned.contains_key(chunk), TRANSACTION_OPS - planned.len());
+            let moving = self.moving_in(cell).filter(is_open).collect::<BTreeSet<_>>();
+            let mut steps =
+                Vec::from_iter(moving.iter().filter_map(|&it| self.finish_move(now, it)).take(room));
+            if steps.is_empty() {
+                let chunks = self.troubled_in(now, cell).filter(is_open).chain(moving);
+                let plan = |need: Need| Some((need.chunk, self.plan_repair(now, &mut placer, &need)?));
+                steps.extend(self.needs(now, chunks.collect()).into_iter().filter_map(plan).take(room));
+            }
+            planned.extend(steps);
         }
-        let mut placer = Placer::new(self, now);
-        let plan_repair =
-            |need: Need| Some(Change::Chunk(need.chunk, self.plan_repair(now, &mut placer, &need)?));
-        needs.into_iter().filter_map(plan_repair).take(TRANSACTION_OPS).collect()
+        planned.into_iter().map(|(chunk, record)| Change::Chunk(chunk, record)).collect()
     }
 
-    /// Retires the members that their groups have left behind, which lets their nodes destroy them.
-    fn finished_moves(&self, now: Time) -> impl Iterator<Item = Change> {
-        self.moving.iter().filter_map(move |&chunk| {
-            let record = self.chunk(chunk);
-            let reached = self.serving(now, chunk, record)?.has_reached(record);
-            reached.then(|| Change::Chunk(chunk, ChunkRecord { leaving: Vec::new(), ..record.clone() }))
-        })
+    /// Whether repair has any chunk to look at in this cell.
+    pub(super) fn may_need_repair(&self, now: Time, cell: u32) -> bool {
+        self.moving_in(cell).chain(self.troubled_in(now, cell)).next().is_some()
+    }
+
+    fn moving_in(&self, cell: u32) -> impl Iterator<Item = ChunkId> {
+        self.cells.nodes(cell).flat_map(|node| &self.index.on(node).moving).copied()
+    }
+
+    /// The chunks of the cell's nodes that may have a member that must go.
+    fn troubled_in(&self, now: Time, cell: u32) -> impl Iterator<Item = ChunkId> {
+        let troubled = self.cells.nodes(cell).map(|id| &self.nodes[&id]).filter(move |node| {
+            node.lost() > 0
+                || node.record.admin_state != AdminState::Serve
+                || self.is_dead(now, node)
+                || self.written_off_members(now, node) > 0
+        });
+        troubled.flat_map(|node| node.chunks.keys()).copied()
+    }
+
+    /// Retires the members that the group has left behind, if it has, which lets their nodes destroy them.
+    fn finish_move(&self, now: Time, chunk: ChunkId) -> Option<(ChunkId, ChunkRecord)> {
+        let record = self.chunk(chunk);
+        let reached = self.serving(now, chunk, record)?.has_reached(record);
+        reached.then(|| (chunk, ChunkRecord { leaving: Vec::new(), ..record.clone() }))
     }
 
     pub(super) fn is_dead(&self, now: Time, node: &Node) -> bool {
         self.downtime(now, node).is_some_and(|down| down >= self.policy.repair_wait)
     }
 
-    /// One for each chunk that has any, the most endangered first.
-    fn needs(&self, now: Time) -> Vec<Need<'_>> {
-        let troubled = self.nodes.values().filter(|node| {
-            node.lost() > 0
-                || node.record.admin_state != AdminState::Serve
-                || node.is_full(now)
-                || self.is_dead(now, node)
-                || self.written_off_members(now, node) > 0
-        });
-        let chunks: BTreeSet<ChunkId> =
-            troubled.flat_map(|node| node.chunks.keys()).chain(&self.moving).copied().collect();
+    /// One for each of these chunks that has any, the most endangered first.
+    fn needs(&self, now: Time, chunks: BTreeSet<ChunkId>) -> Vec<Need<'_>> {
         let mut needs: Vec<_> = chunks.into_iter().filter_map(|chunk| self.need(now, chunk)).collect();
         needs.sort_by_key(|need| need.serving.in_sync);
         needs

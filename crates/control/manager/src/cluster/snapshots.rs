@@ -135,12 +135,7 @@ impl Cluster {
 
     /// What has come of that request. A snapshot is reported only once the nodes would bring it back after a loss of
     /// the metadata, and would stop older metadata that gives it up (C16).
-    pub fn created_snapshot(
-        &self,
-        now: Time,
-        name: &str,
-        request: &CreateSnapshot,
-    ) -> Result<SnapshotView, Rejection> {
+    pub fn created_snapshot(&self, name: &str, request: &CreateSnapshot) -> Result<SnapshotView, Rejection> {
         let volume = self.lookup(name)?;
         let list = &self.volumes[&volume].snapshots;
         let found = list.records.iter().find(|record| record.token == request.token);
@@ -150,7 +145,7 @@ impl Cluster {
             Stage::Ready
                 if self.has_majority_stored(first, &self.chunk(first).target().voters, list.revision) =>
             {
-                Ok(self.snapshot_views(now, volume, [record]).remove(0))
+                Ok(self.snapshot_view(volume, record))
             }
             Stage::Ready | Stage::Creating { .. } => {
                 Err(Rejection::SnapshotUnderWay(format!("{name}@{}", record.name)))
@@ -202,27 +197,24 @@ impl Cluster {
     }
 
     /// A volume's snapshots, oldest first.
-    pub fn snapshots_of(&self, now: Time, name: &str) -> Result<Vec<SnapshotView>, Rejection> {
+    pub fn snapshots_of(&self, name: &str) -> Result<Vec<SnapshotView>, Rejection> {
         let volume = self.lookup(name)?;
-        Ok(self.snapshot_views(now, volume, &self.volumes[&volume].snapshots.records))
+        Ok(self.snapshot_views(volume).collect())
     }
 
     /// Those of every volume, by its name.
-    pub fn all_snapshots(&self, now: Time) -> Vec<SnapshotView> {
-        self.names
-            .values()
-            .flat_map(|id| self.snapshot_views(now, *id, &self.volumes[id].snapshots.records))
-            .collect()
+    pub fn all_snapshots(&self) -> Vec<SnapshotView> {
+        self.names.values().flat_map(|&id| self.snapshot_views(id)).collect()
     }
 
     /// One snapshot, unless it is being deleted.
-    pub fn snapshot(&self, now: Time, name: &str, snapshot: &str) -> Result<SnapshotView, Rejection> {
+    pub fn snapshot(&self, name: &str, snapshot: &str) -> Result<SnapshotView, Rejection> {
         let volume = self.lookup(name)?;
         let record = self.volumes[&volume]
             .snapshots
             .named(snapshot)
             .ok_or_else(|| no_such_snapshot(name, snapshot))?;
-        Ok(self.snapshot_views(now, volume, [record]).remove(0))
+        Ok(self.snapshot_view(volume, record))
     }
 
     /// Ends each snapshot whose owner has gone, and forgets the deletions that are over.
@@ -313,13 +305,12 @@ impl Cluster {
         list.map(|list| Change::Snapshots(volume, list)).into_iter().collect()
     }
 
-    fn snapshot_views<'a>(
-        &self,
-        now: Time,
-        volume: VolumeId,
-        records: impl IntoIterator<Item = &'a SnapshotRecord>,
-    ) -> Vec<SnapshotView> {
-        let view = |record: &SnapshotRecord| SnapshotView {
+    fn snapshot_views(&self, volume: VolumeId) -> impl Iterator<Item = SnapshotView> {
+        self.volumes[&volume].snapshots.records.iter().map(move |record| self.snapshot_view(volume, record))
+    }
+
+    fn snapshot_view(&self, volume: VolumeId, record: &SnapshotRecord) -> SnapshotView {
+        SnapshotView {
             volume: self.volumes[&volume].record.name.clone(),
             volume_id: volume,
             name: record.name.clone(),
@@ -331,18 +322,8 @@ impl Cluster {
             },
             created: record.unix_seconds,
             size: record.size_bytes,
-            used_bytes: 0,
-        };
-        let mut views: Vec<_> = records.into_iter().map(view).collect();
-        let chunks = self.chunks_of(volume).take(if views.is_empty() { 0 } else { usize::MAX });
-        for (id, bytes) in
-            chunks.filter_map(|(id, it)| self.serving(now, id, it)).flat_map(|it| &it.report.snapshots)
-        {
-            if let Ok(at) = views.binary_search_by_key(id, |view| view.id) {
-                views[at].used_bytes = views[at].used_bytes.saturating_add(*bytes);
-            }
+            used_bytes: self.volumes[&volume].usage.bytes_of(record.id),
         }
-        views
     }
 }
 

@@ -13,11 +13,11 @@ use parvol_types::control::{NodeReport, ReplicaReport};
 use parvol_types::limits::{MAX_COUNTER, REPLICAS, TRANSACTION_OPS};
 use parvol_types::{ChunkId, MetadataVersion, NodeId, ReplicaId, Time, TimelineId, VolumeId};
 
-use super::nodes::{DOWN_AFTER, Hearing};
+use super::nodes::DOWN_AFTER;
 use super::placement::Placer;
 use super::records::Member;
 use super::timelines::Timeline;
-use super::{Change, ChunkRecord, Cluster, Topic, VolumeRecord};
+use super::{Change, ChunkRecord, Cluster, Topic, VolumeRecord, all_chunks};
 
 /// What the manager has learnt of whether its metadata is current.
 #[derive(Debug, Default)]
@@ -137,8 +137,8 @@ impl Cluster {
         }
     }
 
-    /// Confirms the volumes that are ready for it. Nearly always none is waiting.
-    pub(super) fn confirm_volumes(&mut self, now: Time) {
+    /// Confirms the volumes that this node's report has made ready for it, and gives whether there were any.
+    pub(super) fn confirm_volumes(&mut self, now: Time, node: NodeId) -> bool {
         let is_confirmed = |&(volume, &revision): &(&VolumeId, &u64)| {
             let (chunk, record) = (ChunkId { volume: *volume, index: 0 }, &self.volumes[volume].chunks[0]);
             let has_majority = |replicas: &[ReplicaId]| self.has_majority_stored(chunk, replicas, revision);
@@ -152,13 +152,14 @@ impl Cluster {
             leader.and_then(|it| it.report.voters.get(..REPLICAS)).is_some_and(has_majority)
                 && has_majority(&record.target().voters)
         };
-        let confirmed: Vec<_> =
-            self.staleness.unconfirmed.iter().filter(is_confirmed).map(|it| *it.0).collect();
-        for volume in confirmed {
+        let firsts = self.index.on(node).first.iter();
+        let waiting = firsts.filter_map(|chunk| self.staleness.unconfirmed.get_key_value(&chunk.volume));
+        let confirmed: Vec<_> = waiting.filter(is_confirmed).map(|it| *it.0).collect();
+        for &volume in &confirmed {
             self.staleness.unconfirmed.remove(&volume);
             self.news.insert(Topic::Layout(volume));
-            self.stirs += 1;
         }
+        !confirmed.is_empty()
     }
 
     /// Whether a majority of these replicas of a chunk 0 have stored the volume's size, as of `revision`.
@@ -187,7 +188,7 @@ impl Cluster {
         let mut placer = None;
         let call_off = |(&volume, &revision): (&VolumeId, &u64)| {
             let chunk = ChunkId { volume, index: 0 };
-            let record = self.chunk(chunk);
+            let record = Some(self.chunk(chunk)).filter(|record| !record.leaving.is_empty())?;
             let (newcomer, serving) = (record.newest(), self.serving(now, chunk, record)?);
             let voters = &serving.report.voters;
             // A group can tell that it has removed a member only if that is older than the rest.
@@ -288,18 +289,12 @@ impl Cluster {
                 self.volumes[&chunk.volume].record.name, chunk.index
             ));
         }
-        let (node, _) = self
-            .nodes
-            .iter()
-            .find(|(_, node)| node.live(now).is_some_and(|it| self.holds_unknown_volume(it)))?;
+        let node =
+            self.holders_of_unknown_volumes().filter(|node| self.nodes[node].live(now).is_some()).min()?;
         Some(format!(
             "Node {node} holds a volume that the last recovery did not find; stop every manager and run `parvol \
              manager recover` again, then delete the volume if it is not wanted."
         ))
-    }
-
-    pub(super) fn holds_unknown_volume(&self, heard: &Hearing) -> bool {
-        heard.replicas.keys().any(|(chunk, _)| self.is_unknown(chunk.volume))
     }
 
     /// Whether the metadata has no record of the volume, not even of its deletion.
@@ -308,7 +303,10 @@ impl Cluster {
     }
 
     fn unknown_chunks(&self, volume: VolumeId) -> impl Iterator<Item = ChunkId> {
-        let all = ChunkId { volume, index: 0 }..=ChunkId { volume, index: u32::MAX };
-        self.staleness.unverified.range(all).copied().filter(|&chunk| self.chunk(chunk).is_unknown())
+        self.staleness
+            .unverified
+            .range(all_chunks(volume))
+            .copied()
+            .filter(|&chunk| self.chunk(chunk).is_unknown())
     }
 }

@@ -17,7 +17,7 @@ const SENTENCES: usize = 4;
 pub(super) const MAKE_ROOM: &str = "trim, delete volumes or add nodes";
 
 impl Cluster {
-    /// The cluster on one screen. This walks every chunk.
+    /// The cluster on one screen.
     pub fn status(&self, now: Time, dashboard: String) -> Status {
         let assessment = Assessment::new(self, now);
         let findings = assessment.findings(self.volumes.keys().copied());

@@ -23,6 +23,7 @@ use super::Cluster;
 use super::groups::Serving;
 use super::nodes::Node;
 use super::records::Member;
+use super::replicas::ReplicaKey;
 
 /// An election, a restart or the start of a copy leaves a member stuck for less time than this.
 const STUCK_AFTER: Duration = Duration::from_secs(10);
@@ -37,15 +38,12 @@ const TRIAL_AFTER: Duration = Duration::from_secs(600);
 /// The same for a replica that must leave a full node and has no other place.
 const URGENT_TRIAL_AFTER: Duration = Duration::from_secs(30);
 
-/// A member of a chunk.
-type Key = (ChunkId, ReplicaId);
-
 /// What the leaders' reports have shown of one node's members.
 #[derive(Debug, Default)]
 pub(super) struct StuckMembers {
-    members: BTreeMap<Key, Stuck>,
+    members: BTreeMap<ReplicaKey, Stuck>,
     /// Those that counted against the node when it was last judged.
-    counted: BTreeSet<Key>,
+    counted: BTreeSet<ReplicaKey>,
     /// The nodes under whose lead a member was replaced for being stuck, and since when it had been so.
     doubted_links: BTreeMap<NodeId, Time>,
     failure: Option<Failure>,
@@ -133,8 +131,7 @@ impl Cluster {
 
     /// Takes in what the chunk's leader has just reported of the members.
     pub(super) fn note_stuck_members(&mut self, now: Time, chunk: ChunkId) {
-        let volume = self.volumes.get(&chunk.volume);
-        let Some(record) = volume.and_then(|volume| volume.chunks.get(chunk.index as usize)) else { return };
+        let Some(record) = self.find_chunk(chunk) else { return };
         let Some(Serving { report, leader, .. }) = self.serving(now, chunk, record) else { return };
         let judge = |member: &Member| {
             let has_joined = !record.leaving.is_empty()
@@ -226,14 +223,14 @@ impl Cluster {
 
     /// The members that are stuck for more than a moment, if their node has been reporting for as long
     /// or keeps restarting.
-    fn counting_against(&self, now: Time, node: &Node) -> impl Iterator<Item = (Key, Serving<'_>)> {
+    fn counting_against(&self, now: Time, node: &Node) -> impl Iterator<Item = (ReplicaKey, Serving<'_>)> {
         let has_had_time = now - node.stuck.reporting_since >= STUCK_AFTER;
         let stuck = node.live(now).map(|_| self.stuck_on(now, node, |_| STUCK_AFTER)).into_iter().flatten();
         stuck.filter(move |(key, _)| has_had_time || node.stuck.members[key].starts >= STUCK_THROUGH_STARTS)
     }
 
     /// How long this member of the node is stuck before it is replaced.
-    fn wait_of(&self, node: &Node, key: Key) -> Duration {
+    fn wait_of(&self, node: &Node, key: ReplicaKey) -> Duration {
         let wait = self.write_off_after();
         if node.stuck.counted.contains(&key) { wait } else { wait.max(JUDGED_WITHIN) }
     }
@@ -252,8 +249,8 @@ impl Cluster {
         &self,
         now: Time,
         node: &Node,
-        least: impl Fn(Key) -> Duration,
-    ) -> impl Iterator<Item = (Key, Serving<'_>)> {
+        least: impl Fn(ReplicaKey) -> Duration,
+    ) -> impl Iterator<Item = (ReplicaKey, Serving<'_>)> {
         let long = node.stuck.members.iter().filter(move |&(&key, stuck)| now - stuck.since >= least(key));
         long.filter_map(move |(&(chunk, replica), _)| {
             let serving = self.serving(now, chunk, self.chunk(chunk))?;

@@ -64,7 +64,7 @@ impl Cluster {
             node.supersede(self.predecessor(now, chunk, record)?.disk);
             Some(Change::Chunk(chunk, ChunkRecord { vouched_successor: Some(successor), ..record.clone() }))
         };
-        self.moving.iter().filter_map(vouch).take(TRANSACTION_OPS - 2).collect()
+        self.index.on(id).moving.iter().filter_map(vouch).take(TRANSACTION_OPS - 2).collect()
     }
 
     fn promotion_reports(

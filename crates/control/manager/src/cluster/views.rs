@@ -1,7 +1,9 @@
 //! Nodes and volumes, as the operator sees them.
 
+use std::collections::BTreeMap;
+
 use parvol_api::{ChunkView, Health, NodeView, Rejection, VolumeSummary, VolumeView};
-use parvol_types::{ChunkId, NodeId, Time, VolumeId};
+use parvol_types::{NodeId, Time, VolumeId};
 
 use super::Cluster;
 use super::health::{Assessment, Fault};
@@ -12,13 +14,14 @@ impl Cluster {
     /// Every node that has not been removed.
     pub fn node_views(&self, now: Time) -> Vec<NodeView> {
         let assessment = Assessment::new(self, now);
+        let leaders = self.leader_counts(now);
         let present = self.nodes.iter().filter(|(_, node)| !node.is_removed());
-        present.map(|(&id, node)| self.view_of(&assessment, id, node)).collect()
+        present.map(|(&id, node)| self.view_of(&assessment, id, node, leaders[&id])).collect()
     }
 
     /// One node, removed or not.
     pub fn node_view(&self, now: Time, id: NodeId) -> Result<NodeView, Rejection> {
-        Ok(self.view_of(&Assessment::new(self, now), id, self.node(id)?))
+        Ok(self.view_of(&Assessment::new(self, now), id, self.node(id)?, self.leader_count(now, id)))
     }
 
     /// Every volume, by name.
@@ -83,22 +86,30 @@ impl Cluster {
         }
     }
 
-    fn view_of(&self, assessment: &Assessment, id: NodeId, node: &Node) -> NodeView {
+    /// How many chunks the node leads.
+    pub(super) fn leader_count(&self, now: Time, id: NodeId) -> usize {
+        self.nodes[&id].chunks.keys().filter(|&&chunk| self.leader(now, chunk) == Some(id)).count()
+    }
+
+    /// The same for every node, without a look at the chunks whose leaders the index knows.
+    pub(super) fn leader_counts(&self, now: Time) -> BTreeMap<NodeId, usize> {
+        let indexed = |&id| (id, if self.presence.is_absent(now, id) { 0 } else { self.index.on(id).led });
+        let mut counts = BTreeMap::from_iter(self.nodes.keys().map(indexed));
+        let others = self.volumes.keys().flat_map(|&volume| self.unled_chunks(now, volume));
+        others.filter_map(|chunk| self.leader(now, chunk)).for_each(|id| *counts.entry(id).or_default() += 1);
+        counts
+    }
+
+    fn view_of(&self, assessment: &Assessment, id: NodeId, node: &Node, leaders: usize) -> NodeView {
         let now = assessment.now;
-        let live = node.live(now);
-        let reports = || live.iter().flat_map(|heard| heard.replicas.values());
-        let leads = |chunk: ChunkId| {
-            node.chunks.contains_key(&chunk)
-                && self.serving(now, chunk, self.chunk(chunk)).is_some_and(|serving| serving.leader == id)
-        };
         NodeView {
             id,
             state: assessment.node_state(id, node),
             location: node.record.location.clone(),
             cell: node.record.cell,
             replicas: node.chunks.len(),
-            leaders: reports().filter(|report| report.leading.is_some() && leads(report.chunk)).count(),
-            untrusted_replicas: reports().filter(|report| report.untrusted).count(),
+            leaders,
+            untrusted_replicas: node.live(now).map_or(0, |heard| heard.replicas.untrusted()),
             capacity_bytes: node.record.capacity_bytes,
             used_bytes: node.heard.as_ref().map_or(0, |heard| heard.report.used_bytes),
             reserve: node.record.reserve,

@@ -10,7 +10,7 @@ use parvol_types::text::printable;
 use parvol_types::{ChunkId, Epoch, Time, VolumeId};
 
 use super::fills::Fill;
-use super::placement::Placer;
+use super::founding::Founder;
 use super::{Change, Cluster, VolumeRecord};
 
 impl Cluster {
@@ -206,14 +206,13 @@ impl Cluster {
         if needed > MAX_VOLUME_CHUNKS {
             return Err(Rejection::TooManyChunks(needed));
         }
-        let mut placer = Placer::new(self, now);
+        let mut founder = Founder::new(self, now, ChunkId { volume, index: present });
         let chunks = (present..needed as u32)
-            .map_while(|index| placer.found(ChunkId { volume, index }, record.epoch))
+            .map_while(|index| founder.found(ChunkId { volume, index }, record.epoch))
             .collect::<Vec<_>>();
         let (wanted, placed) = (needed - u64::from(present), chunks.len() as u64);
         if placed < wanted {
-            let is_limited = placer.sites.iter().any(|site| site.counts && site.is_at_replica_limit());
-            return Err(if is_limited {
+            return Err(if founder.is_limited() {
                 Rejection::ReplicaLimit { wanted, placed }
             } else {
                 Rejection::TooFewNodes

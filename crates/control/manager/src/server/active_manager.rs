@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use super::manager_lock::ManagerLock;
 use super::routes::Detaches;
 use super::watch::Watch;
-use crate::cluster::{Change, Cluster, Policy, Topic};
+use crate::cluster::{Change, Cluster, Planner, Policy, Topic};
 use crate::metadata::state::{Scan, Stored};
 use crate::metadata::{MetadataStore, StoreError};
 
@@ -203,24 +203,24 @@ impl ActiveManager {
 
     /// Repairs and balances until the tenure ends, holding the cluster for a fifth of the time at most.
     pub fn plan(&self, nudged: &Receiver<()>) {
-        let mut balanced_at = None;
+        let mut planner = Planner::default();
         while !self.has_ended() {
-            let mut spent = Duration::ZERO;
+            let (mut spent, mut is_behind) = (Duration::ZERO, false);
             let plan = |cluster: &Cluster, now| {
                 let start = Instant::now();
                 let mut changes = Vec::new();
                 if !cluster.is_warming_up(now) && cluster.check_metadata(now).is_ok() {
-                    changes = cluster.repair(now);
-                    if changes.is_empty() && balanced_at.replace(cluster.stirs()) != Some(cluster.stirs()) {
-                        changes = cluster.balance(now);
-                    }
+                    changes = planner.next(cluster, now);
+                    is_behind = planner.is_behind();
                 }
                 spent = start.elapsed();
                 Ok(changes)
             };
             self.carry_out(plan, |_, _| Ok(())).ok();
             thread::sleep(PLANNING_PAUSE.max(4 * spent));
-            nudged.recv_timeout(HEARTBEAT / 2).ok();
+            if !is_behind {
+                nudged.recv_timeout(HEARTBEAT / 2).ok();
+            }
         }
     }
 

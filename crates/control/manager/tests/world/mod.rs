@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parvol_api::reporter::Reporter;
 use parvol_api::{ChunkView, Create, Heartbeat, HeartbeatReply, Location, Rejection, Status};
-use parvol_manager::cluster::{Change, Cluster, Policy, Survey};
+use parvol_manager::cluster::{Change, Cluster, Planner, Policy, Survey};
 use parvol_types::control::{
     Assignment, Inventory, LeaderReport, NodeCounters, NodeReport, ReplicaInventory, ReplicaReport, Target,
 };
@@ -270,6 +270,7 @@ impl World {
             self.changed_on_stale_report.extend(dead.flat_map(|(_, (_, led))| led).filter(is_changed));
             self.serial += 1;
             self.cluster.apply(self.serial, changes);
+            self.check_step();
         }
         Ok(())
     }
@@ -339,17 +340,23 @@ impl World {
             self.groups.entry(chunk).and_modify(|group| group.reached = group.latest.clone());
         }
         up.iter().for_each(|&id| self.report(id));
-        let mut changed = false;
+        self.cluster.check_invariants(self.now);
+        // The clock may stand still, so each round has a new planner, to which every cell is due.
+        let (mut planner, mut changed) = (Planner::default(), false);
         loop {
-            let mut changes = self.cluster.repair(self.now);
-            if changes.is_empty() {
-                changes = self.cluster.balance(self.now);
-            }
-            if changes.is_empty() {
+            let changes = planner.next(&self.cluster, self.now);
+            if changes.is_empty() && !planner.is_behind() {
                 return changed;
             }
-            changed = true;
+            changed |= !changes.is_empty();
             self.decide(|_, _| Ok(changes)).unwrap();
+        }
+    }
+
+    /// Checks a small cluster's indexes after every decision and report. A large one's are checked once a round.
+    fn check_step(&self) {
+        if self.nodes.len() <= 10 && self.groups.len() <= 60 {
+            self.cluster.check_invariants(self.now);
         }
     }
 
@@ -524,5 +531,6 @@ impl World {
             let reply = self.cluster.hear(self.now, self.nodes[&id].reporter.complete(beat));
             assert!(matches!(reply, HeartbeatReply::Current(_)));
         }
+        self.check_step();
     }
 }

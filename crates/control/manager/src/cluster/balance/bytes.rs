@@ -3,14 +3,14 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use parvol_types::control::ReplicaReport;
-use parvol_types::limits::TRANSACTION_OPS;
 use parvol_types::{ChunkId, NodeId};
 
 use super::{Balancer, Move};
 use crate::cluster::ChunkRecord;
-use crate::cluster::placement::{Site, crowding};
+use crate::cluster::placement::crowding;
 use crate::cluster::records::Member;
+use crate::cluster::replicas::ReplicaKey;
+use crate::cluster::sites::Site;
 use crate::cluster::space::{FILL_MARGIN, HIGH_FILL, NEARLY_FULL};
 
 /// How many of a node's largest movable replicas are compared.
@@ -25,15 +25,14 @@ enum Chunks {
 }
 
 impl Balancer<'_> {
-    /// Starts at most one move from each node that is too full, the fullest first.
-    pub(super) fn even_out_bytes(&mut self) {
+    /// Starts at most one move from each node of the cell that is too full, the fullest first.
+    pub(super) fn even_out_bytes(&mut self, cell: u32) {
         let may_give = |site: &&Site| self.cluster.policy.rebalance || site.full;
-        let mut givers: Vec<_> =
-            self.placer.sites.iter().filter(|site| site.counts).filter(may_give).collect();
+        let mut givers: Vec<_> = self.placer.cell(cell).filter(|site| site.counts).filter(may_give).collect();
         givers.retain(|site| site.space.fill() > HIGH_FILL);
         givers.sort_by_key(|site| Reverse(site.space.fill().to_bits()));
         for giver in givers.into_iter().map(|site| site.id).collect::<Vec<_>>() {
-            if self.moves.len() < TRANSACTION_OPS
+            if !self.is_full()
                 && let giver = &self.placer[giver]
                 && let Some(step) = self.move_from(giver).or_else(|| self.try_avoided_node(giver))
             {
@@ -54,13 +53,13 @@ impl Balancer<'_> {
         if self.best_move(giver, Chunks::InOneCell, cell().filter(busy)).is_some() {
             return None;
         }
-        self.best_move(giver, Chunks::Any, self.placer.sites.iter().filter(idle))
+        self.best_move(giver, Chunks::Any, self.placer.sites().filter(idle))
     }
 
     /// A node that was failing may work again by now, and cannot show that until it is given a replica.
     fn try_avoided_node(&self, giver: &Site) -> Option<Move> {
         let best_to = |takes: fn(&Site) -> bool| {
-            self.best_move(giver, Chunks::Any, self.placer.sites.iter().filter(|site| takes(site)))
+            self.best_move(giver, Chunks::Any, self.placer.sites().filter(|site| takes(site)))
         };
         let trial = giver.full.then(|| best_to(Site::accepts_urgent_trial))??;
         best_to(Site::accepts_moves).is_none().then_some(trial)
@@ -80,8 +79,8 @@ impl Balancer<'_> {
             return None;
         }
         let racks: BTreeSet<_> = takers.iter().map(|site| site.rack).collect();
-        let steps = self.replicas_by_size(giver).into_iter().filter_map(|(bytes, held)| {
-            let (chunk, (record, old)) = (held.chunk, self.targeted(held)?);
+        let steps = self.replicas_by_size(giver).into_iter().filter_map(|(bytes, key)| {
+            let (chunk, (record, old)) = (key.0, self.targeted(key)?);
             let company = self.placer.company(record, old);
             // With three racks of which one is fuller, this spares a search for every one of its replicas.
             let is_taken = |rack: &usize| company.iter().any(|site| site.rack == *rack);
@@ -103,16 +102,18 @@ impl Balancer<'_> {
     }
 
     /// The giver's replicas that hold anything, the largest first.
-    fn replicas_by_size(&self, giver: &Site) -> Vec<(u64, &ReplicaReport)> {
+    fn replicas_by_size(&self, giver: &Site) -> Vec<(u64, ReplicaKey)> {
         // A replica on a full node may lack much of its chunk.
-        let size = |held: &ReplicaReport| match giver.full.then(|| self.targeted(held)).flatten() {
-            Some((record, _)) => self.cluster.data_bytes(self.now, held.chunk, record),
-            None => held.data_bytes,
+        let size = |key: ReplicaKey, held_bytes| match giver.full.then(|| self.targeted(key)).flatten() {
+            Some((record, _)) => self.cluster.data_bytes(self.now, key.0, record),
+            None => held_bytes,
         };
         let heard = self.cluster.nodes[&giver.id].live(self.now);
-        let held = heard.into_iter().flat_map(|heard| heard.replicas.values());
-        let mut replicas: Vec<_> =
-            held.map(|held| (size(held), held)).filter(|&(bytes, _)| bytes > 0).collect();
+        let held = heard.into_iter().flat_map(|heard| heard.replicas.iter());
+        let mut replicas: Vec<_> = held
+            .map(|(&key, held)| (size(key, held.data_bytes), key))
+            .filter(|&(bytes, _)| bytes > 0)
+            .collect();
         replicas.sort_by_key(|&(bytes, _)| Reverse(bytes));
         replicas
     }

@@ -14,15 +14,16 @@
 mod bytes;
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use parvol_types::control::ReplicaReport;
 use parvol_types::limits::{REPLICAS, TRANSACTION_OPS};
 use parvol_types::{ChunkId, NodeId, Time};
 
 use super::groups::Serving;
-use super::placement::{Placer, Site, crowding};
+use super::placement::{Placer, crowding};
 use super::records::Member;
+use super::replicas::ReplicaKey;
+use super::sites::Site;
 use super::space::{LOW_FILL, MOST_FILL, NEARLY_FULL};
 use super::{Change, ChunkRecord, Cluster};
 
@@ -38,28 +39,60 @@ const FAN_IN: usize = 2;
 struct Balancer<'a> {
     cluster: &'a Cluster,
     now: Time,
-    placer: Placer,
+    placer: Placer<'a>,
     /// The most copies that a node sends, or receives beside a repair, which leaves the rest for repair.
     limit: usize,
     moves: BTreeMap<ChunkId, ChunkRecord>,
 }
 
 impl Cluster {
-    /// The next steps of balancing. Ask when [`Self::repair`] has nothing to do and [`Self::stirs`] has
-    /// risen: this walks every chunk.
+    /// The next steps of balancing anywhere, for when [`Self::repair`] has nothing to do. A [`Planner`](super::Planner)
+    /// comes to the same steps, a few cells at a time.
     pub fn balance(&self, now: Time) -> Vec<Change> {
-        let limit = self.policy.copies_per_node.div_ceil(2);
-        let placer = Placer::new(self, now);
-        let mut balancer = Balancer { cluster: self, now, placer, limit, moves: BTreeMap::new() };
-        balancer.even_out_bytes();
-        balancer.spread_over_hosts_and_racks();
+        let changes = self.balance_cells(now, self.cells.ids());
+        if changes.is_empty() { self.balance_between_cells(now) } else { changes }
+    }
+
+    /// The moves off the nodes of these cells, of which it takes no more once the transaction is full.
+    pub(super) fn balance_cells(&self, now: Time, mut cells: impl Iterator<Item = u32>) -> Vec<Change> {
+        let mut balancer = Balancer::new(self, now);
+        while !balancer.is_full()
+            && let Some(cell) = cells.next()
+        {
+            let misplaced = self.cells.nodes(cell).flat_map(|node| &self.index.on(node).misplaced);
+            let misplaced = BTreeSet::from_iter(misplaced.copied());
+            balancer.even_out_bytes(cell);
+            balancer.spread_over_hosts_and_racks(&misplaced);
+            if self.policy.rebalance {
+                balancer.gather_into_cells(&misplaced);
+                balancer.even_out_nodes(cell);
+            }
+            balancer.even_out_leaders(cell);
+        }
+        balancer.into_changes()
+    }
+
+    /// The moves that give chunks a home in an emptier cell.
+    pub(super) fn balance_between_cells(&self, now: Time) -> Vec<Change> {
+        let mut balancer = Balancer::new(self, now);
         if self.policy.rebalance {
-            balancer.gather_into_cells();
-            balancer.even_out_nodes();
             balancer.even_out_cells();
         }
-        balancer.even_out_leaders();
-        balancer.moves.into_iter().map(|(chunk, record)| Change::Chunk(chunk, record)).collect()
+        balancer.into_changes()
+    }
+}
+
+/// How many chunks have their home in a cell, for its capacity.
+#[derive(Default)]
+struct CellLoad {
+    chunks: f64,
+    capacity_bytes: f64,
+    welcoming_nodes: usize,
+}
+
+impl CellLoad {
+    fn share_with(&self, more: f64) -> f64 {
+        (self.chunks + more) / self.capacity_bytes
     }
 }
 
@@ -72,12 +105,26 @@ struct Move {
     bytes: u64,
 }
 
-impl Balancer<'_> {
-    fn spread_over_hosts_and_racks(&mut self) {
+impl<'a> Balancer<'a> {
+    fn new(cluster: &'a Cluster, now: Time) -> Self {
+        let (placer, limit) = (Placer::new(cluster, now), cluster.policy.copies_per_node.div_ceil(2));
+        Self { cluster, now, placer, limit, moves: BTreeMap::new() }
+    }
+
+    fn is_full(&self) -> bool {
+        self.moves.len() == TRANSACTION_OPS
+    }
+
+    fn into_changes(self) -> Vec<Change> {
+        self.moves.into_iter().map(|(chunk, record)| Change::Chunk(chunk, record)).collect()
+    }
+
+    fn spread_over_hosts_and_racks(&mut self, misplaced: &BTreeSet<ChunkId>) {
         // With two racks every chunk is crowded, and asking once for each pair of nodes is enough.
         // This holds the least size for which each has found no place.
         let mut hopeless = BTreeMap::new();
-        for (chunk, record) in self.cluster.chunks() {
+        for &chunk in misplaced {
+            let record = self.cluster.chunk(chunk);
             let crowded = record.target.iter().map(|member| {
                 let company = self.placer.company(record, member);
                 (crowding(&self.placer[member.replica.node], &company), member, company)
@@ -105,8 +152,9 @@ impl Balancer<'_> {
         }
     }
 
-    fn gather_into_cells(&mut self) {
-        for (chunk, record) in self.cluster.chunks() {
+    fn gather_into_cells(&mut self, misplaced: &BTreeSet<ChunkId>) {
+        for &chunk in misplaced {
+            let record = self.cluster.chunk(chunk);
             let Some(stray) = self.stray(record) else { continue };
             let bytes = self.cluster.data_bytes(self.now, chunk, record);
             let takers =
@@ -117,8 +165,8 @@ impl Balancer<'_> {
         }
     }
 
-    fn even_out_nodes(&mut self) {
-        for giver in self.fullest_first() {
+    fn even_out_nodes(&mut self, cell: u32) {
+        for giver in self.fullest_first([cell]) {
             let giver = &self.placer[giver];
             let emptier = |site: &&Site| site.share(site.load + 1) * TOLERANCE < giver.share(giver.load);
             if let Some(step) = self.gift(giver, self.placer.cell(giver.cell).filter(emptier)) {
@@ -128,51 +176,61 @@ impl Balancer<'_> {
     }
 
     fn even_out_cells(&mut self) {
-        let (mut chunks, mut capacity) = (BTreeMap::<u32, f64>::new(), BTreeMap::<u32, f64>::new());
-        for site in self.placer.sites.iter().filter(|site| site.counts) {
-            *capacity.entry(site.cell).or_default() += site.capacity_bytes as f64;
+        let (cluster, mut loads) = (self.cluster, BTreeMap::<u32, CellLoad>::new());
+        for site in cluster.nodes.keys().map(|&id| Site::as_reported(cluster, self.now, id)) {
+            let load = loads.entry(site.cell).or_default();
+            load.chunks += cluster.index.on(site.id).homed as f64;
+            load.capacity_bytes += if site.counts { site.capacity_bytes as f64 } else { 0.0 };
+            load.welcoming_nodes += usize::from(site.is_welcoming());
         }
-        // Only a cell that can hold a whole chunk takes any.
-        let roomy =
-            |&cell: &u32| self.placer.cell(cell).filter(|site| site.is_welcoming()).count() >= REPLICAS;
-        let takers: Vec<u32> = capacity.keys().copied().filter(roomy).collect();
-        for (_, record) in self.cluster.chunks() {
-            *chunks.entry(self.home(record)).or_default() += 1.0;
-        }
-        for giver in self.fullest_first() {
+        let taker_for = |loads: &BTreeMap<u32, CellLoad>, giver: u32| {
+            // Only a cell that can hold a whole chunk takes any.
+            let takers = loads.iter().filter(|(_, load)| load.welcoming_nodes >= REPLICAS);
+            let (&taker, load) = takers.min_by_key(|(_, load)| load.share_with(1.0).to_bits())?;
+            (load.share_with(1.0) * CELL_TOLERANCE < loads[&giver].share_with(0.0)).then_some(taker)
+        };
+        for giver in self.fullest_first(cluster.cells.ids().filter(|&it| taker_for(&loads, it).is_some())) {
             let giver = &self.placer[giver];
-            let share = |cell, more| (chunks.get(&cell).unwrap_or(&0.0) + more) / capacity[&cell];
-            let Some(&taker) = takers.iter().min_by_key(|&&cell| share(cell, 1.0).to_bits()) else { return };
             if giver.counts
-                && share(taker, 1.0) * CELL_TOLERANCE < share(giver.cell, 0.0)
+                && let Some(taker) = taker_for(&loads, giver.cell)
                 && let Some(step) = self.gift(giver, self.placer.cell(taker))
             {
-                *chunks.entry(giver.cell).or_default() -= 1.0;
-                *chunks.entry(taker).or_default() += 1.0;
+                loads.entry(giver.cell).or_default().chunks -= 1.0;
+                loads.entry(taker).or_default().chunks += 1.0;
                 self.start(&step);
             }
         }
     }
 
-    fn even_out_leaders(&mut self) {
+    /// The chunks that should be led by those of the cell's nodes that may have any to hand over.
+    fn leaderships_to_spare(&self, cell: u32) -> BTreeSet<ChunkId> {
         let cluster = self.cluster;
-        for (chunk, record) in cluster.chunks() {
+        let may_give = |giver: &&Site| {
+            let mut peers = cluster.nodes[&giver.id].peers.keys().map(|&peer| &self.placer[peer]);
+            giver.preferred > 0
+                && peers.any(|peer| {
+                    takes_leaders(peer) && (giver.full || !giver.serves || is_fairer(peer, giver))
+                })
+        };
+        let own = |id: NodeId| {
+            cluster.nodes[&id].chunks.keys().filter(move |&&it| cluster.chunk(it).preferred_leader.node == id)
+        };
+        self.placer.cell(cell).filter(may_give).flat_map(|site| own(site.id)).copied().collect()
+    }
+
+    fn even_out_leaders(&mut self, cell: u32) {
+        for chunk in self.leaderships_to_spare(cell) {
+            let record = self.cluster.chunk(chunk);
             let giver = &self.placer[record.preferred_leader.node];
-            let burden = |member: &&Member| {
-                let site = &self.placer[member.replica.node];
-                site.share(site.preferred + 1).to_bits()
+            let site = |member: &Member| &self.placer[member.replica.node];
+            let heirs = record.target.iter().filter(|member| takes_leaders(site(member)));
+            let Some(heir) = heirs.min_by_key(|member| lead_share(site(member), 1).to_bits()) else {
+                continue;
             };
-            // A node that is about to be full would soon have to hand over again.
-            let has_room = |member: &&Member| {
-                let site = &self.placer[member.replica.node];
-                site.is_welcoming() && site.space.has_room(0, MOST_FILL)
-            };
-            let Some(heir) = record.target.iter().filter(has_room).min_by_key(burden) else { continue };
-            let is_fairer = f64::from_bits(burden(&heir)) * TOLERANCE < giver.share(giver.preferred);
             let follows = |serving: Serving| serving.report.in_sync.contains(&heir.replica);
             // Only leaders send copies, so a node that is drained would otherwise send a third of its own.
             if ((giver.full || !giver.serves) && self.serving_at_rest(chunk, record).is_some_and(follows))
-                || (is_fairer && self.leader_at_rest(chunk, record).is_some())
+                || (is_fairer(site(heir), giver) && self.leader_at_rest(chunk, record).is_some())
             {
                 self.placer.site_mut(record.preferred_leader.node).preferred -= 1;
                 self.placer.site_mut(heir.replica.node).preferred += 1;
@@ -181,8 +239,8 @@ impl Balancer<'_> {
         }
     }
 
-    fn fullest_first(&self) -> Vec<NodeId> {
-        let mut sites: Vec<&Site> = self.placer.sites.iter().collect();
+    fn fullest_first(&self, cells: impl IntoIterator<Item = u32>) -> Vec<NodeId> {
+        let mut sites: Vec<&Site> = cells.into_iter().flat_map(|cell| self.placer.cell(cell)).collect();
         sites.sort_by_key(|site| Reverse(site.share(site.load).to_bits()));
         sites.into_iter().map(|site| site.id).collect()
     }
@@ -199,22 +257,22 @@ impl Balancer<'_> {
     fn gift<'s>(&self, giver: &Site, takers: impl Iterator<Item = &'s Site>) -> Option<Move> {
         let takers: Vec<_> =
             takers.filter(|site| self.can_take(site) && keeps_bytes_even(giver, site, 0)).collect();
-        if takers.is_empty() || self.moves.len() == TRANSACTION_OPS {
+        if takers.is_empty() || self.is_full() {
             return None;
         }
-        self.cluster.nodes[&giver.id].live(self.now)?.replicas.values().find_map(|held| {
+        self.cluster.nodes[&giver.id].live(self.now)?.replicas.iter().find_map(|(&key, held)| {
             let is_harmless = |site: &&Site| keeps_bytes_even(giver, site, held.data_bytes);
             let mut takers = takers.iter().copied().filter(is_harmless).peekable();
             takers.peek()?;
-            let (_, member) = self.targeted(held).filter(|(record, _)| self.stray(record).is_none())?;
-            self.propose(held.chunk, member, held.data_bytes, takers)
+            let (_, member) = self.targeted(key).filter(|(record, _)| self.stray(record).is_none())?;
+            self.propose(key.0, member, held.data_bytes, takers)
         })
     }
 
     /// The chunk of a replica that a node reports, and its member, if the target names it.
-    fn targeted(&self, held: &ReplicaReport) -> Option<(&ChunkRecord, &Member)> {
-        let record = self.cluster.volumes.get(&held.chunk.volume)?.chunks.get(held.chunk.index as usize)?;
-        Some((record, record.target.iter().find(|member| member.replica == held.replica)?))
+    fn targeted(&self, (chunk, replica): ReplicaKey) -> Option<(&ChunkRecord, &Member)> {
+        let record = self.cluster.find_chunk(chunk)?;
+        Some((record, record.target.iter().find(|member| member.replica == replica)?))
     }
 
     /// A move of this replica to the emptiest of the takers that would be no more crowded.
@@ -261,8 +319,7 @@ impl Balancer<'_> {
     fn serving_at_rest(&self, chunk: ChunkId, record: &ChunkRecord) -> Option<Serving<'_>> {
         let is_free =
             !self.moves.contains_key(&chunk) && record.leaving.is_empty() && self.cluster.may_retarget(chunk);
-        (is_free && self.moves.len() < TRANSACTION_OPS)
-            .then(|| self.cluster.serving(self.now, chunk, record))?
+        (is_free && !self.is_full()).then(|| self.cluster.serving(self.now, chunk, record))?
     }
 
     /// The leader of such a chunk, if all its replicas are in sync.
@@ -286,4 +343,18 @@ impl Balancer<'_> {
 /// Whether a move for the sake of the counts would give balancing by bytes nothing to undo.
 fn keeps_bytes_even(giver: &Site, taker: &Site, bytes: u64) -> bool {
     taker.space.fill_with(bytes) <= LOW_FILL.max(giver.space.fill_without(bytes))
+}
+
+/// A node that is about to be full would soon have to hand over again.
+fn takes_leaders(site: &Site) -> bool {
+    site.is_welcoming() && site.space.has_room(0, MOST_FILL)
+}
+
+fn lead_share(site: &Site, more: usize) -> f64 {
+    site.share(site.preferred + more)
+}
+
+/// Whether the taker would still lead clearly less than the giver does, with one chunk more.
+fn is_fairer(taker: &Site, giver: &Site) -> bool {
+    lead_share(taker, 1) * TOLERANCE < lead_share(giver, 0)
 }

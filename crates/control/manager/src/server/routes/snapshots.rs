@@ -49,7 +49,7 @@ pub(super) fn routes() -> Routes {
 /// The snapshots of every volume
 #[utoipa::path(get, path = "/v1/snapshots", tag = "snapshots", responses((status = OK, body = Vec<SnapshotView>)))]
 async fn list_all_snapshots(active: Active) -> Answer {
-    json(active.current()?.0.read(Cluster::all_snapshots))
+    json(active.current()?.0.read(|cluster, _| cluster.all_snapshots()))
 }
 
 /// A volume's snapshots, oldest first
@@ -60,9 +60,11 @@ async fn list_snapshots(
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
 ) -> Answer {
-    json(active.current()?.0.read(|cluster, now| {
-        caller.check_name(cluster, &name).and_then(|()| cluster.snapshots_of(now, &name))
-    })?)
+    json(
+        active.current()?.0.read(|cluster, _| {
+            caller.check_name(cluster, &name).and_then(|()| cluster.snapshots_of(&name))
+        })?,
+    )
 }
 
 /// One snapshot
@@ -76,8 +78,8 @@ async fn show_snapshot(
     // A reader acts on the answer, and a deposed manager may know an earlier snapshot by this name.
     let show = move |active_manager: &ActiveManager| {
         active_manager.confirm()?;
-        Ok(active_manager.read(|cluster, now| {
-            caller.check_name(cluster, &name).and_then(|()| cluster.snapshot(now, &name, &snapshot))
+        Ok(active_manager.read(|cluster, _| {
+            caller.check_name(cluster, &name).and_then(|()| cluster.snapshot(&name, &snapshot))
         })?)
     };
     json(active.current()?.block(show).await?)
@@ -103,7 +105,7 @@ async fn create_snapshot(
     let mut has_begun = false;
     loop {
         let outcome = match has_begun {
-            true => active.0.read(|cluster, now| cluster.created_snapshot(now, &job.name, &job.request)),
+            true => active.0.read(|cluster, _| cluster.created_snapshot(&job.name, &job.request)),
             false => {
                 let job = job.clone();
                 match active.block(move |_| job.begin()).await {
@@ -187,11 +189,11 @@ async fn note_backup(
     Path((name, snapshot)): Path<(String, String)>,
     Query(seen): Query<VolumeSeen>,
 ) -> Answer {
-    let note = move |cluster: &Cluster, now| {
+    let note = move |cluster: &Cluster, _| {
         caller.check_name(cluster, &name)?;
         cluster.check_same_volume(&name, seen)?;
         let event = caller.did("backup", &format!("{name}@{snapshot}"), "complete");
-        Ok(cluster.audited(cluster.note_backup(now, &name, &snapshot)?, event))
+        Ok(cluster.audited(cluster.note_backup(&name, &snapshot)?, event))
     };
     active.informed()?.decide(note).await
 }

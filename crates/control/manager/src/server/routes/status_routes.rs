@@ -7,7 +7,7 @@ use axum::extract::{Query, State};
 use axum::http::header;
 use axum::response::IntoResponse;
 use axum::routing::get;
-use parvol_api::{AuditEvent, AuditQuery, Health, NodeState, Overview, Status};
+use parvol_api::{AuditEvent, AuditQuery, Health, Overview, Status};
 use parvol_tls::RENEW_WITHIN;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -107,12 +107,11 @@ async fn metrics(
     let mut page = Page { manager: Some(figures), ..Page::default() };
     let Ok(active) = active.and_then(Active::informed) else { return Ok(exposition(page)) };
     let measure = move |active_manager: &ActiveManager| {
-        let (cluster_summary, volumes) =
-            (active_manager.read(Cluster::cluster_summary), active_manager.read(Cluster::volume_summaries));
-        let nodes = cluster_summary.nodes.into_iter().filter(|(_, (state, _))| *state != NodeState::Removed);
+        let (nodes, volumes) =
+            (active_manager.read(Cluster::node_views), active_manager.read(Cluster::volume_summaries));
         page.cluster = Some(ClusterFigures {
             status: describe(&manager, active_manager),
-            nodes: nodes.map(|(id, (state, _))| (id.to_string(), state)).collect(),
+            nodes: nodes.into_iter().map(|node| (node.id.to_string(), node.state)).collect(),
             volumes: volumes.into_iter().map(|volume| (volume.name.clone(), volume)).collect(),
             decisions: lock(&active_manager.watch.decisions).clone(),
         });
