@@ -321,6 +321,7 @@ impl Control {
         let Some(cluster) = self.cluster.as_ref().filter(|cluster| !cluster.is_warming_up(now)) else {
             return;
         };
+        cluster.check_invariants(now);
         let mut changes = cluster.repair(now);
         count("steps of repair", changes.len() as u64);
         if changes.is_empty() && self.balanced_at.replace(cluster.stirs()) != Some(cluster.stirs()) {
