@@ -64,7 +64,8 @@ impl<D: Disk> Store<D> {
         // Zeroing holds a segment for a while, whatever room is left.
         let can_spare_segment = self.promised_blocks() == 0 || self.free_blocks() >= SEGMENT_BLOCKS.into();
         self.growth.turn(
-            self.room_blocks(),
+            self.free_blocks(),
+            self.reserve_blocks(),
             self.write_queues.may_start_bulk() && can_spare_segment,
             &mut self.space,
             &mut self.device,

@@ -3,10 +3,11 @@
 use std::io;
 use std::ops::Range;
 
+use bytes::Bytes;
 use parvol_io::{Buffer, Disk, DiskOp};
 use parvol_types::limits::MIB;
 
-use crate::device::{Device, zeroes_op};
+use crate::device::Device;
 use crate::layout::{BLOCK_BYTES, LEAST_BLOCKS, Run};
 use crate::margins::{DEVICE_TAIL_BYTES, FILE_TAIL_BYTES};
 use crate::page::{self, Link};
@@ -49,10 +50,12 @@ pub fn erase(blocks: u32, device: &mut Device<impl Disk>) -> io::Result<()> {
     let start = 0..Run::block(blocks).offset_bytes() + FILE_TAIL_BYTES;
     let size_bytes = device.disk.size_bytes() / BLOCK_BYTES * BLOCK_BYTES;
     let end = size_bytes.saturating_sub(DEVICE_TAIL_BYTES).max(start.end)..size_bytes;
-    superblocks
-        .chain(steps(start))
-        .chain(steps(end))
-        .try_for_each(|(offset, len)| device.run(zeroes_op(offset, len)))
+    // One buffer for all steps is never written to, and so takes no memory. The allocator would clear later ones by
+    // hand, and keep their pages for as long as the process runs.
+    let zeroes = Bytes::from_owner(Buffer::zeroed(STEP_BYTES.min(start.end.max(end.end)) as usize));
+    superblocks.chain(steps(start)).chain(steps(end)).try_for_each(|(offset, len)| {
+        device.run(DiskOp::Write { offset, bytes: zeroes.slice(..len as usize), sync: true })
+    })
 }
 
 /// The offset and the length of each operation that covers a part of the file.

@@ -21,7 +21,8 @@ const REST: Duration = Duration::from_secs(1);
 /// How long a refused payload is expected to come back. It outlasts a rest.
 const MEMORY: Duration = Duration::from_secs(2);
 
-/// The file's size in multiples of what is used, where the file system has the room.
+/// The file's size in multiples of what it holds, where the file system has the room. The journal's reserve comes on
+/// top, and counts once: it is free space, so it breaks up no run.
 const SPREAD: u64 = 3;
 /// Allocation holds up the file's other writes, for a time that grows with its length.
 const MOST_STEP_BLOCKS: u64 = GIB / BLOCK_BYTES;
@@ -108,17 +109,18 @@ impl Growth {
             .then(|| self.asked_at + REST)
     }
 
-    /// Starts the next step, if any is needed. `room` is the free space that payloads may use, and
+    /// Starts the next step, if any is needed. Payloads may use the `free` blocks but for the `reserve`, and
     /// `may_write` says whether bulk writes may start now.
     pub fn turn(
         &mut self,
-        room: u64,
+        free: u64,
+        reserve: u64,
         may_write: bool,
         space: &mut Space,
         device: &mut Device<impl Disk>,
         now: Time,
     ) {
-        let wanted = self.wanted_blocks();
+        let (room, wanted) = (free.saturating_sub(reserve), self.wanted_blocks());
         if self.just_refused.take() > 0 {
             self.lately_refused = Some((wanted, now));
         }
@@ -131,7 +133,8 @@ impl Growth {
             self.measure_at = now + REST;
         }
         let resting = self.starved && now - self.asked_at < REST;
-        let shortfall = if resting { 0 } else { self.shortfall(room, wanted, space, &device.disk, now) };
+        let shortfall =
+            if resting { 0 } else { self.shortfall(free, room, wanted, space, &device.disk, now) };
         if shortfall > 0 {
             self.asked_at = now;
             self.grow(shortfall, space, device, now);
@@ -150,8 +153,16 @@ impl Growth {
     }
 
     /// How many blocks to add. So that it grows in few steps, the file waits until half of its margin
-    /// is used, or until it is below `SPREAD` less a half times what is used.
-    fn shortfall(&mut self, room: u64, wanted: u64, space: &Space, disk: &impl Disk, now: Time) -> u64 {
+    /// is used, or until it is below `SPREAD` less a half times what it holds.
+    fn shortfall(
+        &mut self,
+        free: u64,
+        room: u64,
+        wanted: u64,
+        space: &Space,
+        disk: &impl Disk,
+        now: Time,
+    ) -> u64 {
         let (total, used) = (space.total(), space.total() - room);
         if total >= self.capacity {
             return 0;
@@ -160,7 +171,9 @@ impl Growth {
         if room < wanted + margin / 2 {
             return wanted + margin - room;
         }
-        let wants_spread = self.can_allocate && total < SPREAD * used - used / 2;
+        let held = total - free;
+        let spread = used + (SPREAD - 1) * held;
+        let wants_spread = self.can_allocate && total < spread - held / 2;
         if !(wants_spread || self.starved) || now < self.spread_at {
             return 0;
         }
@@ -170,7 +183,7 @@ impl Growth {
             return 0;
         }
         // Only a step that succeeds shows that a file system is no longer full, and restores the capacity.
-        if self.starved { SEGMENT_BLOCKS.into() } else { SPREAD * used - total }
+        if self.starved { SEGMENT_BLOCKS.into() } else { spread - total }
     }
 
     fn start(&mut self, step: Step, device: &mut Device<impl Disk>, now: Time) {

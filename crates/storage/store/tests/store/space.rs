@@ -234,6 +234,21 @@ fn the_file_starts_small_and_grows_again_when_its_file_system_has_room() {
 }
 
 #[test]
+fn the_file_is_several_times_its_data_and_not_several_times_the_journals_reserve() {
+    let (mut rig, _) = Rig::new(1024 * MIB);
+    rig.store().set_state_allowance(16 << 10);
+    (0..400).for_each(|number| _ = rig.store().save(chunk(number), Bytes::new(), true));
+    rig.settle();
+    let reserve_bytes = 400 * rig.store().room_bytes_per_chunk();
+    let file_bytes = rig.store().usage().file_bytes;
+    assert!((reserve_bytes..reserve_bytes * 3 / 2).contains(&file_bytes), "{file_bytes}");
+
+    (0..40).for_each(|number| _ = rig.write(number * MIB, MIB));
+    rig.settle();
+    assert!(rig.store().usage().file_bytes >= reserve_bytes + 100 * MIB);
+}
+
+#[test]
 fn restart_reads_in_proportion_to_the_state_and_not_to_its_history() {
     let (mut rig, _) = Rig::new(16 * MIB);
     for step in 0..20_000 {
