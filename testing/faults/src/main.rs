@@ -67,6 +67,9 @@ enum Command {
         /// The sizes, in nodes
         #[arg(long, value_delimiter = ',', default_value = "3,30,150,600", value_parser = clap::value_parser!(u32).range(3..=6000))]
         nodes: Vec<u32>,
+        /// Instead, kill a server of 8 disks and 4,000 replicas, whose 1,300 leaders take so many requests a second
+        #[arg(long, value_name = "RATE", num_args = 0..=1, default_missing_value = "27000", conflicts_with = "nodes")]
+        dense: Option<u32>,
         #[command(flatten)]
         place: Place,
     },
@@ -89,6 +92,8 @@ enum Command {
     Inside(Job),
     #[command(hide = true)]
     InsideScale { nodes: u32 },
+    #[command(hide = true)]
+    InsideDense { rate: u32 },
 }
 
 #[derive(Args)]
@@ -189,12 +194,14 @@ fn run(command: Command) -> Result<()> {
             place
                 .run_all(&names(figures).map(|name| format!("figure {name} {effort}")).collect::<Vec<_>>(), 1)
         }
-        Command::Scale { nodes, place } => place.run_scale(&nodes),
+        Command::Scale { dense: Some(rate), place, .. } => place.run_dense(rate),
+        Command::Scale { nodes, place, .. } => place.run_scale(&nodes),
         Command::Curves { table } => {
             print!("{}", scale::curves(&fs::read_to_string(table)?)?);
             Ok(())
         }
         Command::InsideScale { nodes } => sandbox::inside(|| scale::measure(nodes)),
+        Command::InsideDense { rate } => sandbox::inside(|| scale::dense::measure(rate)),
         Command::Load(options) => load(options),
         Command::Check { history, io_timeout } => {
             let history = History::read(&history)?;
@@ -255,6 +262,14 @@ impl Place {
         }
         fs::remove_dir(dir).ok();
         print!("\n{}", scale::table(&results));
+        Ok(())
+    }
+
+    fn run_dense(&self, rate: u32) -> Result<()> {
+        let ((dir, parvol), stop) = (self.enter()?, stop_flag()?);
+        let sandbox = dir.join(format!("dense-{}", std::process::id()));
+        sandbox::run::<()>(&sandbox, &parvol, &["inside-dense".to_owned(), rate.to_string()], &stop)?;
+        fs::remove_dir(dir).ok();
         Ok(())
     }
 

@@ -48,6 +48,8 @@ struct Shared {
     workload: Workload,
     recorder: Arc<Recorder>,
     rate: AtomicU32,
+    /// The chunks in which drawn requests start. If it is empty, any.
+    confined_to: Mutex<Vec<u64>>,
     stopping: AtomicBool,
     /// The newest last.
     sessions: Mutex<Vec<Arc<Session>>>,
@@ -70,6 +72,7 @@ impl Load {
             workload,
             recorder: Arc::new(recorder),
             rate: AtomicU32::new(0),
+            confined_to: Mutex::default(),
             stopping: AtomicBool::new(false),
             sessions: Mutex::default(),
         });
@@ -99,6 +102,11 @@ impl Load {
     pub fn set_rate(&self, rate: u32) {
         self.shared.rate.store(rate, Relaxed);
         self.keepers.iter().for_each(|keeper| keeper.thread().unpark());
+    }
+
+    /// From now on it draws only requests that start in these chunks.
+    pub fn confine_to(&self, chunks: &[u64]) {
+        *self.shared.confined_to.lock().unwrap() = chunks.to_vec();
     }
 
     /// The time on the history's clock.
@@ -215,6 +223,11 @@ impl Shared {
         session.abandon();
     }
 
+    fn allows(&self, request: &Request) -> bool {
+        let chunks = self.confined_to.lock().unwrap();
+        chunks.is_empty() || chunks.contains(&(request.1.start / self.workload.chunk))
+    }
+
     fn drive(&self, session: &Session) {
         let mut rng = ChaCha8Rng::seed_from_u64(self.workload.seed);
         rng.set_stream(self.recorder.totals().owners);
@@ -230,6 +243,9 @@ impl Shared {
                 due = due.max(now - ARREARS) + Duration::from_secs(left_in_burst.into()) / rate;
             } else if session.has_room() {
                 let request = self.workload.draw(&mut rng, session.sectors());
+                if !self.allows(&request) {
+                    continue;
+                }
                 if session.owner == READER && request.0 != Verb::Read {
                     left_in_burst -= 1;
                     continue;

@@ -4,6 +4,7 @@
 //! has the same load for each node, and every volume's history is judged.
 
 mod curves;
+pub mod dense;
 mod fleet;
 mod readings;
 mod tenants;
@@ -22,12 +23,16 @@ pub use self::readings::{Readings, table};
 pub use self::trial::measure;
 
 /// What a node needs, with its share of the gateways and their sockets. Its 400 replicas reserve 50 MiB of its
-/// store, and the file grows to three times what is used.
-const NODE_DISK_MIB: u64 = 320;
+/// store, and the file keeps a quarter more than is used.
+const NODE_DISK_MIB: u64 = 100;
 const NODE_MEMORY_MIB: u64 = 48;
 const NODES_PER_CORE: u64 = 20;
 /// What etcd and the managers need.
 const CONTROL_MIB: u64 = 1024;
+/// How many volumes are dealt with at once.
+const THREADS: usize = 8;
+/// How often a wait is measured. The longest counts.
+const REPEATS: u32 = 3;
 
 /// The sizes, cut down to what the machine has room for.
 pub fn fit(sizes: &[u32], dir: &Path) -> Result<Vec<u32>> {
@@ -50,8 +55,8 @@ pub fn fit(sizes: &[u32], dir: &Path) -> Result<Vec<u32>> {
     Ok(sizes)
 }
 
-/// Fails if the stores take more than [`fit`] allowed for them, since a larger run would then fill the disk.
-fn check_disk_use(nodes: u32) -> Result<()> {
+/// The mebibytes that a store takes on average. Fails if that is more than [`fit`] allowed, since a larger run would then fill the disk.
+fn check_disk_use(nodes: u32) -> Result<u64> {
     let mut bytes = 0;
     for node in fs::read_dir("disks")? {
         for file in fs::read_dir(node?.path())? {
@@ -63,7 +68,7 @@ fn check_disk_use(nodes: u32) -> Result<()> {
         each_mib <= NODE_DISK_MIB,
         "each store takes {each_mib} MiB, and {NODE_DISK_MIB} are allowed for"
     );
-    Ok(())
+    Ok(each_mib)
 }
 
 /// Does `work` for each item on a few threads, and gives the results in order.

@@ -17,6 +17,7 @@ pub enum Gauge {
     Status,
     IdleCpu,
     IdleMemory,
+    Store,
     Replicas,
     Leaders,
     RepairedReplicas,
@@ -45,8 +46,9 @@ impl Gauge {
             Self::Create => ("Create and attach, ms", "1000"),
             Self::ColdStart => ("Cold start, s", "60"),
             Self::Status => ("Status, ms", "1000"),
-            Self::IdleCpu => ("Idle node, % of a core", "1"),
+            Self::IdleCpu => ("Idle node, % of a core", "0.5"),
             Self::IdleMemory => ("Idle node, MiB", "32"),
+            Self::Store => ("A store, MiB", "100"),
             Self::Replicas => ("Most replicas, % over the mean", "15"),
             Self::Leaders => ("Most leaders, % over the mean", "15"),
             Self::RepairedReplicas => ("Most replicas after repair, %", "15"),
@@ -56,7 +58,7 @@ impl Gauge {
             Self::GatewayCpu => ("Gateway's CPU a write, µs", ""),
             Self::ManagerCpu => ("Idle managers, % of a core", ""),
             Self::ManagerMemory => ("Active manager, MiB", ""),
-            Self::Elections => ("Needless elections", ""),
+            Self::Elections => ("Needless elections", "5"),
             Self::Judged => ("Requests judged", ""),
         }
     }

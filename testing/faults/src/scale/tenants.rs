@@ -3,10 +3,11 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 
-use crate::history::{History, Moment, Request, Verb};
+use super::{THREADS, share_out};
+use crate::history::{History, Request, Verb};
 use crate::lab::process::{Process, start_here};
 use crate::lab::{admin, wait_for};
 use crate::load::{Load, Mix, Tickets, Workload};
@@ -45,10 +46,6 @@ impl Tenant {
         self.load.submit(middles.map(|start| Request(verb, start..start + PROBE)))
     }
 
-    pub fn leaders(&self) -> Result<Vec<Option<u32>>> {
-        Ok(admin::chunks(&self.name)?.into_iter().map(|chunk| chunk.leader).collect())
-    }
-
     /// Reads all that it may have written, and judges all that it saw.
     pub fn audit(&mut self, was_busy: bool) -> Result<Tally> {
         wait_for("no request is in flight", || Ok(self.load.in_flight() == 0))?;
@@ -71,10 +68,40 @@ impl Tenant {
     }
 }
 
-/// How long after `from` the last of these requests was served.
-pub fn until_served(from: Moment, tickets: Tickets) -> Result<Duration> {
-    let waits = tickets.served()?.into_iter().map(|exchange| exchange.ended.0 - from.0);
-    Ok(Duration::from_nanos(waits.max().unwrap_or(0)))
+/// Moves so many tenants in, and writes every chunk.
+pub fn populate(count: u32) -> Result<Vec<Tenant>> {
+    share_out(0..count, THREADS, |number| {
+        let tenant = Tenant::move_in(number)?;
+        tenant.probe(Verb::Write, 0..CHUNKS)?.served().and(Ok(tenant))
+    })
+}
+
+/// For each tenant.
+pub fn chunks_led_by(tenants: &[Tenant], nodes: &[u32]) -> Result<Vec<Vec<u64>>> {
+    let led = share_out(tenants, THREADS, |tenant| {
+        let chunks = admin::chunks(&tenant.name)?.into_iter();
+        let led = chunks.filter(|chunk| chunk.leader.is_some_and(|leader| nodes.contains(&leader)));
+        Ok(led.map(|chunk| chunk.index).collect::<Vec<u64>>())
+    })?;
+    ensure!(led.iter().any(|chunks| !chunks.is_empty()), "nodes {nodes:?} lead nothing");
+    Ok(led)
+}
+
+/// From just before the fault until each tenant's `chunks` have all acknowledged a later write.
+pub fn until_written(
+    tenants: &[Tenant],
+    chunks: Vec<Vec<u64>>,
+    fault: impl FnOnce() -> Result<()>,
+) -> Result<Duration> {
+    let struck: Vec<_> = tenants.iter().map(|tenant| tenant.load.now()).collect();
+    fault()?;
+    let probe = |(tenant, chunks): (&Tenant, _)| tenant.probe(Verb::Write, chunks);
+    let tickets = share_out(tenants.iter().zip(chunks), THREADS, probe)?;
+    struck.into_iter().zip(tickets).try_fold(Duration::ZERO, |longest, (from, tickets)| {
+        let waits =
+            tickets.served()?.into_iter().map(|exchange| Duration::from_nanos(exchange.ended.0 - from.0));
+        Ok(waits.fold(longest, Duration::max))
+    })
 }
 
 fn history(name: &str) -> PathBuf {

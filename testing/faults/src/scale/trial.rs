@@ -2,14 +2,14 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use parvol_testbed::usage;
 use rustix::process::Signal;
 
-use super::fleet::Fleet;
+use super::fleet::{CALM, Fleet};
 use super::readings::{Gauge, Readings};
-use super::tenants::{CHUNKS, Tenant, until_served};
-use super::{check_disk_use, share_out};
+use super::tenants::{CHUNKS, Tenant, chunks_led_by, populate, until_written};
+use super::{REPEATS, THREADS, check_disk_use, share_out};
 use crate::history::Verb;
 use crate::lab::process::Process;
 use crate::lab::{admin, pass, wait_for};
@@ -18,14 +18,8 @@ use crate::lab::{admin, pass, wait_for};
 const NODE_RATE: u32 = 18;
 /// One volume in so many is busy.
 const BUSY_ONE_IN: usize = 20;
-/// How many volumes are dealt with at once.
-const THREADS: usize = 8;
-/// How often a wait is measured. The longest counts.
-const REPEATS: u32 = 3;
 /// How long a use of CPU is watched.
 const WATCH: Duration = Duration::from_secs(10);
-/// Long enough for leaders to be handed back, and for every node to have reported.
-const CALM: Duration = Duration::from_secs(4);
 
 struct Trial {
     /// The busy ones first.
@@ -37,11 +31,8 @@ struct Trial {
 
 /// Must be called in a sandbox. It fails if a promise is broken, and not if a figure is poor.
 pub fn measure(nodes: u32) -> Result<Readings> {
-    let fleet = Fleet::start(nodes)?;
-    let tenants = share_out(0..nodes * 2 / 3, THREADS, |number| {
-        let tenant = Tenant::move_in(number)?;
-        tenant.probe(Verb::Write, 0..CHUNKS)?.served().and(Ok(tenant))
-    })?;
+    let fleet = Fleet::start(nodes, 1)?;
+    let tenants = populate(nodes * 2 / 3)?;
     let busy = tenants.len().div_ceil(BUSY_ONE_IN);
     let mut trial = Trial { tenants, busy, fleet, readings: Readings::new(nodes) };
 
@@ -57,7 +48,7 @@ pub fn measure(nodes: u32) -> Result<Readings> {
     trial.lose_rack()?;
     trial.set_rate(0);
     trial.audit()?;
-    check_disk_use(nodes)?;
+    trial.readings.note(Gauge::Store, check_disk_use(nodes)? as f64);
     Ok(trial.readings)
 }
 
@@ -66,23 +57,17 @@ impl Trial {
         self.tenants[..self.busy].iter().for_each(|tenant| tenant.load.set_rate(total / self.busy as u32));
     }
 
-    fn settle(&mut self) -> Result<()> {
-        self.fleet.wait_until_whole()?;
-        pass(CALM)?;
-        self.fleet.wait_until_whole()
-    }
-
     /// Every volume is attached and has been written. The node that uses most counts.
     fn idle(&mut self) -> Result<()> {
-        self.settle()?;
+        self.fleet.settle()?;
         let (fleet, readings) = (&self.fleet, &mut self.readings);
         readings.note(Gauge::Chunks, admin::status()?.chunks.total as f64);
         let ([nodes, managers], time) =
-            watch([fleet.nodes.values().collect(), fleet.managers.iter().collect()])?;
+            watch([fleet.servers.values().collect(), fleet.managers.iter().collect()])?;
         let percent = |used: Duration| 100.0 * used.div_duration_f64(time);
         readings.note(Gauge::IdleCpu, percent(nodes.into_iter().max().unwrap_or_default()));
         readings.note(Gauge::ManagerCpu, percent(managers.into_iter().sum()));
-        readings.note(Gauge::IdleMemory, largest_mib(fleet.nodes.values())?);
+        readings.note(Gauge::IdleMemory, largest_mib(fleet.servers.values())?);
         readings.note(Gauge::ManagerMemory, largest_mib(&fleet.managers)?);
         self.spread(Gauge::Replicas, Gauge::Leaders)
     }
@@ -104,7 +89,7 @@ impl Trial {
         let busy = &self.tenants[..self.busy];
         let written = || busy.iter().map(|tenant| tenant.load.totals().written).sum::<u64>();
         let (before, gateways) = (written(), busy.iter().map(|tenant| &tenant.gateway).collect());
-        let ([nodes, gateways], time) = watch([self.fleet.nodes.values().collect(), gateways])?;
+        let ([nodes, gateways], time) = watch([self.fleet.servers.values().collect(), gateways])?;
         let writes = (written() - before) as f64;
         let micros = |used: Vec<Duration>| used.into_iter().sum::<Duration>().as_micros() as f64 / writes;
         self.readings.note(Gauge::Writes, (writes / time.as_secs_f64()).round());
@@ -129,39 +114,26 @@ impl Trial {
     }
 
     fn lose_node(&mut self, signal: Signal, gauge: Gauge) -> Result<()> {
-        self.settle()?;
+        self.fleet.settle()?;
         let node = admin::nodes()?.iter().max_by_key(|node| node.leaders).context("there is no node")?.id;
         let wait = self.strike(&[node], signal)?;
         self.readings.note(gauge, millis(wait));
         if signal == Signal::KILL {
-            self.fleet.nodes.remove(&node);
-            self.fleet.start_node(node)
+            self.fleet.servers.remove(&node);
+            self.fleet.start_server(node)
         } else {
             self.fleet.signal(&[node], Signal::CONT)
         }
     }
 
-    /// From just before the signal until every chunk that the nodes led has acknowledged a later write.
     fn strike(&mut self, nodes: &[u32], signal: Signal) -> Result<Duration> {
-        let led = share_out(&self.tenants, THREADS, |tenant| {
-            let chunks = (0..).zip(tenant.leaders()?);
-            let led = chunks.filter(|(_, leader)| leader.is_some_and(|leader| nodes.contains(&leader)));
-            Ok(led.map(|(chunk, _)| chunk).collect::<Vec<u64>>())
-        })?;
-        ensure!(led.iter().any(|chunks| !chunks.is_empty()), "nodes {nodes:?} lead nothing");
-        let struck: Vec<_> = self.tenants.iter().map(|tenant| tenant.load.now()).collect();
-        self.fleet.signal(nodes, signal)?;
-        let probe = |(tenant, chunks): (&Tenant, _)| tenant.probe(Verb::Write, chunks);
-        let tickets = share_out(self.tenants.iter().zip(led), THREADS, probe)?;
-        let mut probes = struck.into_iter().zip(tickets);
-        probes.try_fold(Duration::ZERO, |longest, (from, tickets)| {
-            Ok(until_served(from, tickets)?.max(longest))
-        })
+        let led = chunks_led_by(&self.tenants, nodes)?;
+        until_written(&self.tenants, led, || self.fleet.signal(nodes, signal))
     }
 
     /// Until every chunk has answered a read, after everything but the gateways has lost power.
     fn cold_start(&mut self) -> Result<()> {
-        self.settle()?;
+        self.fleet.settle()?;
         self.fleet.power_off()?;
         let began = Instant::now();
         self.fleet.power_on()?;
@@ -172,14 +144,14 @@ impl Trial {
 
     /// A rack falls silent, which takes longer to notice than a death. Then it is written off.
     fn lose_rack(&mut self) -> Result<()> {
-        self.settle()?;
+        self.fleet.settle()?;
         let rack = self.fleet.rack();
         let wait = self.strike(&rack, Signal::STOP)?;
         self.readings.note(Gauge::Rack, millis(wait));
-        if self.fleet.nodes.len() - rack.len() < 3 {
+        if self.fleet.servers.len() - rack.len() < 3 {
             return self.fleet.signal(&rack, Signal::CONT);
         }
-        self.fleet.nodes.retain(|id, _| !rack.contains(id));
+        self.fleet.servers.retain(|id, _| !rack.contains(id));
         wait_for("the rack is missed, and every chunk has a majority", || {
             let down = admin::nodes()?.iter().filter(|node| node.state == "down").count();
             let chunks = admin::status()?.chunks;
@@ -187,9 +159,9 @@ impl Trial {
         })?;
         let began = Instant::now();
         rack.iter().try_for_each(|id| admin::run(&format!("node remove {id} --no-wait")).map(drop))?;
-        wait_for("the rack is rebuilt", || Ok(admin::nodes()?.len() == self.fleet.nodes.len()))?;
+        wait_for("the rack is rebuilt", || Ok(admin::nodes()?.len() == self.fleet.servers.len()))?;
         self.readings.note(Gauge::Repair, began.elapsed().as_secs_f64());
-        self.settle()?;
+        self.fleet.settle()?;
         self.spread(Gauge::RepairedReplicas, Gauge::RepairedLeaders)
     }
 
