@@ -80,6 +80,10 @@ impl Cluster {
         create_and_attach(&self.dev, name, options, &self.scratch)
     }
 
+    pub fn attach(&self, name: &str) -> Result<(String, Process)> {
+        attach(&self.dev, name, &self.scratch)
+    }
+
     /// In seconds. An error if a process has died, since two nodes would flatter the figures.
     pub fn cpu(&self) -> Result<Cpu> {
         let nodes = (1..=3).map(|node| cpu_seconds(self.dev.node_pid(node)?));
@@ -149,6 +153,10 @@ impl Cluster {
 
 fn create_and_attach(dev: &Dev, name: &str, options: &Options, scratch: &Path) -> Result<(String, Process)> {
     dev.ask(&format!("volume create {name} --size={} --chunk-size={}", options.size, options.chunk_size))?;
+    attach(dev, name, scratch)
+}
+
+fn attach(dev: &Dev, name: &str, scratch: &Path) -> Result<(String, Process)> {
     // A binary that is measured for comparison may be older than this option.
     let shared = if run(&mut dev.command("attach --help"))?.contains("--shared") { "--shared" } else { "" };
     let (mut attach, socket) =

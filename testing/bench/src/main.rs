@@ -80,6 +80,9 @@ fn bench(options: &Options) -> Result<()> {
     if options.trouble.is_wanted() {
         return trouble::bench(options, data.path(), scratch.path(), durable);
     }
+    if options.trouble.snapshots {
+        return trouble::snapshot_costs::bench(options, data.path(), scratch.path(), durable);
+    }
 
     let fio = Fio::new(scratch.path(), options.size, options.seconds);
     let runs = Rounds::run(options, fio, data.path(), durable)?;
@@ -121,6 +124,9 @@ fn disk_bytes(options: &Options) -> u64 {
     }
     if options.trouble.is_wanted() {
         return cluster * options.builds().len() as u64;
+    }
+    if options.trouble.snapshots {
+        return cluster;
     }
     let own = only_if(!options.volume_only, options.size) + cluster * options.builds().len() as u64;
     let temporary =

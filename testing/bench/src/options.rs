@@ -111,7 +111,7 @@ pub struct Build {
 
 impl Options {
     pub fn node_capacity(&self) -> u64 {
-        let stored = if self.trouble.is_wanted() { 2 } else { 1 } * self.size;
+        let stored = if self.trouble.is_wanted() || self.trouble.snapshots { 2 } else { 1 } * self.size;
         self.node_capacity.unwrap_or(if self.full { stored / 4 * 5 } else { 2 * stored })
     }
 
@@ -160,7 +160,7 @@ impl Options {
         if self.own_disks {
             text += ", as if on a disk each";
         }
-        if !self.blocking.is_wanted && !self.trouble.is_wanted() {
+        if !self.blocking.is_wanted && !self.trouble.is_wanted() && !self.trouble.snapshots {
             text += &format!("; {} pages in flight when flat out", self.depth);
             text +=
                 &format!("; aged with {} MiB of {}, ramp {} s", self.age() >> 20, self.ageing(), self.ramp);

@@ -53,6 +53,11 @@ impl Volume {
         self.sweep(Stream::Reads)
     }
 
+    /// The same for a volume that should hold what this one does.
+    pub fn check_copy(&self, uri: &str) -> Result<()> {
+        Self { address: uri.parse()?, size_bytes: self.size_bytes, versions: self.versions.clone() }.check()
+    }
+
     /// No stream may read or write where another one writes.
     pub fn start(&self, job: Job) -> Result<Running> {
         self.start_at(job, self.offsets(job))

@@ -8,6 +8,7 @@ pub mod network;
 mod nodes;
 mod results;
 mod slow_disk;
+pub mod snapshot_costs;
 mod snapshots;
 mod subject;
 mod versions;
@@ -40,6 +41,9 @@ pub struct Settings {
     #[arg(long, num_args = 0.., value_delimiter = ',', value_name = "CONDITIONS")]
     #[arg(conflicts_with_all = ["workloads", "uri", "ramp", "new", "devices", "own_disks", "ceph", "save"])]
     trouble: Option<Vec<Condition>>,
+    /// Instead, time snapshots, reads through 200 of them, a backup to memory, its restore and a clone
+    #[arg(long, conflicts_with_all = ["trouble", "is_wanted", "workloads", "uri", "ceph", "save", "json"])]
+    pub snapshots: bool,
     /// Do not measure what a neighbour, a drain or a rebuild gets on an idle cluster
     #[arg(long, requires = "trouble")]
     skip_alone: bool,

@@ -21,7 +21,7 @@ use crate::report::{Figures, delivered};
 use crate::workload::{Job, Workload, log_offset};
 
 /// A load runs this long before anything is measured or goes wrong.
-const RAMP: Duration = Duration::from_millis(300);
+pub const RAMP: Duration = Duration::from_millis(300);
 /// What a cluster has to move its leaders away from a slow node.
 const TIME_TO_NOTICE: Duration = Duration::from_secs(1);
 const STUTTER: Duration = Duration::from_millis(20);
@@ -219,12 +219,12 @@ impl Subject {
 }
 
 /// Lets the load run, and gives the stretch that counts.
-fn watch(after: Duration, length: Duration) -> Result<Window> {
+pub fn watch(after: Duration, length: Duration) -> Result<Window> {
     let start = Instant::now() + after;
     pass(after + length)?;
     Ok(start..start + length)
 }
 
-fn mb_per_second(bytes: u64, window: &Window) -> f64 {
+pub fn mb_per_second(bytes: u64, window: &Window) -> f64 {
     bytes as f64 / 1e6 / (window.end - window.start).as_secs_f64()
 }
