@@ -35,6 +35,18 @@ These ran on a quiet machine, as in [paged-index.md](paged-index.md#how-it-is-me
 | Deleting the oldest snapshot | 2.6 s for each chunk; the longest turn is 0.4 ms, and the log's p99 is 156 µs |
 | A trim of a whole chunk over 20 layers | **one turn of 8.8 ms** |
 
+### Reading through 200 layers
+`make bench ARGS=--snapshots`, as in [the manual](../docs/performance.md#snapshots-backups-and-clones), with the two programs in turn. Each layer has about one page in each leaf, so the median read passes 177 layers.
+
+| Read p50, against about 160 µs with no snapshot | 20 layers | 200 layers |
+|---|---|---|
+| 73bd13a | 1.11; 1.11; 1.14 | 1.97; 2.19; 2.44 |
+| One search of each layer's leaves instead of two, and no list kept for a layer that has nothing ([the patch](layers.patch)) | 1.02; 1.02; 1.21 | 1.91; 2.19; 2.38 |
+
+The patch gains nothing, so it was left out. The second search found its nodes in the processor's cache. What is left, 1 µs a layer, is probably the misses of the first: the tree, the leaf, its cached part and its extents.
+No profile was taken. The goal of 1.5 allows 0.45 µs. A table for each 4 MiB that names the top layer of each page would skip the walk, and also the loading of 200 leaves on a large store.
+It was not built: resync, repair, merge and compaction all change frozen layers, and a table that missed one such change would give a stale read.
+
 ## Wrong guesses
 - **A merge was to run as fast as it could.** A leaf took 0.4 to 0.6 ms, the loop was never idle, and the log's p99 rose to 266 µs. Most of the time went into counts
   of blocks that were briefly two. The pins now pass from parent to child, and a merge takes one leaf each millisecond.
