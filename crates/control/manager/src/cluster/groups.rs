@@ -5,7 +5,7 @@ use parvol_types::limits::REPLICAS;
 use parvol_types::{ChunkId, NodeId, ReplicaId, Term, Time};
 
 use super::records::Member;
-use super::replicas::ReportedReplica;
+use super::replicas::{Leadership, ReportedReplica};
 use super::{ChunkRecord, Cluster};
 
 /// A group that has a leader with a majority.
@@ -57,12 +57,23 @@ impl Cluster {
         record.members().filter(may_be).any(|it| self.word_of(now, chunk, it).is_some_and(|it| it.untrusted))
     }
 
-    pub(super) fn serving(&self, now: Time, chunk: ChunkId, record: &ChunkRecord) -> Option<Serving<'_>> {
-        let claims = record.members().filter_map(|member| {
-            let word = self.word_of(now, chunk, member)?;
-            Some((word.term, member.replica.node, word.leading.as_deref()?))
+    /// Of the members that are up and say that they lead, the one with the latest term.
+    pub(super) fn latest_leader<'r>(
+        &self,
+        now: Time,
+        chunk: ChunkId,
+        record: &'r ChunkRecord,
+    ) -> Option<(&'r Member, &Leadership)> {
+        let leaders = record.members().filter_map(|member| {
+            let heard = self.nodes[&member.replica.node].live(now)?;
+            Some((member, heard.replicas.leadership(&(chunk, member.replica))?))
         });
-        let (term, leader, report) = claims.max_by_key(|claim| claim.0)?;
+        leaders.max_by_key(|(_, leadership)| leadership.term)
+    }
+
+    pub(super) fn serving(&self, now: Time, chunk: ChunkId, record: &ChunkRecord) -> Option<Serving<'_>> {
+        let (member, &Leadership { term, ref report }) = self.latest_leader(now, chunk, record)?;
+        let leader = member.replica.node;
         let in_sync = self.in_sync(record, report).count();
         let votes = |voter: &ReplicaId| {
             record.members().filter(|member| member.replica == *voter).any(|member| {

@@ -256,7 +256,7 @@ impl<'a> Assessment<'a> {
         let isolated = nodes_of(voters().filter(|m| !cluster.is_lost(m) && is_isolated(m)));
         let untrusted = nodes_of(voters().filter(|member| word(member).is_some_and(|word| word.untrusted)));
         let full = nodes_of(voters().filter(|member| node(member).is_full(now)));
-        let is_led = voters().filter_map(word).any(|word| word.leading.is_some());
+        let is_led = voters().filter_map(word).any(|word| word.is_leading);
         let (absent, spare) = (lost.len() + down.len(), voters().count().saturating_sub(MAJORITY));
         let wait_for = |node: Option<&NodeId>, absence| Wait::new(*node?, absence, &untrusted);
         let wait = wait_for(lost.first().map(|(node, _)| node), Absence::OtherDisk)

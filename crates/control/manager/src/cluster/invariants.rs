@@ -48,7 +48,7 @@ impl Cluster {
             assert_eq!(leaders[&id], self.leader_count(now, id), "the leaders on node {id}");
             let Some(heard) = &node.heard else { continue };
             let reports = || heard.replicas.values();
-            assert_eq!(heard.replicas.leading(), reports().filter(|it| it.leading.is_some()).count());
+            assert_eq!(heard.replicas.leading(), reports().filter(|it| it.is_leading).count());
             assert_eq!(heard.replicas.untrusted(), reports().filter(|it| it.untrusted).count());
             for &(chunk, replica) in heard.replicas.keys().filter(|key| !heard.doomed.contains(key)) {
                 let record = self.find_chunk(chunk);

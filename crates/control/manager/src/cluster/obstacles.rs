@@ -41,7 +41,12 @@ impl Cluster {
                 if self.leader(now, chunk).is_none() {
                     return Some(Obstacle::NoMajority);
                 }
-                replaced.push((self.data_bytes(now, chunk, record), chunk, record, member));
+                replaced.push((
+                    self.volumes[&chunk.volume].usage.chunk_bytes(chunk.index),
+                    chunk,
+                    record,
+                    member,
+                ));
             }
         }
         replaced.sort_by_key(|&(bytes, ..)| Reverse(bytes));

@@ -5,32 +5,48 @@ use std::ops::Deref;
 
 use parvol_types::control::{LeaderReport, Newest, ReplicaReport};
 use parvol_types::{ChunkId, ReplicaId, Term};
+use rustc_hash::FxHashMap;
 
 /// A member of a chunk.
 pub(super) type ReplicaKey = (ChunkId, ReplicaId);
 
-/// A [`ReplicaReport`] without its key, in a third of the space.
-#[derive(Debug, PartialEq, Eq)]
+/// The part of a [`ReplicaReport`] that every replica has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct ReportedReplica {
     pub term: Term,
     pub untrusted: bool,
+    pub is_leading: bool,
     pub data_bytes: u64,
-    pub leading: Option<Box<LeaderReport>>,
     pub newest: Newest,
 }
 
-fn split(report: ReplicaReport) -> (ReplicaKey, ReportedReplica) {
-    let ReplicaReport { chunk, replica, term, untrusted, data_bytes, leading, newest } = report;
-    (
-        (chunk, replica),
-        ReportedReplica { term, untrusted, data_bytes, leading: leading.map(Box::new), newest },
-    )
+impl ReportedReplica {
+    fn of(report: &ReplicaReport) -> (ReplicaKey, Self) {
+        let ReplicaReport { chunk, replica, term, untrusted, data_bytes, ref leading, newest } = *report;
+        ((chunk, replica), Self { term, untrusted, is_leading: leading.is_some(), data_bytes, newest })
+    }
+}
+
+/// The rest, with the term.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct Leadership {
+    pub term: Term,
+    pub report: LeaderReport,
+}
+
+impl Leadership {
+    fn of(
+        ReplicaReport { chunk, replica, term, leading, .. }: ReplicaReport,
+    ) -> Option<(ReplicaKey, Box<Self>)> {
+        Some(((chunk, replica), Box::new(Self { term, report: leading? })))
+    }
 }
 
 #[derive(Debug, Default)]
 pub(super) struct ReportedReplicas {
     all: BTreeMap<ReplicaKey, ReportedReplica>,
-    leading: usize,
+    /// Kept apart, so that the search for a chunk's leader takes no cache miss for its followers.
+    leaderships: FxHashMap<ReplicaKey, Box<Leadership>>,
     untrusted: usize,
 }
 
@@ -45,24 +61,32 @@ impl Deref for ReportedReplicas {
 impl ReportedReplicas {
     /// From a complete report. Built at once, the map takes half the memory.
     pub fn new(reports: Vec<ReplicaReport>) -> Self {
-        let all = BTreeMap::from_iter(reports.into_iter().map(split));
-        let leading = all.values().filter(|it| it.leading.is_some()).count();
+        let all = BTreeMap::from_iter(reports.iter().map(ReportedReplica::of));
+        let leaderships = reports.into_iter().filter_map(Leadership::of);
+        // Of two reports of one replica, the later counts.
+        let leaderships = leaderships.filter(|(key, _)| all[key].is_leading).collect();
         let untrusted = all.values().filter(|it| it.untrusted).count();
-        Self { all, leading, untrusted }
+        Self { all, leaderships, untrusted }
     }
 
     /// Gives the chunk if more than the replica's size has changed.
     pub fn update(&mut self, report: ReplicaReport) -> Option<ChunkId> {
-        let (key, new) = split(report);
-        self.leading += usize::from(new.leading.is_some());
+        let (key, new) = ReportedReplica::of(&report);
+        let (old, led) = (self.all.insert(key, new), self.leaderships.remove(&key));
+        self.leaderships.extend(Leadership::of(report));
         self.untrusted += usize::from(new.untrusted);
-        let data_bytes = new.data_bytes;
-        let old = self.all.insert(key, new).inspect(|old| self.discount(old));
-        old.is_none_or(|old| ReportedReplica { data_bytes, ..old } != self.all[&key]).then_some(key.0)
+        self.untrusted -= usize::from(old.is_some_and(|old| old.untrusted));
+        let resized = old.map(|old| ReportedReplica { data_bytes: new.data_bytes, ..old });
+        (resized != Some(new) || led.as_ref() != self.leaderships.get(&key)).then_some(key.0)
     }
 
     pub fn remove(&mut self, key: &ReplicaKey) {
-        self.all.remove(key).inspect(|old| self.discount(old));
+        self.leaderships.remove(key);
+        self.untrusted -= usize::from(self.all.remove(key).is_some_and(|old| old.untrusted));
+    }
+
+    pub fn leadership(&self, key: &ReplicaKey) -> Option<&Leadership> {
+        self.leaderships.get(key).map(Box::as_ref)
     }
 
     pub fn chunks(&self) -> impl Iterator<Item = ChunkId> {
@@ -77,15 +101,10 @@ impl ReportedReplicas {
 
     /// How many say that they lead.
     pub fn leading(&self) -> usize {
-        self.leading
+        self.leaderships.len()
     }
 
     pub fn untrusted(&self) -> usize {
         self.untrusted
-    }
-
-    fn discount(&mut self, old: &ReportedReplica) {
-        self.leading -= usize::from(old.leading.is_some());
-        self.untrusted -= usize::from(old.untrusted);
     }
 }

@@ -101,10 +101,9 @@ impl Cluster {
 
     /// The size of a complete replica of the chunk: the leader's, since one that missed a trim holds more.
     pub(super) fn data_bytes(&self, now: Time, chunk: ChunkId, record: &ChunkRecord) -> u64 {
-        let reports = record.members().filter_map(|member| self.word_of(now, chunk, member));
-        let leader = reports.filter(|report| report.leading.is_some()).max_by_key(|report| report.term);
+        let leader = self.latest_leader(now, chunk, record);
         let largest = || record.members().map(|member| self.held_bytes(now, chunk, member)).max();
-        leader.map(|leader| leader.data_bytes).or_else(largest).unwrap_or(0)
+        leader.map(|(member, _)| self.held_bytes(now, chunk, member)).or_else(largest).unwrap_or(0)
     }
 
     /// Whether a member's node is full and has no room for the rest of its copy. A node also says that it is

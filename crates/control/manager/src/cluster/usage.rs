@@ -33,6 +33,10 @@ impl Usage {
         saturate(self.snapshots.values().sum())
     }
 
+    pub fn chunk_bytes(&self, index: u32) -> u64 {
+        self.chunks.get(index as usize).map_or(0, |chunk| chunk.bytes)
+    }
+
     pub fn bytes_of(&self, snapshot: SnapshotId) -> u64 {
         self.snapshots.get(&snapshot).copied().map_or(0, saturate)
     }
