@@ -17,6 +17,7 @@ mod groups;
 mod handovers;
 mod health;
 mod invariants;
+mod loading;
 mod node_spec;
 mod nodes;
 mod obstacles;

@@ -66,7 +66,7 @@ impl ActiveManager {
         let (mut stored, changes) = scan.check(manager_lock.cluster)?;
         let mut cluster = Cluster::new(manager_lock.cluster, policy, Time::default());
         cluster.set_machine(parvol_io::boot_id());
-        cluster.apply(stored.revision(), changes);
+        cluster.load(stored.revision(), changes);
         let changes = cluster.begin_timeline(manager_lock.timeline);
         let Some(revision) = stored.commit(&*store, manager_lock.guard(), &changes)? else { return Ok(None) };
         cluster.apply(revision, changes);

@@ -119,7 +119,7 @@ impl Recovery {
         let old = match scan.zip(holder).map(|(scan, (id, _))| (id, scan.check(id))) {
             Some((id, Ok((stored, changes)))) => {
                 let mut cluster = Cluster::new(id, Policy::default(), Time::default());
-                cluster.apply(stored.revision(), changes);
+                cluster.load(stored.revision(), changes);
                 Some(cluster)
             }
             Some((_, Err(StoreError::Damaged(_)))) | None => None,

@@ -100,6 +100,8 @@ pub struct World {
     changed_on_stale_report: BTreeSet<ChunkId>,
     /// How many targets have been issued.
     pub moves: usize,
+    /// Every change that has been decided.
+    pub stored: Vec<Change>,
     groups: BTreeMap<ChunkId, Group>,
     removed: BTreeSet<(ChunkId, ReplicaId)>,
     serial: u64,
@@ -166,6 +168,7 @@ impl World {
             led: BTreeMap::new(),
             changed_on_stale_report: BTreeSet::new(),
             moves: 0,
+            stored: Vec::new(),
             groups: BTreeMap::new(),
             removed: BTreeSet::new(),
             serial: 0,
@@ -269,6 +272,7 @@ impl World {
             };
             self.changed_on_stale_report.extend(dead.flat_map(|(_, (_, led))| led).filter(is_changed));
             self.serial += 1;
+            self.stored.extend_from_slice(&changes);
             self.cluster.apply(self.serial, changes);
             self.check_step();
         }
@@ -342,7 +346,12 @@ impl World {
         up.iter().for_each(|&id| self.report(id));
         self.cluster.check_invariants(self.now);
         // The clock may stand still, so each round has a new planner, to which every cell is due.
-        let (mut planner, mut changed) = (Planner::default(), false);
+        self.plan(&mut Planner::default())
+    }
+
+    /// Asks the planner until it has nothing to say. Gives whether it had anything.
+    pub fn plan(&mut self, planner: &mut Planner) -> bool {
+        let mut changed = false;
         loop {
             let changes = planner.next(&self.cluster, self.now);
             if changes.is_empty() && !planner.is_behind() {
