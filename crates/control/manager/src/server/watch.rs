@@ -12,7 +12,7 @@ use super::active_manager::{ActiveManager, lock};
 use crate::cluster::Cluster;
 use crate::monitor::Monitor;
 
-/// A walk over all chunks is not repeated for this many times as long as it took.
+/// Assessing a cluster is slow while much of it is unwell. It is not repeated for this many times as long as it took.
 const REST: u32 = 10;
 /// How soon the watcher notices that the tenure has ended.
 const NAP: Duration = Duration::from_millis(250);
@@ -42,9 +42,9 @@ impl Recent {
     }
 }
 
-/// Shows the observatory the cluster each second until the tenure ends. A quiet cluster's chunks are not walked.
+/// Shows the monitor the cluster each second until the tenure ends.
 pub(super) fn keep(active_manager: &ActiveManager) {
-    let (mut due, mut walk_after, mut walked) = (Instant::now(), Instant::now(), None);
+    let (mut due, mut assessed) = (Instant::now(), None);
     while !active_manager.has_ended() {
         thread::sleep(NAP.min(due.saturating_duration_since(Instant::now())));
         if Instant::now() < due {
@@ -54,18 +54,12 @@ pub(super) fn keep(active_manager: &ActiveManager) {
         if active_manager.read(Cluster::is_warming_up) {
             continue;
         }
-        let (now, stirs, cluster_summary) =
-            active_manager.read(|cluster, now| (now, cluster.stirs(), cluster.cluster_summary(now)));
-        let nodes =
-            cluster_summary.nodes.values().map(|(state, report)| (*state, report.as_ref().map(|it| it.full)));
-        let gateways = cluster_summary.volumes.values().map(|volume| volume.gateway);
-        let edition = (stirs, Vec::from_iter(nodes), Vec::from_iter(gateways));
+        let (now, cluster_summary) = active_manager.read(|cluster, now| (now, cluster.cluster_summary(now)));
         let start = Instant::now();
-        walked.take_if(|(known, _)| *known != edition && start >= walk_after);
-        let (_, status) = walked.get_or_insert_with(|| {
+        assessed.take_if(|(expires, _)| *expires <= start);
+        let (_, status) = assessed.get_or_insert_with(|| {
             let status = active_manager.read(|cluster, now| cluster.status(now, String::new()));
-            walk_after = start + REST * start.elapsed();
-            (edition, status)
+            (start + REST * start.elapsed(), status)
         });
         lock(&active_manager.watch.monitor).observe(now, super::unix_millis(), cluster_summary, status);
     }
