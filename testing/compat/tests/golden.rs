@@ -5,8 +5,9 @@ use std::net::TcpListener;
 use std::sync::Arc;
 
 use parvol_api::remote::Managers;
+use parvol_api::server_link::{NewNodeSpec, NodeSpecPoll};
 use parvol_api::{
-    Attach, Edition, GatewayReport, Heartbeat, HeartbeatReply, Location, ReaderReport, WatchCursor, checksum,
+    Attach, Edition, GatewayReport, Heartbeat, HeartbeatReply, Location, ReaderReport, checksum,
 };
 use parvol_manager::metadata::Embedded;
 use parvol_manager::server::Server;
@@ -15,7 +16,7 @@ use parvol_testbed::golden::{assert_file, json_samples, samples};
 use parvol_testbed::{TEST_TIMEOUT, memory_dir};
 use parvol_tls::Grant;
 use parvol_types::TrafficClass;
-use parvol_types::control::{Inventory, NodeSpec};
+use parvol_types::control::Inventory;
 use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_wire::{Hello, Payload, Request, Response, encode_head};
 use serde::Serialize;
@@ -64,11 +65,12 @@ fn golden_bodies_of_calls() {
         format!("{}: {:?}\n", checksum::HEADER, checksum::of_answer(Default::default(), b"body")),
         packed::<Heartbeat>("heartbeat"),
         packed::<HeartbeatReply>("its answer"),
-        packed::<Option<(WatchCursor, NodeSpec)>>("node spec"),
+        packed::<NodeSpecPoll>("poll for node specs"),
+        packed::<Vec<NewNodeSpec>>("its answer"),
         packed::<(Location, Inventory)>("inventory"),
         packed::<GatewayReport>("gateway's report"),
-        packed::<OwnerQuery>("owner's session"),
-        packed::<OwnerReply>("its answer"),
+        packed::<(OwnerQuery, Option<GatewayReport>)>("owner's session"),
+        packed::<(OwnerReply, Option<u32>)>("its answer"),
         json_samples::<Attach>("attach"),
         json_samples::<Edition>("layout"),
         json_samples::<ReaderReport>("reader"),

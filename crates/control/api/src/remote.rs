@@ -626,6 +626,7 @@ fn from_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, CallError> {
     serde_json::from_slice(body).map_err(|_| garbled())
 }
 
+/// Skips what a newer manager has appended.
 fn unpack<T: DeserializeOwned>(body: &[u8]) -> Result<T, CallError> {
     postcard::from_bytes(body).map_err(|_| garbled())
 }

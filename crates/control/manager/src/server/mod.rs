@@ -9,6 +9,7 @@ mod holders;
 mod json_errors;
 mod listener;
 mod manager_lock;
+mod packed;
 mod recovery;
 mod routes;
 mod strictness;

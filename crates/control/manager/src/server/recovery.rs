@@ -11,7 +11,6 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, State};
 use axum::http::StatusCode;
 use axum::routing::post;
@@ -28,7 +27,8 @@ use super::access::{Caller, keep_out_web_pages, keep_to_roles};
 use super::active_manager::{Denial, lock};
 use super::checksum;
 use super::manager_lock::{ManagerLock, random_timeline};
-use super::routes::{Answer, failure, garbled, pack, unpack};
+use super::packed::Packed;
+use super::routes::{Answer, failure, garbled, pack};
 use super::version::refuse_other_versions;
 use super::{listener, runtime};
 use crate::cluster::{Cluster, Findings, Policy, Survey};
@@ -198,9 +198,9 @@ fn survey(
 async fn heartbeat(
     State(gathered): State<Shared>,
     Extension(caller): Extension<Caller>,
-    body: Bytes,
+    body: Packed,
 ) -> Answer {
-    let Some(beat) = unpack::<Box<Heartbeat>>(&body) else { return Ok(garbled()) };
+    let Some(beat) = body.unpack::<Box<Heartbeat>>() else { return Ok(garbled()) };
     caller.check_node(beat.report.node)?;
     let (mut gathered, edition) = (lock(&gathered), (beat.incarnation, beat.version));
     let is_same = gathered.asked.insert(beat.report.node, edition) == Some(edition);
@@ -214,9 +214,9 @@ async fn heartbeat(
 async fn inventory(
     State(gathered): State<Shared>,
     Extension(caller): Extension<Caller>,
-    body: Bytes,
+    body: Packed,
 ) -> Answer {
-    let Some((location, inventory)) = unpack::<(Location, Inventory)>(&body) else { return Ok(garbled()) };
+    let Some((location, inventory)) = body.unpack::<(Location, Inventory)>() else { return Ok(garbled()) };
     caller.check_node(inventory.report.node)?;
     let mut gathered = lock(&gathered);
     gathered.arrivals.entry(inventory.report.node).or_insert_with(Instant::now);

@@ -28,7 +28,6 @@ use parvol_api::{CUT_OFF, Failure, Ping, Rejection, WatchCursor, version_header}
 use parvol_types::limits::MAX_API_REQUEST_BYTES;
 use parvol_types::{ClusterId, Time};
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 use tokio::sync::MutexGuard;
 use utoipa::OpenApi;
 use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
@@ -269,11 +268,6 @@ fn json(value: impl Serialize) -> Answer {
 
 pub(super) fn pack(value: impl Serialize) -> Answer {
     Ok(postcard::to_stdvec(&value).expect("answers serialise").into_response())
-}
-
-pub(super) fn unpack<T: DeserializeOwned>(body: &[u8]) -> Option<T> {
-    let (value, rest) = postcard::take_from_bytes(body).ok()?;
-    rest.is_empty().then_some(value)
 }
 
 pub(super) fn garbled() -> Response {

@@ -63,6 +63,18 @@ fn a_newer_caller_is_served_if_it_works_at_the_clusters_level_and_is_told_of_a_c
 }
 
 #[test]
+fn only_a_newer_caller_may_append_to_a_report() {
+    let rig = Rig::new();
+    let body = postcard::to_stdvec(&(heartbeat(1), 7u8)).unwrap();
+    for (version, status) in [("99.0.0", 200), (env!("CARGO_PKG_VERSION"), 400)] {
+        let headers = format!("parvol-version: {version} 1-99\r\ncontent-length: {}", body.len());
+        let head = format!("POST /v1/heartbeats HTTP/1.1\r\nhost: localhost\r\n{headers}\r\n\r\n");
+        let answer = send(&rig.address, &[head.as_bytes(), &body].concat());
+        assert!(answer.starts_with(format!("HTTP/1.1 {status}").as_bytes()));
+    }
+}
+
+#[test]
 fn a_node_passes_over_a_manager_of_another_cluster() {
     let (other, own) = (Rig::new(), Rig::new());
     let mut beat = heartbeat(1);

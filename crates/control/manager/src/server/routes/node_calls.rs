@@ -3,18 +3,18 @@
 use std::time::Duration;
 
 use axum::Extension;
-use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Path, Query};
 use parvol_api::server_link::{NewNodeSpec, NodeSpecPoll};
 use parvol_api::{Heartbeat, HeartbeatReply, LONG_POLL, NodeSeen, Rejection, WatchCursor};
-use parvol_types::limits::{MAX_CONTROL_BYTES, SERVER_DISKS};
+use parvol_types::limits::MAX_CONTROL_BYTES;
 use parvol_types::{MetadataVersion, NodeId, TimelineId};
 use utoipa_axum::routes;
 
-use super::{Active, Answer, Routes, garbled, pack, unpack};
+use super::{Active, Answer, Routes, garbled, pack};
 use crate::cluster::{Cluster, Topic};
 use crate::server::access::Caller;
 use crate::server::active_manager::Denial;
+use crate::server::packed::Packed;
 
 /// A request about this many replicas is [bulk work](Active::bulk_turn).
 const BULK_REPLICAS: usize = 256;
@@ -35,9 +35,9 @@ async fn heartbeat(
     active: Active,
     Extension(caller): Extension<Caller>,
     Query(seen): Query<NodeSeen>,
-    body: Bytes,
+    body: Packed,
 ) -> Answer {
-    let Some(beat) = unpack::<Box<Heartbeat>>(&body) else { return Ok(garbled()) };
+    let Some(beat) = body.unpack::<Box<Heartbeat>>() else { return Ok(garbled()) };
     caller.check_node(beat.report.node)?;
     match active.0.hear(vec![beat]).remove(0) {
         Ok(heard) => pack(heard),
@@ -51,8 +51,8 @@ async fn heartbeat(
 #[utoipa::path(post, path = "/v1/batch/heartbeats", tag = "internal",
     request_body(content_type = "application/octet-stream"),
     responses((status = OK, content_type = "application/octet-stream")))]
-async fn heartbeats(active: Active, Extension(caller): Extension<Caller>, body: Bytes) -> Answer {
-    let Some(beats) = unpack_batch::<Vec<Box<Heartbeat>>>(body) else { return Ok(garbled()) };
+async fn heartbeats(active: Active, Extension(caller): Extension<Caller>, body: Packed) -> Answer {
+    let Some(beats) = body.unpack_batch::<Vec<Box<Heartbeat>>>() else { return Ok(garbled()) };
     beats.iter().try_for_each(|beat| caller.check_node(beat.report.node))?;
     let mut turn = None;
     if beats.iter().map(|beat| beat.report.replicas.len()).sum::<usize>() >= BULK_REPLICAS {
@@ -67,12 +67,6 @@ async fn heartbeats(active: Active, Extension(caller): Extension<Caller>, body: 
     pack(Vec::from_iter(replies.into_iter().map(Result::ok)))
 }
 
-/// A batch begins with its length. That is checked first, since a short request can decode to a large one.
-fn unpack_batch<T: serde::de::DeserializeOwned>(body: Bytes) -> Option<T> {
-    postcard::from_bytes(&body).ok().filter(|count: &usize| (1..=SERVER_DISKS).contains(count))?;
-    unpack(&body)
-}
-
 /// Wait a few seconds for orders other than those seen
 #[utoipa::path(get, path = "/v1/nodes/{id}/orders", tag = "internal", params(("id" = NodeId, Path), WatchCursor),
     responses((status = OK, content_type = "application/octet-stream")))]
@@ -84,8 +78,8 @@ async fn node_spec(active: Active, Path(id): Path<NodeId>, Query(seen): Query<Wa
 #[utoipa::path(post, path = "/v1/batch/orders", tag = "internal",
     request_body(content_type = "application/octet-stream"),
     responses((status = OK, content_type = "application/octet-stream")))]
-async fn node_specs(active: Active, Extension(caller): Extension<Caller>, body: Bytes) -> Answer {
-    let Some(NodeSpecPoll { seen, wait }) = unpack_batch(body) else { return Ok(garbled()) };
+async fn node_specs(active: Active, Extension(caller): Extension<Caller>, body: Packed) -> Answer {
+    let Some(NodeSpecPoll { seen, wait }) = body.unpack_batch() else { return Ok(garbled()) };
     seen.iter().try_for_each(|&(id, _)| caller.check_node(id))?;
     pack(await_node_specs(&active, &seen, wait.min(LONG_POLL)).await?)
 }

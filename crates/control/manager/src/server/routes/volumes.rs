@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use parvol_api::{
@@ -17,11 +16,12 @@ use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::{Epoch, Time, VolumeId};
 use utoipa_axum::routes;
 
-use super::{Active, Answer, Routes, garbled, json, pack, unpack};
+use super::{Active, Answer, Routes, garbled, json, pack};
 use crate::cluster::{Change, Cluster, Topic};
 use crate::server::Manager;
 use crate::server::access::Caller;
 use crate::server::active_manager::{ActiveManager, Denial, lock};
+use crate::server::packed::Packed;
 
 /// How long an attach or a change of limits waits before it is answered with 425. Callers wait 3 s for an answer.
 const CONFIRMATION_WAIT: Duration = Duration::from_secs(2);
@@ -327,10 +327,10 @@ async fn report(
     active: Active,
     Extension(caller): Extension<Caller>,
     Path(volume): Path<VolumeId>,
-    body: Bytes,
+    body: Packed,
 ) -> Answer {
     caller.check_volume(active.0.manager_lock.cluster, volume)?;
-    let Some(report) = unpack::<GatewayReport>(&body) else { return Ok(garbled()) };
+    let Some(report) = body.unpack::<GatewayReport>() else { return Ok(garbled()) };
     pack(hear_report(&active, volume, report))
 }
 
@@ -357,10 +357,10 @@ async fn session(
     State(manager): State<Arc<Manager>>,
     Extension(caller): Extension<Caller>,
     Path(volume): Path<VolumeId>,
-    body: Bytes,
+    body: Packed,
 ) -> Answer {
     caller.check_volume(active.0.manager_lock.cluster, volume)?;
-    let Some((query, report)) = unpack::<(_, Option<_>)>(&body) else { return Ok(garbled()) };
+    let Some((query, report)) = body.unpack::<(_, Option<_>)>() else { return Ok(garbled()) };
     let reply = continue_session(&active, &manager, volume, query).await?;
     pack((reply, report.and_then(|report| hear_report(&active, volume, report))))
 }
