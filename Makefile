@@ -31,7 +31,7 @@ package: ## A Debian package, in target/package/
 	scripts/package target/release/parvol target/package
 
 ##@ Test it
-.PHONY: test check golden lint crates short-faults try-install need-test-tools
+.PHONY: test check golden lint crates short-faults try-install need-test-tools other-versions
 
 test: lint crates short-faults try-install ## Everything: the last four below
 
@@ -46,7 +46,7 @@ lint: ## Formatting and clippy, with planted faults and as it ships
 	cargo clippy $(TESTED) --all-targets -- -D warnings
 	cargo clippy --workspace --locked --all-targets -- -D warnings
 
-crates: need-test-tools ## Every crate's tests, with real clients, a guest kernel, a browser and PostgreSQL
+crates: need-test-tools other-versions ## Every crate's tests, with real clients, a guest kernel, a browser and PostgreSQL
 	cargo nextest run $(TESTED) $(ARGS)
 	cargo test $(TESTED) --doc --quiet
 
@@ -58,6 +58,11 @@ short-faults: ## The brief part of `make faults`
 try-install: ## `cargo install --git`, from a repository made of this tree
 	scripts/need git
 	scripts/try-cargo-install
+
+other-versions:
+	scripts/need git patch
+	scripts/build-version 0.1.0
+	scripts/build-version next
 
 need-test-tools:
 	scripts/need-nextest
@@ -72,16 +77,20 @@ need-test-tools:
 	scripts/unpack postgresql postgresql postgresql-client
 
 ##@ Break it at length
-.PHONY: faults faults-databases audit soak prove
+.PHONY: faults faults-databases faults-upgrade audit soak prove
 
-faults: ## Real faults on real processes; without ARGS, the next too   ARGS="--faults 80 --seed 7"
+faults: ## Real faults on real processes; without ARGS, the next two too ARGS="--faults 80 --seed 7"
 	scripts/need $(FAULT_TOOLS)
 	$(RELEASE) --package parvol-faults
 	exec target/release/parvol-faults run $(ARGS)
-	$(if $(ARGS),,$(MAKE) faults-databases)
+	$(if $(ARGS),,$(MAKE) faults-databases faults-upgrade)
 
 faults-databases: need-databases ## PostgreSQL and MariaDB while nodes, gateways and hosts die  ARGS="--engine mariadb"
 	exec target/release/parvol-databases faults $(ARGS)
+
+faults-upgrade: need-databases other-versions ## Both through a rolling upgrade, and that from 0.1.0         ARGS="--engine mariadb"
+	target/release/parvol-databases upgrade-from target/versions/parvol-0.1.0 $(ARGS)
+	exec target/release/parvol-databases upgrade-to target/versions/parvol-next $(ARGS)
 
 audit: ## An independent recorder and checker, through every fault    ARGS="--seed 7"
 	scripts/need e2fsprogs etcd-server iproute2 libfaketime libnbd-bin mount nbdkit nftables python3 util-linux
@@ -138,6 +147,6 @@ need-databases:
 	$(RELEASE) --package parvol-databases
 
 # Rust links with the C compiler, and the TLS library has parts in C.
-run package try-install golden lint need-test-tools short-faults faults audit soak prove bench failover scale scale-managers need-databases: need-compiler
+run package try-install golden lint need-test-tools other-versions short-faults faults audit soak prove bench failover scale scale-managers need-databases: need-compiler
 need-compiler:
 	scripts/need gcc libc6-dev

@@ -1,12 +1,12 @@
 //! Three nodes and one volume, run and mounted as a user would.
 
 use std::collections::BTreeMap;
+use std::fs;
 use std::path::Path;
 use std::process::Command;
-use std::{env, fs};
 
 use anyhow::{Context, Result};
-use parvol_testbed::{Dev, Process, run, wait_until};
+use parvol_testbed::{Dev, DevDir, Process, run, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::site::{MountPoint, Site};
@@ -30,7 +30,7 @@ impl<'a> Cluster<'a> {
     }
 
     pub fn with_node_capacity(site: &'a Site, chunk_size: &str, node_mib: u64) -> Result<Self> {
-        let binary = site.options.parvol.clone().unwrap_or(env::current_exe()?.with_file_name("parvol"));
+        let binary = site.options.binary()?;
         let (mib, dir) = (site.disk_mib(), site.disk.path().join("cluster"));
         let dev = Dev::start(binary, &format!("--node-capacity {node_mib}M"), dir, site.scratch.path())?;
         let cluster = Self { site, restarted: Vec::new(), dev };
@@ -50,14 +50,7 @@ impl<'a> Cluster<'a> {
     }
 
     pub fn mount_named(&self, name: &str, arguments: &str) -> Result<Host> {
-        let (point, options) = (MountPoint(self.site.fresh("mount")), &self.site.options.mount_options);
-        let mut mount =
-            self.dev.command(&format!("mount {name} --driver fuse --options {options} {arguments}"));
-        // The gateway ends with the mount, and the other child must live to free the loop device.
-        let mut process =
-            Process::start(mount.arg(&point.0), &self.site.fresh("mount.log"))?.sparing_children();
-        process.await_that("the volume is mounted", |it| it.log().contains("is mounted at"))?;
-        Ok(Host { process, point })
+        Host::mount(self.site, &self.dev, name, arguments)
     }
 
     /// Runs a program with a copy of the volume as its last argument, and writes the copy back if that changed it.
@@ -135,6 +128,15 @@ impl Drop for Host {
 }
 
 impl Host {
+    pub fn mount(site: &Site, dev: &DevDir, name: &str, arguments: &str) -> Result<Self> {
+        let (point, options) = (MountPoint(site.fresh("mount")), &site.options.mount_options);
+        let mut mount = dev.command(&format!("mount {name} --driver fuse --options {options} {arguments}"));
+        // The gateway ends with the mount, and the other child must live to free the loop device.
+        let mut process = Process::start(mount.arg(&point.0), &site.fresh("mount.log"))?.sparing_children();
+        process.await_that("the volume is mounted", |it| it.log().contains("is mounted at"))?;
+        Ok(Self { process, point })
+    }
+
     pub fn kill(&mut self) {
         self.process.kill();
     }

@@ -3,19 +3,18 @@
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::Args;
-use parvol_testbed::{Process, pass};
+use parvol_testbed::pass;
 use rustix::process::Signal;
 
-use crate::cluster::{Cluster, Host};
+use crate::cluster::Cluster;
 use crate::database::Database;
-use crate::engine::{Commits, Confirmed, Engine};
-use crate::probe::{self, Probe};
+use crate::engine::{Commits, Engine};
+use crate::loaded::{Loaded, check_receipts};
+use crate::probe;
 use crate::site::{Site, make_home};
 
-/// This many commits show that the database is going on.
-const PROGRESS: usize = 200;
 /// How long a database that was fenced is left to confirm what it must not.
 const AFTERLIFE: Duration = Duration::from_secs(1);
 
@@ -29,15 +28,6 @@ pub struct Options {
     careless: bool,
 }
 
-/// A host and all that runs on it. Dropping it is a crash, in which the disk goes first.
-struct Loaded<'a> {
-    host: Host,
-    database: Database<'a>,
-    load: Process,
-    probe: Probe,
-    probe_commits: usize,
-}
-
 pub fn run(site: &Site, engine: &dyn Engine, options: &Options) -> Result<()> {
     let commits = if options.careless { Commits::Careless } else { Commits::Durable };
     // Small chunks, so that every node leads some and that writes cross borders.
@@ -48,10 +38,7 @@ pub fn run(site: &Site, engine: &dyn Engine, options: &Options) -> Result<()> {
     let mut history = Vec::new();
 
     for round in 0..options.rounds {
-        let load =
-            Process::start(&mut engine.recorded_load(&database.home, round)?, &site.fresh("load.log"))?;
-        let probe = Probe::start(&database, round)?;
-        let mut loaded = Loaded { host, database, load, probe, probe_commits: 0 };
+        let mut loaded = Loaded::start(site, host, database, round)?;
         loaded.goes_on()?;
         for (node, stop) in (1..=3).zip([Signal::KILL, Signal::STOP].into_iter().cycle().skip(round as usize))
         {
@@ -93,9 +80,7 @@ pub fn start_from_snapshot(site: &Site, engine: &dyn Engine) -> Result<()> {
     let host = cluster.mount("--format")?;
     Database::create(site, engine, host.path())?;
     let database = Database::start(site, engine, host.path(), Commits::Durable)?;
-    let load = Process::start(&mut engine.recorded_load(&database.home, 0)?, &site.fresh("load.log"))?;
-    let probe = Probe::start(&database, 0)?;
-    let mut loaded = Loaded { host, database, load, probe, probe_commits: 0 };
+    let mut loaded = Loaded::start(site, host, database, 0)?;
     loaded.goes_on()?;
     let (before, snapshot) = (loaded.probe_commits, cluster.snapshot("now")?);
     let longest = loaded.goes_on()?;
@@ -143,44 +128,5 @@ fn lose_node(cluster: &mut Cluster, loaded: &mut Loaded, node: u32, stop: Signal
     println!(
         "{name}: node {node}, leader of {led} chunks, was {fate}; the longest commit took {longest:.0?}"
     );
-    Ok(())
-}
-
-impl Loaded<'_> {
-    /// Waits for more commits, with no client having seen an error, and gives the longest.
-    fn goes_on(&mut self) -> Result<Duration> {
-        let waits = self.probe.await_commits(PROGRESS)?;
-        self.probe_commits += waits.len();
-        self.load.ensure_running()?;
-        ensure!(!self.load.log().contains("abort"), "a client failed:\n{}", self.load.log());
-        Ok(waits.into_iter().max().unwrap_or_default())
-    }
-
-    /// Nothing is flushed or unmounted. Gives what the clients were told until then.
-    fn crash(mut self) -> Result<Confirmed> {
-        self.host.kill();
-        self.database.server.kill();
-        self.load.wait()?;
-        let mut confirmed = self.database.engine.confirmed(&self.database.home)?;
-        confirmed.insert(probe::CLIENT, (self.probe_commits + self.probe.finish()?.len()) as u64);
-        Ok(confirmed)
-    }
-}
-
-/// Each client's receipts run from 1 without a gap, to its last confirmed one or to the one after.
-fn check_receipts(database: &Database, round: u32, confirmed: &Confirmed) -> Result<()> {
-    let sql =
-        format!("SELECT client, count(*), max(number) FROM receipts WHERE round = {round} GROUP BY client");
-    let rows = database.query(&sql)?;
-    for (client, &told) in confirmed {
-        let row = rows.lines().find_map(|row| row.strip_prefix(&format!("{client}\t"))).unwrap_or("0\t0");
-        let (count, last) = row.split_once('\t').with_context(|| format!("a strange row: {row}"))?;
-        let (count, last): (u64, u64) = (count.parse()?, last.parse()?);
-        ensure!(
-            count == last && (told..=told + 1).contains(&count),
-            "commits are lost: in round {round} client {client} saw {told} confirmed, and the database has \
-             {count} of them, up to number {last}"
-        );
-    }
     Ok(())
 }

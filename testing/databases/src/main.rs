@@ -7,10 +7,12 @@ mod engine;
 mod extents;
 mod faults;
 mod files;
+mod loaded;
 mod pages;
 mod probe;
 mod site;
 mod trace;
+mod upgrade;
 
 use std::env;
 use std::os::unix::process::CommandExt;
@@ -38,6 +40,16 @@ enum Task {
     Faults(faults::Options),
     /// Take a snapshot under load, and start a second server from it
     Snapshot,
+    /// Upgrade every role under load, one at a time, and go back once before the level is raised
+    UpgradeTo {
+        /// A program with a further level, from `scripts/build-version next`
+        next: PathBuf,
+    },
+    /// Upgrade from 0.1.0 as the changelog says, with everything stopped
+    UpgradeFrom {
+        /// That release's program, from `scripts/build-version 0.1.0`
+        first: PathBuf,
+    },
     /// Measure on a local disk and on a volume, in turn
     Bench(bench::Options),
     /// The same with no database: fio appends to a log beside page writes, on files
@@ -74,6 +86,10 @@ struct Options {
 }
 
 impl Options {
+    fn binary(&self) -> Result<PathBuf> {
+        Ok(self.parvol.clone().unwrap_or(env::current_exe()?.with_file_name("parvol")))
+    }
+
     /// With less than the least, InnoDB's clients spend their time waiting for a free page.
     fn cache_mib(&self) -> u64 {
         (self.mib / 4).max(32)
@@ -107,6 +123,12 @@ fn run(Cli { task, options }: &Cli) -> Result<()> {
     match task {
         Task::Faults(task) => with_each_engine(&|site, engine| faults::run(site, engine, task)),
         Task::Snapshot => with_each_engine(&faults::start_from_snapshot),
+        Task::UpgradeTo { next } => {
+            with_each_engine(&|site, engine| upgrade::rolling::run(site, engine, next))
+        }
+        Task::UpgradeFrom { first } => [false, true].into_iter().try_for_each(|forgets_a_node| {
+            with_each_engine(&|site, engine| upgrade::stopped::run(site, engine, first, forgets_a_node))
+        }),
         Task::Bench(task) => with_each_engine(&|site, engine| bench::run(site, engine, task)),
         Task::Files(task) => on_new_site(options, |site| files::run(site, task)),
         Task::Pages(task) => with_each_engine(&|site, engine| pages::run(site, engine, task)),

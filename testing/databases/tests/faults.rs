@@ -32,3 +32,23 @@ fn postgresql_starts_from_a_snapshot_taken_under_pgbench_with_every_earlier_comm
     let (passed, said) = databases("snapshot");
     assert!(passed, "{said}");
 }
+
+/// `make crates` builds it beforehand, so that the compiler does not slow the other tests.
+fn other_version(name: &str) -> String {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/build-version");
+    let built = Command::new(script).arg(name).output().unwrap();
+    assert!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
+    format!("target/versions/parvol-{name}")
+}
+
+#[test]
+fn postgresql_commits_all_through_a_rolling_upgrade_to_a_further_level() {
+    let (passed, said) = databases(&format!("upgrade-to {}", other_version("next")));
+    assert!(passed, "{said}");
+}
+
+#[test]
+fn postgresql_keeps_every_commit_through_the_upgrade_from_the_first_release() {
+    let (passed, said) = databases(&format!("upgrade-from {}", other_version("0.1.0")));
+    assert!(passed, "{said}");
+}

@@ -15,7 +15,7 @@ use parvol_types::{ClusterId, MetadataVersion, NodeId, ReplicaId, TrustId};
 use crate::disk_history::DiskHistory;
 use crate::schedule::ScrubProgress;
 
-/// Raise the store's version with it. This one is read only after the clean mark is used up and the disk is written.
+/// A new one needs a new level, at which the store is refused. This one is read only after the clean mark is used up and the disk is written.
 const VERSION: u8 = 4;
 /// Goes before the node's state, or stands alone, on a disk that a manager has refused as a duplicate.
 pub(crate) const REFUSED: &[u8] = &[u8::MAX];

@@ -85,6 +85,8 @@ systemctl() {
         'restart parvol-node') stop "$machine" && start "$machine" ;;
         'reload parvol-node') kill -HUP "$(cat "$cluster/$machine.pid")" ;;
         'start parvol-manager') start manager ;;
+        'restart parvol-manager') stop "$machine" && start "$machine" ;;
+        'reload parvol-mount@*') root kill -USR1 $(root cat parvol-mount@*.pid) ;;
         'enable --now '*@*) start_unit "$3" ;;
         'stop '*@*) stop_unit "$2" ;;
         'mask '*@* | 'unmask '*@*) ;;
