@@ -298,15 +298,16 @@ impl IntoResponse for Denial {
                 | Rejection::NodeIsolated(_)
                 | Rejection::OwnerWatched
                 | Rejection::OwnerNotYetHeard
+                | Rejection::MembersNotYetHeard
                 | Rejection::SnapshotUnderWay(_)
                 | Rejection::StillFencing(_),
             ) => StatusCode::TOO_EARLY,
             Self::Rejected(EpochChanged | Rejection::LimitsChanged | NodeChanged(_)) => {
                 StatusCode::PRECONDITION_FAILED
             }
-            Self::Rejected(ForeignDisk(_) | EmptyMetadata(_) | VolumeUnknown) => {
-                StatusCode::MISDIRECTED_REQUEST
-            }
+            Self::Rejected(
+                ForeignDisk(_) | EmptyMetadata(_) | VolumeUnknown | Rejection::OtherLevel { .. },
+            ) => StatusCode::MISDIRECTED_REQUEST,
             Self::Rejected(_) => StatusCode::CONFLICT,
             Self::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
         };
