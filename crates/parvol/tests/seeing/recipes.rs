@@ -31,6 +31,11 @@ fn the_recipes_for_snapshots_work_as_written() {
 }
 
 #[test]
+fn the_recipes_for_upgrading_work_as_written() {
+    run_page("upgrading");
+}
+
+#[test]
 fn the_recipes_for_backups_work_as_written() {
     // The database's user must reach its programs and its data, and may not be able to enter this tree.
     let dir = tempfile::Builder::new()

@@ -89,10 +89,14 @@ impl<'a> Machines<'a> {
         Ok(())
     }
 
+    pub fn signal(&self, name: &str, signal: Signal) -> Result<()> {
+        let pid = self.dir(Version::Older).pid(name).with_context(|| format!("{name} is not running"))?;
+        Ok(kill_process(pid, signal)?)
+    }
+
     pub fn stop(&self, name: &str) -> Result<()> {
-        let pid = || self.dir(Version::Older).pid(name);
-        kill_process(pid().with_context(|| format!("{name} is not running"))?, Signal::TERM)?;
-        wait_until(&format!("{name} has stopped"), || Ok(pid().is_none()))
+        self.signal(name, Signal::TERM)?;
+        wait_until(&format!("{name} has stopped"), || Ok(self.dir(Version::Older).pid(name).is_none()))
     }
 
     pub fn run(&mut self, name: &str, version: Version) -> Result<()> {

@@ -46,6 +46,7 @@ pub fn run(site: &Site, engine: &dyn Engine, next: &Path) -> Result<()> {
     upgrade.go_there_and_back()?;
     upgrade.replace_everything()?;
     upgrade.raise_the_level()?;
+    upgrade.bring_back_the_absent()?;
     upgrade.try_to_go_back()?;
     upgrade.lose_the_metadata()?;
 
@@ -118,10 +119,6 @@ impl Upgrade<'_> {
         self.raw.restart_reader(&self.machines, Newer)?;
         self.goes_on("the NBD gateways are Newer")?;
 
-        self.restart_manager("manager-2", Older)?;
-        self.upgrade_waits_for(&["manager"], "the standby manager")?;
-        self.restart_manager("manager-2", Newer)?;
-
         // A manager that has never heard the node must know what it ran.
         self.restart_node("node-3", Older)?;
         self.stop_node("node-3")?;
@@ -130,8 +127,12 @@ impl Upgrade<'_> {
         self.start_node("node-3", Newer)
     }
 
-    /// A node that has the newer version is down meanwhile.
+    /// Meanwhile a node of the newer version is down, and a standby of the older one is paused.
     fn raise_the_level(&mut self) -> Result<()> {
+        self.restart_manager("manager-2", Older)?;
+        self.upgrade_waits_for(&["manager"], "the standby manager")?;
+        self.machines.signal("manager-2", Signal::STOP)?;
+        self.await_behind(&[])?;
         self.stop_node("node-2")?;
         for _ in 0..2 {
             let raised = self.machines.ask(Newer, "cluster upgrade")?;
@@ -139,7 +140,21 @@ impl Upgrade<'_> {
                 raised["pending_nodes"].as_array().is_some_and(|nodes| nodes.contains(&2.into()));
             ensure!(raised["level"] == 2 && is_pending, "the level was not raised: {raised}");
         }
-        self.goes_on("the level was raised")?;
+        self.goes_on("the level was raised")
+    }
+
+    /// Neither has seen the new level, so nothing on its own machine stops the older program.
+    fn bring_back_the_absent(&mut self) -> Result<()> {
+        self.machines.signal("manager-2", Signal::CONT)?;
+        self.machines.await_log("manager-2", UPGRADED)?;
+        self.machines.run("node-2", Older)?;
+        self.machines.await_log("node-2", TOO_OLD)?;
+        self.machines.await_log("node-2", "it works at level 2, and this node at level 1")?;
+        self.machines.await_log("node-1", "it works at level 1, and this node at level 2")?;
+        self.goes_on("an older node and standby were refused")?;
+
+        self.restart_manager("manager-2", Newer)?;
+        self.machines.stop("node-2")?;
         self.start_node("node-2", Newer)?;
         wait_until("every node has stored the level", || {
             Ok(self.machines.ask(Newer, "cluster versions")?["pending_nodes"][0].is_null())
@@ -191,6 +206,13 @@ impl Upgrade<'_> {
 
     /// Checks that the upgrade is refused with these words, for just these roles and names.
     fn upgrade_waits_for(&self, expected: &[&str], words: &str) -> Result<()> {
+        self.await_behind(expected)?;
+        let said = self.machines.refuses(Newer, "cluster upgrade --json", words)?;
+        ensure!(said.matches("\"is_behind\": true").count() == expected.len(), "a wrong report: {said}");
+        Ok(())
+    }
+
+    fn await_behind(&self, expected: &[&str]) -> Result<()> {
         wait_until(&format!("only {expected:?} are behind"), || {
             let versions = self.machines.ask(Older, "cluster versions")?;
             let members = versions["members"].as_array().context("no members")?.iter();
@@ -199,10 +221,7 @@ impl Upgrade<'_> {
                 Vec::from_iter(behind.map(|it| format!("{} {}", it["role"], it["name"]).replace('"', "")));
             Ok(behind.len() == expected.len()
                 && behind.iter().zip(expected).all(|(it, name)| it.starts_with(name)))
-        })?;
-        let said = self.machines.refuses(Newer, "cluster upgrade --json", words)?;
-        ensure!(said.matches("\"is_behind\": true").count() == expected.len(), "a wrong report: {said}");
-        Ok(())
+        })
     }
 
     fn restart_node(&mut self, node: &str, version: Version) -> Result<()> {
