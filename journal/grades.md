@@ -65,4 +65,4 @@ A takeover beside a node that has just fallen silent still waits up to 5 s, for 
 - A leader whose own load makes its pongs late, as on a saturated link with one queue, takes itself for slow. The hold-down limits that to a few transfers in 32 s. It was not tested.
 - A disk with a high latency that still moves 20 MiB/s is not slow, and a delay that only a gateway meets is not seen.
 - A slow leader tries the same successor again, even if that one has a hole that it cannot fill.
-- The simulator's `a_voter_whose_reads_hang_does_not_keep_a_candidate_waiting_for_its_entries` failed once, with the first test for a hang. Its cause was not traced.
+- The simulator's `a_voter_whose_reads_hang_does_not_keep_a_candidate_waiting_for_its_entries` failed once, with the first test for a hang. That was probably [bug 570](bugs/570-each-candidate-waits-for-a-stalled-voter.md).

@@ -90,7 +90,7 @@ With `STEP_BYTES` in `store/src/format.rs` at 4 MiB it held 21. That is not kept
 `an_election_ends_while_writes_saturate_slow_disks` then waits 6.4 to 6.7 s where 6 are allowed.
 
 That scenario failed under 3 of 13 small shifts of timing, and `connections_that_die_twice_on_a_slow_link_are_replaced_twice` under 2, with a needless election.
-Both were before the fair scheduler, and neither cause was found.
+Both were before the fair scheduler. The second was [bug 571](bugs/571-leader-deposed-before-it-was-redialled.md). The first no longer fails: with 60 seeds for its virtual hardware it waits 3.1 s at most. Which change ended it was not traced.
 
 ## Next
 

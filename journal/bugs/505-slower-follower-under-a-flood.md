@@ -24,12 +24,13 @@ On virtual disks of 20 MiB/s with a log of 16 MiB, under 32 writes of 64 KiB at 
 | 10 | 16% | 100% | 9.4 | 9.7 | 727 | 49 |
 | 4 | 24% | 100% | 8.3 | **3.8** | 520 | 65 |
 
-So it costs throughput beside a follower that does under half of the flood. Of the first 120 seeds from 2000900000000 with a greedy neighbour, 7 failed before and none after, and their passes fell from 4,625 to about 800.
+So it costs throughput beside a follower that does under half of the flood. Of the first 120 seeds from 2000900000000 with a greedy neighbour, 7 failed before and none after.
 
 A follower that cannot keep up with fewer than 32 urgent writes at a time still falls out of the log, since those may be a database's commits.
 
 ## What was rejected
 - **Keeping what has been sent for every follower.** It was built. An entry behind a broken link then stayed until the link was given up, and `a_write_on_its_way_to_a_follower_keeps_its_room_after_the_leader_has_released_it` failed.
+- **Telling a flood of urgent writes by those that wait right now.** A gateway that has been refused keeps them to itself for a while, and seed 2000900005378 failed.
 - **Lifting the throttle gradually.** The flood would pass the follower's rate a little later.
 - **Flow control from the first write.** Each hung follower would then pause a flood for up to a second, and a burst that the log can absorb would be slowed.
 - **Flow control only down to half of the flood's rate.** A follower between an eighth and a half would be neither kept in sync nor replaced.

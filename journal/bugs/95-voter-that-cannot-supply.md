@@ -10,6 +10,7 @@ could not be read. The other two would have been a majority that never had those
 ## Fix
 After a candidacy that had its votes and still timed out, the next one ignores the vote of a stalled peer, if it has a majority without that peer
 (`node/src/replica/timer.rs`). To the protocol that is a lost message. If the other votes do not suffice, the candidacy after that takes it again.
+[Bug 570](570-each-candidate-waits-for-a-stalled-voter.md) has since replaced this rule.
 
 ## Test
 `a_voter_whose_reads_hang_does_not_keep_a_candidate_waiting_for_its_entries` in `sim/tests/scenarios.rs`. Without the fix no leader was elected within 10 s.

@@ -196,11 +196,12 @@ fn chunks_serve_beside_a_greedy_neighbour() {
     endure_from(Plan::FIRST_WITH_CROWDING, PartialFailure::GreedyNeighbour, 8);
 }
 
-/// Bug 505: redundancy must come back under load (C13). This plan keeps two entries for a follower that lags.
+/// Bug 505: redundancy must come back under load (C13). These plans keep two entries for a follower that lags.
 #[test]
 fn a_slower_follower_stays_in_sync_under_a_flood() {
-    let plan = Plan { rounds: 0, ..Plan::draw(2_000_700_000_573) };
-    let plans = (plan.seed..).take(24).map(|seed| Plan { seed, ..plan.clone() });
+    let variants =
+        |first, count| (first..).take(count).map(move |seed| Plan { seed, rounds: 0, ..Plan::draw(first) });
+    let plans = variants(2_000_700_000_573, 24).chain(variants(2_000_900_005_378, 4));
     if let Some(failed) = soak(plans, threads(), |soak| soak.failed.is_empty()).failed.first() {
         panic!("{failed}");
     }

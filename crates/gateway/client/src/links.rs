@@ -223,9 +223,12 @@ impl Links {
 
     /// Whether it is time to find out if an unreachable node is back, by sending it something small.
     pub fn may_redial(&self, now: Time, node: NodeId) -> bool {
-        self.links.get(&node).is_some_and(|link| {
-            link.quiet_since.is_none() && link.outage.is_some_and(|outage| now >= outage.redial_at)
-        })
+        self.redial_at(node).is_some_and(|redial_at| now >= redial_at)
+    }
+
+    /// When that is, unless an attempt is under way.
+    pub fn redial_at(&self, node: NodeId) -> Option<Time> {
+        Some(self.links.get(&node).filter(|link| link.quiet_since.is_none())?.outage?.redial_at)
     }
 
     /// Queues a request for a node that is reachable or may be redialled.

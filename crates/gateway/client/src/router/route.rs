@@ -27,8 +27,8 @@ pub(super) struct Route {
     tick: Tick,
     last_answer: Time,
     next_round: Time,
-    /// Since when replicas have named a leader that we cannot reach, and when one last did.
-    cut_off_since: Option<Time>,
+    /// A leader that we cannot reach, since when replicas have named it, and when one last did.
+    cut_off_since: Option<(NodeId, Time)>,
     last_cut_off: Time,
     /// Whether a call is overdue at a leader whose path has failed its check.
     is_stuck: bool,
@@ -140,11 +140,10 @@ impl Route {
         };
         match hint {
             Some(leader) if leader != node && (is_better(leader) || !links.is_reachable(now, leader)) => {
-                if now - std::mem::replace(&mut self.last_cut_off, now) > IDLE_PING {
-                    self.cut_off_since = None;
-                }
-                self.cut_off_since.get_or_insert(now);
-                self.cut_off_since.take_if(|since| now - *since >= ELECTION).is_some()
+                let is_old = now - std::mem::replace(&mut self.last_cut_off, now) > IDLE_PING;
+                self.cut_off_since.take_if(|(named, _)| is_old || *named != leader);
+                self.cut_off_since.get_or_insert((leader, now));
+                self.cut_off_since.take_if(|(_, since)| now - *since >= ELECTION).is_some()
             }
             Some(_) => {
                 self.cut_off_since.take_if(|_| !self.is_stuck);
@@ -202,6 +201,9 @@ impl Route {
                 }
                 if links.is_reachable(now, node) || links.may_redial(now, node) {
                     links.send(now, net, (node, Channel::Control), probe, &Payload::EMPTY);
+                } else if let Some(redial_at) = links.redial_at(node).filter(|_| Some(node) == self.leader) {
+                    // The next round might otherwise find it cut off for long, although it had never been called again.
+                    self.next_round = self.next_round.min(redial_at);
                 }
             }
         }

@@ -137,7 +137,11 @@ impl Group {
             return self.request_vote();
         }
         if candidate.decided.is_none() {
-            let Some((verdict, needs_vouch)) = self.decide(candidate).filter(|_| may_merge) else { return };
+            let verdict = match self.decide(candidate) {
+                Some(verdict) => may_merge.then_some(verdict),
+                None => self.decide_without_stalled_voters(candidate, links),
+            };
+            let Some((verdict, needs_vouch)) = verdict else { return };
             if needs_vouch && !self.honours_vouch(&self.term_history_after(&verdict)) {
                 // Something was really forgotten, so the election needs the voter that remembers it.
                 self.vouch = None;
@@ -221,6 +225,22 @@ impl Group {
             return Some((verdict, false));
         }
         Some((self.merge(candidate, &self.vouched_voters(candidate)?)?, true))
+    }
+
+    /// A stalled peer may vote, and never supply the entries that its vote names (C7). This is the verdict
+    /// that there would be if that vote had been lost.
+    fn decide_without_stalled_voters(
+        &self,
+        candidate: &Candidate,
+        links: &mut impl Links,
+    ) -> Option<(Verdict, bool)> {
+        candidate.voters().find(|voter| links.is_stalled(voter.node))?;
+        let mut others = candidate.clone();
+        others.votes.retain(|voter, _| !links.is_stalled(voter.node));
+        self.decide(&others).filter(|(verdict, needs_vouch)| {
+            (!needs_vouch || self.honours_vouch(&self.term_history_after(verdict)))
+                && self.may_merge(|id| others.votes.contains_key(&id), links)
+        })
     }
 
     /// Decides every slot of the open term, and takes the word of the `vouched` voters even if they are untrusted.

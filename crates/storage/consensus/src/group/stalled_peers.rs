@@ -5,10 +5,9 @@
 //! | is not [up](Links::is_up) | what a leader sends | It would keep its followers from replacing it. |
 //! | is also [stalled](Links::is_stalled) | its requests for votes | It would win the election that is held to replace it. |
 //! | | its backing, after a candidacy that got no votes | It may back a candidate, and never vote. |
-//! | | its vote, after one that waited in vain for entries | It may vote, and never supply its entries. |
 //!
-//! The last two hold for one attempt. They do not hold beside an untrusted voter, since that election needs all three
-//! unless the owner has vouched.
+//! The last holds for one attempt. It does not hold beside an untrusted voter, since that election needs all three
+//! unless the owner has vouched. A stalled peer's vote is taken, and `merge` does without it if it can.
 
 use parvol_types::ReplicaId;
 
@@ -20,7 +19,6 @@ use crate::{Body, Links};
 pub(super) struct FailedCandidacy {
     /// Whether the very last timeout ended a wait for votes.
     lacked_votes: bool,
-    lacked_entries: bool,
     /// A peer that has voted as untrusted, and has given no sign since that it is trusted.
     untrusted_voter: Option<ReplicaId>,
 }
@@ -37,7 +35,6 @@ impl Group {
             Body::NewTerm(_) | Body::Append(..) | Body::Commit(_) | Body::ReadIndex(_) => true,
             Body::PreVote(_) | Body::RequestVote(_) => links.is_stalled(from.node),
             Body::PreVoteReply(_) => failed().lacked_votes && links.is_stalled(from.node),
-            Body::Vote(_) => failed().lacked_entries && links.is_stalled(from.node),
             _ => false,
         };
         needs_sound_sender && !links.is_up(from.node)
@@ -64,7 +61,6 @@ impl Group {
             let (has_votes, earlier) = (self.has_votes(candidate), self.failed_candidacy.unwrap_or_default());
             self.failed_candidacy = Some(FailedCandidacy {
                 lacked_votes: !has_votes,
-                lacked_entries: has_votes,
                 untrusted_voter: candidate.untrusted_voter().or(earlier.untrusted_voter),
             });
         }

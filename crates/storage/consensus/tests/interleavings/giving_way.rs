@@ -25,8 +25,8 @@ fn two_followers_that_have_everything_between_them_take_over() {
     assert!(stage.has_applied(B, 1) && stage.has_applied(B, 2));
 }
 
-#[test]
-fn they_still_wait_if_one_has_forgotten_an_answered_write() {
+/// A has answered a write with C's help, and C has been restored with its memory.
+fn with_a_forgotten_write() -> Stage {
     let mut stage = Stage::new();
     stage.call_rolls();
     stage.calm();
@@ -35,6 +35,12 @@ fn they_still_wait_if_one_has_forgotten_an_answered_write() {
     stage.run_among(&[A, C]);
     assert_eq!(stage.answered, [1]);
     (stage.replicas[C].group, stage.replicas[C].disk) = snapshot;
+    stage
+}
+
+#[test]
+fn they_still_wait_if_one_has_forgotten_an_answered_write() {
+    let mut stage = with_a_forgotten_write();
     stage.group(A).withdraw();
     stage.run();
     assert_eq!(stage.leader(), None);
@@ -59,14 +65,27 @@ fn two_such_followers_take_over_from_a_stalled_leader() {
 
 #[test]
 fn they_still_wait_for_a_stalled_leader_that_alone_has_an_answered_write() {
-    let mut stage = Stage::new();
-    stage.call_rolls();
-    stage.calm();
-    let snapshot = (stage.group(C).clone(), stage.replicas[C].disk.clone());
-    stage.write(A, 1);
-    stage.run_among(&[A, C]);
-    (stage.replicas[C].group, stage.replicas[C].disk) = snapshot;
+    let mut stage = with_a_forgotten_write();
     let term = stage.group(B).term();
     elect_beside_a_stalled_leader(&mut stage);
     assert!(stage.group(B).term() > term && !stage.group(B).is_leader() && !stage.group(C).is_leader());
+}
+
+/// Bug 570. Only C has an entry, behind a hole. Its vote comes first, and no timer of the candidacy runs out.
+#[test]
+fn a_candidate_does_without_the_entries_of_a_stalled_voter() {
+    let mut stage = Stage::new();
+    stage.replicas[A].slow_disk = true;
+    stage.write(A, 1);
+    stage.run_among(&[A]);
+    stage.write(A, 2);
+    stage.run_among(&[A, C]);
+    stage.restart(A);
+    stage.stall(C);
+    (stage.replicas[B].slow_disk, stage.replicas[C].slow_disk) = (true, false);
+    stage.group(A).wake();
+    assert!(!stage.run_if(|letter| letter.message.entry().is_none()).is_empty(), "C has not voted");
+    stage.replicas[B].slow_disk = false;
+    stage.run();
+    assert!(stage.group(A).is_serving() && !stage.has_applied(A, 2));
 }

@@ -10,8 +10,9 @@
 use std::collections::VecDeque;
 
 use parvol_consensus::{IndexSet, Settings};
-use parvol_types::Index;
 use parvol_types::limits::COPY_WINDOW_BYTES;
+use parvol_types::timing::OVERDUE;
+use parvol_types::{Index, Time};
 
 /// The backlog may take this fraction of the leader's log. The rest is for urgent writes, and the follower's hiccups.
 const SHARE_OF_LOG: u64 = 4;
@@ -28,8 +29,9 @@ pub(super) struct Backlog {
     bulk: Writes,
     urgent: Writes,
     unapplied_urgent: Vec<Index>,
-    /// How many urgent writes have asked for a slot since the last [`Self::advance`], and how many in the turn before.
-    asking_urgent: [usize; 2],
+    /// How many urgent writes have asked for a slot since the last [`Self::advance`].
+    asking_urgent: usize,
+    flooded_until: Time,
 }
 
 /// The slot and cost of each of some writes.
@@ -50,20 +52,23 @@ impl Backlog {
             bulk: Writes::default(),
             urgent: Writes::default(),
             unapplied_urgent: Vec::new(),
-            asking_urgent: [0; 2],
+            asking_urgent: 0,
+            flooded_until: Time::default(),
         }
     }
 
     /// Whether a write that asks for a slot must wait.
-    pub fn holds_back(&mut self, is_urgent: bool) -> bool {
+    pub fn holds_back(&mut self, now: Time, is_urgent: bool) -> bool {
         if !is_urgent {
             return self.bulk.bytes + self.urgent.bytes >= self.limit_bytes
                 && self.bulk.bytes >= self.limit_bytes / LEAST_BULK_SHARE;
         }
-        let [asking, asked] = &mut self.asking_urgent;
-        *asking += 1;
-        self.urgent.bytes >= self.limit_bytes
-            && self.unapplied_urgent.len() + *asking.max(asked) >= FLOOD_DEPTH
+        self.asking_urgent += 1;
+        // A gateway that has been refused keeps most of its flood to itself for a while.
+        if self.unapplied_urgent.len() + self.asking_urgent >= FLOOD_DEPTH {
+            self.flooded_until = now + OVERDUE;
+        }
+        self.urgent.bytes >= self.limit_bytes && now < self.flooded_until
     }
 
     pub fn push(&mut self, slot: Index, bytes: u64, is_urgent: bool) {
@@ -77,7 +82,7 @@ impl Backlog {
         self.bulk.take_through(stored);
         self.urgent.take_through(stored);
         self.unapplied_urgent.retain(|&slot| !applied.contains(slot));
-        self.asking_urgent = [0, self.asking_urgent[0]];
+        self.asking_urgent = 0;
     }
 }
 

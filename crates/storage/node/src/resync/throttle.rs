@@ -266,7 +266,7 @@ impl WriteThrottle {
             return false;
         }
         for throttle in &mut self.followers {
-            if throttle.backlog().is_some_and(|backlog| backlog.holds_back(is_urgent(payload))) {
+            if throttle.backlog().is_some_and(|backlog| backlog.holds_back(now, is_urgent(payload))) {
                 (throttle.is_awaited, throttle.last_use) = (true, now);
                 return true;
             }

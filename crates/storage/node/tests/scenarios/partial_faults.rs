@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use parvol_client::Request;
-use parvol_io::virt::{Failure, Host};
+use parvol_io::virt::{Failure, Host, Latency, NetConfig};
+use parvol_types::Range;
 use parvol_types::limits::{ECHO_BYTES, KIB, MIB, MIN_CHUNK_BYTES};
 use parvol_types::{ChunkId, VolumeId};
 
@@ -324,6 +325,24 @@ fn connections_that_die_twice_on_a_slow_link_are_replaced_twice() {
         cluster.gateway().cut_large_packets_on_open_connections();
         let stall = load.run(&mut cluster, 25 * SECOND);
         assert!(stall < 20 * SECOND, "a client waited {stall:?}");
+    }
+    assert_eq!(cluster.elections(), elections);
+}
+
+/// Bug 571. With a steady latency the followers answer before the leader, whose connection is new. The read shifts
+/// the gateway's rounds of probes, so that in some turn one comes just as it hangs up.
+#[test]
+fn replacing_a_dead_connection_changes_no_leader() {
+    let mut cluster = Cluster::with_data(1);
+    cluster.world.configure_net(NetConfig { latency: Latency::micros(100, 110), ..NetConfig::default() });
+    let elections = cluster.elections();
+    for turn in 0..40 {
+        cluster.gateway().cut_large_packets_on_open_connections();
+        cluster.submit(Request::Write { offset: (8 + turn) * MIB, data: cluster.page(0) });
+        assert!(cluster.reply_within(SECOND + Duration::from_millis(10 * turn)).is_none());
+        cluster.submit(Request::Read(Range::new(0, 512)));
+        (0..2).for_each(|_| assert!(cluster.reply_within(10 * SECOND).is_some()));
+        cluster.run_within(5 * SECOND, |_| false);
     }
     assert_eq!(cluster.elections(), elections);
 }
