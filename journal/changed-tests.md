@@ -822,3 +822,10 @@ An independent review read the first three changes, and found them as strict. It
 | Test | The change | Verdict of an independent review |
 |---|---|---|
 | `a_standby_takes_over_with_everything_that_was_decided` | A node that was up to date is no longer sent its assignments again. The test demands the same ones from a first poll, and all the rest of that node spec from the old cursor. | None yet. |
+
+## With the fixes of bugs 495 and 505
+
+| Test | The change | Verdict of an independent review |
+|---|---|---|
+| The expected failures of both bugs | They must now pass. That of 505 plays four more seeds. | None yet. |
+| `make_states_longest`, in `hostile/journal.rs` | It cancels commands 64k − 1 as well as 64k. | None yet. |

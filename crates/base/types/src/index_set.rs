@@ -97,10 +97,11 @@ impl<T: Copy + From<u64> + Into<u64>> IndexSet<T> {
         })
     }
 
-    /// From fields that were received or stored, unless they are out of bounds.
-    fn checked(full: u64, words: Words) -> Option<Self> {
-        (full <= MAX_COUNTER / 64 && words.len() as u64 <= MAX_INDEX_SET_SPAN / 64 + 1)
-            .then(|| Self::tidied(full, words))
+    /// From this many [words](Self::word) of ones and the words after them, unless they are out of bounds.
+    pub fn from_words(full: u64, words: impl IntoIterator<Item = u64>) -> Option<Self> {
+        let mut rest = words.into_iter();
+        let words = rest.by_ref().take(MAX_INDEX_SET_SPAN as usize / 64 + 1).collect();
+        (full <= MAX_COUNTER / 64 && rest.next().is_none()).then(|| Self::tidied(full, words))
     }
 
     /// The memory that it takes beside its own size.
@@ -118,7 +119,8 @@ impl<T: Copy + From<u64> + Into<u64>> IndexSet<T> {
         self.full + self.words.len() as u64
     }
 
-    fn word(&self, at: u64) -> u64 {
+    /// Which of the 64 numbers after `64 * at` are members, the least in the lowest bit.
+    pub fn word(&self, at: u64) -> u64 {
         at.checked_sub(self.full).map_or(u64::MAX, |at| self.words.get(at as usize).copied().unwrap_or(0))
     }
 
@@ -154,7 +156,7 @@ impl<T> Default for IndexSet<T> {
 impl<'de, T: Copy + From<u64> + Into<u64>> Deserialize<'de> for IndexSet<T> {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         let (full, words) = <(u64, Words)>::deserialize(from)?;
-        Self::checked(full, words).ok_or_else(|| de::Error::custom("a set of marks is out of bounds"))
+        Self::from_words(full, words).ok_or_else(|| de::Error::custom("a set of marks is out of bounds"))
     }
 }
 
@@ -167,7 +169,7 @@ impl<F, T: Copy + From<u64> + Into<u64>> Codec<F> for IndexSet<T> {
 
     fn decode(bytes: &mut &[u8]) -> Option<Self> {
         let (full, words): (u64, Vec<u64>) = Codec::<F>::decode(bytes)?;
-        Self::checked(full, words.into())
+        Self::from_words(full, words)
     }
 }
 

@@ -182,8 +182,8 @@ pub fn reserve_bytes(capacity_bytes: u64) -> u64 {
     (capacity_bytes / HEADROOM_DIVISOR).min(RESERVE_BYTES)
 }
 
-/// How much of a checkpoint a store allows for each replica from the start: its saved state, and
-/// [`RESERVED_ENTRIES`] entries without a payload. A hostile owner can make a state longer than this (bug 495).
+/// How much of a checkpoint a store allows for each replica from the start. Its saved state may take nearly all of that.
+/// A full store checkpoints sooner, so that half as much again fits: [`RESERVED_ENTRIES`] entries without a payload need that.
 pub const REPLICA_METADATA_BYTES: u64 = 16 * KIB;
 /// How many entries a replica may hold although its node has no spare room.
 pub const RESERVED_ENTRIES: u64 = 64;

@@ -30,8 +30,11 @@ impl Checkpoint {
         };
         self.index.0 <= MAX_COUNTER
             && self.chunk_state.members.is_well_formed()
-            && self.chunk_state.digest.is_well_formed()
-            && self.chunk_state.previous_digest.is_well_formed()
+            && self.chunk_state.digest.is_well_formed(&self.chunk_state.done)
+            && match &self.chunk_state.previous {
+                Some((_, done)) => self.chunk_state.previous_digest.is_well_formed(done),
+                None => self.chunk_state.previous_digest == CommandDigest::default(),
+            }
             && self.chunk_state.members.index <= self.index
             && self.chunk_state.snapshots.is_well_formed(self.index)
             && self.chunk_state.ahead.is_well_formed(self.index)

@@ -26,6 +26,7 @@ mod preconditions;
 mod provenance;
 mod settings;
 mod snapshots;
+mod stored_commands;
 mod term_history;
 mod v3;
 mod v4;

@@ -2,13 +2,14 @@
 //! the chunk state has their digests, the snapshots and the entries that it shows past a hole,
 //! and the state says which blocks came from another replica.
 
-use parvol_types::request::{CrossChunkId, Decision, Op};
+use parvol_types::format::Codec;
+use parvol_types::request::{CrossChunkId, Op};
 use parvol_types::{EntryId, Epoch, Fingerprint, Index, Range, Seq, SnapshotId, Term, layout};
 use smallvec::SmallVec;
 
 use crate::{
-    Action, AppliedAhead, Checkpoint, ChunkState, CommandDigest, Entry, HardState, IndexSet, Intent,
-    LookBehind, Members, PeerCopies, Preconditions, Provenance, Snapshots, TermHistory,
+    Action, Checkpoint, ChunkState, Entry, HardState, Intent, LookBehind, Members, PeerCopies, Preconditions,
+    Provenance, Snapshots, TermHistory, stored_commands,
 };
 
 /// Version 4 of what a node stores beside payloads.
@@ -37,23 +38,59 @@ layout!([V4] {
         unforked_through: Option<Index>,
     };
     struct Provenance { last: EntryId, term_history: Term };
-    struct ChunkState {
-        epoch: Epoch,
-        done: IndexSet<Seq>,
-        previous: Option<(Epoch, IndexSet<Seq>)>,
-        intent: Option<Intent>,
-        decision: Option<(CrossChunkId, Decision)>,
-        last_write: Index,
-        members: Members,
-        digest: CommandDigest,
-        previous_digest: CommandDigest,
-        snapshots: Snapshots,
-        ahead: AppliedAhead,
-    };
     struct Intent { border: CrossChunkId, range: Range, entry: EntryId, fingerprint: Fingerprint };
     struct Snapshots { held: Vec<(SnapshotId, Index)>, last_deleted: SnapshotId };
-    struct CommandDigest { sum: Fingerprint, cancelled: Vec<(u64, u64)> };
 });
+
+/// Each owner's set of commands is stored together with its digest, which no table can say.
+impl Codec<V4> for ChunkState {
+    fn encode(&self, bytes: &mut Vec<u8>) {
+        let Self {
+            epoch,
+            done,
+            previous,
+            digest,
+            previous_digest,
+            intent,
+            decision,
+            last_write,
+            members,
+            snapshots,
+            ahead,
+        } = self;
+        Codec::<V4>::encode(epoch, bytes);
+        stored_commands::encode(done, digest, bytes);
+        Codec::<V4>::encode(&previous.as_ref().map(|&(epoch, _)| epoch), bytes);
+        previous.iter().for_each(|(_, done)| stored_commands::encode(done, previous_digest, bytes));
+        Codec::<V4>::encode(intent, bytes);
+        Codec::<V4>::encode(decision, bytes);
+        Codec::<V4>::encode(last_write, bytes);
+        Codec::<V4>::encode(members, bytes);
+        Codec::<V4>::encode(snapshots, bytes);
+        Codec::<V4>::encode(ahead, bytes);
+    }
+
+    fn decode(bytes: &mut &[u8]) -> Option<Self> {
+        let epoch = Codec::<V4>::decode(bytes)?;
+        let (done, digest) = stored_commands::decode(bytes)?;
+        let previous_epoch: Option<Epoch> = Codec::<V4>::decode(bytes)?;
+        let (previous_done, previous_digest) =
+            if previous_epoch.is_some() { stored_commands::decode(bytes)? } else { Default::default() };
+        Some(Self {
+            epoch,
+            done,
+            digest,
+            previous: previous_epoch.map(|epoch| (epoch, previous_done)),
+            previous_digest,
+            intent: Codec::<V4>::decode(bytes)?,
+            decision: Codec::<V4>::decode(bytes)?,
+            last_write: Codec::<V4>::decode(bytes)?,
+            members: Codec::<V4>::decode(bytes)?,
+            snapshots: Codec::<V4>::decode(bytes)?,
+            ahead: Codec::<V4>::decode(bytes)?,
+        })
+    }
+}
 
 #[cfg(test)]
 mod tests {
@@ -62,6 +99,7 @@ mod tests {
     use parvol_types::{NodeId, Range, ReplicaId};
 
     use super::*;
+    use crate::{CommandDigest, IndexSet};
 
     /// These bytes must never be edited once 0.2.0 is released.
     #[test]
@@ -100,7 +138,9 @@ mod tests {
             Entry { id: entry, look_behind, action, preconditions },
             "06070000000001ad020001020203040105",
         );
+        chunk_state.done = IndexSet::through(Seq(386));
         chunk_state.digest = CommandDigest { sum: Fingerprint(302), cancelled: vec![(4, 5)] };
+        chunk_state.previous = Some((Epoch::new(300), IndexSet::through(Seq(64))));
         chunk_state.previous_digest.sum = Fingerprint(303);
         chunk_state.snapshots =
             Snapshots { held: vec![(SnapshotId(304), Index(11))], last_deleted: SnapshotId(305) };
@@ -112,7 +152,7 @@ mod tests {
         assert_golden(
             V4,
             state,
-            "0000010000000000ad0200000000000000000003c90101ca0102cb010300ae02010405af020001b0020bb10202030a01050000010607080109",
+            "0000010000000000ad0200ae0207020004000000000000000000000000018a5ebf3cc61399bcc7576aab1501ac0200af020100000000000003c90101ca0102cb01030001b0020bb10202030a01050000010607080109",
         );
     }
 }

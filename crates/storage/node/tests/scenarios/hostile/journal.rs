@@ -40,12 +40,11 @@ fn cancel(owner: &mut HostileOwner, numbers: impl Iterator<Item = u64>) {
     perform(owner, numbers.map(|seq| (seq, CANCEL)));
 }
 
-/// A chunk saves which commands its last two owners have sent, and these numbers make that record long.
-/// Bug 495 has longer ones.
+/// A chunk saves which commands its last two owners have sent, and these numbers make that record longest.
 fn make_states_longest(owner: &mut HostileOwner) {
     for _ in 0..2 {
         owner.fence();
-        cancel(owner, (64..=SESSION_COMMANDS).step_by(64));
+        cancel(owner, (64..=SESSION_COMMANDS).step_by(64).flat_map(|seq| [seq - 1, seq]));
     }
 }
 
@@ -80,13 +79,9 @@ fn the_longest_saved_states_fit_on_full_nodes_through_takeovers_and_elections() 
 
 /// Bug 495.
 #[test]
-#[should_panic(expected = "is longer than the reserve counts it")]
-fn known_issue_an_owner_makes_a_saved_state_longer_than_the_reserve_counts_it() {
+fn no_owner_makes_a_saved_state_longer_than_the_reserve_counts_it() {
     let mut owner = HostileOwner::start([CAPACITY_MIB; 3], MIN_CHUNK_BYTES);
-    for _ in 0..2 {
-        owner.fence();
-        cancel(&mut owner, (64..=SESSION_COMMANDS).step_by(64).flat_map(|seq| [seq - 1, seq]));
-    }
+    make_states_longest(&mut owner);
     owner.wait(2 * SECOND);
     owner.cluster.kill(0);
     let options = Options { node: owner.layout.nodes[0].node, ..Options::new(CAPACITY_MIB * MIB, 0) };
