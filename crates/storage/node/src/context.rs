@@ -10,7 +10,7 @@ use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::disk_history::StaleDiskDetector;
-use crate::health::{self, NodeHealth};
+use crate::health::{self, Hang, NodeHealth};
 use crate::links::GroupLinks;
 use crate::meters::Meters;
 use crate::peers::Peers;
@@ -85,6 +85,7 @@ impl NodeContext {
             || self.scheduler.read_bytes(|_| true),
             self.now,
         );
+        let hang = hang.map(|time| Hang { time, oldest_write_bytes: self.store.oldest_write_bytes() });
         self.health.assess(&mut self.peers, trips, hang, self.now)
     }
 

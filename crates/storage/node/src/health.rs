@@ -20,7 +20,7 @@ mod quorum;
 mod watchdog;
 mod window;
 
-pub(crate) use self::disk::DiskEstimate;
+pub(crate) use self::disk::{DiskEstimate, Hang};
 pub(crate) use self::grade::Grade;
 use self::grade::HoldDown;
 pub(crate) use self::leader::LeaderChoice;

@@ -369,6 +369,11 @@ impl<D: Disk> Store<D> {
         self.device.waits.longest(now)
     }
 
+    /// The length of the oldest write in flight, or 0.
+    pub fn oldest_write_bytes(&self) -> u64 {
+        self.device.waits.oldest_write_bytes()
+    }
+
     /// How long the disk has lately taken over a write. A single hang does not count.
     pub fn usual_disk_wait(&self) -> Duration {
         self.device.waits.usual()

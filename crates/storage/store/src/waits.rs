@@ -106,6 +106,10 @@ impl Waits {
         write.max(read).unwrap_or_default()
     }
 
+    pub fn oldest_write_bytes(&self) -> u64 {
+        self.writes.values().next().map_or(0, |&(_, bytes)| bytes)
+    }
+
     /// A time that two writes in a row have taken.
     pub fn usual(&self) -> Duration {
         self.last_write_times[0].min(self.last_write_times[1])

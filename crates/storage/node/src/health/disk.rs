@@ -42,6 +42,13 @@ pub(super) struct SuspectDisk {
     pub mostly_reads: bool,
 }
 
+/// An unusually long time in which the disk has ended nothing.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Hang {
+    pub time: Duration,
+    pub oldest_write_bytes: u64,
+}
+
 impl DiskEstimate {
     /// A period lasts until an operation has ended.
     pub fn measure(&mut self, totals: DiskStats, now: Time) {

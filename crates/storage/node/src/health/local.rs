@@ -10,7 +10,7 @@ use parvol_types::control::Slowness;
 use parvol_types::timing::{Backoff, HICCUP, HOLD_DOWN, IDLE_PING, MEMORY, OVERDUE, SLOW};
 use parvol_types::{ChunkId, NodeId, Time};
 
-use super::disk::DiskEstimate;
+use super::disk::{DiskEstimate, Hang};
 use super::{Grade, HoldDown, PeerHealth};
 use crate::context::Store;
 use crate::peers::Peers;
@@ -51,13 +51,7 @@ impl NodeHealth {
     }
 
     /// Called after pongs have come, with the disk's [hang](DiskEstimate::hang). Returns whether the verdict has changed.
-    pub fn assess(
-        &mut self,
-        peers: &mut Peers,
-        trips: RoundTrips,
-        hang: Option<Duration>,
-        now: Time,
-    ) -> bool {
+    pub fn assess(&mut self, peers: &mut Peers, trips: RoundTrips, hang: Option<Hang>, now: Time) -> bool {
         let disk = self.disk.suspect(now);
         let is_pressing = trips.on_busy_links >= SLOW || hang.is_some() || self.verdict.is_some();
         let is_due = (trips.on_any_link >= SLOW || disk.is_some()) && !self.rest.is_on(now);
@@ -82,10 +76,10 @@ impl NodeHealth {
         };
         let found = if self.comparison.is_some() && is_outdone(&|peer| peer.has_quicker_links(now)) {
             Some(Slowness::Answers)
-        } else if hang.is_some_and(|hang| is_outdone(&|peer| peer.has_written_during(hang))) {
+        } else if hang.is_some_and(|hang| is_outdone(&|peer| peer.has_written_during(hang, now))) {
             Some(Slowness::Disk)
         } else {
-            disk.filter(|&disk| is_outdone(&|peer| peer.has_faster_disk(disk))).map(|_| Slowness::Disk)
+            disk.filter(|&disk| is_outdone(&|peer| peer.has_faster_disk(disk, now))).map(|_| Slowness::Disk)
         };
         if found.is_some() {
             self.hold_down.note_fault(HOLD_DOWN, now);

@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use parvol_types::timing::{HOLD_DOWN, SLOW, STUCK};
+use parvol_types::timing::{HICCUP, HOLD_DOWN, SLOW, STUCK};
 use parvol_types::{NodeId, Time};
 use parvol_wire::PathCheck;
 
-use super::disk::SuspectDisk;
+use super::disk::{Hang, SuspectDisk};
 use super::link::LinkEstimate;
 use super::{Grade, HoldDown, SLOWER_BY};
 use crate::Condition;
+use crate::blocks::BLOCK_BYTES;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum PeerChange {
@@ -28,6 +29,8 @@ pub(crate) struct PeerHealth {
     grade: Grade,
     pub link: LinkEstimate,
     condition: Condition,
+    /// When the pong came. A peer that was idle until now may have sent it before a slowness that both share began.
+    condition_at: Time,
     /// This node's check of the path to the peer. [`Peers`](crate::peers::Peers) does its I/O.
     pub path_check: PathCheck,
     is_path_down: bool,
@@ -86,14 +89,17 @@ impl PeerHealth {
     }
 
     /// Whether a hang of this node's disk is not one that they share.
-    pub(super) fn has_written_during(&self, hang: Duration) -> bool {
+    pub(super) fn has_written_during(&self, hang: Hang, now: Time) -> bool {
         let Condition { disk_wait, writes, .. } = self.condition;
-        writes.is_some_and(|writes| writes.latency.max(disk_wait) <= hang / SLOWER_BY)
+        // Its own writes may be of one block each, and say no more than this about a long one.
+        let long_write = disk_wait.saturating_mul(hang.oldest_write_bytes.div_ceil(BLOCK_BYTES) as u32);
+        (now - self.condition_at).max(long_write) <= hang.time / 2
+            && writes.is_some_and(|writes| writes.latency.max(disk_wait) <= hang.time / SLOWER_BY)
     }
 
-    pub(super) fn has_faster_disk(&self, own: SuspectDisk) -> bool {
+    pub(super) fn has_faster_disk(&self, own: SuspectDisk, now: Time) -> bool {
         let theirs = if own.mostly_reads { self.condition.reads } else { self.condition.writes };
-        theirs.is_some_and(|theirs| own.speed.is_outdone_by(theirs))
+        now - self.condition_at <= HICCUP && theirs.is_some_and(|theirs| own.speed.is_outdone_by(theirs))
     }
 
     /// Whether the last check of the path has failed, on either side.
@@ -110,7 +116,7 @@ impl PeerHealth {
         own_wait: Duration,
         now: Time,
     ) -> Option<PeerChange> {
-        self.condition = condition;
+        (self.condition, self.condition_at) = (condition, now);
         if has_moving_queue {
             self.draining_until = now + STUCK;
         }
