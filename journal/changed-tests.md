@@ -829,3 +829,4 @@ An independent review read the first three changes, and found them as strict. It
 |---|---|---|
 | The expected failures of both bugs | They must now pass. That of 505 plays four more seeds. | None yet. |
 | `make_states_longest`, in `hostile/journal.rs` | It cancels commands 64k − 1 as well as 64k. | None yet. |
+| The two `they_still_wait_...` in `interleavings/giving_way.rs` | They share their setup, so the second also checks that the write was answered. | None yet. |

@@ -14,5 +14,5 @@ A replica that is behind on a full node does not wait for another such replica (
 The group still removes it only once the newcomer holds everything that is applied.
 
 ## Test
-`two_replicas_that_are_behind_on_full_nodes_move_to_nodes_with_room` in `sim/tests/scenarios.rs`. Without the fix it waits in vain for
+`two_replicas_that_are_behind_on_full_nodes_move_to_nodes_with_room` in `sim/tests/scenarios/`. Without the fix it waits in vain for
 "a second replica with room".

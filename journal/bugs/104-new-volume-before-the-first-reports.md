@@ -13,4 +13,4 @@ If the manager counts fewer than two nodes as up, the simulator first waits unti
 A refusal after that fails the seed as before.
 
 ## Test
-`a_volume_is_replaced_just_after_two_of_three_nodes_were_rebooted` in `sim/tests/scenarios.rs`.
+`a_volume_is_replaced_just_after_two_of_three_nodes_were_rebooted` in `sim/tests/scenarios/`.

@@ -12,4 +12,4 @@ gives up an unfinished handshake when the socket is closed, and a connection tha
 When a node's process ends, the simulator drops its calls that have yet to reach their peers. Connections that were made still deliver what was sent.
 
 ## Test
-`a_call_that_a_dead_process_never_completed_does_not_stop_its_successor` in `sim/tests/scenarios.rs`.
+`a_call_that_a_dead_process_never_completed_does_not_stop_its_successor` in `sim/tests/scenarios/`.

@@ -11,4 +11,4 @@ since that election needs all three. With a vouch it does not.
 The exception holds only while the replica has no vouch.
 
 ## Test
-`a_voter_whose_reads_hang_does_not_keep_a_candidate_waiting_for_its_entries` in `sim/tests/scenarios.rs`, which failed before the fix.
+`a_voter_whose_reads_hang_does_not_keep_a_candidate_waiting_for_its_entries` in `sim/tests/scenarios/`, which failed before the fix.

@@ -11,4 +11,4 @@ there was no slack, since a pong may take 2 s and the next ping leaves up to 2 s
 The lease lasts 5 s. That is also how long a restore can go unnoticed (C8).
 
 ## Test
-`an_idle_node_with_the_slowest_clock_keeps_its_connections` in `sim/tests/scenarios.rs`, which failed before the fix.
+`an_idle_node_with_the_slowest_clock_keeps_its_connections` in `sim/tests/scenarios/`, which failed before the fix.

@@ -11,4 +11,4 @@ A member of a move does not identify itself once a disk operation has taken 3 s 
 The first fix looked only at saves, and a later seed met the same stall with reads that hang.
 
 ## Test
-`two_restarted_voters_serve_beside_a_hung_disk_during_a_move` in `sim/tests/scenarios.rs`, which failed before the fix.
+`two_restarted_voters_serve_beside_a_hung_disk_during_a_move` in `sim/tests/scenarios/`, which failed before the fix.

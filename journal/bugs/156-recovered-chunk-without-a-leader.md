@@ -10,4 +10,4 @@ Only the newcomer could win, and the other two ignore a node that neither their 
 A record without a leader is also verified if all of its target report, none knows of a later move, one has missed this one, and every leaving member's node is up.
 
 ## Test
-`a_chunk_serves_after_a_recovery_although_only_its_newcomer_knows_of_a_move` in `sim/tests/scenarios.rs`, which failed before the fix.
+`a_chunk_serves_after_a_recovery_although_only_its_newcomer_knows_of_a_move` in `sim/tests/scenarios/`, which failed before the fix.

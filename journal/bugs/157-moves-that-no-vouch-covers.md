@@ -26,5 +26,5 @@ A voter that stays is dead, *and* a newcomer is dead or has lost its disk. Those
 The old test of the first kind changed the target by wiping the newcomer, and so was of this case.
 
 ## Test
-`a_vouch_holds_although_the_target_has_changed_again` and `a_resize_does_not_keep_the_newcomer_from_the_owner` in `sim/tests/scenarios.rs`. In the model, `two_serve_although_the_target_has_changed_again`,
+`a_vouch_holds_although_the_target_has_changed_again` and `a_resize_does_not_keep_the_newcomer_from_the_owner` in `sim/tests/scenarios/`. In the model, `two_serve_although_the_target_has_changed_again`,
 `nor_does_one_whose_first_successor_is_not_asked`, and the searches `vouching-redirected` and `vouching-taken-back`. Seeds no longer excuse either kind.

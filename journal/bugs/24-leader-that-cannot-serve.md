@@ -36,7 +36,7 @@ Timing a call from when it was sent to its node. A real kernel breaks a connecti
 The simulator's partial faults found two more forms. The path to a follower that needed a copy was checked only when the leader timed a pass out.
 But a follower with a faster clock gives the pass up first, and a leader without descriptors fails it at once. That follower then stayed with
 its leader, and the other could not be elected. Every pass that fails now has its path checked. Without that, the two tests
-`a_leader_..._is_replaced_while_a_follower_needs_a_copy` in `sim/tests/scenarios.rs` get no answer.
+`a_leader_..._is_replaced_while_a_follower_needs_a_copy` in `sim/tests/scenarios/` get no answer.
 A copy that is paused for lack of room does not fail at all, so its path is also checked while the other follower's is down
 (`a_leader_without_descriptors_is_replaced_beside_a_full_follower`).
 A follower that had missed a move kept a stalled leader, because by the members that it knew there was no other majority. A pre-vote from a newer

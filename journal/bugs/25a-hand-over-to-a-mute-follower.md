@@ -14,5 +14,5 @@ all choose in this one place. Since writes now come between attempts, the time t
 so that a needed transfer also ends on busy disks.
 
 ## Test
-`a_leader_that_is_drained_passes_over_a_successor_that_cannot_answer` in `sim/tests/scenarios.rs`. Without the fix: "a write waited".
+`a_leader_that_is_drained_passes_over_a_successor_that_cannot_answer` in `sim/tests/scenarios/`. Without the fix: "a write waited".
 `a_leader_that_is_drained_hands_over_although_slow_writes_never_stop` fails without the doubling.

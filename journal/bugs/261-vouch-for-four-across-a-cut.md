@@ -13,4 +13,4 @@ No rule of the replicas changes: an identity that is left out is like one that w
 Rotating during every stall was rejected. It would force elections on a chunk that has a leader and only lacks room.
 
 ## Test
-`restarted_voters_serve_during_a_move_although_the_two_that_stay_are_cut_apart` in `sim/tests/scenarios.rs`, which failed before the fix.
+`restarted_voters_serve_during_a_move_although_the_two_that_stay_are_cut_apart` in `sim/tests/scenarios/`, which failed before the fix.

@@ -17,4 +17,4 @@ one of those voters knows it and is in every target, or if all the other named r
 | The candidate checks that whoever met the clone is a voter | It may have been promoted after the original was readmitted. |
 
 ## Test
-`a_restarted_voter_that_missed_a_whole_move_is_vouched_for` in `sim/tests/scenarios.rs`, and `a_newcomer_does_once_it_is_a_voter` in `model/tests/scenarios/clones.rs`.
+`a_restarted_voter_that_missed_a_whole_move_is_vouched_for` in `sim/tests/scenarios/`, and `a_newcomer_does_once_it_is_a_voter` in `model/tests/scenarios/clones.rs`.

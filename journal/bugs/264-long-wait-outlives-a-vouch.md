@@ -10,4 +10,4 @@ A peer's return cuts short only the candidacy that is under way. The owner's vou
 The first vouch of an era starts the doubling again. A repeated one does not, so a slow voter still gets its time.
 
 ## Test
-`a_candidate_that_only_a_hung_voter_backs_gives_way_to_a_node_that_returns` in `sim/tests/scenarios.rs`, unchanged.
+`a_candidate_that_only_a_hung_voter_backs_gives_way_to_a_node_that_returns` in `sim/tests/scenarios/`, unchanged.

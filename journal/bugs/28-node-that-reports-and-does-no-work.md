@@ -28,4 +28,4 @@ one stuck member would let one leader with a bad link take sound nodes out of pl
 ## Found later
 The simulator cut one link during a drain. A new member behind that link was stuck while its node was not failing, so its move kept one of the leader's
 places for copies, and with `copies_per_node = 1` blocked its own replacement. A move whose new member is stuck no longer takes a place.
-Without that, the drain in `a_move_across_a_cut_link_holds_up_no_other` (`sim/tests/scenarios.rs`) never ends.
+Without that, the drain in `a_move_across_a_cut_link_holds_up_no_other` (`sim/tests/scenarios/`) never ends.

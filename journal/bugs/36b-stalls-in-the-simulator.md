@@ -45,7 +45,7 @@ Each of these failed without its fix, because a request got no answer or no lead
 | 2 | `a_follower_learns_and_saves_what_its_leader_synced_last` | `model/tests/scenarios/two_copies.rs` |
 | 3 | `a_follower_learns_what_the_other_one_holds_while_their_leader_lags` | the same |
 | 4 | `a_copy_does_not_wait_for_room_for_a_cross_chunk_write_that_has_since_been_aborted` | `node/tests/scenarios/stalls.rs` |
-| 5 | `a_replacement_that_is_lost_as_it_is_promoted_is_replaced_beside_a_full_follower` | `sim/tests/scenarios.rs` |
+| 5 | `a_replacement_that_is_lost_as_it_is_promoted_is_replaced_beside_a_full_follower` | `sim/tests/scenarios/` |
 | 6 | `writes_do_not_outrun_a_full_follower_that_holds_the_only_second_copy_of_one` | `model/tests/scenarios/two_copies.rs` |
 | 7 | `a_short_trim_is_not_cancelled_for_a_trim_that_waits_for_a_stalled_write` | `client/tests/volume/full.rs` |
 | 8, 9 | expected to fail | `model/tests/scenarios/known_issues.rs` |

@@ -7,4 +7,4 @@ That failed the resync, which began again at the end of the queue.
 
 **Fix.** The disk's scheduler keeps its queue short and gives a resync its share. A leader also no longer replaces connections for a pass that was waiting for its own disk, which has no test of its own.
 
-**Test.** `a_follower_is_resynced_while_reads_saturate_its_leaders_disk` in `sim/tests/scenarios.rs`. Without the scheduler, the follower has none of its 8 MiB after a minute.
+**Test.** `a_follower_is_resynced_while_reads_saturate_its_leaders_disk` in `sim/tests/scenarios/`. Without the scheduler, the follower has none of its 8 MiB after a minute.

@@ -11,4 +11,4 @@ to read it before any follower had joined.
 Such a leader lets the others stand first, as one with damaged blocks does.
 
 ## Test
-`a_leader_that_cannot_read_its_entries_lets_the_others_stand_first` in `sim/tests/scenarios.rs`. Without the fix the same replica won several elections in a row.
+`a_leader_that_cannot_read_its_entries_lets_the_others_stand_first` in `sim/tests/scenarios/`. Without the fix the same replica won several elections in a row.

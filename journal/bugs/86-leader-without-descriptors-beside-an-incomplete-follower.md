@@ -12,4 +12,4 @@ A follower that a gateway asks to lead also checks its own path to the leader (`
 third voter. A leader that is only busy or full passes the check.
 
 ## Test
-`a_leader_without_descriptors_loses_its_chunk_beside_a_log_only_follower` in `sim/tests/scenarios.rs`. Without the fix, a takeover had not ended after a minute.
+`a_leader_without_descriptors_loses_its_chunk_beside_a_log_only_follower` in `sim/tests/scenarios/`. Without the fix, a takeover had not ended after a minute.

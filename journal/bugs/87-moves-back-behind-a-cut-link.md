@@ -14,4 +14,4 @@ So a link that stays cut costs a trial every ten minutes, and one after each cha
 which cannot wait, so those may still be tried over the link again and again.
 
 ## Test
-`balancing_moves_no_replicas_back_behind_a_cut_link` in `sim/tests/scenarios.rs`. Without the fix, replicas were still being moved after two minutes.
+`balancing_moves_no_replicas_back_behind_a_cut_link` in `sim/tests/scenarios/`. Without the fix, replicas were still being moved after two minutes.

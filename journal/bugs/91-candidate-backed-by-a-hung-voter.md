@@ -14,5 +14,5 @@ A candidate also waits at most 3 s more once a silent peer returns, however long
 Bugs [96](96-peer-that-keeps-returning.md) and [97](97-slow-backer-beside-a-suspect.md) narrowed both changes.
 
 ## Test
-`a_candidate_that_only_a_hung_voter_backs_gives_way_to_a_node_that_returns` in `sim/tests/scenarios.rs`. Without the first change no leader was elected
+`a_candidate_that_only_a_hung_voter_backs_gives_way_to_a_node_that_returns` in `sim/tests/scenarios/`. Without the first change no leader was elected
 within 10 s after an absence of 3 s, and without the second after one of 70 s.

@@ -12,5 +12,5 @@ which takes longer with 200 chunks and one copy at a time.
 That step of the set-up now has the same time as every other wait for a repair: 60 s, and 1 s for each chunk. Requests still have 60 s.
 
 ## Test
-`the_simulator_does_not_take_a_long_repair_for_a_stall` in `sim/tests/scenarios.rs` repairs 800 chunks, one copy at a time, until a run has had orders outstanding
+`the_simulator_does_not_take_a_long_repair_for_a_stall` in `sim/tests/scenarios/` repairs 800 chunks, one copy at a time, until a run has had orders outstanding
 for over a minute. About every other seed does. Without the fix, that run waits in vain for "the manager's last word to arrive".

@@ -12,4 +12,4 @@ manager gives a node no replica that would make it so. Only a restart ended that
 Such a store grows by one segment once its file system has room to spare (`store/src/space/growth.rs`). It looks at most once a second.
 
 ## Test
-`a_node_regains_its_capacity_when_its_file_system_has_room_again` in `sim/tests/scenarios.rs`. Without the fix, the capacity stayed low.
+`a_node_regains_its_capacity_when_its_file_system_has_room_again` in `sim/tests/scenarios/`. Without the fix, the capacity stayed low.

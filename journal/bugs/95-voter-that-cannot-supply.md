@@ -13,4 +13,4 @@ After a candidacy that had its votes and still timed out, the next one ignores t
 [Bug 570](570-each-candidate-waits-for-a-stalled-voter.md) has since replaced this rule.
 
 ## Test
-`a_voter_whose_reads_hang_does_not_keep_a_candidate_waiting_for_its_entries` in `sim/tests/scenarios.rs`. Without the fix no leader was elected within 10 s.
+`a_voter_whose_reads_hang_does_not_keep_a_candidate_waiting_for_its_entries` in `sim/tests/scenarios/`. Without the fix no leader was elected within 10 s.

@@ -7,10 +7,12 @@ mod assignment;
 mod block_repair;
 mod client;
 mod digest;
+mod effects;
 mod info;
 mod invariants;
 mod live_reads;
 mod parked;
+mod peer_messages;
 mod reads;
 mod recent;
 mod report;
@@ -22,10 +24,9 @@ mod unconfirmed;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use parvol_consensus::{Body, Checkpoint, Effect, Group, Links, Message, Recovered, Settings, planted};
+use parvol_consensus::{Checkpoint, Group, Links, Recovered, Settings, planted};
 use parvol_store::{Damage, ReadId, Ticket};
 use parvol_types::control::{ReplicaInventory, ReplicaReport, Target};
-use parvol_types::limits::space_for_entry;
 use parvol_types::vouch::era;
 use parvol_types::{ChunkId, EntryId, Incarnation, Index, NodeId, Range, ReplicaId, SnapshotId, Term, Time};
 use parvol_wire::Payload;
@@ -40,13 +41,11 @@ use self::report::ReportCache;
 use self::spec::ReplicaSpec;
 use crate::context::{NodeContext, Turn};
 use crate::health::{Grade, LeaderChoice, PeerChange, QuorumWatch, Watchdog};
-use crate::links::GroupLinks;
+use crate::layers;
 use crate::peers::Channel;
-use crate::resync::{IncomingPass, ResyncReceiver, ResyncSender};
+use crate::resync::{ResyncReceiver, ResyncSender};
 use crate::saved::{self, MetadataCopy, SavedReplica};
 use crate::schedule::{PendingRead, ReadPurpose};
-use crate::space::{allowance, spare_bytes};
-use crate::{BlockRepairMessage, GroupMessage, ResyncMessage, layers};
 
 pub(crate) struct Replica {
     chunk: ChunkId,
@@ -230,305 +229,6 @@ impl Replica {
         .into_iter()
         .flatten()
         .min()
-    }
-
-    fn poll(&mut self, turn: &mut Turn) {
-        let mut effects = std::mem::take(&mut turn.context.effects);
-        let catch_up = Some(self.resync_sender.catch_up());
-        self.group.poll(&mut GroupLinks { catch_up, ..turn.links(self.chunk) }, &mut effects);
-        self.note_standby_bytes(turn.context);
-        self.unconfirmed.write_confirmed(turn.context, self.chunk, &self.group);
-        effects.drain(..).for_each(|effect| self.carry_out_own(turn, effect, &Payload::EMPTY));
-        turn.context.effects = effects;
-    }
-
-    fn note_standby_bytes(&self, context: &mut NodeContext) {
-        context.reservations.set_standby_bytes(self.chunk, self.group.standby_bytes());
-    }
-
-    /// Carries out the effects of the event that brought `payload`, while the store has room for it.
-    fn store_payload(&mut self, turn: &mut Turn, payload: &Payload) {
-        let mut effects = std::mem::take(&mut turn.context.effects);
-        self.group.take_effects(&mut effects);
-        if !effects.is_empty() {
-            self.unconfirmed.write_confirmed(turn.context, self.chunk, &self.group);
-        }
-        effects.drain(..).for_each(|effect| self.carry_out(turn, effect, payload));
-        turn.context.effects = effects;
-    }
-
-    /// The same for a request that the group has just given a slot.
-    fn store_own_payload(&mut self, turn: &mut Turn, payload: &Payload) {
-        let mut effects = std::mem::take(&mut turn.context.effects);
-        self.group.take_effects(&mut effects);
-        effects.drain(..).for_each(|effect| self.carry_out_own(turn, effect, payload));
-        turn.context.effects = effects;
-    }
-
-    /// Carries out an effect that no peer's message has caused, so that any entry is of this replica's making.
-    fn carry_out_own(&mut self, turn: &mut Turn, effect: Effect, payload: &Payload) {
-        match effect {
-            Effect::Append(entry) => self.unconfirmed.push(turn.context, self.chunk, entry, payload),
-            effect => self.carry_out(turn, effect, payload),
-        }
-    }
-
-    fn carry_out(&mut self, turn: &mut Turn, effect: Effect, payload: &Payload) {
-        let (chunk, store) = (self.chunk, &mut turn.context.store);
-        match effect {
-            Effect::Send { to, message } => self.send_message(turn, to, message),
-            Effect::Append(entry) => unconfirmed::append(turn.context, chunk, &entry, payload),
-            Effect::Store { entry, range, stamp } => {
-                assert!(
-                    range.is_sectors_within(self.chunk_bytes),
-                    "a group applies only well-formed entries"
-                );
-                let view = layers::view(store, chunk, stamp);
-                store.apply(view, entry, range.offset, stamp);
-                self.note_applied(layers::end_of(view), range);
-            }
-            Effect::Zero { range, stamp } => {
-                // Where nothing is written, the stamp would take space and tell a copy nothing: an
-                // earlier trim's stamp already covers any data that another replica has there.
-                let view = layers::view(store, chunk, stamp);
-                if store.may_hold_data(view, range) {
-                    store.zero(view, range, stamp);
-                    self.resync_sender.note_trim(range);
-                }
-                self.note_applied(layers::end_of(view), range);
-            }
-            Effect::Freeze(slot) => layers::freeze(store, chunk, &[slot]),
-            Effect::Erase => {
-                store.erase(chunk);
-                self.note_applied(Index(0), Range::new(0, self.chunk_bytes));
-            }
-            Effect::Release(id) => {
-                if !self.unconfirmed.discard(turn.context, |other| other == id) {
-                    turn.context.store.release(chunk, id);
-                }
-            }
-            Effect::Save { state, urgent } => {
-                let saved = SavedReplica {
-                    id: self.group.id(),
-                    chunk_bytes: self.chunk_bytes,
-                    trust: turn.context.trust,
-                    state: *state,
-                    metadata: self.spec.metadata().clone(),
-                };
-                let ticket = store.save(chunk, saved::encode(&saved), urgent);
-                self.urgent_saves.extend(urgent.then_some(ticket));
-                if drop_deleted_layers(turn.context, chunk, &saved.state.checkpoint) {
-                    self.resync_sender.on_snapshot_deleted();
-                }
-            }
-            Effect::Answer { asked, outcome } => {
-                self.requests.on_answer(turn, self.group.chunk_state(), asked, outcome)
-            }
-            Effect::Confirmed(round) => self.requests.on_confirmed(turn, round),
-            Effect::Agreed(round) => self.requests.on_agreed(turn, round),
-            Effect::Resync { to, .. } => self.resync_sender.start(to, turn.context.now),
-            Effect::Elected { filled, skipped } => {
-                tracing::debug!(%chunk, term = %self.group.term(), filled, skipped, "elected");
-                turn.context.meters.record_election(filled, skipped);
-                self.leader_choice.on_elected(turn.context);
-            }
-            Effect::SetBack => turn.context.peers.cookies.note_set_back(turn.context.now.nanos),
-            Effect::Deposed => {
-                self.requests.on_deposed(turn, self.group.leader().map(|leader| leader.node));
-                self.resync_sender.on_deposed(turn.context, &self.group);
-            }
-        }
-    }
-
-    fn send_message(&mut self, turn: &mut Turn, to: ReplicaId, message: Message) {
-        if matches!(message.body, Body::Supersede(_)) {
-            tracing::warn!(chunk = %self.chunk, replica = %to, "a replica's log has forked, so it is rebuilt from this one");
-        }
-        let Some((id, bytes)) =
-            message.entry().map(|entry| (entry.id, entry.payload_bytes())).filter(|&(_, bytes)| bytes > 0)
-        else {
-            return self.send(turn, to, Channel::Control, message, &Payload::EMPTY);
-        };
-        let fresh = self.fresh.binary_search_by_key(&id, |(id, _)| *id).ok().map(|at| &self.fresh[at].1);
-        if let Some(payload) = fresh.or_else(|| self.unconfirmed.payload(id)) {
-            turn.context.peers.unreserve(to.node, bytes);
-            let channel = turn.context.peers.channel_for_entry(turn.net, to.node, payload);
-            self.send(turn, to, channel, message, payload);
-        } else {
-            self.info().read_entry(turn.context, id, bytes, ReadPurpose::Entry { to, message });
-        }
-    }
-
-    /// Sends a message of the consensus protocol.
-    fn send(&self, turn: &mut Turn, to: ReplicaId, channel: Channel, message: Message, payload: &Payload) {
-        self.info().send(turn, to, channel, GroupMessage::Consensus(message), payload);
-    }
-
-    /// An entry has changed a range of the layer that ends at a slot.
-    fn note_applied(&mut self, layer: Index, range: Range) {
-        note_change(&mut self.resync_sender, &mut self.repair, layer, range);
-        self.note_own_change(layer, range);
-    }
-
-    /// An entry or a block repair has changed it, which matters to a resync that is resumed.
-    fn note_own_change(&mut self, layer: Index, range: Range) {
-        self.resync_sender.note_own_change(range);
-        self.resync_receiver.note_own_change(layer, range);
-    }
-
-    pub fn on_group_message(
-        &mut self,
-        turn: &mut Turn,
-        from: ReplicaId,
-        group_message: GroupMessage,
-        payload: Payload,
-    ) {
-        if !self.assignment.check_sender(turn, &self.spec, &self.group, from.node, &group_message) {
-            return;
-        }
-        match group_message {
-            GroupMessage::Consensus(message) => self.on_message(turn, from, message, &payload),
-            GroupMessage::Resync(id, message) => self.on_resync_message(turn, from, id, message, &payload),
-            GroupMessage::Repair(id, message) => {
-                let data = match message {
-                    BlockRepairMessage::Ask(range, through, after) => {
-                        return self.repair.on_request(turn, &self.group, from, id, range, (through, after));
-                    }
-                    BlockRepairMessage::Data(stamp, source) => {
-                        let is_admitted = self.repair.awaits(id) && self.group.admit_repair(source);
-                        self.store_payload(turn, &Payload::EMPTY);
-                        is_admitted.then_some((stamp, payload.bytes()))
-                    }
-                    BlockRepairMessage::Refused => None,
-                };
-                if let Some((layer, repaired)) = self.repair.on_reply(turn.context, from, id, data) {
-                    self.note_own_change(layer, repaired);
-                }
-            }
-            GroupMessage::Assignment(message) => {
-                self.assignment.on_message(turn, &self.spec, &self.group, from, message)
-            }
-        }
-    }
-
-    fn on_resync_message(
-        &mut self,
-        turn: &mut Turn,
-        from: ReplicaId,
-        id: u64,
-        message: ResyncMessage,
-        payload: &Payload,
-    ) {
-        match message {
-            // Whatever can be applied from the log need not be sent.
-            ResyncMessage::Begin { .. } => self.poll(turn),
-            // Effects of earlier events come first, as they would have on any other disk.
-            ResyncMessage::Trim(..) | ResyncMessage::Piece(_) => {
-                self.resync_receiver.note_stamps(
-                    turn.context,
-                    &mut self.group,
-                    IncomingPass { from, id },
-                    &message,
-                );
-                self.store_payload(turn, &Payload::EMPTY);
-            }
-            _ => {}
-        }
-        let Self { group, resync_sender: sender, resync_receiver: receiver, repair, .. } = self;
-        let (context, pass) = (&mut *turn.context, IncomingPass { from, id });
-        let on_change = |layer, range| note_change(sender, repair, layer, range);
-        let reply = match message {
-            ResyncMessage::Begin { term, through, resumes, snapshots } => {
-                let reply = receiver.on_begin(context, group, pass, (term, through), &snapshots, resumes);
-                if reply != ResyncMessage::Refused {
-                    // A repair that was asked for before may bring older blocks than an earlier pass has.
-                    repair.note_change(Index(0), Range::ALL);
-                    sender.forget_interrupted();
-                    // The group has noted where the layers come from, which is saved before they change.
-                    self.store_payload(turn, &Payload::EMPTY);
-                    layers::keep_only(&mut turn.context.store, self.chunk, &snapshots, through);
-                    layers::freeze(&mut turn.context.store, self.chunk, &snapshots);
-                }
-                reply
-            }
-            ResyncMessage::Trim(layer, ranges) => {
-                receiver.on_trim(context, group, pass, layer, &ranges, on_change)
-            }
-            ResyncMessage::Probe(piece, hash) => {
-                let Some(reply) = receiver.on_probe(context, group, pass, piece, hash) else { return };
-                reply
-            }
-            ResyncMessage::Piece(piece) => {
-                receiver.on_piece(context, group, pass, &piece, payload, on_change)
-            }
-            ResyncMessage::IntentPart(offset) => {
-                receiver.on_intent_part(group, pass, offset, payload, context.now)
-            }
-            ResyncMessage::End(checkpoint) => {
-                let reply = receiver.on_end(context, group, pass, *checkpoint, payload);
-                let intent = (reply == ResyncMessage::Done).then(|| receiver.take_intent(payload));
-                self.store_payload(turn, &intent.unwrap_or(Payload::EMPTY));
-                reply
-            }
-            ResyncMessage::CutShort(checkpoint, last_applied, held_twice_through) => {
-                let reply = receiver.on_cut_short(
-                    group,
-                    pass,
-                    (*checkpoint, last_applied),
-                    held_twice_through,
-                    context.now,
-                );
-                self.store_payload(turn, &Payload::EMPTY);
-                reply
-            }
-            reply => return sender.on_reply(context, from, id, &reply),
-        };
-        self.resync_receiver.reply(turn, &mut self.group, pass, reply);
-    }
-
-    fn on_message(&mut self, turn: &mut Turn, from: ReplicaId, message: Message, payload: &Payload) {
-        let context = &mut *turn.context;
-        let bytes = payload.len() as u64;
-        if bytes != message.entry().map_or(0, |entry| entry.payload_bytes()) {
-            return;
-        }
-        if matches!(message.body, Body::PreVote(_) | Body::RequestVote(_)) {
-            self.quorum.update(context, self.chunk, &self.group);
-        }
-        self.timer.note_message(&message);
-        if message.entry().is_some() && self.group.ignores(from, &message.body, &turn.links(self.chunk)) {
-            return;
-        }
-        if message
-            .entry()
-            .is_some_and(|entry| !allowance::may_accept(turn, &self.info(), &mut self.group, entry))
-        {
-            return;
-        }
-        let context = &mut *turn.context;
-        if let Some(entry) = message.entry() {
-            // The sender has reserved room for it, or it comes with a vote. So it may use all headroom.
-            if !context.store.has_room(bytes) {
-                return;
-            }
-            // While the node can keep its promises, the holes have their room, whatever their size.
-            if context.space.is_overcommitted(&context.store)
-                && self
-                    .group
-                    .would_leave_holes(&message, spare_bytes(&context.store) / space_for_entry(bytes))
-            {
-                return;
-            }
-            context.scheduler.background.note_foreground(context.now);
-            if Channel::for_payload(payload) == Channel::Urgent && self.group.has_stored(entry.id) {
-                context.peers.divert_acks(from.node, context.now);
-            }
-        }
-        if matches!(message.body, Body::PreVote(_)) && !self.group.is_leader() {
-            self.quorum.note_poller(context, from);
-        }
-        self.group.handle_message(from, message, &turn.links(self.chunk));
-        self.store_payload(turn, payload);
     }
 
     pub fn on_appended(&mut self, context: &mut NodeContext, id: EntryId) {

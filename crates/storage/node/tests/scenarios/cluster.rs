@@ -1,23 +1,21 @@
 //! Three nodes and one volume on virtual hardware, with the orders written by hand.
 
+mod gateway;
+mod manager;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use parvol_client::{Reply, Request, State, Verifier, Volume};
+use parvol_client::{State, Volume};
 use parvol_io::virt::{Drive, DriveConfig, Host, Inputs, Recorded, VirtNet, World};
 use parvol_node::{Config, Node, Ordering, StoreOptions};
-use parvol_types::control::{
-    Assignment, InitialConfig, Layout, NodeAddress, NodeCounters, NodeReport, NodeSpec, Target,
-};
+use parvol_types::control::{Layout, NodeAddress, NodeCounters, NodeReport, NodeSpec};
 use parvol_types::limits::{INDEX_MEMORY_BYTES, MIB, MIN_CHUNK_BYTES};
-use parvol_types::ownership::{OwnerQuery, OwnerReply, Sessions, SnapshotFailure};
+use parvol_types::ownership::{OwnerReply, Sessions, SnapshotFailure};
 use parvol_types::version::Level;
-use parvol_types::{
-    BootId, ChunkId, ClusterId, Epoch, MetadataVersion, NodeId, Range, ReplicaId, SnapshotId, Term, Time,
-    TrustId, VolumeId,
-};
-use rand::{Rng, RngCore, SeedableRng};
+use parvol_types::{BootId, ClusterId, Epoch, NodeId, ReplicaId, SnapshotId, Term, Time, TrustId, VolumeId};
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub const PAGE: u64 = 16 << 10;
@@ -295,60 +293,6 @@ impl Cluster {
         (machine.member.serial, machine.trust) = (2 + self.generation as u32, None);
     }
 
-    /// Begins to move a machine's replicas to a new machine.
-    pub fn start_move(&mut self, from: usize) {
-        self.generation += 1;
-        let to = self.machines.len();
-        let mut machine = Machine::new(&self.world, to, self.machines[from].capacity_bytes);
-        machine.member.serial = 2 + self.generation as u32;
-        self.machines.push(machine);
-        self.machines[from].admin_state = AdminState::Leaving;
-        self.boot(to);
-    }
-
-    /// Waits until machine 0 has removed a leaving machine from every group, and stops that one for good.
-    pub fn finish_move(&mut self, from: usize) {
-        let member = self.machines[from].member;
-        self.run_until(|cluster| {
-            let is_out = |voters: &[ReplicaId]| !voters.contains(&member);
-            cluster
-                .report(0)
-                .replicas
-                .iter()
-                .all(|it| it.leading.as_ref().is_some_and(|it| is_out(&it.voters)))
-        });
-        self.kill(from);
-        self.machines[from].admin_state = AdminState::Retired;
-        self.give_node_spec();
-    }
-
-    /// Does what `parvol node trust` does for a machine that was wiped.
-    pub fn trust_successor(&mut self, at: usize) {
-        self.vouched_successor = Some(self.machines[at].member);
-        self.give_node_spec();
-    }
-
-    /// Does the same for a machine that is untrusted. As with the command, the word is for its present trust id.
-    pub fn trust(&mut self, at: usize) {
-        let report = self.report(at);
-        self.machines[at].awaits_trust = report.is_isolated;
-        self.machines[at].trusted = Some(report.trust);
-        self.machines[at].trusted_at += 1;
-        self.give_node_spec();
-    }
-
-    /// Tells the nodes, in a new version of the metadata, that the volume has one more chunk.
-    pub fn grow(&mut self) {
-        (self.chunks, self.generation) = (self.chunks + 1, self.generation + 1);
-        self.give_node_spec();
-    }
-
-    pub fn prefer_leader(&mut self, chunk: u32, at: usize) {
-        self.preferred.insert(chunk, at);
-        self.generation += 1;
-        self.give_node_spec();
-    }
-
     /// Starts a copy of a machine's disk on a new host, which takes its place. Returns where the original now is.
     pub fn start_clone(&mut self, at: usize) -> usize {
         let Machine { member, trust, capacity_bytes, ref drive, .. } = self.machines[at];
@@ -373,113 +317,6 @@ impl Cluster {
     /// Gives the original its place back.
     pub fn erase_clone(&mut self, at: usize) {
         self.machines[at].chunks = self.machines.swap_remove(at).chunks;
-    }
-
-    /// Does what a manager does before an owner sends vouches of these terms.
-    pub fn store_floors(&mut self, floors: &[(u32, Term)]) {
-        if floors.iter().any(|(chunk, floor)| self.floors.get(chunk) < Some(floor)) {
-            self.floors.extend(floors.iter().copied());
-            self.give_node_spec();
-        }
-    }
-
-    pub fn give_node_spec(&mut self) {
-        for at in 0..self.machines.len() {
-            if let Some(node_spec) = self
-                .node_spec(at, &self.layout())
-                .filter(|_| self.has_manager && self.machines[at].gets_node_spec)
-            {
-                self.reconcile(at, node_spec);
-                self.machines[at].is_new = false;
-            }
-        }
-    }
-
-    /// Does what a manager does with a node's report, which comes each second, and at once from a new node that has
-    /// reached a peer.
-    fn hear_report(&mut self, at: usize) {
-        let machine = &mut self.machines[at];
-        let clock = machine.clock(&self.world);
-        let is_heard = self.has_manager && machine.gets_node_spec && !machine.is_paused;
-        let Some(node) = machine.running.as_mut().filter(|_| is_heard) else { return };
-        let contact = node.newness().contact();
-        if contact.is_none() && self.world.now() < machine.report_at {
-            return;
-        }
-        machine.report_at = self.world.now() + Duration::from_secs(1);
-        let (now, id) = (behind(&self.world, self.manager_lag), machine.member.node);
-        let is_set_back = self.sessions.hear(now, id, &node.testimonies());
-        if let Some(cookie) = self.sessions.cookie(now, id) {
-            node.call(move |node, _| node.keep_cookie(clock, cookie));
-        }
-        if is_set_back {
-            self.machines.iter_mut().for_each(|machine| machine.first_contact = Some(0));
-        }
-        let (Some(number), machine) = (contact, &mut self.machines[at]) else { return };
-        let is_first = *machine.first_contact.get_or_insert(number) == number;
-        let node_spec = self.node_spec(at, &self.layout()).unwrap();
-        self.reconcile(
-            at,
-            NodeSpec { is_first, contact: Some(number), assignments: Vec::new(), ..node_spec },
-        );
-        self.machines[at].step(&self.world);
-    }
-
-    pub fn layout(&self) -> Layout {
-        Layout { floors: Vec::from_iter(self.floors.clone()), ..layout(&self.machines, self.chunks) }
-    }
-
-    /// The orders that make a machine hold a volume, if it runs.
-    pub fn node_spec(&self, at: usize, volume: &Layout) -> Option<NodeSpec> {
-        let machine = &self.machines[at];
-        let node = machine.running.as_ref()?;
-        let members = |index, admin_state| -> Vec<_> {
-            holders(&self.machines, index)
-                .filter(|it| it.admin_state == admin_state)
-                .map(|it| it.member)
-                .collect()
-        };
-        let founders = |index| {
-            holders(&self.machines, index).take(3).map(|it| founder(it.member.node.0 as usize - 1)).collect()
-        };
-        let assignment = |index| Assignment {
-            chunk: ChunkId { volume: volume.volume, index },
-            chunk_bytes: MIN_CHUNK_BYTES,
-            replica: machine.member,
-            trust: machine.trust.unwrap(),
-            initial_config: InitialConfig { voters: founders(index), epoch: Epoch::new(0) },
-            target: Target { generation: self.generation, voters: members(index, AdminState::Wanted) },
-            floor: volume.floors.iter().find(|it| it.0 == index).map_or(Term(0), |it| it.1),
-            leaving: members(index, AdminState::Leaving),
-            preferred_leader: Some(
-                members(index, AdminState::Wanted)[self.preferred.get(&index).copied().unwrap_or(0)],
-            ),
-            vouched_successor: self.vouched_successor,
-            deleted_snapshots: self.deleted_snapshots.clone(),
-            volume_bytes: volume.size_bytes,
-            record: Vec::new(),
-        };
-        Some(NodeSpec {
-            level: Level::OLDEST,
-            cluster: ClusterId(1),
-            disk: node.report().disk,
-            version: MetadataVersion { revision: self.generation, ..Default::default() },
-            ancestor: Default::default(),
-            record: Vec::new(),
-            assignments: (0..volume.chunks.len() as u32)
-                .filter(|index| machine.chunks.contains(index))
-                .map(assignment)
-                .collect(),
-            removals: Vec::new(),
-            peers: volume.nodes.clone(),
-            trusted: machine.trusted,
-            trusted_at: machine.trusted_at,
-            reserve_released: false,
-            revoked: Vec::new(),
-            keep_peers: false,
-            is_first: machine.is_new,
-            contact: None,
-        })
     }
 
     #[track_caller]
@@ -536,22 +373,6 @@ impl Cluster {
         }
     }
 
-    /// What a manager that hears every running node tells a gateway.
-    pub fn answer_owner(&self, query: &OwnerQuery) -> OwnerReply {
-        let target = |&index: &u32| {
-            let wanted = holders(&self.machines, index).filter(|it| it.admin_state == AdminState::Wanted);
-            (index, Target { generation: self.generation, voters: wanted.map(|it| it.member).collect() })
-        };
-        let running = self.machines.iter().filter(|it| !it.is_paused).filter_map(|it| it.running.as_ref());
-        let untrusted_replicas = running.flat_map(|node| node.report().replicas).filter(|it| it.untrusted);
-        OwnerReply {
-            epoch: Epoch::new(self.owners),
-            targets: query.chunks.iter().map(target).collect(),
-            leaderless: untrusted_replicas.map(|it| it.chunk.index).collect(),
-            ..OwnerReply::confirming(query)
-        }
-    }
-
     /// Whether the condition came true in time.
     pub fn run_within(&mut self, limit: Duration, mut condition: impl FnMut(&mut Self) -> bool) -> bool {
         let deadline = self.world.now() + limit;
@@ -591,107 +412,6 @@ impl Cluster {
             let mut nodes = cluster.machines.iter().filter_map(|machine| machine.running.as_ref());
             cluster.volume.is_idle() && nodes.all(|node| node.busy_groups() == 0) && cluster.is_whole()
         });
-    }
-
-    pub fn submit(&mut self, request: Request) {
-        let now = behind(&self.world, self.gateway_lag);
-        self.volume.submit(now, request).unwrap();
-        self.volume.step(now, &mut self.net);
-    }
-
-    pub fn reply_within(&mut self, limit: Duration) -> Option<Reply> {
-        let mut reply = None;
-        self.run_within(limit, |cluster| {
-            reply = cluster.volume.poll().map(|completion| completion.result.unwrap());
-            reply.is_some()
-        });
-        reply
-    }
-
-    /// Writes new bytes to these pages, 32 at a time.
-    pub fn write(&mut self, pages: impl IntoIterator<Item = u64>) {
-        let mut in_flight = 0;
-        for page in pages {
-            let mut data = vec![0; PAGE as usize];
-            self.rng.fill_bytes(&mut data);
-            self.pages.insert(page * PAGE, data.into());
-            self.submit(Request::Write { offset: page * PAGE, data: self.pages[&(page * PAGE)].clone() });
-            in_flight += 1;
-            if in_flight == 32 {
-                assert_eq!(self.reply_within(TIMEOUT), Some(Reply::Done));
-                in_flight -= 1;
-            }
-        }
-        (0..in_flight).for_each(|_| assert_eq!(self.reply_within(TIMEOUT), Some(Reply::Done)));
-    }
-
-    pub fn trim(&mut self, pages: std::ops::Range<u64>) {
-        let range = Range::new(pages.start * PAGE, (pages.end - pages.start) * PAGE);
-        let zeroes = Bytes::from(vec![0; PAGE as usize]);
-        self.pages.range_mut(range.offset..range.end()).for_each(|(_, page)| *page = zeroes.clone());
-        self.submit(Request::Zero(range));
-        assert_eq!(self.reply_within(TIMEOUT), Some(Reply::Done));
-    }
-
-    /// Drops the gateway with whatever it waits for, and attaches another.
-    pub fn take_over(&mut self) {
-        self.owners += 1;
-        let (layout, epoch) = (self.layout(), Epoch::new(self.owners));
-        self.volume = Volume::attach(layout, epoch, Default::default()).unwrap();
-        self.net = self.world.host([10, 0, 2, self.owners as u8]).start();
-    }
-
-    /// Puts a reader on another machine in the gateway's place.
-    pub fn attach_reader(&mut self) {
-        self.volume = Volume::open_read_only(self.layout(), Default::default()).unwrap();
-        self.net = self.world.host([10, 0, 1, 3]).start();
-    }
-
-    /// The machine of the first gateway.
-    pub fn gateway(&self) -> Host {
-        self.world.host([10, 0, 1, 1])
-    }
-
-    pub fn page(&self, page: u64) -> Bytes {
-        self.pages[&(page * PAGE)].clone()
-    }
-
-    /// Flips a bit in the copy of a page that one machine holds.
-    pub fn damage(&self, at: usize, page: u64) {
-        let (drive, wanted) = (&self.machines[at].drive, self.page(page));
-        let (image, mut sector) = (drive.snapshot(), [0; 512]);
-        let found = (0..image.size_bytes()).step_by(512).find(|&offset| {
-            image.read(offset, &mut sector);
-            sector == wanted[..512]
-        });
-        drive.flip_bit(found.expect("the page is on the disk"), 3);
-    }
-
-    /// Every page reads back right.
-    pub fn read_back(&mut self) {
-        for (offset, data) in self.pages.clone() {
-            self.submit(Request::Read(Range::new(offset, PAGE)));
-            let reply = self.reply_within(TIMEOUT).expect("a read is answered");
-            assert!(reply == Reply::Data(data), "the page at {offset} is wrong");
-        }
-    }
-
-    /// Every page reads back right, and the replicas are equal.
-    pub fn check(&mut self) {
-        self.settle();
-        self.read_back();
-        self.compare_replicas();
-    }
-
-    /// Does what `parvol volume verify` does, and expects no finding.
-    pub fn compare_replicas(&mut self) {
-        let mut verifier = Verifier::new(layout(&self.machines, self.chunks)).unwrap();
-        let mut net = self.world.host([10, 0, 1, 2]).start();
-        self.run_until(|cluster| {
-            verifier.step(cluster.world.now(), &mut net);
-            verifier.is_done()
-        });
-        assert_eq!(verifier.findings(), []);
     }
 }
 

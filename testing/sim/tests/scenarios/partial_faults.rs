@@ -1,0 +1,218 @@
+//! A node that fails in part, or is only slow, stalls no sound majority (C7).
+
+use std::time::Duration;
+
+use parvol_client::Request;
+use parvol_sim::{Capacity, Fault, Plan, Simulation};
+use parvol_types::limits::{MIB, MIN_STORE_BYTES};
+use parvol_types::{NodeId, Range};
+
+use crate::common::{self, CHUNK, LONG, Outcome, PAGE, VOLUME, cut, write};
+use crate::{NODES, start, write_pages};
+
+/// The follower that waits for the copy may have the faster clock, and then gives each pass up first.
+#[test]
+fn a_leader_whose_large_packets_are_lost_is_replaced_while_a_follower_needs_a_copy() -> Outcome {
+    for seed in 0..8 {
+        let mut plan = Plan { drift: 400, ..Plan::plain(seed) };
+        plan.node.group.retain_entries = 2;
+        let (mut cluster, [leader, sound, laggard]) = start(plan)?;
+        cluster.inflict(Fault::Kill, laggard);
+        write_pages(&mut cluster, 16)?;
+        cluster.run_for(Duration::from_secs(2))?;
+        [sound, laggard].iter().for_each(|&to| cluster.host(leader).cut_large_packets_to(&cluster.host(to)));
+        cluster.cure(Fault::Kill, laggard);
+        cluster.write(VOLUME, PAGE)?;
+        cluster.demand_answers()?;
+    }
+    Ok(())
+}
+
+/// Each pass fails at once, since it needs a new connection.
+#[test]
+fn a_leader_without_descriptors_is_replaced_while_a_follower_needs_a_copy() -> Outcome {
+    let mut plan = Plan::plain(1);
+    (plan.node.group.retain_entries, plan.node.group.checkpoint_entries) = (2, 1);
+    let (mut cluster, [leader, _, laggard]) = start(plan)?;
+    let large = Range::new(0, MIB);
+    cluster.submit(VOLUME, Request::Read(large))?;
+    write_pages(&mut cluster, 100)?;
+    cluster.inflict(Fault::Pause, laggard);
+    write_pages(&mut cluster, 100)?;
+    cluster.run_for(Duration::from_secs(1))?;
+    write_pages(&mut cluster, 16)?;
+    cluster.inflict(Fault::ExhaustDescriptors, leader);
+    cluster.cure(Fault::Pause, laggard);
+    // The read has opened the gateway's connection for large requests. The followers have none.
+    cluster.write(VOLUME, large)?;
+    cluster.demand_answers()
+}
+
+/// The full follower's paused copy has its connections already, so nothing fails on the way to it.
+#[test]
+fn a_leader_without_descriptors_is_replaced_beside_a_full_follower() -> Outcome {
+    let capacities = vec![Capacity::AMPLE, Capacity::AMPLE, Capacity::of(4 * MIN_STORE_BYTES)];
+    let (mut cluster, _) = start(Plan { capacities, ..Plan::plain(1) })?;
+    (0..24).try_for_each(|at| write(&mut cluster, Range::new(at * MIB, MIB)))?;
+    cluster.run_for(Duration::from_secs(5))?;
+    let leader = NODES.into_iter().find(|&node| cluster.group(node, CHUNK).unwrap().is_serving()).unwrap();
+    // The other follower gives up on the leader, and the full one stands in for it.
+    let other = NODES[usize::from(leader == NODES[0])];
+    cluster.host(leader).cut_large_packets_to(&cluster.host(other));
+    write(&mut cluster, PAGE)?;
+    cluster.inflict(Fault::ExhaustDescriptors, leader);
+    cluster.cure(Fault::DropLargePackets, leader);
+    cluster.run_for(LONG)?;
+    cluster.detach(VOLUME);
+    cluster.attach(VOLUME, None);
+    cluster.submit(VOLUME, Request::Read(PAGE))?;
+    cluster.demand("a takeover and a read", |cluster| cluster.is_idle())
+}
+
+/// By the members that it knows, the laggard has no majority without that leader.
+#[test]
+fn a_leader_whose_reads_hang_is_replaced_although_a_follower_missed_a_move() -> Outcome {
+    let mut plan = Plan { nodes: 4, volumes: vec![1], ..Plan::plain(1) };
+    (plan.node.group.retain_entries, plan.policy.repair_wait) = (2, 100 * LONG);
+    let mut cluster = Simulation::start(plan)?;
+    write_pages(&mut cluster, 16)?;
+    cluster.run_for(LONG)?;
+    let mut nodes = [1, 2, 3, 4].map(NodeId);
+    nodes.sort_by_key(|&node| cluster.group(node, CHUNK).map_or(2, |it| u8::from(!it.is_serving())));
+    let [leader, laggard, old, new] = nodes;
+
+    cluster.inflict(Fault::Drain, old);
+    while cluster.group(leader, CHUNK).unwrap().latest_members().learners.is_empty() {
+        cluster.run_for(Duration::from_micros(100))?;
+    }
+    cluster.inflict(Fault::Kill, laggard);
+    cluster.demand("the move", |cluster| cluster.group(old, CHUNK).is_none())?;
+    cluster.inflict(Fault::Kill, old);
+    write_pages(&mut cluster, 16)?;
+    cluster.run_for(LONG)?;
+
+    let leader = if cluster.group(new, CHUNK).unwrap().is_serving() { new } else { leader };
+    cluster.inflict(Fault::HangReads, leader);
+    cluster.cure(Fault::Kill, laggard);
+    cluster.submit(VOLUME, Request::Read(PAGE))?;
+    cluster.demand_answers()
+}
+
+/// The leader cannot call the other follower at all, so it checks no path itself.
+#[test]
+fn a_leader_without_descriptors_loses_its_chunk_beside_a_log_only_follower() {
+    let capacities = vec![Capacity::AMPLE, Capacity::AMPLE, Capacity::of(4 * MIN_STORE_BYTES)];
+    let (mut cluster, _) = start(Plan { capacities, ..Plan::plain(1) }).unwrap();
+    (0..24).for_each(|at| write(&mut cluster, Range::new(at * MIB, MIB)).unwrap());
+    cluster.run_for(Duration::from_secs(5)).unwrap();
+    let leader = NODES.into_iter().find(|&node| cluster.group(node, CHUNK).unwrap().is_serving()).unwrap();
+    let other = NODES[usize::from(leader == NODES[0])];
+    cluster.inflict(Fault::Kill, other);
+    cluster.submit(VOLUME, Request::Zero(PAGE)).unwrap();
+    cluster.demand("a trim", |cluster| cluster.is_idle()).unwrap();
+    cluster.run_for(Duration::from_secs(1)).unwrap();
+
+    cluster.inflict(Fault::ExhaustDescriptors, leader);
+    cluster.cure(Fault::Kill, other);
+    cluster.detach(VOLUME);
+    // No owner is left to vouch for the restarted node (C9).
+    cluster.run_for(Duration::from_millis(200)).unwrap();
+    cluster.trust_node(other).unwrap();
+    cluster.attach(VOLUME, None);
+    let is_attached = cluster.run_until(2 * LONG, |cluster| cluster.is_idle()).unwrap();
+    assert!(is_attached, "the leader without descriptors kept its chunk");
+}
+
+/// A voter needs no disk to back a candidate. The returning node has the longest log, and cannot vote for it.
+#[test]
+fn a_candidate_that_only_a_hung_voter_backs_gives_way_to_a_node_that_returns() -> Outcome {
+    for (seed, absence) in [3, 5, 8, 50, 70, 100].into_iter().enumerate() {
+        let (mut cluster, [leader, laggard, hung]) = start(Plan::plain(seed as u64))?;
+        write(&mut cluster, PAGE)?;
+        cluster.run_for(Duration::from_secs(1))?;
+        [laggard, hung].into_iter().for_each(|follower| cut(&cluster, leader, follower));
+        cluster.inflict(Fault::StallDisk, hung);
+        cluster.write(VOLUME, PAGE)?;
+        cluster.run_for(Duration::from_millis(50))?;
+        cluster.inflict(Fault::Kill, leader);
+        cluster.run_for(Duration::from_secs(absence))?;
+
+        for follower in [laggard, hung] {
+            cluster.host(leader).reconnect_to(&cluster.host(follower));
+            cluster.host(follower).reconnect_to(&cluster.host(leader));
+        }
+        cluster.cure(Fault::Kill, leader);
+        let is_served = cluster.run_until(Duration::from_secs(10), |cluster| cluster.is_idle())?;
+        assert!(is_served, "no leader was elected after an absence of {absence} s");
+    }
+    Ok(())
+}
+
+/// Its vote comes first, and names an entry behind a hole that the other two can do without.
+#[test]
+fn a_voter_whose_reads_hang_does_not_keep_a_candidate_waiting_for_its_entries() -> Outcome {
+    for seed in 0..8 {
+        let (mut cluster, [leader, other, hung, _]) = common::start(Plan::plain(seed))?;
+        write(&mut cluster, PAGE)?;
+        cluster.run_for(Duration::from_secs(1))?;
+        cluster.inflict(Fault::Kill, other);
+        cluster.inflict(Fault::StallDisk, leader);
+        cluster.host(leader).cut_large_packets_to(&cluster.host(hung));
+        cluster.write(VOLUME, Range::new(MIB, MIB))?;
+        cluster.run_for(Duration::from_millis(20))?;
+        cluster.write(VOLUME, Range::new(4 * MIB, 512))?;
+        cluster.run_for(Duration::from_millis(20))?;
+        cluster.inflict(Fault::Kill, leader);
+        cluster.cure(Fault::StallDisk, leader);
+        cluster.host(leader).reconnect_to(&cluster.host(hung));
+        cluster.inflict(Fault::HangReads, hung);
+        cluster.inspect_chunk(hung, CHUNK);
+        cluster.run_for(Duration::from_secs(3))?;
+
+        for node in [leader, other] {
+            cluster.inflict(Fault::SlowDisk, node);
+            cluster.cure(Fault::Kill, node);
+        }
+        let is_served = cluster.run_until(Duration::from_secs(10), |cluster| cluster.is_idle())?;
+        assert!(is_served, "no leader was elected in seed {seed}");
+    }
+    Ok(())
+}
+
+/// Bug 154.
+#[test]
+fn an_idle_node_with_the_slowest_clock_keeps_its_connections() -> Outcome {
+    for seed in 0..200 {
+        let (outcome, reached) =
+            parvol_sim::record(false, || start(Plan { drift: 400, ..Plan::plain(seed) }));
+        outcome?;
+        assert_eq!(
+            reached.get(
+                "logged: this node has lost touch with all its peers, so it will catch up before it votes"
+            ),
+            None
+        );
+    }
+    Ok(())
+}
+
+/// Bug 430. The reads would keep the leader's disk busy for twice as long as this waits.
+#[test]
+fn a_follower_is_resynced_while_reads_saturate_its_leaders_disk() -> Outcome {
+    let mut plan = Plan::plain(1);
+    plan.node.group.retain_entries = 2;
+    plan.node.group.checkpoint_entries = 1;
+    let (mut cluster, [_, follower, _]) = start(plan)?;
+    let mebibytes = || (8..16).map(|at| Range::new(at * MIB, MIB));
+    cluster.inflict(Fault::Kill, follower);
+    mebibytes().try_for_each(|range| write(&mut cluster, range))?;
+    cluster.run_for(LONG)?;
+    (1..=3).for_each(|node| cluster.drive(NodeId(node)).set_bytes_per_second(Some(10 * MIB)));
+    mebibytes().cycle().take(1200).try_for_each(|range| cluster.submit(VOLUME, Request::Read(range)))?;
+    cluster.cure(Fault::Kill, follower);
+    cluster.run_for(2 * LONG)?;
+
+    assert!(!cluster.is_idle(), "the reads ended too soon");
+    assert_eq!(cluster.report(follower).expect("it runs").replicas[0].data_bytes, 8 * MIB);
+    Ok(())
+}
