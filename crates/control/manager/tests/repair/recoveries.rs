@@ -54,3 +54,18 @@ fn a_voter_whose_disk_a_recovery_did_not_know_is_not_taken_for_lost() {
     world.pass(A_WHILE);
     assert_whole(&world);
 }
+
+#[test]
+fn a_replaced_member_that_returns_during_a_recovery_is_destroyed_once_the_record_is_verified() {
+    let mut world = with_volume(4, 1);
+    let founders = target(&world, world.chunks("db")[0].replicas[0]);
+    let [leader, _, replaced] = [0, 1, 2].map(|at| founders[at].node);
+    world.node(replaced.0).up = false;
+    world.pass(2 * REPAIR_WAIT);
+    world.node(replaced.0).up = true;
+    world.recover_from(leader, 1, target(&world, leader));
+    let removals = |world: &World| world.cluster.node_spec(replaced, 0).unwrap().removals.len();
+    assert_eq!(removals(&world), 0);
+    world.decide(|cluster, now| Ok(cluster.repair(now))).unwrap();
+    assert_eq!(removals(&world), 1);
+}
