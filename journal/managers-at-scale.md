@@ -1,9 +1,10 @@
-# Measuring the managers at ten times the fleet
+# The managers at ten times the fleet
 
 **The problem.** The next target is 4,800 disks and 800,000 chunks. One machine holds a few hundred real nodes, so nothing showed
-what the control plane would do there.
+what the control plane would do there. This page is about the manager's state and planning.
 
-**The choice.** `testing/fleet` runs real managers on real etcd with TLS, under simulated nodes and gateways.
+## How it is measured
+`testing/fleet` runs real managers on real etcd with TLS, under simulated nodes and gateways.
 
 | Option | |
 |---|---|
@@ -12,10 +13,10 @@ what the control plane would do there.
 | **The shipping client, with a thread for each long poll and shared threads for reports** | 9,900 threads and the real 17,600 connections |
 
 The price: one thread sends a server's eight heartbeats in turn, so a stalled manager shows fewer timeouts than real nodes would have.
-Reports carry empty histograms, so `/metrics` is smaller than a real one. Disks ask for no orders while the volumes are made, or
+Disks ask for no orders while the volumes are made, or
 each of 4,000 volumes would wake 600 of them twice.
 
-## The figures
+## Where it began
 Release build of eeb8dfa, one run each, with a load of 30 to 70 on 32 cores. In seconds, with the longest heartbeat meanwhile in brackets.
 
 | Servers of 8 disks | 60 | 120 |
@@ -36,18 +37,52 @@ A second run of 60 servers, of a later debug build under `nice`, was worse: `sta
 The sizes of etcd's database are from that one: 9.8 MiB when full, 12.0 after 4,500 replicas had moved, and 15.9 after 8,000 more.
 
 At 120 servers, looking up a replica's report (`word_of`) was 36% of the idle manager's time, and 27 to 28% during repairs. No other function had over 8%.
-No call graph was taken, so the causes below come from reading. **None of the remedies has been built.**
+Each owner's query walked its volume, once a second. `status`, the lists and `/metrics` walked all chunks, balancing did so four times after every change,
+and repair found every need anew for each transaction of 127.
 
-| Cause | Remedy |
+## Finding the chunks that need attention
+| Option | |
 |---|---|
-| Each owner's query, once a second, walks its volume for leaderless chunks. `status`, the lists and `/metrics` walk all chunks | Note which chunks are sound when a record or a report changes, and assess only the others and those of absent or full nodes |
-| Balancing walks all chunks four times after every change | Index the misplaced chunks, and count chunks and leaders by node |
-| Repair finds every need anew for each transaction of 127 | Plan cell by cell, until the transaction is full |
-| Each finished move, and each gateway's report, visits every node | Index the nodes with unknown replicas, and all by when they were last heard |
-| Each heartbeat walks every unconfirmed volume | Only those whose chunk 0 is on that node |
-| Each move sends its volume's whole layout | Send differences. Delaying them is not safe for latency, since the new member may inherit the lead |
-| 4,800 heartbeats, 4,000 reports, 4,000 queries and 1,760 long polls a second are over half a core by themselves | Merge a gateway's report with its query, and the heartbeats and polls of a server's disks |
-| A standby takes in 2.4 million replicas' reports, after 17,600 handshakes | Let nodes keep their cursor across managers |
+| Serve the views from a snapshot, off the lock | Not built. Owners' queries and planning would still walk, and health would be seconds old (C18) |
+| Count each fault as things change | Not built. A fault depends on the time, on gateways and on whom the peers reach, so the health logic would exist twice |
+| Index the chunks, and index a node's anew when its report expires | Not built. A manager that stalls for 3.5 s would see all reports expire, redo 2.4 million entries twice, and so stall again |
+| **Index the chunks as if no report ever expired** | A reader adds the chunks of absent or full nodes. What it finds goes through the same health logic as before |
+
+`Cluster::check_invariants` compares the index with an assessment of every chunk. The manager's tests call it after each step, and the simulator in each round.
+Five faults were put into the index's upkeep to try that. Four were caught, and the fifth got a test of its own.
+
+## Planning
+A `Planner` takes up to eight cells in a round, the longest unvisited first, and only those with news or trouble. A decision looks at a node only when it comes to it.
+A new volume finds each chunk's cell from a heap, where it had passed over all nodes three times for each chunk.
+
+Three things are decided differently. The most endangered chunks go first within a cell, and not in the whole cluster; cells share no senders.
+The cluster's mean fill leaves out the copies under way. And a new manager waits for as long as nodes keep reporting for the first time, and not just 2 s.
+
+## What each change gained
+At 800,000 chunks, in one thread without I/O, with the fleet's `World` calling a `Cluster` directly. Release builds, single runs, with a load of 45 to 130 on 32 cores.
+
+| | The index and the planner | Leaders' reports in a hash table | Loading cell by cell |
+|---|---:|---:|---:|
+| `status`; a heartbeat with no news | 5 to 16 ms; 3 µs | | |
+| Placing a volume of 2 TB | 4 ms | | |
+| Planning a rack's repair, in 1,460 rounds | 4.0 s | 2.8 s | |
+| The longest of those rounds | 20 ms | 17 ms | |
+| `status` with a rack down | 0.44 s | 0.25 s | |
+| The forecast during its repair | 0.38 s | 0.18 s, with sizes from the volume's usage | |
+| Taking in 2.4 million replicas' reports | 10.3 s | 6.2 s | |
+| Loading the records | 5.5 s | 5.0 s | 1.2 s |
+
+The records take about 350 MiB, and the reports 480 MiB when they arrive whole. A replica's report had taken 264 bytes with its key, and a follower's now takes 88.
+
+All of this is bound by cache misses. Assessing a chunk follows about seven pointers, which takes 3 µs when nothing is cached.
+[Not assessing a chunk for a follower's first report](managers-at-scale-skip-followers.patch) gave 6.6 s against 6.9, which is within the noise, so it was left out.
+Keeping the reports beside the chunk's record would make those reads sequential. That was not tried.
+
+## What still follows the cluster's size
+- While any node is absent or full, a view scans the index, at 40 bytes a chunk. That takes about 15 ms for the cluster, and 3 to 18 µs for an owner's query.
+- `status` and the monitor pass over the nodes and volumes, which takes 15 to 25 ms a second. A round of planning passes over the volumes, and over the nodes if they are more than 60% full.
+- In a cluster of only two racks every chunk is misplaced, and each choice of a node looks at all of them.
+- If no node reports, `status` assesses every chunk, in 0.4 to 0.9 s.
 
 ## Placement
 `--placement` gives the chances in [scale.md](../docs/scale.md#simultaneous-failures). In both orders of starting, every disk had exactly 29 peers.
