@@ -23,6 +23,8 @@ use crate::{Options, placement, spawn};
 const AT_ONCE: u32 = 4;
 /// Of this many tries of a command, the slowest is printed.
 const TRIES: u32 = 3;
+/// Every node has stored the last change after this long. A new manager sends the others all their assignments.
+const SPREAD: Duration = Duration::from_secs(3);
 
 struct Trial<'a> {
     options: &'a Options,
@@ -85,10 +87,20 @@ pub fn run(options: &Options) -> Result<()> {
     let rack = (0..options.servers).filter(|&server| options.rack_of(server) == 2);
     trial.step("Repair a rack", |it| it.lose(rack.flat_map(|server| options.disks_of(server)).collect()))?;
     placement::check(options, &trial.servers.world.placement())?;
+    let mut serves_after = Duration::ZERO;
     trial.step("A standby knows the health", |it| {
+        pass(SPREAD)?;
+        it.control.kill_active()?;
+        serves_after = timed(|| Ok(it.admin.ping()?))?;
+        Ok(serves_after + timed(|| it.await_health())?)
+    })?;
+    trial.step("The same, just after a change", |it| {
+        pass(SPREAD)?;
+        it.admin.set_limits("db-0", Some(100_000), None)?;
         it.control.kill_active()?;
         timed(|| it.await_health())
     })?;
+    println!("The first standby was active after {serves_after:.1?}.");
     println!("The idle manager answered {idle_rate:.0} requests a second.");
     Ok(())
 }

@@ -49,7 +49,10 @@ type Visit = (Arc<Holder>, Instant);
 
 /// The holders by their certificates.
 #[derive(Default)]
-pub(super) struct Holders(Mutex<BTreeMap<Vec<u8>, Visit>>);
+pub(super) struct Holders {
+    visits: Mutex<BTreeMap<Vec<u8>, Visit>>,
+    swept_at: Mutex<Option<Instant>>,
+}
 
 impl Holders {
     /// The holder of a certificate that has just been verified, unless that gives no role.
@@ -65,8 +68,13 @@ impl Holders {
             running: Queue::default(),
             blocking: Arc::default(),
         });
-        let mut holders = lock(&self.0);
-        holders.retain(|_, (holder, at)| is_in_use(holder, *at));
+        let mut holders = lock(&self.visits);
+        // A new manager admits thousands at once, and must not walk them all for each.
+        let mut swept_at = lock(&self.swept_at);
+        if swept_at.is_none_or(|at| at.elapsed() >= REMEMBERED) {
+            holders.retain(|_, (holder, at)| is_in_use(holder, *at));
+            *swept_at = Some(Instant::now());
+        }
         let (holder, at) = holders.entry(certificate.to_vec()).or_insert((new, Instant::now()));
         *at = Instant::now();
         Some(holder.clone())
@@ -84,7 +92,7 @@ impl Holders {
     }
 
     pub fn in_use(&self) -> Vec<Identity> {
-        let holders = lock(&self.0);
+        let holders = lock(&self.visits);
         let in_use = holders.values().filter(|(holder, at)| is_in_use(holder, *at) && !holder.is_revoked());
         in_use.map(|(holder, _)| holder.identity.clone()).collect()
     }

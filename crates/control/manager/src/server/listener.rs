@@ -1,10 +1,11 @@
 //! Accepting HTTP connections: who is calling, and how many of each there may be (C15).
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use axum::{Router, middleware};
+use axum::Router;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -112,7 +113,6 @@ pub(super) async fn serve(
     credential: Option<Credential>,
     holders: Arc<Holders>,
 ) {
-    let router = router.layer(middleware::map_response(as_json));
     let crowd = Arc::<Crowd>::default();
     if let Some(credential) = &credential {
         tokio::spawn(crowd.clone().expel_the_distrusted(credential.clone()));
@@ -173,7 +173,8 @@ async fn answer(
     let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
         on_request();
         request.extensions_mut().insert(caller.clone());
-        router.call(request)
+        let response = router.call(request);
+        async { Ok::<_, Infallible>(as_json(response.await?).await) }
     });
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(HEAD_TIME).max_buf_size(MAX_API_REQUEST_BYTES);

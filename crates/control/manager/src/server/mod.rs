@@ -21,7 +21,7 @@ use std::net::TcpListener;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle};
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 
 use parvol_tls::Credential;
 use parvol_types::limits::TRANSACTION_OPS;
@@ -197,7 +197,7 @@ impl Manager {
             Ok(manager_lock) => manager_lock,
             Err(holder) => return Ok(Denial::Standby { location: self.origin(&holder), holder }),
         };
-        let (nudge, nudged) = mpsc::sync_channel(1);
+        let ((nudge, nudged), taken_at) = (mpsc::sync_channel(1), Instant::now());
         if let Some(active_manager) =
             ActiveManager::load(self.store.clone(), manager_lock, self.policy, nudge)?
         {
@@ -206,7 +206,7 @@ impl Manager {
             active_manager.update(|cluster, _| cluster.set_address(&self.address));
             let mut signer = self.credential();
             *lock(&self.state) = Ok(active_manager.clone());
-            tracing::info!(cluster = %manager_lock.cluster, "active at {}", self.address);
+            tracing::info!(cluster = %manager_lock.cluster, loaded_in = ?taken_at.elapsed(), "active at {}", self.address);
             thread::scope(|scope| {
                 let planner = &active_manager;
                 scope.spawn(move || planner.plan(&nudged));

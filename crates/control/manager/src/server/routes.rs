@@ -88,19 +88,26 @@ pub(super) fn router(manager: Arc<Manager>, on_loopback: bool) -> Router {
     describe_failures(&mut description);
     let paths = Arc::new(description.paths.clone());
     let description = description.to_pretty_json().expect("it serialises");
+    // Each list begins with the outermost. Layers that are added one by one clone all those within them for each request.
+    let around_all = (
+        middleware::map_response_with_state(manager.clone(), count_and_mark),
+        middleware::from_fn_with_state(Some(manager.clone()), refuse_other_versions),
+        middleware::from_fn_with_state(on_loopback, keep_out_web_pages),
+        middleware::from_fn(take_turns),
+        DefaultBodyLimit::max(MAX_API_REQUEST_BYTES),
+    );
+    let around_routes = (
+        middleware::from_fn(keep_to_roles),
+        middleware::from_fn(checksum::check_and_add),
+        // The listener does this too, but the checksum must cover the final body.
+        middleware::map_response(as_json),
+        middleware::from_fn_with_state(paths, refuse_undeclared),
+    );
     router
         .route("/v1/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], description)))
-        .route_layer(middleware::from_fn_with_state(paths, refuse_undeclared))
-        // The listener does this too, but the checksum must cover the final body.
-        .route_layer(middleware::map_response(as_json))
-        .route_layer(middleware::from_fn(checksum::check_and_add))
-        .route_layer(middleware::from_fn(keep_to_roles))
+        .route_layer(around_routes)
         .fallback(unknown_call)
-        .layer(DefaultBodyLimit::max(MAX_API_REQUEST_BYTES))
-        .layer(middleware::from_fn(take_turns))
-        .layer(middleware::from_fn_with_state(on_loopback, keep_out_web_pages))
-        .layer(middleware::from_fn_with_state(Some(manager.clone()), refuse_other_versions))
-        .layer(middleware::map_response_with_state(manager.clone(), count_and_mark))
+        .layer(around_all)
         .with_state(manager)
 }
 
