@@ -295,10 +295,13 @@ impl Control {
         if let Some(cluster) =
             self.cluster.as_ref().filter(|_| running.wants_node_spec && running.reported.is_some())
         {
-            let since = if running.ordered.0 == self.tenure { running.ordered.1 } else { 0 };
+            let keeps_cursor = compares || running.ordered.0 == self.tenure;
+            let since = if keeps_cursor { cluster.revision_of(running.ordered.1) } else { 0 };
             (running.node_spec, running.wants_node_spec) = (cluster.node_spec(machine.id, since), false);
-            running.ordered =
-                (self.tenure, running.node_spec.as_ref().map_or(0, |node_spec| node_spec.version.revision));
+            running.ordered = (
+                self.tenure,
+                running.node_spec.as_ref().map(|node_spec| node_spec.version).unwrap_or_default(),
+            );
         }
     }
 

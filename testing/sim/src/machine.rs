@@ -55,8 +55,8 @@ pub(crate) struct Running {
     pub reporter: Reporter,
     /// The version and the time of its last report.
     pub reported: Option<(u64, Time)>,
-    /// The manager's tenure and the revision of the last orders that it was sent.
-    pub ordered: (u64, u64),
+    /// The manager's tenure and the version of the last orders that it was sent.
+    pub ordered: (u64, parvol_types::MetadataVersion),
     pub wants_node_spec: bool,
     /// Whether it refused the last orders. The manager must send others by itself.
     pub has_refused_node_spec: bool,
@@ -79,7 +79,7 @@ impl Running {
             is_superseded: false,
             process,
             reporter,
-            ordered: (0, 0),
+            ordered: Default::default(),
             reported: None,
             wants_node_spec: true,
             has_refused_node_spec: false,

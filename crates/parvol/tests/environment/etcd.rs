@@ -12,14 +12,45 @@ fn post(etcd: &Etcd, path: &str, body: &Value) -> Option<Value> {
     serde_json::from_slice(&request.send(body.to_string()).ok()?.body_mut().read_to_vec().ok()?).ok()
 }
 
+fn fill(etcd: &Etcd) {
+    let ballast = json!({ "key": "b3RoZXI=", "value": BASE64_STANDARD.encode([0; 500_000]) });
+    wait_until("etcd is full", || post(etcd, "kv/put", &ballast).is_none());
+}
+
+fn raise_quota(etcd: &mut Etcd) {
+    etcd.kill(0);
+    etcd.flags.clear();
+    etcd.restart(0);
+    wait_until("its alarm is off", || {
+        let Some(found) = post(etcd, "maintenance/alarm", &json!({})) else { return false };
+        let member = &found["alarms"][0]["memberID"];
+        let disarm = json!({ "action": "DEACTIVATE", "alarm": "NOSPACE", "memberID": member });
+        post(etcd, "maintenance/alarm", &disarm).is_some()
+    });
+}
+
+#[test]
+fn a_manager_that_starts_at_the_quota_gives_the_remedy_and_is_active_once_there_is_room() {
+    let mut etcd = Etcd::start_with_flags(&["--quota-backend-bytes=4000000"]);
+    let mut cluster = Cluster::start(&format!("--etcd {}", etcd.urls()));
+    cluster.run("volume create db --size 64M");
+    let disk = cluster.attach("db", "");
+    fill(&etcd);
+    cluster.signal("manager", Signal::KILL);
+    cluster.restart("manager");
+    wait_until("status gives the remedy", || cluster.fail("status").contains("etcdctl alarm disarm"));
+    qemu_io(&disk.uri, &["write 0 4k"]);
+    raise_quota(&mut etcd);
+    cluster.wait_healthy();
+}
+
 #[test]
 fn at_its_quota_status_says_so_and_changes_are_refused_until_there_is_room() {
     let mut etcd = Etcd::start_with_flags(&["--quota-backend-bytes=4000000"]);
     let mut cluster = Cluster::start(&format!("--etcd {}", etcd.urls()));
     cluster.run("volume create db --size 64M");
     let disk = cluster.attach("db", "");
-    let ballast = json!({ "key": "b3RoZXI=", "value": BASE64_STANDARD.encode([0; 500_000]) });
-    wait_until("etcd is full", || post(&etcd, "kv/put", &ballast).is_none());
+    fill(&etcd);
     let says_so = |status: &Value| {
         status["health"] == "degraded" && status["problems"].to_string().contains("reached its quota")
     };
@@ -32,15 +63,7 @@ fn at_its_quota_status_says_so_and_changes_are_refused_until_there_is_room() {
     }
     qemu_io(&disk.uri, &["write 0 4k"]);
 
-    etcd.kill(0);
-    etcd.flags.clear();
-    etcd.restart(0);
-    wait_until("its alarm is off", || {
-        let Some(found) = post(&etcd, "maintenance/alarm", &json!({})) else { return false };
-        let member = &found["alarms"][0]["memberID"];
-        let disarm = json!({ "action": "DEACTIVATE", "alarm": "NOSPACE", "memberID": member });
-        post(&etcd, "maintenance/alarm", &disarm).is_some()
-    });
+    raise_quota(&mut etcd);
     cluster.wait_healthy();
     cluster.run("volume create later --size 64M");
     // A manager that starts checks the digest of all the records, which the refusals must have left alone.
