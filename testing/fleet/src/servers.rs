@@ -27,6 +27,8 @@ const PAUSE: Duration = Duration::from_millis(5);
 const RETRY: Duration = Duration::from_millis(200);
 /// About how long a node takes to store its orders, before it asks for more.
 const SAVE: Duration = Duration::from_millis(2);
+/// Between the disks' first orders. No real cluster makes all its replicas in one instant.
+const STAGGER: Duration = Duration::from_millis(5);
 const CAPACITY_BYTES: u64 = 8 << 40;
 const RESERVE_BYTES: u64 = 16 << 30;
 
@@ -124,6 +126,7 @@ impl Servers {
 
     fn follow(&self, id: NodeId, link: &NodeLink) {
         self.takes_orders.wait();
+        thread::sleep(STAGGER * id.0);
         let mut seen = WatchCursor::default();
         loop {
             match link.node_spec(id, seen) {
