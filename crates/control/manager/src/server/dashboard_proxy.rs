@@ -42,7 +42,7 @@ impl DashboardProxy {
             .layer(middleware::from_fn_with_state(true, access::keep_out_web_pages))
             .with_state(Arc::new(Relay { managers, key }));
         let (runtime, listener) = super::runtime(listener)?;
-        runtime.spawn(listener::serve(listener, router, None, Arc::default()));
+        runtime.spawn(listener::serve(listener, router, None, Arc::default(), Arc::default()));
         Ok(Self { url, _runtime: runtime })
     }
 }

@@ -37,6 +37,8 @@ pub fn export(
     listener.set_nonblocking(true)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
-    let serve = move || runtime.block_on(listener::serve(listener, router, credential, Arc::default()));
+    let serve = move || {
+        runtime.block_on(listener::serve(listener, router, credential, Arc::default(), Arc::default()))
+    };
     thread::Builder::new().name("metrics".into()).spawn(serve).map(drop)
 }

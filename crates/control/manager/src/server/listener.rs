@@ -17,14 +17,13 @@ use parvol_types::limits::{
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
-use tokio_rustls::TlsAcceptor;
 
 use super::access::Caller;
 use super::active_manager::lock;
+use super::handshakes::Handshakes;
 use super::holders::Holders;
 use super::json_errors::as_json;
 
-const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 /// How long a connection may take over a request's head. Our own clients drop an idle one sooner.
 const HEAD_TIME: Duration = Duration::from_secs(30);
 /// How often the connections are checked against renewals and revocations.
@@ -112,6 +111,7 @@ pub(super) async fn serve(
     router: Router,
     credential: Option<Credential>,
     holders: Arc<Holders>,
+    handshakes: Arc<Handshakes>,
 ) {
     let crowd = Arc::<Crowd>::default();
     if let Some(credential) = &credential {
@@ -127,9 +127,10 @@ pub(super) async fn serve(
         place.enter(Party::Strangers, lifeline);
         let (router, credential, holders) =
             (router.clone(), credential.as_ref().map(Credential::latest), holders.clone());
+        let handshakes = handshakes.clone();
         tokio::spawn(async move {
             tokio::select! {
-                _ = converse(stream, router, credential, &holders, &place) => {}
+                _ = converse(stream, router, credential, &holders, &handshakes, &place) => {}
                 _ = cut => {}
             }
             place.leave();
@@ -144,15 +145,14 @@ async fn converse(
     router: Router,
     credential: Option<Credential>,
     holders: &Holders,
+    handshakes: &Handshakes,
     place: &Place,
 ) -> Option<()> {
     stream.set_nodelay(true).ok()?;
     let Some(credential) = credential else {
         return answer(stream, router, Caller::Anonymous, || place.become_one_of(Party::Anonymous)).await;
     };
-    let tls = TlsAcceptor::from(credential.server_config());
-    let shaken = tokio::time::timeout(HANDSHAKE_TIME, tls.accept(stream)).await.ok()?;
-    let stream = shaken.inspect_err(|error| tracing::debug!("refusing a caller: {error}")).ok()?;
+    let stream = handshakes.accept(&credential, stream).await?;
     let chain = stream.get_ref().1.peer_certificates()?;
     let caller = Caller::Holder(holders.admit(chain.first()?, credential.revocations())?);
     place.become_one_of(Party::Holder(chain.iter().map(|it| it.to_vec()).collect()));

@@ -5,6 +5,7 @@ mod active_manager;
 mod checksum;
 mod dashboard_proxy;
 mod exporter;
+mod handshakes;
 mod holders;
 mod json_errors;
 mod listener;
@@ -30,6 +31,7 @@ use tokio::runtime::Runtime;
 use self::active_manager::{ActiveManager, Denial, lock};
 pub use self::dashboard_proxy::DashboardProxy;
 pub use self::exporter::export;
+use self::handshakes::Handshakes;
 use self::manager_lock::{ManagerLock, VIGIL};
 pub use self::recovery::{Recovery, RecoveryError};
 use crate::cluster::{Change, Policy, RevocationList};
@@ -84,7 +86,16 @@ impl Server {
         let on_loopback = listener.local_addr()?.ip().to_canonical().is_loopback();
         let router = routes::router(manager.clone(), on_loopback && manager.credential.is_none());
         let (runtime, listener) = runtime(listener)?;
-        runtime.spawn(listener::serve(listener, router, manager.credential.clone(), manager.holders.clone()));
+        let credential = manager.credential.clone();
+        let handshakes =
+            if credential.is_some() { Handshakes::on_own_threads()? } else { Handshakes::default() };
+        runtime.spawn(listener::serve(
+            listener,
+            router,
+            credential,
+            manager.holders.clone(),
+            handshakes.into(),
+        ));
         let vigil = thread::Builder::new().name("seat".into()).spawn({
             let manager = manager.clone();
             move || manager.keep_vigil()

@@ -183,7 +183,7 @@ fn survey(
         .layer(middleware::from_fn_with_state(None, refuse_other_versions))
         .with_state(gathered.clone());
     let (runtime, listener) = runtime(listener)?;
-    runtime.spawn(listener::serve(listener, router, credential, Arc::default()));
+    runtime.spawn(listener::serve(listener, router, credential, Arc::default(), Arc::default()));
     let has_heard_all = |gathered: &Gathered| {
         gathered.arrivals.values().max().is_some_and(|last| last.elapsed() >= QUIET)
             && gathered.survey.silent_nodes(old).is_empty()
