@@ -92,7 +92,7 @@ faults-upgrade: need-databases other-versions ## Both through a rolling upgrade,
 	target/release/parvol-databases upgrade-from target/versions/parvol-0.1.0 $(ARGS)
 	exec target/release/parvol-databases upgrade-to target/versions/parvol-next $(ARGS)
 
-audit: ## An independent recorder and checker, through every fault    ARGS="--seed 7"
+audit: other-versions ## An independent recorder and checker, through every fault    ARGS="--seed 7"
 	scripts/need e2fsprogs etcd-server iproute2 libfaketime libnbd-bin mount nbdkit nftables python3 util-linux
 	scripts/need fdisk fio qemu-utils xfsprogs
 	$(RELEASE)

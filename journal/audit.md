@@ -17,8 +17,9 @@ the documents. Its author wrote none of the system. `make audit` repeats it, and
 | eb3aea2 | 35 parts passed, with 6,710,999 requests. **Promise 56 was broken** again, by the stall of [bug 200](bugs/200-vouch-between-two-moves.md). Checking its fix found [bug 201](bugs/201-learner-with-the-longest-log.md). |
 | 4c91ca1 | All 36 parts passed, with 6,525,033 requests. |
 | a7e3b24 | All 36 parts passed, with 8,064,221 requests. |
+| 73bd13a | 35 parts passed, with 8,793,502 requests. `recipes` did not find its script, because the audit was run from a copy outside the tree. It passed from the tree. |
 
-Each was the first run of `make audit` on its commit. All but cd4a687 shared the machine with other suites. The audit does not provoke the README's known issues.
+Each was the first run of `make audit` on its commit. All but cd4a687 shared the machine with other suites. The audit does not provoke the [known issues](../docs/known-issues.md).
 In particular, **promise 57 was broken** when the new replica's disk was far slower than the writes ([bug 114](bugs/114-copy-to-a-much-slower-disk.md), since fixed), a case that
 its part [no longer tries](changed-tests.md#the-audits-part-hot-rebuilds). The table below is from the first whole run.
 
@@ -110,6 +111,44 @@ A third review followed the change of C3, C8, C9 and C12. It reworded promises 2
 | 61 | A disk that was restored together with the metadata gives no answer before it has caught up | `old-metadata` |
 | 62 | The loss of a machine with a node and the gateway on it needs no operator | `lost-machines` |
 
+A fourth review listed what 0.2.0 adds, from the brief and the documents. It read the product's code only to diagnose a failure. [promises.py](../testing/audit/promises.py) has the words.
+
+| | Subject | Promised in | Parts |
+|---|---|---|---|
+| 63, 64 | A snapshot is one instant, and never changes | C21 | `snapshots`, `snapshot-power`, `snapshot-disks`, and those of mounts and upgrades |
+| 65 | Backups and clones | C21, backups.md | `backups` |
+| 66, 67 | Readers | C22 | `readers` |
+| 68 to 70 | Reads and writes through a mount, its gateway's death, and its loss of the volume | C1, C2, C6, C23 | `mount-ext4`, `mount-xfs` |
+| 71, 72 | `--resume`, and growth under load | databases.md, volumes.md | the same |
+| 73, 74 | Fair shares, and limits | C24, databases.md | `sharing`, `limits` |
+| 75 | Servers with several disks | configuration.md | `servers` |
+| 76 | Revocation | C14 | `revocation` |
+| 77 | The record of events | monitoring.md | `events` |
+| 78 | What 0.1.0 stored opens | C19 | `first-release` |
+| 79 | One connection writes at a time | C3 | `clients-unix`, `clients-tcp` |
+| 80 | Rolling upgrades | C20 | `upgrade-nbd`, `upgrade-mount` |
+
+### How those are judged
+
+**Snapshots and readers.** The checker searches for an order in each lane apart, which cannot show that a snapshot is one instant of all lanes. And a reader is promised less than a place in the
+owner's order. So both are judged by the words of C21 and C22, against the owners' record. Each reading of a snapshot, a clone or a restored backup must also equal the first.
+These rules look at pairs of changes. On 3,000 random histories they rejected no view that a search of every order accepts, and 439 of the 458 that it rejects.
+
+**Mounts.** qemu-nbd serves two files on the mount, so the same client records the load. Threads of the audit's own would be killed at a fence, and could not end while a mount stalls.
+The kernel may split and reorder requests, so each block of 4 KiB is judged by itself, and by the clock alone.
+
+**That the checks can fail** is shown by 24 more planted violations with their twins, and four wrong lists of events. Real records were also falsified by hand. With a reader's 46,700 requests dated 2 ms later,
+336 were rejected. With five snapshots of a mount dated 20 ms after their commands had ended, all five were.
+
+**The new parts found nothing wrong in the program.** They failed four times, each through a mistake of the audit's:
+
+| Part | What happened | The cause, and the change |
+|---|---|---|
+| `mount-xfs`, seed 2 | A direct write succeeded just after a takeover had fenced its mount, and the new owner did not have it | The pages and the log were in one file. Once a file's write-back has failed, and until a sync has reported that, Linux takes direct writes to it into the cache. On XFS over a failing nbdkit, with no parvol, such writes succeeded, and with two files they got `EIO`. The load now has two files |
+| `mount-xfs` | A takeover could not mount | Its two hosts share a kernel, which refuses a second XFS with one UUID. It now passes `-o nouuid`. A clone on its original's host needs that too, which backups.md now says |
+| `upgrade-nbd` | Writes stalled | Ten snapshots had filled its nodes, as `status` said. They now have twice the room |
+| `sharing` | fio did not start | Its options were in the wrong order |
+
 ## What it found
 
 | Where | Finding |
@@ -121,22 +160,27 @@ A third review followed the change of C3, C8, C9 and C12. It reworded promises 2
 | 7cda2d2, promise 60 | [Bug 113](bugs/113-unavailable-during-a-handover.md): health said unavailable while a chunk changed leaders |
 | 7cda2d2, promise 57 | [Bug 114](bugs/114-copy-to-a-much-slower-disk.md), since fixed: a flooded chunk is not rebuilt on a much slower disk. `hot-rebuilds` no longer provokes it |
 
-The checker rejects 22 planted violations, and accepts a twin of each. It also agrees with a search of every order on 3,000 random histories.
+The checker rejects 47 planted violations, and accepts a twin of each. It also agrees with a search of every order on 3,000 random histories.
 [changed-tests.md](changed-tests.md#changed-with-the-audit) lists where the audit itself was wrong.
 
 ## What a pass does not show
 
-- The load is a tenth of the brief's 40,000 writes a second, on volumes that hold up to 260 MiB. A cluster has three to six nodes on one machine, with disks in memory.
+- The load is a tenth of the brief's 40,000 writes a second, on volumes that hold up to 260 MiB. A cluster has three to eight nodes on one machine, with disks in memory.
 - The bounds are generous: 25 s for a request beside a sound majority, and 90 s for what happens by itself.
 - Order across connections is demanded where the clock implies it, and where a command was known to be in the gateway's socket and its client then closed or was replaced,
   as [nbd.md](../docs/nbd.md#order-across-connections) says. The load uses `--shared`, and successors are also tried without it.
 - A store's file may exceed `capacity` by its margins of 7 MiB. The promise was changed to say so.
 - Moves are struck at eight random moments in a run, so a window of milliseconds is left to the simulator and the model. The blocks that fio floods are compared between replicas, but not recorded.
-- The mount is tried with files, through the `fuse` driver. Databases are left to `make faults-databases`.
+- The mount is tried with files, through the driver that the kernel has, which in these runs was `fuse`. Databases are left to `make faults-databases`.
+  These runs lacked the right to grow a mounted ext4, so only its device grew. XFS grew.
+- Backups go to a directory, and are restored into the same cluster. The next version is today's with a patch, since there is no later release.
+- Fair sharing is held only to a quarter of the neighbour's bytes, and to no latency but the 25 s. On disks of 40 MiB/s the volume, whose requests are smaller, moved 0.36 to 0.48 of what its neighbour did.
+  Its writes across a border, which overlap and so wait for one another, took up to 9.6 s.
+- No machine is restored with its memory (C8), which processes cannot imitate.
 - Bad input is noise, crowds and bad NBD requests. A client with a valid credential that speaks the nodes' protocol wrongly is left to the crates' tests.
 - Not audited: speed, scale, `make run`, deploy.md, the dashboard, metrics and alerts, strict ordering, expired credentials, requests that reach a manager late,
-  old copies of a stopped node's disk on another machine, `node run --replace`, a clone that is cut off from its original, peers of another version,
-  several busy volumes at once, and health in any view but `status`. The README's known issues are not provoked here.
+  old copies of a stopped node's disk on another machine, `node run --replace`, a clone that is cut off from its original, `volume salvage`, S3, read-only credentials,
+  the systemd units, and health in any view but `status`. The known issues are not provoked here.
 
 ## The first audit
 

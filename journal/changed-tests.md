@@ -830,3 +830,11 @@ An independent review read the first three changes, and found them as strict. It
 | The expected failures of both bugs | They must now pass. That of 505 plays four more seeds. | None yet. |
 | `make_states_longest`, in `hostile/journal.rs` | It cancels commands 64k − 1 as well as 64k. | None yet. |
 | The two `they_still_wait_...` in `interleavings/giving_way.rs` | They share their setup, so the second also checks that the write was answered. | None yet. |
+## The audit's parts for 0.2.0
+
+[The audit's page](audit.md#how-those-are-judged) has the failures that led to these.
+
+| Test | The change | Verdict of an independent review |
+|---|---|---|
+| `mount-ext4`, `mount-xfs` | The direct pages and the synced log are in two files, where they shared one. A sweep reads the log through the cache, so it comes from the volume only on a new mount or a snapshot. XFS is mounted with `nouuid`. The checker is unchanged. | None yet. |
+| `upgrade-nbd` | Its nodes have 512 MiB, since its snapshots filled 256. | None yet. |

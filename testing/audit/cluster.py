@@ -16,6 +16,7 @@ from local import drop, shell
 MANAGER, GATEWAYS, BYSTANDER, CLIENT = 20, (30, 31), 32, 254  # A node's host has its number.
 NODE_PORT, MANAGER_PORT, GATEWAY_PORT = 7200, 7100, 11000
 VOLUME = "audit"
+FIRST, TODAY, NEXT = "0.1.0", "today", "next"
 
 
 def ip(host):
@@ -38,7 +39,7 @@ class Plan(NamedTuple):
     loses_cache: bool = False  # Whether the drives can lose power.
     disks_per_server: int = 1  # A server has the host and the control group of its first node.
     file_system: str | None = None  # The load goes through a mount of this, and not over NBD.
-    first_release: bool = False  # Whether the cluster starts with the program of 0.1.0.
+    version: str = TODAY  # Of the program that the cluster starts with.
 
 
 class Process:
@@ -66,9 +67,10 @@ class Process:
 
 
 class Cluster:
-    def __init__(self, plan, binary, first_release, logs, cgroup_prefix):
-        self.plan, self.todays_binary, self.logs = plan, binary, logs
-        self.binary = first_release if plan.first_release else binary
+    def __init__(self, plan, binary, versions, logs, cgroup_prefix):
+        self.plan, self.binary, self.logs = plan, Path("parvol").absolute(), logs
+        self.programs = {TODAY: binary} | {name: f"{versions}/parvol-{name}" for name in (FIRST, NEXT)}
+        self.install(plan.version)
         self.ids = list(range(1, plan.nodes + 1))
         self.processes, self.nodes, self.managers, self.etcd = [], {}, [], None
         self.addresses = [f"{ip(MANAGER)}:{MANAGER_PORT + n}" for n in range(2 if plan.etcd else 1)]
@@ -86,8 +88,11 @@ class Cluster:
         self.disks = {node: Disk(node, size, cgroup_prefix, plan.loses_cache) for node in self.ids}
         self.cut_off = set()
 
-    def is_first_release(self):
-        return self.binary != self.todays_binary
+    def install(self, version):
+        """For every process that starts from now on."""
+        self.version = version
+        assert Path(self.programs[version]).exists(), f"run `make other-versions` to build {self.programs[version]}"
+        shell(f"ln -s '{self.programs[version]}' parvol.new; mv parvol.new parvol")
 
     def configure(self, name, credential, **settings):
         settings |= dict(credential=f"{credential}-tls") if self.plan.tls else {}
@@ -171,7 +176,7 @@ class Cluster:
             dict(id=id, listen=f"{ip(node)}:{NODE_PORT + id - node}", data=str(self.disks[id].data)) for id in self.disks_of(node)
         ]
         settings |= dict(managers=self.addresses, capacity=f"{self.plan.capacity_mib}M", host=f"host-{node}")
-        settings |= {} if self.is_first_release() else dict(allow_volatile_store=True)
+        settings |= {} if self.version == FIRST else dict(allow_volatile_store=True)
         config = self.configure(name, name, **settings | self.settings[node])
         with open(config, "a") as file:
             file.writelines(f"[[disk]]\n{toml(table)}" for table in further)
@@ -179,7 +184,7 @@ class Cluster:
         self.nodes[node] = self.spawn(name, node, *limited, self.binary, "node", "run", "--config", config, *self.insecure)
 
     def start_gateway(self, owner, *flags):
-        flags = () if self.is_first_release() else flags  # It has no --shared, and lets every connection write.
+        flags = () if self.version == FIRST else flags  # It has no --shared, and lets every connection write.
         return self.start_attachment(f"gateway-{owner}", GATEWAYS[owner % 2], VOLUME, "--force", *flags, owner=owner)
 
     def start_attachment(self, name, host, *words, owner=0, view=None):

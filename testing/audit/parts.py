@@ -46,7 +46,7 @@ def judge(path):
 def run_trial(options, logs):
     plan, faults = TRIALS[options.name]
     prefix = f"{options.cgroups}-{options.name}"
-    cluster = Cluster(plan, options.parvol, options.first, logs, prefix)
+    cluster = Cluster(plan, options.parvol, options.versions, logs, prefix)
     try:
         kind = MountedTrial if plan.file_system else Trial
         asyncio.run(kind(cluster, Record("record.jsonl"), options.seed).run(faults))
@@ -104,7 +104,7 @@ class Part:
         shutil.rmtree(self.dir, ignore_errors=True)
         self.dir.mkdir(parents=True)
         alone = "unshare", "--pid", "--fork", "--kill-child", "--mount-proc", "--net"
-        flags = [f"--{key}={getattr(options, key)}" for key in ("parvol", "first", "etcd", "faketime", "seed", "patience")]
+        flags = [f"--{key}={getattr(options, key)}" for key in ("parvol", "versions", "etcd", "faketime", "seed", "patience")]
         command = *alone, sys.executable, os.path.abspath(sys.argv[0]), "part", name, self.dir, f"--cgroups={cgroups}"
         with open(self.dir / "diary.log", "w") as diary:
             how = dict(stdin=subprocess.DEVNULL, stdout=diary, stderr=diary, start_new_session=True)
@@ -140,10 +140,6 @@ class Part:
 def run_all(options):
     """Returns what is wrong, or None."""
     waiting, running, results = list(options.only or PARTS), [], {}
-    if "first-release" in waiting and not options.first:
-        if options.only:
-            return "The part first-release needs --first."
-        waiting.remove("first-release")
     for number in signal.SIGTERM, signal.SIGHUP:
         signal.signal(number, signal.default_int_handler)
     try:

@@ -85,8 +85,9 @@ PROMISES = {
     77: "`parvol events` lists each change once, in order and by whom, through the managers' crashes",
     78: "What an earlier release stored opens whole, also if the upgrade crashes, and that release then leaves it alone",
     79: "Without `--shared`, a newer writer closes the older, and an older connection's changes are refused",
+    80: "Neighbouring versions work together, and each role can go back until the level is raised, but not afterwards",
 }
-LEFT_TO_OTHERS = {49: "see `make bench`", 78: "it needs --first"}
+LEFT_TO_OTHERS = {49: "see `make bench`"}
 
 SECTIONS = {1: [2], 2: [5], 3: [3], 4: [6], 5: [9], 6: [13], 7: [17, 18], 8: [19], 9: [23, 24, 25], 10: [27, 29]}
 SECTIONS |= {11: [30], 12: [21], 13: [36], 14: [44], 15: [47]}

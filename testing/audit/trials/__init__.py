@@ -1,6 +1,6 @@
 """Each trial is a plan for a cluster, and the faults that strike it under the heavy load."""
 
-from cluster import Plan
+from cluster import FIRST, Plan
 
 from . import clients, clones, crashes, events, full, metadata, mounts, moves, partial, pauses
 from . import readers, security, servers, sharing, snapshots, upgrades, vouching
@@ -10,6 +10,8 @@ TRIALS = {
     "mixed": (Plan(nodes=5, repair_wait="12s"), partial.amid_operations),
     "mount-ext4": (Plan(capacity_mib=512, loses_cache=True, file_system="ext4"), mounts.mishaps),
     "mount-xfs": (Plan(capacity_mib=512, loses_cache=True, file_system="xfs", tls=True, tcp=False), mounts.mishaps),
+    "upgrade-nbd": (Plan(capacity_mib=512, tls=True, etcd=True), upgrades.rolling),
+    "upgrade-mount": (Plan(capacity_mib=512, file_system="ext4"), upgrades.rolling),
     "snapshots": (Plan(nodes=4, capacity_mib=512, repair_wait="8s"), snapshots.amid_faults),
     "snapshot-power": (Plan(capacity_mib=512, loses_cache=True), snapshots.amid_power_cuts),
     "snapshot-disks": (Plan(), snapshots.on_bad_disks),
@@ -19,7 +21,7 @@ TRIALS = {
     "limits": (Plan(), sharing.limits),
     "servers": (Plan(nodes=8, disks_per_server=2, capacity_mib=160, repair_wait="12s"), servers.several_disks),
     "revocation": (Plan(tls=True, etcd=True), security.revocation),
-    "first-release": (Plan(first_release=True, loses_cache=True), upgrades.from_first_release),
+    "first-release": (Plan(version=FIRST, loses_cache=True), upgrades.from_first_release),
     "events": (Plan(tls=True, etcd=True), events.amid_crashes),
     "quick-moves": (Plan(nodes=5), moves.quick_moves),
     "crashes": (Plan(nodes=5, capacity_mib=384, longest=True, tcp=False), crashes.outages),
