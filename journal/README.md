@@ -303,6 +303,9 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [384](bugs/384-election-joins-two-branches.md): An election joined two branches that shared no slot.
 - [361](bugs/361-repeated-trim-after-a-restart.md): An election applies a released command again.
 - [360](bugs/360-checkpoint-voids-acks.md): A leader's checkpoint made the acks in flight count for nothing.
+- [540](bugs/540-probes-slow-elections.md): Gateways' probes slowed the elections that they waited for.
+- [541](bugs/541-catch-up-in-one-step.md): A node's return held up the clients of its peers.
+- [542](bugs/542-growth-taken-for-a-hang.md): A node whose file was growing took its disk for slow.
 - [285](bugs/285-slow-clock-taken-for-a-restore.md): A skewed clock was taken for a restore, so the owner could not vouch.
 - [390](bugs/390-first-cookie-with-an-old-time.md): A first cookie with an old time hid a slow clock, so the owner could not vouch.
 - [391](bugs/391-room-set-aside-was-borrowed.md): The store lent out room that it had set aside, and the node crashed.

@@ -442,6 +442,7 @@ impl Router {
         answer: &Result<ResponseBody, RequestError>,
     ) {
         let Some(route) = self.routes.get_mut(chunk) else { return };
+        route.note_probe_answered(node);
         match *answer {
             Err(RequestError::Busy) => {}
             Err(RequestError::NotLeader { leader }) => {

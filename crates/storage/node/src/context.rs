@@ -51,7 +51,7 @@ pub(crate) struct Turn<'a> {
 
 impl Turn<'_> {
     pub fn links(&mut self, chunk: ChunkId) -> GroupLinks<'_> {
-        GroupLinks { context: self.context, net: self.net, chunk, catch_up: None }
+        GroupLinks { context: self.context, net: self.net, chunk, catch_up: None, fresh_bytes: 0 }
     }
 }
 
@@ -85,6 +85,8 @@ impl NodeContext {
             || self.scheduler.read_bytes(|_| true),
             self.now,
         );
+        // How long an allocation takes says nothing of the disk, and the peers' writes are no measure for it.
+        let hang = hang.filter(|_| !self.store.is_only_allocating());
         let hang = hang.map(|time| Hang { time, oldest_write_bytes: self.store.oldest_write_bytes() });
         self.health.assess(&mut self.peers, trips, hang, self.now)
     }

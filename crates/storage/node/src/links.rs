@@ -16,6 +16,8 @@ pub(crate) struct GroupLinks<'a> {
     pub chunk: ChunkId,
     /// Present where the group may send entries to a learner.
     pub catch_up: Option<&'a mut CatchUp>,
+    /// The payload of the group's newest entries, which can be sent without a read.
+    pub fresh_bytes: u64,
 }
 
 impl Links for GroupLinks<'_> {
@@ -63,7 +65,11 @@ impl Links for GroupLinks<'_> {
         }
         // The entries that are not yet queued may be reads of the log, which an election's saves wait behind.
         let has_share = self.context.peers.reserved_bytes(node, payload_bytes) < QUEUE_SHARE_BYTES;
-        let fits = (has_share || !is_disk_slow(&self.context.store, self.context.now))
+        // A follower that returns lacks entries of every group. Read in one step, they would hold up the clients at both ends.
+        let is_paced = self.context.peers.newly_reserved_bytes(node, self.context.now)
+            < QUEUE_SHARE_BYTES + self.fresh_bytes;
+        let fits = (is_paced || payload_bytes == 0)
+            && (has_share || !is_disk_slow(&self.context.store, self.context.now))
             && self.context.peers.reserve(self.net, self.context.now, node, self.chunk, payload_bytes);
         if !fits {
             self.context.scheduler.block(self.chunk);

@@ -265,6 +265,11 @@ impl Peers {
         self.table.get(node).map_or(0, |peer| peer.channels.reserved_bytes(payload_bytes))
     }
 
+    /// By how much that has grown in this step, for entries of all sizes.
+    pub fn newly_reserved_bytes(&self, node: NodeId, now: Time) -> u64 {
+        self.table.get(node).map_or(0, |peer| peer.channels.newly_reserved_bytes(now))
+    }
+
     /// An entry for which room was [reserved](Self::reserve) is queued, or never will be.
     pub fn unreserve(&mut self, node: NodeId, payload_bytes: u64) {
         if let Some(peer) = self.table.get_mut(node) {

@@ -369,6 +369,11 @@ impl<D: Disk> Store<D> {
         self.device.waits.longest(now)
     }
 
+    /// Whether all that the disk is doing is to allocate space for the file.
+    pub fn is_only_allocating(&self) -> bool {
+        self.growth.is_allocating() && self.device.waits.in_flight() == 1
+    }
+
     /// The length of the oldest write in flight, or 0.
     pub fn oldest_write_bytes(&self) -> u64 {
         self.device.waits.oldest_write_bytes()

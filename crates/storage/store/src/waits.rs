@@ -110,6 +110,10 @@ impl Waits {
         self.writes.values().next().map_or(0, |&(_, bytes)| bytes)
     }
 
+    pub fn in_flight(&self) -> usize {
+        self.reads.len() + self.writes.len()
+    }
+
     /// A time that two writes in a row have taken.
     pub fn usual(&self) -> Duration {
         self.last_write_times[0].min(self.last_write_times[1])

@@ -86,6 +86,7 @@ struct State {
     completions_until_power_loss: Option<u64>,
     stalled: bool,
     reads_hang: bool,
+    allocations_hang: bool,
     bytes_per_second: Option<u64>,
     /// When a drive with limited bandwidth will have transferred all that has been submitted.
     busy_until: Time,
@@ -121,6 +122,7 @@ impl Drive {
             completions_until_power_loss: None,
             stalled: false,
             reads_hang: false,
+            allocations_hang: false,
             bytes_per_second: None,
             busy_until: Time::default(),
             can_allocate: true,
@@ -212,6 +214,11 @@ impl Drive {
         self.0.borrow_mut().reads_hang = hanging;
     }
 
+    /// The same for allocations.
+    pub fn hang_allocations(&self, hanging: bool) {
+        self.0.borrow_mut().allocations_hang = hanging;
+    }
+
     /// Makes later reads and writes queue for one channel of this speed, in the order of submission.
     /// Their latency comes on top. `None` lifts the limit.
     pub fn set_bytes_per_second(&self, bytes_per_second: Option<u64>) {
@@ -222,6 +229,7 @@ impl Drive {
     pub fn heal(&self) {
         self.stall(false);
         self.hang_reads(false);
+        self.hang_allocations(false);
         self.0.borrow_mut().failures.clear();
     }
 
@@ -255,6 +263,15 @@ impl Drive {
         self.0.borrow().flying.len()
     }
 
+    /// The length of the reads among them.
+    pub fn reading_bytes(&self) -> u64 {
+        let bytes = |flying: &Flying| match &flying.op {
+            DiskOp::Read { buffer, .. } => buffer.len() as u64,
+            _ => 0,
+        };
+        self.0.borrow().flying.values().map(bytes).sum()
+    }
+
     /// What it has done so far.
     pub fn counts(&self) -> DriveCounts {
         self.0.borrow().counts
@@ -280,7 +297,11 @@ impl Drive {
 
 impl State {
     fn next_to_finish(&self) -> Option<(Time, u64)> {
-        let hangs = |flying: &Flying| self.reads_hang && matches!(flying.op, DiskOp::Read { .. });
+        let hangs = |flying: &Flying| match flying.op {
+            DiskOp::Read { .. } => self.reads_hang,
+            DiskOp::Allocate { .. } => self.allocations_hang,
+            DiskOp::Write { .. } | DiskOp::Sync => false,
+        };
         self.flying.iter().find(|(_, flying)| !hangs(flying)).map(|(&key, _)| key)
     }
 
@@ -298,7 +319,7 @@ impl State {
         self.busy_until
     }
 
-    /// Finishes a read that hangs only if nothing else is in flight, for [`Disk::wait`].
+    /// Finishes an operation that hangs only if nothing else is in flight, for [`Disk::wait`].
     fn finish_next(&mut self) {
         let Some(key) = self.next_to_finish().or(self.flying.keys().next().copied()) else { return };
         match &mut self.completions_until_power_loss {

@@ -4,11 +4,14 @@
 //! leader, which is how a gateway wakes a sleeping group. The rounds come at a fixed fraction of the
 //! time already waited: a failover is noticed within an eighth of what it took, and a long stall
 //! costs a few small messages a second.
+//!
+//! A replica holds a probe while it elects a leader, and answers when it has one. Rounds pass over it meanwhile, since
+//! their probes would pile up there and slow the elections.
 
 use std::time::Duration;
 
 use parvol_types::freshness::Tick;
-use parvol_types::timing::{ELECTION, IDLE_PING, RETRY, SILENCE, TICK};
+use parvol_types::timing::{ELECTION, IDLE_PING, RETRANSMIT, RETRY, SILENCE, TICK};
 use parvol_types::{NodeId, Time};
 use parvol_wire::{Payload, Request, Transport};
 
@@ -27,6 +30,8 @@ pub(super) struct Route {
     tick: Tick,
     last_answer: Time,
     next_round: Time,
+    /// The nodes that owe the answer to a probe, and when each was sent it.
+    unanswered: Vec<(NodeId, Time)>,
     /// A leader that we cannot reach, since when replicas have named it, and when one last did.
     cut_off_since: Option<(NodeId, Time)>,
     last_cut_off: Time,
@@ -50,6 +55,7 @@ impl Route {
             tick: Tick::default(),
             last_answer: Time::default(),
             next_round: Time::default(),
+            unanswered: Vec::new(),
             cut_off_since: None,
             last_cut_off: Time::default(),
             is_stuck: false,
@@ -118,6 +124,11 @@ impl Route {
     /// A leader wants to be sent this tick, which is an earlier one if that leader was restored.
     pub fn outdated(&mut self, tick: Option<Tick>) {
         self.tick = tick.unwrap_or(self.tick);
+    }
+
+    /// A node has answered a probe in any way.
+    pub fn note_probe_answered(&mut self, node: NodeId) {
+        self.unanswered.retain(|&(other, _)| other != node);
     }
 
     /// A node has answered a probe as the leader.
@@ -194,12 +205,15 @@ impl Route {
         let interval = RETRY.clamp(waited / 8).max(2 * TICK);
         if now >= self.next_round || self.next_round - now > interval {
             self.next_round = now + interval;
+            self.unanswered.retain(|&(node, sent)| now - sent < RETRANSMIT && links.is_reachable(now, node));
             let stranger = self.hint.filter(|hint| !self.replicas.contains(hint));
             for node in self.replicas.iter().copied().chain(stranger).filter(|node| Some(*node) != leader) {
                 if self.is_stuck {
                     links.check_path_like(now, net, node, self.leader.unwrap_or(node));
                 }
-                if links.is_reachable(now, node) || links.may_redial(now, node) {
+                let is_asked = self.unanswered.iter().any(|&(other, _)| other == node);
+                if !is_asked && (links.is_reachable(now, node) || links.may_redial(now, node)) {
+                    self.unanswered.push((node, now));
                     links.send(now, net, (node, Channel::Control), probe, &Payload::EMPTY);
                 } else if let Some(redial_at) = links.redial_at(node).filter(|_| Some(node) == self.leader) {
                     // The next round might otherwise find it cut off for long, although it had never been called again.

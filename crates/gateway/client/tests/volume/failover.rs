@@ -36,6 +36,23 @@ fn a_killed_leader_costs_little_more_than_the_election() {
     assert!(took < millis(60), "{took:?}");
 }
 
+/// Bug 540.
+#[test]
+fn probes_do_not_pile_up_at_replicas_that_hold_them_during_an_election() {
+    let mut rig = Rig::new(1, CHUNKS, None);
+    rig.script.kill(NODES[0]);
+    rig.script.hold(|_| true);
+    (0..CHUNKS as u64).for_each(|chunk| _ = rig.submit(write(chunk * CHUNK, 16384, 1)));
+    rig.pass(millis(90));
+    let probes = rig.count(|it| matches!(it.ask, RequestBody::Extents { .. }));
+    assert!((2 * CHUNKS..=4 * CHUNKS).contains(&probes), "{probes} probes");
+
+    rig.script.leaders.fill(Some(NODES[2]));
+    rig.script.hold(|_| false);
+    rig.pass(millis(15));
+    assert!(rig.owner.volume.is_idle());
+}
+
 #[test]
 fn a_paused_leader_is_noticed_in_a_quarter_of_a_second() {
     let (took, _) = failover(|rig| _ = rig.script.paused.insert(NODES[0]), Some(millis(40)));

@@ -1,7 +1,7 @@
 //! Who should lead a group. This is the only place where a node gives up a leadership for its health or for balance.
 
 use parvol_consensus::Group;
-use parvol_types::timing::{HICCUP, HOLD_DOWN, MEMORY, OVERDUE, RETRANSMIT};
+use parvol_types::timing::{HICCUP, HOLD_DOWN, MEMORY, OVERDUE, RETRANSMIT, STUCK};
 use parvol_types::{ChunkId, NodeId, ReplicaId, Term, Time};
 
 use super::Grade;
@@ -56,7 +56,7 @@ impl LeaderChoice {
             choose_at,
             stays_until,
             was_serving: false,
-            head_start_ends: now + OVERDUE,
+            head_start_ends: now + STUCK,
         }
     }
 

@@ -64,6 +64,8 @@ pub(super) struct PeerChannels {
     urgent_entries: SpareRoute,
     /// The payload of entries that groups were allowed to send and that is not yet queued.
     reserved: [u64; CHANNELS],
+    /// The last step in which any was reserved, and how much was reserved when it began.
+    reserved_before: (Time, u64),
     turns: [Turns; CHANNELS],
     /// The payload that each has been given.
     queued_bytes: [u64; CHANNELS],
@@ -169,6 +171,9 @@ impl PeerChannels {
         let fits =
             self.turns[channel].admit(chunk, unsent(self.conns[channel]) + self.reserved[channel], now);
         if fits {
+            if self.reserved_before.0 != now {
+                self.reserved_before = (now, self.all_reserved_bytes());
+            }
             self.reserved[channel] += payload_bytes;
         }
         fits
@@ -182,6 +187,11 @@ impl PeerChannels {
 
     pub fn reserved_bytes(&self, payload_bytes: u64) -> u64 {
         self.reserved[Channel::by_size(payload_bytes) as usize]
+    }
+
+    pub fn newly_reserved_bytes(&self, now: Time) -> u64 {
+        let (step, before) = self.reserved_before;
+        if step == now { self.all_reserved_bytes().saturating_sub(before) } else { 0 }
     }
 
     pub fn all_reserved_bytes(&self) -> u64 {

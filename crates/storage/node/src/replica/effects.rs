@@ -16,7 +16,8 @@ impl Replica {
     pub(super) fn poll(&mut self, turn: &mut Turn) {
         let mut effects = std::mem::take(&mut turn.context.effects);
         let catch_up = Some(self.resync_sender.catch_up());
-        self.group.poll(&mut GroupLinks { catch_up, ..turn.links(self.chunk) }, &mut effects);
+        let fresh_bytes = self.fresh.iter().map(|(_, payload)| payload.len() as u64).sum();
+        self.group.poll(&mut GroupLinks { catch_up, fresh_bytes, ..turn.links(self.chunk) }, &mut effects);
         self.note_standby_bytes(turn.context);
         self.unconfirmed.write_confirmed(turn.context, self.chunk, &self.group);
         effects.drain(..).for_each(|effect| self.carry_out_own(turn, effect, &Payload::EMPTY));

@@ -167,3 +167,31 @@ fn a_leader_that_stutters_now_and_then_is_not_handed_its_chunks_each_time() {
     }
     assert!(times_led <= 3, "it led at {times_led} of its faults");
 }
+
+/// Bug 542.
+#[test]
+fn a_leader_whose_file_takes_long_to_grow_is_not_slow() {
+    let mut cluster = Cluster::with_data(1);
+    let drive = cluster.machines[0].drive.clone();
+    drive.hang_allocations(true);
+    for first in (0..).step_by(128).take_while(|_| drive.in_flight() == 0) {
+        cluster.write(first..first + 128);
+        cluster.run_within(100 * MILLISECOND, |_| drive.in_flight() == 0);
+    }
+    assert!(!cluster.run_within(SECOND / 2, |cluster| slowness(cluster) != [None; 3]));
+    drive.heal();
+    cluster.check();
+}
+
+#[test]
+fn a_new_chunk_holds_one_election_although_its_preferred_leader_hears_of_it_late() {
+    let mut cluster = Cluster::start(1, |_| {});
+    let elections = cluster.elections();
+    cluster.machines[0].gets_node_spec = false;
+    cluster.grow();
+    cluster.run_within(2 * SECOND, |_| false);
+    cluster.machines[0].gets_node_spec = true;
+    cluster.give_node_spec();
+    cluster.settle();
+    assert_eq!(cluster.elections(), elections + 1);
+}

@@ -103,6 +103,10 @@ impl Growth {
             && disk.available_bytes() / BLOCK_BYTES < SEGMENT_BLOCKS.into()
     }
 
+    pub fn is_allocating(&self) -> bool {
+        matches!(self.in_flight, Some(Step::Allocating(_)))
+    }
+
     /// When to ask a file system that was full again.
     pub fn deadline(&self) -> Option<Time> {
         (self.starved && self.in_flight.is_none() && self.lately_refused.is_some())
