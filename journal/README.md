@@ -26,6 +26,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [pacing-writes.md](pacing-writes.md): pages go in portions between log appends, from huge pages; keeping hot pages apart lost.
 - [writing-in-pauses.md](writing-in-pauses.md): bulk goes in the pauses of a regular log; what makes the log's tail, and what did not speed up pages.
 - [stored-formats.md](stored-formats.md): each format is a table apart from the types in memory, and each release leaves images.
+- [rolling-upgrades.md](rolling-upgrades.md): one level gates every new message and format, and a patch plays the next release.
 - [paged-index.md](paged-index.md): the index is paged, so that memory, restart and a turn of the loop stay bounded at 4 TB.
 - [layers.md](layers.md): a snapshot is a frozen layer of a chunk's map, and deleting it is a merge.
 - [space-reuse.md](space-reuse.md): new writes go into the gaps; cleaning segments lost.
