@@ -838,3 +838,10 @@ An independent review read the first three changes, and found them as strict. It
 |---|---|---|
 | `mount-ext4`, `mount-xfs` | The direct pages and the synced log are in two files, where they shared one. A sweep reads the log through the cache, so it comes from the volume only on a new mount or a snapshot. XFS is mounted with `nouuid`. The checker is unchanged. | None yet. |
 | `upgrade-nbd` | Its nodes have 512 MiB, since its snapshots filled 256. | None yet. |
+
+## The cluster's level
+
+| Test | The change | Verdict of an independent review |
+|---|---|---|
+| `records_of_a_node`; the hand-made prefix in `wire/tests/frames.rs`; `the_api_is_as_its_description_says` | A node's record and a reader's report gained the program, and the frames' version became 4. | None yet. |
+| `parvol-databases faults` and `snapshot` | Their loaded database moved to `loaded.rs`, for the upgrades to share. No step or limit changed. | None yet. |

@@ -59,6 +59,8 @@ def call(method, path, body=None, status=200, **parameters):
 for path in ["/v1/ping", "/v1/cluster", "/v1/status", "/v1/nodes", "/v1/volumes"]:
     call("get", path)
 call("get", "/metrics", relay="false")
+versions = call("get", "/v1/versions")
+assert call("post", "/v1/upgrade", {"level": versions["level"]})["level"] == versions["level"]
 
 call("post", "/v1/volumes", {"name": "db", "size": 1 << 30, "chunk_size": 1 << 28, "token": 1})
 call("post", "/v1/volumes/{name}/resize", {"size": 1 << 31}, name="db")
@@ -91,7 +93,8 @@ call("post", snapshots, {"name": "first", "token": 8}, 409, name="db")
 assert call("get", snapshots, name="db") == call("get", "/v1/snapshots") == [taken]
 assert call("get", snapshots + "/{snapshot}", name="db", snapshot="first") == taken
 call("post", snapshots + "/{snapshot}/backup", name="db", snapshot="first")
-call("post", "/v1/layouts/{volume}/reader", {"name": "a script", "token": 9}, volume=volume)
+reader = {"name": "a script", "token": 9, "program": versions["members"][0]["program"]}
+call("post", "/v1/layouts/{volume}/reader", reader, volume=volume)
 shown = call("get", "/v1/volumes/{name}", name="db")
 assert (shown["last_backup"], shown["readers"]) == (taken["created"], ["a script"])
 call("post", "/v1/layouts/{volume}/read-grant", volume=volume)
