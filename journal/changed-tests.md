@@ -845,3 +845,12 @@ An independent review read the first three changes, and found them as strict. It
 |---|---|---|
 | `records_of_a_node`; the hand-made prefix in `wire/tests/frames.rs`; `the_api_is_as_its_description_says` | A node's record and a reader's report gained the program, and the frames' version became 4. | None yet. |
 | `parvol-databases faults` and `snapshot` | Their loaded database moved to `loaded.rs`, for the upgrades to share. No step or limit changed. | None yet. |
+## With the pacing of bursts
+
+All are in the store's `writes.rs`. [The design](pacing-bursts.md) changed, and these pinned the old one.
+
+| Test | The change | Verdict of an independent review |
+|---|---|---|
+| `pages_go_in_portions_between_log_appends_...` | 16 pages take three portions, not four. The burst that goes at once has 128 pages, not 64. | None yet. |
+| `a_regular_log_finds_the_disk_idle`, `pages_do_not_wait_long_for_an_append_that_never_comes` | Removed with the forecast. | None yet. |
+| `stopping_writes_the_pages_that_wait_for_an_append` | The pages are part-written and wait for a real append, not a forecast one. | None yet. |

@@ -118,7 +118,6 @@ struct Flight {
     /// Whether it is durable once `writes` have ended. Never while a part is unsent.
     synced: bool,
     started: Time,
-    pace: Pace,
 }
 
 /// A header that recovery may need, which keeps its blocks pinned and its segment named.
@@ -177,8 +176,8 @@ pub struct WriteQueues {
     unjournaled: VecDeque<Unjournaled>,
     /// What reads must take from memory, by block.
     unwritten: BTreeMap<u32, Bytes>,
-    /// The write queue of each batch that has just ended, and when and how it began. Only the next launch is told the time.
-    landed: Vec<(usize, Time, Pace)>,
+    /// The write queue of each batch that has just ended, and when it began. Only the next launch is told the time.
+    landed: Vec<(usize, Time)>,
     pub sync_times: Histogram,
     pub written_bytes: u64,
 }
@@ -385,8 +384,8 @@ impl WriteQueues {
         let peak_bytes = peak_bytes.max(waiting_bytes);
         match index {
             URGENT => Pace::Free,
-            PAGES | LARGE => self.pacing.pace(peak_bytes > MOST_PACED_BYTES),
-            BACKGROUND => self.pacing.pace(peak_bytes > MOST_PACED_BACKGROUND_BYTES),
+            PAGES | LARGE => self.pacing.pace(peak_bytes, MOST_PACED_BYTES),
+            BACKGROUND => self.pacing.pace(peak_bytes, MOST_PACED_BACKGROUND_BYTES),
             _ if self.may_start_bulk() => Pace::Free,
             _ => Pace::Held,
         }
@@ -400,7 +399,7 @@ impl WriteQueues {
         has_depth
             && match (self.pace(index), index) {
                 (Pace::Held, _) => false,
-                (Pace::Portions | Pace::Batches, _) => write_queue.in_flight == 0,
+                (Pace::Portions, _) => write_queue.in_flight == 0,
                 // A batch costs a header and a sync whatever its length, so it grows until the disk is free.
                 (Pace::Free, PAGES) => write_queue.in_flight == 0 || write_queue.has_full_batch(),
                 (Pace::Free, INDEX..) => write_queue.has_full_batch() || need >= JournalNeed::Now,
@@ -419,12 +418,10 @@ impl WriteQueues {
         now: Time,
     ) {
         self.pacing.set_time(now);
-        for (write_queue, started, pace) in self.landed.drain(..) {
+        for (write_queue, started) in self.landed.drain(..) {
             self.sync_times.record(now - started);
             if write_queue == URGENT {
                 self.pacing.append_ended(started);
-            } else if pace == Pace::Batches {
-                self.pacing.paced_batch_ended(started);
             }
         }
         for index in 0..self.write_queues.len() {
@@ -465,7 +462,7 @@ impl WriteQueues {
                 self.write_queues[index].note_started(batch.payload_bytes);
                 self.flights.insert(
                     self.next_flight,
-                    Flight { write_queue: index, batch, writes, unsent, synced, started: now, pace },
+                    Flight { write_queue: index, batch, writes, unsent, synced, started: now },
                 );
                 self.next_flight += 1;
                 self.write_queues[index].in_flight += 1;
@@ -511,9 +508,9 @@ impl WriteQueues {
         if flight.writes > 0 {
             return Vec::new();
         }
-        let Flight { write_queue, batch, started, pace, .. } =
+        let Flight { write_queue, batch, started, .. } =
             self.flights.remove(&key).expect("the batch is in flight");
-        self.landed.push((write_queue, started, pace));
+        self.landed.push((write_queue, started));
         self.written_bytes += batch.payload_bytes;
         self.write_queues[write_queue].in_flight -= 1;
         self.write_queues[write_queue].backlog_bytes -= batch.payload_bytes;

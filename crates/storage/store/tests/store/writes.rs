@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parvol_io::virt::{DriveConfig, Latency};
-use parvol_store::{Change, Event, Recovered, Walk, WriteQueue};
+use parvol_store::{Change, Event, Recovered, Walk};
 use parvol_types::limits::{GIB, KIB, MIB};
 use parvol_types::{EntryId, Index, Range, Time, TrafficClass};
 
@@ -175,8 +175,8 @@ fn pages_after_an_append(micros: u64, pages: u64) -> (Rig, Vec<EntryId>) {
 
 #[test]
 fn pages_go_in_portions_between_log_appends_unless_the_disk_is_slow_or_behind() {
-    // Four portions and a sync; one synced write; and three whole batches that start together.
-    for (micros, pages, rounds) in [(100, 16, 5), (1000, 16, 1), (100, 64, 1)] {
+    // Three portions and a sync; one synced write; and whole batches that start together.
+    for (micros, pages, rounds) in [(100, 16, 4), (1000, 16, 1), (100, 128, 1)] {
         let (mut rig, ids) = pages_after_an_append(micros, pages);
         let start = rig.world.now();
         rig.until_appended(ids[0]);
@@ -216,49 +216,49 @@ fn run_until(rig: &mut Rig, until: Time) {
     }
 }
 
-/// A store whose disk takes 100 µs and has had an append each millisecond, with ten pages between two. The next
-/// append is due. Also gives how many of the last 50 appends found the disk busy.
-fn beside_a_regular_log() -> (Rig, usize) {
-    let (mut rig, _) = Rig::new(128 * MIB);
-    rig.store().has_room(64 * MIB);
+/// Whether a burst goes to the disk a part at a time, if it comes this long after an append of a slow log.
+fn is_paced(pages: u64, micros_later: u64, last_append_micros: u64) -> bool {
+    let (mut rig, _) = Rig::new(64 * MIB);
+    rig.store().has_room(16 * MIB);
     rig.settle();
-    rig.drive.set_latency(Latency::micros(100, 100));
-    let mut met = 0;
-    for round in 0..80 {
-        met += usize::from(round >= 30 && rig.drive.in_flight() > 0);
-        rig.append(BLOCK);
-        let start = rig.world.now();
-        for page in 0..10 {
-            run_until(&mut rig, start + Duration::from_micros(50 + 100 * page));
-            rig.append(PAGE);
-        }
-        run_until(&mut rig, start + Duration::from_millis(1));
-        assert!(rig.store().queued_bytes(WriteQueue::Pages) < 10 * PAGE);
+    for micros in [100, 100, 100, last_append_micros] {
+        let next = rig.world.now() + Duration::from_millis(2);
+        run_until(&mut rig, next);
+        rig.drive.set_latency(Latency::micros(micros, micros));
+        let (id, _) = rig.append(BLOCK);
+        rig.until_appended(id);
     }
-    (rig, met)
+    let start = rig.world.now() + Duration::from_micros(micros_later);
+    run_until(&mut rig, start);
+    assert_eq!(rig.drive.in_flight(), 0);
+    rig.drive.set_latency(Latency::micros(100, 100));
+    let ids = Vec::from_iter((0..pages).map(|_| rig.append(PAGE).0));
+    ids.into_iter().for_each(|id| rig.until_appended(id));
+    // All at once, it takes a write and perhaps a sync.
+    rig.world.now() - start > Duration::from_micros(200)
 }
 
 #[test]
-fn a_regular_log_finds_the_disk_idle() {
-    let (_, met) = beside_a_regular_log();
-    assert!(met <= 5, "{met} of 50 appends met other writes");
+fn a_burst_goes_in_portions_just_after_an_append_unless_it_is_very_long() {
+    assert!(is_paced(64, 100, 100));
+    assert!(!is_paced(64, 1500, 100));
+    assert!(!is_paced(112, 100, 100));
 }
 
 #[test]
-fn pages_do_not_wait_long_for_an_append_that_never_comes() {
-    let (mut rig, _) = beside_a_regular_log();
-    let (start, (id, _)) = (rig.world.now(), rig.append(PAGE));
-    rig.until_appended(id);
-    assert!((101..=500).contains(&(rig.world.now() - start).as_micros()));
+fn one_slow_append_does_not_end_the_portions() {
+    assert!(is_paced(16, 100, 8000));
 }
 
 #[test]
 fn stopping_writes_the_pages_that_wait_for_an_append() {
-    let (mut rig, _) = beside_a_regular_log();
-    let (id, _) = rig.append(PAGE);
+    let (mut rig, ids) = pages_after_an_append(100, 16);
+    rig.turn();
+    rig.append(BLOCK);
     rig.close();
     rig.lose_power();
-    assert!(rig.reopen().chunks[0].entries.iter().any(|entry| entry.id == id && !entry.damaged));
+    let entries = rig.reopen().chunks.remove(0).entries;
+    assert!(ids.iter().all(|&id| entries.iter().any(|entry| entry.id == id && !entry.damaged)));
 }
 
 /// A store with less than a third of its space free.
