@@ -385,3 +385,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [572](bugs/572-slow-among-equally-slow-disks.md): A node took its disk for slow when all disks had slowed together.
 - [495](bugs/495-saved-state-outgrows-its-reserve.md): An owner can make a saved state longer than the reserve counts it.
 - [520](bugs/520-learner-destroyed-before-its-group-dropped-it.md): A learner was destroyed before its group had dropped it.
+- [610](bugs/610-pages-starve-behind-a-log.md): Pages starved behind a log that outran a slower follower.

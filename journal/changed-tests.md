@@ -768,23 +768,23 @@ An independent review read the first three changes, and found them as strict. It
 
 | Test | The change | Verdict of an independent review |
 |---|---|---|
-| The four in `unnoticed_restores.rs` | Three expected wrong answers. They are now in `roll_calls.rs`, and demand the right one and equal replicas, at more timings. | Not yet reviewed |
-| `a_new_owner_takes_over_when_a_node_and_the_gateway_fail_together` | It allowed 2 s. It allows 6 s where the node has only just fallen silent, since a fence now waits for its leases. **That is looser.** | Not yet reviewed |
-| `a_replica_that_returns_with_abandoned_writes_does_not_unseat_the_leader` | That replica is now repaired, and was then handed the lead as the preferred one. The test prefers another, and also compares the replicas. | Not yet reviewed |
-| `read_from_a_deposed_leader`, in the simulator | The takeover now outlasts the 2 s after which a paused leader notices, so its planted fault escaped. The leader's clock now stands still, and the old owner sleeps too. | Not yet reviewed |
+| The four in `unnoticed_restores.rs` | Three expected wrong answers. They are now in `roll_calls.rs`, and demand the right one and equal replicas, at more timings. | Stricter: the read must now be answered too. |
+| `a_new_owner_takes_over_when_a_node_and_the_gateway_fail_together` | It allowed 2 s. It allows 6 s where the node has only just fallen silent, since a fence now waits for its leases. **That is looser.** | Looser about time alone. The old test was right for its day: the takeover became slower in order to be safe, and C6 states the 5 s. |
+| `a_replica_that_returns_with_abandoned_writes_does_not_unseat_the_leader` | That replica is now repaired, and was then handed the lead as the preferred one. The test prefers another, and also compares the replicas. | As strict. The term must still not change for 30 s. |
+| `read_from_a_deposed_leader`, in the simulator | The takeover now outlasts the 2 s after which a paused leader notices, so its planted fault escaped. The leader's clock now stands still, and the old owner sleeps too. | As strict. The old set-up no longer reached its fault. |
 
 ## Snapshots
 
 | Test | The change | Verdict of an independent review |
 |---|---|---|
 | The store's `layers.rs`, `model.rs` and `twin.rs` | A layer is now named by a slot, and a freeze or a deletion takes effect with the next Save. The tests make the new calls, and demand the same contents. | None yet. |
-| The golden bytes of a replica's state and of a chunk's copy, in version 4 | No release has written that version. They now end with the snapshots. Version 3's are unchanged. | None yet. |
+| The golden bytes of a replica's state and of a chunk's copy, in version 4 | No release has written that version. They now end with the snapshots. Version 3's are unchanged. | Allowed, since no release has written them. |
 | The four in `unnoticed_restores.rs` | Three expected wrong answers. They are now in `roll_calls.rs`, and demand the right one and equal replicas, at more timings. | Stricter. |
 | `a_new_owner_takes_over_when_a_node_and_the_gateway_fail_together` | It allowed 2 s. It allows 6 s where the node has only just fallen silent, since a fence now waits for its leases. **That is looser.** | Looser. The old test was not wrong: the takeover has become slower, as the price of C8, and the documents say so. |
 | `a_replica_that_returns_with_abandoned_writes_does_not_unseat_the_leader` | That replica is now repaired, and was then handed the lead as the preferred one. The test prefers another, and also compares the replicas. | Stricter. |
 | `read_from_a_deposed_leader`, in the simulator | The takeover now outlasts the 2 s after which a paused leader notices, so its planted fault escaped. The leader's clock now stands still, and the old owner sleeps too. | As strict, since its planted fault must still be caught. |
-| `known_issue_an_owner_that_is_restored_with_the_leader_...` | It expected a stale read. It is now in `shared_machines.rs`, where the gateway names its machine. It must fail its read or write and stop, and its successor must read the forgotten write from equal replicas. | None yet. |
-| `is_read_without_a`, in `restored_owners.rs` | Its write now waited for the cut-off voter, so pings passed, and the cases without one were no longer played. That voter now misses only the entry, and is cut off just afterwards. All six planted faults must still be caught. | None yet. |
+| `known_issue_an_owner_that_is_restored_with_the_leader_...` | It expected a stale read. It is now in `shared_machines.rs`, where the gateway names its machine. It must fail its read or write and stop, and its successor must read the forgotten write from equal replicas. | Stricter, but only for a gateway that knows its machine, as C8 says. |
+| `is_read_without_a`, in `restored_owners.rs` | Its write now waited for the cut-off voter, so pings passed, and the cases without one were no longer played. That voter now misses only the entry, and is cut off just afterwards. All six planted faults must still be caught. | As strict. Only the set-up changed, and it plays the intended cases again. |
 
 ## Forks
 
@@ -793,19 +793,19 @@ An independent review read the first three changes, and found them as strict. It
 | Those that plant `WriteUnconfirmed`, `JoinDespiteDivergence` or `TrustInSamePeriod` | Each fault now also switches off the repair of forks, which would hide its harm. | Sound but weaker: they show that the rule *or* the repair is needed, so the loss of the rule alone may pass. The model still tests the first two rules alone, since it compares no logs there. |
 | Those that plant `CountAcksBySlot` or `AppendPastForgottenFence` | Each fault also switches off the hash chain, as do the three above and `IgnoreForks`. | Weaker, in the same way as the row above. |
 | `known_issue_an_election_joins_branches_that_share_no_slot` | It expected a wrong order. It now demands the right answer, and a stale read with `MergeAnyBranches` planted. | As strict. |
-| `known_issue_an_election_after_a_restart_applies_a_trim_again_over_its_successor`, `an_election_does_not_apply_a_write_again_over_its_successor` | They are four of twelve cases, each of which demands that the later write stays and the election waits, and the wrong block with `MergeAnyBranches` planted. | None yet. |
-| The golden bytes of a chunk state, in version 4 | They now end with the entries that were applied past a hole. No release has written that version. | None yet. |
+| `known_issue_an_election_after_a_restart_applies_a_trim_again_over_its_successor`, `an_election_does_not_apply_a_write_again_over_its_successor` | They are four of twelve cases, each of which demands that the later write stays and the election waits, and the wrong block with `MergeAnyBranches` planted. | Stricter. The planted fault may now leave any wrong block, which is enough. |
+| The golden bytes of a chunk state, in version 4 | They now end with the entries that were applied past a hole. No release has written that version. | As strict: they pin the new field too. |
 | Those that plant any fault in consensus | Each also switches off the merge's check of preconditions, which hid the harm of `ChainNoEntries`, `AppendPastForgottenFence`, `NoSeal` and `RetryOverSuccessor`. | Weaker: these tests no longer run the merge that ships. |
 | `followers_without_any_spare_room_keep_up_with_a_leader_that_has_room` | For a while it waited 5 s before it restarted every node, which avoided [bug 356](bugs/356-resync-of-trims-to-a-full-follower.md). The wait is gone, and so is the expected failure that had the old timing. | As strict as at first, but its timing has shifted again, and it no longer meets that bug. |
-| The expected failures of bugs 114 and 130 | They now demand that the copy ends. Those of 130 try more speeds. | Stricter. Not reviewed. |
+| The expected failures of bugs 114 and 130 | They now demand that the copy ends. Those of 130 try more speeds. | Stricter. |
 | The golden bytes of a replica's state, in version 4 | They now end with `unforked_through`. No release has written that version. | As strict. |
-| The model's resync, once replicas compare their logs | It begins where the follower says, as a node's does, and not where the leader thinks. | None yet. |
+| The model's resync, once replicas compare their logs | It begins where the follower says, as a node's does, and not where the leader thinks. | No check changed. It applies only to runs that call rolls. |
 | The simulator's excuse for bug 270 | It follows the rule for `Supersede`, so it also covers branches whose fingerprints differ or cannot be checked. **That is looser.** | Looser, and no longer independent. It calls the product's own `has_all_of`, so a bug that makes that refuse a sound repair excuses itself. The run then ends without its later checks. |
-| The checker of `make faults`, for [bug 392](bugs/392-trim-that-lands-in-one-chunk.md) | It guesses each chunk's part of an open trim separately, and backtracks, so it passes more legal histories. The replay that every history must pass is unchanged. Its exhaustive twin now chooses first which failed changes landed. | None yet. |
-| The refusal of a salvage's read to an owner, in `security/roles.rs` | A read now names an etag ([bug 405](bugs/405-salvage-reads-a-replica-that-has-changed.md)). The owner sends one that an admin is then served with, so a wrong etag cannot explain the refusal. | None yet. |
-| `a_salvage_follows_a_replica_that_is_moved`, `a_volume_that_is_being_written_is_not_salvaged` | The first leaves the drained node running, so that it refuses the reads as in the recipe. A dead source has its own test. The second demands its sentence exactly once. | None yet. |
-| The expected failures of bugs 80 and 109 | They now demand the hand-over, with the same workloads and limits. | Stricter. Not reviewed. |
-| `disks/copies.rs`, where it waits for a node to miss two peers | The log now calls such a peer `Down`, and not `Silent`. | None yet. |
+| The checker of `make faults`, for [bug 392](bugs/392-trim-that-lands-in-one-chunk.md) | It guesses each chunk's part of an open trim separately, and backtracks, so it passes more legal histories. The replay that every history must pass is unchanged. Its exhaustive twin now chooses first which failed changes landed. | The old one was wrong by C4. Only an unacknowledged trim can be guessed away, and the twin agrees on 50,000 such histories. |
+| The refusal of a salvage's read to an owner, in `security/roles.rs` | A read now names an etag ([bug 405](bugs/405-salvage-reads-a-replica-that-has-changed.md)). The owner sends one that an admin is then served with, so a wrong etag cannot explain the refusal. | Stricter: the survey is refused too. |
+| `a_salvage_follows_a_replica_that_is_moved`, `a_volume_that_is_being_written_is_not_salvaged` | The first leaves the drained node running, so that it refuses the reads as in the recipe. A dead source has its own test. The second demands its sentence exactly once. | As strict, and the second is stricter. |
+| The expected failures of bugs 80 and 109 | They now demand the hand-over, with the same workloads and limits. | Stricter. |
+| `disks/copies.rs`, where it waits for a node to miss two peers | The log now calls such a peer `Down`, and not `Silent`. | Its demands are the same. It waits for a less specific word, so it could go on sooner. |
 
 ## Scheduling and health
 
@@ -813,23 +813,23 @@ An independent review read the first three changes, and found them as strict. It
 |---|---|---|
 | The model's random walks | Half of the links that were `Down` are now `Stalled`, and `Step::Stand` drops `TimeoutNowReply`. | The coverage differs. The assertions do not. |
 | The recipes of `operate.md` | The test causes the faults, in the same order. `ok-to-stop` is asked by host. | As strict, except that no recipe asks by a node's id. |
-| `sharing.rs` | After its first runs failed, it lost the virtual network's random tail, and came to compare shares by cost instead of by bytes. | None yet. |
-| `Stage`, in the interleavings | Its commands have fingerprints, and it may have a clock. | None yet. |
+| `sharing.rs` | After its first runs failed, it lost the virtual network's random tail, and came to compare shares by cost instead of by bytes. | Losing the tail made it stricter: with it a quiet p99 is 2.4 ms and not 1.0, which hides the neighbour. Cost is the documented rule, but it is the product's own measure, and looser for long requests. By bytes, deep reads get 1.51 times what shallow ones do, and the limit is 1.5. |
+| `Stage`, in the interleavings | Its commands have fingerprints, and it may have a clock. | It checks no less. |
 | The store's model, and the workers' rig | They also check a read's CRC, and each digest. | None yet. |
 
 ## The managers' requests
 
 | Test | The change | Verdict of an independent review |
 |---|---|---|
-| `a_standby_takes_over_with_everything_that_was_decided` | A node that was up to date is no longer sent its assignments again. The test demands the same ones from a first poll, and all the rest of that node spec from the old cursor. | None yet. |
+| `a_standby_takes_over_with_everything_that_was_decided` | A node that was up to date is no longer sent its assignments again. The test demands the same ones from a first poll, and all the rest of that node spec from the old cursor. | As strict. The old one demanded a repetition that nothing promises. |
 
 ## With the fixes of bugs 495 and 505
 
 | Test | The change | Verdict of an independent review |
 |---|---|---|
-| The expected failures of both bugs | They must now pass. That of 505 plays four more seeds. | None yet. |
-| `make_states_longest`, in `hostile/journal.rs` | It cancels commands 64k − 1 as well as 64k. | None yet. |
-| The two `they_still_wait_...` in `interleavings/giving_way.rs` | They share their setup, so the second also checks that the write was answered. | None yet. |
+| The expected failures of both bugs | They must now pass. That of 505 plays four more seeds. | Stricter. The tests of 505 had only short logs, and missed [bug 610](bugs/610-pages-starve-behind-a-log.md). |
+| `make_states_longest`, in `hostile/journal.rs` | It cancels commands 64k − 1 as well as 64k. | Stricter. |
+| The two `they_still_wait_...` in `interleavings/giving_way.rs` | They share their setup, so the second also checks that the write was answered. | Stricter. In neither does the holder vote, so they did not test the fix of bug 570. |
 ## The audit's parts for 0.2.0
 
 [The audit's page](audit.md#how-those-are-judged) has the failures that led to these.
@@ -854,3 +854,14 @@ All are in the store's `writes.rs`. [The design](pacing-bursts.md) changed, and 
 | `pages_go_in_portions_between_log_appends_...` | 16 pages take three portions, not four. The burst that goes at once has 128 pages, not 64. | None yet. |
 | `a_regular_log_finds_the_disk_idle`, `pages_do_not_wait_long_for_an_append_that_never_comes` | Removed with the forecast. | None yet. |
 | `stopping_writes_the_pages_that_wait_for_an_append` | The pages are part-written and wait for a real append, not a forecast one. | None yet. |
+
+## With levels and the planner
+
+An independent review compared every test that changed between 73bd13a and e4e5213. Most changes only add a field or an assertion.
+
+| Test | The change | Verdict of an independent review |
+|---|---|---|
+| The manager's `repair.rs`, the simulator's `scenarios.rs`, the node's `cluster.rs` | Each was split. | No line of a test was lost. |
+| The manager's `World` | It plans through a new `Planner` in each round, and checks the indexes. | Stricter. But every cell is due to a new planner, and the simulator uses none, so neither tests which cells a lasting one skips. |
+| The golden bytes of a node's record and of a chunk state, and the frames' version | They follow the new formats. | As strict. Version 3's stored bytes are unchanged. |
+| The audit's checker | Requests to a reader or a snapshot are judged apart from the owner's. | The owner's are judged as before. |

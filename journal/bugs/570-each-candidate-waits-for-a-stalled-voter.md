@@ -15,3 +15,6 @@ and the roll call still waits for such a peer if it may hold an answered write. 
 
 ## Test
 `a_candidate_does_without_the_entries_of_a_stalled_voter` in `consensus/tests/interleavings/giving_way.rs` fails without the fix. The simulator's scenario passed 600 of 600 seeds.
+
+An independent review found that the model's searches stall no peer, and that the random walks of `make test` never reach this rule. They cover it only as a lost vote.
+No interleaving failed when the rule ignored the roll call, so two were added beside the first: one for the roll call, and one for an untrusted candidate with and without a vouch.

@@ -1,7 +1,11 @@
 //! A candidate gives way to a voter that is ahead of it, unless that one has given way itself (bug 475) or is stalled
 //! (bug 410).
 
-use crate::stage::{A, B, C, Stage};
+use parvol_consensus::{Identity, Receipts};
+use parvol_types::control::Target;
+use parvol_types::{Epoch, Seq};
+
+use crate::stage::{A, B, C, Stage, id};
 
 /// B has the first of A's two answered writes, and C the second.
 fn with_a_write_on_each_follower() -> Stage {
@@ -51,7 +55,7 @@ fn they_still_wait_if_one_has_forgotten_an_answered_write() {
 
 fn elect_beside_a_stalled_leader(stage: &mut Stage) {
     stage.stall(A);
-    [B, C].into_iter().for_each(|who| stage.group(who).handle_disconnect(crate::stage::id(A).node));
+    [B, C].into_iter().for_each(|who| stage.group(who).handle_disconnect(id(A).node));
     [B, C].into_iter().for_each(|who| _ = stage.time_out(who));
     stage.run();
 }
@@ -88,4 +92,66 @@ fn a_candidate_does_without_the_entries_of_a_stalled_voter() {
     stage.replicas[B].slow_disk = false;
     stage.run();
     assert!(stage.group(A).is_serving() && !stage.has_applied(A, 2));
+}
+
+/// A has answered write 2 with C's help, and has then forgotten it. C has it behind a hole, so it would vote for A.
+fn forget_a_write_behind_a_hole(stage: &mut Stage) {
+    let image = stage.replicas[A].disk.clone();
+    stage.write(A, 1);
+    stage.run_among(&[A]);
+    stage.write(A, 2);
+    stage.run_among(&[A, C]);
+    assert_eq!(stage.answered, [2]);
+    stage.replicas[A].disk = image;
+    stage.stall(C);
+    stage.replicas[C].slow_disk = false;
+}
+
+/// A stands. C votes before B does, and its entry comes last.
+fn assert_waits_for_the_stalled_voters_entry(mut stage: Stage) {
+    stage.replicas[B].slow_disk = true;
+    stage.group(A).wake();
+    let entries = stage.run_if(|letter| letter.message.entry().is_none());
+    assert!(!entries.is_empty(), "C has not voted");
+    stage.replicas[B].slow_disk = false;
+    stage.run();
+    assert!(!stage.group(A).is_leader());
+    stage.in_flight.extend(entries);
+    stage.run();
+    assert!(stage.group(A).is_leader());
+    stage.end_stall();
+    stage.calm();
+    assert!(stage.has_applied(A, 2));
+}
+
+#[test]
+fn it_waits_for_that_voter_if_the_roll_call_shows_an_answered_write() {
+    let mut stage = Stage::new();
+    stage.call_rolls();
+    stage.calm();
+    forget_a_write_behind_a_hole(&mut stage);
+    stage.restart(A);
+    assert_waits_for_the_stalled_voters_entry(stage);
+}
+
+/// No roll is called.
+#[test]
+fn an_untrusted_candidate_waits_for_that_voter_even_if_the_owner_vouches() {
+    for is_vouched in [false, true] {
+        let mut stage = Stage::new();
+        let mut receipts = Receipts::default();
+        forget_a_write_behind_a_hole(&mut stage);
+        assert!(receipts.accept(stage.group(A).term()));
+        receipts.acknowledge(Seq(2));
+        stage.lose_power(A);
+        if is_vouched {
+            let target = Target { generation: 0, voters: [A, B, C].map(id).into() };
+            let known_to = || vec![id(A).node, id(B).node];
+            let identities =
+                [A, B].map(|who| Identity { known_to: known_to(), ..stage.group(who).identity() });
+            let vouch = receipts.vouch(Epoch::new(1), &identities, &target, &[]).unwrap();
+            [A, B].into_iter().for_each(|who| stage.group(who).vouch(vouch.clone()).unwrap());
+        }
+        assert_waits_for_the_stalled_voters_entry(stage);
+    }
 }

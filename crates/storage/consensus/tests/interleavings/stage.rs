@@ -129,6 +129,10 @@ impl Stage {
         self.replicas[who].slow_disk = true;
     }
 
+    pub fn end_stall(&mut self) {
+        self.up.2 = None;
+    }
+
     pub fn call_rolls(&mut self) {
         self.up.1 = Some(0);
     }

@@ -4,7 +4,7 @@
 //! for most of the flood (C13). The flood goes at the follower's rate instead, which is twice what the
 //! [throttle](super::throttle) would leave it for each resync.
 //!
-//! A database's log never waits here. Urgent writes do only while more are outstanding than a log has, and they alone
+//! Urgent writes wait here only while more are outstanding than a database's log has, and they alone
 //! fill the backlog: a gateway calls all small writes urgent if their volume has no log.
 
 use std::collections::VecDeque;
@@ -16,7 +16,7 @@ use parvol_types::{Index, Time};
 
 /// The backlog may take this fraction of the leader's log. The rest is for urgent writes, and the follower's hiccups.
 const SHARE_OF_LOG: u64 = 4;
-/// Other writes may have this fraction of the backlog, however many urgent ones there are.
+/// Other writes may have this fraction of the backlog, and of the follower's rate, however many urgent ones there are.
 const LEAST_BULK_SHARE: u64 = 8;
 /// This many urgent writes at once are a flood.
 const FLOOD_DEPTH: usize = 32;
@@ -28,6 +28,8 @@ pub(super) struct Backlog {
     least_write_bytes: u64,
     bulk: Writes,
     urgent: Writes,
+    /// Once the follower has stored this much more, another bulk write is due even if the backlog is full.
+    bulk_due_after_bytes: u64,
     unapplied_urgent: Vec<Index>,
     /// How many urgent writes have asked for a slot since the last [`Self::advance`].
     asking_urgent: usize,
@@ -51,6 +53,7 @@ impl Backlog {
             least_write_bytes: limit_bytes.div_ceil(limit_entries),
             bulk: Writes::default(),
             urgent: Writes::default(),
+            bulk_due_after_bytes: 0,
             unapplied_urgent: Vec::new(),
             asking_urgent: 0,
             flooded_until: Time::default(),
@@ -61,7 +64,8 @@ impl Backlog {
     pub fn holds_back(&mut self, now: Time, is_urgent: bool) -> bool {
         if !is_urgent {
             return self.bulk.bytes + self.urgent.bytes >= self.limit_bytes
-                && self.bulk.bytes >= self.limit_bytes / LEAST_BULK_SHARE;
+                && self.bulk.bytes >= self.limit_bytes / LEAST_BULK_SHARE
+                && self.bulk_due_after_bytes > 0;
         }
         self.asking_urgent += 1;
         // A gateway that has been refused keeps most of its flood to itself for a while.
@@ -72,15 +76,20 @@ impl Backlog {
     }
 
     pub fn push(&mut self, slot: Index, bytes: u64, is_urgent: bool) {
-        self.unapplied_urgent.extend(is_urgent.then_some(slot));
-        let writes = if is_urgent { &mut self.urgent } else { &mut self.bulk };
-        writes.push(slot, bytes.max(self.least_write_bytes));
+        let bytes = bytes.max(self.least_write_bytes);
+        if is_urgent {
+            self.unapplied_urgent.push(slot);
+            self.urgent.push(slot, bytes);
+        } else {
+            self.bulk_due_after_bytes = LEAST_BULK_SHARE * bytes;
+            self.bulk.push(slot, bytes);
+        }
     }
 
     /// Takes the follower's stored prefix, and what the leader has applied. Every write that waits asks again next.
     pub fn advance(&mut self, stored: Index, applied: &IndexSet<Index>) {
-        self.bulk.take_through(stored);
-        self.urgent.take_through(stored);
+        let stored_bytes = self.bulk.take_through(stored) + self.urgent.take_through(stored);
+        self.bulk_due_after_bytes = self.bulk_due_after_bytes.saturating_sub(stored_bytes);
         self.unapplied_urgent.retain(|&slot| !applied.contains(slot));
         self.asking_urgent = 0;
     }

@@ -50,6 +50,10 @@ impl Client {
         Self { written: Range::new(READ_BYTES, READ_BYTES), ..Self::writer(chunk, 4 * KIB) }
     }
 
+    pub fn with_length(self, bytes: u64) -> Self {
+        Self { bytes, ..self }
+    }
+
     pub fn flat_out(self, depth: usize) -> Self {
         Self { depth, interval: Duration::ZERO, ..self }
     }

@@ -77,3 +77,23 @@ fn a_follower_is_not_resynced_for_entries_that_are_on_their_way() {
     assert!(!load.run_until(&mut cluster, 10 * SECOND, |cluster| !cluster.is_whole()));
     assert_eq!(cluster.counters(0).copies, before);
 }
+
+/// Bug 610. The leader keeps a log of the full length, so the follower's backlog is many seconds long.
+#[test]
+fn pages_go_on_when_a_log_alone_outruns_a_slower_follower() {
+    let mut cluster = Cluster::with_capacities(1, [2048; 3]);
+    cluster.limit_disks([20, 20, 5]);
+    let mut load = Load::new([pages()]);
+    let mut is_paced = || (4 * MIB..6 * MIB).contains(&written_in_a_second(&mut cluster, &mut load));
+    assert!((0..200).any(|_| (0..5).all(|_| is_paced())), "the flood never went at the follower's rate");
+    load.add(Client::log(0).with_length(8 * KIB).flat_out(1));
+    let stall = load.run(&mut cluster, 25 * SECOND);
+    assert!(
+        stall < 2 * SECOND,
+        "the pages waited {:?}, and the log {:?}",
+        load.longest_wait(0),
+        load.longest_wait(1)
+    );
+    load.finish(&mut cluster);
+    cluster.check();
+}
