@@ -777,7 +777,7 @@ An independent review read the first three changes, and found them as strict. It
 
 | Test | The change | Verdict of an independent review |
 |---|---|---|
-| The store's `layers.rs`, `model.rs` and `twin.rs` | A layer is now named by a slot, and a freeze or a deletion takes effect with the next Save. The tests make the new calls, and demand the same contents. | None yet. |
+| The store's `layers.rs`, `model.rs` and `twin.rs` | A layer is now named by a slot, and a freeze or a deletion takes effect with the next Save. The tests make the new calls, and demand the same contents. | As strict about contents. The store is no longer asked to read a snapshot that it lacks. |
 | The golden bytes of a replica's state and of a chunk's copy, in version 4 | No release has written that version. They now end with the snapshots. Version 3's are unchanged. | Allowed, since no release has written them. |
 | The four in `unnoticed_restores.rs` | Three expected wrong answers. They are now in `roll_calls.rs`, and demand the right one and equal replicas, at more timings. | Stricter. |
 | `a_new_owner_takes_over_when_a_node_and_the_gateway_fail_together` | It allowed 2 s. It allows 6 s where the node has only just fallen silent, since a fence now waits for its leases. **That is looser.** | Looser. The old test was not wrong: the takeover has become slower, as the price of C8, and the documents say so. |
@@ -815,7 +815,7 @@ An independent review read the first three changes, and found them as strict. It
 | The recipes of `operate.md` | The test causes the faults, in the same order. `ok-to-stop` is asked by host. | As strict, except that no recipe asks by a node's id. |
 | `sharing.rs` | After its first runs failed, it lost the virtual network's random tail, and came to compare shares by cost instead of by bytes. | Losing the tail made it stricter: with it a quiet p99 is 2.4 ms and not 1.0, which hides the neighbour. Cost is the documented rule, but it is the product's own measure, and looser for long requests. By bytes, deep reads get 1.51 times what shallow ones do, and the limit is 1.5. |
 | `Stage`, in the interleavings | Its commands have fingerprints, and it may have a clock. | It checks no less. |
-| The store's model, and the workers' rig | They also check a read's CRC, and each digest. | None yet. |
+| The store's model, and the workers' rig | They also check a read's CRC, and each digest. | Stricter, though a missing CRC or an empty digest passes. |
 
 ## The managers' requests
 
@@ -836,24 +836,24 @@ An independent review read the first three changes, and found them as strict. It
 
 | Test | The change | Verdict of an independent review |
 |---|---|---|
-| `mount-ext4`, `mount-xfs` | The direct pages and the synced log are in two files, where they shared one. A sweep reads the log through the cache, so it comes from the volume only on a new mount or a snapshot. XFS is mounted with `nouuid`. The checker is unchanged. | None yet. |
-| `upgrade-nbd` | Its nodes have 512 MiB, since its snapshots filled 256. | None yet. |
+| `mount-ext4`, `mount-xfs` | The direct pages and the synced log are in two files, where they shared one. A sweep reads the log through the cache, so it comes from the volume only on a new mount or a snapshot. XFS is mounted with `nouuid`. The checker is unchanged. | The old one tested the kernel, whose behaviour was shown without parvol. Every new mount still checks the log against the volume. |
+| `upgrade-nbd` | Its nodes have 512 MiB, since its snapshots filled 256. | No check changed, and a full node may stall (C11). Judged from this description. |
 
 ## The cluster's level
 
 | Test | The change | Verdict of an independent review |
 |---|---|---|
-| `records_of_a_node`; the hand-made prefix in `wire/tests/frames.rs`; `the_api_is_as_its_description_says` | A node's record and a reader's report gained the program, and the frames' version became 4. | None yet. |
-| `parvol-databases faults` and `snapshot` | Their loaded database moved to `loaded.rs`, for the upgrades to share. No step or limit changed. | None yet. |
+| `records_of_a_node`; the hand-made prefix in `wire/tests/frames.rs`; `the_api_is_as_its_description_says` | A node's record and a reader's report gained the program, and the frames' version became 4. | As strict. |
+| `parvol-databases faults` and `snapshot` | Their loaded database moved to `loaded.rs`, for the upgrades to share. No step or limit changed. | No check was lost. |
 ## With the pacing of bursts
 
 All are in the store's `writes.rs`. [The design](pacing-bursts.md) changed, and these pinned the old one.
 
 | Test | The change | Verdict of an independent review |
 |---|---|---|
-| `pages_go_in_portions_between_log_appends_...` | 16 pages take three portions, not four. The burst that goes at once has 128 pages, not 64. | None yet. |
-| `a_regular_log_finds_the_disk_idle`, `pages_do_not_wait_long_for_an_append_that_never_comes` | Removed with the forecast. | None yet. |
-| `stopping_writes_the_pages_that_wait_for_an_append` | The pages are part-written and wait for a real append, not a forecast one. | None yet. |
+| `pages_go_in_portions_between_log_appends_...` | 16 pages take three portions, not four. The burst that goes at once has 128 pages, not 64. | They pin the new design as exactly as they did the old. |
+| `a_regular_log_finds_the_disk_idle`, `pages_do_not_wait_long_for_an_append_that_never_comes` | Removed with the forecast. | They were not wrong: the behaviour was given up, [for a cost at the median](pacing-bursts.md). Neither checked an answer. |
+| `stopping_writes_the_pages_that_wait_for_an_append` | The pages are part-written and wait for a real append, not a forecast one. | Stricter: all 16 pages must survive the power cut. |
 
 ## With levels and the planner
 
@@ -863,5 +863,5 @@ An independent review compared every test that changed between 73bd13a and e4e52
 |---|---|---|
 | The manager's `repair.rs`, the simulator's `scenarios.rs`, the node's `cluster.rs` | Each was split. | No line of a test was lost. |
 | The manager's `World` | It plans through a new `Planner` in each round, and checks the indexes. | Stricter. But every cell is due to a new planner, and the simulator uses none, so neither tests which cells a lasting one skips. |
-| The golden bytes of a node's record and of a chunk state, and the frames' version | They follow the new formats. | As strict. Version 3's stored bytes are unchanged. |
+| The golden bytes of a chunk state, in version 4 | They follow the new form of an owner's commands. | Stricter: they now have a previous owner too. Version 3's are unchanged. |
 | The audit's checker | Requests to a reader or a snapshot are judged apart from the owner's. | The owner's are judged as before. |
