@@ -39,49 +39,61 @@ pub type NewNodeSpec = Option<(WatchCursor, NodeSpec)>;
 pub struct ServerLink {
     began: Instant,
     /// Each node's own client.
-    nodes: Mutex<Vec<Arc<Managers>>>,
+    nodes: Mutex<Vec<Arc<Client>>>,
+}
+
+/// One credential's connections and batches. If a batch mixed credentials, one that is refused would fail it for all.
+#[derive(Debug)]
+struct Client {
+    managers: Arc<Managers>,
     heartbeats: Batcher<Heartbeat, Result<Option<HeartbeatReply>, CallError>>,
     polls: Batcher<(NodeId, WatchCursor), Result<NewNodeSpec, CallError>>,
+}
+
+impl Client {
+    fn has_credential_of(&self, other: &Self) -> bool {
+        let both = self.managers.credential().zip(other.managers.credential());
+        both.is_none_or(|(own, other)| own.latest().certificate() == other.latest().certificate())
+    }
 }
 
 impl ServerLink {
     /// With no nodes.
     pub fn new() -> Arc<Self> {
-        let (heartbeats, polls) = (Batcher::serial(LINGER), Batcher::concurrent(LINGER));
-        Arc::new(Self { began: Instant::now(), nodes: Mutex::default(), heartbeats, polls })
+        Arc::new(Self { began: Instant::now(), nodes: Mutex::default() })
     }
 
     /// Adds a node, which has the credential of `own`, until its link is dropped.
     pub fn join(self: &Arc<Self>, own: Managers) -> NodeLink {
-        let own = Arc::new(own);
+        let (heartbeats, polls) = (Batcher::serial(LINGER), Batcher::concurrent(LINGER));
+        let own = Arc::new(Client { managers: Arc::new(own), heartbeats, polls });
         self.nodes().push(own.clone());
         NodeLink { server: self.clone(), own }
     }
 
-    fn nodes(&self) -> MutexGuard<'_, Vec<Arc<Managers>>> {
+    fn nodes(&self) -> MutexGuard<'_, Vec<Arc<Client>>> {
         self.nodes.lock().expect("nothing panics while it holds the nodes")
     }
 
     fn until_multiple_of(&self, period: Duration) -> Duration {
         period - Duration::from_nanos((self.began.elapsed().as_nanos() % period.as_nanos()) as u64)
     }
+}
 
-    /// Gives `None` if the manager refuses the batch, which may be for the sake of another node in it.
-    fn call<Request, Reply>(
-        &self,
-        batcher: &Batcher<Request, Result<Reply, CallError>>,
-        request: Request,
-        send: impl FnOnce(Vec<Request>) -> Result<Vec<Reply>, CallError>,
-    ) -> Result<Option<Reply>, CallError> {
-        let send = |requests: Vec<_>| match (requests.len(), send(requests)) {
-            (_, Ok(replies)) => replies.into_iter().map(Ok).collect(),
-            (count, Err(error)) => (0..count).map(|_| Err(error.clone())).collect(),
-        };
-        let callers = self.nodes().len();
-        match batcher.call(request, callers, send) {
-            Err(error @ CallError::Unreachable(_)) => Err(error),
-            reply => Ok(reply.ok()),
-        }
+/// Gives `None` if the manager refuses the batch, which may be for the sake of another node in it.
+fn call<Request, Reply>(
+    batcher: &Batcher<Request, Result<Reply, CallError>>,
+    request: Request,
+    callers: usize,
+    send: impl FnOnce(Vec<Request>) -> Result<Vec<Reply>, CallError>,
+) -> Result<Option<Reply>, CallError> {
+    let send = |requests: Vec<_>| match (requests.len(), send(requests)) {
+        (_, Ok(replies)) => replies.into_iter().map(Ok).collect(),
+        (count, Err(error)) => (0..count).map(|_| Err(error.clone())).collect(),
+    };
+    match batcher.call(request, callers, send) {
+        Err(error @ CallError::Unreachable(_)) => Err(error),
+        reply => Ok(reply.ok()),
     }
 }
 
@@ -89,18 +101,21 @@ impl ServerLink {
 #[derive(Debug)]
 pub struct NodeLink {
     server: Arc<ServerLink>,
-    own: Arc<Managers>,
+    own: Arc<Client>,
 }
 
 impl NodeLink {
-    /// The client of the first node that has this one's credential. That is nearly always the server's first, but a node
-    /// keeps an old credential if the new one does not name it.
+    /// For calls that are not batched.
     pub fn managers(&self) -> Arc<Managers> {
-        let is_alike = |other: &&Arc<Managers>| {
-            let both = self.own.credential().zip(other.credential());
-            both.is_none_or(|(own, other)| own.latest().certificate() == other.latest().certificate())
-        };
-        self.server.nodes().iter().find(is_alike).unwrap_or(&self.own).clone()
+        self.shared_client().0.managers.clone()
+    }
+
+    /// The client of the first node that has this one's credential, and how many have it. That is nearly always the whole
+    /// server, but a node keeps an old credential if the new one does not name it.
+    fn shared_client(&self) -> (Arc<Client>, usize) {
+        let nodes = self.server.nodes();
+        let mut alike = nodes.iter().filter(|other| other.has_credential_of(&self.own));
+        (alike.next().unwrap_or(&self.own).clone(), 1 + alike.count())
     }
 
     /// When a node that has no news should next report.
@@ -111,23 +126,25 @@ impl NodeLink {
     /// See [`Managers::heartbeat`].
     pub fn heartbeat(&self, beat: &Heartbeat) -> Result<HeartbeatReply, CallError> {
         let bytes = postcard::serialize_with_flavor(beat, Size::default()).expect("requests serialise");
-        let send = |beats: Vec<_>| self.managers().heartbeats(&beats);
+        let (client, callers) = self.shared_client();
+        let send = |beats: Vec<_>| client.managers.heartbeats(&beats);
         if bytes <= MAX_BATCHED_BYTES
-            && let Some(Some(reply)) = self.server.call(&self.server.heartbeats, beat.clone(), send)?
+            && let Some(Some(reply)) = call(&client.heartbeats, beat.clone(), callers, send)?
         {
             return Ok(reply);
         }
-        self.managers().heartbeat(beat)
+        client.managers.heartbeat(beat)
     }
 
     /// See [`Managers::node_spec`]. It also ends when another node of the server gets one.
     pub fn node_spec(&self, node: NodeId, seen: WatchCursor) -> Result<NewNodeSpec, CallError> {
         // All the server's polls end together, so a node that missed a batch is in the next.
         let wait = || self.server.until_multiple_of(LONG_POLL);
-        let send = |seen| self.managers().node_specs(&NodeSpecPoll { seen, wait: wait() });
-        match self.server.call(&self.server.polls, (node, seen), send)? {
+        let (client, callers) = self.shared_client();
+        let send = |seen| client.managers.node_specs(&NodeSpecPoll { seen, wait: wait() });
+        match call(&client.polls, (node, seen), callers, send)? {
             Some(reply) => Ok(reply),
-            None => self.managers().node_spec(node, seen),
+            None => client.managers.node_spec(node, seen),
         }
     }
 }

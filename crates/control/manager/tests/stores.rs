@@ -8,8 +8,8 @@ mod traffic;
 mod world;
 
 use std::net::TcpListener;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -118,11 +118,13 @@ struct Link {
     store: Arc<dyn MetadataStore>,
     cut: AtomicBool,
     loses_an_answer: AtomicBool,
+    before_next_commit: Mutex<Option<Box<dyn FnOnce() + Send>>>,
 }
 
 impl Link {
     fn to(store: Arc<dyn MetadataStore>) -> Arc<Self> {
-        Arc::new(Self { store, cut: AtomicBool::new(false), loses_an_answer: AtomicBool::new(false) })
+        let (cut, loses_an_answer, before_next_commit) = Default::default();
+        Arc::new(Self { store, cut, loses_an_answer, before_next_commit })
     }
 
     fn store(&self) -> Result<&dyn MetadataStore, StoreError> {
@@ -144,6 +146,9 @@ impl MetadataStore for Link {
     }
 
     fn commit(&self, transaction: &Transaction) -> Result<Option<u64>, StoreError> {
+        if let Some(act) = self.before_next_commit.lock().unwrap().take() {
+            act();
+        }
         let revision = self.store()?.commit(transaction)?;
         if self.loses_an_answer.swap(false, Ordering::SeqCst) {
             Err(StoreError::Failed("lost".into()))

@@ -1,8 +1,11 @@
 //! What keeps the managers' requests few and short: batches, and answers that leave out what the caller has.
 
+use std::time::SystemTime;
+
 use parvol_api::layout_follower::LayoutFollower;
-use parvol_api::server_link::{NodeSpecPoll, ServerLink};
+use parvol_api::server_link::{NodeLink, NodeSpecPoll, ServerLink};
 use parvol_api::{AdminState, GatewayReport, GatewayState, HeartbeatReply};
+use parvol_tls::{Authority, Credential, Role, Terms};
 use parvol_types::ClusterId;
 use parvol_types::limits::SERVER_DISKS;
 use parvol_types::ownership::OwnerQuery;
@@ -48,6 +51,35 @@ fn each_node_of_a_batch_gets_the_answer_that_it_would_get_alone() {
     assert!(matches!(unknown, Err(CallError::NotFound(_))), "{unknown:?}");
     for count in [0, SERVER_DISKS + 1] {
         assert!(matches!(managers.heartbeats(&vec![heartbeat(1); count]), Err(CallError::Rejected(_))));
+    }
+}
+
+#[test]
+fn a_node_with_a_revoked_credential_silences_no_other_node_of_its_server() {
+    let (dir, store) = embedded();
+    let authority = Authority::create(&dir.path().join("authority")).unwrap();
+    let issue = |name: &str, role| {
+        let terms = Terms { role, name: None, hosts: Vec::new(), expires: SystemTime::now() + 60 * TIMEOUT };
+        authority.issue(&terms, &dir.path().join(name)).unwrap();
+        Credential::load(&dir.path().join(name)).unwrap()
+    };
+    let old = issue("old", Role::Node([1, 2].map(NodeId).into()));
+    let new = issue("new", Role::Node([NodeId(2)].into()));
+    let (own, (listener, address)) = (issue("manager", Role::Manager), listen());
+    own.revocations().extend(&[old.id().unwrap()]);
+    let _server = Server::start(listener, address.clone(), store, Policy::default(), Some(own)).unwrap();
+    let (server, managers) = (ServerLink::new(), Managers::new(vec![address]).with_timeout(TIMEOUT));
+    let [left_out, renewed] = [old, new].map(|it| server.join(managers.with_credential(Some(it))));
+    wait_until(|| renewed.managers().heartbeat(&heartbeat(2)).is_ok());
+
+    let report = |link: &NodeLink, id| link.heartbeat(&heartbeat(id)).map(drop);
+    let poll = |link: &NodeLink, id| link.node_spec(NodeId(id), WatchCursor::default()).map(drop);
+    for call in [report, poll].repeat(20) {
+        let [refused, granted] = thread::scope(|scope| {
+            let calls = [(&left_out, 1), (&renewed, 2)].map(|(link, id)| scope.spawn(move || call(link, id)));
+            calls.map(|it| it.join().unwrap())
+        });
+        assert_eq!((refused.is_err(), granted), (true, Ok(())));
     }
 }
 
@@ -151,5 +183,23 @@ fn a_report_that_comes_with_a_query_counts() {
     let report = GatewayReport { epoch, broken: true, ..Default::default() };
     let query = OwnerQuery { epoch, ..Default::default() };
     assert_eq!(managers.query_and_report(layout.volume, &query, Some(&report)).unwrap().0.epoch, epoch);
+    assert_eq!(managers.volume("db").unwrap().summary.gateway, Some(GatewayState::Broken));
+}
+
+#[test]
+fn a_report_whose_query_is_slow_does_not_replace_a_later_one() {
+    let (_dir, store) = embedded();
+    let store = Link::to(store);
+    let (_server, address) = start(store.clone());
+    let managers = reach(&[&address]).with_timeout(TIMEOUT);
+    create(&managers, "db", 1).unwrap();
+    let Attachment { epoch, layout, .. } = managers.attach("db", &takeover(1)).unwrap();
+    let [earlier, later] = [false, true].map(|broken| GatewayReport { epoch, broken, ..Default::default() });
+    let reporter = managers.clone();
+    let report_later = move || _ = reporter.report(layout.volume, &later).unwrap();
+    *store.before_next_commit.lock().unwrap() = Some(Box::new(report_later));
+    let floors = vec![(0, parvol_types::vouch::terms_of(epoch).start)];
+    let query = OwnerQuery { epoch, floors, ..Default::default() };
+    managers.query_and_report(layout.volume, &query, Some(&earlier)).unwrap();
     assert_eq!(managers.volume("db").unwrap().summary.gateway, Some(GatewayState::Broken));
 }

@@ -361,8 +361,9 @@ async fn session(
 ) -> Answer {
     caller.check_volume(active.0.manager_lock.cluster, volume)?;
     let Some((query, report)) = body.unpack::<(_, Option<_>)>() else { return Ok(garbled()) };
-    let reply = continue_session(&active, &manager, volume, query).await?;
-    pack((reply, report.and_then(|report| hear_report(&active, volume, report))))
+    // The query may wait for the metadata, and the gateway sends later reports meanwhile.
+    let unseen_chunk = report.and_then(|report| hear_report(&active, volume, report));
+    pack((continue_session(&active, &manager, volume, query).await?, unseen_chunk))
 }
 
 pub(super) async fn continue_session(
