@@ -12,6 +12,7 @@
 //! | [`scenarios`] | the promises that chance does not pin down |
 //! | [`figures`] | how long clients wait |
 //! | [`scale`] | hundreds of nodes and volumes on one machine |
+//! | [`peers`] | what a write costs the nodes, against the number of their peers |
 
 pub mod check;
 mod crowding;
@@ -24,6 +25,7 @@ pub mod load;
 mod nbd;
 pub mod nemesis;
 pub mod partial;
+pub mod peers;
 mod rig;
 pub mod scale;
 pub mod scenarios;

@@ -14,7 +14,7 @@ use parvol_faults::history::History;
 use parvol_faults::lab::{self, sandbox};
 use parvol_faults::load::{FLAT_OUT, Load, Mix, Workload};
 use parvol_faults::partial::{self, PartialFault};
-use parvol_faults::{Address, MIB, Tally, check, nemesis, scale, scenarios};
+use parvol_faults::{Address, MIB, Tally, check, nemesis, peers, scale, scenarios};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 /// How many faults one cluster endures: enough to meet every kind.
@@ -77,6 +77,23 @@ enum Command {
     Curves {
         /// A file that holds the table
         table: PathBuf,
+    },
+    /// Measure what a write costs the nodes, against the number of their peers
+    Peers {
+        /// The nodes run as clusters of each of these sizes in turn
+        #[arg(long, value_delimiter = ',', default_value = "3,30")]
+        sizes: Vec<u32>,
+        #[command(flatten)]
+        shape: peers::Shape,
+        #[command(flatten)]
+        place: Place,
+    },
+    #[command(hide = true)]
+    InsidePeers {
+        size: u32,
+        cluster: u32,
+        #[command(flatten)]
+        shape: peers::Shape,
     },
     /// Keep a volume busy and record what it answers; this DESTROYS its data
     Load(LoadOptions),
@@ -202,6 +219,13 @@ fn run(command: Command) -> Result<()> {
         }
         Command::InsideScale { nodes } => sandbox::inside(|| scale::measure(nodes)),
         Command::InsideDense { rate } => sandbox::inside(|| scale::dense::measure(rate)),
+        Command::Peers { sizes, shape, place } => {
+            let ((dir, parvol), stop) = (place.enter()?, stop_flag()?);
+            peers::compare(&sizes, shape, &dir, &parvol, &stop)
+        }
+        Command::InsidePeers { size, cluster, shape } => {
+            sandbox::inside(|| peers::measure(size, cluster, shape))
+        }
         Command::Load(options) => load(options),
         Command::Check { history, io_timeout } => {
             let history = History::read(&history)?;
