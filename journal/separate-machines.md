@@ -49,3 +49,7 @@ price: rebuilds three times as long. Cells stay at 32. That also bounds the loss
 among 30, and a client has by then about one write on each connection. That is reasoning: nothing larger was run.
 
 Not tried: a network that does not spend the nodes' own cores, and moving leaders off a slow machine.
+
+## Questions that one machine cannot answer
+1. Does the present store keep every acknowledged write when one machine, or every machine at once, loses power under load? Three storage machines and one for the clients suffice.
+2. Do thirty machines now carry 0.8 of ten times what three do? On one machine thirty nodes share cores and a kernel, and a packet costs a fraction of what it does between machines.
