@@ -249,9 +249,9 @@ impl Continuity {
     }
 
     /// It came on the connection on which this node pings the peer.
-    pub fn on_challenge_reply(&mut self, from: NodeId, number: u64) {
+    pub fn on_challenge_reply(&mut self, from: NodeId, number: u64, now: Time) {
         if self.is_prover(from) {
-            self.decisions.on_echo(from, number);
+            self.decisions.on_echo(from, number, now);
         }
     }
 

@@ -397,9 +397,8 @@ impl Node {
 
 /// A leader's write waits for the echo, so its challenge is queued ahead of the entries. A follower's waits for nothing.
 fn hurry_own_writes(Turn { context, net }: &mut Turn) {
-    if context.peers.continuity.decisions.deadline().is_some() {
-        context.peers.challenge(*net, context.now);
-    } else {
+    context.peers.challenge(*net, context.now);
+    if !context.peers.continuity.decisions.is_any_pressing() {
         context.store.start_urgent_writes(context.now);
     }
 }

@@ -312,7 +312,7 @@ impl Peers {
         while let Some(frame) = parvol_wire::receive::<PeerMessage>(net, conn).transpose() {
             match (frame.map(|frame| frame.header), self.table.get_mut(from)) {
                 (Ok(PeerMessage::ChallengeReply(number)), _) => {
-                    self.continuity.on_challenge_reply(from, number)
+                    self.continuity.on_challenge_reply(from, number, now)
                 }
                 (Ok(answer), _) if answer.is_roll_call_answer() => {
                     self.roll_call_answers.push((from, answer))
@@ -434,7 +434,8 @@ impl Peers {
             peer.channels.conn(Channel::Control)
         };
         let quickest = challenge.to.and_then(conn_to);
-        let others = self.table.ids().take_while(|_| quickest.is_none()).filter_map(conn_to);
+        let others =
+            self.table.in_turn().take_while(|_| quickest.is_none()).filter_map(|peer| conn_to(peer.id));
         for conn in quickest.into_iter().chain(others.take(challenge.peers)) {
             parvol_wire::send(net, conn, &PeerMessage::Challenge(challenge.number));
         }
@@ -473,6 +474,8 @@ impl Peers {
         {
             let (claim, cookie) =
                 (peer.credit.claim(reserved_bytes), self.cookies.offer(now, node, fresh_seed));
+            // Whoever is asked to measure pings back on every beat.
+            let measure = measure.filter(|_| peer.pings.is_neighbour || peer.pings.is_watched(now));
             let is_new = self.continuity.newness() != Newness::None;
             parvol_wire::send(net, conn, &PeerMessage::Ping { claim, cookie, is_new, measure });
             peer.on_ping_sent(now);

@@ -1,14 +1,17 @@
 //! When a peer is pinged, and when it is given up on.
 //!
 //! It is pinged often only while the two talk so much that pings cost little beside it, or when something waits
-//! for its answer; `journal/pings.md` says why.
+//! for its answer; `journal/pings.md` says why. Of many busy links only those to the node's *neighbours* are pinged on
+//! every beat, since a few suffice for it to compare itself (`journal/cost-of-peers.md`).
 
 use std::time::Duration;
 
 use parvol_types::Time;
-use parvol_types::timing::{BEAT, Backoff, HANG_UP, IDLE_PING, OVERDUE, POLL, SILENCE};
+use parvol_types::timing::{BEAT, Backoff, HANG_UP, HICCUP, IDLE_PING, OVERDUE, POLL, SILENCE};
 
 pub(super) struct PingSchedule {
+    /// Whether the peer is one of the few whose ids come just before or after this node's.
+    pub is_neighbour: bool,
     /// When the unanswered ping left.
     asked: Option<Time>,
     next_ping: Time,
@@ -23,7 +26,14 @@ pub(super) struct PingSchedule {
 
 impl PingSchedule {
     pub fn new(now: Time) -> Self {
-        Self { asked: None, next_ping: now, cold_at: now, watched_until: now, hang_ups: 0 }
+        Self {
+            is_neighbour: true,
+            asked: None,
+            next_ping: now,
+            cold_at: now,
+            watched_until: now,
+            hang_ups: 0,
+        }
     }
 
     pub fn unanswered_since(&self) -> Option<Time> {
@@ -51,14 +61,28 @@ impl PingSchedule {
     /// A message is sent to the peer. Returns whether the next ping is now due sooner.
     pub fn note_message(&mut self, needs_news: bool, now: Time) -> bool {
         self.cold_at = (self.cold_at.max(now) + POLL).min(now + SILENCE + OVERDUE);
-        (self.is_hot(now) || needs_news) && self.need_news(now)
+        needs_news && self.need_news(now) || self.is_hot(now) && self.ping_within(self.period(now), now)
     }
 
     /// Something waits for the peer. Returns the same.
     pub fn need_news(&mut self, now: Time) -> bool {
-        let is_sooner = self.next_ping > now + BEAT;
+        self.ping_within(BEAT, now)
+    }
+
+    fn period(&self, now: Time) -> Duration {
+        if self.is_watched(now) {
+            BEAT
+        } else if self.is_hot(now) {
+            HICCUP
+        } else {
+            IDLE_PING
+        }
+    }
+
+    fn ping_within(&mut self, period: Duration, now: Time) -> bool {
+        let is_sooner = self.next_ping > now + period;
         if is_sooner {
-            self.next_ping = on_the_beat(now, BEAT);
+            self.next_ping = on_the_beat(now, period);
         }
         is_sooner
     }
@@ -69,7 +93,7 @@ impl PingSchedule {
 
     pub fn on_pong(&mut self, needs_news: bool, now: Time) {
         (self.asked, self.hang_ups) = (None, 0);
-        self.next_ping = on_the_beat(now, if self.is_watched(now) || needs_news { BEAT } else { IDLE_PING });
+        self.next_ping = on_the_beat(now, if needs_news { BEAT } else { self.period(now) });
     }
 
     /// Gives an unanswered ping its whole time again.
@@ -96,7 +120,7 @@ impl PingSchedule {
 
     /// Whether it is pinged on every beat.
     pub fn is_watched(&self, now: Time) -> bool {
-        self.is_hot(now) || now < self.watched_until
+        self.is_neighbour && self.is_hot(now) || now < self.watched_until
     }
 
     /// When the unanswered ping should have left.

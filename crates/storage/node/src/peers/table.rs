@@ -47,6 +47,11 @@ impl PeerTable {
             };
             self.peers.insert(node, peer);
         }
+        let in_turn = Vec::from_iter(self.in_turn().map(|peer| peer.id));
+        for (at, node) in in_turn.iter().enumerate() {
+            let peer = self.peers.get_mut(node).expect("it was just seen");
+            peer.pings.is_neighbour = at.min(in_turn.len() - 1 - at) < REFERENCE_PEERS;
+        }
         self.changed.extend(before.keys().map(|&node| (node, PeerChange::Disrupted)));
         self.next_due = Some(now);
         before.into_values().collect()
@@ -66,6 +71,11 @@ impl PeerTable {
 
     pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Peer> {
         self.peers.values_mut()
+    }
+
+    /// Starting after this node, so that no peer is every node's first.
+    pub(super) fn in_turn(&self) -> impl Iterator<Item = &Peer> {
+        self.peers.range(self.id..).chain(self.peers.range(..self.id)).map(|(_, peer)| peer)
     }
 
     pub(super) fn ids(&self) -> impl Iterator<Item = NodeId> {
@@ -151,11 +161,10 @@ impl PeerTable {
         }
     }
 
-    /// The same for the few peers that follow this node, so that no node is everyone's reference.
+    /// The same for the few peers that follow this node.
     pub fn watch_references(&mut self, now: Time) {
-        let in_turn = self.peers.range(self.id..).chain(self.peers.range(..self.id));
-        let references = in_turn.filter(|(_, peer)| peer.is_comparable()).take(REFERENCE_PEERS);
-        for node in Vec::from_iter(references.map(|(&node, _)| node)) {
+        let references = self.in_turn().filter(|peer| peer.is_comparable()).take(REFERENCE_PEERS);
+        for node in Vec::from_iter(references.map(|peer| peer.id)) {
             self.watch(node, now);
         }
     }
@@ -226,3 +235,6 @@ impl PeerTable {
         self.peers.get(&node).map_or(0, |peer| peer.credit.headroom_bytes())
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -27,7 +27,11 @@ impl UnconfirmedEntries {
     pub fn push(&mut self, context: &mut NodeContext, chunk: ChunkId, entry: Entry, payload: &Payload) {
         let queue = context.store.queue_for(payload.class(), payload.len() as u64);
         context.store.set_aside(queue, payload.len() as u64);
-        let decision = context.peers.continuity.decisions.note(chunk, context.now);
+        let decisions = &mut context.peers.continuity.decisions;
+        let decision = match Channel::for_payload(payload) {
+            Channel::Page => decisions.note_page(chunk, context.now),
+            _ => decisions.note(chunk, context.now),
+        };
         self.0.push(Unconfirmed { decision, entry, payload: payload.clone(), queue });
     }
 
