@@ -311,6 +311,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [540](bugs/540-probes-slow-elections.md): Gateways' probes slowed the elections that they waited for.
 - [541](bugs/541-catch-up-in-one-step.md): A node's return held up the clients of its peers.
 - [542](bugs/542-growth-taken-for-a-hang.md): A node whose file was growing took its disk for slow.
+- [543](bugs/543-overload-feeds-on-itself.md): A cluster that was short of processors kept electing.
 - [285](bugs/285-slow-clock-taken-for-a-restore.md): A skewed clock was taken for a restore, so the owner could not vouch.
 - [390](bugs/390-first-cookie-with-an-old-time.md): A first cookie with an old time hid a slow clock, so the owner could not vouch.
 - [391](bugs/391-room-set-aside-was-borrowed.md): The store lent out room that it had set aside, and the node crashed.

@@ -397,7 +397,8 @@ impl Peers {
                 peer.health.path_check.cancel(net);
             }
         }
-        let (reservations, timeout) = (LazyCell::new(reservations), self.timeout);
+        self.table.update_allowance();
+        let (reservations, timeout) = (LazyCell::new(reservations), self.timeout.max(self.table.allowance()));
         let overdue = self.table.iter().filter(|peer| peer.due(timeout) <= now);
         for (node, asked) in overdue.map(|peer| (peer.id, peer.pings.unanswered_since())).collect::<Vec<_>>()
         {

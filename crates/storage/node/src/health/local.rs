@@ -11,7 +11,7 @@ use parvol_types::timing::{Backoff, HICCUP, HOLD_DOWN, IDLE_PING, MEMORY, OVERDU
 use parvol_types::{ChunkId, NodeId, Time};
 
 use super::disk::{DiskEstimate, Hang};
-use super::{Grade, HoldDown, PeerHealth};
+use super::{Grade, HoldDown, PeerHealth, SLOWER_BY};
 use crate::context::Store;
 use crate::peers::Peers;
 use crate::{Condition, Measurement};
@@ -52,7 +52,10 @@ impl NodeHealth {
 
     /// Called after pongs have come, with the disk's [hang](DiskEstimate::hang). Returns whether the verdict has changed.
     pub fn assess(&mut self, peers: &mut Peers, trips: RoundTrips, hang: Option<Hang>, now: Time) -> bool {
-        let disk = self.disk.suspect(now);
+        // The loop times its disk, so whatever delays its pongs also makes the disk look slow.
+        let allowance = peers.table.allowance();
+        let hang = hang.filter(|hang| hang.time >= allowance);
+        let disk = self.disk.suspect(now).filter(|disk| disk.speed.latency >= allowance / SLOWER_BY);
         let is_pressing = trips.on_busy_links >= SLOW || hang.is_some() || self.verdict.is_some();
         let is_due = (trips.on_any_link >= SLOW || disk.is_some()) && !self.rest.is_on(now);
         if is_due {
@@ -121,7 +124,8 @@ impl NodeHealth {
         let link_delay = peers.table.health(to).link.usual_delay(now);
         let other_links = || peers.table.watched(now).filter_map(|peer| peer.link.usual_delay(now)).min();
         Condition {
-            stalled_for: Some(store.disk_wait(now)).filter(|&wait| wait >= self.disk_timeout),
+            stalled_for: Some(store.disk_wait(now))
+                .filter(|&wait| wait >= self.disk_timeout.max(peers.table.allowance())),
             disk_wait: disk_wait(store, now),
             is_behind: self.is_behind(store, now),
             is_slow: self.slowness(now).is_some(),

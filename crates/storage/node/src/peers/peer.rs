@@ -22,6 +22,8 @@ pub(super) struct Peer {
     pub pings: PingSchedule,
     pub health: PeerHealth,
     pub credit: Credit,
+    /// The last two, each from when its ping was due.
+    round_trips: [Duration; 2],
     /// As of its last pong.
     pub boot: Option<BootId>,
     /// Whether it is on this host, so that the link to it says nothing of the network.
@@ -47,6 +49,7 @@ impl Peer {
             pings: PingSchedule::new(now),
             health: PeerHealth::new(node),
             credit: Credit::default(),
+            round_trips: Default::default(),
             boot: None,
             is_local: false,
             has_stored_trust_id: false,
@@ -61,10 +64,16 @@ impl Peer {
     pub fn time_round_trip(&mut self, trips: &mut RoundTrips, now: Time) {
         let Some(due) = self.pings.due_since() else { return };
         self.health.link.on_pong(due, now);
+        self.round_trips = [self.round_trips[1], now - due];
         trips.on_any_link = trips.on_any_link.max(now - due);
         if self.pings.is_hot(now) {
             trips.on_busy_links = trips.on_busy_links.max(now - due);
         }
+    }
+
+    /// A round trip that two pings in a row have taken, so that one pause of this node does not count.
+    pub fn repeated_delay(&self) -> Duration {
+        self.round_trips[0].min(self.round_trips[1])
     }
 
     pub fn is_comparable(&self) -> bool {

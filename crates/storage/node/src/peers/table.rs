@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use parvol_types::control::NodeAddress;
+use parvol_types::timing::HANG_UP;
 use parvol_types::{BootId, NodeId, Time};
 
 use super::peer::Peer;
@@ -13,6 +14,10 @@ use crate::space::Credit;
 
 /// How many peers a node measures its links against, beside those that are busy anyway.
 const REFERENCE_PEERS: usize = 3;
+/// So many peers, and most of them, must share a delay before timeouts allow for it.
+const LEAST_DELAYED_PEERS: usize = 3;
+/// Where processors are short, the longest round trips are many times the median.
+const ALLOWED_ROUND_TRIPS: u32 = 16;
 
 pub(crate) struct PeerTable {
     id: NodeId,
@@ -20,6 +25,7 @@ pub(crate) struct PeerTable {
     /// The health of every node that is not a peer.
     unknown: PeerHealth,
     next_due: Option<Time>,
+    allowance: Duration,
     /// Peers whose health has changed, or to which messages may have been lost.
     pub changed: Vec<(NodeId, PeerChange)>,
 }
@@ -31,6 +37,7 @@ impl PeerTable {
             peers: BTreeMap::new(),
             unknown: PeerHealth::unknown(),
             next_due: None,
+            allowance: Duration::ZERO,
             changed: Vec::new(),
         }
     }
@@ -96,6 +103,21 @@ impl PeerTable {
             .iter()
             .flat_map(|peer| peer.health.path_check.deadline().into_iter().chain([peer.due(timeout)]));
         self.next_due = deadlines.chain(other).min();
+    }
+
+    /// The least time that a peer is given to answer. It follows the median round trip, since a delay that most peers
+    /// share is no sign that any has failed, and the elections that it caused would add to it.
+    pub fn allowance(&self) -> Duration {
+        self.allowance
+    }
+
+    pub(super) fn update_allowance(&mut self) {
+        let reachable = self.iter().filter(|peer| peer.health.is_reachable());
+        let mut trips = Vec::from_iter(reachable.map(Peer::repeated_delay));
+        let quicker = trips.len().checked_sub(LEAST_DELAYED_PEERS.max(trips.len() / 2 + 1));
+        let shared = quicker.map_or(Duration::ZERO, |quicker| *trips.select_nth_unstable(quicker).1);
+        // Hang-ups must not come later than that, since the peers' leases rely on it (C8).
+        self.allowance = (shared * ALLOWED_ROUND_TRIPS).min(HANG_UP);
     }
 
     pub(super) fn note_silence(&mut self, now: Time, node: NodeId) {

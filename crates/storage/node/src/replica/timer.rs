@@ -121,7 +121,7 @@ impl GroupTimer {
         let backed_off = |first| Backoff { first, longest: STUCK }.after(self.failures);
         // It is capped because the save may have met a hang that is over.
         let for_a_save = (2 * self.save_time).min(STUCK);
-        match timer {
+        let wait = match timer {
             Timer::Retransmit => RETRANSMIT,
             Timer::Successor => STUCK + SUCCESSOR_WRITES * context.disk_wait(),
             Timer::IdleCheckpoint(_) => IDLE_CHECKPOINT,
@@ -132,7 +132,8 @@ impl GroupTimer {
                     .after(self.unanswered_candidacies);
                 for_votes.max(backed_off(ELECTION))
             }
-        }
+        };
+        wait.max(context.peers.table.allowance())
     }
 
     /// What made the last attempts fail may have changed.

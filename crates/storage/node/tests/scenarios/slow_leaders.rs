@@ -195,3 +195,16 @@ fn a_new_chunk_holds_one_election_although_its_preferred_leader_hears_of_it_late
     cluster.settle();
     assert_eq!(cluster.elections(), elections + 1);
 }
+
+/// Bug 543.
+#[test]
+fn a_delay_that_all_peers_share_marks_none_down_and_a_silent_one_is_still_noticed() {
+    let mut cluster = Cluster::with_leaders(3, 1024);
+    let is_any_down = |cluster: &mut Cluster| cluster.report(4).reachable_peers.len() < 4;
+    for delay in [30, 250] {
+        cluster.machines.iter().for_each(|machine| machine.host.delay(delay * MILLISECOND));
+        assert!(!cluster.run_within(10 * SECOND, is_any_down), "at {delay} ms");
+    }
+    cluster.machines[0].is_paused = true;
+    assert!(cluster.run_within(5 * SECOND, is_any_down));
+}
