@@ -196,12 +196,14 @@ fn chunks_serve_beside_a_greedy_neighbour() {
     endure_from(Plan::FIRST_WITH_CROWDING, PartialFailure::GreedyNeighbour, 8);
 }
 
-/// Bug 505: redundancy must come back under load (C13). These plans keep two entries for a follower that lags.
+/// Bug 505: redundancy must come back under load (C13). These plans keep very little for a follower that lags.
 #[test]
 fn a_slower_follower_stays_in_sync_under_a_flood() {
     let variants =
         |first, count| (first..).take(count).map(move |seed| Plan { seed, rounds: 0, ..Plan::draw(first) });
-    let plans = variants(2_000_700_000_573, 24).chain(variants(2_000_900_005_378, 4));
+    let plans = variants(2_000_700_000_573, 24)
+        .chain(variants(2_000_900_005_378, 4))
+        .chain(variants(2_000_910_010_414, 4));
     if let Some(failed) = soak(plans, threads(), |soak| soak.failed.is_empty()).failed.first() {
         panic!("{failed}");
     }

@@ -45,9 +45,12 @@ pub(super) struct Writes {
 
 impl Backlog {
     pub fn new(settings: &Settings) -> Self {
-        // A short log would otherwise allow too little in flight to keep a disk busy. It keeps what has been sent.
+        // A short log would allow too little in flight to keep a disk busy. It also keeps what has been sent, so the
+        // backlog may then be whatever fits the window.
         let limit_bytes = (settings.retain_bytes / SHARE_OF_LOG).max(COPY_WINDOW_BYTES);
-        let limit_entries = (settings.retain_entries / SHARE_OF_LOG).max(settings.window * 3 / 4).max(1);
+        let in_log =
+            if limit_bytes < settings.retain_bytes { settings.retain_entries / SHARE_OF_LOG } else { 0 };
+        let limit_entries = in_log.max(settings.window * 3 / 4).max(1);
         Self {
             limit_bytes,
             least_write_bytes: limit_bytes.div_ceil(limit_entries),
