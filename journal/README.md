@@ -387,6 +387,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [570](bugs/570-each-candidate-waits-for-a-stalled-voter.md): Candidates took turns at waiting for a stalled voter's entries.
 - [571](bugs/571-leader-deposed-before-it-was-redialled.md): A gateway had a leader replaced that it had not yet called again.
 - [572](bugs/572-slow-among-equally-slow-disks.md): A node took its disk for slow when all disks had slowed together.
+- [573](bugs/573-rounds-wait-for-a-blocked-owner.md): An owner that could not use its turn kept all others from theirs.
 - [495](bugs/495-saved-state-outgrows-its-reserve.md): An owner can make a saved state longer than the reserve counts it.
 - [520](bugs/520-learner-destroyed-before-its-group-dropped-it.md): A learner was destroyed before its group had dropped it.
 - [610](bugs/610-pages-starve-behind-a-log.md): Pages starved behind a log that outran a slower follower.

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parvol_types::limits::{KIB, MAX_REQUEST_BYTES};
-use parvol_types::timing::MEMORY;
+use parvol_types::timing::{BEAT, MEMORY};
 use parvol_types::{NodeId, Time};
 
 use super::cost::CostModel;
@@ -20,6 +20,8 @@ const BACKGROUND_DIVISOR: i64 = 2;
 const REQUEST_BYTES: u64 = 16 * KIB;
 /// A tenant that has waited for nobody takes no more debt than this into a time of contention.
 const MOST_DEBT_BYTES: i64 = MAX_REQUEST_BYTES as i64;
+/// A tenant that has a deficit may be unable to use it for seconds, because its own window is full. The others go on after this.
+const LONGEST_ROUND: Duration = BEAT.saturating_mul(2);
 
 #[derive(Default)]
 pub(super) struct Flows {
@@ -28,6 +30,7 @@ pub(super) struct Flows {
     /// Those that have been refused, and may still be waiting.
     refused: Vec<Tenant>,
     round: i64,
+    round_began: Time,
     /// When the last step began, and this one.
     steps: (Time, Time),
 }
@@ -57,14 +60,17 @@ impl Flows {
         if self.flow(tenant, now).deficit > 0 {
             return true;
         }
-        let Self { by_tenant, refused, round, steps, .. } = self;
+        let Self { by_tenant, refused, round, round_began, steps, .. } = self;
         // One that waits asks again in every step.
         let waits = |flow: &Flow| flow.refused_at.is_some_and(|at| at >= steps.0);
         refused.retain(|other| by_tenant.get(other).is_some_and(waits));
         let rounds_to_wait = |&tenant: &Tenant| {
             (quantum(tenant) - deficit_in(*round, tenant, &by_tenant[&tenant])) / quantum(tenant)
         };
-        *round += refused.iter().map(rounds_to_wait).fold(rounds_to_wait(&tenant), i64::min);
+        let rounds = refused.iter().map(rounds_to_wait).fold(rounds_to_wait(&tenant), i64::min);
+        if rounds > 0 || now - *round_began >= LONGEST_ROUND {
+            (*round, *round_began) = (*round + rounds.max(1), now);
+        }
         self.flow(tenant, now).deficit > 0
     }
 
@@ -105,5 +111,30 @@ impl Flows {
 
     pub fn active(&self, now: Time) -> impl Iterator<Item = Tenant> {
         self.by_tenant.iter().filter(move |(_, flow)| flow.is_active(now)).map(|(&tenant, _)| tenant)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use parvol_types::VolumeId;
+    use parvol_types::timing::TICK;
+
+    use super::*;
+
+    /// Bug 573.
+    #[test]
+    fn an_owner_that_cannot_use_its_turn_slows_the_others_and_does_not_stop_them() {
+        for other in [Tenant::Background, Tenant::Owner(VolumeId(2))] {
+            let (mut flows, mut turns) = (Flows::default(), 0);
+            for now in (1..=1000).map(|ticks| Time::default() + ticks * TICK) {
+                flows.begin_step(now);
+                flows.note_refused(Tenant::Owner(VolumeId(1)), now);
+                if flows.has_turn(other, now) {
+                    flows.charge(other, quantum(other) as u64 - REQUEST_BYTES, |_| true, now);
+                    turns += 1;
+                }
+            }
+            assert_eq!(turns, 20, "{other:?}");
+        }
     }
 }
