@@ -208,3 +208,25 @@ fn a_delay_that_all_peers_share_marks_none_down_and_a_silent_one_is_still_notice
     cluster.machines[0].is_paused = true;
     assert!(cluster.run_within(5 * SECOND, is_any_down));
 }
+
+/// Machine 4's only busy links are to machines 10 and 11, which it does not ping on every beat.
+#[test]
+fn a_slow_leader_whose_followers_are_not_its_neighbours_hands_over_too() {
+    for stutters in [false, true] {
+        let mut cluster = Cluster::with_leaders(10, 1024);
+        let mut load = Load::new([Client::log(4).every(MILLISECOND)]);
+        load.run(&mut cluster, SECOND);
+        assert_eq!(leads(&cluster, 4), 1);
+        if stutters {
+            stutter(&mut cluster, &mut load, &[4], SECOND);
+        } else {
+            cluster.machines[4].host.delay(100 * MILLISECOND);
+            load.run(&mut cluster, SECOND);
+        }
+        assert_eq!(
+            (leads(&cluster, 4), cluster.report(4).slowness),
+            (0, Some(Slowness::Answers)),
+            "stutters: {stutters}"
+        );
+    }
+}
