@@ -106,7 +106,7 @@ prove: ## The model check's deep searches and long walks              ARGS="--li
 	cargo run --release --package parvol-model --example prove --locked -- $(ARGS)
 
 ##@ Measure it
-.PHONY: bench bench-databases bench-files trace-databases failover scale scale-managers need-databases need-compiler
+.PHONY: bench bench-databases bench-files trace-databases failover scale scale-peers scale-managers need-databases need-compiler
 
 # docs/performance.md has the command for each figure.
 # Beside Ceph, with a plot: make bench ARGS="--ceph --save target/all.json", then ARGS="--draw target/all.json"
@@ -136,6 +136,11 @@ scale: ## Up to 600 nodes and 80,000 chunks on etcd                   ARGS="--no
 	$(RELEASE) --package parvol-faults
 	exec target/release/parvol-faults scale $(ARGS)
 
+scale-peers: ## The CPU for a write among 3 nodes and among 30    ARGS="--sizes 3,6,15,30"
+	scripts/need iproute2 mount util-linux
+	$(RELEASE) --package parvol-faults
+	exec target/release/parvol-faults peers $(ARGS)
+
 scale-managers: ## Real managers under 4,800 simulated disks          ARGS="--servers 120"
 	scripts/need etcd-server
 	$(RELEASE) --package parvol-fleet
@@ -147,6 +152,6 @@ need-databases:
 	$(RELEASE) --package parvol-databases
 
 # Rust links with the C compiler, and the TLS library has parts in C.
-run package try-install golden lint need-test-tools other-versions short-faults faults audit soak prove bench failover scale scale-managers need-databases: need-compiler
+run package try-install golden lint need-test-tools other-versions short-faults faults audit soak prove bench failover scale scale-peers scale-managers need-databases: need-compiler
 need-compiler:
 	scripts/need gcc libc6-dev

@@ -74,6 +74,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [hot-path.md](hot-path.md): short transfers go first, and bulk in rations.
 - [worker-threads.md](worker-threads.md): a connection that carries a stream of bulk moves to a thread of its own, and back.
 - [payloads-off-the-loop.md](payloads-off-the-loop.md): workers hash, copy and check bulk, and poll only for one connection.
+- [cost-of-peers.md](cost-of-peers.md): what a write costs among 30 nodes; fewer challenges and pings, and why messages cannot share a send.
 - [work-per-page.md](work-per-page.md): rings in place of trees; what allocators, shared challenges and thirty peers cost.
 - [transport.md](transport.md): nodes and clients pull whole, verified frames, wherever the bytes are moved.
 - [head-of-line-blocking.md](head-of-line-blocking.md): keeping a lost packet or a slow replica away from log appends, and what out-of-order acks gain.
@@ -112,7 +113,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [simulator.md](simulator.md): a whole cluster under one seed, and its bugs.
 - [finite-space.md](finite-space.md): nodes that fill up in the simulator and the model, and which stalls a checker may excuse.
 - [fault-tests.md](fault-tests.md): real faults on real processes, the judge of their histories, and the counts.
-- [separate-machines.md](separate-machines.md): the cluster on thirty machines.
+- [separate-machines.md](separate-machines.md): the cluster on thirty machines, and through power cuts.
 - [changed-tests.md](changed-tests.md): each test that was changed after it failed, and whether rightly.
 - [audit.md](audit.md): every promise checked from outside, on one machine and on six.
 
@@ -384,6 +385,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [410](bugs/410-giving-way-to-a-stalled-voter.md): Candidates gave way to a leader whose disk had hung.
 - [475](bugs/475-giving-way-to-a-withdrawn-leader.md): Two sound replicas kept giving way to a leader that could not read.
 - [505](bugs/505-slower-follower-under-a-flood.md): A slower follower is in sync only for moments under a flood.
+- [550](bugs/550-log-waits-for-resent-entries.md): A log waits while its leader rereads the backlog of a failed follower. **Open.**
 - [570](bugs/570-each-candidate-waits-for-a-stalled-voter.md): Candidates took turns at waiting for a stalled voter's entries.
 - [571](bugs/571-leader-deposed-before-it-was-redialled.md): A gateway had a leader replaced that it had not yet called again.
 - [572](bugs/572-slow-among-equally-slow-disks.md): A node took its disk for slow when all disks had slowed together.

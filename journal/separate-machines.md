@@ -53,3 +53,41 @@ Not tried: a network that does not spend the nodes' own cores, and moving leader
 ## Questions that one machine cannot answer
 1. Does the present store keep every acknowledged write when one machine, or every machine at once, loses power under load? Three storage machines and one for the clients suffice.
 2. Do thirty machines now carry 0.8 of ten times what three do? On one machine thirty nodes share cores and a kernel, and a packet costs a fraction of what it does between machines.
+
+## Power cuts
+Storage machines had 2 cores, TLS and ext4. Each volume had 200 chunks and took `parvol-faults load --reach-mib 1`: reads, writes and trims of every size.
+A cut kills a machine's programs without closing their connections, and drops what its file system has not synced. **It keeps direct writes that have ended, and tears no block.**
+So it tests recovery, the growth of the store's file and etcd, but would not show a missing sync of a payload. No machine rebooted.
+
+| Code; machines | Cuts | What the clients saw | Requests judged |
+|---|---|---|---:|
+| 98da1fd; 3, each also with a manager and etcd; 3 volumes flat out | Each machine once, for 6 to 8 s | No second without answers | |
+| | All three for 3 s, five times, once while one was catching up | Stalls of 3 to 5 s, and no error | 344,510 |
+| | All three, and then the gateways were killed | The 192 requests in flight got no answer. Of their 114 writes, 11 were seen to have landed | 90,289 |
+| The changes of 00801e5; 30; 30 volumes at 300 requests a second | One machine, for 8 s | No dip | |
+| | All thirty for 4 s, twice | Stalls of about 6 s, and no error | 730,926 |
+
+All 36 histories passed, and `volume verify` found every volume's replicas equal.
+
+## The second run
+The set-up was the first run's, but with ten client machines of 4 cores, and the metadata in a file. Each run had new stores and lasted 20 s, of which the last 15 count.
+The load was `parvol-faults load --mix skewed --reach-mib 1`, in which one request in sixteen is a read. One binary had [the switches](cost-of-peers.md) for every row.
+The host took 6 to 21% of the mean machine's time, and up to 48% of one's. All 360 histories passed.
+
+| | Thousands of requests a second, as ten clusters of 3 | As one of 30 | Of linear | Nodes' CPU a request, µs, 3 / 30 | Whole machines' |
+|---|---|---|---|---|---|
+| Before | 68.0 | 28.8, 30.8 | 0.42, 0.45 | 253 / 455, 418 | 617 / 1,406, 1,292 |
+| With the two changes to challenges | | 33.7 | | / 391 | / 1,206 |
+| **And fewer pings, as kept** | **74.9, 72.3** | **31.8, 38.0, 31.8** | **0.43, 0.52, 0.43** | 232, 238 / 424, 345, 420 | 567, 565 / 1,264, 1,063, 1,246 |
+| And long turns | | 40.3 | | / 320 | / 985 |
+| And long turns, at most one in 2 ms | 78.7 | 42.6 | 0.54 | 175 / 273 | 452 / 909 |
+
+**The target of 0.8 is still missed, and the ratio's gain is within the noise.** Two thirds of a machine's time went to things other than the node, mainly the tunnel, whose cost follows the number of packets.
+[Few messages can share one](cost-of-peers.md#the-distance-left) among 29 peers. The machines also differ: the slowest client of a small cluster got about half of what the fastest did,
+and in one large cluster every volume depends on the slowest machines. Nodes found themselves slow and handed over 5 to 17 times in such a run.
+
+**Another thirty machines did much worse.** They were slower, with a round trip of 3 ms against 1. As clusters of 3 the earlier code carried 41,200 requests a second, and as one of 30 it fell within six seconds from 23,000 to 9,500, or 0.23 of linear.
+With a forerunner of the kept changes it held 23,000, or 0.56. Those are single runs. The script's machines fell out of step, so the first was wiped before it had read everything back, and three later runs were lost.
+Seven runs before them had restarted the nodes on used stores, where resyncs went on, and gave 9,000 to 25,000. They are not comparable.
+
+Not tried: a network that does not spend the nodes' own cores.
