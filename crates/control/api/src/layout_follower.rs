@@ -71,7 +71,7 @@ mod tests {
         let (cluster, floors) = (parvol_types::ClusterId(1), [(); 0]);
         let layout = json!({
             "cluster": cluster, "volume": 1, "size_bytes": 2, "chunk_bytes": 1,
-            "chunks": chunks, "nodes": nodes, "floors": floors,
+            "chunks": chunks, "nodes": nodes, "floors": floors, "level": 1,
         });
         serde_json::from_value(layout).unwrap()
     }
