@@ -830,6 +830,7 @@ An independent review read the first three changes, and found them as strict. It
 | The expected failures of both bugs | They must now pass. That of 505 plays eight more seeds. | Stricter. The tests of 505 had only short logs, and missed [bug 610](bugs/610-pages-starve-behind-a-log.md). |
 | `make_states_longest`, in `hostile/journal.rs` | It cancels commands 64k − 1 as well as 64k. | Stricter. |
 | The two `they_still_wait_...` in `interleavings/giving_way.rs` | They share their setup, so the second also checks that the write was answered. | Stricter. In neither does the holder vote, so they did not test the fix of bug 570. |
+
 ## The audit's parts for 0.2.0
 
 [The audit's page](audit.md#how-those-are-judged) has the failures that led to these.
