@@ -110,6 +110,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [model-check.md](model-check.md): searches and walks over the consensus code, and what they missed.
 - [second-review.md](second-review.md): an independent review of eras, mounts, the one NBD writer, many disks and worker threads.
 - [protocol-review.md](protocol-review.md): what an independent reading of the protocol found.
+- [reading-the-manual.md](reading-the-manual.md): what an independent reading of the manual, without the code, could not follow.
 - [simulator.md](simulator.md): a whole cluster under one seed, and its bugs.
 - [finite-space.md](finite-space.md): nodes that fill up in the simulator and the model, and which stalls a checker may excuse.
 - [fault-tests.md](fault-tests.md): real faults on real processes, the judge of their histories, and the counts.
