@@ -66,7 +66,7 @@ The price is that a paused leader's followers may notice 75 ms later, in a cell 
 - **Fewer, timed turns** would add up to a millisecond at each hop of the log. They also help 3 nodes more than 30.
 - **TCP's settings**, in single runs on a busy machine, where the kept design's forerunner had 10.7 packets a write. Asking for delayed acks after each receive gave 12.6, and CUBIC in place of BBR 12.4.
   The default least timeout of 200 ms gave 9.1, and 7.9 with delayed acks, probably because Linux delays an ack by no more than that timeout. But [a lost packet](system-calls.md#lost-packets) would cost ten times as much.
-- **Sends that share one system call or submission** were not built. Entering the kernel is about 2% of the samples. The rest of a send is TCP and the wake-up, which a ring does for each socket too.
+- **Sends that share one system call or submission** were not built. Entering the kernel is about 1% of the samples. The rest of a send is TCP and the wake-up, which a ring does for each socket too.
 
 ## The distance left
 

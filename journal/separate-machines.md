@@ -53,6 +53,7 @@ Not tried: a network that does not spend the nodes' own cores, and moving leader
 ## Questions that one machine cannot answer
 1. Does the present store keep every acknowledged write when one machine, or every machine at once, loses power under load? Three storage machines and one for the clients suffice.
 2. Do thirty machines now carry 0.8 of ten times what three do? On one machine thirty nodes share cores and a kernel, and a packet costs a fraction of what it does between machines.
+3. The first question again for e54471b, whose pacing of writes and saved state differ.
 
 ## Power cuts
 Storage machines had 2 cores, TLS and ext4. Each volume had 200 chunks and took `parvol-faults load --reach-mib 1`: reads, writes and trims of every size.
@@ -66,8 +67,9 @@ So it tests recovery, the growth of the store's file and etcd, but would not sho
 | | All three, and then the gateways were killed | The 192 requests in flight got no answer. Of their 114 writes, 11 were seen to have landed | 90,289 |
 | The changes of 00801e5; 30; 30 volumes at 300 requests a second | One machine, for 8 s | No dip | |
 | | All thirty for 4 s, twice | Stalls of about 6 s, and no error | 730,926 |
+| e54471b; 3, as in the first row | One machine twice; all three four times, once while one was catching up | As in the first two rows | 253,597 |
 
-All 36 histories passed, and `volume verify` found every volume's replicas equal.
+All 39 histories passed, and `volume verify` found every volume's replicas equal.
 
 ## The second run
 The set-up was the first run's, but with ten client machines of 4 cores, and the metadata in a file. Each run had new stores and lasted 20 s, of which the last 15 count.
