@@ -14,6 +14,7 @@ use parvol_api::{Heartbeat, HeartbeatReply, Location, WatchCursor};
 use parvol_testbed::wait_until;
 use parvol_tls::Role;
 use parvol_types::control::NodeReport;
+use parvol_types::limits::REPLICAS;
 use parvol_types::set_back::{Holder, Testimony};
 use parvol_types::version::{Level, Program};
 use parvol_types::{DiskId, Incarnation, NodeId, ServerId, Time, TrustId};
@@ -95,6 +96,9 @@ impl Servers {
         for id in options.disks_of(server) {
             let (mut first, link) =
                 (first_heartbeat(options, id), Arc::new(shared.join(control.client(&credential))));
+            // A replica is full as soon as it is made. If a disk that waits for its first looked empty, it would be sent the others'.
+            let replicas = REPLICAS as u64 * u64::from(options.volumes()) * u64::from(options.chunks);
+            first.report.used_bytes = replicas * CHUNK_BYTES / u64::from(options.servers * options.disks);
             let meters = &mut first.report.meters;
             (meters.writes, meters.reads, meters.store.syncs) = (latencies(), latencies(), latencies());
             let (began, cookies) = (Instant::now(), Holder::default());
@@ -183,7 +187,8 @@ impl Reporter {
         }
         let listed = Vec::from_iter(changed.into_iter().filter_map(|it| Some((it, *state.held.get(&it)?))));
         let (cluster, version, mut peers) = (state.cluster, state.version, state.peers.clone());
-        let used_bytes = state.held.len() as u64 * CHUNK_BYTES;
+        let used_bytes =
+            cluster.map_or(self.first.report.used_bytes, |_| state.held.len() as u64 * CHUNK_BYTES);
         drop(state);
         peers.retain(|&peer| !world.disk(peer).is_lost());
         let since = (!is_complete).then_some(self.version);

@@ -167,7 +167,7 @@ impl Trial<'_> {
             let (start, status) = (Instant::now(), self.admin.status()?);
             ensure!(status.chunks.total == self.chunks(), "the manager has {} chunks", status.chunks.total);
             let is_well = status.health == Health::Ok && status.nodes.up == up;
-            pass(if is_well { Duration::ZERO } else { start.elapsed().min(Duration::from_secs(1)) })?;
+            pass(if is_well { Duration::ZERO } else { (4 * start.elapsed()).min(Duration::from_secs(3)) })?;
             Ok(is_well)
         })
     }

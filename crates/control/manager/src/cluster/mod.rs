@@ -324,8 +324,7 @@ impl Cluster {
         // Every replica keeps a copy of the record.
         for (index, chunk) in (0..).zip(&old.chunks).filter(|_| !is_progress) {
             for node in chunk.members().map(|member| member.replica.node) {
-                let held = &mut self.nodes.get_mut(&node).expect("nodes are never forgotten").chunks;
-                held.insert(ChunkId { volume: id, index }, self.revision);
+                self.nodes[&node].note_chunk(ChunkId { volume: id, index }, self.revision);
                 self.news.insert(Topic::NodeSpec(node));
             }
         }
@@ -396,7 +395,7 @@ impl Cluster {
     fn link(&mut self, id: ChunkId, record: &ChunkRecord) {
         for member in record.members() {
             let node = self.nodes.get_mut(&member.replica.node).expect("nodes are never forgotten");
-            node.chunks.insert(id, self.revision);
+            node.note_chunk(id, self.revision);
             if node.chunks.len() == 1 {
                 self.presence.set(member.replica.node, node.expiry());
             }

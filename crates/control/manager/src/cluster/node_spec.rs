@@ -37,7 +37,10 @@ impl Cluster {
         // A new member waits for the removal of an old one on its disk, and must then be named again.
         let replaces = |chunk: ChunkId| removals.binary_search_by_key(&chunk, |removal| removal.0).is_ok();
         let mut assignments = Vec::new();
-        for (&chunk, _) in node.chunks.iter().filter(|&(&chunk, &changed)| changed > since || replaces(chunk))
+        // Most node specs bring only a new version, and every node is sent one for any decision.
+        let chunks = (node.chunks_changed > since || !removals.is_empty()).then_some(&node.chunks);
+        for (&chunk, _) in
+            chunks.into_iter().flatten().filter(|&(&chunk, &changed)| changed > since || replaces(chunk))
         {
             let record = self.chunk(chunk);
             let mine = record.members().find(|m| m.replica.node == id && m.disk == node.record.disk);

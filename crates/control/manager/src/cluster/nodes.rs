@@ -35,6 +35,8 @@ pub(super) struct Node {
     pub rack: usize,
     /// The chunks that have a member here, and the revision at which each last changed.
     pub chunks: BTreeMap<ChunkId, u64>,
+    /// None of them has changed after this revision.
+    pub chunks_changed: u64,
     /// How many members of those chunks each other node has.
     pub peers: BTreeMap<NodeId, usize>,
     /// How many targets name each disk that the node has had.
@@ -129,6 +131,7 @@ impl Node {
             host,
             rack,
             chunks,
+            chunks_changed: 0,
             peers,
             targeted,
             preferred: 0,
@@ -149,6 +152,12 @@ impl Node {
                 && heard.replicas.chunks().any(|chunk| self.chunks.contains_key(&chunk))
         });
         self.heard = Some(heard);
+    }
+
+    /// Notes that a chunk with a member here has changed.
+    pub fn note_chunk(&mut self, chunk: ChunkId, revision: u64) {
+        self.chunks.insert(chunk, revision);
+        self.chunks_changed = revision;
     }
 
     /// What it last said, if it is up.

@@ -14,6 +14,10 @@ use parvol_types::{BootId, ChunkId, Time, VolumeId};
 
 use super::{Change, ChunkRecord, Cluster};
 
+/// Beyond this many chunks of a volume, the index is believed that they have no leader, which at worst costs the owner
+/// a check. Every owner asks each second, so assessing them all would keep a manager that has fallen behind from catching up.
+const ASSESSED_CHUNKS: usize = 16;
+
 impl Cluster {
     /// Names the machine that this manager runs on, before its timeline begins.
     pub fn set_machine(&mut self, machine: Option<BootId>) {
@@ -79,9 +83,10 @@ impl Cluster {
                 .iter()
                 .filter_map(|(index, _)| Some((*index, earlier.get(index)?.clone())))
                 .collect();
+            let unled = self.unled_chunks(now, volume).enumerate();
             let leaderless =
-                self.unled_chunks(now, volume).filter(|&chunk| self.seems_leaderless(now, chunk));
-            reply.leaderless = leaderless.map(|chunk| chunk.index).collect();
+                unled.filter(|&(nth, chunk)| nth >= ASSESSED_CHUNKS || self.seems_leaderless(now, chunk));
+            reply.leaderless = leaderless.map(|(_, chunk)| chunk.index).collect();
         }
         Ok(reply)
     }

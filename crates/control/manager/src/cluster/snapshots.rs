@@ -251,8 +251,7 @@ impl Cluster {
         let chunks = if list.deleted() == volume.snapshots.deleted() { 1 } else { volume.chunks.len() };
         for (index, chunk) in (0..).zip(&volume.chunks).take(chunks) {
             for node in chunk.members().map(|member| member.replica.node) {
-                let held = &mut self.nodes.get_mut(&node).expect("nodes are never forgotten").chunks;
-                held.insert(ChunkId { volume: id, index }, self.revision);
+                self.nodes[&node].note_chunk(ChunkId { volume: id, index }, self.revision);
                 self.news.insert(Topic::NodeSpec(node));
             }
         }
