@@ -393,4 +393,5 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [573](bugs/573-rounds-wait-for-a-blocked-owner.md): An owner that could not use its turn kept all others from theirs.
 - [495](bugs/495-saved-state-outgrows-its-reserve.md): An owner can make a saved state longer than the reserve counts it.
 - [520](bugs/520-learner-destroyed-before-its-group-dropped-it.md): A learner was destroyed before its group had dropped it.
+- [530](bugs/530-deposed-while-loading.md): A manager was deposed while it loaded a large cluster.
 - [610](bugs/610-pages-starve-behind-a-log.md): Pages starved behind a log that outran a slower follower.

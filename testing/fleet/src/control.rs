@@ -81,7 +81,9 @@ impl Control {
     }
 
     pub fn kill_active(&mut self) -> Result<()> {
-        let pid = self.active()?.pid();
+        let active = self.active()?;
+        let pid = active.pid();
+        active.kill();
         self.running.retain(|(_, process)| process.pid() != pid);
         Ok(())
     }

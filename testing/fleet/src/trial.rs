@@ -90,15 +90,13 @@ pub fn run(options: &Options) -> Result<()> {
     let mut serves_after = Duration::ZERO;
     trial.step("A standby knows the health", |it| {
         pass(SPREAD)?;
-        it.control.kill_active()?;
-        serves_after = timed(|| Ok(it.admin.ping()?))?;
+        serves_after = timed(|| it.control.kill_active().and_then(|()| Ok(it.admin.ping()?)))?;
         Ok(serves_after + timed(|| it.await_health())?)
     })?;
     trial.step("The same, just after a change", |it| {
         pass(SPREAD)?;
         it.admin.set_limits("db-0", Some(100_000), None)?;
-        it.control.kill_active()?;
-        timed(|| it.await_health())
+        timed(|| it.control.kill_active().and_then(|()| it.await_health()))
     })?;
     println!("The first standby was active after {serves_after:.1?}.");
     println!("The idle manager answered {idle_rate:.0} requests a second.");

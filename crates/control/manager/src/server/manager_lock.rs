@@ -5,6 +5,7 @@
 //! A standby that cannot reach it writes a challenge, which a living one answers through the store: two
 //! managers cut off from each other do not take turns, and an idle cluster writes nothing.
 
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
@@ -115,6 +116,19 @@ impl ManagerLock {
             return Ok(store.commit(&Transaction { guards: vec![self.guard()], ops })?.is_some());
         }
         self.is_held(store)
+    }
+
+    /// Answers challenges while `work` runs. Loading a large cluster takes longer than a standby waits.
+    pub fn defend_during<T>(self, store: &dyn MetadataStore, work: impl FnOnce() -> T) -> T {
+        thread::scope(|scope| {
+            let (_working, ended) = mpsc::channel::<()>();
+            scope.spawn(move || {
+                while ended.recv_timeout(VIGIL) == Err(RecvTimeoutError::Timeout) {
+                    self.defend(store).ok();
+                }
+            });
+            work()
+        })
     }
 
     /// The guard of every transaction of its holder.

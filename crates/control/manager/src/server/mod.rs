@@ -209,9 +209,8 @@ impl Manager {
             Err(holder) => return Ok(Denial::Standby { location: self.origin(&holder), holder }),
         };
         let ((nudge, nudged), taken_at) = (mpsc::sync_channel(1), Instant::now());
-        if let Some(active_manager) =
-            ActiveManager::load(self.store.clone(), manager_lock, self.policy, nudge)?
-        {
+        let load = || ActiveManager::load(self.store.clone(), manager_lock, self.policy, nudge);
+        if let Some(active_manager) = manager_lock.defend_during(&*self.store, load)? {
             let active_manager = Arc::new(active_manager);
             active_manager.read(|cluster, _| self.refuse(cluster.revocations()));
             active_manager.update(|cluster, _| cluster.set_address(&self.address));

@@ -2,6 +2,8 @@
 
 use std::time::SystemTime;
 
+use std::sync::atomic::AtomicUsize;
+
 use parvol_api::layout_follower::LayoutFollower;
 use parvol_api::server_link::{NodeLink, NodeSpecPoll, ServerLink};
 use parvol_api::{AdminState, GatewayReport, GatewayState, HeartbeatReply};
@@ -202,4 +204,35 @@ fn a_report_whose_query_is_slow_does_not_replace_a_later_one() {
     let query = OwnerQuery { epoch, floors, ..Default::default() };
     managers.query_and_report(layout.volume, &query, Some(&earlier)).unwrap();
     assert_eq!(managers.volume("db").unwrap().summary.gateway, Some(GatewayState::Broken));
+}
+
+/// Its records take longer to read than a standby waits for the answer to a challenge.
+struct Large {
+    store: Arc<Embedded>,
+    scans: AtomicUsize,
+}
+
+impl MetadataStore for Large {
+    fn get(&self, key: &str) -> Result<Option<Entry>, StoreError> {
+        self.store.get(key)
+    }
+
+    fn scan(&self, prefix: &str) -> Result<Vec<Entry>, StoreError> {
+        self.scans.fetch_add(1, Ordering::SeqCst);
+        thread::sleep(Duration::from_secs(4));
+        self.store.scan(prefix)
+    }
+
+    fn commit(&self, transaction: &Transaction) -> Result<Option<u64>, StoreError> {
+        self.store.commit(transaction)
+    }
+}
+
+#[test]
+fn a_manager_is_not_deposed_while_it_loads_the_metadata() {
+    let (_dir, store) = embedded();
+    let store = Arc::new(Large { store, scans: AtomicUsize::new(0) });
+    let [(_one, first), (_other, second)] = [(); 2].map(|()| start(store.clone()));
+    assert_eq!(reach(&[&first, &second]).ping(), Ok(()));
+    assert_eq!(store.scans.load(Ordering::SeqCst), 1);
 }
