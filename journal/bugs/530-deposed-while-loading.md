@@ -10,4 +10,4 @@ A manager answered challenges only once it had loaded the metadata. That took 3 
 It answers them while it loads. A load that fails still ends the answers, so another manager then takes over.
 
 ## Test
-`a_manager_is_not_deposed_while_it_loads_the_metadata` in `manager/tests/traffic`. Without the fix, the metadata is loaded twice.
+`a_manager_is_not_deposed_while_it_loads_the_metadata` in `manager/tests/traffic`. Without the fix, two managers deposed each other for the whole minute in one run, and neither served. In another, one served after 11 s.

@@ -35,13 +35,11 @@ impl Cluster {
         let ancestor = earlier.and_then(|stored| self.timelines.end_of(stored, version));
         let removals: Vec<_> = node.heard.iter().flat_map(|heard| &heard.doomed).copied().collect();
         // A new member waits for the removal of an old one on its disk, and must then be named again.
-        let replaces = |chunk: ChunkId| removals.binary_search_by_key(&chunk, |removal| removal.0).is_ok();
-        let mut assignments = Vec::new();
-        // Most node specs bring only a new version, and every node is sent one for any decision.
-        let chunks = (node.chunks_changed > since || !removals.is_empty()).then_some(&node.chunks);
-        for (&chunk, _) in
-            chunks.into_iter().flatten().filter(|&(&chunk, &changed)| changed > since || replaces(chunk))
-        {
+        let replaced = removals.iter().map(|it| it.0).filter(|chunk| node.chunks.contains_key(chunk));
+        let mut chunks = node.chunks_changed_since(since);
+        chunks.extend(replaced);
+        let mut assignments = Vec::with_capacity(chunks.len());
+        for chunk in chunks {
             let record = self.chunk(chunk);
             let mine = record.members().find(|m| m.replica.node == id && m.disk == node.record.disk);
             let volume = &self.volumes[&chunk.volume].record;

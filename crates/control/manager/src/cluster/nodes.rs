@@ -1,6 +1,6 @@
 //! Nodes: who they are, what they last said, and what the operator wants of them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::time::Duration;
 
@@ -24,6 +24,8 @@ pub(super) const DOWN_AFTER: Duration = Duration::from_millis(3500);
 pub(super) const WARM_UP: Duration = Duration::from_secs(2);
 /// It waits longer while nodes keep reporting for the first time, with gaps of less than this.
 const WARM_UP_GAP: Duration = Duration::from_millis(500);
+/// How many changes to a node's chunks are kept in order.
+const RECENT_CHANGES: usize = 64;
 
 #[derive(Debug)]
 pub(super) struct Node {
@@ -35,8 +37,8 @@ pub(super) struct Node {
     pub rack: usize,
     /// The chunks that have a member here, and the revision at which each last changed.
     pub chunks: BTreeMap<ChunkId, u64>,
-    /// None of them has changed after this revision.
-    pub chunks_changed: u64,
+    /// The last of those changes, oldest first.
+    recent_changes: VecDeque<(ChunkId, u64)>,
     /// How many members of those chunks each other node has.
     pub peers: BTreeMap<NodeId, usize>,
     /// How many targets name each disk that the node has had.
@@ -131,7 +133,7 @@ impl Node {
             host,
             rack,
             chunks,
-            chunks_changed: 0,
+            recent_changes: VecDeque::new(),
             peers,
             targeted,
             preferred: 0,
@@ -157,7 +159,20 @@ impl Node {
     /// Notes that a chunk with a member here has changed.
     pub fn note_chunk(&mut self, chunk: ChunkId, revision: u64) {
         self.chunks.insert(chunk, revision);
-        self.chunks_changed = revision;
+        if self.recent_changes.len() == RECENT_CHANGES {
+            self.recent_changes.pop_front();
+        }
+        self.recent_changes.push_back((chunk, revision));
+    }
+
+    /// Its chunks that have changed after this revision. Every node is sent a node spec for any decision, so the usual
+    /// case does not walk them all.
+    pub fn chunks_changed_since(&self, since: u64) -> BTreeSet<ChunkId> {
+        if self.recent_changes.front().is_some_and(|&(_, oldest)| oldest > since) {
+            return self.chunks.iter().filter(|it| *it.1 > since).map(|it| *it.0).collect();
+        }
+        let recent = self.recent_changes.iter().rev().take_while(|it| it.1 > since);
+        recent.map(|it| it.0).filter(|chunk| self.chunks.contains_key(chunk)).collect()
     }
 
     /// What it last said, if it is up.
