@@ -24,8 +24,8 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [store-layout.md](store-layout.md): an append is one synced write, and a mirrored journal follows behind.
 - [contiguous-writes.md](contiguous-writes.md): batches go into the longest free runs, and wait for log appends.
 - [pacing-writes.md](pacing-writes.md): pages go in portions between log appends, from huge pages; keeping hot pages apart lost.
-- [writing-in-pauses.md](writing-in-pauses.md): a forecast of a regular log's pauses, since removed; what did not speed up pages.
-- [pacing-bursts.md](pacing-bursts.md): one append by stage; bursts of pages stay in portions, and the forecast goes.
+- [writing-in-pauses.md](writing-in-pauses.md): bulk goes in the pauses of a regular log; what makes the log's tail, and what did not speed up pages.
+- [pacing-bursts.md](pacing-bursts.md): one append by stage; bursts of pages stay in portions; the distance left to each goal for speed.
 - [stored-formats.md](stored-formats.md): each format is a table apart from the types in memory, and each release leaves images.
 - [rolling-upgrades.md](rolling-upgrades.md): one level gates every new message and format, and a patch plays the next release.
 - [paged-index.md](paged-index.md): the index is paged, so that memory, restart and a turn of the loop stay bounded at 4 TB.

@@ -853,8 +853,7 @@ All are in the store's `writes.rs`. [The design](pacing-bursts.md) changed, and 
 | Test | The change | Verdict of an independent review |
 |---|---|---|
 | `pages_go_in_portions_between_log_appends_...` | 16 pages take three portions, not four. The burst that goes at once has 128 pages, not 64. | They pin the new design as exactly as they did the old. |
-| `a_regular_log_finds_the_disk_idle`, `pages_do_not_wait_long_for_an_append_that_never_comes` | Removed with the forecast. | They were not wrong: the behaviour was given up, [for a cost at the median](pacing-bursts.md). Neither checked an answer. |
-| `stopping_writes_the_pages_that_wait_for_an_append` | The pages are part-written and wait for a real append, not a forecast one. | Stricter: all 16 pages must survive the power cut. |
+| The three tests of the forecast | Two were removed with it and one was changed. All came back as they were. | None needed. |
 
 ## With levels and the planner
 

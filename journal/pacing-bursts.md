@@ -38,16 +38,32 @@ Each cell has the log's p50 / p99, and then thousands of pages a second. More th
 |---|---|---|---|---|---|
 | As it was | 607 / 1,721; 13.0 | 536 / 1,343 | 572 / 1,584; 12.0 | 542 / 1,622; 12.1 | 1,055 / 2,286; 22.5 |
 | 1. A burst goes in portions of 3/8 of the backlog | 566 / 1,410; 12.6 | 532 / 1,229 | 574 / 1,508; 12.1 | 541 / 1,579; 12.6 | 739 / 1,438; 16.0 |
-| **2. That, and no forecast** | 613 / 1,325; 13.5 | 530 / 1,199 | 541 / 1,321; 12.0 | 563 / 1,466; 12.5 | 711 / 1,341; 16.1 |
+| 2. That, and no forecast | 613 / 1,325; 13.5 | 530 / 1,199 | 541 / 1,321; 12.0 | 563 / 1,466; 12.5 | 711 / 1,341; 16.1 |
 | 3. As 2, with portions of 1/8; a batch starts while the last syncs | 574 / 1,289; 12.8 | 517 / 1,208 | 541 / 1,269; **11.4** | 567 / 1,617; 12.7 | 604 / 1,217; 12.7 |
 | 4. As 3, with the forecast | 497 / 1,111; **6.8** | 514 / 1,259 | 532 / 1,281; **11.7** | 512 / 1,512; **9.1** | 641 / 1,458; 13.0 |
 | 5. As 3, with longer portions that wait from 200 before a forecast append | 542 / 1,274; 12.7 | 548 / 1,166 | 543 / 1,282; 12.1 | 552 / 1,643; 12.5 | 671 / 1,354; 14.5 |
 
-**We chose 2.** It has the most pages to spare among those with a short tail, and it removes a mechanism. The forecast gains up to 70 at the median, only for a log that follows a clock, and no tail.
+We chose 2, since it had the most pages to spare and removed a mechanism.
 The last column is the price: 28% fewer pages when both streams are saturated, for 1,302 appends a second in place of 880.
 
 Two things differ from the trial. A portion is a third of the backlog's bytes, not of its cost, so that a fuller store delivers as much. And a burst is paced only for 1 ms after an append, and only up to 1.5 MiB.
 MariaDB waits for bursts of 2 MiB while its log is nearly silent, and option 3 without those limits took its pages from 2,658 to 3,280 at the median.
+
+## Removing the forecast was wrong
+
+`make bench` ran a75068db with and without that change, in alternating rounds on 1 GiB, aged and read back. Each cell has one value for each round.
+
+| | Before | Option 2 |
+|---|---|---|
+| `steady`, half full: p50 | 444, 537, 444, 594, 528 | 494, 717, 545, 651, 602 |
+| Its p99 | 1,004, 1,450, 1,106, 1,597, 1,516 | 1,090, 5,603 with 67% delivered, 1,335, 4,080, 1,597 |
+| `steady`, 80% full: p99 | 2,572, 2,310, 2,212 | 1,761, 1,827, 1,614 |
+| `busy` on tmpfs: p99; the least delivered | 864, 791, 905; 99% | 1,012, 881, 840; 94% |
+
+The short turns had misled us. Options that fell behind probably left a burst to the next, which started the very cycle that we were measuring. Left alone on a half-full store, the forecast seldom lets one gather.
+Whether the two bad rounds were the disk's is not known; the floor had 2,638 beside the second.
+
+**So the forecast is back, and option 2 applies only during a burst.**
 
 ## What did not gain
 

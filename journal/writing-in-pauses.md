@@ -1,7 +1,5 @@
 # Writing bulk in the pauses of a log
 
-The forecast described here has [since been removed](pacing-bursts.md).
-
 ## The problem
 Under `steady` the log's p99 was about twice the local disk's, and `pages` reached half of its rate. The goals are 1.0 and 0.9. **Both are missed.**
 

@@ -88,6 +88,7 @@ impl<D: Disk> Store<D> {
             chores.then(Time::default),
             self.journal.due(self.ready()).filter(|_| self.may_commit()),
             self.journal.lingers_until().filter(|_| self.write_queues.is_holding_index()),
+            self.write_queues.pacing.held_until(),
             self.paging_deadline(),
             self.recount_deadline(),
             self.growth.deadline(),
@@ -137,6 +138,8 @@ impl<D: Disk> Store<D> {
     }
 
     pub(crate) fn settle(&mut self) -> io::Result<()> {
+        // Time stands still here, so a wait for the next append would never end.
+        self.write_queues.pacing.open();
         while !self.failed {
             self.launch(JournalNeed::Awaited);
             let Some((purpose, outcome)) = self.device.wait() else { return Ok(()) };

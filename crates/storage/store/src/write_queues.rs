@@ -118,6 +118,7 @@ struct Flight {
     /// Whether it is durable once `writes` have ended. Never while a part is unsent.
     synced: bool,
     started: Time,
+    pace: Pace,
 }
 
 /// A header that recovery may need, which keeps its blocks pinned and its segment named.
@@ -176,8 +177,8 @@ pub struct WriteQueues {
     unjournaled: VecDeque<Unjournaled>,
     /// What reads must take from memory, by block.
     unwritten: BTreeMap<u32, Bytes>,
-    /// The write queue of each batch that has just ended, and when it began. Only the next launch is told the time.
-    landed: Vec<(usize, Time)>,
+    /// The write queue of each batch that has just ended, and when and how it began. Only the next launch is told the time.
+    landed: Vec<(usize, Time, Pace)>,
     pub sync_times: Histogram,
     pub written_bytes: u64,
 }
@@ -399,7 +400,7 @@ impl WriteQueues {
         has_depth
             && match (self.pace(index), index) {
                 (Pace::Held, _) => false,
-                (Pace::Portions, _) => write_queue.in_flight == 0,
+                (Pace::Portions | Pace::Batches, _) => write_queue.in_flight == 0,
                 // A batch costs a header and a sync whatever its length, so it grows until the disk is free.
                 (Pace::Free, PAGES) => write_queue.in_flight == 0 || write_queue.has_full_batch(),
                 (Pace::Free, INDEX..) => write_queue.has_full_batch() || need >= JournalNeed::Now,
@@ -418,10 +419,12 @@ impl WriteQueues {
         now: Time,
     ) {
         self.pacing.set_time(now);
-        for (write_queue, started) in self.landed.drain(..) {
+        for (write_queue, started, pace) in self.landed.drain(..) {
             self.sync_times.record(now - started);
             if write_queue == URGENT {
                 self.pacing.append_ended(started);
+            } else if pace == Pace::Batches {
+                self.pacing.paced_batch_ended(started);
             }
         }
         for index in 0..self.write_queues.len() {
@@ -462,7 +465,7 @@ impl WriteQueues {
                 self.write_queues[index].note_started(batch.payload_bytes);
                 self.flights.insert(
                     self.next_flight,
-                    Flight { write_queue: index, batch, writes, unsent, synced, started: now },
+                    Flight { write_queue: index, batch, writes, unsent, synced, started: now, pace },
                 );
                 self.next_flight += 1;
                 self.write_queues[index].in_flight += 1;
@@ -508,9 +511,9 @@ impl WriteQueues {
         if flight.writes > 0 {
             return Vec::new();
         }
-        let Flight { write_queue, batch, started, .. } =
+        let Flight { write_queue, batch, started, pace, .. } =
             self.flights.remove(&key).expect("the batch is in flight");
-        self.landed.push((write_queue, started));
+        self.landed.push((write_queue, started, pace));
         self.written_bytes += batch.payload_bytes;
         self.write_queues[write_queue].in_flight -= 1;
         self.write_queues[write_queue].backlog_bytes -= batch.payload_bytes;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parvol_io::virt::{DriveConfig, Latency};
-use parvol_store::{Change, Event, Recovered, Walk};
+use parvol_store::{Change, Event, Recovered, Walk, WriteQueue};
 use parvol_types::limits::{GIB, KIB, MIB};
 use parvol_types::{EntryId, Index, Range, Time, TrafficClass};
 
@@ -250,15 +250,49 @@ fn one_slow_append_does_not_end_the_portions() {
     assert!(is_paced(16, 100, 8000));
 }
 
+/// A store whose disk takes 100 µs and has had an append each millisecond, with ten pages between two. The next
+/// append is due. Also gives how many of the last 50 appends found the disk busy.
+fn beside_a_regular_log() -> (Rig, usize) {
+    let (mut rig, _) = Rig::new(128 * MIB);
+    rig.store().has_room(64 * MIB);
+    rig.settle();
+    rig.drive.set_latency(Latency::micros(100, 100));
+    let mut met = 0;
+    for round in 0..80 {
+        met += usize::from(round >= 30 && rig.drive.in_flight() > 0);
+        rig.append(BLOCK);
+        let start = rig.world.now();
+        for page in 0..10 {
+            run_until(&mut rig, start + Duration::from_micros(50 + 100 * page));
+            rig.append(PAGE);
+        }
+        run_until(&mut rig, start + Duration::from_millis(1));
+        assert!(rig.store().queued_bytes(WriteQueue::Pages) < 10 * PAGE);
+    }
+    (rig, met)
+}
+
+#[test]
+fn a_regular_log_finds_the_disk_idle() {
+    let (_, met) = beside_a_regular_log();
+    assert!(met <= 5, "{met} of 50 appends met other writes");
+}
+
+#[test]
+fn pages_do_not_wait_long_for_an_append_that_never_comes() {
+    let (mut rig, _) = beside_a_regular_log();
+    let (start, (id, _)) = (rig.world.now(), rig.append(PAGE));
+    rig.until_appended(id);
+    assert!((101..=500).contains(&(rig.world.now() - start).as_micros()));
+}
+
 #[test]
 fn stopping_writes_the_pages_that_wait_for_an_append() {
-    let (mut rig, ids) = pages_after_an_append(100, 16);
-    rig.turn();
-    rig.append(BLOCK);
+    let (mut rig, _) = beside_a_regular_log();
+    let (id, _) = rig.append(PAGE);
     rig.close();
     rig.lose_power();
-    let entries = rig.reopen().chunks.remove(0).entries;
-    assert!(ids.iter().all(|&id| entries.iter().any(|entry| entry.id == id && !entry.damaged)));
+    assert!(rig.reopen().chunks[0].entries.iter().any(|entry| entry.id == id && !entry.damaged));
 }
 
 /// A store with less than a third of its space free.
