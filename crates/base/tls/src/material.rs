@@ -50,6 +50,9 @@ impl Material {
         revocations: &Revocations,
     ) -> Result<Self, Box<dyn std::error::Error>> {
         let provider = Arc::new(provider());
+        // The first draw seeds the generator, which takes tens of milliseconds. A handshake would do that while its peer
+        // waits. If the draw fails, the handshake will say so.
+        _ = provider.secure_random.fill(&mut [0]);
         let mut roots = RootCertStore::empty();
         authorities.iter().try_for_each(|authority| roots.add(authority.clone()))?;
         let roots = Arc::new(roots);
