@@ -1,7 +1,7 @@
 //! The model check and the random walks, at the size that every change can afford.
 
 use parvol_model::search::quick;
-use parvol_model::walk::{ONE_SMALL_DISK, ROLL_CALLS, SHORT_OF_SPACE, VOUCHING, walk_all};
+use parvol_model::walk::{ONE_SMALL_DISK, ROLL_CALLS, SHORT_OF_SPACE, VOUCHING, Walk, walk_all};
 use parvol_model::{Sight, threads};
 
 #[test]
@@ -32,5 +32,13 @@ fn no_random_walk_breaks_a_promise() {
     // No walk may have a fork.
     for &sight in Sight::ALL.iter().filter(|sight| ![Sight::NeedlessReset, Sight::Fork].contains(sight)) {
         assert!(walks.iter().any(|walk| walk.sights.contains(sight)), "never reached: {}", sight.text());
+    }
+}
+
+/// Bugs 574 and 575.
+#[test]
+fn the_walks_that_once_failed_pass() {
+    for seed in [58_227, 78_924, 88_734, 84_976] {
+        assert_eq!(Walk::new(seed, |_| {}).run().violation, None, "seed {seed}");
     }
 }

@@ -213,6 +213,7 @@ impl Group {
     /// An [`Effect::Append`] is durable.
     pub fn handle_appended(&mut self, id: EntryId) {
         self.log.appended(id);
+        self.release_if_late(id);
         if let Role::Follower(follower) = &mut self.role {
             follower.owes_ack = true;
         }

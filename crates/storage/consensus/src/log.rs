@@ -11,6 +11,7 @@ use crate::{Action, Effect, Entry, IndexSet, SharedEntries, TermHistory};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Health {
     Writing,
+    /// Synced, or ordered before an urgent save, for which every ack waits.
     Stored,
     Damaged,
 }
@@ -205,6 +206,12 @@ impl Log {
 
     /// Has the entries that were applied past a hole applied again.
     pub fn rewind(&mut self) {
+        // A new view counts applied entries as stored, and a save follows it. They stay so when they are no longer applied.
+        let is_counted =
+            |id: &EntryId| self.applied.contains(id.index) && self.accepted.stored.contains(id.index);
+        let counted: Vec<_> =
+            self.after(self.applied.prefix()).map(|entry| entry.id).filter(is_counted).collect();
+        counted.into_iter().for_each(|id| self.appended(id));
         self.once_applied = self.once_applied.max(self.applied.last());
         self.applied = IndexSet::through(self.applied.prefix());
         // An offer counts the slots that were applied when it came, even if their entries are not synced.

@@ -1,6 +1,6 @@
 //! Saving state, and letting go of entries that nobody needs.
 
-use parvol_types::{Index, Range, ReplicaId};
+use parvol_types::{EntryId, Index, Range, ReplicaId};
 
 use super::leadership::Progress;
 use super::{Group, Role};
@@ -151,6 +151,17 @@ impl Group {
         self.forget_old_terms();
         self.save(false);
         self.release();
+    }
+
+    /// An entry can be released before it is synced, and then arrive again. An idle group would keep that copy.
+    pub(super) fn release_if_late(&mut self, id: EntryId) {
+        if id.index <= self.log.base
+            && self.log.sound(id).is_some()
+            && self.chunk_state.intent.is_none_or(|intent| intent.entry != id)
+        {
+            self.save(false);
+            self.release();
+        }
     }
 
     /// Call this only after saving a checkpoint that covers the base and the present intent.

@@ -1,6 +1,6 @@
 //! An entry that a chunk state shows past a hole is no repeat, although its command is done (bug 361).
 
-use parvol_consensus::{V3, V4};
+use parvol_consensus::{Body, V3, V4};
 use parvol_types::Index;
 
 use crate::stage::{A, B, C, Disk, Stage, id};
@@ -45,4 +45,34 @@ fn an_election_keeps_it_after_a_resync() {
     assert!(stage.group(B).begin_resync(id(A), term, Index(0), checkpoint.index));
     assert!(stage.group(B).finish_resync(checkpoint));
     assert_b_is_elected_without_a(stage);
+}
+
+/// Bug 574. Joining a term makes B count slot 2 as stored, since it is applied. A resync then takes that back.
+#[test]
+fn it_is_not_acknowledged_before_it_is_synced_although_a_resync_begins() {
+    let mut stage = Stage::new();
+    stage.replicas[B].slow_disk = true;
+    for (seq, among) in (1..).zip([&[A][..], &[A, B, C], &[A, B, C]]) {
+        stage.write(A, seq);
+        stage.run_among(among);
+    }
+    stage.restart(A);
+    stage.group(A).wake();
+    // B gets the new term history and slot 1, and never hears that this slot is committed.
+    stage.run_if(|letter| {
+        letter.to != B || matches!(letter.message.body, Body::NewTerm(_) | Body::Append(..))
+    });
+    assert!(stage.group(B).applied().contains(Index(2)) && !stage.has_applied(B, 1));
+
+    let (term, checkpoint) = (stage.group(A).term(), stage.group(A).checkpoint());
+    assert!(stage.group(B).begin_resync(id(A), term, Index(0), checkpoint.index));
+    stage.group(B).check_invariants();
+    let acknowledges = |stage: &mut Stage| {
+        let sent = stage.run_if(|letter| letter.from != B);
+        sent.iter()
+            .any(|letter| matches!(&letter.message.body, Body::Ack(ack) if ack.stored.contains(Index(2))))
+    };
+    assert!(!acknowledges(&mut stage));
+    stage.replicas[B].slow_disk = false;
+    assert!(acknowledges(&mut stage));
 }
