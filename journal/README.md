@@ -91,7 +91,6 @@ Figures here date from their decision, and many from a busy machine. [The docume
 ## Running a cluster
 - [placement.md](placement.md): replicas are placed within cells of at most 32 nodes.
 - [managers-at-scale.md](managers-at-scale.md): real managers under a simulated fleet, and how their work came to follow what changed.
-- [managers-at-scale.md](managers-at-scale.md): real managers under a simulated fleet, and why they are far from 800,000 chunks.
 - [manager-traffic.md](manager-traffic.md): fewer and shorter requests to the managers, and what each one costs.
 - [balancing-by-bytes.md](balancing-by-bytes.md): replicas move off nodes that fill up, without fighting the balance of their numbers.
 - [way-out-of-a-full-cluster.md](way-out-of-a-full-cluster.md): a reserve to release, and a limit on a mount's dirty data.

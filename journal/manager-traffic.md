@@ -33,7 +33,55 @@ A poll that finds its volume unconfirmed waits 2 s at the manager. It used to be
 
 **Handshakes have their own threads.** Each also used to walk every credential in use, which is 4,600 at the target.
 
-## What was not
+## What each change gained
+The manager's share of a core when idle. The builds in a row ran side by side, once, with a load of 60 to 120 on 32 cores, so a few points mean nothing.
+
+| Disks, gateways | Before | Shared requests | And the middleware in two stacks | And one thread, not four | Or four runtimes of one thread |
+|---|---:|---:|---:|---:|---:|
+| 960, 800 (one after the other) | 42% | 31% | | | |
+| 240, 1,200 | 37% | 37% | 33% | 23% | |
+| 480, 800 | | | 26% | 19% | 27% |
+
+The first step is understated, because the simulation changed with it: its reports got histograms and cookies, and its gateways stopped calling in bursts.
+The layout's differences, the turns and the handshakes' threads were not timed by themselves. Keeping the cursor is the difference between the last two rows of the next table.
+
+One thread saves over a quarter ([the patch](manager-traffic-threads.patch) has both variants). It was left out: a rack's repair needs nearly two cores, and one credential could keep that thread busy.
+
+## The whole target
+One run of 6f19bb65 on an idle machine of 32 cores. [scale.md](../docs/scale.md#the-managers-at-ten-times-that) has the commands' times.
+In the last two rows, the failures include every try while no manager was active.
+
+| | Seconds | Heartbeats | Failed | Longest, ms | Queries | Failed | Manager, % of a core | MiB |
+|---|---:|---:|---:|---:|---:|---:|---:|---:|
+| Enrol every disk | 15 | 42,959 | 0 | 56 | 0 | 0 | 78 | 116 |
+| Create and attach every volume | 85 | 408,360 | 0 | 806 | 236 | 0 | 110 | 729 |
+| Make every replica | 45 | 199,645 | 27,292 | 6,324 | 36,941 | 7,892 | 148 | 1,399 |
+| Idle | 10 | 48,000 | 0 | 60 | 40,002 | 0 | 120 | 1,409 |
+| Repair a disk | 1.1 | 28,888 | 0 | 155 | 16,632 | 0 | 152 | 1,500 |
+| Repair a server | 4.9 | 68,308 | 0 | 634 | 28,013 | 0 | 173 | 1,504 |
+| Repair a rack | 102 | 1,014,817 | 0 | 1,920 | 257,824 | 0 | 186 | 1,559 |
+| A standby knows the health | 27 | 245,614 | 171,096 | 6,364 | 127,254 | 74,233 | 273 | 1,331 |
+| The same, just after a change | 52 | 317,561 | 196,200 | 6,188 | 218,287 | 111,094 | 293 | 1,399 |
+
+A first try did not finish in 290 s. Half the size showed why:
+- Once nodes counted as absent, each owner's query assessed its whole volume, which made more of them absent. It now assesses 16 chunks and believes the index about the rest.
+- Each node spec walked its node's 500 chunks, even to bring only a version. That was 14% of the manager's time in a rack's repair. A node now keeps its last 64 changes in order.
+- [Bug 530](bugs/530-deposed-while-loading.md).
+- The simulation's disks looked empty until their first orders, so the manager began to balance them.
+
+## The distance left
+The profiles are from smaller runs on a busy machine.
+
+| Missed | By | Where the time goes | What to try next |
+|---|---:|---|---|
+| Idle CPU | 2.4 times | 215 µs a request. With 4,000 gateways: the kernel 37%, the HTTP stack and tokio 22%, the allocator 16%, our own code 9%, TLS 6% | One request for all the gateways of a host; or a stream of frames on one thread for queries, without HTTP |
+| A standby | 1.8 times, or 3.5 | About 2 s to take the seat, 7.5 s to load, and 18 s more. Applying the records takes 1.2 s by itself and the reports 6 s; the rest was not profiled | Standbys that keep the records loaded; callers that back off while no manager is active |
+| A rack | 1.7 times | 1,260 transactions in turn, at 80 ms each. Each waits for the lock among 10,000 heartbeats and their node specs a second | Let the planner go first; do not report at once a node spec that brought only a version |
+| `/metrics` | 1.3 times | The relayed series of 8,800 processes are nine tenths of it | Scrape those at their own ports |
+
+Long lists of changes still overload it, as when every replica is made at once: they wait 1.5 s for their turn and then all go ahead. A cold start of the whole target would do the same, and was not run.
+
+## What was not built
 | Option | Why not |
 |---|---|
 | Idle owners query less often | A session shows a restored machine only once a query has passed, and lapses after 5 s. And a database is never idle. |
