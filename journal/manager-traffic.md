@@ -79,6 +79,8 @@ The profiles are from smaller runs on a busy machine.
 | A rack | 1.7 times | 1,260 transactions in turn, at 80 ms each. Each waits for the lock among 10,000 heartbeats and their node specs a second | Let the planner go first; do not report at once a node spec that brought only a version |
 | `/metrics` | 1.3 times | The relayed series of 8,800 processes are nine tenths of it | Scrape those at their own ports |
 
+The standby logged that it was active after about 10 s, but a new caller's ping succeeded only at 27 s, when the health was already known. Why it waited is not known.
+
 Long lists of changes still overload it, as when every replica is made at once: they wait 1.5 s for their turn and then all go ahead. A cold start of the whole target would do the same, and was not run.
 
 ## What was not built
