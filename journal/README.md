@@ -311,6 +311,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [621](bugs/621-old-report-replaces-a-later-one.md): A gateway's old report could replace a later one.
 - [622](bugs/622-frames-kept-the-last-releases-version.md): Frames still carried 0.1.0's version although the messages had changed.
 - [650](bugs/650-seeding-inside-the-first-handshake.md): A process seeded its random generator while its peer waited for the handshake.
+- [651](bugs/651-model-confirms-an-unheard-host.md): The model let peers confirm a host that they could not hear.
 - [540](bugs/540-probes-slow-elections.md): Gateways' probes slowed the elections that they waited for.
 - [541](bugs/541-catch-up-in-one-step.md): A node's return held up the clients of its peers.
 - [542](bugs/542-growth-taken-for-a-hang.md): A node whose file was growing took its disk for slow.

@@ -455,6 +455,8 @@ impl World {
             Step::Link(at, to, link) => {
                 self.on_process(at, |process| process.links.set(replica(to).node, link))
             }
+            // No peer hears it, so none can confirm a decision that was open in its snapshot.
+            Step::Unconfirmed(at, false) if self.hosts[at].is_unproved => Ok(()),
             Step::Unconfirmed(at, is_so) => {
                 self.on_process(at, |process| process.links.is_unconfirmed = is_so)
             }
