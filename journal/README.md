@@ -310,6 +310,8 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [620](bugs/620-refused-credential-fails-a-batch.md): One node's revoked credential failed the heartbeats of its server's other nodes.
 - [621](bugs/621-old-report-replaces-a-later-one.md): A gateway's old report could replace a later one.
 - [622](bugs/622-frames-kept-the-last-releases-version.md): Frames still carried 0.1.0's version although the messages had changed.
+- [640](bugs/640-rival-branch-replaced-as-stuck.md): The only replica with some answered writes was replaced as stuck.
+- [641](bugs/641-election-outwaits-a-rival-branch.md): An election outwaited a voter on a rival branch, and dropped its writes.
 - [650](bugs/650-seeding-inside-the-first-handshake.md): A process seeded its random generator while its peer waited for the handshake.
 - [651](bugs/651-model-confirms-an-unheard-host.md): The model let peers confirm a host that they could not hear.
 - [540](bugs/540-probes-slow-elections.md): Gateways' probes slowed the elections that they waited for.

@@ -7,6 +7,7 @@ In the model, and in about 1 in 200 of the simulator's unnoticed restores, which
 Both were in flight at once, so both may have been answered. The replicas find the fork, and neither side gives way. No answer is wrong.
 
 Takeovers and elections wait while both sides answer. If P was never answered, the owner repeats it and the fork is repaired. Otherwise the owner waits too.
+So does [the replacement](640-rival-branch-replaced-as-stuck.md) of the forked follower.
 
 ## Cause
 A branch is given up only as a whole, and only for one that has all its commands. Since [382](382-branch-given-up-too-soon.md) their fingerprints must match too.

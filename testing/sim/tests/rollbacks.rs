@@ -648,3 +648,31 @@ fn an_ack_for_a_leaders_first_life_commits_nothing_in_its_second() -> Outcome {
 fn a_follower_that_stored_those_writes_would_apply_them_as_the_next_owners() {
     write_behind_a_forgotten_fence(Some(NodeFault::AppendPastForgottenFence)).ok();
 }
+
+/// Bug 641. A takes a write with B, is resumed with its gateway, and takes another with C.
+#[test]
+fn no_election_outwaits_a_voter_on_a_rival_branch() -> Outcome {
+    let mut plan = Plan { faults: vec![Fault::RestoreMemory, Fault::RestoreGateways], ..Plan::plain(0) };
+    plan.policy.repair_wait = A_WHILE;
+    let (mut cluster, [a, b, c, _]) = start(plan)?;
+    let has_rivals = |cluster: &Simulation| {
+        let pair = cluster.group(a, CHUNK).zip(cluster.group(b, CHUNK));
+        pair.is_some_and(|(one, other)| one.is_on_a_rival_branch_to(other))
+    };
+    (0..4).try_for_each(|_| write(&mut cluster, PAGE))?;
+    cluster.run_for(A_WHILE)?;
+    [Fault::SaveMemory, Fault::SaveGateways].into_iter().for_each(|it| cluster.inflict(it, a));
+    cut(&cluster, a, c);
+    write(&mut cluster, PAGE)?;
+    cluster.inflict(Fault::PowerLoss, a);
+    cluster.resume(a, true);
+    cluster.inflict(Fault::RestoreGateways, a);
+    cluster.heal()?;
+    cluster.write(VOLUME, ELSEWHERE)?;
+    cluster.run_for(A_WHILE / 2)?;
+    assert!(has_rivals(&cluster), "the logs did not fork");
+    assert!(![a, b, c].into_iter().any(|node| serves(&cluster, node)), "no election is needed");
+    cluster.run_for(10 * LONG)?;
+    assert!(has_rivals(&cluster), "a branch was given up");
+    Ok(())
+}

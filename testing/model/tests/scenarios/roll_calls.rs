@@ -3,7 +3,7 @@
 use parvol_model::{Job, Link, Sight, Step, World};
 
 use super::restores::{FIRST, Run, attached, guards, take_over, then, write};
-use super::{A, B, C, P, Q};
+use super::{A, B, C, D, P, Q, carries, voters};
 
 pub(super) const ALL: [usize; 3] = [A, B, C];
 
@@ -119,11 +119,47 @@ guards!(IgnoreForks, Live, fn so_it_is_if_the_leader_has_released_the_fence(worl
 });
 
 /// Each branch has an answered write that the other lacks.
-fn fork_both_ways(world: &mut World) -> Run {
+fn find_rival_branches(world: &mut World) -> Run {
     fork(world, &[Step::Submit(0, A)], &[Step::SubmitLate(1, A)])?;
     then(world, &[Step::Announce(B)], &ALL)?;
     assert!(world.sights().contains(Sight::Fork));
+    Ok(())
+}
+
+fn fork_both_ways(world: &mut World) -> Run {
+    find_rival_branches(world)?;
     take_over(world, 2, &ALL)
+}
+
+/// Bug 640.
+#[test]
+fn a_voter_on_a_rival_branch_is_replaced_only_once_a_later_owner_has_done_without_it() -> Run {
+    let (mut world, everyone) = (attached(|_| {})?, [A, B, C, D]);
+    find_rival_branches(&mut world)?;
+    then(&mut world, &[Step::Replace(B)], &everyone)?;
+    assert_eq!(voters(&world, A), [0, 1, 2], "B has the only copy of an answered write");
+    then(&mut world, &[Step::Link(A, B, Link::Down), Step::Timeout(A)], &[A, C, D])?;
+    assert_eq!(voters(&world, A), [0, 1, 2], "B may return");
+    then(&mut world, &[Step::Link(A, B, Link::Up), Step::TakeOver, Step::Submit(2, A)], &everyone)?;
+    assert_eq!(voters(&world, A), [0, 1, 2], "the fence waits for B");
+
+    then(&mut world, &[Step::Crash(B), Step::Link(A, B, Link::Down), Step::Submit(2, A)], &[A, C, D])?;
+    assert!(world.is_answered(2));
+    assert_eq!(voters(&world, A), [0, 2, 3]);
+    Ok(())
+}
+
+#[test]
+fn nor_is_it_removed_if_the_fork_is_found_after_its_successors_promotion() -> Run {
+    let mut world = attached(|_| {})?;
+    fork(&mut world, &[Step::Submit(0, A)], &[Step::SubmitLate(1, A)])?;
+    world.step(Step::Replace(B))?;
+    let held = world.run_if(|it| it.to != B && !carries(it, 3))?;
+    then(&mut world, &[Step::Announce(B)], &[A, B])?;
+    held.into_iter().filter(|it| it.to != B).for_each(|it| world.post(it));
+    world.run_among(&[A, B, C, D])?;
+    assert_eq!(voters(&world, A), [0, 2, 1, 3], "B has the only copy of an answered write");
+    Ok(())
 }
 
 #[test]

@@ -180,10 +180,14 @@ impl Group {
         Commands::of(&self.chunk_state, unapplied.take_while(|entry| entry.id.index <= synced))
     }
 
+    /// Whether nothing would be lost with their branch.
+    pub(super) fn covers(&self, theirs: &LogSummary) -> bool {
+        self.has_all_of(&self.synced_commands(), &theirs.held)
+    }
+
     /// Tells a replica that has forked from this one to give its branch up, if that loses nothing.
     pub(super) fn supersede_if_covered(&mut self, peer: ReplicaId, mine: &LogSummary, theirs: &LogSummary) {
-        let is_better =
-            mine.outranks(theirs, self.me > peer) && self.has_all_of(&self.synced_commands(), &theirs.held);
+        let is_better = mine.outranks(theirs, self.me > peer) && self.covers(theirs);
         if (is_better || planted!(self.settings, SupersedeAnyFork))
             && !self.is_log_only()
             && !self.holds_a_command_twice()

@@ -98,17 +98,19 @@ impl Group {
                 ..members.clone()
             }));
         }
+        // A voter on a rival branch must stay, although the manager takes it for stuck.
+        let is_rival = |id| self.roll.is_rival(id, self.chunk_state.epoch);
         // The leader goes last, and a voter that is of no use goes first.
         let first_to_go = |voters: &[ReplicaId]| {
             let unwanted = voters.iter().copied().filter(|id| !target.voters.contains(id));
-            unwanted.min_by_key(|&id| (id == self.me, is_ready(id)))
+            unwanted.min_by_key(|&id| (is_rival(id), id == self.me, is_ready(id)))
         };
         let mut next = members.clone();
         if members.voters.len() == REPLICAS {
             // A majority of four is larger by one, so the newcomer needs room for the writes in flight.
             let has_room = |id| leader.progress(id).is_some_and(|peer| peer.can_finish(&self.log, links));
             let promoted = members.learners.iter().copied().find(|&id| is_ready(id) && has_room(id))?;
-            let replaced = first_to_go(&members.voters)?;
+            let replaced = first_to_go(&members.voters).filter(|&id| !is_rival(id))?;
             next.learners.retain(|&id| id != promoted);
             next.voters.retain(|&id| id != replaced);
             next.voters.extend([replaced, promoted]);
@@ -133,7 +135,7 @@ impl Group {
                 && !peer.is_short_of_room()
                 && is_close(peer)
         };
-        if next.voters.iter().any(|&id| leader.progress(id).is_some_and(is_complete)) {
+        if !is_rival(removed) && next.voters.iter().any(|&id| leader.progress(id).is_some_and(is_complete)) {
             return Some(Step::Change(next));
         }
         // The newcomer has been given up too, and its successor is ready but for a seat. The old three

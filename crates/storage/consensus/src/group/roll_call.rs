@@ -40,6 +40,8 @@ struct Open {
     /// Whether a leader ignores the peer's acks meanwhile, and so sends it no entry.
     ignores_acks: bool,
     has_forked: bool,
+    /// The owner of a forked peer's commands, if this replica lacked some of them at the last answer.
+    rival_owner: Option<Epoch>,
     /// The full round in which the answer stands for the peer's confirmation.
     round: Option<Round>,
     /// What a voter has that the candidate lacked when it answered.
@@ -64,6 +66,15 @@ impl Roll {
         self.open.iter().any(|open| open.peer == peer && open.ignores_acks)
     }
 
+    /// Whether the peer may hold the only copy of an answered command, which no owner up to this one has done without.
+    pub fn is_rival(&self, peer: ReplicaId, owner: Epoch) -> bool {
+        self.rival_owner(peer) >= Some(owner)
+    }
+
+    fn rival_owner(&self, peer: ReplicaId) -> Option<Epoch> {
+        self.open.iter().find(|open| open.peer == peer)?.rival_owner
+    }
+
     /// Has the questions to one node, or to all, asked again.
     pub fn repeat(&mut self, node: Option<NodeId>) {
         let lost = self.open.iter_mut().filter(|open| node.is_none_or(|node| node == open.peer.node));
@@ -75,8 +86,9 @@ impl Roll {
         self.call = None;
     }
 
-    /// Its role has changed.
+    /// Its role has changed. The time until it asks again must not count against a forked voter that has answered.
     pub fn drop_comparisons(&mut self) {
+        self.call.take_if(|_| self.open.iter().any(|open| open.has_forked));
         self.open = Vec::new();
     }
 
@@ -86,6 +98,7 @@ impl Roll {
 
     pub fn open(&mut self, peer: ReplicaId, ignores_acks: bool) {
         let (first_number, ignores_acks) = (self.last_number + 1, ignores_acks || self.ignores_acks_of(peer));
+        let rival_owner = self.rival_owner(peer);
         self.open.retain(|open| open.peer != peer);
         self.open.push(Open {
             peer,
@@ -93,6 +106,7 @@ impl Roll {
             is_asked: false,
             ignores_acks,
             has_forked: false,
+            rival_owner,
             round: None,
             ahead: None,
         });
@@ -107,8 +121,13 @@ impl Roll {
     fn is_settled(&self, is_awaited: impl Fn(&Open) -> bool, links: &mut impl Links) -> bool {
         let Some((fence, began)) = self.call else { return true };
         let call = RollCall { began, occasion: fence.map_or(Occasion::Election, |_| Occasion::Fence) };
+        // A candidate asks again only in its next candidacy, which may be further off than the host waits.
+        let has_answered = |open: &Open| fence.is_none() && open.has_forked;
         let awaited = self.open.iter().filter(|open| is_awaited(open));
-        awaited.filter(|open| !links.is_lost(open.peer.node, call)).count() == 0 && !self.must_begin_again
+        let in_reach = awaited.filter(|open| {
+            !links.is_lost(open.peer.node, call) || has_answered(open) && links.is_up(open.peer.node)
+        });
+        in_reach.count() == 0 && !self.must_begin_again
     }
 }
 
@@ -269,7 +288,7 @@ impl Group {
         }
         let Some(theirs) = theirs else { return self.close_comparison(at) };
         if self.compare(from, &theirs).has_forked || theirs.has_forked {
-            return self.note_fork(at);
+            return self.note_fork(at, &theirs.summary);
         }
         let (theirs, term) = (theirs.summary, self.term);
         match &self.role {
@@ -311,8 +330,10 @@ impl Group {
     }
 
     /// The comparison stays open. It is repeated at once, so that the peer hears of the fork, and then at each timeout.
-    fn note_fork(&mut self, at: usize) {
+    fn note_fork(&mut self, at: usize, theirs: &LogSummary) {
+        let rival_owner = (!self.covers(theirs)).then_some(theirs.held.epoch);
         let open = &mut self.roll.open[at];
+        open.rival_owner = rival_owner;
         open.is_asked &= std::mem::replace(&mut open.has_forked, true);
         (open.ignores_acks, open.ahead, self.roll.must_begin_again) = (true, None, true);
         if let Role::Leader(leader) = &mut self.role
