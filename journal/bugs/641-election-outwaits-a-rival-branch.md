@@ -8,7 +8,7 @@ After 21 s one succeeded, with all nodes in reach, and one branch was dropped.
 A roll call ends 4 s after it began, or after a forked voter last answered. But a candidate asks only once, and its wait for votes doubles with each failure. So a voter was lost for not answering a question that nobody had asked.
 
 ## Fix
-A voter that has shown a fork to a candidate is not lost for that candidacy while it is up. The next candidacy begins a new roll call.
+A voter that has shown a fork to a candidate is not lost for that candidacy while it is up or only stalled. The next candidacy begins a new roll call.
 
 ## Test
-`no_election_outwaits_a_voter_on_a_rival_branch` in `sim/tests/rollbacks.rs`.
+`no_election_outwaits_a_voter_on_a_rival_branch` in `sim/tests/rollbacks.rs`. The stalled case comes from an independent review, and was not reproduced: `nor_one_whose_disk_then_hangs` also passes without that condition.

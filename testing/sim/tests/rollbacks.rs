@@ -649,9 +649,19 @@ fn a_follower_that_stored_those_writes_would_apply_them_as_the_next_owners() {
     write_behind_a_forgotten_fence(Some(NodeFault::AppendPastForgottenFence)).ok();
 }
 
-/// Bug 641. A takes a write with B, is resumed with its gateway, and takes another with C.
+/// Bug 641.
 #[test]
 fn no_election_outwaits_a_voter_on_a_rival_branch() -> Outcome {
+    keeps_rival_branches(None)
+}
+
+#[test]
+fn nor_one_whose_disk_then_hangs() -> Outcome {
+    [Fault::StallDisk, Fault::HangReads].into_iter().try_for_each(|it| keeps_rival_branches(Some(it)))
+}
+
+/// A takes a write with B, is resumed with its gateway, and takes another with C. Then the fault befalls B.
+fn keeps_rival_branches(fault: Option<Fault>) -> Outcome {
     let mut plan = Plan { faults: vec![Fault::RestoreMemory, Fault::RestoreGateways], ..Plan::plain(0) };
     plan.policy.repair_wait = A_WHILE;
     let (mut cluster, [a, b, c, _]) = start(plan)?;
@@ -672,6 +682,7 @@ fn no_election_outwaits_a_voter_on_a_rival_branch() -> Outcome {
     cluster.run_for(A_WHILE / 2)?;
     assert!(has_rivals(&cluster), "the logs did not fork");
     assert!(![a, b, c].into_iter().any(|node| serves(&cluster, node)), "no election is needed");
+    fault.into_iter().for_each(|it| cluster.inflict(it, b));
     cluster.run_for(10 * LONG)?;
     assert!(has_rivals(&cluster), "a branch was given up");
     Ok(())

@@ -125,7 +125,8 @@ impl Roll {
         let has_answered = |open: &Open| fence.is_none() && open.has_forked;
         let awaited = self.open.iter().filter(|open| is_awaited(open));
         let in_reach = awaited.filter(|open| {
-            !links.is_lost(open.peer.node, call) || has_answered(open) && links.is_up(open.peer.node)
+            let node = open.peer.node;
+            !links.is_lost(node, call) || has_answered(open) && (links.is_up(node) || links.is_stalled(node))
         });
         in_reach.count() == 0 && !self.must_begin_again
     }
