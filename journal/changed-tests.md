@@ -828,6 +828,8 @@ An independent review read the first three changes, and found them as strict. It
 | Test | The change | Verdict of an independent review |
 |---|---|---|
 | The expected failures of both bugs | They must now pass. That of 505 plays eight more seeds. | Stricter. The tests of 505 had only short logs, and missed [bug 610](bugs/610-pages-starve-behind-a-log.md). |
+| The model's resumed hosts | They keep the entries that were queued in the snapshot ([576](bugs/576-model-erases-a-queued-entry.md)). | None yet. |
+| The same | They get no confirmation ([651](bugs/651-model-confirms-an-unheard-host.md)). | A separate diagnosis came to the same change, and every planted mistake is still caught. It leaves out an echo that is already in a resumed node's socket, which would confirm the verdict that the snapshot had fixed. The false alarm could recur if a snapshot fell between a confirmation and the next poll. |
 | `make_states_longest`, in `hostile/journal.rs` | It cancels commands 64k − 1 as well as 64k. | Stricter. |
 | The two `they_still_wait_...` in `interleavings/giving_way.rs` | They share their setup, so the second also checks that the write was answered. | Stricter. In neither does the holder vote, so they did not test the fix of bug 570. |
 

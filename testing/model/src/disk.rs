@@ -167,6 +167,15 @@ impl Disk {
         image
     }
 
+    /// The entries that it holds or has yet to write, even if their release is queued too.
+    pub fn durable_or_queued(&self) -> impl Iterator<Item = EntryId> {
+        let queued = self.queue.iter().filter_map(|queued| match &queued.change {
+            Change::Append(record) => Some(record.entry.id),
+            _ => None,
+        });
+        self.durable.records.keys().copied().chain(queued)
+    }
+
     pub fn has_synced(&self, id: EntryId) -> bool {
         let appends = |queued: &Queued| matches!(&queued.change, Change::Append(new) if new.entry.id == id);
         self.durable.records.contains_key(&id) || self.queue.iter().any(|new| new.landed && appends(new))

@@ -280,8 +280,7 @@ impl Host {
         let Some(snapshot) = self.snapshot.take() else { return };
         let (disk, process) = (*snapshot).clone();
         self.note_loss(&disk.durable, out);
-        self.made_before_setback =
-            Some(disk.live.records.keys().chain(disk.durable.records.keys()).copied().collect());
+        self.made_before_setback = Some(disk.durable_or_queued().collect());
         out.sights.note(Sight::Resumed, true);
         (self.disk, self.process, self.is_unproved, self.is_set_back) = (disk, Some(process), true, true);
     }

@@ -35,10 +35,10 @@ fn no_random_walk_breaks_a_promise() {
     }
 }
 
-/// Bugs 574, 575 and 651.
+/// Bugs 574 to 576, and 651.
 #[test]
 fn the_walks_that_once_failed_pass() {
-    for seed in [58_227, 78_924, 88_734, 84_976, VOUCHING + 8_397] {
+    for seed in [58_227, 78_924, 88_734, 84_976, VOUCHING + 8_397, VOUCHING + 27_577] {
         assert_eq!(Walk::new(seed, |_| {}).run().violation, None, "seed {seed}");
     }
 }
