@@ -1,6 +1,6 @@
 # Every run behind the figures of 0.2.0
 
-The manual quotes [the runs of 1225a59](#the-runs-of-1225a59), at the end of this page. Before those,
+The manual quotes the runs of [4ab693c1](#the-runs-of-4ab693c1), and in memory those of [1225a59](#the-runs-of-1225a59). Before those,
 359a8ac ("new") and d0e0d35 ("old") ran in turn on an idle machine: 32 virtual cores (AMD EPYC), Linux 6.18, one virtual disk under ext4.
 [Performance](../docs/performance.md) and [Databases](../docs/databases.md#speed) have the goals and the commands, but these earlier runs had `--size 2G --age 3G` on the disk, and `--age 1G` and one writer in memory. Times are in µs.
 
@@ -217,3 +217,36 @@ These are worse, and none was profiled.
 - In the quiet pass, `steady`'s p99 is 2,073 where 359a8ac had 1,466 and 1,614 beside a like floor, on another machine and a larger volume. Its median is 26% above old's.
 - MariaDB's commit p99 is 15.6 ms in the quiet pass, where 359a8ac had 12.7 and 13.0. PostgreSQL's fell from 4.8 to 3.9. Neither rate moved.
 - The nodes spend 1.7 times old's CPU on a page, on the disk and in memory.
+
+## The runs of 4ab693c1
+
+The host was quiet: the virtual cores waited for 4 s in all, in 745. Every run was checked, and none was dropped or repeated. Each cell has one value for each round.
+Not run again: the rows in memory, TLS, four cores, and the other shapes of log.
+
+| `steady` | p50 | p99 |
+|---|---|---|
+| local | 226, 210, 218, 259, 276 | 545, 676, 700, 913, 872 |
+| floor | 449, 469, 473, 457, 469 | 930, 963, 1,004, 938, 922 |
+| d0e0d35 | 627, 578, 514, 659, 659 | 1,630, 1,581, 1,516, 1,647, 1,597 |
+| 73bd13a | 733, 569, 545, 676, 700 | 2,245, 1,860, 1,712, 1,860, 1,810 |
+| 4ab693c1 | 594, 594, 481, 840, 635 | 1,516, 1,597, 1,417, **6,455 with 56% delivered**, 1,516 |
+
+| On a mount | Local disk | Volume |
+|---|---|---|
+| pgbench, 16 clients, a second | 7,489, 7,969, 8,063 | 4,842, 5,185, 5,524 |
+| Its commit p99 | 2,760, 2,379, 2,428 | 3,728, 3,320, 3,141 |
+| sysbench, 16 clients, a second | 5,498, 5,691, 5,986 | 2,839, 3,123, 3,573 |
+| Its commit p99 | 7,140, 7,613, 6,160 | 14,538, 12,420, 10,856 |
+| pgbench, 1 client, a second | 746, 834, 824 | 821, 851, 889 |
+| Its commit p99 | 1,011, 917, 855 | 1,798, 1,711, 1,699 |
+| `steady` on files, p50 | 272, 208, 222 | 881, 618, 635 |
+| Its p99 | 881, 717, 823 | 2,310, 2,023, 2,212 |
+
+These are of a75068db, on another quiet machine, aged with 3 GiB. [pacing-bursts.md](pacing-bursts.md#removing-the-forecast-was-wrong) has its `steady` and `busy`.
+
+| | local | floor | d0e0d35 | a75068db |
+|---|---|---|---|---|
+| commit, p50 | 122, 111, 99 | 301, 322, 334 | 371, 408, 391 | 412, 399, 391 |
+| read, p50 | 37, 41, 53 | | 181, 189, 191 | 210, 194, 206 |
+| pages a second | 49,053, 42,465, 56,571 | 48,621, 51,229, 42,785 | 25,377, 26,277, 27,365 | 26,029, 28,160, 27,448 |
+| steady, p99 | 561, 676, 741, 1,188, 750 | 831, 872, 987, 2,638, 864 | 1,335, 1,483, 1,565, 1,696, 1,548 | |

@@ -79,3 +79,25 @@ Whether the two bad rounds were the disk's is not known; the floor had 2,638 bes
 
 The last row may be a gain, but rests on 1.4 s for each. Spinning at idle priority, to keep cores from halting, made every tail longer. The loops took it for a crowded machine and slept,
 which spoiled that whole run. It did show what polling is worth: pgbench made 4,372 with it and 3,574 without.
+
+## The result
+
+In [five alternating rounds](figures-of-0.2.md#the-runs-of-4ab693c1), the p99 fell from 73bd13a's 1,860 to 1,516, and the p50 from 676 to 594. Other changes lie between the two as well.
+
+**But one round again had 6,455, and delivered 56%.** Half full, that makes three slow rounds in ten with bursts in portions, none in ten without, and none in ten of d0e0d35. So this change is a suspect.
+Against that, earlier runs gave the floor 4,227 and d0e0d35 3,850 on a quiet host, though with the load delivered. None of the slow rounds was traced.
+Either the disk has slow spells, which portions make worse, or a thread computes on the core with its interrupts. Trace that first.
+
+## The distance left
+
+| | Now | Goal | Where it goes |
+|---|---|---|---|
+| `steady`, p99 | 2.2x local | 1.0 | The floor itself has 1.3. With portions, the slowest appends mostly waited 400 to 1,000 outside the gateway, or 600 in the kernel between a write and its flush |
+| On files | 2.7x | 1.5 | The same, and the loop device: a p99 of 1,466 was 900 behind the front end |
+| `commit` | 1.24x floor | 1.0 | Of a lone append's 419, the disk has 241, with two flushes in a row. Our hops have 119 |
+| `read` | 5.0x local | 2.0 | Of 213, NBD and fio take 72. The leader's disk and its round to the followers both end after about 90 more |
+| `pages` | 0.56x local | 0.9 | A batch is 3 to 12 scattered writes and a sync, where the floor makes one write |
+| pgbench | 0.65x | 0.75 | A write of the log takes 513 behind the front end: 114 out, 31 in the store, 310 on the disk and 53 back |
+| MariaDB | 0.55x | 0.75 | It also reads, at 374 a page, and stops for bursts of 2 MiB. Another machine gave 0.60 before this change; the two were not alternated |
+
+On ext4 without a journal, a synced write often writes the inode's block too, for 50 to 100. Fat LTO, and hashing a mount's pages off the loop, were not tried.
