@@ -398,6 +398,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [574](bugs/574-stored-entry-still-marked-as-writing.md): An entry that counted as stored was still marked as being written.
 - [575](bugs/575-late-duplicate-is-never-released.md): An idle follower kept a late duplicate of a released entry.
 - [576](bugs/576-model-erases-a-queued-entry.md): The model erased an entry of a host that was resumed with its memory.
+- [590](bugs/590-returned-disk-is-not-vouched-for.md): A disk that returns after two were gone can wait for an operator. **Open.**
 - [495](bugs/495-saved-state-outgrows-its-reserve.md): An owner can make a saved state longer than the reserve counts it.
 - [520](bugs/520-learner-destroyed-before-its-group-dropped-it.md): A learner was destroyed before its group had dropped it.
 - [530](bugs/530-deposed-while-loading.md): A manager was deposed while it loaded a large cluster.

@@ -19,6 +19,7 @@ the documents. Its author wrote none of the system. `make audit` repeats it, and
 | a7e3b24 | All 36 parts passed, with 8,064,221 requests. |
 | 73bd13a | 35 parts passed, with 8,793,502 requests. `recipes` did not find its script, because the audit was run from a copy outside the tree. It passed from the tree. |
 | 49daef78 | All 51 parts passed, with 13,447,813 requests, in 12 minutes at a load average of about 90. Every promise up to 80 held, except that 49 (speed) is not checked. |
+| 93ab817e | 50 parts passed, with 14,284,476 requests and no wrong answer. **Promise 43 was broken** in `recipes`: three chunks waited for an operator ([open bug 590](bugs/590-returned-disk-is-not-vouched-for.md)). The recipe was ended by hand after seven minutes. |
 
 Each was the first run of `make audit` on its commit. All but cd4a687 shared the machine with other suites. The audit does not provoke the [known issues](../docs/known-issues.md).
 In particular, **promise 57 was broken** when the new replica's disk was far slower than the writes ([bug 114](bugs/114-copy-to-a-much-slower-disk.md), since fixed), a case that
