@@ -55,6 +55,22 @@ The first seven rows were aged with 512 MiB, and the others with 3 GiB. The heal
 The last three rows lack the run in which the benchmark hung. A paused follower misses the rate because it leads other chunks, whose pages wait 400 ms for an election.
 One append at a time, 1,000 a second, needs a mean wait under 1 ms, and the healthy one is 0.6 ms. So on this disk the rate is a harder goal than twice the p99.
 
+## Where it stands
+
+The nodes of 7c79598, measured in the same way with 3 GiB of ageing. The rows that miss are those in which the rival moves hundreds of MB/s on the one disk that all four nodes share.
+
+| Beside | p99, times healthy | p99.9, ms | Delivered, % | The rival's MB/s | Alone |
+|---|---|---|---|---|---|
+| Reads of 1 MiB | 4.55; 1.37; 2.64 | 6.9; 2.8; 9.4 | 58; 99.5; 95 | 576; 536; 612 | 2,578; 2,823; 2,246 |
+| Writes of 1 MiB | 3.66; 2.54; 3.36 | 6.5; 3.9; 5.3 | 50; 96; 54 | 356; 306; 273 | 685; 574; 573 |
+| Writes of 4 KiB | 1.30; 1.21; 1.43 | 2.3; 1.9; 3.0 | 100; 100; 85 | 71; 67; 74 | 175; 184; 138 |
+| A drain | 3.57; 3.10; 2.51 | 9.4; 5.1; 6.5 | 64; 83; 58 | 143; 138; 137 | 525; 499; 451 |
+| A rebuild | 2.36; 3.62; 2.76 | 6.3; 5.4; 8.8 | 96; 93; 68 | 148; 175; 166 | 479; 417; 358 |
+| A stuttering leader | 1.33; 1.35; 1.36 | 2.7; 1.8; 3.0 | 100; 99.9; 100 | | |
+| A paused follower | 0.90; 0.88; 1.09 | 1.9; 2.0; 3.5 | 94; 92; 94 | | |
+| Snapshots' deletion | 1.89; 1.48; 0.97 | 3.4; 3.0; 2.6 | 99.8; 99.9; 99.9 | | |
+| A backup | 1.54; 1.43; 1.93 | 4.1; 3.9; 5.7 | 99.9; 99.9; 99.2 | 101 | |
+
 ## The longest wait
 
 `make failover` timed a probe of every chunk, from before the fault was made and over connections that it had cut on purpose to leave holes. That is not what a client waits, and it left out a node's return.
