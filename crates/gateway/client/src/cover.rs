@@ -58,7 +58,11 @@ impl Covers {
                 unvisited.extend(covers_of(across, chunk)?);
                 for beyond in jobs[&across].chunks().filter(|&it| !is_own(it) && visited.insert((across, it)))
                 {
-                    for (write, _) in sessions.overlaps(beyond).obstacles(across) {
+                    for (write, access) in sessions.overlaps(beyond).obstacles(across) {
+                        // A freeze has no job, and no trim can cover it.
+                        if access == Access::Freeze {
+                            return None;
+                        }
                         unvisited.extend(covers_of(write, beyond)?);
                     }
                 }

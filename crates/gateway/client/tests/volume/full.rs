@@ -474,3 +474,18 @@ fn the_longest_chain_of_cancelled_trims_ends_with_its_last() {
     assert_eq!(rig.ask(trim(0, CHUNK)), DONE);
     chain.into_iter().for_each(|id| assert_eq!(rig.ending(id), DONE));
 }
+
+/// Bug 822.
+#[test]
+fn a_trim_over_stalled_writes_waits_for_an_unanswered_freeze_beyond_the_border() {
+    let mut rig = Rig::new(1, 2, None);
+    rig.script.leaders[1] = None;
+    rig.owner.volume.take_snapshot(parvol_types::SnapshotId(1));
+    rig.pass(millis(11_000));
+    fill(&mut rig, &[0], |_| false);
+    let requests = [write(0, 512, 1), write(CHUNK - 512, 1024, 2), trim(0, 2 * CHUNK)];
+    let requests = requests.map(|request| rig.submit(request));
+    assert!(is_waiting(&mut rig, &requests));
+    rig.script.leaders[1] = Some(NODES[1]);
+    requests.into_iter().for_each(|id| assert_eq!(rig.ending(id), DONE));
+}
