@@ -116,6 +116,47 @@ fn a_disk_is_replaced_while_it_still_hangs() {
     cluster.finish((attachment, load));
 }
 
+/// Bug 825. The second device has the same label, as another path to that disk would.
+#[test]
+fn a_disk_that_a_hung_thread_still_has_is_refused_under_another_name() {
+    let cluster = Cluster::start(TWO_DISKS);
+    let small = FileSystem::make(&cluster, "400M", "ext4");
+    let hung = cluster.replace_disk("small/image");
+    hung.run(&format!("cp --sparse=always $0 {}", cluster.path("alias").display()));
+    let _alias = Device::attach(&cluster, "node-3", "alias");
+    // Declared last, so that a failure thaws the file system before anything waits for it.
+    let small = small;
+    let _load = cluster.start_load();
+    small.run("fsfreeze --freeze $0");
+    cluster.wait_for_status("its replicas fall behind", |status| status["health"] == "degraded");
+    cluster.reload("under another name");
+    small.run("fsfreeze --unfreeze $0");
+}
+
+/// Bug 826.
+#[test]
+fn a_reload_with_a_mistake_in_any_key_stops_no_node() {
+    let cluster = Cluster::start(TWO_DISKS);
+    let (path, taken) = (cluster.path("node-3.toml"), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let before = fs::read_to_string(&path).unwrap();
+    for (key, value, reason) in [
+        ("capacity", "2".into(), "capacity"),
+        ("capacity", "1000T".into(), "capacity"),
+        ("listen", taken.local_addr().unwrap().to_string().into(), "`listen` cannot be"),
+        ("data", "/dev/parvol-missing".into(), "there is no such device"),
+        ("data", "node-3.toml".into(), "not a directory or a block device"),
+        ("data", "node-2".into(), "in use"),
+        ("id", 33.into(), "belongs to node 3"),
+    ] {
+        fs::write(&path, &before).unwrap();
+        cluster.reconfigure("node-3", "node-3", &[(key, value)]);
+        cluster.reload("nothing was reloaded");
+        let log = cluster.log("node-3");
+        assert!(log.rsplit("nothing was reloaded").next().unwrap().contains(reason), "{key}: {log}");
+    }
+    assert!(!cluster.log("node-3").contains("has stopped"));
+}
+
 #[test]
 fn a_reload_notices_a_new_disk_in_the_old_place() {
     let cluster = Cluster::start(TWO_DISKS);

@@ -1,4 +1,4 @@
-//! Keeps two processes on one machine from using one disk under two device names.
+//! Keeps two processes or threads on one machine from using one disk under two device names.
 //!
 //! The kernel's exclusive open does not know when two names are one disk, as with multipath. So the lock is
 //! named after the store. It is an abstract Unix socket, which needs no directory and ends with its process.
@@ -10,7 +10,7 @@ use std::thread::{self, JoinHandle};
 use anyhow::{Result, ensure};
 use parvol_store::Label;
 use rustix::net::{self, AddressFamily, Shutdown, SocketAddrUnix, SocketFlags, SocketType};
-use rustix::process::{geteuid, getpid};
+use rustix::process::geteuid;
 
 const BACKLOG: i32 = 64;
 
@@ -45,9 +45,9 @@ pub fn hold(label: &Label) -> Result<DeviceLock> {
     let probe = socket(SocketFlags::NONBLOCK)?;
     let holder = net::connect(&probe, &address).and_then(|()| net::sockopt::socket_peercred(&probe));
     ensure!(
-        !holder.is_ok_and(|it| it.pid != getpid() && (it.uid == geteuid() || it.uid.is_root())),
+        !holder.is_ok_and(|it| it.uid == geteuid() || it.uid.is_root()),
         "node {} is running on this machine with the same disk under another name, or with a copy of it; stop that \
-         process first",
+         process first, or if its disk hangs, wait until it has stopped",
         label.node
     );
     Ok(DeviceLock(None))

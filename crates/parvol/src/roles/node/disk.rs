@@ -32,17 +32,8 @@ impl NodeDisk {
         let is_volatile = check_volatility(data, server.allow_volatile_store).with_context(cannot)?;
         let path = if is_device { data.clone() } else { store_file(data).with_context(cannot)? };
         let disk = reactor.open_disk(&path)?;
-        let mut options = Options {
-            node: config.id,
-            secret: rand::random(),
-            ..Options::new(config.capacity.0, rand::random())
-        };
-        options.initial_bytes = server.initial_size.map_or(options.initial_bytes, |size| size.0);
-        options.index_memory_bytes = server.index_memory.map_or(options.index_memory_bytes, |size| size.0);
-        if disk.is_device() {
-            options.capacity_bytes = options.capacity_bytes.min(disk.size_bytes());
-        }
-        options.check().with_context(|| format!("cannot use {}", path.display()))?;
+        let options = options(server, config, disk.is_device().then(|| disk.size_bytes()));
+        let options = options.with_context(|| format!("cannot use {}", path.display()))?;
         Ok(Self { path, is_volatile, disk, options })
     }
 
@@ -102,6 +93,21 @@ impl NodeDisk {
         opened?.0.stop().map_err(|error| anyhow!(advice(&error)))?;
         Label::read(&mut self.disk)?.context("it does not keep what is written to it; replace it")
     }
+}
+
+/// The store's options, if they are valid. A block device's size limits its capacity.
+pub fn options(server: &ServerConfig, config: &DiskConfig, device_bytes: Option<u64>) -> Result<Options> {
+    let capacity_bytes = config.capacity.0.min(device_bytes.unwrap_or(u64::MAX));
+    let mut options = Options {
+        node: config.id,
+        secret: rand::random(),
+        capacity_bytes,
+        ..Options::new(config.capacity.0, rand::random())
+    };
+    options.initial_bytes = server.initial_size.map_or(options.initial_bytes, |size| size.0);
+    options.index_memory_bytes = server.index_memory.map_or(options.index_memory_bytes, |size| size.0);
+    options.check()?;
+    Ok(options)
 }
 
 /// What a `data` leads to. While that is open, no replacement has the same numbers.

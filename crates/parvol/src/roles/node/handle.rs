@@ -49,6 +49,10 @@ impl NodeHandle {
         self.backing.set(Backing::of(&self.plan.disk.data)).ok();
     }
 
+    pub fn has_open(&self, backing: Backing) -> bool {
+        self.backing.get() == Some(&Some(backing))
+    }
+
     /// Whether `data` no longer leads to the store that the node has open. On a hung disk this may never return.
     pub fn is_swapped(&self) -> bool {
         self.backing.get().is_some_and(|opened| *opened != Backing::of(&self.plan.disk.data))

@@ -8,6 +8,7 @@ mod disk;
 mod format;
 mod handle;
 mod plan;
+mod preflight;
 mod retirement;
 mod server;
 mod start;

@@ -19,6 +19,7 @@ use tracing::{error, error_span, info, warn};
 use super::control::Request;
 use super::handle::{self, NodeHandle, STOP_TIMEOUT};
 use super::plan::{NodePlan, Shared};
+use super::preflight;
 use crate::cli::Global;
 use crate::config::ServerConfig;
 use crate::process::{self, PidFile};
@@ -93,7 +94,6 @@ fn reload(global: &Global, shared: &Arc<Shared>) -> Result<Vec<NodePlan>> {
     if config.fixed_keys() != shared.config {
         warn!("a reload changes only the disks; the other changes to the configuration wait for a restart");
     }
-    info!("reloaded: this server runs node {}", output::list(plans.iter().map(|plan| plan.disk.id)));
     Ok(plans)
 }
 
@@ -133,10 +133,12 @@ impl Server {
         let timeout = self.running.values().filter_map(|node| node.time_left()).min();
         match self.events.recv_timeout(timeout.unwrap_or(Duration::MAX)) {
             Ok(Event::Stop) => self.reconcile(Vec::new()),
-            Ok(Event::Reload) if !self.wanted.is_empty() => match reload() {
-                Ok(plans) => self.reconcile(plans),
-                Err(error) => error!("nothing was reloaded: {error:#}"),
-            },
+            Ok(Event::Reload) if !self.wanted.is_empty() => {
+                match reload().and_then(|plans| self.check(plans)) {
+                    Ok(plans) => self.reconcile(plans),
+                    Err(error) => error!("nothing was reloaded: {error:#}"),
+                }
+            }
             Ok(Event::Measure(reply)) => {
                 reply.send(self.wanted.keys().map(|id| (*id, self.running.get(id).cloned())).collect()).ok();
             }
@@ -151,6 +153,12 @@ impl Server {
             _ => {}
         }
         true
+    }
+
+    fn check(&self, plans: Vec<NodePlan>) -> Result<Vec<NodePlan>> {
+        preflight::check(&plans, &Vec::from_iter(self.running.values().cloned()))?;
+        info!("reloaded: this server runs node {}", output::list(plans.iter().map(|plan| plan.disk.id)));
+        Ok(plans)
     }
 
     /// Makes these the nodes that run. One that already runs on the same disk with the same keys is left alone.
