@@ -135,6 +135,10 @@ pub trait Net {
     /// What the other end is known to have done. `Closed` does not come while the inbox is full.
     fn remote(&self, conn: Conn) -> Remote;
 
+    /// Makes [`Self::remote`] show every hang-up that has reached this machine, so that none is missed which came
+    /// before something that is now in an inbox. No inbox grows. This may take a system call.
+    fn refresh_remotes(&mut self) {}
+
     /// From now on, a connection that the other end shuts down for sending stays open for replies, and
     /// its owner must close it. Over TCP a full close looks the same, until something is sent.
     fn allow_half_close(&mut self, conn: Conn);

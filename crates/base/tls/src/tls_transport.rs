@@ -110,8 +110,14 @@ impl TlsTransport {
         &mut self.blocks
     }
 
-    /// Takes an open connection out, with its session. See [`Sockets::detach`].
+    /// Whether the trust in its other end has been withdrawn. It shows no more input, and the next poll closes it.
+    pub fn is_distrusted(&self, conn: Conn) -> bool {
+        self.distrusted.contains(&conn)
+    }
+
+    /// Takes an open connection out, with its session. It must not be distrusted. See [`Sockets::detach`].
     pub fn detach(&mut self, sockets: &mut Sockets, conn: Conn) -> Option<Detached> {
+        assert!(!self.is_distrusted(conn), "a distrusted connection would escape its close");
         Some(Detached { socket: sockets.detach(conn)?, session: self.forget(conn) })
     }
 
@@ -157,8 +163,11 @@ impl TlsTransport {
 
     /// See [`Net::inbox`].
     pub fn inbox<'a>(&'a mut self, net: &'a mut impl Net, conn: Conn) -> Option<&'a mut BytesMut> {
+        let is_distrusted = self.is_distrusted(conn);
         match self.sessions.get_mut(&conn) {
-            Some(session) if session.principal == Principal::Unauthenticated => Some(&mut session.nothing),
+            Some(session) if is_distrusted || session.principal == Principal::Unauthenticated => {
+                Some(&mut session.nothing)
+            }
             Some(session) => Some(&mut session.inbox),
             None => net.inbox(conn),
         }
@@ -375,6 +384,10 @@ impl<N: Net> Net for TlsNet<'_, N> {
 
     fn remote(&self, conn: Conn) -> Remote {
         self.tls_transport.remote(self.net, conn)
+    }
+
+    fn refresh_remotes(&mut self) {
+        self.net.refresh_remotes();
     }
 
     fn allow_half_close(&mut self, conn: Conn) {

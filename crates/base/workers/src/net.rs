@@ -131,6 +131,10 @@ impl Net for ThreadedNet<'_> {
         self.transport.offloaded.get(&conn).map_or(seen, |it| it.remote(seen))
     }
 
+    fn refresh_remotes(&mut self) {
+        self.inline().refresh_remotes();
+    }
+
     fn allow_half_close(&mut self, conn: Conn) {
         self.recalled(conn).allow_half_close(conn);
     }

@@ -61,12 +61,17 @@ impl ThreadedTransport {
         }
     }
 
-    /// In place of [`Reactor::wait`]. It also [refreshes](TlsTransport::refresh) the credential.
-    pub fn wait(&mut self, reactor: &mut Reactor, deadline: Option<Time>) {
+    /// See [`TlsTransport::refresh`].
+    pub fn refresh(&mut self, sockets: &mut Sockets) {
         if self.tls.is_outdated() {
-            self.recall_all(reactor.net());
+            self.recall_all(sockets);
             self.tls.refresh();
         }
+    }
+
+    /// In place of [`Reactor::wait`]. It also [refreshes](Self::refresh) the credential.
+    pub fn wait(&mut self, reactor: &mut Reactor, deadline: Option<Time>) {
+        self.refresh(reactor.net());
         let now = now();
         if now >= self.reviewed_at + self.policy.period {
             self.offload_streaming_connections(now, reactor);
@@ -116,6 +121,9 @@ impl ThreadedTransport {
             elapsed.saturating_sub(reactor.take_idle_time()) * 100 >= elapsed * self.policy.busy_percent;
         let with_long_messages = std::mem::take(&mut self.with_long_messages);
         for (conn, framing, bytes) in streaming {
+            if self.tls.is_distrusted(conn) {
+                continue;
+            }
             let has_long_messages = with_long_messages.contains(&conn);
             let Some(least_bytes) = self.policy.least_bytes(bytes, elapsed, has_long_messages, is_saturated)
             else {

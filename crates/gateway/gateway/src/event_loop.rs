@@ -29,6 +29,8 @@ pub(crate) enum Message {
     Layout(Box<Attachment>),
     /// What to show on later connections.
     Renewed(Credential, Box<Grant>),
+    /// Whether the managers refuse this gateway as revoked, so that it hears of no other revocation.
+    IsRevoked(bool),
     Deleted,
     /// To the last query, or `None` if the call failed.
     ManagerReply(Option<OwnerReply>),
@@ -173,6 +175,13 @@ impl<F: FrontEnd> EventLoop<F> {
             }
             Message::Renewed(credential, grant) => {
                 self.transport.renew(self.reactor.net(), credential, *grant)
+            }
+            Message::IsRevoked(is_revoked) => {
+                if is_revoked {
+                    warn!("this gateway's credential is revoked, and requests wait until it is renewed");
+                }
+                self.transport.refresh(self.reactor.net());
+                self.data_path.front_end.set_suspended(is_revoked);
             }
             Message::Deleted => return Err(Error::Deleted(self.name.clone())),
             Message::ManagerReply(reply) => volume.handle_manager_reply(now, reply),

@@ -25,6 +25,10 @@ pub trait FrontEnd {
         false
     }
 
+    /// Stops or resumes taking requests, if it [requires TLS](Self::requires_tls). A gateway that cannot learn which
+    /// credentials are revoked must serve none of them.
+    fn set_suspended(&mut self, _is_suspended: bool) {}
+
     /// The [digest](Net::take_digest) of a message that a worker thread has received, from a client or from a node.
     fn digester(&self) -> fn(&[u8]) -> Digest {
         |_| Digest::new()

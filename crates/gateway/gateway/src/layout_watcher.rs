@@ -28,14 +28,25 @@ impl LayoutWatcher {
     pub fn run(mut self) {
         let (mut follower, mut signer, mut granted_by) =
             (LayoutFollower::new(self.volume.volume), None, None);
-        let mut last_refusal = None;
+        let (mut last_refusal, mut was_revoked) = (None, false);
         loop {
             // A grant lasts only as long as its signer's certificate, so each new one signs afresh.
             let renewed = self.managers.credential().and_then(Credential::renewed);
             if (renewed.is_some() || granted_by != signer) && self.renew(renewed) {
                 granted_by = signer;
             }
-            let message = match follower.next(&self.managers) {
+            let news = follower.next(&self.managers);
+            if let (Ok(Some(attachment)), Some(credential)) = (&news, self.managers.credential())
+                && attachment.layout.cluster == self.volume.cluster
+            {
+                credential.revocations().extend(&attachment.revoked);
+            }
+            // Only a layout tells what else was revoked meanwhile, so a renewal alone does not end this.
+            let is_revoked = news.is_err() && (was_revoked || self.managers.was_called_revoked());
+            if std::mem::replace(&mut was_revoked, is_revoked) != is_revoked {
+                self.mailbox.send(Message::IsRevoked(is_revoked));
+            }
+            let message = match news {
                 Ok(None) => continue,
                 Ok(Some(attachment)) => {
                     last_refusal = None;
@@ -43,9 +54,6 @@ impl LayoutWatcher {
                         continue;
                     }
                     signer = attachment.signer;
-                    if let Some(credential) = self.managers.credential() {
-                        credential.revocations().extend(&attachment.revoked);
-                    }
                     Message::Layout(Box::new(attachment.clone()))
                 }
                 Err(CallError::NotFound(_)) if self.managers.cluster() == Ok(self.volume.cluster) => {

@@ -33,6 +33,7 @@ pub(crate) struct Service {
     pub callers: BTreeMap<RequestId, (Conn, Command)>,
     pub access: WriteAccess,
     pub shutting_down: bool,
+    pub is_suspended: bool,
     /// Whether a client that is in its handshake is to be turned away.
     pub is_full: bool,
     /// Whether the connection that is being served must let another's input go first.
@@ -63,7 +64,7 @@ enum Phase {
 pub(crate) enum Pause {
     /// The next one has not arrived.
     Input,
-    /// Replies must leave or requests must end first, or the gateway is stopping.
+    /// Replies must leave or requests must end first, or the gateway is stopping or suspended.
     Room,
     /// Another connection's input comes first.
     Turn,
@@ -141,6 +142,25 @@ impl Connection {
         self.takes_commands()
             && (net.inbox(self.conn).is_some_and(|inbox| !inbox.is_empty())
                 || net.has_unread_input(self.conn))
+    }
+
+    /// Whether more input is known to be on its way to the inbox.
+    pub fn is_receiving(&self, net: &mut impl Net) -> bool {
+        self.takes_commands()
+            && (net.has_unread_input(self.conn)
+                || net.remote(self.conn) == Remote::Open
+                    && net.inbox(self.conn).is_some_and(|inbox| ends_within_a_command(inbox)))
+    }
+
+    /// Orders the connections that have input. A client that is gone sees no reply, so it can be nobody's successor,
+    /// and one that has half-closed is not that of one that is still open.
+    pub fn turn(&self, net: &impl Net) -> (u8, Conn) {
+        let rank = match net.remote(self.conn) {
+            Remote::Gone => 0,
+            Remote::HalfClosed | Remote::Finished => 1,
+            Remote::Open => 2,
+        };
+        (rank, self.conn)
     }
 
     /// Whether it has hung up, and the rest of its commands only have to be read. No client can delay that.
@@ -267,7 +287,7 @@ impl Connection {
         let inbox = net.inbox(self.conn).expect("it is open");
         let Some(command) = parse::command(inbox)? else { return Ok(Some(Pause::Input)) };
         // A client that reconnects repeats what was not answered. QEMU would pass `ESHUTDOWN` on to its guest.
-        if service.shutting_down && command.verb != Some(Verb::Disconnect) {
+        if (service.shutting_down || service.is_suspended) && command.verb != Some(Verb::Disconnect) {
             return Ok(Some(Pause::Room));
         }
         if u64::from(command.data_bytes) > MAX_REQUEST_BYTES {
@@ -394,6 +414,13 @@ fn framing(stream: &[u8]) -> Option<Scan> {
     let bytes = COMMAND_BYTES + command.data_bytes as usize;
     let scan = if stream.len() < bytes { Scan::Needs(bytes) } else { Scan::Whole(bytes) };
     (u64::from(command.data_bytes) <= MAX_REQUEST_BYTES).then_some(scan)
+}
+
+fn ends_within_a_command(mut stream: &[u8]) -> bool {
+    while let Some(Scan::Whole(bytes)) = framing(stream) {
+        stream = &stream[bytes..];
+    }
+    !stream.is_empty()
 }
 
 /// Hashes the data of a whole write command. A node's frame does not parse as one.

@@ -110,6 +110,10 @@ impl FrontEnd for Server {
         self.service.shutting_down = true;
     }
 
+    fn set_suspended(&mut self, is_suspended: bool) {
+        self.service.is_suspended = is_suspended && self.requires_tls();
+    }
+
     fn has_unsent_replies(&self, net: &impl Net) -> bool {
         self.connections.keys().any(|conn| net.unsent_bytes(*conn) > 0)
     }
@@ -123,6 +127,7 @@ impl Server {
             callers: BTreeMap::new(),
             access: WriteAccess::new(writers),
             shutting_down: false,
+            is_suspended: false,
             is_full: false,
             must_yield: false,
         };
@@ -203,19 +208,23 @@ impl Server {
     /// hung up comes before the requests of whoever may have succeeded it.
     fn must_yield(&mut self, now: Time, net: &mut impl Net, conn: Conn) -> bool {
         let connections = &self.connections;
-        if net.remote(conn) != Remote::Open {
-            self.predecessors.remove(&conn);
-            return connections.range(..conn).any(|(_, older)| older.is_finishing(net));
-        }
+        let has_hung_up = net.remote(conn) != Remote::Open;
         let older = || Predecessors::new(now, connections.range(..conn).map(|(&older, _)| older).collect());
         let awaits_older = self.predecessors.entry(conn).or_insert_with(older).update(|older| {
             let Some(connection) = connections.get(&older) else { return false };
-            if connection.last_pause == Pause::Room {
+            if has_hung_up || connection.last_pause == Pause::Room {
                 net.expect(older, READ_AHEAD_BYTES);
             }
-            connection.is_behind(net)
+            // An open connection yields to one that has hung up, so its input can then be read but not taken.
+            if has_hung_up { connection.is_receiving(net) } else { connection.is_behind(net) }
         });
-        awaits_older || connections.values().any(|other| other.is_finishing(net))
+        if awaits_older || connections.len() == 1 {
+            return awaits_older;
+        }
+        // The commands that are about to be taken have arrived, and so has any close that came before them.
+        net.refresh_remotes();
+        let turn = connections[&conn].turn(net);
+        connections.values().any(|other| other.is_finishing(net) && other.turn(net) < turn)
     }
 
     /// Nothing more is taken from it and nothing more is answered, so each change that it saw acknowledged comes

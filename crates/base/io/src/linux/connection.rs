@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::os::fd::OwnedFd;
+use std::sync::Arc;
 
 use bytes::BytesMut;
 use parvol_types::limits::{INBOX_BYTES, RECEIVE_BLOCK_BYTES, SHORT_TRANSFER_BYTES, SOCKET_TURN_BYTES};
@@ -19,7 +20,9 @@ pub const READABLE: EventFlags = EventFlags::IN.union(EventFlags::RDHUP).union(E
 pub struct Connection {
     pub id: u64,
     /// `None` once `Closed` is on its way to the owner.
-    pub socket: Option<OwnedFd>,
+    pub socket: Option<Arc<OwnedFd>>,
+    /// Keeps the socket open while another thread has it, since epoll forgets the hang-up of one that is closed.
+    pub _lent_socket: Option<Arc<OwnedFd>>,
     pub inbox: BytesMut,
     pub expected_bytes: usize,
     /// What it received last was part of a message that has a block of its own.

@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -35,6 +36,8 @@ const LISTENERS: u64 = 1;
 
 /// How long a dialled connection may go without an acknowledgment, and how often it is looked at.
 const DELIVERY: Duration = Duration::from_secs(1);
+
+const EVENTS_PER_WAIT: usize = 256;
 
 const HUNG_UP: EventFlags = EventFlags::RDHUP.union(EventFlags::HUP).union(EventFlags::ERR);
 
@@ -83,7 +86,7 @@ impl Sockets {
     pub(super) fn new(epoll: OwnedFd) -> Self {
         Self {
             epoll: Rc::new(epoll),
-            ready: Vec::with_capacity(256),
+            ready: Vec::with_capacity(EVENTS_PER_WAIT),
             listeners: Vec::new(),
             watches: Watches::default(),
             table: Table::default(),
@@ -152,13 +155,15 @@ impl Sockets {
         self.watches.add(&self.epoll, source)
     }
 
-    /// Waits for the kernel's news, for ever if `timeout` is `None`, and notes it for [`Self::turn`].
-    pub(super) fn wait(&mut self, timeout: Option<Duration>) {
+    /// Waits for the kernel's news, for ever if `timeout` is `None`, and notes it for [`Self::turn`]. Returns the
+    /// number of events.
+    pub(super) fn wait(&mut self, timeout: Option<Duration>) -> usize {
         let timeout = timeout.and_then(|timeout| timeout.try_into().ok());
         match epoll::wait(&self.epoll, rustix::buffer::spare_capacity(&mut self.ready), timeout.as_ref()) {
             Ok(_) | Err(Errno::INTR) => {}
             Err(errno) => panic!("epoll refused a well-formed call: {errno}"),
         }
+        let events = self.ready.len();
         for Event { flags, data, .. } in self.ready.drain(..) {
             let conn = Conn(data.u64());
             if conn.0 == LISTENERS {
@@ -177,6 +182,7 @@ impl Sockets {
                 it.mark_unflushed(&mut self.unflushed);
             }
         }
+        events
     }
 
     /// Accepts, and receives what is short and a ration of what is not. True if there is news to poll.
@@ -248,7 +254,7 @@ impl Sockets {
         if let Some(socket) = &socket {
             epoll::add(&self.epoll, socket, EventData::new_u64(id), READABLE)?;
         }
-        entry.insert(Connection { id, socket, ..Connection::default() });
+        entry.insert(Connection { id, socket: socket.map(Arc::new), ..Connection::default() });
         Ok(Conn(id))
     }
 
@@ -347,6 +353,15 @@ impl Net for Sockets {
 
     fn remote(&self, conn: Conn) -> Remote {
         self.table.get(conn).map_or(Remote::Gone, Connection::remote)
+    }
+
+    fn refresh_remotes(&mut self) {
+        // One call returns a bounded number of events, oldest first.
+        for _ in 0..=self.table.0.len() / EVENTS_PER_WAIT + 1 {
+            if self.wait(Some(Duration::ZERO)) < EVENTS_PER_WAIT {
+                break;
+            }
+        }
     }
 
     fn allow_half_close(&mut self, conn: Conn) {

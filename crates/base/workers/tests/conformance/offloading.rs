@@ -88,3 +88,35 @@ fn connections_share_the_workers_and_close_when_their_loop_ends() {
 fn a_small_machine_gets_no_workers() {
     assert_eq!([1, 4, 8, 32].map(|cores| Policy::for_cores(cores).process_threads), [0, 0, 2, 14]);
 }
+
+/// Bug 823.
+#[test]
+fn a_revoked_connection_does_not_escape_to_a_worker() {
+    let rig = &mut Rig::new(Mode::Threaded, true, eager(usize::MAX));
+    let (_, accepted) = rig.connect();
+    let revoked = rig.caller.credential.as_ref().unwrap().id().unwrap();
+    rig.callee.credential.as_ref().unwrap().revocations().extend(&[revoked]);
+    rig.turns(1);
+    assert!(rig.callee.events.contains(&NetEvent::Closed(accepted)));
+}
+
+/// Bug 820. The worker may have closed its end by then, and the loop has taken none of its reports.
+#[test]
+fn a_hang_up_shows_without_a_turn_of_the_loop() {
+    for threads in [0, usize::MAX] {
+        let mut end = End::new(Mode::Threaded, None, eager(threads));
+        let dir = tempfile::TempDir::new().unwrap();
+        end.reactor.net().listen_unix(&dir.path().join("socket")).unwrap();
+        let client = std::os::unix::net::UnixStream::connect(dir.path().join("socket")).unwrap();
+        end.turn();
+        let conn = end.events[0].conn();
+        end.net().allow_half_close(conn);
+        end.net().set_framing(conn, Some(|_| Some(parvol_io::Scan::Needs(1))));
+        end.turn();
+        assert_eq!(end.transport.threads(), threads.min(1));
+        drop(client);
+        std::thread::sleep(Duration::from_millis(100));
+        end.net().refresh_remotes();
+        assert_eq!(end.net().remote(conn), parvol_io::Remote::Gone);
+    }
+}

@@ -69,6 +69,7 @@ pub struct End {
     pub errors: Vec<wire::FrameError>,
     /// How many frames had been taken when `Received` told of the end of a half-closed connection.
     pub finished_after: Option<usize>,
+    pub credential: Option<Credential>,
     mode: Mode,
 }
 
@@ -76,12 +77,13 @@ impl End {
     pub fn new(mode: Mode, credential: Option<Credential>, policy: Policy) -> Self {
         let mut reactor = Reactor::new().unwrap();
         reactor.set_polling(Polling::Never);
-        let transport = ThreadedTransport::new(TlsTransport::new(credential, None, Callers::Cluster), policy)
-            .with_digester(wire::payload_digester(|bytes| {
-                bytes.iter().take(3).map(|&byte| byte.into()).collect()
-            }));
+        let transport =
+            ThreadedTransport::new(TlsTransport::new(credential.clone(), None, Callers::Cluster), policy)
+                .with_digester(wire::payload_digester(|bytes| {
+                    bytes.iter().take(3).map(|&byte| byte.into()).collect()
+                }));
         let (events, reading, frames, errors) = Default::default();
-        Self { reactor, transport, events, reading, frames, errors, finished_after: None, mode }
+        Self { reactor, transport, events, reading, frames, errors, finished_after: None, credential, mode }
     }
 
     pub fn net(&mut self) -> ThreadedNet<'_> {

@@ -22,8 +22,17 @@ impl Sockets {
         }
         .expect("epoll has every open socket");
         let Connection { id, active, unflushed, watched, hung_up, may_half_close, .. } = *it;
-        let rest =
-            Connection { id, active, unflushed, watched, hung_up, may_half_close, ..Default::default() };
+        let _lent_socket = may_half_close.then(|| socket.clone());
+        let rest = Connection {
+            id,
+            active,
+            unflushed,
+            watched,
+            hung_up,
+            may_half_close,
+            _lent_socket,
+            ..Default::default()
+        };
         Some(DetachedSocket(std::mem::replace(it, rest)))
     }
 

@@ -66,3 +66,40 @@ fn a_paused_gateway_takes_the_input_of_a_connection_that_has_hung_up_first() {
         }
     }
 }
+
+/// Bug 821.
+#[test]
+fn a_successor_that_half_closes_still_waits_for_a_close_that_is_on_its_way() {
+    for seed in 0..20 {
+        for mut rig in [Rig::new(seed), Rig::shared(seed)] {
+            let old = rig.connect();
+            let successor = rig.connect();
+            rig.send(old, &[filler(8 * MIB as usize), write(1, 0, 512, OLD)].concat());
+            rig.send(successor, &command(0, READ, 2, 0, 512));
+            rig.pause_gateway(SECOND);
+            assert!(rig.clients.unsent_bytes(old) > 1024);
+            rig.clients.half_close(successor);
+            rig.pause_gateway(SECOND);
+            // The dead client's kernel sends the close once its send buffer is empty.
+            rig.until(|rig| rig.clients.unsent_bytes(old) == 0);
+            rig.clients.half_close(old);
+            rig.pause_gateway(SECOND);
+            assert_eq!((rig.reply(successor), rig.take(successor, 512)[0]), ((2, 0), OLD));
+        }
+    }
+}
+
+#[test]
+fn a_connection_that_hangs_up_after_its_first_command_comes_before_an_older_one() {
+    for seed in 0..20 {
+        for mut rig in [Rig::new(seed), Rig::shared(seed)] {
+            let (successor, dead) = (rig.connect(), rig.connect());
+            rig.send(dead, &write(1, 0, 512, OLD));
+            rig.pause_gateway(SECOND);
+            rig.clients.half_close(dead);
+            rig.send(successor, &command(0, READ, 2, 0, 512));
+            rig.pause_gateway(SECOND);
+            assert_eq!((rig.reply(successor), rig.take(successor, 512)[0]), ((2, 0), OLD));
+        }
+    }
+}
