@@ -146,7 +146,7 @@ The kernel may split and reorder requests, so each block of 4 KiB is judged by i
 
 | Part | What happened | The cause, and the change |
 |---|---|---|
-| `mount-xfs`, seed 2 | A direct write succeeded just after a takeover had fenced its mount, and the new owner did not have it | The pages and the log were in one file. Once a file's write-back has failed, and until a sync has reported that, Linux takes direct writes to it into the cache. On XFS over a failing nbdkit, with no parvol, such writes succeeded, and with two files they got `EIO`. The load now has two files |
+| `mount-xfs`, seed 2 | A direct write succeeded just after a takeover had fenced its mount, and the new owner did not have it | The pages and the log were in one file. Once a file's write-back has failed, and until a sync has reported that, Linux takes direct writes to it into the cache. On XFS over a failing nbdkit, with no parvol, such writes succeeded, and with two files they got `EIO`. The load was given two files, and has one again since [bug 776](bugs/776-direct-write-succeeds-after-a-fence.md) was fixed |
 | `mount-xfs` | A takeover could not mount | Its two hosts share a kernel, which refuses a second XFS with one UUID. It now passes `-o nouuid`. A clone on its original's host needs that too, which backups.md now says |
 | `upgrade-nbd` | Writes stalled | Ten snapshots had filled its nodes, as `status` said. They now have twice the room |
 | `sharing` | fio did not start | Its options were in the wrong order |

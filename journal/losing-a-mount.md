@@ -21,7 +21,7 @@ A lease, with the host stopping itself when it is cut off, would turn every stal
 
 - **Not by path.** In another mount namespace the same path can be another file system; a test has such a bystander.
 - **Not by `stat` alone.** XFS fails it after a shutdown, and btrfs gives each subvolume a number of its own. `fdinfo` gives the flags and the mount's id without asking the file system,
-  and the mount tables say whose that is. Only a lazily unmounted mount is in no table, and there `statx` with `AT_STATX_DONT_SYNC` decides. That misses btrfs, and an XFS that has shut down.
+  and the mount tables say whose that is. Only a lazily unmounted mount is in no table, and there `statx` with `AT_STATX_DONT_SYNC` decides. That missed btrfs, and an XFS that has shut down ([bug 772](bugs/772-writer-of-a-detached-mount-survives.md)).
 - **Numbers are reused.** The signal goes through the process's directory in `/proc`, opened before the look. A match on a mount's id is confirmed with new tables. A child holds the device open.
 - **Nothing may wait.** The device is disconnected first, which fails the requests in progress. Reading a process's mappings can still wait for its page fault on some other file system,
   so each process is examined on a thread of its own. No test provokes that wait.

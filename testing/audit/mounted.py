@@ -1,9 +1,7 @@
 """A trial whose load goes through `parvol mount`.
 
-The load is on two files, which qemu-nbd reads and writes as a database would: the pages directly, and the log through
+The load is on one file, which qemu-nbd reads and writes as a database would: its pages directly, and its log through
 the page cache with a sync after each write. So the audit itself never waits in the kernel, nor is it killed at a fence.
-
-One file would not do: once its write-back has failed, Linux takes direct writes to it into the cache and reports success.
 """
 
 import asyncio
@@ -62,7 +60,7 @@ def is_mount_point(path):
 
 
 class MountedTrial(Trial):
-    """Its `gateway` is the process that serves the pages, and `mount` is the one that it uses."""
+    """Its `gateway` is the process that serves the file's pages, and `mount` is the one that it uses."""
 
     def __init__(self, *arguments):
         super().__init__(*arguments)
@@ -87,21 +85,13 @@ class MountedTrial(Trial):
 
         await self.require(promises, "the volume is mounted", look)
 
-    async def serve_file(self, mount, name, *flags):
+    async def serve_file(self, mount, *flags):
         address = f"/run/file-{len(self.cluster.processes)}.sock"
         command = "qemu-nbd", "--format=raw", "--persistent", "--shared=0", f"--socket={address}", *flags
-        user = self.cluster.spawn("qemu-nbd", CLIENT, *command, mount.point / name)
+        user = self.cluster.spawn("qemu-nbd", CLIENT, *command, mount.point / "file")
         user.owner, user.address, user.view = mount.owner, address, mount.view
         mount.users.append(user)
         return await self.listens("P68", "the file can be opened", user)
-
-    async def serve_files(self, mount, *flags):
-        await self.serve_file(mount, "pages", "--cache=none", *flags)
-        await self.serve_file(mount, "log", "--cache=writethrough", *flags)
-
-    async def sweep(self, promises, mount=None):
-        for lanes, user in zip((PAGES, LOG), (mount or self.mount).users):
-            await super().sweep(promises, self.record.lanes.intersection(lanes), user)
 
     async def unmount(self, promises, mount):
         for user in mount.users:
@@ -138,11 +128,11 @@ class MountedTrial(Trial):
         self.record.note("ready", owner=mount.owner)
         if is_new:
             # A hole is read without asking the disk, so the pages have none.
-            making = f"dd if=/dev/zero of=pages bs=1M count={len(PAGES)} status=none; truncate -s {len(PAGES + LOG)}M log"
+            making = f"dd if=/dev/zero of=file bs=1M count={len(PAGES)} status=none; truncate -s {len(PAGES + LOG)}M file"
             await asyncio.to_thread(shell, f"cd '{mount.point}'; {making}; sync -f .")
-        await self.serve_files(mount)
-        self.gateway, log = mount.users
+        self.gateway = await self.serve_file(mount, "--cache=none")
         self.start_load()
+        log = await self.serve_file(mount, "--cache=writethrough")
         self.loads.append(load.Load(self, [load.Stream(self.appends, 1, 70)], log))
 
     def start_load(self):

@@ -23,7 +23,7 @@ pub struct Cli {
     pub global: Global,
 }
 
-#[derive(Debug, Args)]
+#[derive(Clone, Debug, Args)]
 #[command(next_help_heading = "Common options")]
 pub struct Global {
     /// The file that names the cluster's managers, or that describes the node or manager to run
@@ -80,6 +80,9 @@ pub enum Command {
     /// Carry the I/O of a mount, which runs this in a child process
     #[command(hide = true)]
     MountGateway(MountGateway),
+    /// Shut down the file system of a mount that has lost its volume or been killed, and kill its writers
+    #[command(hide = true)]
+    MountEvict(MountEvict),
     /// Run and operate storage nodes
     #[command(subcommand)]
     Node(NodeCommand),
@@ -256,6 +259,21 @@ pub struct Mount {
     /// Write this process's id to a file
     #[arg(long, value_name = "FILE")]
     pub pid_file: Option<PathBuf>,
+}
+
+#[derive(Debug, Args)]
+pub struct MountEvict {
+    /// Where the volume was mounted
+    pub mountpoint: PathBuf,
+    /// Its device [default: the one that is mounted there]
+    #[arg(long, requires = "number")]
+    pub device: Option<PathBuf>,
+    /// The file system's device number in the table of mounts
+    #[arg(long, requires = "device")]
+    pub number: Option<u64>,
+    /// What becomes of the writers
+    #[arg(long, value_enum, default_value = "stop")]
+    pub on_fence: OnFence,
 }
 
 #[derive(Debug, Args)]

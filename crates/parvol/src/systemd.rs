@@ -15,6 +15,11 @@ pub fn stopping(status: &impl Display) {
     notify(NotifyState::Stopping, status);
 }
 
+/// Whether this process is in such a unit.
+pub fn is_listening() -> bool {
+    std::env::var_os("NOTIFY_SOCKET").is_some()
+}
+
 fn notify(state: NotifyState, status: &impl Display) {
     let status = status.to_string().replace('\n', " ");
     if let Err(error) = sd_notify::notify(&[state, NotifyState::Status(&status)]) {

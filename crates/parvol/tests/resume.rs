@@ -3,7 +3,8 @@
 mod harness;
 
 use std::net::{Shutdown, TcpListener, TcpStream};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::{fs, io, thread};
 
 use harness::{Cluster, PARVOL, Process, Signal, as_root, qemu_io, wait_until};
@@ -125,4 +126,45 @@ fn an_owner_on_a_clone_that_reaches_only_the_nodes_is_left_alone() {
     });
     wait_until("it is silent", || cluster.json("volume show db")["gateway"] == "silent");
     assert_is_refused(&cluster, "a clone of this host");
+}
+
+/// Starts an attachment as `parvol-attach@` does, with this runtime directory.
+fn start_service(cluster: &Cluster, directory: &Path) -> Process {
+    let mut command = cluster.command("attach db --resume --socket");
+    command.arg(directory.join("nbd.sock")).env("RUNTIME_DIRECTORY", directory);
+    command.env("NOTIFY_SOCKET", directory.join("notify"));
+    let mut service =
+        Process::spawn(&mut command, cluster.path(&format!("{:08x}.log", rand::random::<u32>())));
+    wait_until("it has decided", || !service.is_running() || service.log().contains("is ready at"));
+    service
+}
+
+/// Bug 770. If it stayed, systemd would kill it and could start it again.
+#[test]
+fn a_fenced_service_exits_although_a_client_stays() {
+    let (cluster, directory) = (cluster(), tempfile::tempdir_in("/dev/shm").unwrap());
+    let mut service = start_service(&cluster, directory.path());
+    let uri = format!("nbd+unix:///?socket={}/nbd.sock", directory.path().display());
+    let mut qemu = Command::new("stdbuf");
+    qemu.args(["-oL", "qemu-io", "-f", "raw", "-c", "write 0 4k", "-c", "sleep 3600000", &uri]);
+    let client = Process::spawn(&mut qemu, cluster.path("client.log"));
+    wait_until("the client has written", || client.log().contains("wrote"));
+    let _successor = cluster.attach("db", "--force");
+    assert_eq!(service.wait().code(), Some(1), "{}", service.log());
+}
+
+/// Bug 770.
+#[test]
+fn a_restarted_service_resumes_its_own_attachment_and_no_volume_that_has_had_another_owner() {
+    let (cluster, directory) = (cluster(), tempfile::tempdir_in("/dev/shm").unwrap());
+    for _crash in 0..2 {
+        let mut service = start_service(&cluster, directory.path());
+        assert!(service.is_running(), "{}", service.log());
+        service.signal(Signal::KILL);
+    }
+    cluster.attach("db", "--force").process.stop();
+    let epoch = cluster.json("volume show db")["epoch"].clone();
+    let service = start_service(&cluster, directory.path());
+    assert!(service.log().contains("lost it before it was restarted"), "{}", service.log());
+    assert_eq!(cluster.json("volume show db")["epoch"], epoch);
 }

@@ -148,8 +148,7 @@ async def read_mounted(t, snapshot):
     mount = t.start_mount(t.other_host(), f"{VOLUME}@{snapshot}")
     mount.view = snapshot
     await t.is_mounted("P63", mount)
-    await t.serve_files(mount, "--read-only")
-    await t.sweep("P63", mount)
+    await t.sweep("P63", gateway=await t.serve_file(mount, "--read-only"))
     await t.unmount("P63", mount)
 
 

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use parvol_tls::Credential;
 use rustls::pki_types::ServerName;
-use rustls::{ClientConnection, StreamOwned};
+use rustls::{AlertDescription, ClientConnection, StreamOwned};
 use ureq::http::Uri;
 use ureq::unversioned::transport::{
     Buffers, ConnectionDetails, Connector, DefaultConnector, LazyBuffers, NextTimeout, TcpConnector,
@@ -17,6 +17,7 @@ use ureq::{Agent, Error};
 use crate::names::Cached;
 
 const BUFFER_BYTES: usize = 16 << 10;
+pub(crate) const REVOKED: &str = "it says that this credential is revoked";
 
 /// With a credential it never speaks in the clear. The server must have `name`, or else its URL's host.
 pub fn agent(credential: Option<&Credential>, name: Option<ServerName<'static>>) -> Agent {
@@ -90,7 +91,7 @@ impl<Tcp: Transport> Transport for Encrypted<Tcp> {
 
     fn await_input(&mut self, timeout: NextTimeout) -> Result<bool, Error> {
         self.stream.sock.set_timeout(timeout);
-        let read = self.stream.read(self.buffers.input_append_buf())?;
+        let read = self.stream.read(self.buffers.input_append_buf()).map_err(name_revocation)?;
         self.buffers.input_appended(read);
         Ok(read > 0)
     }
@@ -105,6 +106,16 @@ impl<Tcp: Transport> Transport for Encrypted<Tcp> {
 
     fn is_tls(&self) -> bool {
         true
+    }
+}
+
+/// Only for errors after the handshake. Until the server has proved who it is, anybody can send an alert.
+fn name_revocation(error: std::io::Error) -> std::io::Error {
+    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(rustls::Error::AlertReceived(AlertDescription::CertificateRevoked)) => {
+            std::io::Error::new(error.kind(), format!("{REVOKED}: {error}"))
+        }
+        _ => error,
     }
 }
 

@@ -58,6 +58,13 @@ pub enum CallError {
     Unreachable(String),
 }
 
+impl CallError {
+    /// Whether a manager hung up because the caller's credential is revoked.
+    pub fn is_revocation(&self) -> bool {
+        matches!(self, Self::Unreachable(excuses) if excuses.contains(https::REVOKED))
+    }
+}
+
 /// A cluster's managers. Clones share connections, and what they learn of which one is active.
 #[derive(Clone, Debug)]
 pub struct Managers {

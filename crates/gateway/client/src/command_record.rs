@@ -103,6 +103,14 @@ impl CommandRecord {
         }
     }
 
+    /// The chunk is fenced, and has named the last earlier epoch in which it applied anything. It can never report another,
+    /// so gateways that die one after another in a stall do not fill the memory.
+    pub fn fenced(&mut self, chunk: usize, last_applied: Option<Epoch>) {
+        let Some(state) = self.chunks.get_mut(&chunk) else { return };
+        let unneeded = state.inherited.extract_if(.., |(entry, _)| Some(entry.epoch()) != last_applied);
+        self.slots.remove(unneeded.map(|(_, slot)| slot));
+    }
+
     /// Whether all that a chunk applied for an earlier owner either came before the mount, or was issued on this host.
     pub fn explains(&self, chunk: usize, applied: &Applied) -> bool {
         let inherited = self.chunks.get(&chunk).into_iter().flat_map(|state| &state.inherited);

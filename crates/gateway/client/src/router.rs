@@ -357,6 +357,7 @@ impl Router {
         route.hear(tick);
         self.vouching.note_response(call.chunk(), is_untrusted);
         let issued = &self.issued[call.chunk()];
+        let applied_epoch = applied.as_ref().map(|it| it.epoch);
         let applied =
             applied.filter(|it| !planted!(self, IgnoreFingerprints) || issued.is_outnumbered_by(it));
         let applied = applied.filter(|_| !planted!(self, IgnoreForeignCommands));
@@ -418,6 +419,9 @@ impl Router {
                 if let (Some(command), Ok(_)) = (call.command(), &result) {
                     self.issued[chunk].answered(command);
                     self.record.iter_mut().for_each(|record| record.answered(chunk, command.seq));
+                }
+                if let (RequestBody::Fence(_), Ok(_)) = (&call.message.ask, &result) {
+                    self.record.iter_mut().for_each(|record| record.fenced(chunk, applied_epoch));
                 }
                 let (ask, shows_restore) = (call.message.ask, origin == Origin::Foreign);
                 self.answers.push_back(Answered {

@@ -33,6 +33,12 @@ pub enum Error {
         /// What is known of that owner.
         reason: ResumeError,
     },
+    /// The attachment that it was to [resume](crate::Config::resumes_only) no longer owns the volume of this name.
+    #[error(
+        "{0} was not resumed: this service lost it before it was restarted, and another host may have changed it; stop \
+         whatever used it here, then stop this service and start it again"
+    )]
+    LostBeforeRestart(String),
     /// A takeover waited this long for a manager.
     #[error(
         "no manager has answered for {0:?}, and the volume may have a new owner by now; when one answers, check who \

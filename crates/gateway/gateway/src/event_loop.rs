@@ -22,7 +22,7 @@ use crate::{Config, DataPath, Error, Event, FrontEnd, Loss};
 const DRAIN: Duration = Duration::from_secs(5);
 /// How often one chunk, in turn, is checked. Every chunk knows of a takeover, so an idle gateway learns of one within a
 /// second even if no manager answers.
-const CHECK_EVERY: Duration = Duration::from_millis(400);
+pub(crate) const CHECK_EVERY: Duration = Duration::from_millis(400);
 
 /// What the other threads tell the event loop.
 pub(crate) enum Message {
@@ -103,7 +103,7 @@ impl<F: FrontEnd> EventLoop<F> {
             while let Ok(message) = messages.try_recv() {
                 self.take(now, message, tell)?;
             }
-            self.check_next_chunk_if_due(now);
+            self.check_next_chunk_if_due(now, tell);
             let had_clients = self.data_path.front_end.clients() > 0;
             self.step(now, tell)?;
             if let Some(query) = self.data_path.volume.poll_manager_query(now) {
@@ -205,12 +205,15 @@ impl<F: FrontEnd> EventLoop<F> {
         Ok(())
     }
 
-    fn check_next_chunk_if_due(&mut self, now: Time) {
+    fn check_next_chunk_if_due(&mut self, now: Time, tell: &dyn Fn(Event)) {
         if now >= self.next_check {
             let volume = &mut self.data_path.volume;
             self.checked_chunk = (self.checked_chunk + 1) % volume.layout().chunks.len() as u32;
             volume.check_health(self.checked_chunk);
             self.next_check = now + CHECK_EVERY;
+            if self.state == State::Ready {
+                tell(Event::Checking);
+            }
         }
     }
 

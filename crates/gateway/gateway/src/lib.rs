@@ -15,6 +15,7 @@
 //! | `layout_watcher` | the thread that follows the layout and the owner, and renews the credential |
 //! | `manager_session` | the thread that has the managers confirm the epoch, for the takeover and for vouching |
 //! | `reporter` | the thread that reports to the managers |
+//! | `takeover_watch` | [`TakeoverWatch`]: how a mount learns of a later owner when its gateway cannot |
 //! | `stall_log` | names the chunks that keep the gateway waiting |
 //! | `wait_log` | the thread that asks a manager why the attachment waits |
 
@@ -34,6 +35,7 @@ mod reader;
 mod reporter;
 mod resume;
 mod stall_log;
+mod takeover_watch;
 mod wait_log;
 
 pub use blocking::{BlockingVolume, CallFailure};
@@ -44,3 +46,4 @@ pub use gateway::{Config, Event, Gateway, Handle};
 pub use identity::this_process;
 pub use ownership::AttachmentId;
 pub use resume::ResumeError;
+pub use takeover_watch::{Observation, TakeoverWatch};

@@ -100,6 +100,12 @@ fn look_at_owner(
         Ok(volume) => volume,
         Err(error) => return Ok(Err(error)),
     };
+    // The answer to an earlier request of this process may have been lost.
+    let is_ours = config.process.is_some() && volume.owner_process == config.process;
+    let owned_as = volume.summary.owner.as_ref().map(|_| (volume.summary.id, volume.summary.epoch));
+    if !is_ours && config.resumes_only.is_some_and(|last| owned_as != Some((last.volume, last.epoch))) {
+        return Err(Error::LostBeforeRestart(config.name.clone()));
+    }
     let verdict = watch.look(now(), config.process, &volume);
     let (name, owner) = (volume.summary.name, volume.summary.owner.unwrap_or_default());
     verdict.map(Ok).map_err(|reason| Error::NotResumed { name, owner, reason })

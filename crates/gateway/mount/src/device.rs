@@ -10,7 +10,7 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::tool::{BLKID, DD, MOUNT, SH, UMOUNT};
-use crate::{fuse, kernel};
+use crate::{DeviceNode, fuse, kernel};
 
 /// How the kernel reaches the gateway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,12 +77,16 @@ impl Export {
 /// Its requests wait for as long as the gateway takes to answer (C7). Dropping it gives it back.
 pub trait Device {
     /// Its name in `/dev`.
-    fn path(&self) -> &Path;
+    fn node(&self) -> &DeviceNode;
+
+    /// That name as a path.
+    fn path(&self) -> &Path {
+        self.node().path()
+    }
 
     /// Whether the file system has let go. It can outlive its mount, in a container for example.
     fn is_unused(&self) -> bool {
-        let flags = OFlags::RDONLY | OFlags::EXCL | OFlags::CLOEXEC;
-        rustix::fs::open(self.path(), flags, Mode::empty()).err() != Some(Errno::BUSY)
+        !is_claimed(self.path())
     }
 
     /// Fails unless its number is still reserved. It is until it is dropped, unless somebody kills the process that
@@ -91,4 +95,10 @@ pub trait Device {
 
     /// Fails all its requests, also those in progress, once the gateway has closed its connection.
     fn disconnect(&mut self);
+}
+
+/// Whether a file system, or anything else, has the device to itself.
+pub(crate) fn is_claimed(device: &Path) -> bool {
+    let flags = OFlags::RDONLY | OFlags::EXCL | OFlags::CLOEXEC;
+    rustix::fs::open(device, flags, Mode::empty()).err() == Some(Errno::BUSY)
 }

@@ -2,8 +2,6 @@
 //!
 //! Old data is in two caches. Shutting the file system down disables the kernel's. A database's own goes only with its
 //! processes.
-//!
-//! A file is never recognised by its path, which can name another file system in another mount namespace.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -14,89 +12,36 @@ use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use rustix::fs::{AtFlags, CWD, Dev, Mode, OFlags, StatxFlags, makedev};
+use anyhow::{Result, ensure};
+use rustix::fs::{Mode, OFlags};
+use rustix::thread::CapabilitySet;
 use tracing::warn;
 
+use crate::identity::{FileSystemId, Mounts};
 use crate::processes::{Descriptor, Process};
-use crate::table::{self, Entry};
 
 /// How long one process may hold up the examination of the next.
 const TASK_WAIT: Duration = Duration::from_millis(20);
 /// How long a round then waits for the tasks that were slower.
 const ROUND_WAIT: Duration = Duration::from_secs(1);
+/// How many of one process's files are tried for a shutdown. All fail if the file system has no such call.
+const WAYS_IN: usize = 4;
 
-/// What tells a file system from all others, for as long as it exists.
-#[derive(Clone)]
-pub struct FileSystemId {
-    pub block_device: Dev,
-    /// The mount that this process made.
-    pub mount: Entry,
-}
-
-/// The mounts of all mount namespaces, at about one moment.
-struct Mounts {
-    target: FileSystemId,
-    /// The target's mounts by their ids, each with a path that leads to it from this process.
-    of_target: BTreeMap<u64, PathBuf>,
-    of_others: BTreeSet<u64>,
-}
-
-impl Mounts {
-    fn read(target: &FileSystemId) -> Self {
-        let (mut of_target, mut of_others, mut views) = (BTreeMap::new(), BTreeSet::new(), BTreeSet::new());
-        let others = Process::all().map(|process| process.directory().to_owned());
-        for process in std::iter::once(PathBuf::from("/proc/self")).chain(others) {
-            if !views.insert(["ns/mnt", "root"].map(|link| fs::read_link(process.join(link)).ok())) {
-                continue;
-            }
-            for Entry { id, file_system, point, source } in table::of(&process) {
-                // A number that is not the block device's may go to any other file system as soon as this one has gone.
-                let has_source = file_system == target.block_device || source == target.mount.source;
-                if file_system == target.mount.file_system && has_source {
-                    let path = process.join("root").join(point.strip_prefix("/").unwrap_or(&point));
-                    of_target.entry(id).or_insert(path);
-                } else {
-                    of_others.insert(id);
-                }
-            }
-        }
-        Self { target: target.clone(), of_target, of_others }
+/// Fails if this process could not find or kill the writers of other users.
+pub fn check_privileges() -> Result<()> {
+    let held = rustix::thread::capabilities(None)?.effective;
+    for (name, any_of) in [
+        ("CAP_SYS_PTRACE", CapabilitySet::SYS_PTRACE),
+        ("CAP_KILL", CapabilitySet::KILL),
+        ("CAP_DAC_READ_SEARCH", CapabilitySet::DAC_READ_SEARCH | CapabilitySet::DAC_OVERRIDE),
+    ] {
+        ensure!(
+            held.intersects(any_of),
+            "without {name} this mount could not stop a database that has lost its volume; grant that capability, or \
+             add --on-fence wait and stop the database yourself at a takeover"
+        );
     }
-
-    /// Whether this holds by the present tables too. An id may have gone to another mount since these were read.
-    fn confirm(&self, condition: impl Fn(&Self) -> bool) -> bool {
-        condition(self) && condition(&Self::read(&self.target))
-    }
-
-    fn holds_file(&self, file: &Descriptor) -> bool {
-        // After `umount --lazy` a mount is in no table.
-        self.of_target.contains_key(&file.mount)
-            || !self.of_others.contains(&file.mount) && self.is_on_block_device(&file.link)
-    }
-
-    fn holds_mapping(&self, file_system: Dev) -> bool {
-        file_system == self.target.block_device
-            || file_system == self.target.mount.file_system && !self.of_target.is_empty()
-    }
-
-    fn is_on_block_device(&self, path: &Path) -> bool {
-        rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())
-            .is_ok_and(|it| makedev(it.stx_dev_major, it.stx_dev_minor) == self.target.block_device)
-    }
-
-    /// Does nothing unless the directory, once it is open, proves to be the target's.
-    fn shut_down_through(&self, directory: &Path) -> Option<()> {
-        let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
-        let directory = File::from(rustix::fs::open(directory, flags, Mode::empty()).ok()?);
-        let opened = Descriptor::read(format!("/proc/self/fdinfo/{}", directory.as_raw_fd()).as_ref())?;
-        let is_target = self.confirm(|mounts| mounts.holds_file(&opened));
-        is_target.then(|| parvol_io::shut_down_file_system(&directory).ok())?
-    }
-
-    fn is_writer(&self, process: &Process) -> bool {
-        process.writable_files().any(|file| self.confirm(|mounts| mounts.holds_file(&file)))
-            || process.writable_mappings().iter().any(|&it| self.confirm(|mounts| mounts.holds_mapping(it)))
-    }
+    Ok(())
 }
 
 /// Each task runs on a thread of its own, since it may meet some other file system that hangs.
@@ -104,28 +49,46 @@ impl Mounts {
 pub struct Eviction {
     /// The tasks of earlier rounds that may still be running, by the path that each examines. A task's end closes its channel.
     tasks: BTreeMap<PathBuf, Receiver<()>>,
+    /// The processes that could not be examined, and have been logged.
+    unexamined: BTreeSet<u32>,
 }
 
 impl Eviction {
     /// Shuts the file system down, and kills its writers if asked to. Repeat it while the file system is in use,
     /// because a writer may have forked meanwhile.
     ///
-    /// The device must be [disconnected](crate::Device::disconnect), so that this never waits for its I/O,
-    /// and its number must still be the target's.
+    /// A task may wait for the device's I/O, so the process that keeps the kernel's connection must have
+    /// [disconnected](crate::Device::disconnect) it. The device's number must still be the target's.
     pub fn run_round(&mut self, target: &FileSystemId, kills_writers: bool) {
         self.tasks.retain(|_, task| task.try_recv() == Err(TryRecvError::Empty));
         let (mounts, mut started) = (Arc::new(Mounts::read(target)), BTreeMap::new());
-        let mut start = |path: PathBuf, work: Box<Task>| {
+        let mut start = |path: PathBuf, work: Arc<Task>| {
             if !self.tasks.contains_key(&path) {
                 started.insert(path, start_task(mounts.clone(), work));
             }
         };
         for root in mounts.of_target.clone().into_values() {
-            start(root.clone(), Box::new(move |mounts| _ = mounts.shut_down_through(&root)));
+            start(root.clone(), Arc::new(move |mounts| _ = shut_down_through(&root, mounts)));
         }
         for process in Process::all() {
-            let path = process.directory().to_owned();
-            start(path, Box::new(move |mounts| examine(&process, mounts, kills_writers)));
+            match process {
+                Ok(process) => {
+                    let (path, process) = (process.directory().to_owned(), Arc::new(process));
+                    if mounts.of_target.is_empty() {
+                        let user = process.clone();
+                        start(
+                            path.join("cwd"),
+                            Arc::new(move |mounts| _ = shut_down_through_user(&user, mounts)),
+                        );
+                    }
+                    start(path, Arc::new(move |mounts| examine(&process, mounts, kills_writers)));
+                }
+                Err(id) if kills_writers && self.unexamined.insert(id) => warn!(
+                    "process {id} may not be examined; stop it yourself if it uses {}",
+                    target.point.display()
+                ),
+                Err(_) => {}
+            }
         }
         let deadline = Instant::now() + ROUND_WAIT;
         for task in started.values() {
@@ -135,34 +98,47 @@ impl Eviction {
     }
 }
 
-type Task = dyn FnOnce(&Mounts) + Send;
+type Task = dyn Fn(&Mounts) + Send + Sync;
 
-fn start_task(mounts: Arc<Mounts>, work: Box<Task>) -> Receiver<()> {
+fn start_task(mounts: Arc<Mounts>, work: Arc<Task>) -> Receiver<()> {
     let (running, task) = mpsc::channel();
     let run = move || {
         work(&mounts);
         drop(running);
     };
-    // If no thread can be had, the next round tries again.
-    thread::Builder::new().name("eviction".into()).spawn(run).ok();
+    // At the limit of tasks, the risk of waiting for another file system is better than sparing every writer.
+    if thread::Builder::new().name("eviction".into()).spawn(run.clone()).is_ok() {
+        drop(run);
+    } else {
+        run();
+    }
     task.recv_timeout(TASK_WAIT).ok();
     task
 }
 
+/// Does nothing unless the file, once it is held, proves to be the target's.
+fn shut_down_through(path: &Path, mounts: &Mounts) -> Option<()> {
+    let held = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
+    let file = Descriptor::read(format!("/proc/self/fdinfo/{}", held.as_raw_fd()).as_ref())?;
+    // Opening a device or a pipe could have effects of its own.
+    let is_plain = || fs::metadata(&file.link).is_ok_and(|it| it.is_file() || it.is_dir());
+    (mounts.confirm(|mounts| mounts.holds_file(&file)) && is_plain()).then_some(())?;
+    parvol_io::shut_down_file_system(&File::open(&file.link).ok()?).ok()
+}
+
 fn examine(process: &Process, mounts: &Mounts, kills_writers: bool) {
-    // After `umount --lazy`, only a working directory still leads into the file system.
-    let directory = process.directory().join("cwd");
-    if mounts.of_target.is_empty() && mounts.is_on_block_device(&directory) {
-        mounts.shut_down_through(&directory);
-    }
     // Not SIGTERM, after which a database goes on answering its sessions while it tries to write.
     if kills_writers
         && mounts.is_writer(process)
         && let Some(killed) = process.kill()
     {
-        warn!(
-            "killed {killed}, which had a file in {} open for writing",
-            mounts.target.mount.point.display()
-        );
+        warn!("killed {killed}, which had a file in {} open for writing", mounts.target.point.display());
     }
+}
+
+/// After `umount --lazy`, only a working directory or an open file still leads into the file system.
+fn shut_down_through_user(process: &Process, mounts: &Mounts) -> Option<()> {
+    let directory = Some(process.directory().join("cwd")).filter(|it| mounts.holds_link(it));
+    let files = process.files().filter(|file| mounts.holds_file(file)).map(|file| file.link);
+    directory.into_iter().chain(files).take(WAYS_IN).find_map(|path| shut_down_through(&path, mounts))
 }

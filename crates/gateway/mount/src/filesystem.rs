@@ -1,23 +1,22 @@
 //! Recognising, making and mounting the file system on a device.
 
-use std::fs;
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, bail};
 
-use crate::eviction::FileSystemId;
+use crate::identity::{FileSystemId, Mounts};
 use crate::processes::Process;
-use crate::tool::{self, BLKID, DD, MKFS, MOUNT, UMOUNT, run};
-use crate::{Device, table};
+use crate::table::Entry;
+use crate::tool::{self, BLKID, DD, MKFS, MOUNT, SYNC, UMOUNT, run};
+use crate::{Device, DeviceNode, table};
 
 /// The type of the device's file system. Anything else that is recognised, such as a partition table,
 /// is an error.
 pub fn probe(device: &mut dyn Device) -> Result<Option<String>> {
     const NOTHING_FOUND: i32 = 2;
     let mut command = BLKID.command()?;
-    let output = tool::output(command.args(["--probe", "--output", "export"]).arg(device.path()))?;
+    let output = device.node().output(command.args(["--probe", "--output", "export"]).arg(device.path()))?;
     if output.status.code() == Some(NOTHING_FOUND) {
         // It says the same of a device that it cannot read.
         return check_readable(device).context("cannot read the volume").map(|()| None);
@@ -36,9 +35,19 @@ pub fn probe(device: &mut dyn Device) -> Result<Option<String>> {
 /// Reads a sector past the page cache. A device that answers has worked all along, because its failures are for good.
 pub fn check_readable(device: &mut dyn Device) -> Result<()> {
     device.check()?;
-    let source = format!("if={}", device.path().display());
-    let read = run(DD.command()?.args([&source, "of=/dev/null", "iflag=direct", "count=1", "status=none"]));
+    let read = device.node().run(&mut read_command(device.node())?);
     device.check().and(read.map(drop))
+}
+
+pub fn read_command(device: &DeviceNode) -> Result<Command> {
+    let (mut dd, source) = (DD.command()?, format!("if={}", device.path().display()));
+    dd.args([&source, "of=/dev/null", "iflag=direct", "count=1", "status=none"]);
+    Ok(dd)
+}
+
+/// Writes out what the kernel has cached for the device itself.
+pub fn flush(device: &dyn Device) -> Result<()> {
+    device.node().run(SYNC.command()?.arg(device.path())).map(drop)
 }
 
 /// Says what is missing for [`format()`].
@@ -51,7 +60,9 @@ pub fn format(device: &dyn Device) -> Result<()> {
     // Unless it is told that they are zero already, ext4 writes out its inode tables behind the
     // database's back: 32 GiB for a volume of 2 TiB.
     let blank = ["-E", "nodiscard,assume_storage_prezeroed=1"];
-    run(MKFS.command()?.args(["-q", "-b", "4096", "-e", "remount-ro"]).args(blank).arg(device.path()))
+    device
+        .node()
+        .run(MKFS.command()?.args(["-q", "-b", "4096", "-e", "remount-ro"]).args(blank).arg(device.path()))
         .map(drop)
 }
 
@@ -74,24 +85,30 @@ pub fn mount_command(
 /// A mounted file system. Dropping it takes it out of sight, even if it is busy.
 pub struct Mount {
     id: FileSystemId,
+    entry: Entry,
 }
 
 impl Mount {
     /// `options` are those of `mount -o`.
     pub fn new(device: &dyn Device, kind: &str, point: &Path, options: Option<&str>) -> Result<Self> {
-        let block_device = fs::metadata(device.path())?.rdev();
-        run(&mut mount_command(device, kind, point, options)?)?;
-        let mount = table::own().into_iter().rfind(|mount| mount.source == device.path());
-        Ok(Self { id: FileSystemId { block_device, mount: mount.context("it was unmounted at once")? } })
+        device.node().run(&mut mount_command(device, kind, point, options)?)?;
+        // Propagation may have made copies of it in this namespace.
+        let mounts = table::own()?.into_iter().filter(|mount| mount.source == device.path());
+        let entry = mounts.max_by_key(|mount| mount.point == point).context("it was unmounted at once")?;
+        Ok(Self { id: FileSystemId::of(&entry)?, entry })
     }
 
-    pub(crate) fn id(&self) -> &FileSystemId {
+    /// Which file system it is.
+    pub fn id(&self) -> &FileSystemId {
         &self.id
     }
 
-    /// Somebody else may have unmounted it.
-    pub fn is_mounted(&self) -> bool {
-        table::own().contains(&self.id.mount)
+    /// Where it is now. Somebody else may have unmounted it, or renamed a directory above it.
+    pub(crate) fn present_point(&self) -> Option<PathBuf> {
+        // A table that cannot be read does not show that the mount has gone.
+        let Ok(table) = table::own() else { return Some(self.entry.point.clone()) };
+        let is_this = |it: &Entry| *it == Entry { point: it.point.clone(), ..self.entry.clone() };
+        table.into_iter().find(is_this).map(|mount| mount.point)
     }
 
     /// Writes everything out and unmounts. It fails, and nothing changes, while the mount is busy.
@@ -102,12 +119,13 @@ impl Mount {
     /// Whether some process has a file open or its directory there. After the unmount, that is in a copy of the
     /// mount which another mount namespace has.
     pub fn has_users(&self) -> bool {
-        Process::all().any(|process| process.uses(&self.id.mount.point))
+        let mounts = Mounts::read(&self.id);
+        Process::all().flatten().any(|process| mounts.is_user(&process))
     }
 
     fn umount(&self, options: &[&str]) -> Result<()> {
-        if self.is_mounted() {
-            run(UMOUNT.command()?.arg("--no-canonicalize").args(options).arg(&self.id.mount.point))?;
+        if let Some(point) = self.present_point() {
+            run(UMOUNT.command()?.arg("--no-canonicalize").args(options).arg(point))?;
         }
         Ok(())
     }

@@ -2,16 +2,23 @@
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use parvol_gateway::kernel::Connection;
+use parvol_io::mailbox;
 use rustix::mount::UnmountFlags;
 use tracing::{info, warn};
 
-use crate::Device;
+use crate::filesystem::read_command;
 use crate::guard::Reservation;
 use crate::queue;
 use crate::tool::{LOSETUP, run};
+use crate::{Device, DeviceNode};
+
+/// How long a device that may be abandoned has to fail a read. One that takes longer is left for the next mount.
+const READ_WAIT: Duration = Duration::from_secs(2);
 
 pub fn check() -> Result<()> {
     for device in ["/dev/fuse", "/dev/loop-control"] {
@@ -36,8 +43,8 @@ pub fn mount_fuse_file(file: &Path) -> Result<Connection> {
 }
 
 /// Gives a loop device the size of its file.
-pub fn resize(device: &Path) -> Result<()> {
-    run(LOSETUP.command()?.arg("--set-capacity").arg(device)).map(drop)
+pub fn resize(device: &DeviceNode) -> Result<()> {
+    device.run(LOSETUP.command()?.arg("--set-capacity").arg(device.path())).map(drop)
 }
 
 pub struct Loop(Reservation);
@@ -75,20 +82,32 @@ fn free_abandoned_devices() {
 
 fn free_if_abandoned(path: &Path) -> Result<()> {
     let sysfs = queue::sysfs(path);
-    let is = |file, value| fs::read_to_string(sysfs.join(file)).is_ok_and(|it| it.trim() == value);
-    let is_reserved = || is("loop/autoclear", "0") && is("queue/write_cache", "write through");
-    ensure!(is_reserved());
-    // While it is open, it cannot get another user.
-    let device = File::open(path)?;
-    let inode = run(LOSETUP.command()?.args(["--noheadings", "--output", "BACK-INO"]).arg(path))?;
-    ensure!(inode.parse() == Ok(parvol_fuse::INODE) && device.try_lock().is_ok() && is_reserved());
-    fs::write(sysfs.join("queue/write_cache"), "write back")?;
-    run(LOSETUP.command()?.arg("--detach").arg(path)).map(drop)
+    let read = |file| fs::read_to_string(sysfs.join(file)).unwrap_or_default().trim().to_owned();
+    let is_write_through = || read("queue/write_cache") == "write through";
+    let (device, file) = (DeviceNode::new(path), read("loop/backing_file"));
+    // A mounted file is named `/` once it has been detached.
+    ensure!(read("loop/autoclear") == "0" && (is_write_through() || file == "/"));
+    let inode = device.run(LOSETUP.command()?.args(["--noheadings", "--output", "BACK-INO"]).arg(path))?;
+    ensure!(inode.parse() == Ok(parvol_fuse::INODE) && device.open()?.try_lock().is_ok());
+    // A missing lock proves nothing: the guard may be about to start, or may have locked another container's node.
+    ensure!(fails_reads(&device)?);
+    let _reserved = device.open()?;
+    if is_write_through() {
+        fs::write(sysfs.join("queue/write_cache"), "write back")?;
+    }
+    device.run(LOSETUP.command()?.arg("--detach").arg(path)).map(drop)
+}
+
+/// The device of a running mount answers a read, or lets it wait.
+fn fails_reads(device: &DeviceNode) -> Result<bool> {
+    let (reader, (sender, output)) = (device.spawn(&mut read_command(device)?)?, mpsc::channel());
+    mailbox::spawn("probe", move || _ = sender.send(reader.wait_with_output()))?;
+    Ok(String::from_utf8_lossy(&output.recv_timeout(READ_WAIT)??.stderr).contains("Input/output error"))
 }
 
 impl Device for Loop {
-    fn path(&self) -> &Path {
-        self.0.path()
+    fn node(&self) -> &DeviceNode {
+        self.0.node()
     }
 
     fn check(&mut self) -> Result<()> {

@@ -8,7 +8,7 @@ use anyhow::{Result, bail, ensure};
 use tracing::{info, warn};
 
 use crate::tool::{BTRFS, RESIZE2FS, XFS_GROWFS, run};
-use crate::{Device, Driver, fuse, kernel, queue};
+use crate::{Device, DeviceNode, Driver, fuse, kernel, queue};
 
 /// The work waits for I/O, so it has a thread of its own. Dropping this waits for that, which must happen before
 /// the device is given back.
@@ -21,7 +21,7 @@ pub struct Growth {
 #[derive(Clone)]
 struct Target {
     driver: Driver,
-    device: PathBuf,
+    device: DeviceNode,
     point: PathBuf,
     kind: Option<String>,
 }
@@ -30,7 +30,7 @@ impl Growth {
     /// `kind` is the type of the file system at `point`, or `None` if that must keep its size. The volume may have
     /// grown while it was not mounted, so the file system is grown once before this returns.
     pub fn begin(driver: Driver, device: &dyn Device, point: &Path, kind: Option<String>) -> Self {
-        let target = Target { driver, device: device.path().to_owned(), point: point.to_owned(), kind };
+        let target = Target { driver, device: device.node().clone(), point: point.to_owned(), kind };
         if let Err(error) = target.grow_file_system() {
             warn!("{} may be smaller than its volume: {error:#}", point.display());
         }
@@ -41,12 +41,12 @@ impl Growth {
         self.wanted_bytes = Some(size_bytes);
     }
 
-    /// Starts what has been requested, once the last growth has ended.
-    pub(crate) fn advance(&mut self) {
+    /// Starts what has been requested, once the last growth has ended. `point` is where the mount is now.
+    pub(crate) fn advance(&mut self, point: PathBuf) {
         if !self.is_running()
             && let Some(size_bytes) = self.wanted_bytes.take()
         {
-            let target = self.target.clone();
+            let target = Target { point, ..self.target.clone() };
             match thread::Builder::new().name("growth".into()).spawn(move || target.grow(size_bytes)) {
                 Ok(worker) => self.worker = Some(worker),
                 Err(_) => self.request(size_bytes),
@@ -67,7 +67,7 @@ impl Drop for Growth {
 
 impl Target {
     fn grow(&self, size_bytes: u64) {
-        let grown = if self.kind.is_some() { &self.point } else { &self.device }.display();
+        let grown = if self.kind.is_some() { &self.point } else { self.device.path() }.display();
         match self.grow_device(size_bytes).and_then(|()| self.grow_file_system()) {
             Ok(()) => info!("{grown} has grown with its volume, to {size_bytes} bytes"),
             Err(error) => {
@@ -78,18 +78,25 @@ impl Target {
 
     fn grow_device(&self, size_bytes: u64) -> Result<()> {
         match self.driver {
-            Driver::Nbd => kernel::resize(&self.device, size_bytes)?,
+            Driver::Nbd => kernel::resize(self.device.path(), size_bytes)?,
             Driver::Fuse => fuse::resize(&self.device)?,
         }
-        let sectors: u64 = fs::read_to_string(queue::sysfs(&self.device).join("size"))?.trim().parse()?;
-        ensure!(sectors >= size_bytes / 512, "this kernel has kept the size of {}", self.device.display());
+        let sectors: u64 =
+            fs::read_to_string(queue::sysfs(self.device.path()).join("size"))?.trim().parse()?;
+        ensure!(
+            sectors >= size_bytes / 512,
+            "this kernel has kept the size of {}",
+            self.device.path().display()
+        );
         Ok(())
     }
 
     fn grow_file_system(&self) -> Result<()> {
         match self.kind.as_deref() {
             None => return Ok(()),
-            Some("ext2" | "ext3" | "ext4") => run(RESIZE2FS.command()?.arg(&self.device))?,
+            Some("ext2" | "ext3" | "ext4") => {
+                self.device.run(RESIZE2FS.command()?.arg(self.device.path()))?
+            }
             Some("xfs") => run(XFS_GROWFS.command()?.arg("-d").arg(&self.point))?,
             Some("btrfs") => run(BTRFS.command()?.args(["filesystem", "resize", "max"]).arg(&self.point))?,
             Some(other) => bail!("parvol cannot grow {other}; use that file system's own tool"),

@@ -1,6 +1,6 @@
 //! Child processes that end with their owner, and tidy up even if this process is killed.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{File, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -8,7 +8,8 @@ use std::process::{Child, Command, Stdio};
 use anyhow::{Context, Result, ensure};
 use tempfile::TempDir;
 
-use crate::queue::{self, Setting};
+use crate::DeviceNode;
+use crate::queue::Setting;
 use crate::tool::{SH, UMOUNT, run};
 
 /// A shell that waits for the end of a pipe. Dropping it closes the pipe, and waits for the shell.
@@ -68,9 +69,7 @@ impl PrivateDirectory {
 ///
 /// A guard keeps the device open. This process must not, because the last close waits for I/O.
 pub(crate) struct Reservation {
-    path: PathBuf,
-    /// Changes when the device gets another user.
-    disk_sequence: Option<String>,
+    node: DeviceNode,
     shell: Command,
     guard: Guard,
 }
@@ -99,11 +98,11 @@ impl Reservation {
         device.lock_shared()?;
         let guard = Guard::start_holding(&mut shell, device)?;
         settings.iter().for_each(Setting::apply);
-        Ok(Self { path: path.to_owned(), disk_sequence: disk_sequence(path), shell, guard })
+        Ok(Self { node: DeviceNode::new(path), shell, guard })
     }
 
-    pub fn path(&self) -> &Path {
-        &self.path
+    pub fn node(&self) -> &DeviceNode {
+        &self.node
     }
 
     /// Fails if somebody has killed the guard.
@@ -111,7 +110,7 @@ impl Reservation {
         ensure!(
             matches!(self.guard.0.try_wait(), Ok(None)),
             "the process that holds {} open has ended",
-            self.path.display()
+            self.node.path().display()
         );
         Ok(())
     }
@@ -120,14 +119,9 @@ impl Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         if self.check().is_err()
-            && let Ok(device) = File::open(&self.path)
-            && disk_sequence(&self.path) == self.disk_sequence
+            && let Ok(device) = self.node.open()
         {
             drop(Guard::start_holding(&mut self.shell, device));
         }
     }
-}
-
-fn disk_sequence(device: &Path) -> Option<String> {
-    fs::read_to_string(queue::sysfs(device).join("diskseq")).ok()
 }

@@ -8,10 +8,10 @@ use anyhow::{Context, Result, ensure};
 use parvol_nbd::kernel::TRANSMISSION_FLAGS;
 use tracing::warn;
 
-use crate::Device;
 use crate::guard::Reservation;
 use crate::netlink::{self, Attributes};
 use crate::tool::{MODPROBE, NBD_CLIENT, run};
+use crate::{Device, DeviceNode};
 
 const PATH_PREFIX: &str = "/dev/nbd";
 
@@ -73,8 +73,8 @@ impl Nbd {
 }
 
 impl Device for Nbd {
-    fn path(&self) -> &Path {
-        self.reservation.path()
+    fn node(&self) -> &DeviceNode {
+        self.reservation.node()
     }
 
     fn check(&mut self) -> Result<()> {
@@ -83,7 +83,8 @@ impl Device for Nbd {
 
     fn disconnect(&mut self) {
         if std::mem::take(&mut self.is_connected)
-            && let Err(error) = disconnect_command(self.path()).and_then(|mut command| run(&mut command))
+            && let Err(error) =
+                disconnect_command(self.path()).and_then(|mut command| self.node().run(&mut command))
         {
             warn!("{error}; free the device with `nbd-client -d {}`", self.path().display());
         }

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 
 use crate::table;
+use crate::tool::{RMDIR, run};
 
 /// How many of a directory's files a refusal names.
 const NAMED_FILES: usize = 3;
@@ -57,7 +58,8 @@ impl MountPoint {
     /// That also unmounts the copies of the mount that new mount namespaces took with them, used or not.
     pub(crate) fn remove(&self) {
         if self.made {
-            fs::remove_dir(&self.path).ok();
+            // The last unmount waits for the device's I/O, so it must not happen in this process.
+            RMDIR.command().and_then(|mut rmdir| run(rmdir.arg(&self.path))).ok();
         }
     }
 }
@@ -70,7 +72,7 @@ impl Drop for MountPoint {
 
 fn ensure_unmounted(path: &Path) -> Result<()> {
     ensure!(
-        table::own().iter().all(|mount| mount.point != path),
+        table::own()?.iter().all(|mount| mount.point != path),
         "something is mounted at {0} already; run `umount {0}` first",
         path.display()
     );

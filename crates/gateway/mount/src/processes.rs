@@ -1,6 +1,7 @@
 //! What `/proc` tells of the files that this machine's processes use.
 
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{Dev, OFlags};
@@ -23,7 +24,7 @@ pub struct Descriptor {
     pub link: PathBuf,
     /// The [`table::Entry::id`] of the mount through which it was opened.
     pub mount: u64,
-    is_writable: bool,
+    pub is_writable: bool,
 }
 
 impl Descriptor {
@@ -41,32 +42,34 @@ impl Descriptor {
 }
 
 impl Process {
-    pub fn all() -> impl Iterator<Item = Self> {
+    /// Gives only the id of each process that this one may not examine.
+    pub fn all() -> impl Iterator<Item = Result<Self, u32>> {
         let own = fs::canonicalize("/proc/self").unwrap_or_default();
         entries(Path::new("/proc")).filter(move |path| *path != own).filter_map(|path| Self::open(&path))
     }
 
-    fn open(path: &Path) -> Option<Self> {
+    fn open(path: &Path) -> Option<Result<Self, u32>> {
         let id = path.file_name()?.to_str()?.parse().ok()?;
         let handle = File::open(path).ok()?;
-        // The kernel's own threads have no program either.
-        let thread = entries(&path.join("task")).find(|thread| fs::read_link(thread.join("exe")).is_ok())?;
-        Some(Self { handle, thread, id })
+        for thread in entries(&path.join("task")) {
+            match fs::read_link(thread.join("exe")) {
+                Ok(_) => return Some(Ok(Self { handle, thread, id })),
+                Err(error) if error.kind() == ErrorKind::PermissionDenied && thread.exists() => {
+                    return Some(Err(id));
+                }
+                // It has ended. The kernel's own threads have no program either.
+                Err(_) => {}
+            }
+        }
+        None
     }
 
     pub fn directory(&self) -> &Path {
         &self.thread
     }
 
-    /// Whether it has a file open, its working directory or its program under this path, in its own mount namespace.
-    pub fn uses(&self, path: &Path) -> bool {
-        let mut links = entries(&self.thread.join("fd")).chain(["cwd", "exe"].map(|it| self.thread.join(it)));
-        links.any(|link| fs::read_link(link).is_ok_and(|target| target.starts_with(path)))
-    }
-
-    pub fn writable_files(&self) -> impl Iterator<Item = Descriptor> {
-        let files = entries(&self.thread.join("fdinfo")).filter_map(|info| Descriptor::read(&info));
-        files.filter(|file| file.is_writable)
+    pub fn files(&self) -> impl Iterator<Item = Descriptor> {
+        entries(&self.thread.join("fdinfo")).filter_map(|info| Descriptor::read(&info))
     }
 
     /// The file system of each mapping that is shared and writable. This can wait for as long as one of the process's

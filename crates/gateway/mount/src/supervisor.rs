@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Error, Result, anyhow, ensure};
 use tracing::{error, warn};
 
-use crate::eviction::Eviction;
-use crate::{Device, DirtyLimit, Growth, Mount, MountPoint, check_readable};
+use crate::eviction::{Eviction, check_privileges};
+use crate::{Device, DirtyLimit, Fence, Growth, Mount, MountPoint, check_readable};
 
 /// How often the mount is looked at.
 const POLL: Duration = Duration::from_millis(200);
@@ -40,6 +40,8 @@ pub struct Supervisor<'a> {
     pub limit: Option<&'a DirtyLimit>,
     /// Makes both follow the size of the volume.
     pub growth: Growth,
+    /// Shuts the file system down before the device is disconnected.
+    pub fence: &'a Fence,
     /// Whether a loss kills the processes that have files open for writing.
     pub kills_writers: bool,
     /// Called once, at a loss. It must close the kernel's connection.
@@ -77,9 +79,9 @@ impl Supervisor<'_> {
             }
             if loss.is_some() {
                 self.evict(&mut eviction, self.kills_writers);
-            } else if !stopping && self.mount.is_mounted() {
+            } else if !stopping && let Some(point) = self.mount.present_point() {
                 self.limit.inspect(|limit| limit.renew());
-                self.growth.advance();
+                self.growth.advance(point);
                 continue;
             }
             if !self.growth.is_running() && self.try_unmount() {
@@ -107,16 +109,18 @@ impl Supervisor<'_> {
         if self.mount.unmount().is_err() {
             return false;
         }
-        if !self.device.is_unused() && !self.mount.has_users() {
+        // Without the privileges, the users would not be seen.
+        if !self.device.is_unused() && check_privileges().is_ok() && !self.mount.has_users() {
             self.point.remove();
         }
         self.device.is_unused()
     }
 
     fn evict(&mut self, eviction: &mut Eviction, kills_writers: bool) {
+        self.fence.shut_down(kills_writers);
         self.device.disconnect();
         // Otherwise the device's number may be another file system's by now.
-        if self.device.check().is_ok() || self.mount.is_mounted() {
+        if self.device.check().is_ok() || self.mount.present_point().is_some() {
             eviction.run_round(self.mount.id(), kills_writers);
         }
     }

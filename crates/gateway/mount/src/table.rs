@@ -5,6 +5,7 @@ use std::fs;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 
+use anyhow::{Context, Result};
 use rustix::fs::{Dev, makedev};
 
 /// One mount.
@@ -19,8 +20,8 @@ pub struct Entry {
 }
 
 /// The mounts that this process sees, oldest first.
-pub fn own() -> Vec<Entry> {
-    of(Path::new("/proc/self"))
+pub fn own() -> Result<Vec<Entry>> {
+    Ok(parse(&fs::read("/proc/self/mountinfo").context("cannot read /proc/self/mountinfo")?))
 }
 
 /// The same for the process or thread that has this directory in `/proc`. Empty if it has ended.

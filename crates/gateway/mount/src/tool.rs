@@ -25,7 +25,9 @@ pub const MODPROBE: Tool = Tool { name: "modprobe", package: "kmod" };
 pub const MOUNT: Tool = Tool { name: "mount", package: "mount" };
 pub const NBD_CLIENT: Tool = Tool { name: "nbd-client", package: "nbd-client" };
 pub const RESIZE2FS: Tool = Tool { name: "resize2fs", package: "e2fsprogs" };
+pub const RMDIR: Tool = Tool { name: "rmdir", package: "coreutils" };
 pub const SH: Tool = Tool { name: "sh", package: "dash" };
+pub const SYNC: Tool = Tool { name: "sync", package: "coreutils" };
 pub const UMOUNT: Tool = Tool { name: "umount", package: "mount" };
 pub const UNSHARE: Tool = Tool { name: "unshare", package: "util-linux" };
 pub const WIPEFS: Tool = Tool { name: "wipefs", package: "util-linux" };
@@ -51,14 +53,15 @@ impl Tool {
     }
 }
 
-/// Runs a program that must succeed, and gives what it printed.
+/// Runs a program that must succeed, and gives what it printed. One that is given a volume's device is run by its
+/// [`DeviceNode`](crate::DeviceNode).
 pub fn run(command: &mut Command) -> Result<String> {
-    let output = output(command)?;
+    let output = command.output().with_context(|| cannot_run(command))?;
     expect_success(command, &output)
 }
 
-pub fn output(command: &mut Command) -> Result<Output> {
-    command.output().with_context(|| format!("cannot run {}", command.get_program().display()))
+pub fn cannot_run(command: &Command) -> String {
+    format!("cannot run {}", command.get_program().display())
 }
 
 pub fn expect_success(command: &Command, output: &Output) -> Result<String> {

@@ -11,7 +11,7 @@ use parvol_io::mailbox;
 use rustix::fs::{MemfdFlags, memfd_create};
 
 use crate::filesystem::mount_command;
-use crate::tool::{MKFS, MKFS_BTRFS, MKFS_XFS, SH, Tool, UMOUNT, UNSHARE, run};
+use crate::tool::{MKFS, MKFS_BTRFS, MKFS_XFS, SH, Tool, UMOUNT, UNSHARE};
 use crate::{Device, Driver, MountPoint, check_readable, probe, table};
 
 /// XFS needs 300 MiB. Only what is written takes memory.
@@ -26,7 +26,7 @@ pub fn try_mount(driver: Driver, point: &MountPoint, options: Option<&str>, priv
         let (connection, export) = driver.open(&private.join(kind))?;
         serve_blank_disk(driver, connection)?;
         let mut device = export.connect(DISK_BYTES)?;
-        run(mkfs.arg("-q").arg(device.path()))?;
+        device.node().run(mkfs.arg("-q").arg(device.path()))?;
         ensure!(probe(&mut *device)?.is_some(), "blkid does not recognise {kind}");
         mount_unseen(&*device, kind, point.path(), options)?;
         check_readable(&mut *device)
@@ -51,7 +51,8 @@ fn mount_unseen(device: &dyn Device, kind: &str, point: &Path, options: Option<&
     const SCRIPT: &str = r#"point=$1; shift; "$@" && cat /proc/self/mountinfo && "$0" "$point""#;
     let (mount, mut unshare) = (mount_command(device, kind, point, options)?, UNSHARE.command()?);
     unshare.arg("--mount").arg(SH.find()?).args(["-c", SCRIPT]).arg(UMOUNT.find()?).arg(point);
-    let mounts = table::parse(run(unshare.arg(mount.get_program()).args(mount.get_args()))?.as_bytes());
+    let mounts =
+        table::parse(device.node().run(unshare.arg(mount.get_program()).args(mount.get_args()))?.as_bytes());
     ensure!(mounts.iter().any(|mount| mount.source == device.path()), "another device was mounted");
     Ok(())
 }

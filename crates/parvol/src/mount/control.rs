@@ -1,6 +1,7 @@
 //! What a mount and its gateway say to each other: one JSON value in each packet of a Unix socket.
 //!
-//! After a reload the gateway is a newer program than the mount. A field may be added if it has a default. Any other
+//! After a reload the gateway is a newer program than the mount. A field may be added if it has a default, and a message
+//! if it can be ignored. Any other
 //! change here, to the gateway's arguments or to the memory that gateways share needs a new [`PROTOCOL`].
 
 use std::io::{self, IoSlice, IoSliceMut};
@@ -44,6 +45,9 @@ pub struct Start {
     pub checks_blank: bool,
     /// Whose connection the packet's other descriptors are.
     pub driver: Driver,
+    /// See [`parvol_gateway::kernel::Server::withholding_refusals`].
+    #[serde(default)]
+    pub withholds_refusals: bool,
 }
 
 /// From the gateway.
@@ -62,6 +66,8 @@ pub enum Report {
     Lost(String),
     /// It exits for some other reason.
     Failed(String),
+    /// See [`parvol_gateway::Event::Checking`].
+    Checking,
 }
 
 /// The fields are those of [`parvol_gateway::Event::Ready`].

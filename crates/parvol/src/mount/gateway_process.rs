@@ -36,11 +36,16 @@ fn serve(global: &Global, options: &MountGateway) -> Result<()> {
     );
     let managers = Admin::connect(global)?.managers;
     if options.check_managers {
-        managers.identify(split_snapshot_name(&options.name).map_or(&options.name, |(volume, _)| volume))?;
+        // A read-only credential may ask for a snapshot, but not for a volume's identity.
+        match split_snapshot_name(&options.name) {
+            Some((volume, snapshot)) => _ = managers.snapshot(volume, snapshot)?,
+            None => _ = managers.identify(&options.name)?,
+        }
     }
     report(&Report::Prepared);
     let Some((Command::Start(start), descriptors)) = control::receive(stdin()) else { return Ok(()) };
-    let Start { owner, token, process, force, resume, succeeds, checks_blank, driver } = start;
+    let Start { owner, token, process, force, resume, succeeds, checks_blank, driver, withholds_refusals } =
+        start;
     let name = options.name.clone();
     let config = Config {
         name,
@@ -70,8 +75,16 @@ fn serve(global: &Global, options: &MountGateway) -> Result<()> {
     };
     let connection = Connection { device, requests };
     Ok(match driver {
-        Driver::Nbd => gateway.serve(Server::<parvol_nbd::kernel::Session>::new(connection, overlay)?, &tell),
-        Driver::Fuse => gateway.serve(Server::<parvol_fuse::Session>::new(connection, overlay)?, &tell),
+        Driver::Nbd => gateway.serve(
+            Server::<parvol_nbd::kernel::Session>::new(connection, overlay)?
+                .withholding_refusals(withholds_refusals),
+            &tell,
+        ),
+        Driver::Fuse => gateway.serve(
+            Server::<parvol_fuse::Session>::new(connection, overlay)?
+                .withholding_refusals(withholds_refusals),
+            &tell,
+        ),
     }?)
 }
 
@@ -83,6 +96,7 @@ fn tell(event: Event) {
         }
         Event::Grown(size_bytes) => Report::Grown(size_bytes),
         Event::Lost(loss) => Report::Lost(loss.to_string()),
+        Event::Checking => Report::Checking,
         Event::LastClientLeft => Report::Disconnected,
     });
 }

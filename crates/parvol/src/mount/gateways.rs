@@ -5,6 +5,8 @@
 //!   this mount's.
 //! - It reports that epoch before it uses it. If it dies before that, the next one repeats its request with the same
 //!   token, and the manager gives it the same, unused epoch.
+//! - So a chunk whose epoch is later than all that have been reported has another owner. A [`TakeoverWatch`] finds that out
+//!   whatever state the gateway is in.
 
 use std::fs::File;
 use std::os::fd::AsFd;
@@ -12,15 +14,19 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
+use parvol_api::Owner;
 use parvol_client::COMMAND_RECORD_BYTES;
 use parvol_gateway::kernel::{Connection, Overlay};
-use parvol_mount::{Driver, Message};
+use parvol_gateway::{AttachmentId, Loss, Observation, TakeoverWatch};
+use parvol_mount::{Driver, Fence, Message};
+use parvol_types::Epoch;
 use rustix::fs::{MemfdFlags, memfd_create};
 use tracing::{info, warn};
 
 use super::control::{Command, Ready, Report, Start};
 use super::launcher::{GatewayProcess, Launcher, Program};
-use crate::cli::{self, Global};
+use crate::admin::Admin;
+use crate::cli::{self, Global, OnFence};
 use crate::roles::gateway;
 
 /// A gateway that ends sooner than this doubles the pause before the next.
@@ -34,6 +40,7 @@ enum Input {
     Stop,
     Abort,
     Reload,
+    Observed(Observation),
     /// From the process with this id. `None` is its end.
     Report(u32, Option<Report>),
 }
@@ -59,7 +66,11 @@ impl Handle {
     }
 }
 
-pub struct Gateways {
+pub struct Gateways<'a> {
+    global: &'a Global,
+    name: &'a str,
+    fence: &'a Fence,
+    kills_writers: bool,
     launcher: Launcher,
     handle: Handle,
     inputs: Receiver<Input>,
@@ -72,6 +83,12 @@ pub struct Gateways {
     /// The one that has been told to start.
     active: Option<GatewayProcess>,
     successor: Option<GatewayProcess>,
+    /// Whether a gateway may have been given an epoch that it has not reported.
+    is_attaching: bool,
+    /// From the first attachment on, unless that is of a snapshot.
+    watch: Option<TakeoverWatch>,
+    /// The latest epoch that is known to have been used, or to be another owner's.
+    latest_epoch: Epoch,
     has_served: bool,
     /// The largest that a gateway has reported.
     size_bytes: u64,
@@ -80,13 +97,14 @@ pub struct Gateways {
     deadline: Option<Instant>,
 }
 
-impl Gateways {
+impl<'a> Gateways<'a> {
     pub fn new(
-        global: &Global,
-        options: &cli::Mount,
+        global: &'a Global,
+        options: &'a cli::Mount,
         driver: Driver,
         kernel_end: Connection,
         overlay: Option<&Overlay>,
+        fence: &'a Fence,
     ) -> Result<Self> {
         let start = Start {
             owner: gateway::owner_name(),
@@ -97,10 +115,15 @@ impl Gateways {
             succeeds: None,
             checks_blank: options.format,
             driver,
+            withholds_refusals: true,
         };
         let memory = overlay.map_or_else(new_command_record, |overlay| overlay.0.try_clone())?;
         let (sender, inputs) = mpsc::channel();
         Ok(Self {
+            global,
+            name: &options.name,
+            fence,
+            kills_writers: options.on_fence == OnFence::Stop,
             launcher: Launcher::new(global, options)?,
             handle: Handle(sender),
             inputs,
@@ -109,6 +132,9 @@ impl Gateways {
             start,
             active: None,
             successor: None,
+            is_attaching: false,
+            watch: None,
+            latest_epoch: Epoch::default(),
             has_served: false,
             size_bytes: 0,
             pause: Duration::ZERO,
@@ -129,10 +155,12 @@ impl Gateways {
                 Ok(Input::Stop) => self.stop(),
                 Ok(Input::Abort) => self.abort(),
                 Ok(Input::Reload) => self.reload(),
-                Ok(Input::Report(id, Some(report))) => self.hear(id, report, on_ready, supervisor),
+                Ok(Input::Report(id, Some(report))) => self.hear(id, report, on_ready, supervisor)?,
+                Ok(Input::Observed(observation)) => self.observe(observation, supervisor)?,
                 Ok(Input::Report(id, None)) => self.handle_exit(id)?,
                 Err(_) => self.handle_deadline(),
             }
+            self.check_ownership(supervisor)?;
             self.start_successor();
         }
         Ok(())
@@ -162,7 +190,7 @@ impl Gateways {
             &Command::Start(self.start.clone()),
             &[self.memory.as_fd(), device.as_fd(), requests.as_fd()],
         );
-        self.active = self.successor.take();
+        (self.active, self.is_attaching) = (self.successor.take(), true);
     }
 
     /// The active gateway is then the last.
@@ -182,6 +210,7 @@ impl Gateways {
     }
 
     fn abort(&mut self) {
+        self.fence.shut_down(false);
         self.stop();
         self.active.iter().for_each(|active| active.send(&Command::Stop, &[]));
         self.deadline.get_or_insert(Instant::now() + ABORT_GRACE);
@@ -195,16 +224,20 @@ impl Gateways {
         }
     }
 
-    fn hear(&mut self, id: u32, report: Report, on_ready: &dyn Fn(Ready), supervisor: &Sender<Message>) {
+    fn hear(
+        &mut self,
+        id: u32,
+        report: Report,
+        on_ready: &dyn Fn(Ready),
+        supervisor: &Sender<Message>,
+    ) -> Result<()> {
         let Some(process) = self.active.iter_mut().chain(&mut self.successor).find(|it| it.id() == id) else {
-            return;
+            return Ok(());
         };
         match report {
             Report::Prepared => process.is_prepared = true,
-            Report::Attached(attachment) => {
-                (self.start.succeeds, self.start.token) = (Some(attachment), rand::random());
-                (self.start.force, self.start.checks_blank) = (false, false);
-            }
+            Report::Attached(attachment) => self.note_attachment(attachment)?,
+            Report::Checking => self.watch.iter().for_each(TakeoverWatch::note_check),
             Report::Ready(ready) => {
                 self.launcher.approve(process);
                 if std::mem::replace(&mut self.has_served, true) {
@@ -219,11 +252,76 @@ impl Gateways {
             Report::Disconnected => _ = supervisor.send(Message::Disconnected),
             Report::Failed(reason) => process.failure = Some(reason),
             Report::Lost(reason) => {
-                supervisor.send(Message::Lost(anyhow!("{reason}"))).ok();
-                process.failure = Some(reason);
-                self.close_kernel_end();
+                process.failure = Some(reason.clone());
+                self.announce_loss(&reason, supervisor);
+                self.abort();
             }
         }
+        Ok(())
+    }
+
+    fn note_attachment(&mut self, attachment: AttachmentId) -> Result<()> {
+        let owner =
+            Owner { name: self.start.owner.clone(), token: self.start.token, process: self.start.process };
+        (self.start.succeeds, self.start.token) = (Some(attachment), rand::random());
+        (self.start.force, self.start.checks_blank, self.is_attaching) = (false, false, false);
+        if let Some(watch) = &self.watch {
+            watch.note_attachment(attachment.epoch, owner);
+        } else if attachment.snapshot.is_none() {
+            let (global, Handle(inputs)) = (self.global.clone(), self.handle());
+            let connect = move || Some(Admin::connect(&global).ok()?.managers.with_retry_for(Duration::ZERO));
+            let tell = move |observation| _ = inputs.send(Input::Observed(observation));
+            self.watch = Some(TakeoverWatch::start(attachment, owner, connect, tell)?);
+        }
+        Ok(())
+    }
+
+    /// Fails if the mount cannot go on, which ends its gateway.
+    fn observe(&mut self, observation: Observation, supervisor: &Sender<Message>) -> Result<()> {
+        let reason = match observation {
+            Observation::Granted(_, owner)
+                if self.is_attaching && owner.as_ref().is_none_or(|name| *name == self.start.owner) => None,
+            Observation::Granted(epoch, _) | Observation::Fenced(epoch) => {
+                self.latest_epoch = self.latest_epoch.max(epoch);
+                None
+            }
+            Observation::Deleted => Some(parvol_gateway::Error::Deleted(self.name.into()).to_string()),
+            Observation::Revoked => self.kills_writers.then(|| {
+                "this mount's credential has been revoked, so it would not notice a takeover; issue a new one, and mount \
+                 again with --resume".into()
+            }),
+        };
+        reason.map_or(Ok(()), |reason| self.give_up(reason, supervisor))
+    }
+
+    /// The same, if the volume has had a later owner.
+    fn check_ownership(&mut self, supervisor: &Sender<Message>) -> Result<()> {
+        if self.start.succeeds.is_none_or(|own| self.latest_epoch <= own.epoch) {
+            return Ok(());
+        }
+        if let Some(active) = self.active.as_mut().filter(|_| self.is_attaching) {
+            // Its report of that very epoch may be on its way. All its reports come before the news of its end.
+            active.kill();
+            return Ok(());
+        }
+        self.give_up(Loss::Fenced { name: self.name.into(), by: self.latest_epoch }.to_string(), supervisor)
+    }
+
+    fn give_up(&self, reason: String, supervisor: &Sender<Message>) -> Result<()> {
+        if self.kernel_end.is_some() {
+            self.announce_loss(&reason, supervisor);
+            bail!(reason);
+        }
+        Ok(())
+    }
+
+    /// The kernel's end may be closed afterwards.
+    fn announce_loss(&self, reason: &str, supervisor: &Sender<Message>) {
+        if self.can_replace() {
+            warn!("{reason}; shutting the file system down");
+        }
+        self.fence.shut_down(self.kills_writers);
+        supervisor.send(Message::Lost(anyhow!("{reason}"))).ok();
     }
 
     fn grow(&mut self, size_bytes: u64, supervisor: &Sender<Message>) {

@@ -42,9 +42,7 @@ impl Launcher {
         arguments.extend(global.insecure.then(|| "--insecure".into()));
         arguments.extend(options.metrics.map(|address| format!("--metrics={address}").into()));
         arguments.extend(["--".into(), options.name.clone().into()]);
-        // An upgrade may replace a symbolic link, which the kernel's name for the program has lost.
-        let called = env::args_os().next().map(PathBuf::from).filter(|path| path.components().count() > 1);
-        let installed = called.map_or_else(env::current_exe, path::absolute)?;
+        let installed = called_path().map_or_else(env::current_exe, path::absolute)?;
         let proven = File::open("/proc/self/exe").context("cannot open /proc/self/exe")?;
         Ok(Self { proven: Arc::new(proven), installed, arguments })
     }
@@ -93,6 +91,18 @@ impl Launcher {
     pub fn approve(&mut self, process: &GatewayProcess) {
         self.proven = process.program.clone();
     }
+}
+
+/// The path by which this program was started. An upgrade may replace a symbolic link, which the kernel's name for the
+/// program has lost.
+fn called_path() -> Option<PathBuf> {
+    let called = PathBuf::from(env::args_os().next()?);
+    if called.components().count() > 1 {
+        return Some(called);
+    }
+    let (running, directories) = (env::current_exe().ok()?, env::var_os("PATH")?);
+    let mut candidates = env::split_paths(&directories).map(|directory| directory.join(&called));
+    candidates.find(|path| path.canonicalize().is_ok_and(|program| program == running))
 }
 
 /// Dropping it kills it, and waits until it has gone.

@@ -17,7 +17,8 @@ use std::thread;
 
 use anyhow::{Context, Error, Result, anyhow, ensure};
 use parvol_mount::{
-    Device, DirtyLimit, Driver, Growth, Message, Mount, MountPoint, PrivateDirectory, Supervisor,
+    Device, DirtyLimit, Driver, Fence, FileSystemId, Growth, Message, Mount, MountPoint, PrivateDirectory,
+    Supervisor,
 };
 use serde_json::json;
 use tracing::info;
@@ -32,6 +33,13 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
     let overlay = snapshot::prepare(options)?;
     let driver = options.driver.map_or_else(Driver::best, Driver::from);
     driver.check()?;
+    let is_read_only =
+        overlay.is_some() || options.options.as_deref().is_some_and(parvol_mount::is_read_only);
+    let kills_writers = options.on_fence == OnFence::Stop;
+    if kills_writers && !is_read_only {
+        parvol_mount::check_privileges()?;
+    }
+    let mut signals = signals::catch()?;
     if options.format {
         parvol_mount::check_formatter()?;
     }
@@ -40,18 +48,20 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
     if options.force {
         check_takeover(options, driver, &point, directory.path())?;
     }
+    if signals::take_stop(&mut signals) {
+        return Ok(());
+    }
     let _pid_file = options.pid_file.as_deref().map(PidFile::claim).transpose()?;
     let (connection, export) = driver.open(&directory.path().join("volume"))?;
-    let gateways = Gateways::new(global, options, driver, connection, overlay.as_ref())?;
-    let is_read_only =
-        overlay.is_some() || options.options.as_deref().is_some_and(parvol_mount::is_read_only);
+    let fence = &Fence::default();
+    let gateways = Gateways::new(global, options, driver, connection, overlay.as_ref(), fence)?;
     let handle = gateways.handle();
 
     let (supervisor, messages) = mpsc::channel();
     // It gets `None` if the volume will never be ready.
     let (readiness, ready) = mpsc::channel();
     let give_up = readiness.clone();
-    signals::forward(supervisor.clone(), move || _ = give_up.send(None), handle.clone())?;
+    signals::forward(signals, supervisor.clone(), move || _ = give_up.send(None), handle.clone())?;
     let on_loss = &|reason: &Error| {
         handle.abort();
         systemd::stopping(reason);
@@ -83,16 +93,29 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
             overlay.iter().try_for_each(|overlay| snapshot::end_replay(overlay, device))?;
             drop(directory);
             let may_grow = !options.no_grow && !is_read_only;
+            fence.set_target(Some(mount.id()));
             let growth = Growth::begin(driver, device, point.path(), may_grow.then_some(kind));
             announce(global, options, device, point.path());
-            let kills_writers = options.on_fence == OnFence::Stop;
-            Supervisor { mount, device, point: &point, limit: limit.as_ref(), growth, kills_writers, on_loss }
-                .run(&messages)
+            let (point, limit) = (&point, limit.as_ref());
+            let supervised =
+                Supervisor { mount, device, point, limit, growth, fence, kills_writers, on_loss }
+                    .run(&messages);
+            fence.set_target(None);
+            supervised
         });
         handle.stop();
         // If the gateway failed, that is the reason for whatever else did.
         gateways.join().expect("a panic ends the process").and(mounted)
     })
+}
+
+/// `parvol mount-evict`. A mount runs it when it loses its volume, and the mount's unit does after a kill.
+pub fn evict(options: &cli::MountEvict) -> Result<()> {
+    let target = match options.device.as_deref().zip(options.number) {
+        Some((device, number)) => Some(FileSystemId::new(&options.mountpoint, device, number)?),
+        None => FileSystemId::at(&options.mountpoint)?,
+    };
+    target.map_or(Ok(()), |target| parvol_mount::evict(&target, options.on_fence == OnFence::Stop))
 }
 
 /// A takeover stops the owner's database and cannot be undone, so it is not begun if the mount is known to fail.

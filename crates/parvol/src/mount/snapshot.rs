@@ -1,7 +1,5 @@
 //! What differs when the volume to mount is a snapshot.
 
-use std::fs::File;
-
 use anyhow::{Context, Result, ensure};
 use parvol_api::split_snapshot_name;
 use parvol_gateway::kernel::Overlay;
@@ -31,6 +29,7 @@ pub fn mount_options(given: Option<&str>, kind: &str) -> String {
 
 /// The file system is mounted, so whatever it writes from now on is a mistake.
 pub fn end_replay(overlay: &Overlay, device: &dyn Device) -> Result<()> {
-    let flushed = File::open(device.path()).and_then(|device| device.sync_all());
-    flushed.and_then(|()| overlay.seal()).context("cannot finish replaying the snapshot's journal")
+    parvol_mount::flush(device)
+        .and_then(|()| Ok(overlay.seal()?))
+        .context("cannot finish replaying the snapshot's journal")
 }

@@ -11,6 +11,7 @@ use parvol_nbd::{Endpoint, Server, Writers};
 use serde_json::json;
 use tracing::error;
 
+use super::last_attachment::LastAttachment;
 use super::metrics;
 use crate::admin::Admin;
 use crate::cli::{Attach, Global};
@@ -31,11 +32,8 @@ pub fn run(global: &Global, options: &Attach) -> Result<()> {
             let sentence = format!("{name} is ready at {uri}");
             output::announce(global.json, &json!({ "name": name, "uri": uri }), &sentence);
         }
-        Event::Lost(reason) => {
-            error!("{reason}");
-            systemd::stopping(&reason);
-        }
-        Event::Attached(_) | Event::Grown(_) | Event::LastClientLeft => {}
+        Event::Lost(reason) => error!("{reason}"),
+        Event::Attached(_) | Event::Grown(_) | Event::Checking | Event::LastClientLeft => {}
     })
 }
 
@@ -54,12 +52,14 @@ fn serve(
     let managers = Admin::connect(global)?.managers;
     options.listen.map(|address| global.check_exposure(address, managers.credential())).transpose()?;
     let _pid_file = options.pid_file.as_deref().map(PidFile::claim).transpose()?;
+    let last = LastAttachment::of(&options.name).filter(|_| options.resume);
     let config = Config {
         name: options.name.clone(),
         owner: owner_name(),
         process: parvol_gateway::this_process(),
         force: options.force,
         resume: options.resume,
+        resumes_only: last.as_ref().map_or(Ok(None), LastAttachment::read)?,
         is_read_only: options.read_only,
         io_timeout: options.io_timeout,
         ..Config::default()
@@ -73,7 +73,22 @@ fn serve(
         (None, None) => unreachable!("the command line demands one"),
     };
     let writers = if options.shared { Writers::All } else { Writers::Newest };
-    Ok(gateway.serve(Server::new(&options.name, endpoint, writers), tell)?)
+    let handle = gateway.handle();
+    gateway.serve(Server::new(&options.name, endpoint, writers), &|event| {
+        match &event {
+            Event::Attached(attachment) => last.iter().for_each(|last| last.write(*attachment)),
+            // systemd kills a service that says this and stays, and may then start it again.
+            Event::Lost(reason) if systemd::is_listening() => {
+                systemd::stopping(reason);
+                let handle = handle.clone();
+                mailbox::spawn("stop", move || handle.stop()).ok();
+            }
+            _ => {}
+        }
+        tell(event);
+    })?;
+    last.iter().for_each(LastAttachment::remove);
+    Ok(())
 }
 
 /// How the managers describe this process to whoever else wants its volume.

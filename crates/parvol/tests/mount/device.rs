@@ -33,9 +33,13 @@ impl Device {
         succeed(as_root("unshare").args(["--mount", "sh", "-ec", SCRIPT]).arg(&self.path));
     }
 
+    pub fn is_attached(&self) -> bool {
+        self.read("diskseq") == self.sequence
+    }
+
     #[track_caller]
     pub fn await_release(&self) {
-        wait_until("the loop device is free", || self.read("diskseq") != self.sequence);
+        wait_until("the loop device is free", || !self.is_attached());
     }
 }
 

@@ -1,21 +1,17 @@
 //! What becomes of a file system and its users when the volume is lost.
 
 use std::fs::{self, File};
-use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::io::Read;
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::Command;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread;
 
-use crate::harness::{Cluster, Process, Signal, as_root, succeed, wait_until};
-use crate::{Mount, cluster};
+use crate::harness::{Cluster, PARVOL, Process, Signal, as_root, succeed, wait_until};
+use crate::{Mount, cluster, signal};
 
 /// Runs a line of Python with the mount point as `at`. It then keeps what it has opened until it is killed, or
 /// the cluster's directory is deleted.
-fn user(cluster: &Cluster, mut python: Command, point: &Path, line: &str) -> Process {
+pub fn user(cluster: &Cluster, mut python: Command, point: &Path, line: &str) -> Process {
     let script = format!(
         "import ctypes, mmap, os, sys, threading, time
 at, log = sys.argv[1:]
@@ -38,7 +34,7 @@ rest()"
     user
 }
 
-fn python() -> Command {
+pub fn python() -> Command {
     Command::new("/usr/bin/python3")
 }
 
@@ -48,10 +44,10 @@ fn python_in_container() -> Command {
     unshare
 }
 
-const WRITE: &str = "file = open(at + '/data', 'r+')";
+pub const WRITE: &str = "file = open(at + '/data', 'r+')";
 
 #[track_caller]
-fn assert_killed(process: &mut Process) {
+pub fn assert_killed(process: &mut Process) {
     assert_eq!(process.wait().signal(), Some(Signal::KILL.as_raw()), "{}", process.log());
 }
 
@@ -149,49 +145,124 @@ fn a_takeover_accepts_the_options_of_another_file_system_than_ext4() {
     Mount::start(&cluster, "--force -o noatime,logbufs=8");
 }
 
-/// Passes connections on to the manager until `hung` is set. From then on it accepts them and passes nothing.
-fn relay(manager: String, hung: Arc<AtomicBool>) -> SocketAddr {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let address = listener.local_addr().unwrap();
-    let pass = move |from: &TcpStream, to: &TcpStream| {
-        let (mut from, mut to, hung) = (from.try_clone().unwrap(), to.try_clone().unwrap(), hung.clone());
-        thread::spawn(move || {
-            let mut buffer = [0; 4096];
-            while let Ok(length @ 1..) = from.read(&mut buffer) {
-                if !hung.load(Ordering::SeqCst) {
-                    to.write_all(&buffer[..length]).ok();
-                }
-            }
-        });
-    };
-    thread::spawn(move || {
-        while let (Ok((client, _)), Ok(server)) = (listener.accept(), TcpStream::connect(&manager)) {
-            pass(&client, &server);
-            pass(&server, &client);
-        }
-    });
-    address
+/// Bug 772. The writer's directory is elsewhere, so only its file leads to the file system.
+#[test]
+fn a_writer_is_killed_after_a_lazy_unmount_even_if_the_file_system_has_shut_down() {
+    const SHUT_DOWN: &str = r"import fcntl; fcntl.ioctl(file, 0x8004587d, b'\2\0\0\0')";
+    for (kind, then) in [("xfs", SHUT_DOWN), ("xfs", "os.chdir(at)"), ("btrfs", "")] {
+        let cluster = Cluster::with_file_system(kind);
+        let mut mount = Mount::start(&cluster, "");
+        mount.save("data", b"").unwrap();
+        let mut writer = user(&cluster, python(), &mount.point, &format!("{WRITE}; {then}"));
+        let mut bystander = user(&cluster, python(), &mount.point, "file = os.memfd_create('unlisted')");
+        succeed(as_root("umount").args(["--lazy", "--no-canonicalize"]).arg(&mount.point));
+        mount.await_words("is busy");
+        let _successor = cluster.attach("db", "--force");
+        assert_killed(&mut writer);
+        mount.ends(false, "was fenced");
+        assert!(bystander.is_running());
+    }
 }
 
-/// The mount has so many managers that one call to them all outlasts this test. Only the nodes can tell it.
+/// Gives what a direct write returned, which came just after a write-back of its file had met the end of the disk.
+fn write_directly_after(kind: &str, end_disk: impl Fn(&Cluster, &mut Mount)) -> String {
+    // Unlike a sync, waiting for a second file leaves the first one's error for its next direct write to find.
+    const SCRIPT: &str = "
+cached, direct, other = (os.open(at + name, os.O_RDWR | flags)
+    for name, flags in [('/data', 0), ('/data', os.O_DIRECT), ('/other', os.O_DIRECT)])
+page, libc = mmap.mmap(-1, 4096), ctypes.CDLL(None)
+def attempt(file):
+    try: return f'wrote {os.pwrite(file, page, 0)}'
+    except OSError: return 'refused'
+def write():
+    while not os.path.exists(at + ' stalled'): time.sleep(0.02)
+    os.pwrite(cached, page, 1 << 19)
+    libc.sync_file_range(cached, ctypes.c_long(1 << 19), ctypes.c_long(4096), 2)
+    print('waiting', flush=True)
+    attempt(other)
+    time.sleep(0.002)
+    print('outcome:', attempt(direct), flush=True)
+os.pread(cached, 1, 0)
+threading.Thread(target=write, daemon=True).start()";
+    let cluster = Cluster::with_file_system(kind);
+    // With the time of each change kept in memory, the writes need no journal.
+    let mut mount = Mount::start(&cluster, "--on-fence wait -o lazytime,noatime");
+    for name in ["data", "other"] {
+        mount.save(name, &[7; 1 << 20]).unwrap();
+    }
+    let writer = user(&cluster, python(), &mount.point, SCRIPT);
+    signal(&mount.gateway(), "STOP");
+    File::create(format!("{} stalled", mount.point.display())).unwrap();
+    wait_until("its write-back waits", || writer.log().contains("waiting"));
+    end_disk(&cluster, &mut mount);
+    wait_until("it has written", || writer.log().contains("outcome:"));
+    writer.log()
+}
+
+/// Bug 776. The gateway learns of the takeover well before the mount does.
 #[test]
-fn an_idle_mount_notices_a_takeover_while_its_managers_hang() {
-    let (cluster, hung) = (cluster(), Arc::<AtomicBool>::default());
-    let direct = fs::read_to_string(cluster.path("client.toml")).unwrap();
-    let mut config: toml::Table = direct.parse().unwrap();
-    let relay = relay(config["managers"][0].as_str().unwrap().into(), hung.clone());
-    config["managers"] = vec![relay.to_string(); 200].into();
-    fs::write(cluster.path("client.toml"), config.to_string()).unwrap();
-    let mount = Mount::start(&cluster, "--format");
-    fs::write(cluster.path("client.toml"), direct).unwrap();
+fn no_direct_write_succeeds_on_a_fenced_mount() {
+    for kind in ["xfs", "ext4"] {
+        let said = write_directly_after(kind, |cluster, mount| {
+            mount.signal("STOP");
+            let _successor = cluster.attach("db", "--force");
+            signal(&mount.gateway(), "CONT");
+            // Nothing is meant to happen in this time, so there is no condition to wait for.
+            std::thread::sleep(std::time::Duration::from_secs(1));
+            mount.signal("CONT");
+        });
+        assert!(said.contains("outcome: refused"), "{kind}: {said}");
+    }
+}
+
+/// Bug 783. Nobody is left to shut the file system down before its disk fails.
+#[test]
+#[should_panic(expected = "a direct write succeeded")]
+fn known_issue_a_direct_write_succeeds_after_the_mount_is_killed() {
+    // XFS sometimes shuts itself down first.
+    for _ in 0..8 {
+        let said = write_directly_after("xfs", |_, mount| {
+            let gateway = mount.gateway();
+            mount.signal("KILL");
+            crate::kill_command(&gateway).status().unwrap();
+        });
+        assert!(said.contains("outcome: refused"), "a direct write succeeded: {said}");
+    }
+}
+
+/// Bug 774.
+#[test]
+fn a_mount_that_could_not_kill_the_writers_is_refused_unless_it_need_not() {
+    let cluster = cluster();
+    let without = |capability: &str, arguments| {
+        let mut setpriv = as_root("setpriv");
+        setpriv.arg(format!("--bounding-set=-{capability}")).arg(PARVOL);
+        Mount::begin_with(setpriv, &cluster, arguments)
+    };
+    without("sys_ptrace", "--format").ends(false, "CAP_SYS_PTRACE");
+    without("kill", "--format").ends(false, "CAP_KILL");
+    without("sys_ptrace", "--format --on-fence wait").await_mount();
+}
+
+/// Bug 775.
+#[test]
+fn the_unit_kills_the_writers_of_a_killed_mount_whose_xfs_has_shut_down() {
+    let cluster = Cluster::with_file_system("xfs");
+    let mut mount = Mount::start(&cluster, "");
     mount.save("data", b"").unwrap();
     let mut writer = user(&cluster, python(), &mount.point, WRITE);
-    // Freezing empties the journal too, so the kernel has nothing left to write.
-    for step in ["--freeze", "--unfreeze"] {
-        succeed(as_root("fsfreeze").arg(step).arg(&mount.point));
-    }
-    hung.store(true, Ordering::SeqCst);
-    wait_until("its reports are missed", || cluster.json("volume show db")["gateway"] == "silent");
-    let _successor = cluster.attach("db", "--force");
+    let mut reader = user(&cluster, python(), &mount.point, "file = open(at + '/data')");
+    mount.signal("KILL");
+    mount.process.wait();
+    wait_until("XFS has shut down", || {
+        mount.save("late", b"").ok();
+        fs::metadata(&mount.point).is_err()
+    });
+    let unit = include_str!("../../../../deploy/parvol-mount@.service");
+    let line = unit.lines().find_map(|line| line.strip_prefix("ExecStopPost=-")).unwrap();
+    let line = line.replace("$$", "$").replace("/usr/bin/parvol", PARVOL);
+    let line = line.replace("/srv/%i", &format!("\"{}\"", mount.point.display()));
+    succeed(as_root("sh").args(["-c", &format!("EXIT_CODE=killed {line}")]));
     assert_killed(&mut writer);
+    assert!(reader.is_running());
 }

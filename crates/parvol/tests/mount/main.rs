@@ -11,6 +11,9 @@ mod loss;
 mod restart;
 mod snapshots;
 mod start;
+mod stop;
+mod takeover;
+mod tools;
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -38,10 +41,14 @@ impl Mount {
     fn begin_until(tool: &str, cluster: &Cluster, arguments: &str) -> (Self, PathBuf) {
         let (tools, waiting) = (cluster.path("tools"), cluster.path("waiting"));
         let wait = format!("touch '{0}'; while [ -e '{0}' ]; do sleep 0.02; done", waiting.display());
+        let note = r#"(umask 022; echo $PPID >"${0%/*}/parent")"#;
         let path = "/usr/sbin:/usr/bin:/sbin:/bin";
         fs::create_dir(&tools).unwrap();
-        fs::write(tools.join("script"), format!("#!/bin/sh\n{wait}\nPATH={path} exec {tool} \"$@\"\n"))
-            .unwrap();
+        fs::write(
+            tools.join("script"),
+            format!("#!/bin/sh\n{note}\n{wait}\nPATH={path} exec {tool} \"$@\"\n"),
+        )
+        .unwrap();
         // A file that this process has written may still be open in a child, and could not be run.
         succeed(Command::new("install").arg(tools.join("script")).arg(tools.join(tool)));
         let mut command = as_root("env");
@@ -59,7 +66,10 @@ impl Mount {
         // If root made it, only root could read it.
         File::create(&pid_file).unwrap();
         command.args(["mount", volume, "--driver=fuse"]).arg(&point).args(arguments.split_whitespace());
-        command.arg("--config").arg(cluster.path("client.toml")).arg("--pid-file").arg(&pid_file);
+        if !arguments.contains("--config") {
+            command.arg("--config").arg(cluster.path("client.toml"));
+        }
+        command.arg("--pid-file").arg(&pid_file);
         Self { process: Process::spawn(&mut command, cluster.path(&format!("{name}.log"))), point, pid_file }
     }
 
@@ -159,9 +169,24 @@ impl Drop for Mount {
 }
 
 fn cluster() -> Cluster {
-    let cluster = Cluster::start("");
+    cluster_with("")
+}
+
+fn cluster_with(options: &str) -> Cluster {
+    let cluster = Cluster::start(options);
     cluster.run("volume create db --size 256M --chunk-size 64M");
     cluster
+}
+
+/// Gives the host a new credential for `db`. Returns its id, and the option that uses it.
+fn issue(cluster: &Cluster, options: &str) -> (String, String) {
+    let tls = cluster.path("tls").display().to_string();
+    let issued =
+        cluster.json(&format!("tls issue client db {options} --out {tls}/host --authority {tls}/authority"));
+    let mut config: toml::Table = fs::read_to_string(cluster.path("client.toml")).unwrap().parse().unwrap();
+    config["credential"] = "host".into();
+    fs::write(format!("{tls}/host.toml"), config.to_string()).unwrap();
+    (issued["id"].as_str().unwrap().into(), format!("--config {tls}/host.toml"))
 }
 
 fn noise() -> Vec<u8> {
@@ -171,6 +196,10 @@ fn noise() -> Vec<u8> {
 #[track_caller]
 fn await_end(process: &Path) {
     wait_until("the process has ended", || fs::read(process.join("cmdline")).unwrap_or_default().is_empty());
+}
+
+fn signal(process: &Path, signal: &str) {
+    succeed(as_root("sh").args(["-c", r#"kill -"$0" "$1""#, signal]).arg(process.file_name().unwrap()));
 }
 
 fn kill(process: &Path) {

@@ -147,3 +147,53 @@ fn a_mount_frees_the_device_of_one_that_was_killed_with_its_guard_and_no_other()
     device.await_release();
     assert_eq!(alive.device().read("queue/write_cache"), "write through");
 }
+
+/// Bug 779.
+#[test]
+fn a_request_to_reload_may_go_to_all_its_processes() {
+    let cluster = cluster();
+    let mut mount = Mount::start(&cluster, "--format --on-fence wait");
+    let first = mount.gateway();
+    crate::harness::succeed(
+        as_root("sh").args(["-c", &format!("kill -USR1 {}", mount.children().join(" "))]),
+    );
+    mount.signal("USR1");
+    await_end(&first);
+    mount.save("later", &noise()).unwrap();
+    mount.signal("TERM");
+    mount.ends(true, "");
+}
+
+/// Bug 782.
+#[test]
+fn a_reload_follows_the_link_by_which_the_mount_was_found_in_the_path() {
+    let (cluster, directory) = (cluster(), tempfile::tempdir().unwrap());
+    let link = directory.path().join("parvol");
+    symlink(PARVOL, &link).unwrap();
+    let mut command = as_root("env");
+    command.arg(format!("PATH={}:/usr/bin:/bin", directory.path().display())).arg("parvol");
+    let mut mount = Mount::begin_with(command, &cluster, "--format");
+    mount.await_mount();
+    fs::remove_file(&link).and_then(|()| symlink("/bin/false", &link)).unwrap();
+    assert!(!reloads(&mount), "it ran the old program");
+}
+
+/// Bug 782.
+#[test]
+fn a_snapshot_that_is_mounted_with_a_read_only_credential_can_be_reloaded() {
+    let cluster = crate::cluster_with("--tls");
+    let _owner = Mount::start(&cluster, "--format");
+    cluster.run("snapshot create db@first");
+    let (_, config) = crate::issue(&cluster, "--read-only");
+    let mut mount = Mount::begin_named(as_root(PARVOL), &cluster, "db@first", &config);
+    mount.await_words("is mounted at");
+    assert!(reloads(&mount), "{}", mount.process.log());
+}
+
+/// Asks for the mount's first reload, and gives whether that replaced the gateway.
+fn reloads(mount: &Mount) -> bool {
+    mount.signal("USR1");
+    let has_said = |words| mount.process.log().contains(words);
+    wait_until("it has tried", || has_said("is the gateway now") || has_said("was not replaced"));
+    has_said("is the gateway now")
+}

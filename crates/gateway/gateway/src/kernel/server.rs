@@ -34,6 +34,7 @@ pub struct Server<S: Session> {
     session: S,
     /// Takes the writes, if the volume is a snapshot.
     overlay: Option<Overlay>,
+    withholds_refusals: bool,
     /// What the last server left unanswered.
     inherited: Vec<S::Slot>,
     /// `None` before the volume is ready, after a shutdown, and once the connection has ended.
@@ -162,6 +163,7 @@ impl<S: Session> Server<S> {
         Ok(Self {
             session,
             overlay,
+            withholds_refusals: false,
             inherited,
             input: None,
             has_unread_input: false,
@@ -170,6 +172,13 @@ impl<S: Session> Server<S> {
             must_retry_held: false,
             next_flush: None,
         })
+    }
+
+    /// Whether a write or a trim of a lost volume stays unanswered. Whoever keeps the connection must then close it, and can
+    /// first shut the file system down.
+    #[must_use]
+    pub fn withholding_refusals(self, withholds_refusals: bool) -> Self {
+        Self { withholds_refusals, ..self }
     }
 
     fn position(&self, id: RequestId) -> usize {
@@ -260,6 +269,10 @@ impl<S: Session> Server<S> {
 
     /// Notes a request's result. It is answered if its turn has come, and so are those whose answers waited for it.
     fn finish(&mut self, mut at: usize, result: Result<Reply, Failure>) {
+        let is_refused = matches!(result, Err(Failure::Fenced { .. } | Failure::Refused));
+        if is_refused && self.withholds_refusals && self.pending[at].kind != Kind::Read {
+            return;
+        }
         self.pending[at].result = Some(result);
         while let (earlier, [pending, ..]) = self.pending.split_at_mut(at) {
             let is_due =

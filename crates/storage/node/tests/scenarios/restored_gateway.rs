@@ -231,3 +231,17 @@ fn no_successor_takes_the_crash_of_a_gateway_for_a_restore() {
         assert_eq!(succeed(&mut cluster, &record), State::Ready, "after {steps} steps");
     }
 }
+
+/// Bug 780. Together they issue more commands than the record holds.
+#[test]
+fn gateways_whose_commands_are_never_answered_do_not_fill_the_record() {
+    let (mut cluster, record) = mounted();
+    for _ in 0..30 {
+        (0..4).for_each(|page| cluster.submit(write(page * PAGE, 2)));
+        let mut steps = 0..1;
+        cluster.run_until(|_| steps.next().is_none());
+        assert_eq!(succeed(&mut cluster, &record), State::Ready);
+    }
+    answers(&mut cluster, write(0, 3), "a write after the stall");
+    assert_eq!(succeed(&mut cluster, &record), State::Ready);
+}

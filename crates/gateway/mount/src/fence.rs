@@ -1,0 +1,76 @@
+//! Shuts a file system down before its device fails any request.
+//!
+//! In the other order a write can succeed that never reaches the volume: once a file's write-back has failed, Linux takes
+//! direct writes to that file into the page cache, and reports success.
+//!
+//! A shutdown may itself wait for the device, so it runs in a child process, `parvol mount-evict`.
+
+use std::io::{self, Read, Write};
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+use std::sync::{Mutex, MutexGuard};
+
+use anyhow::Result;
+use tracing::warn;
+
+use crate::eviction::Eviction;
+use crate::identity::FileSystemId;
+
+/// Shared by all who may close the kernel's connection, or disconnect the device.
+#[derive(Default)]
+pub struct Fence(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    /// The file system that has yet to be shut down.
+    target: Option<FileSystemId>,
+    /// It may not end before the device has failed.
+    child: Option<Child>,
+}
+
+impl Fence {
+    /// Names the file system once it is mounted, and `None` before its device is given back.
+    pub fn set_target(&self, target: Option<&FileSystemId>) {
+        self.state().target = target.cloned();
+    }
+
+    /// The device may fail once this has returned. Only the first call acts, and the others wait for it.
+    pub fn shut_down(&self, kills_writers: bool) {
+        let mut state = self.state();
+        let Some(target) = state.target.take() else { return };
+        match run_child(&target, kills_writers) {
+            Ok(child) => state.child = Some(child),
+            Err(error) => warn!("{} fails before it has been shut down: {error}", target.point.display()),
+        }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("a panic ends the process")
+    }
+}
+
+impl Drop for State {
+    fn drop(&mut self) {
+        self.child.as_mut().map(Child::try_wait);
+    }
+}
+
+/// Returns when the child has done its round.
+fn run_child(target: &FileSystemId, kills_writers: bool) -> io::Result<Child> {
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0("parvol").args(["mount-evict", "--on-fence", if kills_writers { "stop" } else { "wait" }]);
+    command.arg(format!("--number={}", target.number)).arg("--device").args([&target.device, &target.point]);
+    parvol_io::block_stop_signals(&mut command);
+    let mut child = command.stdin(Stdio::null()).stdout(Stdio::piped()).spawn()?;
+    child.stdout.take().expect("it is piped").read_exact(&mut [0])?;
+    Ok(child)
+}
+
+/// Shuts the file system down, kills its writers if asked to, and then prints an empty line.
+pub fn evict(target: &FileSystemId, kills_writers: bool) -> Result<()> {
+    let mut eviction = Eviction::default();
+    eviction.run_round(target, kills_writers);
+    // A writer may have forked meanwhile.
+    eviction.run_round(target, kills_writers);
+    Ok(writeln!(io::stdout())?)
+}

@@ -1,0 +1,143 @@
+//! Which open files are on a given file system.
+//!
+//! A file is never recognised by its path, which can name another file system in another mount namespace. The id of its
+//! mount decides. After `umount --lazy` that mount is in no table, and the file system's device number decides.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use rustix::fs::{AtFlags, CWD, Dev, FileType, StatxFlags, inotify, makedev};
+use rustix::io::Errno;
+
+use crate::device::is_claimed;
+use crate::processes::{Descriptor, Process};
+use crate::table::{self, Entry};
+
+/// What tells a file system from all others, for as long as it exists.
+#[derive(Clone)]
+pub struct FileSystemId {
+    /// Where it was mounted, for messages.
+    pub(crate) point: PathBuf,
+    pub(crate) device: PathBuf,
+    block_device: Dev,
+    /// See [`Entry::file_system`].
+    pub(crate) number: Dev,
+}
+
+impl FileSystemId {
+    /// `number` is the device number that the table of mounts gave it.
+    pub fn new(point: &Path, device: &Path, number: Dev) -> Result<Self> {
+        let node = fs::metadata(device).with_context(|| format!("cannot find {}", device.display()))?;
+        Ok(Self { point: point.to_owned(), device: device.to_owned(), block_device: node.rdev(), number })
+    }
+
+    /// The one that is mounted here, if it is on a device of either driver.
+    pub fn at(point: &Path) -> Result<Option<Self>> {
+        // A file system that has shut down may refuse even this.
+        let point = point.canonicalize().or_else(|_| std::path::absolute(point))?;
+        let is_ours = |it: &Entry| {
+            ["/dev/loop", "/dev/nbd"].iter().any(|name| it.source.to_string_lossy().starts_with(name))
+        };
+        table::own()?
+            .into_iter()
+            .rfind(|it| it.point == point)
+            .filter(is_ours)
+            .as_ref()
+            .map(Self::of)
+            .transpose()
+    }
+
+    pub(crate) fn of(mount: &Entry) -> Result<Self> {
+        Self::new(&mount.point, &mount.source, mount.file_system)
+    }
+}
+
+/// The mounts of all mount namespaces, at about one moment.
+pub struct Mounts {
+    pub target: FileSystemId,
+    /// The target's mounts by their ids, each with a path that leads to it from this process.
+    pub of_target: BTreeMap<u64, PathBuf>,
+    of_others: BTreeSet<u64>,
+}
+
+impl Mounts {
+    pub fn read(target: &FileSystemId) -> Self {
+        let (mut of_target, mut of_others, mut views) = (BTreeMap::new(), BTreeSet::new(), BTreeSet::new());
+        let others = Process::all().flatten().map(|process| process.directory().to_owned());
+        for process in std::iter::once(PathBuf::from("/proc/self")).chain(others) {
+            if !views.insert(["ns/mnt", "root"].map(|link| fs::read_link(process.join(link)).ok())) {
+                continue;
+            }
+            for Entry { id, file_system, point, source } in table::of(&process) {
+                // A number that is not the block device's may go to any other file system as soon as this one has gone.
+                let has_source = file_system == target.block_device || source == target.device;
+                if file_system == target.number && has_source {
+                    let path = process.join("root").join(point.strip_prefix("/").unwrap_or(&point));
+                    of_target.entry(id).or_insert(path);
+                } else {
+                    of_others.insert(id);
+                }
+            }
+        }
+        Self { target: target.clone(), of_target, of_others }
+    }
+
+    /// Whether this holds by the present tables too. An id may have gone to another mount since these were read.
+    pub fn confirm(&self, condition: impl Fn(&Self) -> bool) -> bool {
+        condition(self) && condition(&Self::read(&self.target))
+    }
+
+    /// Whether it has a file open, its working directory, its root or its program on the target.
+    pub fn is_user(&self, process: &Process) -> bool {
+        process.files().any(|file| self.holds_file(&file))
+            || ["cwd", "root", "exe"].iter().any(|link| self.holds_link(&process.directory().join(link)))
+    }
+
+    pub fn is_writer(&self, process: &Process) -> bool {
+        process.files().any(|file| file.is_writable && self.confirm(|mounts| mounts.holds_file(&file)))
+            || process.writable_mappings().into_iter().any(|number| self.is_target(number))
+    }
+
+    pub fn holds_file(&self, file: &Descriptor) -> bool {
+        self.of_target.contains_key(&file.mount)
+            || !self.of_others.contains(&file.mount) && self.holds_link(&file.link)
+    }
+
+    /// Whether a link in `/proc` leads to the target.
+    pub fn holds_link(&self, link: &Path) -> bool {
+        let FileSystemId { block_device, number, .. } = self.target;
+        match rustix::fs::statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()) {
+            Ok(file) if number == block_device => makedev(file.stx_dev_major, file.stx_dev_minor) == number,
+            // btrfs answers with a number for each subvolume.
+            Ok(file) => {
+                let kind = FileType::from_raw_mode(file.stx_mode.into());
+                (kind.is_file() || kind.is_dir())
+                    && file.stx_dev_major == 0
+                    && superblock_number(link).is_some_and(|it| self.is_target(it))
+            }
+            // An XFS that has shut down still gives its id, which is the number of its block device.
+            Err(Errno::IO) => rustix::fs::statvfs(link).is_ok_and(|it| it.f_fsid == block_device),
+            Err(_) => false,
+        }
+    }
+
+    /// A number that is not the block device's is the target's only for as long as that has the device.
+    fn is_target(&self, number: Dev) -> bool {
+        number == self.target.block_device || number == self.target.number && is_claimed(&self.target.device)
+    }
+}
+
+/// The file's [`Entry::file_system`], which the kernel also shows for each watch of inotify.
+fn superblock_number(file: &Path) -> Option<Dev> {
+    const MINOR_BITS: u32 = 20;
+    let watches = inotify::init(inotify::CreateFlags::CLOEXEC).ok()?;
+    inotify::add_watch(&watches, file, inotify::WatchFlags::DELETE_SELF).ok()?;
+    let info = fs::read_to_string(format!("/proc/self/fdinfo/{}", watches.as_raw_fd())).ok()?;
+    let number =
+        info.split(' ').find_map(|field| u32::from_str_radix(field.strip_prefix("sdev:")?, 16).ok())?;
+    Some(makedev(number >> MINOR_BITS, number % (1 << MINOR_BITS)))
+}

@@ -1,0 +1,61 @@
+//! A device's name in `/dev`, which the kernel gives to another disk as soon as nobody has this one open.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
+
+use anyhow::{Context, Result, ensure};
+
+use crate::{queue, tool};
+
+/// The name of one disk. Every program that is given the [path](Self::path) must be run through this.
+///
+/// The program inherits an open descriptor, so the name stays this disk's for as long as it lives, also after this
+/// process has gone.
+#[derive(Clone)]
+pub struct DeviceNode {
+    path: PathBuf,
+    /// Changes when the name goes to another disk.
+    disk_sequence: Option<String>,
+}
+
+impl DeviceNode {
+    /// The disk that has this name now.
+    pub(crate) fn new(path: &Path) -> Self {
+        Self { path: path.to_owned(), disk_sequence: disk_sequence(path) }
+    }
+
+    /// Such as `/dev/loop0`.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Fails if the disk has lost the name. This process must not keep the file, because the last close waits for I/O.
+    pub(crate) fn open(&self) -> Result<File> {
+        let shown = self.path.display();
+        let device = File::open(&self.path).with_context(|| format!("cannot open {shown}"))?;
+        ensure!(disk_sequence(&self.path) == self.disk_sequence, "{shown} has been detached");
+        Ok(device)
+    }
+
+    pub(crate) fn spawn(&self, command: &mut Command) -> Result<Child> {
+        let child = command.stdin(self.open()?).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn();
+        // The command would keep the device open.
+        command.stdin(Stdio::null());
+        child.with_context(|| tool::cannot_run(command))
+    }
+
+    pub(crate) fn output(&self, command: &mut Command) -> Result<Output> {
+        Ok(self.spawn(command)?.wait_with_output()?)
+    }
+
+    /// Runs a program that must succeed, and gives what it printed.
+    pub(crate) fn run(&self, command: &mut Command) -> Result<String> {
+        let output = self.output(command)?;
+        tool::expect_success(command, &output)
+    }
+}
+
+fn disk_sequence(device: &Path) -> Option<String> {
+    fs::read_to_string(queue::sysfs(device).join("diskseq")).ok()
+}

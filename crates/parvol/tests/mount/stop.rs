@@ -1,0 +1,95 @@
+//! A stop finds the mount and its users wherever they are.
+
+use std::fs::{self, File};
+
+use crate::harness::{Cluster, PARVOL, Process, as_root, succeed, wait_until};
+use crate::{Mount, cluster, noise};
+
+/// Bug 771.
+#[test]
+fn a_container_that_sees_the_mount_at_another_path_keeps_it_until_it_is_done() {
+    for hold in ["exec 3>./open; cd /", "true"] {
+        let (cluster, view) = (cluster(), tempfile::tempdir().unwrap());
+        let mut mount = Mount::start(&cluster, "--format");
+        let script = format!(
+            r#"mount --rbind "${{0%/*}}" "$1"; umount "$0"; seen="$1/${{0##*/}}"; cd "$seen"; {hold}; echo ready
+            until [ -e "$2" ]; do sleep 0.02; done; echo late >"$seen/late""#
+        );
+        let mut unshare = as_root("unshare");
+        unshare.args(["--mount", "sh", "-ec", &script]).args([
+            &mount.point,
+            view.path(),
+            &cluster.path("go"),
+        ]);
+        let mut container = Process::spawn(&mut unshare, cluster.path("container.log"));
+        wait_until("it uses the mount", || container.log().contains("ready"));
+        mount.signal("TERM");
+        mount.await_words("is busy");
+        File::create(cluster.path("go")).unwrap();
+        assert!(container.wait().success(), "{}", container.log());
+        mount.ends(true, "");
+        assert_eq!(Mount::start(&cluster, "").load("late"), b"late\n");
+    }
+}
+
+/// Mounts at `srv/db` in a mount namespace of its own, between two lines of shell, and stops the mount.
+fn stop_between(cluster: &Cluster, before: &str, after: &str) {
+    let script = format!(
+        r#"mkdir top; mount -t tmpfs none top; cd top; mkdir srv; {before}
+        "$0" mount db srv/db --driver fuse --format --config ../client.toml >log 2>&1 &
+        trap 'cat log; kill -KILL $! || true' EXIT
+        until grep -q 'is mounted' log; do kill -0 $!; sleep 0.02; done; {after}; kill $!
+        while grep -q "$PWD/.*/db " /proc/self/mounts; do grep -q 'still stopping' log && exit 1; sleep 0.02; done
+        wait $!"#
+    );
+    succeed(as_root("unshare").args(["--mount", "sh", "-ec", &script, PARVOL]).current_dir(cluster.path("")));
+}
+
+/// Bug 781.
+#[test]
+fn an_idle_mount_stops_although_it_has_propagated_to_a_copy() {
+    stop_between(
+        &cluster(),
+        "mount --make-shared .; mkdir jail; mount --rbind srv jail; mount --make-rslave jail",
+        "true",
+    );
+}
+
+/// Bug 781.
+#[test]
+fn an_idle_mount_stops_after_a_directory_above_it_was_renamed() {
+    stop_between(&cluster(), "true", "mv srv live");
+}
+
+/// The control group that limits this process's tasks, and the one under which another can be made.
+fn own_group() -> (String, String) {
+    let groups = fs::read_to_string("/proc/self/cgroup").unwrap();
+    let find = |key| groups.lines().find_map(|line| Some(line.split_once(key)?.1));
+    match find(":pids:") {
+        Some(path) => (format!("/sys/fs/cgroup/pids{path}"), format!("/sys/fs/cgroup/pids{path}")),
+        // In version 2, only the topmost group may have both processes and groups.
+        None => {
+            let path = find("0::").unwrap();
+            (format!("/sys/fs/cgroup{path}"), format!("/sys/fs/cgroup{}", path.rsplit_once('/').unwrap().0))
+        }
+    }
+}
+
+/// Bug 779.
+#[test]
+fn a_stop_at_the_limit_of_tasks_loses_nothing() {
+    let (cluster, data) = (cluster(), noise());
+    let mut mount = Mount::start(&cluster, "--format");
+    fs::write(mount.point.join("unsynced"), &data).unwrap();
+    let (own, parent) = own_group();
+    let group = format!("{parent}/parvol-{:08x}", rand::random::<u32>());
+    let shell = |script| succeed(as_root("sh").args(["-ec", script, &group, &own]).arg(&mount.pid_file));
+    shell(r#"mkdir $0; cat "$2" >$0/cgroup.procs; echo 1 >$0/pids.max"#);
+    mount.signal("TERM");
+    wait_until("it has tried to stop", || {
+        !mount.process.is_running() || mount.process.log().contains("is busy")
+    });
+    shell("for id in $(cat $0/cgroup.procs); do echo $id >$1/cgroup.procs; done; rmdir $0");
+    mount.ends(true, "");
+    assert!(Mount::start(&cluster, "").load("unsynced") == data);
+}

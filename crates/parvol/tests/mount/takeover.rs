@@ -1,0 +1,101 @@
+//! A mount notices a takeover, whatever state its managers, its gateway and its credential are in.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::{fs, thread};
+
+use crate::harness::{as_root, succeed, wait_until};
+use crate::loss::{WRITE, assert_killed, python, user};
+use crate::{Mount, cluster, cluster_with, issue, signal};
+
+/// Passes connections on to the manager until `hung` is set. From then on it accepts them and passes nothing.
+fn relay(manager: String, hung: Arc<AtomicBool>) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let pass = move |from: &TcpStream, to: &TcpStream| {
+        let (mut from, mut to, hung) = (from.try_clone().unwrap(), to.try_clone().unwrap(), hung.clone());
+        thread::spawn(move || {
+            let mut buffer = [0; 4096];
+            while let Ok(length @ 1..) = from.read(&mut buffer) {
+                if !hung.load(Ordering::SeqCst) {
+                    to.write_all(&buffer[..length]).ok();
+                }
+            }
+        });
+    };
+    thread::spawn(move || {
+        while let (Ok((client, _)), Ok(server)) = (listener.accept(), TcpStream::connect(&manager)) {
+            pass(&client, &server);
+            pass(&server, &client);
+        }
+    });
+    address
+}
+
+/// The mount has so many managers that one call to them all outlasts this test. Only the nodes can tell it.
+#[test]
+fn an_idle_mount_notices_a_takeover_while_its_managers_hang() {
+    let (cluster, hung) = (cluster(), Arc::<AtomicBool>::default());
+    let direct = fs::read_to_string(cluster.path("client.toml")).unwrap();
+    let mut config: toml::Table = direct.parse().unwrap();
+    let relay = relay(config["managers"][0].as_str().unwrap().into(), hung.clone());
+    config["managers"] = vec![relay.to_string(); 200].into();
+    fs::write(cluster.path("client.toml"), config.to_string()).unwrap();
+    let mount = Mount::start(&cluster, "--format");
+    fs::write(cluster.path("client.toml"), direct).unwrap();
+    mount.save("data", b"").unwrap();
+    let mut writer = user(&cluster, python(), &mount.point, WRITE);
+    // Freezing empties the journal too, so the kernel has nothing left to write.
+    for step in ["--freeze", "--unfreeze"] {
+        succeed(as_root("fsfreeze").arg(step).arg(&mount.point));
+    }
+    hung.store(true, Ordering::SeqCst);
+    wait_until("its reports are missed", || cluster.json("volume show db")["gateway"] == "silent");
+    let _successor = cluster.attach("db", "--force");
+    assert_killed(&mut writer);
+}
+
+/// Bug 773. After a kill, the next gateway waits for a manager.
+#[test]
+fn a_mount_notices_a_takeover_while_its_gateway_is_paused_or_waits() {
+    for (options, fault, managers_hang) in [("--tls", "KILL", true), ("", "STOP", true), ("", "STOP", false)]
+    {
+        let (cluster, hung) = (cluster_with(options), Arc::<AtomicBool>::default());
+        let mut config: toml::Table =
+            fs::read_to_string(cluster.path("client.toml")).unwrap().parse().unwrap();
+        let relay = relay(config["managers"][0].as_str().unwrap().into(), hung.clone());
+        config["managers"] = vec![relay.to_string()].into();
+        fs::write(cluster.path("relayed"), config.to_string()).unwrap();
+        let mut mount =
+            Mount::start(&cluster, &format!("--format --config {}", cluster.path("relayed").display()));
+        mount.kill_gateway();
+        mount.save("data", b"").unwrap();
+        let mut writer = user(&cluster, python(), &mount.point, WRITE);
+        hung.store(managers_hang, Ordering::SeqCst);
+        signal(&mount.gateway(), fault);
+        let _successor = cluster.attach("db", "--force");
+        assert_killed(&mut writer);
+        mount.ends(false, "was fenced");
+    }
+}
+
+/// Bug 773.
+#[test]
+fn a_revocation_stops_the_writers_unless_there_is_a_new_credential() {
+    let cluster = cluster_with("--tls");
+    let (first, config) = issue(&cluster, "");
+    let mut mount = Mount::start(&cluster, &format!("--format {config}"));
+    mount.save("data", b"").unwrap();
+    let mut writer = user(&cluster, python(), &mount.point, WRITE);
+    let (second, _) = issue(&cluster, "");
+    cluster.run(&format!("tls revoke {first}"));
+    mount.save("later", b"").unwrap();
+    assert!(writer.is_running());
+
+    cluster.run(&format!("tls revoke {second}"));
+    let _successor = cluster.attach("db", "--force");
+    assert_killed(&mut writer);
+    mount.ends(false, "");
+}
