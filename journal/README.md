@@ -403,3 +403,10 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [520](bugs/520-learner-destroyed-before-its-group-dropped-it.md): A learner was destroyed before its group had dropped it.
 - [530](bugs/530-deposed-while-loading.md): A manager was deposed while it loaded a large cluster.
 - [610](bugs/610-pages-starve-behind-a-log.md): Pages starved behind a log that outran a slower follower.
+- [820](bugs/820-close-seen-too-late.md): A closed connection's write landed over a later, acknowledged one.
+- [821](bugs/821-half-closed-successor.md): A successor that half-closed did not wait for a dead client.
+- [822](bugs/822-trim-beside-a-freeze.md): A trim during a snapshot made the gateway panic.
+- [823](bugs/823-revoked-connection-escapes.md): A revoked client kept its connection.
+- [824](bugs/824-revoked-with-its-gateway.md): A client that was revoked together with its gateway could still write.
+- [825](bugs/825-two-threads-on-one-disk.md): After a reload, two threads wrote to one disk.
+- [826](bugs/826-reload-with-a-mistake.md): A reload with a bad setting stopped every node of a server.
