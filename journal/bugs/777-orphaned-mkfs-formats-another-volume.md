@@ -14,6 +14,7 @@ Giving tools the guard's pipe would also put off the disconnection of an NBD dev
 
 ## Test
 `a_device_stays_reserved_for_as_long_as_a_tool_of_a_killed_mount_lives` in `parvol/tests/mount/tools.rs`, which failed before the fix.
+Its first form stopped the tool with SIGSTOP, and failed once under load. The likely cause is that the kernel ends a stopped orphan with SIGHUP, which rightly frees the device. It now asserts that the tool lives. Nobody else has checked that change.
 
 ## Cost
 None.

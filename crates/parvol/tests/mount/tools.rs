@@ -14,7 +14,7 @@ fn a_device_stays_reserved_for_as_long_as_a_tool_of_a_killed_mount_lives() {
         wait_until("the tool has started", || waiting.exists());
         let (device, orphan, children) = (mount.device(), mount.child(tool).unwrap(), mount.children());
         // It is never let go on, since without the reservation it would damage the device of another test.
-        crate::signal(&orphan, "STOP");
+        // Nor is it stopped, since the kernel sends SIGHUP to a stopped process group that loses its parent.
         let held = succeed(as_root("readlink").arg(orphan.join("fd/0")));
         if held.trim() != device.path.to_str().unwrap() {
             crate::kill(&orphan);
@@ -26,6 +26,7 @@ fn a_device_stays_reserved_for_as_long_as_a_tool_of_a_killed_mount_lives() {
         let others = children.iter().map(|id| orphan.with_file_name(id)).filter(|child| *child != orphan);
         others.for_each(|child| await_end(&child));
         let is_reserved = device.is_attached();
+        assert_eq!(succeed(as_root("readlink").arg(orphan.join("fd/0"))), held, "{tool} has ended");
         crate::kill(&orphan);
         assert!(is_reserved, "{tool} outlived its device");
         device.await_release();
