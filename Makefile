@@ -31,9 +31,9 @@ package: ## A Debian package, in target/package/
 	scripts/package target/release/parvol target/package
 
 ##@ Test it
-.PHONY: test check golden lint crates short-faults try-install need-test-tools other-versions
+.PHONY: test check golden lint crates short-faults cases try-install need-test-tools other-versions
 
-test: lint crates short-faults try-install ## Everything: the last four below
+test: lint crates short-faults cases try-install ## Everything: the last five below
 
 check: lint need-test-tools ## For each commit: lint, and all but the longest tests           ARGS="a_test_name"
 	cargo nextest run $(TESTED) --profile check $(ARGS)
@@ -54,6 +54,11 @@ short-faults: ## The brief part of `make faults`
 	scripts/need $(FAULT_TOOLS)
 	cargo test $(TESTED) --no-run --quiet
 	target/debug/parvol-faults run --short
+
+cases: need-test-tools ## Scripts that show a bug on real processes; an open one must show ARGS="840 842"
+	scripts/need $(FAULT_TOOLS) python3
+	cargo test $(TESTED) --no-run --quiet
+	testing/cases/run $(ARGS)
 
 try-install: ## `cargo install --git`, from a repository made of this tree
 	scripts/need git
