@@ -403,6 +403,20 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [520](bugs/520-learner-destroyed-before-its-group-dropped-it.md): A learner was destroyed before its group had dropped it.
 - [530](bugs/530-deposed-while-loading.md): A manager was deposed while it loaded a large cluster.
 - [610](bugs/610-pages-starve-behind-a-log.md): Pages starved behind a log that outran a slower follower.
+- [770](bugs/770-fenced-service-is-restarted.md): systemd restarted a fenced gateway, and the old machine overwrote its successor.
+- [771](bugs/771-stop-takes-mount-from-container.md): One SIGTERM took the mount from a database in a container.
+- [772](bugs/772-writer-of-a-detached-mount-survives.md): The writers of a detached XFS or btrfs survived a takeover.
+- [773](bugs/773-mount-misses-a-takeover.md): A mount missed a takeover when its gateway could not see it.
+- [774](bugs/774-fence-blind-without-ptrace.md): Without `CAP_SYS_PTRACE` a fenced mount killed no database, and did not say so.
+- [775](bugs/775-unit-kills-no-writer-on-xfs.md): On XFS the unit ended no writer of a killed mount.
+- [776](bugs/776-direct-write-succeeds-after-a-fence.md): A direct write succeeded on a fenced mount.
+- [777](bugs/777-orphaned-mkfs-formats-another-volume.md): A mount's `mkfs` outlived it, and formatted the next volume that got the device.
+- [778](bugs/778-device-freed-or-leaked-on-a-guess.md): A running mount's loop device was taken for abandoned, and a dead one's was not.
+- [779](bugs/779-signals-that-ended-a-mount.md): SIGTERM at the limit of tasks, or SIGUSR1 to all its processes, ended a mount.
+- [780](bugs/780-restarts-fill-the-record-of-commands.md): Many new gateways in one stall made a later one take the host for restored.
+- [781](bugs/781-mount-loses-track-of-itself.md): An idle mount never stopped if it had a copy, or a directory above it was renamed.
+- [782](bugs/782-reloads-that-did-not-upgrade.md): Two kinds of mount could not be upgraded by a reload.
+- [783](bugs/783-direct-write-after-a-killed-mount.md): A direct write can succeed after its mount has been killed.
 - [820](bugs/820-close-seen-too-late.md): A closed connection's write landed over a later, acknowledged one.
 - [821](bugs/821-half-closed-successor.md): A successor that half-closed did not wait for a dead client.
 - [822](bugs/822-trim-beside-a-freeze.md): A trim during a snapshot made the gateway panic.
@@ -410,3 +424,51 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [824](bugs/824-revoked-with-its-gateway.md): A client that was revoked together with its gateway could still write.
 - [825](bugs/825-two-threads-on-one-disk.md): After a reload, two threads wrote to one disk.
 - [826](bugs/826-reload-with-a-mistake.md): A reload with a bad setting stopped every node of a server.
+- [840](bugs/840-snapshot-under-limit.md): A snapshot of a volume with a limit can stop its log for 10 s. **Open.**
+- [841](bugs/841-many-readers-stall.md): About a hundred readers of one volume disconnect each other. **Open.**
+- [842](bugs/842-overwrite-counts-as-stalled.md): A write that waits for an earlier one is taken for one that lacks space. **Open.**
+- [843](bugs/843-tls12-client-is-cut-off.md): An NBD client with TLS 1.2 is cut off after at most 256 GiB. **Open.**
+- [844](bugs/844-merge-never-ends.md): An election never ends if the candidate must fetch much over a slow link. **Open.**
+- [845](bugs/845-reads-keep-vouch-away.md): One hung disk and one restart stop a chunk's writes. **Open.**
+- [846](bugs/846-vouch-too-large.md): The owner of a volume of 8 TB or more can fail to vouch. **Open.**
+- [847](bugs/847-resync-plans-too-long.md): A rebuild never begins if reading the leader's index takes over 5 s. **Open.**
+- [848](bugs/848-border-write-starves.md): A write across a chunk border can wait for seconds under load. **Open.**
+- [849](bugs/849-new-volume-beside-dead-node.md): With a node down, a volume made just after the last was deleted waits. **Open.**
+- [850](bugs/850-reused-address-no-vouch.md): A new node on a dead node's address keeps an owner from vouching. **Open.**
+- [851](bugs/851-recovery-unmade-replica.md): After a recovery, a chunk waits if one node never made its replica. **Open.**
+- [852](bugs/852-new-disk-joins-empty-metadata.md): A new disk that starts before a recovery is shut out after it. **Open.**
+- [853](bugs/853-unusable-renewal-stops-grants.md): A wrong new credential silently ends a gateway's renewal of its grant. **Open.**
+- [854](bugs/854-etcd-page-over-4-mib.md): On etcd 3.4.16, no manager starts beyond about 52,000 chunks. **Open.**
+- [855](bugs/855-etcd-3.5-with-tls.md): A manager cannot use etcd 3.5.7 over TLS. **Open.**
+- [856](bugs/856-takeover-raises-no-alert.md): `ParvolRequestsFailing` does not fire for a takeover. **Open.**
+- [857](bugs/857-format-as-root-locks-out-the-node.md): `node format` as root locks a node out of its directory. **Open.**
+- [858](bugs/858-authority-with-wrong-key-issues.md): `tls issue` signs with a key that is not its authority's. **Open.**
+- [859](bugs/859-wrong-mtu-slows-every-read.md): A node with a wrong MTU makes a reader wait 4 s again and again. **Open.**
+- [860](bugs/860-many-snapshots-rebuild-loops.md): With hundreds of snapshots, an interrupted rebuild barely moves. **Open.**
+- [861](bugs/861-resync-fills-follower.md): An interrupted rebuild of a volume with snapshots can fill the new node. **Open.**
+- [862](bugs/862-rotation-restarts-rebuild.md): A rebuild never ends while snapshots are rotated quickly. **Open.**
+- [863](bugs/863-scrub-never-leaves-chunk.md): Frequent snapshots can keep the scrub in one chunk. **Open.**
+- [864](bugs/864-repair-refused-for-a-neighbours-stamp.md): One bad block on a leader can stall its chunk while a node is down. **Open.**
+- [865](bugs/865-unreadable-index-stalls-leader.md): A leader whose disk fails only reads can stall writes for ten minutes. **Open.**
+- [866](bugs/866-hung-disk-blocks-restart.md): A server that was stopped with a hung disk cannot start again. **Open.**
+- [867](bugs/867-hung-at-start-not-replaced.md): A reload misses a replaced disk if the old one hung at the start. **Open.**
+- [868](bugs/868-scrub-forgets-its-layer.md): A restart makes the scrub repeat all of a chunk's snapshots. **Open.**
+- [869](bugs/869-short-outage-ends-vouching.md): With one node down, a network outage of 3 s needs an operator. **Open.**
+- [870](bugs/870-snapshots-starve-the-event-loop.md): Many snapshots of many replicas slow a node, and can stop the cluster. **Open.**
+- [871](bugs/871-memory-limit-deadlock.md): A mount can deadlock in a memory cgroup that it shares with a writer. **Open.**
+- [872](bugs/872-memory-limit-no-new-gateway.md): In a full memory cgroup, a mount's new gateway may never start. **Open.**
+- [873](bugs/873-reload-at-etcd-quota.md): Reloading a mount while etcd is at its quota stops its I/O. **Open.**
+- [878](bugs/878-reload-during-stop-keeps-owner.md): A reload late in a mount's stop leaves the volume owned. **Open.**
+- [880](bugs/880-dirty-limit-is-never-renewed.md): A mount's limit on dirty data does not follow it to smaller nodes. **Open.**
+- [881](bugs/881-full-directory-cannot-be-emptied.md): No backup can be deleted from a full XFS directory. **Open.**
+- [882](bugs/882-verify-hangs-on-deleted-volume.md): `volume verify` hangs if its volume is deleted. **Open.**
+- [883](bugs/883-verify-names-only-100-objects.md): `backup verify` names only 100 damaged objects. **Open.**
+- [884](bugs/884-foreign-name-blocks-backups.md): A file with a control character in its name blocks backups and restores. **Open.**
+- [885](bugs/885-duplicate-with-same-advertise.md): A duplicate node with the same `advertise` address can stop the real one. **Open.**
+- [886](bugs/886-etcd-member-ends-vouching.md): One silent etcd member can keep an owner from vouching. **Open.**
+- [887](bugs/887-upgrade-beside-gone-back.md): `cluster upgrade` shuts out nodes that went back unseen. **Open.**
+- [888](bugs/888-drain-counts-dead-nodes.md): A drain counts a dead node as a place for replicas. **Open.**
+- [889](bugs/889-format-not-all-or-none.md): `node format` can format some disks and then fail. **Open.**
+- [890](bugs/890-snapshot-damage-holds-live-volume.md): Reading a snapshot's lost block stalls the live volume's sound one. **Open.**
+- [891](bugs/891-old-size-after-resize.md): A client that connects just after a resize can get the old size. **Open.**
+- [892](bugs/892-untraced-simulator-stalls.md): Eight seeds of the simulator stall, for causes that are not known. **Open.**

@@ -9,17 +9,15 @@ Node 2 was stopped 160 ms later, and started on its old disk. The volume had sta
 One of the four stalled chunks then served. The other three still waited after seven minutes, and `status` asked for `parvol node trust --without 3`.
 That ended the stall. The replicas were then equal, and the recipe's marked block was intact.
 
+An independent test of the operator's commands reproduced it 4 times of 4. The empty disk must start within about 3.5 s of the loss.
+
 ## Cause
-Not known. These set the three chunks apart:
-
-- The manager listed two voters on node 2, and node 2 as leaving. So it had begun to replace that replica.
-- Their floor was 16,384. The step before had trusted node 3 without node 2, four seconds earlier.
-
-operate.md allows that a chunk which was caught between the two disks asks for trust while the *new* disk runs. Here the old one ran.
+It is verified that exactly the chunks that list node 2 as leaving wait. The rest is from reading the code.
+The dead leader's last report still counts as serving, so the manager replaces node 2's replica (`cluster/repair.rs`), and the old disk leaves the chunk's target.
+`choose_helpful` in `vouch.rs` wants two replicas of the target, finds one, and makes no vouch. The same happens if the second disk fails during the first one's rebuild.
 
 ## Fix
-Not fixed.
+None yet. The manager could replace a replica only on a leader's report that came after the new disk's first heartbeat. A failure during the rebuild would still need `node trust`.
 
-## Test
-None is expected to fail, because it has not been reproduced. The same script passed at 73bd13a and 49daef78, and those two steps alone passed 12 times of 12 at 93ab817e.
-`make test` runs that script too, so it can meet this bug.
+## Tests
+`testing/cases/operator/old-disk-not-vouched.py` is expected to fail. The recipe in `make test` can meet this bug too.

@@ -8,8 +8,6 @@ None has passed `make test` as a whole. Apply one with `git apply --3way`, and d
 | `store.patch` | Failed reads at a start, and, unfinished, snapshots that overrun a store |
 | `backup.patch` | Backups and their retention; unfinished |
 | `manager.patch` | Recovered metadata, moved nodes, old takeovers, etcd's authority, the planner's batches, `ok-to-stop` |
-| `lead.patch` | `make cases`, with scripts that show open bugs |
-| `cases.patch` | A page and a line for each of those bugs. It needs `lead.patch` |
 
 `protocol.patch` adds an excuse to the model (`keeps_diverged_voter`) and may need a new level. It, `store.patch` and `manager.patch` change existing tests, which nobody else has checked.
 One new test of `store.patch` fails, since many snapshots can still overrun a full node. Two cases of `lead.patch` did not end as it expects.

@@ -1,0 +1,16 @@
+# 858. `tls issue` signs with a key that is not its authority's
+
+**This bug is open.**
+
+## How it showed
+An independent test of the libraries and services that parvol relies on found it in 0.2.0.
+The authority's key does not match its first certificate, as by a slip while it is replaced. `tls issue` overwrites a sound credential with one that everyone refuses.
+
+## Cause
+Verified: `authority.rs` takes the first certificate, and never compares it with the key.
+
+## Fix
+None yet. What could be tried: choose the certificate that matches, or refuse.
+
+## Tests
+`testing/cases/outside/authority-with-wrong-key-issues.py` is expected to fail.
