@@ -399,6 +399,9 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [575](bugs/575-late-duplicate-is-never-released.md): An idle follower kept a late duplicate of a released entry.
 - [576](bugs/576-model-erases-a-queued-entry.md): The model erased an entry of a host that was resumed with its memory.
 - [590](bugs/590-returned-disk-is-not-vouched-for.md): A disk that returns after two were gone can wait for an operator. **Open.**
+- [720](bugs/720-read-error-cuts-the-journal.md): A read error at a start made recovery overwrite a sound journal.
+- [721](bugs/721-index-page-given-up-in-an-outage.md): A page of the index was given up during a passing outage.
+- [722](bugs/722-failure-at-a-start-not-retired.md): A write or a sync that failed at a start did not retire the disk.
 - [495](bugs/495-saved-state-outgrows-its-reserve.md): An owner can make a saved state longer than the reserve counts it.
 - [520](bugs/520-learner-destroyed-before-its-group-dropped-it.md): A learner was destroyed before its group had dropped it.
 - [530](bugs/530-deposed-while-loading.md): A manager was deposed while it loaded a large cluster.
@@ -449,7 +452,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [862](bugs/862-rotation-restarts-rebuild.md): A rebuild never ends while snapshots are rotated quickly. **Open.**
 - [863](bugs/863-scrub-never-leaves-chunk.md): Frequent snapshots can keep the scrub in one chunk. **Open.**
 - [864](bugs/864-repair-refused-for-a-neighbours-stamp.md): One bad block on a leader can stall its chunk while a node is down. **Open.**
-- [865](bugs/865-unreadable-index-stalls-leader.md): A leader whose disk fails only reads can stall writes for ten minutes. **Open.**
+- [865](bugs/865-unreadable-index-stalls-leader.md): A leader whose disk fails only reads can stall writes for ten minutes.
 - [866](bugs/866-hung-disk-blocks-restart.md): A server that was stopped with a hung disk cannot start again. **Open.**
 - [867](bugs/867-hung-at-start-not-replaced.md): A reload misses a replaced disk if the old one hung at the start. **Open.**
 - [868](bugs/868-scrub-forgets-its-layer.md): A restart makes the scrub repeat all of a chunk's snapshots. **Open.**

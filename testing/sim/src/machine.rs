@@ -143,6 +143,9 @@ impl Machine {
                 let node = Recorded::new(node, self.host.listen(PORT), inputs);
                 self.running = Some(Running::new(node, (config, options, clock), process, reporter));
             }
+            Err(OpenError::Store(StoreError::Unreadable { .. })) if self.drive.counts().errors > errors => {
+                count("a start failed with its disk", 1);
+            }
             // Only a file that is yet to be made may fail for lack of space.
             Err(OpenError::Store(StoreError::Io(error)))
                 if self.drive.counts().errors > errors

@@ -183,6 +183,21 @@ fn a_disk_that_has_failed_is_refused_until_it_is_formatted_again() {
     wait_until("it serves again", || cluster.log("node-3").matches("listens on").count() == 3);
 }
 
+/// Bug 722.
+#[test]
+fn a_write_that_fails_while_a_node_starts_retires_the_disk() {
+    let cluster = without_node_3();
+    let device = Device::attach(&cluster, "node-3", "image");
+    format(&cluster, "node-3", "");
+    device.run("blockdev --setro $0");
+    let mut node = start_node_3(&cluster);
+    let status = node.wait();
+    device.run("blockdev --setrw $0");
+    assert!(!status.success() && node.log().contains("the disk failed"), "{}", node.log());
+    let node = start_node_3(&cluster);
+    wait_until("it is refused", || node.log().contains("it was retired"));
+}
+
 /// The device is a file in a frozen file system, so a write to it stays in flight.
 #[test]
 fn a_killed_nodes_disk_stays_locked_while_one_of_its_writes_is_in_flight() {

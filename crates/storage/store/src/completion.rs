@@ -211,6 +211,7 @@ impl<D: Disk> Store<D> {
                 let answer = self.reads.assembled(id, &mut self.device);
                 answer.into_iter().for_each(|answer| self.finish_read(id, answer));
             }
+            (Purpose::Probe(key), outcome) => self.finish_probe(key, outcome.is_ok()),
             _ if self.failed => {}
             (Purpose::Growth, outcome) => {
                 if let Err(error) =

@@ -8,9 +8,13 @@ use parvol_io::{Buffer, Completion, Disk, DiskOp, Task};
 use parvol_types::Time;
 use parvol_types::limits::DISK_WORKER_BYTES;
 
-use crate::ReadId;
+use crate::index::LeafKey;
 use crate::layout::{BLOCK_BYTES, Run, blocks_for};
 use crate::waits::Waits;
+use crate::{OpenError, ReadId};
+
+/// How often a block must fail again before recovery takes it for a bad sector.
+const BAD_SECTOR_RETRIES: usize = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Purpose {
@@ -20,9 +24,37 @@ pub enum Purpose {
     Growth,
     Read(ReadId, Run),
     Assembly(ReadId),
+    /// A read that shows whether the disk fails everywhere, or only at the page of this leaf.
+    Probe(LeafKey),
 }
 
 pub type Outcome = io::Result<Option<Buffer>>;
+
+/// A run of blocks as recovery has read it.
+pub struct Blocks {
+    pub run: Run,
+    /// An unreadable block is [`Device::filler`] here, which no checksum expects.
+    pub bytes: Buffer,
+    /// The unreadable blocks, each with the disk's error.
+    errors: Vec<(u32, String)>,
+    /// Whether they are bad sectors: each failed at every retry, while a block beside them never did.
+    pub are_errors_damage: bool,
+}
+
+impl Blocks {
+    pub fn new(run: Run, bytes: Buffer) -> Self {
+        Self { run, bytes, errors: Vec::new(), are_errors_damage: false }
+    }
+
+    /// Fails if the disk gave an error for any of `part`. Recovery must ask this before it concludes that
+    /// something is not there, since it goes on to overwrite whatever it has not found.
+    pub fn check_read(&self, part: Run) -> Result<(), OpenError> {
+        match self.errors.iter().find(|(block, _)| (part.start..part.end()).contains(block)) {
+            Some((block, cause)) => Err(OpenError::unreadable(Run::block(*block).offset_bytes(), cause)),
+            None => Ok(()),
+        }
+    }
+}
 
 pub struct Device<D> {
     pub disk: D,
@@ -165,30 +197,42 @@ impl<D: Disk> Device<D> {
         self.run_all([op]).into_iter().try_for_each(|outcome| outcome.map(drop))
     }
 
-    /// Blocks to read `runs`. An unreadable block comes back as [`Self::filler`], which no checksum expects.
-    pub fn read_all(&mut self, runs: &[Run]) -> Vec<Buffer> {
+    /// Blocks to read `runs`.
+    pub fn read_all(&mut self, runs: &[Run]) -> Vec<Blocks> {
         self.read_all_during(runs, || {})
     }
 
     /// Like [`Self::read_all`], and does `work` while the disk reads.
-    pub fn read_all_during(&mut self, runs: &[Run], work: impl FnOnce()) -> Vec<Buffer> {
+    pub fn read_all_during(&mut self, runs: &[Run], work: impl FnOnce()) -> Vec<Blocks> {
         let outcomes = self.run_all_during(runs.iter().map(|&run| read_op(run)), work);
         let buffers = runs.iter().zip(outcomes).map(|(&run, outcome)| match outcome {
-            Ok(Some(buffer)) => buffer,
+            Ok(Some(buffer)) => Blocks::new(run, buffer),
             _ => self.read_singly(run),
         });
         buffers.collect()
     }
 
-    fn read_singly(&mut self, run: Run) -> Buffer {
-        let mut buffer = Buffer::zeroed(run.len_bytes());
+    fn read_singly(&mut self, run: Run) -> Blocks {
+        let mut found = Blocks::new(run, Buffer::zeroed(run.len_bytes()));
         let outcomes = self.run_all((run.start..run.end()).map(|block| read_op(Run::block(block))));
-        for (block, outcome) in buffer.chunks_mut(BLOCK_BYTES as usize).zip(outcomes) {
+        for ((block, bytes), outcome) in
+            (run.start..).zip(found.bytes.chunks_mut(BLOCK_BYTES as usize)).zip(outcomes)
+        {
             match outcome {
-                Ok(Some(bytes)) => block.copy_from_slice(&bytes),
-                _ => block.as_chunks_mut().0.fill(self.filler.to_le_bytes()),
+                Ok(read) => bytes.copy_from_slice(&read.expect("a read gives its buffer back")),
+                Err(error) => {
+                    bytes.as_chunks_mut().0.fill(self.filler.to_le_bytes());
+                    found.errors.push((block, error.to_string()));
+                }
             }
         }
-        buffer
+        let failed: Vec<u32> = found.errors.iter().map(|&(block, _)| block).collect();
+        let mut can_read = |block| self.run(read_op(Run::block(block))).is_ok();
+        found.are_errors_damage = !failed.is_empty()
+            && (run.start..run.end()).find(|block| !failed.contains(block)).is_some_and(|sound| {
+                (0..BAD_SECTOR_RETRIES)
+                    .all(|_| failed.iter().all(|&block| !can_read(block) && can_read(sound)))
+            });
+        found
     }
 }

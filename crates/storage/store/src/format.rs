@@ -27,7 +27,7 @@ impl Label {
 
 /// Whether formatting would destroy nothing: every byte is zero, apart from the journal page that a
 /// format writes before its superblocks. Any store that was ever open has more pages than that.
-pub fn is_blank(device: &mut Device<impl Disk>) -> bool {
+pub fn is_blank(device: &mut Device<impl Disk>) -> Result<bool, OpenError> {
     let first_page = FIRST_PAGE.blocks.map(|block| Run::block(block).offset_bytes());
     let is_unused = |(offset, block): (u64, &[u8])| {
         *block == [0; BLOCK_BYTES as usize][..block.len()]
@@ -35,12 +35,19 @@ pub fn is_blank(device: &mut Device<impl Disk>) -> bool {
     };
     // A write that was cut short can end the file within a block, but not within a sector.
     let size_bytes = device.disk.size_bytes();
-    size_bytes.is_multiple_of(device.disk.sector_bytes())
-        && steps(0..size_bytes).all(|(offset, len)| {
-            let read = device.run_all([DiskOp::Read { offset, buffer: Buffer::zeroed(len as usize) }]);
-            let [Ok(Some(bytes))] = &read[..] else { return false };
-            (offset..).step_by(BLOCK_BYTES as usize).zip(bytes.chunks(BLOCK_BYTES as usize)).all(is_unused)
-        })
+    if !size_bytes.is_multiple_of(device.disk.sector_bytes()) {
+        return Ok(false);
+    }
+    for (offset, len) in steps(0..size_bytes) {
+        let read = device.run_all([DiskOp::Read { offset, buffer: Buffer::zeroed(len as usize) }]).remove(0);
+        let bytes = read
+            .map_err(|error| OpenError::unreadable(offset, &error))?
+            .expect("a read gives its buffer back");
+        if !(offset..).step_by(BLOCK_BYTES as usize).zip(bytes.chunks(BLOCK_BYTES as usize)).all(is_unused) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// Zeroes the first `blocks` and both margins. Any old superblocks go first, so that a crash cannot leave

@@ -302,9 +302,21 @@ pub struct Usage {
 /// Why a store did not open.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
-    /// The disk refused an operation.
+    /// A write or a sync failed.
     #[error("{}", advice(.0))]
     Io(io::Error),
+    /// A read failed where acknowledged writes may lie. Another attempt may succeed.
+    #[error(
+        "the block at byte {offset} cannot be read ({cause}), and may hold acknowledged writes; nothing has been given \
+         up, so check the disk and its connection and start the node again, and replace the disk only once `parvol \
+         status` shows that every chunk serves without this node"
+    )]
+    Unreadable {
+        /// From the start of the file or device.
+        offset: u64,
+        /// The disk's error.
+        cause: String,
+    },
     /// The options are out of range.
     #[error("a store's capacity must be from 4 MiB to 15 TiB, not {0} bytes")]
     Capacity(u64),
@@ -338,6 +350,12 @@ pub enum OpenError {
          that every chunk serves without this node, erase it with `parvol node format --force`"
     )]
     Damaged(&'static str),
+}
+
+impl OpenError {
+    pub(crate) fn unreadable(offset: u64, cause: &impl ToString) -> Self {
+        Self::Unreadable { offset, cause: cause.to_string() }
+    }
 }
 
 impl From<io::Error> for OpenError {

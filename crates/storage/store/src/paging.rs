@@ -8,18 +8,20 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use parvol_io::Disk;
+use parvol_io::{Buffer, Disk, DiskOp};
 use parvol_types::limits::{MAX_CHUNK_BYTES, MAX_REQUEST_BYTES, MOST_INDEX_CHANGES};
 use parvol_types::{Index, Range, Time};
 use smallvec::SmallVec;
 
 use crate::checkpoint::reserve_blocks_for;
+use crate::device::Purpose;
 use crate::index::{
     CHANGE_BYTES, LayerId, Leaf, LeafChange, LeafExtents, LeafKey, LeafPage, Releases, Wanted, overlay,
 };
 use crate::layout::{BLOCK_BYTES, Extent, Extents, Pieces, Run, Span, blocks_for, sectors};
 use crate::reads::{Answer, Finished};
 use crate::record::Record;
+use crate::superblock::COPIES;
 use crate::{Event, ReadId, Store};
 
 /// What a change and a leaf without its extents cost in memory, with the allocator's overhead.
@@ -40,10 +42,11 @@ const KEPT_LEAVES: usize = 8;
 /// Background work pauses while this much of its output waits.
 const MOST_BACKLOG_BYTES: u64 = 1 << 20;
 const MOST_PENDING_RELEASES: usize = 1 << 14;
-/// A page is given up after this many failed reads, which take ten minutes if no client hurries them.
+/// Both copies of a page count as bad sectors after this many retries in a row, which take ten minutes, if the disk
+/// has answered a read of another block at each.
 const MOST_FAILED_READS: u16 = 3000;
-/// It is given up sooner if its leaf gets this many changes, none of which can release any space. So
-/// many also do not count towards the budget of changes, so that other leaves are not affected.
+/// Leaves whose pages cannot be read may have this many changes, none of which can release any space, without
+/// affecting other leaves. Beyond that the store holds writes back, and counts as stalled.
 const MOST_BLOCKED_CHANGES: usize = 1 << 14;
 /// The pause before an unreadable page is read again. All background work pauses for as long if the
 /// whole disk seems to fail.
@@ -101,6 +104,8 @@ pub struct Paging {
     kept: VecDeque<LeafKey>,
     /// How many leaves have become unreadable since a page was last read.
     newly_unreadable: u32,
+    /// Since when unreadable pages have held writes back.
+    pub stalled_since: Option<Time>,
     must_rest: bool,
     rests_until: Time,
     /// The next leaf that the scrub checks, and when.
@@ -275,7 +280,7 @@ impl<D: Disk> Store<D> {
 
     fn finish_load(&mut self, key: LeafKey, copy: usize, answer: Answer) {
         let leaf = self.state.index.leaf(key).expect("a leaf stays while it is read");
-        let (saved, failed_reads, changes) = (&leaf.saved, leaf.failed_reads, leaf.change_count());
+        let (saved, failed_reads) = (&leaf.saved, leaf.failed_reads);
         let (page, top_stamp) = (saved.page.as_ref().expect("so does its page"), saved.top_stamp);
         let decode = |bytes: Bytes| {
             LeafExtents::decode(
@@ -293,10 +298,7 @@ impl<D: Disk> Store<D> {
         // Wrong bytes stay wrong, but a disk that gives errors may recover.
         let had_error = self.paging.read_errors.remove(&key);
         let (is_readable, was_readable) = (extents.is_some(), failed_reads == 0);
-        let is_stand_in = !is_readable
-            && had_error
-            && failed_reads + 1 < MOST_FAILED_READS
-            && changes < MOST_BLOCKED_CHANGES;
+        let is_stand_in = !is_readable && had_error && failed_reads < MOST_FAILED_READS;
         if is_readable {
             self.paging.newly_unreadable = 0;
         } else if was_readable {
@@ -308,7 +310,7 @@ impl<D: Disk> Store<D> {
             self.paging.must_rest |= had_error && self.paging.newly_unreadable > 1;
         }
         self.state.index.edit(key, |leaf| {
-            leaf.failed_reads = if is_readable { 0 } else { MOST_FAILED_READS.min(failed_reads + 1) };
+            leaf.failed_reads = if is_readable { 0 } else { failed_reads.max(1) };
             let lost = || LeafExtents::lost(key.first, top_stamp, leaf.released.to_vec());
             leaf.load(extents.unwrap_or_else(lost), is_stand_in);
             leaf.must_write |= copy > 0;
@@ -324,6 +326,15 @@ impl<D: Disk> Store<D> {
         if !is_stand_in {
             self.settle_leaf(key);
             self.state.index.note_loaded(key);
+        }
+    }
+
+    /// Counts a retry against an unreadable page if the disk could read another block, and otherwise starts again.
+    pub(crate) fn finish_probe(&mut self, key: LeafKey, is_disk_readable: bool) {
+        if self.state.index.leaf(key).is_some_and(|leaf| leaf.failed_reads > 0) {
+            self.state.index.edit(key, |leaf| {
+                leaf.failed_reads = if is_disk_readable { leaf.failed_reads.saturating_add(1) } else { 1 };
+            });
         }
     }
 
@@ -357,8 +368,12 @@ impl<D: Disk> Store<D> {
             self.paging.retries.pop_front();
             if self.state.index.leaf(key).is_some_and(|leaf| leaf.awaits_retry) {
                 self.state.index.edit(key, |leaf| (leaf.awaits_retry, leaf.is_due) = (false, true));
+                let probe = DiskOp::Read { offset: COPIES[0], buffer: Buffer::to_fill(BLOCK_BYTES as usize) };
+                self.device.submit(probe, Purpose::Probe(key), None);
             }
         }
+        self.paging.stalled_since =
+            (self.excess_blocked_changes() > 0).then(|| self.paging.stalled_since.unwrap_or(now));
         for _ in 0..LEAVES_PER_TURN {
             if now < self.paging.rests_until || !self.can_page() {
                 break;
@@ -412,7 +427,12 @@ impl<D: Disk> Store<D> {
     /// fast as they change.
     pub(crate) fn paging_backlog_bytes(&self) -> u64 {
         let excess = self.budgeted_changes().saturating_sub(self.paging.most_changes() * 3 / 2);
-        if excess > 0 && self.wanted_work().fewer_changes { excess * BLOCK_BYTES } else { 0 }
+        let excess = if excess > 0 && self.wanted_work().fewer_changes { excess } else { 0 };
+        excess.max(self.excess_blocked_changes()) * BLOCK_BYTES
+    }
+
+    fn excess_blocked_changes(&self) -> u64 {
+        self.state.index.totals().blocked_changes.saturating_sub(MOST_BLOCKED_CHANGES as u64)
     }
 
     fn budgeted_changes(&self) -> u64 {

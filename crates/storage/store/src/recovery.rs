@@ -68,7 +68,7 @@ impl<D: Disk> Store<D> {
                 copies.repair(superblock, &mut device)?;
                 found
             }
-            None if overwrite || is_blank(&mut device) => {
+            None if overwrite || is_blank(&mut device)? => {
                 format(initial as u32, &options, &mut random(&options, 0), &mut device)?
             }
             None => return Err(OpenError::NotAStore),
@@ -104,7 +104,7 @@ impl<D: Disk> Store<D> {
             set_aside_blocks: [0; 4],
         };
         store.begin_session(salvage)?;
-        let chunks = store.recovered_chunks(&key);
+        let chunks = store.recovered_chunks(&key)?;
         let node_state = store.state.node.clone();
         Ok((store, Recovered { disk: superblock.disk, trust, node_state, chunks }))
     }
@@ -144,7 +144,7 @@ impl<D: Disk> Store<D> {
         self.commit_and_wait()
     }
 
-    fn recovered_chunks(&mut self, key: &Key) -> Vec<RecoveredChunk> {
+    fn recovered_chunks(&mut self, key: &Key) -> Result<Vec<RecoveredChunk>, OpenError> {
         let mut newest_first: Vec<_> =
             self.state.chunks.values().flat_map(|chunk| chunk.held.values().rev().enumerate()).collect();
         newest_first.sort_by_key(|&(age, _)| age);
@@ -154,8 +154,9 @@ impl<D: Disk> Store<D> {
             bytes <= OPEN_VERIFY_BYTES
         });
         let pieces: BTreeSet<_> = checked.flat_map(|held| held.pieces.iter().copied()).collect();
-        let bad = bad_pieces(key, pieces, &mut self.device);
-        self.state.chunks.keys().filter_map(|&chunk| self.describe(chunk, &bad)).collect()
+        // An entry that cannot be read stays held, so an error destroys nothing here.
+        let bad = bad_pieces(key, pieces, &mut self.device, |_, _| Ok(()))?;
+        Ok(self.state.chunks.keys().filter_map(|&chunk| self.describe(chunk, &bad)).collect())
     }
 
     /// A chunk as [`Store::open`] would find it once all that has been issued is durable. No payload is read, so
@@ -223,7 +224,7 @@ fn recover(
     device.filler = random(options, superblock.disk.0).random();
     let replayed = replay(&superblock, &key, device)?;
     let last = &replayed.last;
-    let salvage = salvage(&key, last, margins::blocks_between(&device.disk), device);
+    let salvage = salvage(&key, last, margins::blocks_between(&device.disk), device)?;
     if salvage.journal_cut {
         tracing::warn!(
             "damage has cut the store's journal short, so it has forgotten writes; let the node catch up, and do \

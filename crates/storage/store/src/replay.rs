@@ -7,7 +7,7 @@ use parvol_io::{Buffer, Disk};
 use crate::OpenError;
 use crate::checkpoint::Progress;
 use crate::checksum::Key;
-use crate::device::{Device, write_op};
+use crate::device::{Blocks, Device, write_op};
 use crate::journal::CLAIM_BLOCKS;
 use crate::layout::{BLOCK_BYTES, LEAST_BLOCKS, Run, UNUSED_BLOCK};
 use crate::margins;
@@ -29,8 +29,7 @@ pub struct Replayed {
 
 /// The blocks that were last read for one mirror, and how many of them have been asked for.
 struct Window {
-    run: Run,
-    buffer: Buffer,
+    blocks: Blocks,
     used: u32,
 }
 
@@ -43,7 +42,7 @@ impl Windows {
     /// Does `work` while it waits for the disk, if it has to.
     fn read(&mut self, blocks: [u32; 2], device: &mut Device<impl Disk>, work: impl FnOnce()) -> [&[u8]; 2] {
         let holds = |mirror: usize| {
-            let run = self.held[mirror].run;
+            let run = self.held[mirror].blocks.run;
             (run.start..run.end()).contains(&blocks[mirror])
         };
         let mirrors: Vec<usize> = (0..2).filter(|&mirror| !holds(mirror)).collect();
@@ -54,16 +53,14 @@ impl Windows {
                 Run { start, len: len.min(self.file_blocks - start) }
             };
             let runs: Vec<Run> = mirrors.iter().map(ahead).collect();
-            for ((mirror, &run), buffer) in
-                mirrors.into_iter().zip(&runs).zip(device.read_all_during(&runs, work))
-            {
-                self.held[mirror] = Window { run, buffer, used: 0 };
+            for (mirror, blocks) in mirrors.into_iter().zip(device.read_all_during(&runs, work)) {
+                self.held[mirror] = Window { blocks, used: 0 };
             }
         }
         self.held.iter_mut().for_each(|window| window.used += 1);
         [0, 1].map(|mirror| {
-            let Window { run, buffer, .. } = &self.held[mirror];
-            &buffer[run.place_of(blocks[mirror])..][..BLOCK_BYTES as usize]
+            let Blocks { run, bytes, .. } = &self.held[mirror].blocks;
+            &bytes[run.place_of(blocks[mirror])..][..BLOCK_BYTES as usize]
         })
     }
 }
@@ -82,7 +79,7 @@ pub fn replay(
         tail: superblock.start,
         progress: None,
     };
-    let held = [(); 2].map(|()| Window { run: Run::default(), buffer: Buffer::zeroed(0), used: 0 });
+    let held = [(); 2].map(|()| Window { blocks: Blocks::new(Run::default(), Buffer::zeroed(0)), used: 0 });
     let mut windows = Windows { file_blocks, held };
     // Whole commits wait here, to be applied while the disk reads the next pages.
     let mut commits = Vec::new();
@@ -116,6 +113,14 @@ pub fn replay(
                 replayed.take_all(&mut commits, superblock.start)?;
                 repairs.drain(..).try_for_each(|repair| device.run(repair))?;
             }
+        }
+    }
+    // A commit is reported only once both copies are written. So one that was read can speak for a bad sector.
+    let reads = [0, 1].map(|mirror| windows.held[mirror].blocks.check_read(Run::block(link.blocks[mirror])));
+    let has_read_one = reads.iter().any(Result::is_ok);
+    for (window, read) in windows.held.iter().zip(reads) {
+        if !(has_read_one && window.blocks.are_errors_damage) {
+            read?;
         }
     }
     replayed.take_all(&mut commits, superblock.start)?;

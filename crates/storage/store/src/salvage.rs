@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 use parvol_io::Disk;
 use parvol_types::limits::RESERVED_SPACE_SEGMENTS;
 
+use crate::OpenError;
 use crate::batch::Header;
 use crate::checksum::Key;
-use crate::device::Device;
+use crate::device::{Blocks, Device};
 use crate::layout::{BLOCK_BYTES, Piece, Run, SEGMENT_BLOCKS};
 use crate::record::{Entry, Summary};
 
@@ -24,7 +25,12 @@ pub struct Salvage {
     pub journal_cut: bool,
 }
 
-pub fn salvage(key: &Key, last: &Summary, file_blocks: u32, device: &mut Device<impl Disk>) -> Salvage {
+pub fn salvage(
+    key: &Key,
+    last: &Summary,
+    file_blocks: u32,
+    device: &mut Device<impl Disk>,
+) -> Result<Salvage, OpenError> {
     let segments = last
         .reserved_space
         .iter()
@@ -38,8 +44,15 @@ pub fn salvage(key: &Key, last: &Summary, file_blocks: u32, device: &mut Device<
 
     let mut salvage = Salvage::default();
     let mut found = Vec::new();
-    read_windows(&windows, device, |window, bytes| {
-        for (block, bytes) in (window.start..).zip(bytes.chunks(BLOCK_BYTES as usize)) {
+    read_windows(&windows, device, |window| {
+        match window.check_read(window.run) {
+            // Nearly all of this space is free, and a bad sector is freed as soon as its data has been repaired.
+            Err(OpenError::Unreadable { offset, .. }) if window.are_errors_damage => {
+                tracing::warn!(offset, "the search for the last appends has passed over a bad sector");
+            }
+            checked => checked?,
+        }
+        for (block, bytes) in (window.run.start..).zip(window.bytes.chunks(BLOCK_BYTES as usize)) {
             let Some((header, entries)) = Header::decode(key, last.session, block, bytes) else { continue };
             if header.number < last.first_batch
                 || !entries.iter().all(|(_, entry)| entry.is_within(file_blocks))
@@ -51,24 +64,30 @@ pub fn salvage(key: &Key, last: &Summary, file_blocks: u32, device: &mut Device<
             let later = entries.into_iter().filter(|&(position, _)| position > last.position);
             found.extend(later);
         }
-    });
+        Ok(())
+    })?;
     if salvage.journal_cut {
         // They may belong to chunks that were removed and made again in the part that is lost.
-        return Salvage { journal_cut: true, ..Salvage::default() };
+        return Ok(Salvage { journal_cut: true, ..Salvage::default() });
     }
 
     // Here damage cannot be told from a torn write. Dropping both is safe, because a replica that has just
     // started does not vote on the strength of what it lacks (C9).
-    let bad =
-        bad_pieces(key, found.iter().flat_map(|(_, entry)| entry.pieces.iter().copied()).collect(), device);
+    let pieces = found.iter().flat_map(|(_, entry)| entry.pieces.iter().copied()).collect();
+    let bad = bad_pieces(key, pieces, device, Blocks::check_read)?;
     found.retain(|(_, entry)| !entry.pieces.iter().any(|piece| bad.contains(piece)));
     found.sort_by_key(|&(position, ..)| position);
     salvage.entries = found.into_iter().map(|(_, entry)| entry).collect();
-    salvage
+    Ok(salvage)
 }
 
-/// Those of `pieces` that the disk does not hold.
-pub fn bad_pieces(key: &Key, mut pieces: BTreeSet<Piece>, device: &mut Device<impl Disk>) -> BTreeSet<Piece> {
+/// Those of `pieces` that the disk does not give back. `check` sees the place of each first.
+pub fn bad_pieces(
+    key: &Key,
+    mut pieces: BTreeSet<Piece>,
+    device: &mut Device<impl Disk>,
+    check: impl Fn(&Blocks, Run) -> Result<(), OpenError>,
+) -> Result<BTreeSet<Piece>, OpenError> {
     let mut windows: Vec<Run> = Vec::new();
     for run in pieces.iter().map(|piece| piece.run()) {
         match windows.last_mut() {
@@ -79,17 +98,25 @@ pub fn bad_pieces(key: &Key, mut pieces: BTreeSet<Piece>, device: &mut Device<im
         }
     }
     let mut bad = BTreeSet::new();
-    read_windows(&windows, device, |window, bytes| {
-        while let Some(&piece) = pieces.first().filter(|piece| piece.run().end() <= window.end()) {
+    read_windows(&windows, device, |window| {
+        while let Some(&piece) = pieces.first().filter(|piece| piece.run().end() <= window.run.end()) {
             pieces.pop_first();
-            bad.extend((!piece.matches(key, &bytes[window.place_of(piece.block)..])).then_some(piece));
+            check(window, piece.run())?;
+            bad.extend(
+                (!piece.matches(key, &window.bytes[window.run.place_of(piece.block)..])).then_some(piece),
+            );
         }
-    });
-    bad
+        Ok(())
+    })?;
+    Ok(bad)
 }
 
-fn read_windows(windows: &[Run], device: &mut Device<impl Disk>, mut take: impl FnMut(Run, &[u8])) {
-    for together in windows.chunks(WINDOWS_IN_FLIGHT) {
-        together.iter().zip(device.read_all(together)).for_each(|(&window, buffer)| take(window, &buffer));
-    }
+fn read_windows(
+    windows: &[Run],
+    device: &mut Device<impl Disk>,
+    mut take: impl FnMut(&Blocks) -> Result<(), OpenError>,
+) -> Result<(), OpenError> {
+    windows
+        .chunks(WINDOWS_IN_FLIGHT)
+        .try_for_each(|together| device.read_all(together).iter().try_for_each(&mut take))
 }

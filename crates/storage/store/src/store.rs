@@ -364,9 +364,12 @@ impl<D: Disk> Store<D> {
     }
 
     /// How long the disk has kept a write or its reads waiting so far; zero if nothing is in flight. A long
-    /// queue of reads that moves does not count.
+    /// queue of reads that moves does not count. Writes that wait for unreadable pages of the index do.
     pub fn disk_wait(&self, now: Time) -> Duration {
-        self.device.waits.longest(now)
+        self.device
+            .waits
+            .longest(now)
+            .max(self.paging.stalled_since.map_or(Duration::ZERO, |since| now - since))
     }
 
     /// Whether all that the disk is doing is to allocate space for the file.

@@ -85,8 +85,8 @@ impl Copies {
                 *copy = Superblock::decode(block)?;
             }
         }
-        match blocks.into_iter().find_map(Result::err) {
-            Some(error) if copies == [None; 2] => Err(OpenError::Io(error)),
+        match COPIES.into_iter().zip(blocks).find_map(|(offset, block)| Some((offset, block.err()?))) {
+            Some((offset, error)) if copies == [None; 2] => Err(OpenError::unreadable(offset, &error)),
             _ => Ok(Self(copies)),
         }
     }

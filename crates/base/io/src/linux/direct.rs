@@ -42,8 +42,7 @@ impl DirectDisk {
         } else {
             direct_alignment(&file).ok_or_else(|| OpenError::NoDirectIo(path.to_owned()))?
         };
-        // A predecessor may have died before its syncs, and what we read must not vanish later.
-        file.sync_all().map_err(OpenError::at(path))?;
+        // The file itself is left for its user to sync. The kernel reports a lost write only to the first who asks.
         if !is_device {
             sync_ancestors(path).map_err(OpenError::at(directory))?;
         }

@@ -80,7 +80,7 @@ impl Reactor {
     }
 
     /// Opens a block device, or a file, which is created if it is missing, for this process alone.
-    /// All that can be read from it is durable.
+    /// What an earlier process wrote may not be durable until the caller has synced it.
     pub fn open_disk(&mut self, path: &Path) -> Result<DirectDisk, OpenError> {
         let disk = DirectDisk::open(path)?;
         self.sockets.wake_on(&*disk.ring.borrow()).map_err(OpenError::at(path))?;

@@ -67,7 +67,8 @@ impl NodeDisk {
     }
 
     /// Gives a store that was copied its reserve back, without which it could not work on a full file system (C11).
-    pub fn restore_allocation(&self) -> Result<()> {
+    /// That ends with a sync, and `failed` is told of any error of the disk.
+    pub fn restore_allocation(&self, failed: impl FnOnce(&std::io::Error) -> anyhow::Error) -> Result<()> {
         if !self.disk.overwrites_in_place() {
             warn!(
                 "the file system of {} does not overwrite in place, so this node will stop if it fills up; use ext4, \
@@ -76,7 +77,7 @@ impl NodeDisk {
             );
         }
         self.disk.restore_allocation().map_err(|error| match error {
-            AllocationError::Io(error) => anyhow!(advice(&error)),
+            AllocationError::Io(error) => failed(&error),
             AllocationError::Shared | AllocationError::Sparse => anyhow!(
                 "{error}, and its file system has no room for all {} bytes of it; its data is intact, so free some \
                  space there and start the node again",

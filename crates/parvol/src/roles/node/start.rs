@@ -8,8 +8,8 @@ use parvol_api::HeartbeatReply;
 use parvol_api::remote::Managers;
 use parvol_api::reporter::Reporter;
 use parvol_io::{Disk, Reactor, now};
-use parvol_node::{Config, HostId, Node};
-use parvol_store::Label;
+use parvol_node::{Config, HostId, Node, OpenError};
+use parvol_store::{Label, OpenError as StoreError};
 use tracing::warn;
 
 use super::device_lock::DeviceLock;
@@ -21,11 +21,30 @@ use crate::config::Ordering;
 /// How long each manager may hold up a start. A node must start without them too (C12).
 const REGISTER_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(200);
+/// Enough for a path to a disk to fail over.
+const OPEN_ATTEMPTS: u32 = 6;
+const OPEN_PAUSE: Duration = Duration::from_secs(1);
 const IF_REFUSED: &str =
     "empty it and give it another id, or stop the other process for good and start this one with --replace";
 
-/// Opens the node's store.
+/// Opens the node's store, trying again for a while if its disk fails to read.
 pub fn open(plan: &NodePlan, reactor: &mut Reactor) -> Result<(Option<DeviceLock>, Node, Label)> {
+    for _ in 1..OPEN_ATTEMPTS {
+        match try_open(plan, reactor) {
+            Err(error) if is_read_error(&error) => warn!("trying again: {error:#}"),
+            opened => return opened,
+        }
+        std::thread::sleep(OPEN_PAUSE);
+    }
+    try_open(plan, reactor)
+}
+
+fn is_read_error(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(StoreError::Unreadable { .. }))
+        || matches!(error.downcast_ref(), Some(OpenError::Store(StoreError::Unreadable { .. })))
+}
+
+fn try_open(plan: &NodePlan, reactor: &mut Reactor) -> Result<(Option<DeviceLock>, Node, Label)> {
     let config = &plan.disk;
     let mut disk = NodeDisk::claim(&plan.shared.config, config, reactor)?;
     let settings = Config { is_volatile: disk.is_volatile, ..settings(plan) };
@@ -34,8 +53,13 @@ pub fn open(plan: &NodePlan, reactor: &mut Reactor) -> Result<(Option<DeviceLock
     let lock =
         disk.disk.is_device().then(|| device_lock::hold(&label)).transpose().context(cannot.clone())?;
     plan.shared.retired.check(&label).context(cannot.clone())?;
-    disk.restore_allocation().context(cannot.clone())?;
-    let node = Node::open(settings, disk.disk, disk.options, now()).context(cannot)?;
+    let failed = |error: &std::io::Error| plan.shared.retired.note(&label, error);
+    disk.restore_allocation(failed).context(cannot.clone())?;
+    let opened = Node::open(settings, disk.disk, disk.options, now()).map_err(|error| match error {
+        OpenError::Store(StoreError::Io(error)) => failed(&error),
+        error => error.into(),
+    });
+    let node = opened.context(cannot)?;
     let store_bytes = node.report().capacity_bytes;
     if store_bytes > config.capacity.0 {
         warn!(

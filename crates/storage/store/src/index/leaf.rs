@@ -116,7 +116,7 @@ pub struct Leaf {
     pub must_write: bool,
     /// Whether to write it if that takes no more space than it frees.
     pub should_condense: bool,
-    /// How often in a row the disk has failed to read its page.
+    /// Zero unless the last read of its page failed. It then counts the retries at which the disk read other blocks.
     pub failed_reads: u16,
     /// Whether background work leaves it alone until it is time to read its page again.
     pub awaits_retry: bool,

@@ -68,7 +68,7 @@ fn no_payload_of_one_repeated_byte_passes_while_it_cannot_be_read() {
     let (image, mut block) = (rig.drive.snapshot(), [0; BLOCK as usize]);
     for offset in image.written().map(|page| page.start) {
         image.read(offset, &mut block);
-        if block == [block[0]; BLOCK as usize] {
+        if block[0] != 0 && block == [block[0]; BLOCK as usize] {
             rig.drive.fail(Failure::BadSectors(offset..offset + SECTOR));
         }
     }

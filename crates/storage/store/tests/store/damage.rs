@@ -144,3 +144,32 @@ fn two_bad_copies_of_the_checkpoint_or_the_superblock_are_refused() {
         }
     }
 }
+
+/// Bug 720.
+#[test]
+fn a_read_error_at_a_start_refuses_the_store_and_destroys_nothing() {
+    for part in ["checkpoint", "later page", "batch", "payload"] {
+        let (mut rig, _) = Rig::new(4 * MIB);
+        rig.store().scrub_metadata();
+        rig.settle();
+        rig.store().save(CHUNK, "second".into(), true);
+        rig.settle();
+        let (id, bytes) = rig.append(PAGE);
+        rig.until_appended(id);
+        let copies =
+            |needle: &[u8]| rig.find(needle).into_iter().map(|block| block..block + SECTOR).collect();
+        let place = rig.place_of(&bytes);
+        let ranges: Vec<_> = match part {
+            "checkpoint" => copies(b"first"),
+            "later page" => copies(b"second"),
+            "batch" => std::iter::once(place - 64 * BLOCK..place + 64 * BLOCK).collect(),
+            _ => copies(&bytes[..32]),
+        };
+        ranges.into_iter().for_each(|range| rig.drive.fail(Failure::BadSectors(range)));
+        let refusal = rig.try_open().err().map(|error| error.to_string());
+        rig.drive.heal();
+        let found = rig.reopen().chunks.remove(0);
+        assert!(found.state == "second" && found.entries.len() == 1, "an unreadable {part} lost a write");
+        assert!(refusal.is_some_and(|text| text.contains("cannot be read")), "{part}");
+    }
+}

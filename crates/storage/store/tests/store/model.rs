@@ -460,7 +460,7 @@ impl Run {
         while self.rng.random_bool(0.3) {
             self.rig.drive.lose_power_after(Some(self.rng.random_range(0..40)));
             match self.rig.try_open() {
-                Err(OpenError::Io(_) | OpenError::Damaged(_)) => self.reached.push("open cut short"),
+                Err(OpenError::Io(_) | OpenError::Unreadable { .. }) => self.reached.push("open cut short"),
                 result => _ = result.unwrap(),
             }
             self.rig.drive.lose_power_after(None);

@@ -253,16 +253,36 @@ fn a_page_that_stays_unreadable_is_given_up_although_the_cache_keeps_nothing() {
     assert_eq!(rig.read(CHUNK, 0, LEAF).err(), Some(Damage(vec![Range::new(PAGE, LEAF - PAGE)])));
 }
 
+/// Bug 721.
 #[test]
-fn an_unreadable_page_is_given_up_early_if_its_changes_pile_up() {
-    let (mut rig, _, copies) = with_pages();
+fn changes_that_pile_up_on_an_unreadable_page_hold_writes_back_and_lose_nothing() {
+    let (mut rig, written, copies) = with_pages();
+    rig.options.index_memory_bytes = GIB;
+    rig.reopen();
     make_unreadable(&rig, &copies);
-    let start = rig.world.now();
-    (0..1 << 14).for_each(|_| rig.store().zero(CHUNK, Range::new(0, SECTOR), Index(9)));
-    while rig.turn() {
-        assert!(rig.world.now() - start < Duration::from_secs(1));
-    }
-    assert!(rig.store().usage().used_bytes - rig.store().journal_bytes() < MIB + MIB / 4);
+    (0..20_000).for_each(|_| rig.store().zero(CHUNK, Range::new(MIB, SECTOR), Index(9)));
+    rig.run_for(Duration::from_secs(5));
+    let (now, backlog_bytes) = (rig.world.now(), rig.store().backlog_bytes());
+    let wait = rig.store().disk_wait(now);
+    rig.drive.heal();
+    rig.settle();
+    assert!(rig.read(CHUNK, 0, MIB) == Ok(written), "the page was given up");
+    assert!(backlog_bytes > 8 * MIB && wait > Duration::from_secs(4), "{backlog_bytes}, {wait:?}");
+    let now = rig.world.now();
+    assert_eq!(rig.store().disk_wait(now), Duration::ZERO);
+}
+
+/// Bug 721.
+#[test]
+fn a_page_outlasts_any_number_of_failed_reads_and_any_outage_of_the_whole_disk() {
+    let (mut rig, written, copies) = with_pages();
+    make_unreadable(&rig, &copies);
+    (0..4000).for_each(|_| assert!(rig.read(CHUNK, 0, PAGE).is_err()));
+    rig.drive.fail(Failure::Reads);
+    rig.run_for(Duration::from_secs(3600));
+    rig.drive.heal();
+    rig.settle();
+    assert!(rig.read(CHUNK, 0, MIB) == Ok(written), "the page was given up");
 }
 
 #[test]

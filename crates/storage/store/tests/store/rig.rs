@@ -1,6 +1,7 @@
 //! A store on a virtual drive, with the event loop that a node would run.
 
 use std::ops;
+use std::time::Duration;
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use bytes::Bytes;
@@ -115,6 +116,12 @@ impl Rig {
     pub fn settle(&mut self) -> Vec<Event> {
         assert!((0..1_000_000).any(|_| !self.turn()), "the store never rests");
         std::mem::take(&mut self.events)
+    }
+
+    /// Runs for this long, or until the store is idle.
+    pub fn run_for(&mut self, time: Duration) {
+        let end = self.world.now() + time;
+        while self.world.now() < end && self.turn() {}
     }
 
     /// Runs until there is a matching event, and takes it.
