@@ -314,6 +314,24 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [641](bugs/641-election-outwaits-a-rival-branch.md): An election outwaited a voter on a rival branch, and dropped its writes.
 - [650](bugs/650-seeding-inside-the-first-handshake.md): A process seeded its random generator while its peer waited for the handshake.
 - [651](bugs/651-model-confirms-an-unheard-host.md): The model let peers confirm a host that they could not hear.
+- [740](bugs/740-nightly-recipe-deleted-good-backups.md): The nightly recipe deleted every good backup.
+- [741](bugs/741-unreadable-record-counted-as-absent.md): A read error made a deletion destroy another backup.
+- [742](bugs/742-full-was-ignored.md): `--full` was ignored if the backup had been begun before.
+- [744](bugs/744-second-create-deleted-a-finished-backup.md): A second `backup create` deleted the backup that the first had finished.
+- [745](bugs/745-failed-sync-of-a-manifest.md): A failed sync of the manifest counted as success.
+- [746](bugs/746-remounted-destination.md): A destination that was mounted again lost packs.
+- [747](bugs/747-deleted-backup-returned.md): A backup that was deleted while it ran came back as complete.
+- [748](bugs/748-truncated-listing.md): A truncated S3 listing was taken for the whole catalog.
+- [749](bugs/749-nightly-recipe-and-two-clusters.md): The nightly recipe deleted another cluster's backups.
+- [752](bugs/752-conflict-on-the-manifest.md): One 409 made a backup delete all that it had uploaded.
+- [753](bugs/753-deleted-running-backup-leaked.md): What a backup uploaded after its deletion was never removed.
+- [754](bugs/754-verify-named-100-objects.md): `backup verify` named only 100 objects.
+- [757](bugs/757-redirected-upload.md): An upload that was redirected to a web page counted as stored.
+- [758](bugs/758-bad-s3-variable.md): A line break in an S3 variable aborted the backup commands.
+- [759](bugs/759-plain-backup-through-a-proxy.md): A backup to loopback went to a proxy in plain HTTP.
+- [760](bugs/760-foreign-name-blocked-backups.md): One foreign file name blocked all backups.
+- [761](bugs/761-web-page-as-empty-repository.md): A web page was taken for an empty repository.
+- [762](bugs/762-faults-in-each-storage-call.md): A killed backup could block every later deletion.
 - [540](bugs/540-probes-slow-elections.md): Gateways' probes slowed the elections that they waited for.
 - [541](bugs/541-catch-up-in-one-step.md): A node's return held up the clients of its peers.
 - [542](bugs/542-growth-taken-for-a-hang.md): A node whose file was growing took its disk for slow.
@@ -465,8 +483,6 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [880](bugs/880-dirty-limit-is-never-renewed.md): A mount's limit on dirty data does not follow it to smaller nodes. **Open.**
 - [881](bugs/881-full-directory-cannot-be-emptied.md): No backup can be deleted from a full XFS directory. **Open.**
 - [882](bugs/882-verify-hangs-on-deleted-volume.md): `volume verify` hangs if its volume is deleted. **Open.**
-- [883](bugs/883-verify-names-only-100-objects.md): `backup verify` names only 100 damaged objects. **Open.**
-- [884](bugs/884-foreign-name-blocks-backups.md): A file with a control character in its name blocks backups and restores. **Open.**
 - [885](bugs/885-duplicate-with-same-advertise.md): A duplicate node with the same `advertise` address can stop the real one. **Open.**
 - [886](bugs/886-etcd-member-ends-vouching.md): One silent etcd member can keep an owner from vouching. **Open.**
 - [887](bugs/887-upgrade-beside-gone-back.md): `cluster upgrade` shuts out nodes that went back unseen. **Open.**

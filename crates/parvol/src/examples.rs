@@ -55,6 +55,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("backup restore", &["parvol backup restore db@monday db --from s3://backups/parvol"]),
     ("backup list", &["parvol backup list --from s3://backups/parvol"]),
     ("backup verify", &["parvol backup verify db@monday --from s3://backups/parvol"]),
+    ("backup prune", &["parvol backup prune db --keep 7 --from s3://backups/parvol --yes"]),
     ("backup delete", &["parvol backup delete db@monday --from s3://backups/parvol --yes"]),
     ("volume salvage", &["parvol volume salvage db db-salvaged --yes"]),
     ("volume detach", &["parvol volume detach db"]),

@@ -30,8 +30,8 @@ impl Entry {
         Self { name, id, has_start: false, has_manifest: false, is_deleted: false }
     }
 
-    /// Whether a new backup may use its objects.
-    pub fn may_be_base(&self) -> bool {
+    /// Only then may a new backup use its objects.
+    pub fn is_complete(&self) -> bool {
         self.has_start && self.has_manifest && !self.is_deleted
     }
 
@@ -122,7 +122,7 @@ impl Catalog {
         self.entries.values().filter(|entry| entry.is_deleted)
     }
 
-    /// There are several only if they were started at once. They are then of the same snapshot, or will not finish.
+    /// There are several if they were started at once, or if one could not be resumed. All that finish are of one snapshot.
     pub fn named<'a>(&'a self, name: &'a Name) -> impl Iterator<Item = &'a Entry> {
         self.live().filter(move |entry| entry.name == *name)
     }

@@ -1,21 +1,17 @@
-//! Makes a backup: its start record, the packs and the index of each segment, its table, and last its manifest.
+//! Makes a backup: its start record, its data, and last its manifest. Two rules hold however many processes take part.
+//!
+//! - It succeeds only when it has seen every object of the backup stored.
+//! - It deletes an unfinished backup only when a complete one stands in for it. Another process may be finishing any
+//!   backup at any moment, even one that this process started.
 
-use std::sync::Mutex;
-
-use parvol_types::Range;
 use tracing::warn;
 
 use crate::catalog::{Catalog, Entry, TRIES};
 use crate::collect::collect;
-use crate::data::{Directory, Present};
 use crate::error::unless_lost;
-use crate::format::{
-    BLOCK_BYTES, BackupId, Extent, Index, Kind, Manifest, Object, Pack, SEGMENT_BYTES, Start, Table,
-    segment_range,
-};
-use crate::plan::Plan;
-use crate::workers::{Workers, for_each_segment};
-use crate::{Description, Error, Name, Objects, Progress, Snapshot, source};
+use crate::format::{BackupId, Manifest, Record, Start};
+use crate::upload::upload;
+use crate::{Backup, Description, Error, Name, Objects, Progress, Snapshot};
 
 /// A backup that is complete.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,217 +34,156 @@ pub(crate) fn create(
     progress: &Progress,
 ) -> Result<Created, Error> {
     let earlier = if is_full { Vec::new() } else { snapshot.earlier() };
-    let (entry, start, base) = begin(objects, name, &snapshot.describe(), &earlier)?;
-    let manifest = if entry.has_manifest {
-        entry.manifest(objects)?
-    } else {
-        let base =
-            base.as_ref().map(|base| Base::read(objects, base)).map(unless_lost).transpose()?.flatten();
-        let workers = Workers::start(progress)?;
-        let manifest = Upload { objects, entry: &entry, snapshot, base, workers }.run(start)?;
-        finish(objects, &entry, &manifest)?;
-        manifest
+    let creation = Creation { objects, name, snapshot: snapshot.describe(), is_full };
+    let (catalog, unfinished) = creation.begin(&earlier)?;
+    let Some((entry, start)) = unfinished else {
+        let created = creation.confirm(&catalog, None)?.expect("it has a manifest");
+        return Ok(Created { existed: true, ..created });
     };
-    let Manifest { data_bytes, stored_bytes, .. } = manifest;
-    Ok(Created { base: base.map(|base| base.name), data_bytes, stored_bytes, existed: entry.has_manifest })
+    let base = start.base.and_then(|base| catalog.get(base));
+    let manifest = upload(objects, &entry, start, base, snapshot, progress)?;
+    creation.finish(&Backup { objects, entry, manifest })
 }
 
-/// Gives a backup that is complete, or one whose base was seen to exist *after* its own start record was written.
-/// Whoever deletes that base then sees the record, and keeps the base's objects.
-fn begin(
-    objects: &dyn Objects,
-    name: &Name,
-    snapshot: &Description,
-    earlier: &[String],
-) -> Result<(Entry, Start, Option<Entry>), Error> {
-    let mut own: Option<Entry> = None;
-    for _ in 0..TRIES {
-        let catalog = Catalog::read(objects, name.volume())?;
-        if own.as_ref().is_some_and(|own| catalog.named(name).all(|entry| entry.id != own.id)) {
-            return Err(Error::DeletedMeanwhile(name.clone()));
+struct Creation<'a> {
+    objects: &'a dyn Objects,
+    name: &'a Name,
+    snapshot: Description,
+    is_full: bool,
+}
+
+impl Creation<'_> {
+    /// Gives the backup to upload, unless one of this name has a manifest. Its base was seen to exist *after* its start
+    /// record was written. Whoever deletes that base then sees the record, and keeps the base's objects.
+    fn begin(&self, earlier: &[String]) -> Result<(Catalog, Option<(Entry, Start)>), Error> {
+        let (objects, name, mut own) = (self.objects, self.name, None);
+        for _ in 0..TRIES {
+            let catalog = Catalog::read(objects, name.volume())?;
+            catalog.check_version(objects)?;
+            if catalog.named(name).any(|entry| entry.has_manifest) {
+                return Ok((catalog, None));
+            } else if own.is_some_and(|own| catalog.is_deleted(own)) {
+                return Err(Error::DeletedMeanwhile(name.clone()));
+            }
+            let started = catalog.named(name).map(|entry| Ok((entry.clone(), entry.start(objects)?)));
+            let namesakes = match started.collect::<Result<Vec<_>, Error>>() {
+                // It has been deleted since the listing.
+                Err(Error::Missing(_)) => continue,
+                namesakes => namesakes.map_err(|error| self.broken(error))?,
+            };
+            if namesakes.iter().any(|(_, start)| start.snapshot.identity != self.snapshot.identity) {
+                return Err(Error::NameTaken(name.clone()));
+            }
+            // A base that is deleted may have been collected before the backup started.
+            let may_use = |base| !self.is_full && catalog.get(base).is_some_and(Entry::is_complete);
+            // They are in the order of their ids, so processes that started at once all take the same.
+            if let Some(found) = namesakes.into_iter().find(|(_, start)| start.base.is_none_or(may_use)) {
+                return Ok((catalog, Some(found)));
+            }
+            let start =
+                Start { snapshot: self.snapshot.clone(), base: choose_base(objects, &catalog, earlier)? };
+            Entry::new(name.clone(), *own.insert(BackupId(rand::random()))).put_start(objects, &start)?;
         }
-        let described = catalog.named(name).map(|entry| Ok((entry.clone(), entry.describe(objects)?)));
-        let mut namesakes = match described.collect::<Result<Vec<_>, Error>>() {
-            // It has been deleted since the listing.
-            Err(Error::Missing(_)) => continue,
-            namesakes => namesakes?,
-        };
-        let is_taken = namesakes.iter().any(|(_, start)| start.snapshot.identity != snapshot.identity);
-        let is_overtaken = |own: &Entry| namesakes.iter().any(|(it, _)| it.has_manifest && it.id != own.id);
-        // Another process may have finished it, and others may rely on it by now.
-        if let Some(own) = own.take_if(|own| is_taken || is_overtaken(own))
-            && catalog.get(own.id).is_some_and(|own| !own.has_manifest)
-        {
-            own.mark_deleted(objects)?;
-        }
-        if is_taken {
-            return Err(Error::NameTaken(name.clone()));
-        }
-        // Of those that were started at once, all take the same.
-        namesakes.sort_by_key(|(entry, _)| (!entry.has_manifest, entry.id));
-        let Some((entry, start)) = namesakes.into_iter().next() else {
-            let base = choose_base(objects, &catalog, earlier)?;
-            let entry = own.insert(Entry::new(name.clone(), BackupId(rand::random())));
-            entry.put_start(objects, &Start { snapshot: snapshot.clone(), base })?;
-            continue;
-        };
-        let base = start.base.and_then(|base| catalog.get(base)).cloned();
-        if entry.has_manifest || start.base.is_none() || base.as_ref().is_some_and(Entry::may_be_base) {
-            return Ok((entry, start, base));
-        }
-        // Its base may have been deleted before it started.
-        entry.mark_deleted(objects)?;
-        own.take_if(|own| own.id == entry.id);
+        Err(Error::Unsettled(name.volume().into()))
     }
-    Err(Error::Unsettled(name.volume().into()))
+
+    /// Writes the manifest of what has been uploaded, if all of that is there.
+    fn finish(&self, uploaded: &Backup) -> Result<Created, Error> {
+        let Backup { objects, ref entry, ref manifest } = *uploaded;
+        let loss = match uploaded.check_stored() {
+            Ok(()) => entry.put_manifest(objects, manifest).map(|()| None)?,
+            // It may have been deleted, or overtaken by another process.
+            Err(loss) if loss.is_loss() => Some(loss),
+            Err(error) => return Err(error),
+        };
+        let catalog = Catalog::read(objects, self.name.volume())?;
+        // Another process may have finished it, and a deletion may then have removed all of its records.
+        let is_forgotten = catalog.get(entry.id).is_none_or(|it| !it.has_start)
+            && matches!(entry.start(objects), Err(Error::Missing(_)));
+        if is_forgotten || catalog.is_deleted(entry.id) {
+            entry.mark_deleted(objects)?;
+            self.collect();
+            let stand_in = self.confirm(&Catalog::read(objects, self.name.volume())?, None)?;
+            return stand_in.ok_or_else(|| Error::DeletedMeanwhile(self.name.clone()));
+        }
+        let confirmed = self.confirm(&catalog, loss.is_none().then_some(manifest));
+        if matches!(confirmed, Err(Error::Broken { .. }))
+            && Catalog::read(objects, self.name.volume())?.named(self.name).count() == 0
+        {
+            return Err(Error::DeletedMeanwhile(self.name.clone()));
+        }
+        confirmed?.ok_or_else(|| {
+            let reason = loss.unwrap_or_else(|| Error::Missing(Record::Manifest.path(self.name, entry.id)));
+            Error::NotStored { name: self.name.clone(), reason: reason.into() }
+        })
+    }
+
+    /// The only way to success: the backup that a restore would read is what was asked for, and is stored.
+    /// `None` if there is no such backup. The objects of the manifest `checked` have just been seen.
+    fn confirm(&self, catalog: &Catalog, checked: Option<&Manifest>) -> Result<Option<Created>, Error> {
+        let Some(backup) =
+            Backup::find(self.objects, catalog, self.name).map_err(|error| self.broken(error))?
+        else {
+            return Ok(None);
+        };
+        if checked != Some(&backup.manifest) {
+            backup.check_stored().map_err(|error| self.broken(error))?;
+        }
+        let Manifest { start, data_bytes, stored_bytes, .. } = backup.manifest;
+        self.delete_namesakes_of(&start, catalog)?;
+        if start.snapshot.identity != self.snapshot.identity {
+            return Err(Error::NameTaken(self.name.clone()));
+        } else if self.is_full && start.base.is_some() {
+            return Err(Error::NotFull(self.name.clone()));
+        }
+        let base = start.base.and_then(|base| catalog.get(base)).map(|base| base.name.clone());
+        Ok(Some(Created { base, data_bytes, stored_bytes, existed: false }))
+    }
+
+    /// Deletes the unfinished namesakes of a complete backup, which would hold on to their bases for ever.
+    fn delete_namesakes_of(&self, complete: &Start, catalog: &Catalog) -> Result<(), Error> {
+        let mut has_garbage = complete.base.is_some_and(|base| catalog.is_deleted(base));
+        for namesake in catalog.named(self.name).filter(|entry| !entry.has_manifest) {
+            // An increment does not stand in for a full backup of the same snapshot.
+            let is_needless = |start: Start| start.base.is_some() || start.snapshot != complete.snapshot;
+            if complete.base.is_none() || unless_lost(namesake.start(self.objects))?.is_some_and(is_needless)
+            {
+                namesake.mark_deleted(self.objects)?;
+                has_garbage = true;
+            }
+        }
+        if has_garbage {
+            self.collect();
+        }
+        Ok(())
+    }
+
+    fn broken(&self, reason: Error) -> Error {
+        if reason.is_loss() {
+            Error::Broken { name: self.name.clone(), reason: reason.into() }
+        } else {
+            reason
+        }
+    }
+
+    fn collect(&self) {
+        if let Err(error) = collect(self.objects, self.name.volume()) {
+            warn!("the space of deleted backups stays in use until the next deletion: {error}");
+        }
+    }
 }
 
-/// The backup of the closest snapshot that has one. It fails if a later release has written any.
+/// The backup of the closest snapshot that has one.
 fn choose_base(
     objects: &dyn Objects,
     catalog: &Catalog,
     earlier: &[String],
 ) -> Result<Option<BackupId>, Error> {
     let mut candidates = Vec::new();
-    for entry in catalog.live() {
-        let Some(start) = unless_lost(entry.describe(objects))?.filter(|_| entry.may_be_base()) else {
-            continue;
-        };
+    for entry in catalog.live().filter(|entry| entry.is_complete()) {
+        let Some(start) = unless_lost(entry.describe(objects))? else { continue };
         let distance = earlier.iter().position(|identity| *identity == start.snapshot.identity);
         candidates.extend(distance.map(|distance| (distance, entry.id)));
     }
     Ok(candidates.into_iter().min().map(|(_, id)| id))
-}
-
-fn finish(objects: &dyn Objects, entry: &Entry, manifest: &Manifest) -> Result<(), Error> {
-    entry.put_manifest(objects, manifest)?;
-    let catalog = Catalog::read(objects, entry.name.volume())?;
-    let is_kept = catalog.get(entry.id).is_some_and(Entry::may_be_base);
-    // A twin that was started at once would hold on to its base for ever.
-    let twins = catalog.named(&entry.name).filter(|twin| is_kept && !twin.has_manifest);
-    let unneeded: Vec<_> = twins.chain((!is_kept).then_some(entry)).collect();
-    unneeded.iter().try_for_each(|entry| entry.mark_deleted(objects))?;
-    if (!unneeded.is_empty() || manifest.start.base.is_some_and(|base| catalog.is_deleted(base)))
-        && let Err(error) = collect(objects, entry.name.volume())
-    {
-        warn!("the space of deleted backups stays in use until the next deletion: {error}");
-    }
-    if is_kept { Ok(()) } else { Err(Error::DeletedMeanwhile(entry.name.clone())) }
-}
-
-struct Base {
-    identity: String,
-    table: Table,
-}
-
-impl Base {
-    fn read(objects: &dyn Objects, entry: &Entry) -> Result<Self, Error> {
-        let manifest = entry.manifest(objects)?;
-        let table = Directory::of_tables(objects, entry.name.volume()).get_table(manifest.table)?;
-        Ok(Self { identity: manifest.start.snapshot.identity, table })
-    }
-}
-
-struct Upload<'a, S> {
-    objects: &'a dyn Objects,
-    entry: &'a Entry,
-    snapshot: &'a S,
-    base: Option<Base>,
-    workers: Workers<'a>,
-}
-
-impl<S: Snapshot> Upload<'_, S> {
-    fn run(&self, start: Start) -> Result<Manifest, Error> {
-        let (id, totals) = (self.entry.id, Mutex::new((Table::default(), 0, 0)));
-        for_each_segment(0..self.snapshot.size_bytes().div_ceil(SEGMENT_BYTES) as u32, |number| {
-            let Some((object, index)) = self.segment(number)? else { return Ok(()) };
-            let (table, data_bytes, stored_bytes) = &mut *totals.lock().expect("no panic");
-            table.indexes.insert(number, object);
-            for pack in index.packs {
-                *data_bytes += u64::from(pack.used_blocks()) * BLOCK_BYTES;
-                *stored_bytes += if pack.object.writer == id { u64::from(pack.stored_bytes) } else { 0 };
-            }
-            Ok(())
-        })?;
-        let (table, data_bytes, stored_bytes) = totals.into_inner().expect("no panic");
-        let tables = Directory::of_tables(self.objects, self.entry.name.volume());
-        let (table, _) = tables.put(id, Kind::Table, &table.encode(), &Present::new())?;
-        Ok(Manifest { start, table, data_bytes, stored_bytes })
-    }
-
-    /// Gives its index, unless it has no data.
-    fn segment(&self, number: u32) -> Result<Option<(Object, Index)>, Error> {
-        let segment = segment_range(number, self.snapshot.size_bytes());
-        let allocated = source::all_allocated(self.snapshot, segment)?;
-        if allocated.is_empty() {
-            self.workers.progress.cover(segment.len);
-            return Ok(None);
-        }
-        let directory = Directory::of_segment(self.objects, self.entry.name.volume(), number);
-        let present = directory.list()?;
-        let is_present = |pack: &Pack| present.get(&pack.object) == Some(&u64::from(pack.stored_bytes));
-        for &object in present.keys().filter(|it| it.writer == self.entry.id && it.kind == Kind::Index) {
-            let index = unless_lost(directory.get_index(object))?;
-            if let Some(index) = index.filter(|index| index.packs.iter().all(is_present)) {
-                self.workers.progress.cover(segment.len);
-                return Ok(Some((object, index)));
-            }
-        }
-        let (base, changed) = self.compare(&directory, number, segment)?.unzip();
-        // What the base has lost is uploaded again.
-        let base_packs = base.iter().flat_map(|(_, index)| &index.packs).filter(|pack| is_present(pack));
-        let plan = Plan::new(
-            segment,
-            &allocated,
-            &changed.unwrap_or_default(),
-            &Vec::from_iter(base_packs.cloned()),
-        );
-        let upload = |batch: &Vec<Range>| self.pack(&directory, segment, batch, &present);
-        let mut index = Index { packs: plan.kept };
-        index.packs.extend(self.workers.run(segment, &source::batches(plan.uploads), upload)?);
-        match base {
-            Some((object, same)) if same == index => Ok(Some((object, index))),
-            _ => Ok(Some((
-                directory.put(self.entry.id, Kind::Index, &index.encode(), &Present::new())?.0,
-                index,
-            ))),
-        }
-    }
-
-    /// The base's index of a segment and what has changed since, if both can be had.
-    #[expect(clippy::type_complexity)]
-    fn compare(
-        &self,
-        directory: &Directory,
-        number: u32,
-        segment: Range,
-    ) -> Result<Option<((Object, Index), Vec<Range>)>, Error> {
-        let Some(base) = &self.base else { return Ok(None) };
-        let Some(&object) = base.table.indexes.get(&number) else { return Ok(None) };
-        let Some(index) = unless_lost(directory.get_index(object))? else { return Ok(None) };
-        let changed = source::all_extents(segment, |rest| self.snapshot.changed_since(&base.identity, rest))?;
-        Ok(changed.map(|changed| ((object, index), changed)))
-    }
-
-    fn pack(
-        &self,
-        directory: &Directory,
-        segment: Range,
-        batch: &[Range],
-        present: &Present,
-    ) -> Result<Pack, Error> {
-        let within = |range: &Range| Range::new(range.offset, range.end().min(segment.end()) - range.offset);
-        let mut raw = source::read(self.snapshot, &Vec::from_iter(batch.iter().map(within)))?.concat();
-        self.workers.progress.transfer(raw.len() as u64);
-        raw.resize(raw.len().next_multiple_of(BLOCK_BYTES as usize), 0);
-        let (object, stored_bytes) = directory.put(self.entry.id, Kind::Pack, &raw, present)?;
-        let mut pack = Pack { object, stored_bytes, blocks: 0, extents: Vec::new() };
-        for range in batch {
-            let [in_segment, blocks] =
-                [range.offset - segment.offset, range.len].map(|it| (it / BLOCK_BYTES) as u32);
-            pack.extents.push(Extent { in_segment, in_pack: pack.blocks, blocks });
-            pack.blocks += blocks;
-        }
-        Ok(pack)
-    }
 }

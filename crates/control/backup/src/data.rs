@@ -41,6 +41,22 @@ impl<'a> Directory<'a> {
         Ok(files.into_iter().filter_map(|(file, bytes)| Some((Object::parse(&file)?, bytes))).collect())
     }
 
+    /// Fails unless each pack is there with its size.
+    pub fn check_listed(&self, packs: &[Pack]) -> Result<(), Error> {
+        let present = self.list()?;
+        packs.iter().try_for_each(|pack| match present.get(&pack.object) {
+            None => Err(Error::Missing(self.path_of(pack.object))),
+            Some(&bytes) if bytes != u64::from(pack.stored_bytes) => {
+                Err(Error::Damaged(self.path_of(pack.object)))
+            }
+            Some(_) => Ok(()),
+        })
+    }
+
+    pub fn sync(&self) -> Result<(), Error> {
+        self.objects.sync(&self.path)
+    }
+
     /// Gives the object's name and its stored size. It is not sent again if it is `present`.
     pub fn put(
         &self,

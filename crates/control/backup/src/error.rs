@@ -46,6 +46,25 @@ pub enum Error {
     /// A backup of another snapshot has the name.
     #[error("the name {0} belongs to a backup of another snapshot; delete that one, or use another URL")]
     NameTaken(Name),
+    /// A full backup was asked for, and the snapshot has an incremental one.
+    #[error("{0} is backed up there already, and not in full; delete that backup, or back up a new snapshot")]
+    NotFull(Name),
+    /// The storage lacks an object that it had accepted.
+    #[error("the storage has not kept all of the backup {name}: {reason}; repeat the command")]
+    NotStored {
+        /// The backup, which stays unfinished.
+        name: Name,
+        /// What is lost.
+        reason: Box<Error>,
+    },
+    /// The backup was finished earlier, and has lost an object.
+    #[error("the backup {name} exists, but {reason}; delete that backup, and repeat the command")]
+    Broken {
+        /// The backup.
+        name: Name,
+        /// What is lost.
+        reason: Box<Error>,
+    },
     /// Someone deleted the backup that was being made.
     #[error("the backup {0} was deleted while it was being made")]
     DeletedMeanwhile(Name),

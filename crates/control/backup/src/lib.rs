@@ -7,15 +7,17 @@
 //! |---|---|
 //! | `repository` | [`Repository`]: the backups under one URL |
 //! | `source` | the traits for what is read and what is filled |
-//! | `create` | chooses the base of a backup, and uploads its segments |
+//! | `create` | starts or resumes a backup, and confirms that it is complete |
+//! | `upload` | uploads its segments |
 //! | `plan` | decides which blocks of a segment are uploaded, and which stay in the base's packs |
 //! | `restore` | restores and verifies |
 //! | `fill` | fills a sink in order and notes how far it has come; [`copy`] does so from a source |
+//! | `prune` | decides which backups have expired |
 //! | `collect` | removes what only deleted backups use |
 //! | `catalog` | the records, which say which backups exist |
 //! | `data` | packs, indexes and tables: compressed, and named by their hash |
 //! | `format` | the names and the bytes of all objects |
-//! | `bucket` | [`Bucket`]: a directory or S3, through `object_store` |
+//! | `bucket` | [`Bucket`]: a directory or S3 |
 //! | `workers` | the threads |
 //!
 //! Every call blocks. Any number of processes may use a repository at once, and nothing depends on their clocks.
@@ -29,9 +31,11 @@ mod error;
 mod fill;
 mod format;
 mod plan;
+mod prune;
 mod repository;
 mod restore;
 mod source;
+mod upload;
 mod workers;
 
 pub use bucket::{Bucket, Listing, Objects, S3Settings};
@@ -39,6 +43,7 @@ pub use create::Created;
 pub use error::{Error, VolumeError};
 pub use fill::copy;
 pub use format::{Name, SEGMENT_BYTES};
+pub use prune::{Pruning, Retention};
 pub use repository::{Backup, Deleted, Repository, State, Summary};
 pub use restore::Verdict;
 pub use source::{Description, Extents, Progress, Sink, Snapshot, Source};

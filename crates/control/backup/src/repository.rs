@@ -4,13 +4,13 @@ use serde::Serialize;
 
 use crate::catalog::{Catalog, Entry};
 use crate::collect::collect;
-use crate::format::Manifest;
+use crate::format::{Manifest, Record};
 use crate::{Created, Description, Error, Name, Objects, Progress, Snapshot, create};
 
 /// The backups of any number of volumes, in one directory or under one prefix of a bucket.
 #[derive(Clone, Copy)]
 pub struct Repository<'a> {
-    objects: &'a dyn Objects,
+    pub(crate) objects: &'a dyn Objects,
 }
 
 /// A finished backup, to be restored or verified.
@@ -28,7 +28,7 @@ pub enum State {
     Complete,
     /// It is running, or was interrupted.
     Unfinished,
-    /// Its record cannot be read.
+    /// One of its records is missing or cannot be read.
     Damaged,
     /// A later release wrote it.
     Newer,
@@ -79,15 +79,10 @@ impl<'a> Repository<'a> {
     /// Reads a backup's manifest.
     pub fn open(&self, name: &Name) -> Result<Backup<'a>, Error> {
         let catalog = Catalog::read(self.objects, name.volume())?;
-        match catalog.named(name).max_by_key(|entry| entry.has_manifest) {
-            None => Err(Error::NotFound(name.clone())),
-            Some(entry) if !entry.has_manifest => Err(Error::Unfinished(name.clone())),
-            Some(entry) => Ok(Backup {
-                objects: self.objects,
-                manifest: entry.manifest(self.objects)?,
-                entry: entry.clone(),
-            }),
-        }
+        Backup::find(self.objects, &catalog, name)?.ok_or_else(|| match catalog.named(name).next() {
+            None => Error::NotFound(name.clone()),
+            Some(_) => Error::Unfinished(name.clone()),
+        })
     }
 
     /// Every backup that is not deleted, by volume and then by age.
@@ -112,6 +107,7 @@ impl<'a> Repository<'a> {
         };
         let (state, snapshot, sizes) = match read {
             Ok((start, None)) => (State::Unfinished, Some(start.snapshot), None),
+            Ok((start, sizes)) if !entry.is_complete() => (State::Damaged, Some(start.snapshot), sizes),
             Ok((start, sizes)) => (State::Complete, Some(start.snapshot), sizes),
             Err(Error::Newer { .. }) => (State::Newer, None, None),
             Err(error) if error.is_loss() => (State::Damaged, None, None),
@@ -130,12 +126,41 @@ impl<'a> Repository<'a> {
             return Err(Error::NotFound(name.clone()));
         }
         catalog.check_version(self.objects)?;
-        catalog.named(name).try_for_each(|entry| entry.mark_deleted(self.objects))?;
-        Ok(Deleted { freed_bytes: collect(self.objects, name.volume()) })
+        self.delete_entries(name.volume(), &Vec::from_iter(catalog.named(name).cloned()))
+    }
+
+    pub(crate) fn delete_entries(&self, volume: &str, entries: &[Entry]) -> Result<Deleted, Error> {
+        entries.iter().try_for_each(|entry| entry.mark_deleted(self.objects))?;
+        let catalog = Catalog::read(self.objects, volume)?;
+        if let Some(entry) = catalog.live().find(|live| entries.iter().any(|it| it.id == live.id)) {
+            let (object, reason) =
+                (Record::Deleted.path(&entry.name, entry.id), "the storage has not kept it");
+            return Err(Error::Storage { verb: "write", object, reason: reason.into() });
+        }
+        Ok(Deleted { freed_bytes: collect(self.objects, volume) })
     }
 }
 
-impl Backup<'_> {
+impl<'a> Backup<'a> {
+    pub(crate) fn read(objects: &'a dyn Objects, entry: &Entry) -> Result<Self, Error> {
+        Ok(Self { objects, manifest: entry.manifest(objects)?, entry: entry.clone() })
+    }
+
+    /// The finished backup that a name stands for. Of several, a full one shares no damage with other backups.
+    pub(crate) fn find(
+        objects: &'a dyn Objects,
+        catalog: &Catalog,
+        name: &Name,
+    ) -> Result<Option<Self>, Error> {
+        let finished = catalog.named(name).filter(|entry| entry.has_manifest);
+        let rank = |read: &Result<Self, Error>| match read {
+            Ok(backup) => Some((false, !backup.entry.has_start, backup.manifest.start.base.is_some())),
+            // A lost manifest comes last. One that could not be read may be the best, so that error comes first.
+            Err(error) => error.is_loss().then_some((true, true, true)),
+        };
+        finished.map(|entry| Self::read(objects, entry)).min_by_key(rank).transpose()
+    }
+
     /// The snapshot that it was made of.
     pub fn snapshot(&self) -> &Description {
         &self.manifest.start.snapshot

@@ -7,21 +7,16 @@ use parvol_types::Range;
 
 use crate::data::Directory;
 use crate::fill::fill;
-use crate::format::{BLOCK_BYTES, Extent, Pack, SEGMENT_BYTES, Table, segment_range};
+use crate::format::{BLOCK_BYTES, Extent, Pack, Record, SEGMENT_BYTES, Table, segment_range};
 use crate::workers::{Workers, for_each_segment};
 use crate::{Backup, Error, Progress, Sink};
-
-/// How many lost objects a verdict names.
-const NAMED_LOSSES: usize = 100;
 
 /// What verifying a backup has found. It is sound if nothing is lost.
 #[derive(Debug, Default)]
 pub struct Verdict {
     /// How many objects were read and found sound.
     pub sound_objects: u64,
-    /// How many are damaged or missing. What only those name is not counted.
-    pub lost_objects: u64,
-    /// The first of them.
+    /// Those that are damaged or missing. What only they name is not among them.
     pub losses: Vec<Error>,
 }
 
@@ -64,6 +59,19 @@ impl Backup<'_> {
         Ok(verdict.into_inner().expect("no panic"))
     }
 
+    /// Fails unless every object is there and durable. It reads all but the packs, of which it sees only the sizes.
+    pub(crate) fn check_stored(&self) -> Result<(), Error> {
+        let volume = self.entry.name.volume();
+        self.entry.start(self.objects)?;
+        for_each_segment(self.table()?.indexes.into_iter(), |(number, index)| {
+            let directory = self.directory(number);
+            directory.check_listed(&directory.get_index(index)?.packs)?;
+            directory.sync()
+        })?;
+        Directory::of_tables(self.objects, volume).sync()?;
+        self.objects.sync(&Record::directory(volume))
+    }
+
     fn table(&self) -> Result<Table, Error> {
         Directory::of_tables(self.objects, self.entry.name.volume()).get_table(self.manifest.table)
     }
@@ -86,10 +94,7 @@ fn judge<T>(verdict: &Mutex<Verdict>, read: Result<T, Error>) -> Result<Option<T
     let mut verdict = verdict.lock().expect("no panic");
     match read {
         Err(loss) if loss.is_loss() => {
-            verdict.lost_objects += 1;
-            if verdict.losses.len() < NAMED_LOSSES {
-                verdict.losses.push(loss);
-            }
+            verdict.losses.push(loss);
             Ok(None)
         }
         read => read.map(Some).inspect(|_| verdict.sound_objects += 1),

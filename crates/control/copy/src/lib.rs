@@ -12,4 +12,4 @@ mod snapshot;
 
 pub use new_volume::{NewVolume, Origin};
 pub use salvage::{Doubts, Salvage};
-pub use snapshot::OpenSnapshot;
+pub use snapshot::{OpenSnapshot, snapshot_id};

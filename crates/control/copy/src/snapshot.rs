@@ -7,7 +7,7 @@ use parvol_backup::{Description, Extents, Name, Snapshot, Source, VolumeError};
 use parvol_client::{Reply, Request};
 use parvol_gateway::{BlockingVolume, Config};
 use parvol_types::control::IoLimits;
-use parvol_types::{ClusterId, Range};
+use parvol_types::{ClusterId, Range, SnapshotId, VolumeId};
 
 /// A snapshot that this process reads.
 pub struct OpenSnapshot {
@@ -32,7 +32,10 @@ impl OpenSnapshot {
         let config = Config { name: name.to_string(), owner: reader, read_limits, ..Config::default() };
         let volume = BlockingVolume::attach(managers.clone(), config)?;
         let (attached, summary) = (volume.attachment(), managers.volume(name.volume())?.summary);
-        if (attached.volume, summary.id, attached.snapshot) != (view.volume_id, view.volume_id, Some(view.id))
+        // The first answer may be from before the snapshot was ready, when its size could still grow.
+        let (asked, view) = (view.id, managers.snapshot(name.volume(), name.snapshot())?);
+        if [attached.volume, summary.id] != [view.volume_id; 2]
+            || [attached.snapshot, Some(asked)] != [Some(view.id); 2]
         {
             return Err(format!("{name} has just been deleted and made again; repeat the command").into());
         }
@@ -60,6 +63,12 @@ impl OpenSnapshot {
             reply => unreachable!("{reply:?} answers no question about extents"),
         }
     }
+}
+
+/// The id of the snapshot that a backup was made of, if that is one of this very volume.
+pub fn snapshot_id(snapshot: &Description, cluster: ClusterId, volume: VolumeId) -> Option<SnapshotId> {
+    let (id, _created) = snapshot.identity.strip_prefix(&format!("{cluster}/{volume}/"))?.split_once('/')?;
+    id.parse().ok().map(SnapshotId)
 }
 
 impl Source for OpenSnapshot {

@@ -1,4 +1,4 @@
-//! `parvol backup`. Only `create` and `restore` need a cluster.
+//! `parvol backup`. Only `create`, `restore` and `prune` need a cluster.
 
 use anyhow::{Result, anyhow, ensure};
 use clap::{Args, Subcommand};
@@ -7,11 +7,14 @@ use parvol_copy::Origin;
 use serde_json::json;
 use tracing::warn;
 
+use self::prune::Prune;
 use super::Admin;
 use super::copies::with_bar;
 use crate::cli::Global;
 use crate::output::{confirm, date_of, list, report, table, word};
 use crate::size::Size;
+
+mod prune;
 
 #[derive(Debug, Subcommand)]
 pub enum BackupCommand {
@@ -68,6 +71,11 @@ pub enum BackupCommand {
         #[arg(long, short)]
         yes: bool,
     },
+    /// Delete a volume's old backups
+    ///
+    /// A backup is deleted only if enough later ones are complete, and all of their objects are there.
+    /// Backups of another cluster's volume, or of an earlier volume of the same name, are left alone.
+    Prune(Prune),
 }
 
 #[derive(Debug, Args)]
@@ -88,8 +96,9 @@ pub struct Access {
 
 impl Access {
     fn open(&self, url: &str, may_create: bool) -> Result<Bucket> {
+        // A value that is not UTF-8 must be refused. Without it, an endpoint would silently become AWS's.
         let text = |(name, value): (std::ffi::OsString, std::ffi::OsString)| {
-            Some((name.into_string().ok()?, value.into_string().ok()?))
+            Some((name.into_string().ok()?, value.to_string_lossy().into_owned()))
         };
         let variables = std::env::vars_os().filter_map(text).collect();
         let settings = S3Settings { variables, may_use_instance_credentials: self.instance_credentials };
@@ -116,6 +125,7 @@ pub fn run(global: &Global, command: &BackupCommand) -> Result<()> {
         }
         BackupCommand::Verify { name, from } => verify(global.json, name, &from.open()?),
         BackupCommand::Delete { name, from, yes } => delete(global.json, name, &from.open()?, *yes),
+        BackupCommand::Prune(prune) => Admin::connect(global)?.prune(prune),
     }
 }
 
@@ -162,7 +172,7 @@ fn verify(json: bool, name: &Name, bucket: &Bucket) -> Result<()> {
     let backup = Repository::new(bucket).open(name)?;
     let (verdict, read) = with_bar(backup.snapshot().size_bytes, |progress| backup.verify(progress))?;
     let (findings, lost) =
-        (Vec::from_iter(verdict.losses.iter().map(ToString::to_string)), verdict.lost_objects);
+        (Vec::from_iter(verdict.losses.iter().map(ToString::to_string)), verdict.losses.len());
     let value = json!({
         "name": name, "ok": lost == 0, "sound_objects": verdict.sound_objects, "lost_objects": lost, "findings": findings,
     });

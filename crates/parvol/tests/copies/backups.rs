@@ -1,5 +1,6 @@
 //! `parvol backup` and `parvol volume clone`.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
@@ -197,6 +198,58 @@ fn a_backup_and_a_clone_that_are_killed_resume_and_a_backup_without_its_base_sna
     assert!(place.json(Some(&cluster), "create db@b")["base"].is_null());
     place.json(Some(&cluster), "restore db@b new");
     assert_equal((&cluster, "db@b"), (&cluster, "new"));
+}
+
+/// Runs the nightly block of the manual with a `date` that gives this day, and says whether it succeeded.
+fn run_nightly(cluster: &Cluster, place: &Place, day: u32) -> bool {
+    let page = include_str!("../../../../docs/backups.md").split_once("every night\n").unwrap().1;
+    let recipe = page.split_once("```sh").unwrap().1.split_once("```").unwrap().0;
+    let mut shell = Command::new("sh");
+    shell.args(["-c", &format!("date() {{ echo 202701{day:02}; }} {recipe}")]);
+    shell.env("PATH", format!("{}:/usr/bin:/bin", Path::new(PARVOL).parent().unwrap().display()));
+    shell.env("PARVOL_CONFIG", cluster.path("client.toml")).env("VOLUME", "db").env("URL", &place.url);
+    shell.status().unwrap().success()
+}
+
+/// Bugs 740 and 749.
+#[test]
+fn the_nightly_recipe_keeps_seven_complete_backups_and_those_of_another_cluster() {
+    let ([other, cluster], place) = ([(); 2].map(|()| Cluster::start("")), Place::new(false));
+    [&other, &cluster].into_iter().for_each(|it| _ = it.run("volume create db --size 64M"));
+    assert!(run_nightly(&other, &place, 1));
+    cluster.run("snapshot create db@before-upgrade");
+    (2..=8).for_each(|day| assert!(run_nightly(&cluster, &place, day)));
+    let (tables, aside) = (place.dir.join("db/tables"), place.dir.join("db/aside"));
+    fs::rename(&tables, &aside).and_then(|()| fs::write(&tables, "in the way")).unwrap();
+    (9..=14).for_each(|day| assert!(!run_nightly(&cluster, &place, day)));
+    fs::remove_file(&tables).and_then(|()| fs::rename(&aside, &tables)).unwrap();
+    assert!(run_nightly(&cluster, &place, 15));
+
+    let names = |list: Value, state: &str| {
+        let wanted = list.as_array().unwrap().iter().filter(|it| it["state"] == state);
+        BTreeSet::from_iter(wanted.map(|it| it["name"].as_str().unwrap().to_owned()))
+    };
+    let kept = [1, 3, 4, 5, 6, 7, 8, 15].map(|day| format!("db@202701{day:02}"));
+    assert_eq!(names(place.json(None, "list"), "complete"), kept.into());
+    assert_eq!(Vec::from_iter(names(cluster.json("snapshot list"), "ready")), ["20270115", "before-upgrade"]);
+    assert!(fail(&mut place.command(Some(&cluster), "prune db --keep 1")).contains("add --yes"));
+    assert!(fail(&mut place.command(Some(&cluster), "prune db --keep 0 --yes")).contains("--keep"));
+}
+
+/// Bug 759. The second server would serve what a proxy is sent.
+#[test]
+fn a_backup_to_loopback_goes_through_no_proxy() {
+    let (cluster, place, proxy) = (Cluster::start(""), Place::new(true), S3Server::start());
+    cluster.run("volume create db --size 64M");
+    cluster.run("snapshot create db@a");
+    let (_, proxy_url) = proxy.variables().into_iter().find(|(name, _)| name == "AWS_ENDPOINT_URL").unwrap();
+    for variable in ["http_proxy", "ALL_PROXY", "AWS_PROXY_URL"] {
+        let mut create = place.command(Some(&cluster), "create db@a");
+        succeed(
+            create.env_remove("AWS_PROXY_URL").env_remove("AWS_PROXY_EXCLUDES").env(variable, &proxy_url),
+        );
+        assert_eq!(files(&proxy.bucket_dir()), [] as [PathBuf; 0], "{variable}");
+    }
 }
 
 #[test]

@@ -4,7 +4,7 @@ use parvol_backup::{Error, Objects, Progress, Repository, State};
 
 use crate::memory::Memory;
 use crate::volume::{Image, Target};
-use crate::{KIB, assert_sound, create, delete, losses, name, restore};
+use crate::{GIB, KIB, assert_sound, create, create_full, delete, losses, name, restore, start_only, with};
 
 /// Calls `check` with each object lost in each way.
 fn with_each_loss(sound: &Memory, check: impl Fn(&Memory, &str)) {
@@ -65,9 +65,12 @@ fn backups_with_lost_objects_can_all_be_deleted() {
     let (sound, [a, b, _]) = (Memory::default(), Image::three());
     [&a, &b].into_iter().for_each(|image| _ = create(&sound, image).unwrap());
     with_each_loss(&sound, |memory, path| {
+        // Without its manifest, a backup looks as if it might still be running.
+        let unfinished = path.strip_suffix("manifest").filter(|_| memory.get(path, 0).is_err());
+        let tombstone = unfinished.map(|stem| format!("{stem}deleted"));
         Repository::new(memory).delete(&name("a")).unwrap();
         delete(memory, "b").unwrap();
-        assert!(memory.all().is_empty(), "{path}");
+        assert_eq!(Vec::from_iter(memory.all().into_keys()), Vec::from_iter(tombstone), "{path}");
     });
 }
 
@@ -83,10 +86,57 @@ fn a_new_backup_uploads_again_what_its_base_has_visibly_lost() {
     });
 }
 
+/// Bug 754.
+#[test]
+fn verify_names_every_loss_however_many_there_are() {
+    let image = (0..120).fold(Image::new("a", 120 * GIB), |image, at| image.write(at * GIB, 4 * KIB));
+    let memory = with(&[&image]);
+    memory.rot_packs();
+    assert_eq!(losses(&memory, "a").len(), 120);
+}
+
+/// Bug 742.
+#[test]
+fn a_full_backup_shares_nothing_with_an_increment_of_the_same_snapshot() {
+    let [a, b, c] = Image::three();
+    let memory = with(&[&a, &b]);
+    memory.rot_packs();
+    let refusal = create_full(&memory, &b).unwrap_err().to_string();
+    assert!(refusal.contains("not in full"), "{refusal}");
+    start_only(&memory, &c);
+    assert_eq!(create_full(&memory, &c).unwrap().base, None);
+    assert_sound(&memory, &c);
+    assert!(create_full(&memory, &c).unwrap().existed);
+}
+
+#[test]
+fn a_backup_that_has_lost_an_object_is_not_called_backed_up_already() {
+    let [a, ..] = Image::three();
+    let sound = with(&[&a]);
+    for path in sound.all().into_keys().filter(|path| !path.ends_with(".manifest")) {
+        let memory = sound.copy();
+        memory.delete(vec![path.clone()]).unwrap();
+        assert!(create(&memory, &a).unwrap_err().to_string().contains(&path));
+    }
+}
+
+#[test]
+fn a_deletion_spares_a_backup_whose_records_it_cannot_see() {
+    let [a, b, _] = Image::three();
+    let memory = with(&[&a, &b]);
+    let hidden = Vec::from_iter(memory.all().into_iter().filter(|(path, _)| path.contains("/records/b.")));
+    memory.delete(hidden.iter().map(|(path, _)| path.clone()).collect()).unwrap();
+    delete(&memory, "a").unwrap();
+    hidden.into_iter().for_each(|(path, bytes)| memory.put(&path, bytes).unwrap());
+    assert_sound(&memory, &b);
+}
+
 #[test]
 fn a_later_format_is_refused_and_left_unharmed() {
     let (memory, [a, b, c]) = (Memory::default(), Image::three());
     [&a, &b].into_iter().for_each(|image| _ = create(&memory, image).unwrap());
+    let resumed = c.next("d");
+    start_only(&memory, &resumed);
     let path = memory.all().into_keys().find(|it| it.contains("/b.") && it.ends_with(".manifest")).unwrap();
     let json = r#"{"version": 2, "anything": []}"#;
     let hash = blake3::hash(format!("{path}\n{json}").as_bytes());
@@ -94,11 +144,14 @@ fn a_later_format_is_refused_and_left_unharmed() {
     let before = memory.all();
     let errors =
         [delete(&memory, "a").err(), delete(&memory, "b").err(), create(&memory, &c.write(0, KIB)).err()];
-    for error in errors.into_iter().chain([restore(&memory, "b", &Target::default()).err()]) {
+    for error in errors
+        .into_iter()
+        .chain([create(&memory, &resumed).err(), restore(&memory, "b", &Target::default()).err()])
+    {
         assert!(matches!(error, Some(Error::Newer { version: 2, .. })), "{error:?}");
     }
     assert_eq!(memory.all(), before);
     let states = Repository::new(&memory).list().unwrap().into_iter().map(|it| it.state);
-    assert_eq!(Vec::from_iter(states), [State::Newer, State::Complete]);
+    assert_eq!(Vec::from_iter(states), [State::Newer, State::Complete, State::Unfinished]);
     assert_sound(&memory, &a);
 }

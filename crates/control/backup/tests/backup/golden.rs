@@ -7,7 +7,7 @@ use parvol_backup::{Bucket, Objects, Repository, S3Settings, State};
 
 use crate::memory::Memory;
 use crate::volume::Image;
-use crate::{GIB, KIB, assert_sound, create, delete};
+use crate::{GIB, KIB, assert_sound, create, delete, start_only};
 
 /// `a` was deleted after `b` was made, and `c` is unfinished.
 fn images() -> [Image; 3] {
@@ -38,9 +38,7 @@ fn write_anew(memory: &Memory) {
     let [a, b, c] = images();
     [&a, &b].into_iter().for_each(|image| _ = create(memory, image).unwrap());
     delete(memory, "a").unwrap();
-    let has_started = || memory.all().keys().any(|path| path.contains("/c."));
-    let killed = || parvol_backup::Error::Invalid("killed".into());
-    create(&memory.hooked(|_| if has_started() { Err(killed()) } else { Ok(()) }), &c).unwrap_err();
+    start_only(memory, &c);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use parvol_backup::{Error, Objects, Repository, State};
 
 use crate::memory::Memory;
 use crate::volume::Image;
-use crate::{KIB, assert_sound, create, delete, losses};
+use crate::{KIB, assert_sound, create, create_full, delete, losses, with};
 
 /// Runs `meanwhile` before each step of `paused` in turn, and then `check` with the result of `paused`.
 fn interleave<T>(
@@ -32,12 +32,6 @@ fn interleave<T>(
     }
 }
 
-fn with(images: &[&Image]) -> Memory {
-    let memory = Memory::default();
-    images.iter().for_each(|image| _ = create(&memory, image).unwrap());
-    memory
-}
-
 fn assert_only(memory: &Memory, image: &Image) {
     assert_sound(memory, image);
     // Twins may have finished both.
@@ -47,7 +41,7 @@ fn assert_only(memory: &Memory, image: &Image) {
         "{listed:?}"
     );
     delete(memory, image.name()).unwrap();
-    assert_eq!(Vec::from_iter(memory.all().into_keys()), [""; 0]);
+    assert_eq!(memory.all_but_tombstone_of(image.name()), [""; 0]);
 }
 
 #[test]
@@ -81,7 +75,11 @@ fn a_running_backup_that_is_deleted_says_so_and_leaves_nothing() {
                     Ok(_) if is_gone => {}
                     Ok(_) => _ = (assert_sound(memory, &b), delete(memory, "b").unwrap()),
                 }
-                if had_base { assert_only(memory, &a) } else { assert!(memory.all().is_empty()) }
+                if had_base {
+                    assert_sound(memory, &a);
+                    delete(memory, "a").unwrap();
+                }
+                assert_eq!(memory.all_but_tombstone_of("b"), [""; 0]);
             },
         );
     }
@@ -115,30 +113,97 @@ fn of_two_snapshots_with_one_name_only_one_is_backed_up() {
     );
 }
 
-/// The backup runs up to one step, the deletion up to one of its own, the backup to its end, and then the deletion.
+/// The first command runs up to one step, the second up to one of its own, the first to its end, and then the second.
+fn overtake<A, B: Send>(
+    memory: &Memory,
+    (first_pause, first): (usize, impl FnOnce(&dyn Objects) -> A),
+    (second_pause, second): (usize, impl FnOnce(&dyn Objects) -> B + Send),
+) -> (A, B) {
+    let (stage, changed) = (Mutex::new(0), Condvar::new());
+    let reach = |next: u32, awaited: u32| {
+        let mut stage = stage.lock().unwrap();
+        *stage = next.max(*stage);
+        changed.notify_all();
+        drop(changed.wait_while(stage, |stage| *stage < awaited));
+    };
+    let pausing =
+        |pause, next| memory.hooked(move |step| Ok(_ = (step == pause).then(|| reach(next, next + 1))));
+    thread::scope(|scope| {
+        let second = scope.spawn(|| (reach(0, 1), second(&pausing(second_pause, 2)), reach(2, 0)).1);
+        ((first(&pausing(first_pause, 1)), reach(3, 0)).0, second.join().unwrap())
+    })
+}
+
 #[test]
 fn a_backup_and_the_deletion_of_its_base_overtake_each_other() {
-    let a = Image::new("a", 64 * KIB).write(0, 16 * KIB);
-    let (b, before) = (a.next("b").write(0, 4 * KIB), with(&[&a]));
-    for deletion_pause in 0..30 {
-        for backup_pause in 0..30 {
-            let (memory, stage, changed) = (before.copy(), Mutex::new(0), Condvar::new());
-            let reach = |next: u32, awaited: u32| {
-                let mut stage = stage.lock().unwrap();
-                *stage = next.max(*stage);
-                changed.notify_all();
-                drop(changed.wait_while(stage, |stage| *stage < awaited));
-            };
-            let pausing = |pause, next| {
-                memory.hooked(move |step| Ok(_ = (step == pause).then(|| reach(next, next + 1))))
-            };
-            let (created, deleted) = thread::scope(|scope| {
-                let deletion =
-                    scope.spawn(|| (reach(0, 1), delete(&pausing(deletion_pause, 2), "a"), reach(2, 0)).1);
-                ((create(&pausing(backup_pause, 1), &b), reach(3, 0)).0, deletion.join().unwrap())
-            });
+    let [a, b, _] = Image::three_small();
+    let before = with(&[&a]);
+    for deletion_pause in 0..50 {
+        for backup_pause in 0..50 {
+            let memory = before.copy();
+            let (created, deleted) = overtake(
+                &memory,
+                (backup_pause, |it| create(it, &b)),
+                (deletion_pause, |it| delete(it, "a")),
+            );
             created.and(deleted).unwrap();
             assert_only(&memory, &b);
+        }
+    }
+}
+
+/// Bug 744. The second command finds the base deleted, and then fails, since its snapshot is gone.
+#[test]
+fn a_second_command_never_deletes_the_backup_that_the_first_has_confirmed() {
+    let [a, b, _] = Image::three_small();
+    let (before, mut gone) = (with(&[&a]), b.clone());
+    gone.is_unreadable = true;
+    for second_pause in 0..90 {
+        for first_pause in 0..50 {
+            let memory = before.copy();
+            let second = |it: &dyn Objects| (delete(it, "a"), create(it, &gone));
+            overtake(&memory, (first_pause, |it| create(it, &b)), (second_pause, second)).0.unwrap();
+            assert_sound(&memory, &b);
+        }
+    }
+}
+
+/// Bug 742.
+#[test]
+fn an_increment_never_takes_the_place_of_a_full_backup_that_runs_beside_it() {
+    let [a, b, _] = Image::three_small();
+    let before = with(&[&a]);
+    before.rot_packs();
+    for full_pause in 0..50 {
+        for increment_pause in 0..50 {
+            let memory = before.copy();
+            let (full, _) = overtake(
+                &memory,
+                (full_pause, |it| create_full(it, &b)),
+                (increment_pause, |it| create(it, &b)),
+            );
+            match full {
+                Ok(_) => assert_sound(&memory, &b),
+                Err(error) => assert!(matches!(error, Error::NotFull(_)), "{error}"),
+            }
+        }
+    }
+}
+
+/// Bugs 747 and 753.
+#[test]
+fn a_running_backup_that_is_deleted_and_then_killed_neither_returns_nor_keeps_its_space() {
+    let [a, ..] = Image::three_small();
+    for killed_at in 0..30 {
+        for deleted_at in 0..killed_at {
+            let memory = Memory::default();
+            let hook = |step| {
+                _ = (step == deleted_at).then(|| delete(&memory, "a"));
+                if step < killed_at { Ok(()) } else { Err(Error::Invalid("killed".into())) }
+            };
+            _ = create(&memory.hooked(hook), &a);
+            create(&memory, &a).unwrap();
+            assert_only(&memory, &a);
         }
     }
 }

@@ -51,7 +51,7 @@ fn an_interrupted_backup_survives_the_deletion_of_its_base_and_leaves_nothing_wh
         delete(&memory, "a").unwrap();
         let given_up = memory.copy();
         assert!(matches!(delete(&given_up, "b"), Ok(_) | Err(Error::NotFound(_))));
-        assert!(given_up.all().is_empty());
+        assert_eq!(given_up.all_but_tombstone_of("b"), [""; 0]);
         create(&memory, &b).unwrap();
         assert_sound(&memory, &b);
     }

@@ -1,16 +1,22 @@
 //! Backups of made-up snapshots: in memory, in a directory, and in a real S3 server.
 
 mod damage;
+mod directories;
+mod faults;
 mod golden;
 mod increments;
 mod interleavings;
 mod interruptions;
 mod memory;
+mod mock_s3;
+mod retention;
+mod s3;
 mod storage;
 mod volume;
 
 use parvol_backup::{Created, Error, Name, Objects, Progress, Repository};
 
+use crate::memory::Memory;
 use crate::volume::{Image, Target};
 
 const KIB: u64 = 1 << 10;
@@ -23,6 +29,24 @@ fn name(snapshot: &str) -> Name {
 
 fn create(objects: &dyn Objects, snapshot: &Image) -> Result<Created, Error> {
     Repository::new(objects).create(&name(snapshot.name()), snapshot, false, &Progress::default())
+}
+
+fn create_full(objects: &dyn Objects, snapshot: &Image) -> Result<Created, Error> {
+    Repository::new(objects).create(&name(snapshot.name()), snapshot, true, &Progress::default())
+}
+
+/// A repository with a backup of each.
+fn with(images: &[&Image]) -> Memory {
+    let memory = Memory::default();
+    images.iter().for_each(|image| _ = create(&memory, image).unwrap());
+    memory
+}
+
+/// Leaves a backup that was killed just after its start record.
+fn start_only(memory: &Memory, snapshot: &Image) {
+    let before = memory.all().len();
+    let hook = |_| if memory.all().len() > before { Err(Error::Invalid("killed".into())) } else { Ok(()) };
+    create(&memory.hooked(hook), snapshot).unwrap_err();
 }
 
 /// Gives the bytes that it has freed.

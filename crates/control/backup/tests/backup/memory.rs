@@ -23,6 +23,20 @@ impl Memory {
         self.objects.lock().unwrap().clone()
     }
 
+    /// Every object but the empty `deleted` record of this backup, which stays if it never finished.
+    pub fn all_but_tombstone_of(&self, snapshot: &str) -> Vec<String> {
+        let is_tombstone =
+            |it: &str| it.starts_with(&format!("db/records/{snapshot}.")) && it.ends_with(".deleted");
+        self.all().into_keys().filter(|path| !is_tombstone(path)).collect()
+    }
+
+    /// Damages every pack in a way that only reading it shows.
+    pub fn rot_packs(&self) {
+        for (path, bytes) in self.all().into_iter().filter(|(path, _)| path.ends_with(".pack")) {
+            self.put(&path, vec![0; bytes.len()].into()).unwrap();
+        }
+    }
+
     pub fn stored_bytes(&self) -> u64 {
         self.all().values().map(|bytes| bytes.len() as u64).sum()
     }

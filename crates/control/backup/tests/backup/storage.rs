@@ -130,3 +130,31 @@ fn bad_urls_are_refused() {
     );
     assert!(error("s3://backups", &[("AWS_ENDPOINT_URL_S3", "http://s3.invalid")]).contains("unencrypted"));
 }
+
+/// Bug 758. Opening calls nobody.
+#[test]
+fn a_bad_variable_is_named() {
+    let server = S3Server::start();
+    for (name, value) in [
+        ("AWS_ACCESS_KEY_ID", "key\n"),
+        ("AWS_ACCESS_KEY_ID", "\u{201c}key\u{201d}"),
+        ("AWS_SECRET_ACCESS_KEY", "secret "),
+        ("AWS_SESSION_TOKEN", "token\r"),
+        ("AWS_REGION", "us east"),
+        ("AWS_DEFAULT_REGION", "us/east"),
+        ("AWS_ENDPOINT_URL", "http://127.0.0.1:9 "),
+        ("AWS_ENDPOINT_URL", "http:/127.0.0.1:9"),
+        ("AWS_ENDPOINT_URL_S3", "http://127.0.0.1:99999"),
+        ("AWS_METADATA_ENDPOINT", "127.0.0.1:9"),
+        ("AWS_ALLOW_HTTP", "perhaps"),
+        ("AWS_TIMEOUT", "soon"),
+        ("AWS_VIRTUAL_HOSTED_STYLE_REQUEST", "perhaps"),
+        ("AWS_SERVER_SIDE_ENCRYPTION", "strong"),
+    ] {
+        let opened = Bucket::open("s3://backups", &settings(&server, &[(name, value)]), false);
+        let error = opened.err().unwrap_or_else(|| panic!("{name}={value:?} is accepted")).to_string();
+        assert!(error.starts_with(&format!("{name} ")), "{error}");
+    }
+    let plain = settings(&server, &[("AWS_ENDPOINT_URL_S3", "http://s3.invalid"), ("AWS_ALLOW_HTTP", "0")]);
+    assert!(Bucket::open("s3://backups", &plain, false).err().unwrap().to_string().contains("unencrypted"));
+}

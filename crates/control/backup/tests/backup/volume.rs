@@ -25,6 +25,7 @@ pub struct Image {
     /// Those that can no longer be compared with.
     pub deleted: Vec<String>,
     pub cluster: u32,
+    pub is_unreadable: bool,
 }
 
 impl Image {
@@ -37,6 +38,14 @@ impl Image {
         let a = Self::new("a", 2 * GIB + MIB).write(0, 16 * KIB).write(GIB, 8 * KIB).write(2 * GIB, 4 * KIB);
         let b = a.next("b").write(4 * KIB, 4 * KIB).write(2 * GIB, 4 * KIB);
         let c = b.next("c").write(8 * KIB, 4 * KIB);
+        [a, b, c]
+    }
+
+    /// Three generations that each add one pack, so a command makes its calls one by one, in the same order every time.
+    pub fn three_small() -> [Self; 3] {
+        let a = Self::new("a", 64 * KIB).write(0, 16 * KIB);
+        let b = a.next("b").write(0, 4 * KIB);
+        let c = b.next("c").write(32 * KIB, 4 * KIB);
         [a, b, c]
     }
 
@@ -113,6 +122,9 @@ impl Source for Image {
 
     fn read(&self, ranges: &[Range]) -> Result<Vec<Bytes>, VolumeError> {
         assert_is_batch(ranges.iter().map(|range| range.len));
+        if self.is_unreadable {
+            return Err("the snapshot is gone".into());
+        }
         let read = |range: &Range| {
             assert!(range.is_sectors_within(self.size_bytes));
             let mut bytes = vec![0; range.len as usize];

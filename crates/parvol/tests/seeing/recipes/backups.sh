@@ -27,7 +27,7 @@ sleep 1                         # names differ by the second
 recipe 'Back up a running database every night'
 recipe 'Back up a running database every night' 2
 [ "$(parvol snapshot list db | awk '/ ready/ { print $1 }')" = "$SNAPSHOT" ]
-[ "$(parvol backup list --from "$URL" | dated | wc -l)" = 2 ]
+[ "$(parvol backup list --from "$URL" | grep -c ' complete')" = 2 ]
 
 step
 recipe 'Clone it for staging'

@@ -1,0 +1,93 @@
+//! Which backups expire.
+
+use parvol_backup::{Description, Error, Objects, Pruning, Repository, Retention};
+
+use crate::memory::Memory;
+use crate::volume::Image;
+use crate::{KIB, assert_sound, create, delete, start_only, with};
+
+/// For the volume of cluster 0, whose snapshots are in the order of their names' last letters.
+fn plan<'a>(objects: &'a dyn Objects, keep: usize, prefix: &str) -> Result<Pruning<'a>, Error> {
+    let position = |it: &Description| it.identity.strip_prefix("0/")?.bytes().last().map(u64::from);
+    let retention = Retention { volume: "db", position: &position, prefix, keep: keep.try_into().unwrap() };
+    Repository::new(objects).plan_pruning(&retention)
+}
+
+/// Gives the names of the snapshots whose backups it has deleted, joined.
+pub fn prune(objects: &dyn Objects, keep: usize, prefix: &str) -> Result<String, Error> {
+    let pruning = plan(objects, keep, prefix)?;
+    pruning.run()?.freed_bytes?;
+    Ok(pruning.expired().iter().map(|name| name.snapshot()).collect())
+}
+
+fn nights(names: &str) -> Vec<Image> {
+    let mut image = Image::new("first", 64 * KIB).write(0, 16 * KIB);
+    let next = |name| {
+        image = image.next(name).write(0, 4 * KIB);
+        image.clone()
+    };
+    names.split(' ').map(next).collect()
+}
+
+/// Bug 740.
+#[test]
+fn failed_nights_do_not_count_and_expire_like_the_others() {
+    let (memory, nights) = (Memory::default(), nights("a b c d e f g h i"));
+    let mut expired = Vec::new();
+    for image in &nights {
+        if "def".contains(image.name()) {
+            start_only(&memory, image)
+        } else {
+            _ = create(&memory, image).unwrap()
+        }
+        expired.push(prune(&memory, 3, "").unwrap());
+    }
+    assert_eq!(expired, ["", "", "", "", "", "", "a", "b", "cdef"]);
+    nights[6..].iter().for_each(|image| assert_sound(&memory, image));
+}
+
+/// Bug 749.
+#[test]
+fn backups_of_another_volume_or_with_another_prefix_neither_count_nor_expire() {
+    let mut nights = nights("2a yearly-b 2c 2d 2e 2f yearly-g");
+    [0, 5].into_iter().for_each(|night| nights[night].cluster = 1);
+    assert_eq!(prune(&with(&Vec::from_iter(&nights)), 2, "2").unwrap(), "2c");
+}
+
+#[test]
+fn a_backup_that_has_lost_an_object_does_not_count() {
+    let [a, b, _] = Image::three();
+    let sound = with(&[&a]);
+    let of_a = sound.all();
+    create(&sound, &b).unwrap();
+    for path in sound.all().into_keys().filter(|path| !of_a.contains_key(path)) {
+        let memory = sound.copy();
+        memory.delete(vec![path.clone()]).unwrap();
+        assert_eq!(plan(&memory, 1, "").unwrap().expired().len(), 0, "{path}");
+    }
+    assert_eq!(prune(&sound, 1, "").unwrap(), "a");
+}
+
+#[test]
+fn twins_count_once() {
+    let [a, b, _] = Image::three();
+    let memory = with(&[&a, &b]);
+    with(&[&b]).all().into_iter().for_each(|(path, bytes)| memory.put(&path, bytes).unwrap());
+    assert_eq!(Repository::new(&memory).list().unwrap().len(), 3);
+    assert_eq!(prune(&memory, 2, "").unwrap(), "");
+}
+
+#[test]
+fn nothing_expires_while_the_clock_and_the_history_disagree() {
+    assert_eq!(prune(&with(&Vec::from_iter(&nights("b a"))), 1, "").unwrap(), "");
+}
+
+#[test]
+fn a_plan_is_void_once_a_backup_that_it_keeps_is_deleted() {
+    let [a, b, _] = Image::three();
+    let memory = with(&[&a, &b]);
+    let pruning = plan(&memory, 1, "").unwrap();
+    delete(&memory, "b").unwrap();
+    assert!(matches!(pruning.run(), Err(Error::Unsettled(_))));
+    assert_sound(&memory, &a);
+}

@@ -1,0 +1,101 @@
+//! S3 servers that answer oddly, again and again.
+
+use std::sync::Arc;
+
+use parvol_backup::{Error, Objects, Repository};
+
+use crate::memory::Memory;
+use crate::mock_s3::{MockS3, Request, Response, WEB_PAGE, refusal};
+use crate::volume::Image;
+use crate::{assert_sound, create, delete, with};
+
+/// Runs `test` on backups of `a` and `b`. Where `odd` gives no answer, the server is sound.
+fn with_server(
+    mut odd: impl FnMut(&Request, &Memory) -> Option<Response> + Send + 'static,
+    test: impl FnOnce(&dyn Objects, &Memory, [Image; 3]),
+) {
+    let (server, images) = (MockS3::start(), Image::three());
+    let memory = Arc::new(with(&[&images[0], &images[1]]));
+    let shared = memory.clone();
+    test(server.answering(move |it| odd(&it, &shared).unwrap_or_else(|| it.serve(&shared))), &memory, images);
+}
+
+/// Bug 748.
+#[test]
+fn a_listing_is_read_to_its_end_with_or_without_tokens() {
+    for gives_token in [false, true] {
+        let page =
+            move |it: &Request, memory: &Memory| it.is_listing().then(|| it.page(memory, 3, gives_token));
+        with_server(page, |bucket, memory, [_, b, _]| {
+            assert!(delete(bucket, "a").unwrap() > 0);
+            assert_sound(memory, &b);
+            assert_sound(bucket, &b);
+        });
+    }
+}
+
+/// Bug 748.
+#[test]
+fn nothing_is_deleted_by_a_listing_that_never_ends() {
+    let page = |it: &Request, memory: &Memory| {
+        it.is_listing()
+            .then(|| it.page(memory, if it.parameter("start-after").is_some() { 0 } else { 3 }, false))
+    };
+    with_server(page, |bucket, memory, _| {
+        let before = memory.all();
+        assert!(delete(bucket, "a").unwrap_err().to_string().contains("cuts the listing short"));
+        assert_eq!(memory.all(), before);
+    });
+}
+
+/// Bug 752.
+#[test]
+fn a_manifest_that_meets_a_conflict_is_written_again() {
+    let mut conflict = Some(refusal(409, "ConditionalRequestConflict"));
+    with_server(
+        move |request, _| conflict.take_if(|_| request.is_conditional),
+        |bucket, memory, [.., c]| {
+            create(bucket, &c).unwrap();
+            assert_sound(memory, &c);
+        },
+    );
+}
+
+/// Bug 757.
+#[test]
+fn a_redirected_upload_fails_the_backup() {
+    with_server(
+        |request, _| request.key().ends_with(".pack").then_some((303, WEB_PAGE)),
+        |bucket, _, [.., c]| assert!(create(bucket, &c).unwrap_err().to_string().contains("303 See Other")),
+    );
+}
+
+/// Bug 761.
+#[test]
+fn a_web_page_is_neither_an_empty_repository_nor_a_missing_object() {
+    with_server(
+        |_, _| Some((200, WEB_PAGE)),
+        |bucket, _, _| {
+            assert!(Repository::new(bucket).list().unwrap_err().to_string().contains("other than a listing"))
+        },
+    );
+    with_server(
+        |_, _| Some((404, WEB_PAGE)),
+        |bucket, _, _| assert!(matches!(bucket.get("db/object", 1), Err(Error::Storage { .. }))),
+    );
+}
+
+/// Bug 760.
+#[test]
+fn foreign_keys_are_ignored() {
+    with_server(
+        |_, _| None,
+        |bucket, memory, [a, ..]| {
+            ["Icon\tfile", "db/records//other"]
+                .into_iter()
+                .for_each(|key| memory.put(key, "".into()).unwrap());
+            assert_eq!(Repository::new(bucket).list().unwrap().len(), 2);
+            assert_sound(bucket, &a);
+        },
+    );
+}
