@@ -445,10 +445,10 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [824](bugs/824-revoked-with-its-gateway.md): A client that was revoked together with its gateway could still write.
 - [825](bugs/825-two-threads-on-one-disk.md): After a reload, two threads wrote to one disk.
 - [826](bugs/826-reload-with-a-mistake.md): A reload with a bad setting stopped every node of a server.
-- [840](bugs/840-snapshot-under-limit.md): A snapshot of a volume with a limit can stop its log for 10 s. **Open.**
+- [840](bugs/840-snapshot-under-limit.md): A snapshot of a volume with a limit can stop its log for 10 s.
 - [841](bugs/841-many-readers-stall.md): About a hundred readers of one volume disconnect each other. **Open.**
-- [842](bugs/842-overwrite-counts-as-stalled.md): A write that waits for an earlier one is taken for one that lacks space. **Open.**
-- [843](bugs/843-tls12-client-is-cut-off.md): An NBD client with TLS 1.2 is cut off after at most 256 GiB. **Open.**
+- [842](bugs/842-overwrite-counts-as-stalled.md): A write that waits for an earlier one is taken for one that lacks space.
+- [843](bugs/843-tls12-client-is-cut-off.md): An NBD client with TLS 1.2 is cut off after at most 256 GiB.
 - [844](bugs/844-merge-never-ends.md): An election never ends if the candidate must fetch much over a slow link. **Open.**
 - [845](bugs/845-reads-keep-vouch-away.md): One hung disk and one restart stop a chunk's writes. **Open.**
 - [846](bugs/846-vouch-too-large.md): The owner of a volume of 8 TB or more can fail to vouch. **Open.**
@@ -476,11 +476,11 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [868](bugs/868-scrub-forgets-its-layer.md): A restart makes the scrub repeat all of a chunk's snapshots. **Open.**
 - [869](bugs/869-short-outage-ends-vouching.md): With one node down, a network outage of 3 s needs an operator. **Open.**
 - [870](bugs/870-snapshots-starve-the-event-loop.md): Many snapshots of many replicas slow a node, and can stop the cluster. **Open.**
-- [871](bugs/871-memory-limit-deadlock.md): A mount can deadlock in a memory cgroup that it shares with a writer. **Open.**
-- [872](bugs/872-memory-limit-no-new-gateway.md): In a full memory cgroup, a mount's new gateway may never start. **Open.**
-- [873](bugs/873-reload-at-etcd-quota.md): Reloading a mount while etcd is at its quota stops its I/O. **Open.**
-- [878](bugs/878-reload-during-stop-keeps-owner.md): A reload late in a mount's stop leaves the volume owned. **Open.**
-- [880](bugs/880-dirty-limit-is-never-renewed.md): A mount's limit on dirty data does not follow it to smaller nodes. **Open.**
+- [871](bugs/871-memory-limit-deadlock.md): A mount can deadlock in a memory cgroup that it shares with a writer.
+- [872](bugs/872-memory-limit-no-new-gateway.md): In a full memory cgroup, a mount's new gateway may never start.
+- [873](bugs/873-reload-at-etcd-quota.md): Reloading a mount while etcd is at its quota stops its I/O.
+- [878](bugs/878-reload-during-stop-keeps-owner.md): A reload late in a mount's stop leaves the volume owned.
+- [880](bugs/880-dirty-limit-is-never-renewed.md): A mount's limit on dirty data does not follow it to smaller nodes.
 - [881](bugs/881-full-directory-cannot-be-emptied.md): No backup can be deleted from a full XFS directory. **Open.**
 - [882](bugs/882-verify-hangs-on-deleted-volume.md): `volume verify` hangs if its volume is deleted. **Open.**
 - [885](bugs/885-duplicate-with-same-advertise.md): A duplicate node with the same `advertise` address can stop the real one. **Open.**

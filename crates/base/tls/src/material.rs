@@ -74,6 +74,7 @@ impl Material {
                 .with_client_cert_verifier(verifier.clone())
                 .with_cert_resolver(resolver.clone());
             server.session_storage = Arc::new(NoServerSessionStorage {});
+            server.ignore_client_order = true;
             server.send_tls13_tickets = 0;
             Ok::<_, rustls::Error>(Arc::new(server))
         };
@@ -102,10 +103,10 @@ fn provider() -> CryptoProvider {
         suite::TLS13_AES_128_GCM_SHA256,
         suite::TLS13_AES_256_GCM_SHA384,
         suite::TLS13_CHACHA20_POLY1305_SHA256,
-        // For TLS 1.2. An authority issues only ECDSA keys.
+        // For TLS 1.2, which cannot change keys, and so ends after 2^24 records of AES-GCM. An authority issues only ECDSA keys.
+        suite::TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256,
         suite::TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256,
         suite::TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384,
-        suite::TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256,
     ];
     CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() }
 }

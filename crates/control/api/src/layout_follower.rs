@@ -36,7 +36,9 @@ impl LayoutFollower {
         if let Some(changed) = changed {
             let last = last.ok_or_else(garbled)?;
             complete(&mut attachment.layout, &changed, last.layout).ok_or_else(garbled)?;
-            attachment.reserve_bytes = last.reserve_bytes;
+            if changed.is_empty() || last.reserve_bytes < attachment.reserve_bytes {
+                attachment.reserve_bytes = last.reserve_bytes;
+            }
         }
         self.seen = tag;
         Ok(Some(self.last.insert(attachment)))

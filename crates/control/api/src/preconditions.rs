@@ -26,6 +26,13 @@ pub struct VolumeSeen {
     pub epoch: Option<u64>,
 }
 
+/// Why a [`VolumeIdentity`] is asked for.
+#[derive(Clone, Copy, Debug, Default, Deserialize, IntoParams)]
+pub struct Purpose {
+    /// Refuse if no attachment could be recorded now.
+    pub to_attach: Option<bool>,
+}
+
 /// What the sender read of a node.
 #[derive(Clone, Copy, Debug, Default, Deserialize, IntoParams)]
 pub struct NodeSeen {

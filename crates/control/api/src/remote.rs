@@ -433,6 +433,11 @@ impl Managers {
         self.get(&format!("{}/identity", volume_path(name)?))
     }
 
+    /// Fails if the managers could not record an attachment of this volume now. It changes nothing.
+    pub fn check_attachable(&self, name: &str) -> Result<(), CallError> {
+        self.get::<VolumeIdentity>(&format!("{}/identity?to_attach=true", volume_path(name)?)).map(drop)
+    }
+
     fn command_node(&self, node: NodeId, command: &str, body: &impl Serialize) -> Result<(), CallError> {
         self.post(&format!("nodes/{node}/{command}?revision={}", self.node(node)?.revision), body)
     }

@@ -88,6 +88,11 @@ impl Covers {
         false
     }
 
+    /// Whether some write was cancelled for this trim.
+    pub fn is_awaited(&self, trim: RequestId) -> bool {
+        self.of(trim).next().is_some()
+    }
+
     /// Removes a trim's covers in the chunks for which `outcome` is known, and pairs each write with it.
     pub fn take_decided<T>(
         &mut self,

@@ -4,6 +4,8 @@
 //! changes after it wait for the freeze. So every write is wholly on one side, also across a border, and no chunk
 //! waits for another. A chunk is frozen as soon as a later change needs it. The rest follow a few at a time, so that
 //! the log's chunk does not queue behind hundreds of idle ones.
+//!
+//! Requests that wait for the volume's limit come after the cut, although they were made before it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -8,7 +8,8 @@
 //! | `Change` | its end | its number, to name it as a predecessor | its end |
 //! | `Exclusive` | its end | its end | its end |
 //!
-//! A `Freeze` is like an `Exclusive`, except that it and reads need nothing of each other.
+//! A `Freeze` is like an `Exclusive`, except that it and reads need nothing of each other. A claim that
+//! [yields](Overlaps::yield_to) to it counts as later.
 //!
 //! The claims lie in one array in order of issue, since a scan of the few dozen that are in flight
 //! is a handful of cache lines. A claim that must wait remembers a single obstacle, and looks again
@@ -57,6 +58,8 @@ struct Claim {
     access: Access,
     /// Whether some claim may be `Behind` this one.
     awaited: bool,
+    /// The later freezes up to this one go first.
+    yields_to: Option<RequestId>,
 }
 
 #[derive(Debug, Default)]
@@ -69,7 +72,14 @@ impl Overlaps {
     /// Adds a claim, which is later than all the others.
     pub fn add(&mut self, id: RequestId, range: Range, access: Access) {
         assert!(self.claims.back().is_none_or(|last| last.id < id));
-        self.claims.push_back(Claim { id, range, stage: Stage::Open, access, awaited: false });
+        self.claims.push_back(Claim {
+            id,
+            range,
+            stage: Stage::Open,
+            access,
+            awaited: false,
+            yields_to: None,
+        });
         self.unchecked.push_back(id);
     }
 
@@ -104,6 +114,17 @@ impl Overlaps {
     pub fn make_exclusive(&mut self, id: RequestId) {
         let at = self.find(id).expect("an unfinished claim is held");
         self.claims[at].access = Access::Exclusive;
+    }
+
+    /// Lets a later freeze pass a claim that has not gone ahead. It must have yielded to any freeze between them.
+    pub fn yield_to(&mut self, id: RequestId, freeze: RequestId) {
+        let at = self.find(id).expect("an unfinished claim is held");
+        self.claims[at].yields_to = Some(freeze);
+    }
+
+    /// Whether the request has a claim here.
+    pub fn holds(&self, id: RequestId) -> bool {
+        self.find(id).is_some()
     }
 
     /// Ends a claim: it was answered, or it is withdrawn before it could have any effect.
@@ -158,7 +179,8 @@ impl Overlaps {
             return;
         }
         let behind = Stage::Behind(self.claims[at].id);
-        for claim in self.claims.range_mut(at..).filter(|claim| claim.stage == behind) {
+        let first = if self.claims[at].access == Access::Freeze { 0 } else { at };
+        for claim in self.claims.range_mut(first..).filter(|claim| claim.stage == behind) {
             claim.stage = Stage::Open;
             self.unchecked.push_back(claim.id);
         }
@@ -168,9 +190,16 @@ impl Overlaps {
     /// backwards because the latest obstacle is likely to be the last to move.
     fn check(&self, at: usize) -> Result<Predecessors, usize> {
         let claim = &self.claims[at];
+        if let Some(last) = claim.yields_to {
+            let mut later = self.claims.range(at..).take_while(|later| later.id <= last);
+            if let Some(distance) = later.position(|later| later.access == Access::Freeze) {
+                return Err(at + distance);
+            }
+        }
         let mut named = SmallVec::<[(Seq, Range); 2]>::new();
         for (position, earlier) in self.claims.range(..at).enumerate().rev() {
-            if !earlier.range.overlaps(claim.range) {
+            let yields = claim.access == Access::Freeze && earlier.yields_to >= Some(claim.id);
+            if yields || !earlier.range.overlaps(claim.range) {
                 continue;
             }
             match (claim.access, earlier.access, earlier.stage) {

@@ -396,11 +396,13 @@ impl Router {
                 self.sweep_by(now);
             }
             Err(RequestError::Busy) => {
-                if call.refused(now) {
-                    self.stalled.insert(CallId(tag));
-                }
                 let resume_at = route.busy(now, now - call.made, call.payload.len());
                 self.sweep_by(resume_at);
+                let mut latest_first = self.calls.range_mut(..=CallId(tag)).rev().map(|(_, call)| call);
+                let call = latest_first.next().expect("it was just found");
+                if call.refused(now, latest_first.map(|earlier| &**earlier)) {
+                    self.stalled.insert(CallId(tag));
+                }
             }
             Ok(answer) if !call.accepts(&answer, &payload) => {
                 warn!(%node, "hanging up: a node's answer does not fit the request");

@@ -109,6 +109,11 @@ impl Sessions {
         session.overlaps.remove(id);
     }
 
+    /// See [`Overlaps::yield_to`].
+    pub fn yield_to(&mut self, chunk: usize, id: RequestId, freeze: RequestId) {
+        self.sessions[chunk].overlaps.yield_to(id, freeze);
+    }
+
     /// The claims in a chunk.
     pub fn overlaps(&self, chunk: usize) -> &Overlaps {
         &self.sessions[chunk].overlaps

@@ -68,7 +68,11 @@ impl Queue {
     /// Lets the oldest request go if the bucket allows it, and gives the bytes to charge.
     fn release_one(&mut self, now: Time, sessions: &mut Sessions) -> Option<u64> {
         self.deadline().filter(|&due| due <= now)?;
-        let (id, Waiting { bytes, clear_in }) = self.waiting.pop_first()?;
+        self.release(*self.waiting.keys().next()?, sessions)
+    }
+
+    fn release(&mut self, id: RequestId, sessions: &mut Sessions) -> Option<u64> {
+        let Waiting { bytes, clear_in } = self.waiting.remove(&id)?;
         clear_in.into_iter().for_each(|chunk| sessions.recheck(chunk, id));
         Some(bytes)
     }
@@ -131,6 +135,18 @@ impl Throttle {
         };
         waiting.clear_in.push(chunk);
         false
+    }
+
+    /// Whether the request waits here, so that none of it has been sent.
+    pub fn holds(&self, id: RequestId) -> bool {
+        self.urgent.waiting.contains_key(&id) || self.bulk.waiting.contains_key(&id)
+    }
+
+    /// Lets a request go before its turn, if it waits here. The volume is charged for it.
+    pub fn release_early(&mut self, now: Time, id: RequestId, sessions: &mut Sessions) {
+        if let Some(bytes) = self.urgent.release(id, sessions).or_else(|| self.bulk.release(id, sessions)) {
+            self.bulk.bucket.charge(now, bytes, self.limits, 100);
+        }
     }
 
     /// Lets go all that the limits allow by now.

@@ -182,13 +182,34 @@ impl Volume {
         self.sessions.router.is_read_only()
     }
 
-    /// Takes a snapshot that holds every request so far and no later one, unless it has been asked for before. The
+    /// Takes a snapshot that holds every request so far, except those that wait for the limit, unless it has been asked for
+    /// before. The
     /// outcome goes to the manager with the next [query](Self::poll_manager_query). The volume then needs a step.
     pub fn take_snapshot(&mut self, snapshot: SnapshotId) {
         if self.stopped.is_none() && !self.is_read_only() && !self.cuts.has_begun(snapshot) {
             let shape = (self.layout.chunks.len(), self.layout.size_bytes);
             self.cuts.begin(snapshot, self.next_id, shape, &mut self.sessions);
+            self.defer_throttled(self.next_id);
             self.next_id.0 += 1;
+        }
+    }
+
+    /// Puts the requests that wait for the limit after a cut, so that neither it nor the log behind it waits for them.
+    fn defer_throttled(&mut self, cut: RequestId) {
+        let now = self.sessions.now;
+        for (&id, job) in self.jobs.iter().rev() {
+            if self.throttle.deadline().is_none() {
+                break;
+            }
+            if self.throttle.holds(id) && !self.covers.is_awaited(id) {
+                job.chunks().for_each(|chunk| self.sessions.yield_to(chunk, id, cut));
+                self.cuts.claim(job.chunks(), &mut self.sessions);
+                continue;
+            }
+            // It stays before the cut, and so does all that it waits for.
+            let claims = job.chunks().map(|chunk| self.sessions.overlaps(chunk)).filter(|it| it.holds(id));
+            let needed: Vec<_> = claims.flat_map(|it| it.obstacles(id)).map(|it| it.0).chain([id]).collect();
+            needed.into_iter().for_each(|id| self.throttle.release_early(now, id, &mut self.sessions));
         }
     }
 

@@ -169,6 +169,10 @@ impl<F: FrontEnd> EventLoop<F> {
                 if self.was_ready && volume.layout().size_bytes > size_before {
                     tell(Event::Grown(volume.layout().size_bytes));
                 }
+                let reserve_before = std::mem::replace(&mut self.reserve_bytes, attachment.reserve_bytes);
+                if self.was_ready && self.reserve_bytes != reserve_before {
+                    tell(Event::Reserve(self.reserve_bytes));
+                }
                 if let Some(snapshot) = attachment.snapshot.filter(|_| attachment.epoch == self.epoch) {
                     volume.take_snapshot(snapshot);
                 }

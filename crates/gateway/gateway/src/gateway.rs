@@ -70,6 +70,8 @@ pub enum Event {
     },
     /// The volume has grown to this size since it was ready, and the new part can be used.
     Grown(u64),
+    /// [`Attachment::reserve_bytes`] has changed since it was ready.
+    Reserve(u64),
     /// The volume can no longer be used, and clients are still connected.
     Lost(Loss),
     /// It is asking a chunk whether the volume has a later owner, as it does several times a second once it is ready.

@@ -44,6 +44,6 @@ pub use error::{Error, Loss};
 pub use front_end::FrontEnd;
 pub use gateway::{Config, Event, Gateway, Handle};
 pub use identity::this_process;
-pub use ownership::AttachmentId;
+pub use ownership::{AttachmentId, release_abandoned};
 pub use resume::ResumeError;
 pub use takeover_watch::{Observation, TakeoverWatch};

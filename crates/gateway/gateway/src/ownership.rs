@@ -163,6 +163,21 @@ pub(crate) fn release(
     }
 }
 
+/// Releases the volume for gateways that have ended. `attaching` may have been given the epoch after `last`, and has not used it.
+pub fn release_abandoned(
+    managers: &Managers,
+    name: &str,
+    last: AttachmentId,
+    attaching: Option<Owner>,
+) -> Result<(), Error> {
+    let epoch = match attaching {
+        // Its request may be on its way still. Once it has been carried out, a repeat changes nothing.
+        Some(owner) => succeed(managers, name, last, &Attach { owner, force: true })??.epoch,
+        None => last.epoch,
+    };
+    Ok(release(managers, last.volume, epoch, || false)?)
+}
+
 /// The credential that the gateway began with may have expired, or its authority may have been replaced.
 fn try_release(managers: &Managers, volume: VolumeId, epoch: Epoch) -> Result<(), CallError> {
     let release =

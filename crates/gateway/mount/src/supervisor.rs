@@ -26,6 +26,8 @@ pub enum Message {
     Disconnected,
     /// The volume has this larger size now.
     Grown(u64),
+    /// This is now the smallest reserve of the volume's nodes.
+    Reserve(u64),
 }
 
 /// A mounted file system, and what to do when it loses its volume.
@@ -68,6 +70,10 @@ impl Supervisor<'_> {
                 }
                 Ok(Message::Grown(size_bytes)) => {
                     self.growth.request(size_bytes);
+                    self.device.check().err()
+                }
+                Ok(Message::Reserve(bytes)) => {
+                    self.limit.inspect(|limit| limit.set_reserve(bytes));
                     self.device.check().err()
                 }
                 Err(_) => self.device.check().err(),

@@ -68,6 +68,8 @@ pub enum Report {
     Failed(String),
     /// See [`parvol_gateway::Event::Checking`].
     Checking,
+    /// See [`parvol_gateway::Event::Reserve`].
+    Reserve(u64),
 }
 
 /// The fields are those of [`parvol_gateway::Event::Ready`].

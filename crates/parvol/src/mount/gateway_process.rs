@@ -19,8 +19,8 @@ use crate::roles::gateway;
 pub fn run(global: &Global, options: &MountGateway) -> Result<()> {
     rustix::net::sockopt::socket_type(stdin()).context("only `parvol mount` runs this command")?;
     rustix::thread::set_name(c"parvol-gateway")?;
-    // Memory is freed by writing through this process, which must therefore not wait for that.
-    rustix::process::configure_io_flusher_behavior(true).ok();
+    // A mount of the previous release does not pass this on.
+    parvol_mount::become_io_flusher().ok();
     if let Err(error) = serve(global, options) {
         let is_lost = matches!(error.downcast_ref(), Some(Error::Lost(_) | Error::Deleted(_)));
         let reason = format!("{error:#}");
@@ -39,7 +39,7 @@ fn serve(global: &Global, options: &MountGateway) -> Result<()> {
         // A read-only credential may ask for a snapshot, but not for a volume's identity.
         match split_snapshot_name(&options.name) {
             Some((volume, snapshot)) => _ = managers.snapshot(volume, snapshot)?,
-            None => _ = managers.identify(&options.name)?,
+            None => managers.check_attachable(&options.name)?,
         }
     }
     report(&Report::Prepared);
@@ -95,6 +95,7 @@ fn tell(event: Event) {
             Report::Ready(Ready { size_bytes, reserve_bytes, is_blank })
         }
         Event::Grown(size_bytes) => Report::Grown(size_bytes),
+        Event::Reserve(bytes) => Report::Reserve(bytes),
         Event::Lost(loss) => Report::Lost(loss.to_string()),
         Event::Checking => Report::Checking,
         Event::LastClientLeft => Report::Disconnected,

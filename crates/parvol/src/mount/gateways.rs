@@ -152,6 +152,7 @@ impl<'a> Gateways<'a> {
         while self.kernel_end.is_some() || self.active.is_some() {
             let wait = self.deadline.map_or(Duration::MAX, |at| at.saturating_duration_since(Instant::now()));
             match self.inputs.recv_timeout(wait) {
+                Ok(Input::Stop) if self.can_replace() && !self.is_active_ready() => return self.release(),
                 Ok(Input::Stop) => self.stop(),
                 Ok(Input::Abort) => self.abort(),
                 Ok(Input::Reload) => self.reload(),
@@ -168,6 +169,31 @@ impl<'a> Gateways<'a> {
 
     fn can_replace(&self) -> bool {
         self.has_served && self.kernel_end.is_some()
+    }
+
+    fn is_active_ready(&self) -> bool {
+        self.active.as_ref().is_some_and(|active| active.is_ready())
+    }
+
+    /// Who the next gateway is to the managers, or the one that is attaching.
+    fn owner(&self) -> Owner {
+        Owner { name: self.start.owner.clone(), token: self.start.token, process: self.start.process }
+    }
+
+    /// Ends a mount that has no ready gateway to release its volume.
+    fn release(mut self) -> Result<()> {
+        self.close_kernel_end();
+        self.active = None;
+        if let Some(last) = self.start.succeeds.filter(|last| last.snapshot.is_none()) {
+            let attaching = self.is_attaching.then(|| self.owner());
+            let released = Admin::connect(self.global).and_then(|admin| {
+                Ok(parvol_gateway::release_abandoned(&admin.managers, self.name, last, attaching)?)
+            });
+            if let Err(error) = released {
+                warn!("the volume was not released, so the next attach will need --force: {error:#}");
+            }
+        }
+        Ok(())
     }
 
     fn launch(&mut self, program: Program) -> Result<()> {
@@ -239,16 +265,19 @@ impl<'a> Gateways<'a> {
             Report::Attached(attachment) => self.note_attachment(attachment)?,
             Report::Checking => self.watch.iter().for_each(TakeoverWatch::note_check),
             Report::Ready(ready) => {
+                process.has_served = true;
                 self.launcher.approve(process);
                 if std::mem::replace(&mut self.has_served, true) {
                     info!("process {id} is the gateway now, and I/O goes on");
                     self.grow(ready.size_bytes, supervisor);
+                    supervisor.send(Message::Reserve(ready.reserve_bytes)).ok();
                 } else {
                     self.size_bytes = ready.size_bytes;
                     on_ready(ready);
                 }
             }
             Report::Grown(size_bytes) => self.grow(size_bytes, supervisor),
+            Report::Reserve(bytes) => _ = supervisor.send(Message::Reserve(bytes)),
             Report::Disconnected => _ = supervisor.send(Message::Disconnected),
             Report::Failed(reason) => process.failure = Some(reason),
             Report::Lost(reason) => {
@@ -261,8 +290,7 @@ impl<'a> Gateways<'a> {
     }
 
     fn note_attachment(&mut self, attachment: AttachmentId) -> Result<()> {
-        let owner =
-            Owner { name: self.start.owner.clone(), token: self.start.token, process: self.start.process };
+        let owner = self.owner();
         (self.start.succeeds, self.start.token) = (Some(attachment), rand::random());
         (self.start.force, self.start.checks_blank, self.is_attaching) = (false, false, false);
         if let Some(watch) = &self.watch {

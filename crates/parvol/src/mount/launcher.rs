@@ -76,6 +76,8 @@ impl Launcher {
             program,
             launched: Instant::now(),
             is_prepared: false,
+            has_served: false,
+            is_killed: false,
             failure: None,
         };
         mailbox::spawn("reports", move || {
@@ -112,6 +114,8 @@ pub struct GatewayProcess {
     program: Arc<File>,
     pub launched: Instant,
     pub is_prepared: bool,
+    pub has_served: bool,
+    is_killed: bool,
     /// Why it exits, if it has said so.
     pub failure: Option<String>,
 }
@@ -125,7 +129,13 @@ impl GatewayProcess {
         control::send(&self.socket, command, descriptors);
     }
 
+    /// Whether it serves the volume, as far as is known.
+    pub fn is_ready(&self) -> bool {
+        self.has_served && !self.is_killed && self.failure.is_none()
+    }
+
     pub fn kill(&mut self) {
+        self.is_killed = true;
         self.child.kill().ok();
     }
 

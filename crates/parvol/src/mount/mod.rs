@@ -39,6 +39,7 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
     if kills_writers && !is_read_only {
         parvol_mount::check_privileges()?;
     }
+    parvol_mount::become_io_flusher()?;
     let mut signals = signals::catch()?;
     if options.format {
         parvol_mount::check_formatter()?;
@@ -78,8 +79,7 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
             let Ready { size_bytes, reserve_bytes, is_blank } = ready;
             let device = &mut *export.connect(size_bytes)?;
             let kind = file_system(options, device, is_blank)?;
-            // The other half is for the journal, and for whatever frees space.
-            let limit = DirtyLimit::new(device, reserve_bytes / 2);
+            let limit = DirtyLimit::new(device, reserve_bytes);
             // A database that did not wait for the mount may have started in the directory meanwhile.
             point.check()?;
             let of_snapshot =

@@ -33,7 +33,11 @@ pub fn run(global: &Global, options: &Attach) -> Result<()> {
             output::announce(global.json, &json!({ "name": name, "uri": uri }), &sentence);
         }
         Event::Lost(reason) => error!("{reason}"),
-        Event::Attached(_) | Event::Grown(_) | Event::Checking | Event::LastClientLeft => {}
+        Event::Attached(_)
+        | Event::Grown(_)
+        | Event::Reserve(_)
+        | Event::Checking
+        | Event::LastClientLeft => {}
     })
 }
 

@@ -98,6 +98,22 @@ fn a_mount_notices_the_loss_of_its_nbd_device() {
     assert_nothing_is_left(&mut guest);
 }
 
+/// Bugs 871 and 872.
+#[test]
+fn under_a_memory_limit_a_mount_is_an_io_flusher_or_refuses_to_start() {
+    const PF_MEMALLOC_NOIO: u32 = 0x80000;
+    let cluster = cluster();
+    let mut guest = Guest::boot(&cluster, None);
+    guest.run("group=/sys/fs/cgroup/memory; mount -t tmpfs none /sys/fs/cgroup && mkdir $group");
+    guest.run("mount -t cgroup -o memory none $group && mkdir $group/small");
+    guest.run("echo 200M >$group/small/memory.limit_in_bytes && echo $$ >$group/small/cgroup.procs");
+    let complaint = guest.fail("/usr/bin/setpriv --bounding-set=-sys_resource parvol mount db /mnt");
+    assert!(complaint.contains("CAP_SYS_RESOURCE") && complaint.contains("200 MiB"), "{complaint}");
+    mount(&mut guest, "--format");
+    let flags: u32 = guest.run("cut -d' ' -f9 /proc/$mount/stat").parse().unwrap();
+    assert_ne!(flags & PF_MEMALLOC_NOIO, 0, "a new gateway would wait for write-back before its first line");
+}
+
 /// This kernel is too old to send FUSE requests again by itself.
 #[test]
 fn a_mount_through_fuse_outlives_its_gateway() {

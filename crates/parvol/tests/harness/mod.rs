@@ -3,6 +3,8 @@
 
 #![allow(dead_code, unused_imports, reason = "each test file uses a part")]
 
+pub mod etcd_quota;
+
 use std::fs;
 use std::net::SocketAddr;
 use std::ops::{Deref, DerefMut};

@@ -8,6 +8,7 @@ mod growth;
 mod harness;
 mod limits;
 mod loss;
+mod memory;
 mod restart;
 mod snapshots;
 mod start;

@@ -190,6 +190,20 @@ fn a_snapshot_that_is_mounted_with_a_read_only_credential_can_be_reloaded() {
     assert!(reloads(&mount), "{}", mount.process.log());
 }
 
+/// Bug 873.
+#[test]
+fn a_reload_is_refused_while_etcd_is_at_its_quota() {
+    let etcd = crate::harness::Etcd::start_with_flags(&["--quota-backend-bytes=4000000"]);
+    let cluster = crate::cluster_with(&format!("--etcd {}", etcd.urls()));
+    let mount = Mount::start(&cluster, "--format");
+    let first = mount.gateway();
+    crate::harness::etcd_quota::fill(&etcd);
+    mount.signal("USR1");
+    wait_until("it has tried", || !first.exists() || mount.process.log().contains("was not replaced"));
+    assert!(first.exists() && mount.process.log().contains("quota"), "{}", mount.process.log());
+    mount.save("later", &noise()).unwrap();
+}
+
 /// Asks for the mount's first reload, and gives whether that replaced the gateway.
 fn reloads(mount: &Mount) -> bool {
     mount.signal("USR1");

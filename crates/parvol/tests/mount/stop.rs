@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 
-use crate::harness::{Cluster, PARVOL, Process, as_root, succeed, wait_until};
+use crate::harness::{Cluster, PARVOL, Process, Signal, as_root, succeed, wait_until};
 use crate::{Mount, cluster, noise};
 
 /// Bug 771.
@@ -92,4 +92,28 @@ fn a_stop_at_the_limit_of_tasks_loses_nothing() {
     shell("for id in $(cat $0/cgroup.procs); do echo $id >$1/cgroup.procs; done; rmdir $0");
     mount.ends(true, "");
     assert!(Mount::start(&cluster, "").load("unsynced") == data);
+}
+
+/// Bug 878. The file system has gone before the first gateway dies, so the stop does not wait for the next.
+#[test]
+fn a_stop_releases_the_volume_although_its_gateway_is_not_ready() {
+    let cluster = cluster();
+    let (mut mount, waiting) = Mount::begin_until("losetup", &cluster, "--format");
+    wait_until("it attaches its device", || waiting.exists());
+    wait_until("it has mounted", || {
+        fs::remove_file(&waiting).ok();
+        mount.process.log().contains("is mounted at")
+    });
+    mount.signal("TERM");
+    wait_until("it frees its device", || waiting.exists());
+    let field = |name: &str| cluster.json("volume show db")[name].clone();
+    let first = field("epoch");
+    for node in ["node-1", "node-2"] {
+        cluster.signal(node, Signal::STOP);
+    }
+    mount.kill_gateway();
+    wait_until("the next gateway has an epoch", || field("epoch") != first);
+    fs::remove_file(&waiting).unwrap();
+    mount.ends(true, "");
+    assert!(field("owner").is_null(), "{}", mount.process.log());
 }

@@ -372,3 +372,26 @@ fn nbd_accepts_tls_1_2_and_the_cluster_does_not() {
         assert!(String::from_utf8_lossy(&output.stderr).contains("alert protocol version"), "{output:?}");
     }
 }
+
+/// Bug 843.
+#[test]
+fn a_client_of_tls_1_2_gets_a_cipher_that_needs_no_new_keys() {
+    const CLIENT: &str = r#"
+import socket, ssl, struct, sys
+clear = socket.create_connection(("127.0.0.1", int(sys.argv[1])))
+clear.recv(18, socket.MSG_WAITALL)
+clear.sendall(struct.pack(">I8sII", 1, b"IHAVEOPT", 5, 0))
+clear.recv(20, socket.MSG_WAITALL)
+tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+tls.check_hostname, tls.maximum_version = False, ssl.TLSVersion.TLSv1_2
+tls.load_verify_locations("ca-cert.pem")
+tls.load_cert_chain("client-cert.pem", "client-key.pem")
+tls.set_ciphers("AESGCM:CHACHA20")
+print(tls.wrap_socket(clear).cipher()[0])
+"#;
+    let cluster = two_volumes();
+    let (_gateway, address) = cluster.serve(&cluster.issue("gateway", "client mine"), "mine");
+    let mut python = program("python3 -c");
+    python.arg(CLIENT).arg(address.port().to_string()).current_dir(cluster.issue("user", "client mine"));
+    assert_eq!(crate::harness::succeed(&mut python).trim(), "ECDHE-ECDSA-CHACHA20-POLY1305");
+}

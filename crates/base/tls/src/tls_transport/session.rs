@@ -34,6 +34,7 @@ pub struct Session {
     pub backed_up: bool,
     /// Whether the other end has half-closed the connection, and all that it sent is decrypted.
     pub has_opened_all: bool,
+    has_failed: bool,
     /// Still to be encrypted: these, and then `copied`.
     pieces: VecDeque<Bytes>,
     piece_bytes: usize,
@@ -70,6 +71,7 @@ impl Session {
             is_urgent: false,
             backed_up: false,
             has_opened_all: false,
+            has_failed: false,
             pieces: VecDeque::new(),
             piece_bytes: 0,
             copied: BytesMut::new(),
@@ -124,7 +126,12 @@ impl Session {
             }
         }
         // It fails only once the session has, and then these bytes have nowhere to go.
-        let mut taken = self.tls.writer().write_vectored(&slices[..count]).unwrap_or(total);
+        let mut taken = self.tls.writer().write_vectored(&slices[..count]).unwrap_or_else(|error| {
+            if !std::mem::replace(&mut self.has_failed, true) {
+                tracing::warn!("a connection ends, since nothing more can be encrypted for it: {error}");
+            }
+            total
+        });
         self.piece_bytes -= taken;
         while let Some(piece) = self.pieces.front_mut().filter(|_| taken > 0) {
             let part = taken.min(piece.len());

@@ -196,6 +196,12 @@ impl ActiveManager {
         }
     }
 
+    /// Fails if it is known that [`Self::decide`] would, whatever the decision. Blocks.
+    pub fn check_can_decide(&self) -> Result<(), Denial> {
+        self.read(Cluster::check_metadata)?;
+        self.store.check_writable().map_err(|error| Denial::Unavailable(error.to_string()))
+    }
+
     /// Counts the changes to a topic.
     pub fn follow(&self, topic: Topic) -> watch::Receiver<u64> {
         lock(&self.editions).entry(topic).or_default().subscribe()

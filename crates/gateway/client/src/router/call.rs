@@ -22,6 +22,8 @@ const QUICK_COPIES: u32 = 3;
 const SMALL_CALL_BYTES: u64 = 32 * KIB;
 
 const MOST_DOUBLINGS: u32 = 3;
+/// After this long, an unanswered predecessor is taken to have arrived. All of a gateway's data crosses 100 Mbit/s sooner.
+const LONGEST_TRANSIT: Duration = Duration::from_secs(30);
 
 /// The copies of a call that its present node has been sent.
 #[derive(Clone, Copy, Debug)]
@@ -97,12 +99,26 @@ impl Call {
     }
 
     /// That node has refused it as busy. Returns whether it is a write or short trim that is stalled, which is once
-    /// it has been refused for longer than a failover takes.
-    pub fn refused(&mut self, now: Time) -> bool {
+    /// it has been refused for longer than a failover takes. The `earlier` calls come latest first.
+    pub fn refused<'a>(&mut self, now: Time, earlier: impl Iterator<Item = &'a Self>) -> bool {
         self.recall();
         self.last_refused = now;
+        if self.first_refused.is_none() && now - self.made < LONGEST_TRANSIT && self.has_overtaken(earlier) {
+            return false;
+        }
         now - *self.first_refused.get_or_insert(now) >= SILENCE + ELECTION
             && matches!(&self.message.ask, RequestBody::Command(command) if command.op.cancelled().is_some())
+    }
+
+    /// Whether it names a predecessor that may still be on its way, which is reason enough for a refusal.
+    fn has_overtaken<'a>(&self, earlier: impl Iterator<Item = &'a Self>) -> bool {
+        let after = self.command().map_or(&[][..], |command| &command.after);
+        let Some(&first) = after.iter().min() else { return false };
+        earlier
+            .filter(|call| call.chunk() == self.chunk())
+            .filter_map(|call| Some((call.command()?.seq, call.first_refused)))
+            .take_while(|&(seq, _)| seq >= first)
+            .any(|(seq, refused)| refused.is_none() && after.contains(&seq))
     }
 
     /// Makes further copies carry the [cancelled](Op::cancelled) command. Earlier ones may still win.

@@ -489,3 +489,18 @@ fn a_trim_over_stalled_writes_waits_for_an_unanswered_freeze_beyond_the_border()
     rig.script.leaders[1] = Some(NODES[1]);
     requests.into_iter().for_each(|id| assert_eq!(rig.ending(id), DONE));
 }
+
+/// Bug 842.
+#[test]
+fn a_write_that_is_refused_until_its_predecessor_arrives_is_not_stalled() {
+    let mut rig = Rig::new(1, 1, None);
+    rig.script.hold(|request| op_of(request).is_some_and(|op| op.payload_bytes() > 512));
+    rig.submit(write(0, 1 << 20, 1));
+    rig.submit(write(0, 512, 2));
+    rig.submit(write(0, 512, 3));
+    rig.pass(millis(3000));
+    assert!(rig.count(|request| op_of(request).is_some()) > 5, "they were not refused");
+    assert!(!rig.owner.volume.take_stall());
+    rig.script.hold(|_| false);
+    assert_eq!(rig.ask(read(0, 512)), data(512, 3));
+}

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use parvol_client::{Failure, Request, RequestId};
+use parvol_client::{Failure, Options, Request, RequestId, Volume};
 use parvol_types::control::IoLimits;
 use parvol_types::limits::{GATEWAY_REQUESTS, KIB, MIB};
-use parvol_types::{Epoch, Range};
+use parvol_types::request::Op;
+use parvol_types::{Epoch, Range, SnapshotId};
 
 use crate::rig::*;
 use crate::script::CHUNK;
@@ -151,4 +152,48 @@ fn a_waiting_write_that_times_out_or_is_fenced_is_never_sent() {
     assert_eq!(rig.ending(fenced), Err(Failure::Fenced { certain: true }));
     rig.pass(millis(5000));
     assert_eq!(rig.count(|request| op_of(request).is_some_and(|op| op.payload_bytes() > 0)), 0);
+}
+
+/// Bug 840.
+#[test]
+fn a_snapshot_and_the_log_behind_it_pass_the_writes_that_wait_for_the_limit() {
+    let mut rig = limited(0, 64 * KIB);
+    submit_many(&mut rig, 30, 64 * KIB, ones);
+    rig.submit(write(CHUNK - 32 * KIB, 64 * KIB, 1));
+    // It is urgent and the limit lets it pass, so the tenth write, which it overlaps, must come before the cut too.
+    rig.submit(write(18 * 64 * KIB, 512, 2));
+    rig.pass(millis(10));
+    rig.owner.volume.take_snapshot(SnapshotId(1));
+    let asked = rig.now();
+    assert_eq!(rig.ask(write(CHUNK - 40 * KIB, 512, 3)), DONE);
+    assert!(rig.now() - asked < millis(20), "the log waited for {:?}", rig.now() - asked);
+    rig.until(|rig| rig.owner.volume.is_idle());
+    assert!(rig.owner.ended.values().all(Result::is_ok));
+
+    let offsets = [0, 2 * 64 * KIB, 18 * 64 * KIB, 18 * 64 * KIB + 512, CHUNK - 40 * KIB, CHUNK - 512, CHUNK];
+    let fills = |rig: &mut Rig| offsets.map(|offset| rig.ask(read(offset, 512)));
+    assert_eq!(fills(&mut rig), [1, 1, 2, 1, 3, 1, 1].map(|fill| data(512, fill)));
+    open_snapshot(&mut rig);
+    assert_eq!(fills(&mut rig), [1, 0, 2, 1, 0, 0, 0].map(|fill| data(512, fill)));
+}
+
+#[test]
+fn a_write_that_a_snapshot_has_passed_waits_for_its_freeze() {
+    let mut rig = limited(1, 0);
+    rig.submit(read(0, 512));
+    let across = rig.submit(write(CHUNK - 32 * KIB, 64 * KIB, 1));
+    rig.pass(millis(10));
+    rig.script.hold(|request| request.chunk.index == 1 && matches!(op_of(request), Some(Op::Freeze(_))));
+    rig.owner.volume.take_snapshot(SnapshotId(1));
+    // The cut is given up meanwhile, but its freeze may still arrive.
+    rig.pass(millis(15_000));
+    assert_eq!(rig.count(|request| op_of(request).is_some_and(|op| op.payload_bytes() > 0)), 0);
+    rig.script.hold(|_| false);
+    assert_eq!(rig.ending(across), DONE);
+}
+
+fn open_snapshot(rig: &mut Rig) {
+    let layout = rig.script.layout(2);
+    rig.owner.ended.clear();
+    rig.owner.volume = Volume::open_snapshot(layout, SnapshotId(1), 2 * CHUNK, Options::default()).unwrap();
 }

@@ -7,8 +7,8 @@ use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use parvol_api::{
     Attach, Attachment, BeginFill, Create, Delete, Edition, FillProgress, GatewayReport, LONG_POLL,
-    LayoutSeen, Owner, Rejection, Release, Resize, SetLimits, VolumeIdentity, VolumeSeen, VolumeSummary,
-    VolumeView, WatchCursor,
+    LayoutSeen, Owner, Purpose, Rejection, Release, Resize, SetLimits, VolumeIdentity, VolumeSeen,
+    VolumeSummary, VolumeView, WatchCursor,
 };
 use parvol_tls::Grant;
 use parvol_types::access::VolumeKey;
@@ -60,11 +60,19 @@ async fn show(active: Active, Extension(caller): Extension<Caller>, Path(name): 
 }
 
 /// Which volume has this name, for the `id` and `epoch` of a request that changes it
-#[utoipa::path(get, path = "/v1/volumes/{name}/identity", tag = "volumes",
+#[utoipa::path(get, path = "/v1/volumes/{name}/identity", tag = "volumes", params(("name" = String, Path), Purpose),
     responses((status = OK, body = VolumeIdentity)))]
-async fn identify(active: Active, Extension(caller): Extension<Caller>, Path(name): Path<String>) -> Answer {
+async fn identify(
+    active: Active,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    Query(purpose): Query<Purpose>,
+) -> Answer {
     let identify = move |active_manager: &ActiveManager| {
         active_manager.confirm()?;
+        if purpose.to_attach == Some(true) {
+            active_manager.check_can_decide()?;
+        }
         Ok(active_manager
             .read(|cluster, _| caller.check_name(cluster, &name).and_then(|()| cluster.identify(&name)))?)
     };
