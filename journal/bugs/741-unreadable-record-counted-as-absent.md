@@ -10,7 +10,7 @@ Found by an independent test of backups, on 0.2.0. A disk could not read the ino
 Directories are read directly (`bucket/local.rs`), and only `ENOENT` means absent. As a second line of defence, a table whose writer has no records keeps all that it uses.
 
 ## Tests
-`a_record_that_cannot_be_examined_stops_a_deletion` in `backup/tests/backup/directories.rs`. `a_deletion_spares_a_backup_whose_records_it_cannot_see` in `backup/tests/backup/damage.rs`.
+`records_that_cannot_be_examined_are_not_absent` in `backup/tests/backup/directories.rs`. `a_deletion_spares_a_backup_whose_records_it_cannot_see` in `backup/tests/backup/damage.rs`.
 
 ## Cost
 Our own code in place of the library's for directories, and one more listing in a deletion.

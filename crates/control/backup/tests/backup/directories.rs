@@ -18,7 +18,29 @@ fn open(directory: &Path) -> Bucket {
     Bucket::open(&format!("file://{}", directory.display()), &S3Settings::default(), true).unwrap()
 }
 
-/// Bug 741. A link to itself stands in for an inode that cannot be read.
+/// Permissions then bind root too.
+fn without_privileges<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    let work = || {
+        let none = CapabilitySets { effective: CapabilitySet::empty(), ..capabilities(None).unwrap() };
+        set_capabilities(None, none).unwrap();
+        work()
+    };
+    thread::scope(|scope| scope.spawn(work).join().unwrap())
+}
+
+/// Bug 741. A directory that may be read and not searched gives its names, and nothing else of its files.
+#[test]
+fn records_that_cannot_be_examined_are_not_absent() {
+    let (dir, [a, ..]) = (memory_dir("backup").unwrap(), Image::three());
+    let (bucket, records) = (open(dir.path()), dir.path().join("db/records"));
+    create(&bucket, &a).unwrap();
+    fs::set_permissions(&records, Permissions::from_mode(0o400)).unwrap();
+    let listed = without_privileges(|| open(dir.path()).list("db/records"));
+    fs::set_permissions(&records, Permissions::from_mode(0o700)).unwrap();
+    assert!(matches!(listed, Err(Error::Storage { verb: "list", .. })), "{listed:?}");
+}
+
+/// A link to itself stands in for an inode that cannot be read.
 #[test]
 fn a_record_that_cannot_be_examined_stops_a_deletion() {
     let (dir, [a, b, _]) = (memory_dir("backup").unwrap(), Image::three());
@@ -42,12 +64,8 @@ fn an_object_whose_directory_cannot_be_synced_is_not_stored() {
     let records = dir.path().join("records");
     fs::create_dir(&records).unwrap();
     fs::set_permissions(&records, Permissions::from_mode(0o300)).unwrap();
-    let put_without_privileges = || {
-        let none = CapabilitySets { effective: CapabilitySet::empty(), ..capabilities(None).unwrap() };
-        set_capabilities(None, none).unwrap();
-        [(); 2].map(|()| open(dir.path()).put_if_absent("records/manifest", "text".into()).is_ok())
-    };
-    let stored = thread::scope(|scope| scope.spawn(put_without_privileges).join().unwrap());
+    let put = |()| open(dir.path()).put_if_absent("records/manifest", "text".into()).is_ok();
+    let stored = without_privileges(|| [(); 2].map(put));
     fs::set_permissions(&records, Permissions::from_mode(0o700)).unwrap();
     assert_eq!((stored, records.join("manifest").exists()), ([false; 2], true));
 }
