@@ -332,6 +332,9 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [760](bugs/760-foreign-name-blocked-backups.md): One foreign file name blocked all backups.
 - [761](bugs/761-web-page-as-empty-repository.md): A web page was taken for an empty repository.
 - [762](bugs/762-faults-in-each-storage-call.md): A killed backup could block every later deletion.
+- [763](bugs/763-salvage-reads-a-half-built-replica.md): A salvage passed a half-built replica's gaps off as data.
+- [764](bugs/764-salvage-misses-new-chunks.md): A salvage missed writes to space that was added meanwhile.
+- [765](bugs/765-salvage-loses-its-list.md): A salvage could finish its copy and never list what was lost.
 - [540](bugs/540-probes-slow-elections.md): Gateways' probes slowed the elections that they waited for.
 - [541](bugs/541-catch-up-in-one-step.md): A node's return held up the clients of its peers.
 - [542](bugs/542-growth-taken-for-a-hang.md): A node whose file was growing took its disk for slow.

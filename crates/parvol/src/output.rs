@@ -1,6 +1,8 @@
 //! What commands print: text for people, or JSON for programs.
 
+use std::fs::File;
 use std::io::{self, IsTerminal, Write};
+use std::os::fd::AsFd;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
@@ -12,11 +14,22 @@ use crate::systemd;
 
 /// Prints a report in the form that was asked for. A reader that has stopped reading is no failure.
 pub fn report<T: Serialize>(json: bool, value: &T, text: impl FnOnce(&T) -> String) -> Result<()> {
-    let text = if json { serde_json::to_string_pretty(value)? } else { text(value) };
-    match writeln!(io::stdout(), "{text}") {
+    match print(json, value, text) {
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
         _ => Ok(()),
     }
+}
+
+/// Prints a report that cannot be had again. It fails if there is no reader, and syncs the output if that is a file.
+pub fn deliver<T: Serialize>(json: bool, value: &T, text: impl FnOnce(&T) -> String) -> io::Result<()> {
+    print(json, value, text)?;
+    let output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    if output.metadata()?.is_file() { output.sync_all() } else { Ok(()) }
+}
+
+fn print<T: Serialize>(json: bool, value: &T, text: impl FnOnce(&T) -> String) -> io::Result<()> {
+    let text = if json { serde_json::to_string_pretty(value)? } else { text(value) };
+    writeln!(io::stdout(), "{text}")
 }
 
 /// Tells systemd and the operator that a gateway is ready. Unlike [`report`], it does not wait for a reader.

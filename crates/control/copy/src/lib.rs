@@ -10,6 +10,6 @@ mod new_volume;
 mod salvage;
 mod snapshot;
 
-pub use new_volume::{NewVolume, Origin};
+pub use new_volume::{NewVolume, Origin, Unconfirmed};
 pub use salvage::{Doubts, Salvage};
 pub use snapshot::{OpenSnapshot, snapshot_id};

@@ -14,26 +14,23 @@ use parvol_types::salvage::SalvageRequest;
 use parvol_types::version::Level;
 use parvol_types::{NodeId, Range};
 use parvol_wire::ResponseBody;
-use serde::Serialize;
 
-use self::nodes::{Answer, Nodes, Unserved};
+use self::nodes::{Nodes, Unserved};
+use self::ranges::overlap;
+use self::reader::ChunkReader;
 use self::survey::{Chunk, Replica};
 use crate::{NewVolume, Origin};
 
+mod doubts;
 mod nodes;
+mod ranges;
+mod reader;
 mod survey;
+
+pub use doubts::Doubts;
 
 /// How many times in a row a copy may lose a replica without having come any further.
 const FRUITLESS_ATTEMPTS: u32 = 8;
-
-/// Where a salvaged volume may differ from what was acknowledged. The ranges are in order, and relative to the volume.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
-pub struct Doubts {
-    /// Copied from a replica that no majority confirmed. It may lack acknowledged writes.
-    pub may_be_old: Vec<Range>,
-    /// No sound copy was found, so these are zeroes.
-    pub lost: Vec<Range>,
-}
 
 /// What is left of a volume.
 pub struct Salvage {
@@ -41,7 +38,9 @@ pub struct Salvage {
     layout: Layout,
     nodes: Nodes,
     chunks: Vec<Chunk>,
-    /// What reads have found damaged on the best replica.
+    /// The end of the volume, if that was itself being filled and may not have come so far.
+    unfilled: Option<Range>,
+    /// What the copy has found damaged or absent on the best replica.
     damage: Mutex<Doubts>,
 }
 
@@ -69,7 +68,9 @@ impl Salvage {
         if chunks.iter().all(|chunk| chunk.replicas.is_empty()) {
             return Err(format!("no replica of {name} answers; start the nodes that are left").into());
         }
-        Ok(Self { name, layout, nodes, chunks, damage: Mutex::default() })
+        let filled = volume.summary.fill.as_ref().map(|it| it.filled_bytes);
+        let unfilled = filled.map(|filled| Range::new(filled, layout.size_bytes.saturating_sub(filled)));
+        Ok(Self { name, layout, nodes, chunks, unfilled, damage: Mutex::default() })
     }
 
     /// For the new volume.
@@ -84,20 +85,28 @@ impl Salvage {
     ///
     /// If a replica stops serving, it resumes from any that has the same data. It never falls back on older data. So all
     /// that is copied is what the last survey found, and the doubts are that survey's.
+    ///
+    /// They are kept nowhere, so `new` becomes usable only after `publish` has taken them. Until then it can be repeated.
     pub fn fill(
         mut self,
         managers: &Managers,
         new: &str,
         owner: &str,
         progress: &Progress,
-    ) -> Result<Doubts, VolumeError> {
+        publish: impl Fn(Doubts) -> Result<(), VolumeError> + Sync,
+    ) -> Result<(), VolumeError> {
         let mut fruitless = 0;
         loop {
             let target = NewVolume::open(managers, new, &self.origin(), owner.into())?;
             let resumed_at = target.filled_bytes();
-            let error = match parvol_backup::copy(&self, &Guarded { salvage: &self, sink: &target }, progress)
-            {
-                Ok(()) => return Ok(self.doubts()),
+            let before_end = || {
+                self.check_unchanged()?;
+                self.look_up(managers, new)?;
+                publish(self.doubts())
+            };
+            let sink = Guarded { salvage: &self, sink: &target, before_end: &before_end };
+            let error = match parvol_backup::copy(&self, &sink, progress) {
+                Ok(()) => return Ok(()),
                 Err(Error::Volume(error)) if error.is::<Unserved>() => error,
                 Err(error) => return Err(error.into()),
             };
@@ -105,15 +114,25 @@ impl Salvage {
             if fruitless == FRUITLESS_ATTEMPTS {
                 return Err(error);
             }
-            self = self.survey_again(managers)?;
+            self = self.survey_again(managers, &self.look_up(managers, new)?)?;
             progress.restart();
         }
     }
 
+    /// The volume as it is now. Fails if it has chunks that were not surveyed.
+    fn look_up(&self, managers: &Managers, new: &str) -> Result<VolumeView, VolumeError> {
+        let (name, volume) = (&self.name, managers.volume(&self.name)?);
+        if (volume.summary.id, volume.summary.size) != (self.layout.volume, self.layout.size_bytes) {
+            let advice = format!("delete {new}, and repeat the command");
+            return Err(format!("{name} was resized or replaced while it was copied; {advice}").into());
+        }
+        Ok(volume)
+    }
+
     /// Fails unless it finds the same data.
-    fn survey_again(&self, managers: &Managers) -> Result<Self, VolumeError> {
+    fn survey_again(&self, managers: &Managers, volume: &VolumeView) -> Result<Self, VolumeError> {
         let name = &self.name;
-        let again = Self::survey(managers, &managers.volume(name)?)?;
+        let again = Self::survey(managers, volume)?;
         if again.origin().contents == self.origin().contents {
             return Ok(again);
         }
@@ -136,11 +155,16 @@ impl Salvage {
 
     fn doubts(&self) -> Doubts {
         let mut doubts = self.damage.lock().expect("no panic").clone();
-        for (index, chunk) in (0..).zip(&self.chunks).filter(|(_, chunk)| !chunk.is_current) {
-            let list = if chunk.replicas.is_empty() { &mut doubts.lost } else { &mut doubts.may_be_old };
-            list.push(self.extent_of(index));
+        for (index, chunk) in (0..).zip(&self.chunks) {
+            let extent = self.extent_of(index);
+            if chunk.replicas.is_empty() {
+                doubts.lost.push(extent);
+            } else if !chunk.is_current {
+                doubts.may_be_old.push(extent);
+            }
         }
-        Doubts { may_be_old: merged(doubts.may_be_old), lost: merged(doubts.lost) }
+        doubts.may_be_old.extend(self.unfilled);
+        doubts.normalized()
     }
 
     fn extent_of(&self, chunk: u32) -> Range {
@@ -158,63 +182,14 @@ impl Salvage {
         })
     }
 
-    /// Reads part of a chunk from the first of `replicas`, and what is damaged there from the next.
-    fn read_part(
-        &self,
-        chunk: u32,
-        replicas: &[Replica],
-        range: Range,
-        answer: Option<Answer>,
-    ) -> Result<Bytes, VolumeError> {
-        let in_volume = |part: Range| Range::new(self.extent_of(chunk).offset + part.offset, part.len);
-        let Some((replica, others)) = replicas.split_first() else {
-            self.damage.lock().expect("no panic").lost.push(in_volume(range));
-            return Ok(vec![0; range.len as usize].into());
-        };
-        let etag = replica.etag()?;
-        let ask = |request| self.nodes.ask(replica.node, chunk, request);
-        let blocks = match answer.map_or_else(|| ask(SalvageRequest::Blocks(etag, range)), Ok)? {
-            (ResponseBody::Data, blocks) if blocks.len() as u64 == range.len => blocks,
-            (ResponseBody::Damaged(damaged), _) => {
-                let damaged = merged(damaged.into_iter().filter_map(|it| overlap(it, range)).collect());
-                let damaged = if damaged.is_empty() { vec![range] } else { damaged };
-                if others.first().is_some_and(|other| other.version() != replica.version()) {
-                    self.damage
-                        .lock()
-                        .expect("no panic")
-                        .may_be_old
-                        .extend(damaged.iter().copied().map(in_volume));
-                }
-                let mut blocks = vec![0; range.len as usize];
-                let parts = range
-                    .gaps(&damaged)
-                    .map(|it| (it, replicas))
-                    .chain(damaged.iter().map(|&it| (it, others)));
-                for (part, replicas) in parts {
-                    slice_of(&mut blocks, range, part)
-                        .copy_from_slice(&self.read_part(chunk, replicas, part, None)?);
-                }
-                blocks.into()
-            }
-            _ => return Err(nodes::nonsense(replica.node)),
-        };
-        let mut patches =
-            replica.patches.iter().filter_map(|it| Some((it, overlap(it.range, range)?))).peekable();
-        if patches.peek().is_none() {
-            return Ok(blocks);
-        }
-        let mut blocks = Vec::from(blocks);
-        for (patch, part) in patches {
-            match patch.payload.map(|_| ask(SalvageRequest::Payload(etag, *patch))).transpose()? {
-                None => slice_of(&mut blocks, range, part).fill(0),
-                Some((ResponseBody::Data, data)) if data.len() as u64 == patch.range.len => {
-                    let data = &data[(part.offset - patch.range.offset) as usize..][..part.len as usize];
-                    slice_of(&mut blocks, range, part).copy_from_slice(data);
-                }
-                Some(_) => self.damage.lock().expect("no panic").may_be_old.push(in_volume(part)),
-            }
-        }
-        Ok(blocks.into())
+    fn reader(&self, index: u32) -> ChunkReader<'_> {
+        ChunkReader { nodes: &self.nodes, index, replicas: &self.chunks[index as usize].replicas }
+    }
+
+    /// Keeps the doubts that came with something of a chunk.
+    fn note<T>(&self, chunk: u32, (value, doubts): (T, Doubts)) -> T {
+        self.damage.lock().expect("no panic").add(self.extent_of(chunk).offset, doubts);
+        value
     }
 
     fn check_unchanged(&self) -> Result<(), Unserved> {
@@ -240,18 +215,12 @@ impl Source for Salvage {
     fn allocated(&self, range: Range) -> Result<Extents, VolumeError> {
         let (chunk, part) = self.split(range).next().expect("no range is empty");
         let base = self.extent_of(chunk).offset;
-        let Some(replica) = self.chunks[chunk as usize].replicas.first() else {
-            return Ok(Extents { found: Vec::new(), through: base + part.end() });
-        };
-        let answer = self.nodes.ask(replica.node, chunk, SalvageRequest::Extents(replica.etag()?, part))?;
-        let (ResponseBody::Extents { written, through }, _) = answer else {
-            return Err(nodes::nonsense(replica.node));
-        };
-        let told = Range::new(part.offset, through.min(part.end()).saturating_sub(part.offset));
-        let patched = replica.patches.iter().filter(|patch| patch.payload.is_some()).map(|patch| patch.range);
-        let found = written.into_iter().chain(patched).filter_map(|it| overlap(it, told));
-        let found = merged(found.map(|it| Range::new(base + it.offset, it.len)).collect());
-        Ok(Extents { found, through: base + told.end() })
+        let reader = self.reader(chunk);
+        // The survey alone lists a chunk without replicas, so a later run may resume beyond it.
+        let found =
+            if reader.replicas.is_empty() { Vec::new() } else { self.note(chunk, reader.allocated(part)?) };
+        let found = found.into_iter().map(|it| Range::new(base + it.offset, it.len)).collect();
+        Ok(Extents { found, through: base + part.end() })
     }
 
     fn read(&self, ranges: &[Range]) -> Result<Vec<Bytes>, VolumeError> {
@@ -265,9 +234,11 @@ impl Source for Salvage {
         let requests = parts.map(request).collect::<Result<Vec<_>, _>>()?;
         let mut answers = self.nodes.ask_all(requests.into_iter()).into_iter();
         let read = |&range: &Range| {
-            let read_part =
-                |(chunk, part)| self.read_part(chunk, replicas(chunk), part, answers.next().transpose()?);
-            let parts = self.split(range).map(read_part).collect::<Result<Vec<_>, _>>()?;
+            let read_part = |(chunk, part)| {
+                let answer = answers.next().expect("each part was asked for")?;
+                Ok(self.note(chunk, self.reader(chunk).read(part, answer)?))
+            };
+            let parts = self.split(range).map(read_part).collect::<Result<Vec<Bytes>, VolumeError>>()?;
             Ok(if let [only] = &parts[..] { only.clone() } else { parts.concat().into() })
         };
         ranges.iter().map(read).collect()
@@ -278,6 +249,7 @@ impl Source for Salvage {
 struct Guarded<'a, S> {
     salvage: &'a Salvage,
     sink: &'a S,
+    before_end: &'a (dyn Fn() -> Result<(), VolumeError> + Sync),
 }
 
 impl<S: Sink> Sink for Guarded<'_, S> {
@@ -291,37 +263,11 @@ impl<S: Sink> Sink for Guarded<'_, S> {
 
     fn set_filled_bytes(&self, offset: u64) -> Result<(), VolumeError> {
         if offset == self.salvage.size_bytes() {
-            self.salvage.check_unchanged()?;
-        } else {
+            (self.before_end)()?;
+        } else if self.salvage.damage.lock().expect("no panic").has_any_before(offset) {
             // A run that resumes must meet the damage again, to report it.
-            let Doubts { may_be_old, lost } = &*self.salvage.damage.lock().expect("no panic");
-            if may_be_old.iter().chain(lost).any(|range| range.offset < offset) {
-                return Ok(());
-            }
+            return Ok(());
         }
         self.sink.set_filled_bytes(offset)
     }
-}
-
-fn overlap(a: Range, b: Range) -> Option<Range> {
-    let offset = a.offset.max(b.offset);
-    a.overlaps(b).then(|| Range::new(offset, a.end().min(b.end()) - offset))
-}
-
-/// The bytes of `part`, in a buffer that holds `whole`.
-fn slice_of(buffer: &mut [u8], whole: Range, part: Range) -> &mut [u8] {
-    &mut buffer[(part.offset - whole.offset) as usize..][..part.len as usize]
-}
-
-/// In order, with those that touch joined.
-fn merged(mut ranges: Vec<Range>) -> Vec<Range> {
-    ranges.sort();
-    ranges.dedup_by(|next, kept| {
-        let touches = next.offset <= kept.end();
-        if touches {
-            kept.len = kept.end().max(next.end()) - kept.offset;
-        }
-        touches
-    });
-    ranges
 }

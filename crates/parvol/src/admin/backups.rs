@@ -3,7 +3,7 @@
 use anyhow::{Result, anyhow, ensure};
 use clap::{Args, Subcommand};
 use parvol_backup::{Bucket, Name, Repository, S3Settings, Source, Summary};
-use parvol_copy::Origin;
+use parvol_copy::{Origin, Unconfirmed};
 use serde_json::json;
 use tracing::warn;
 
@@ -159,10 +159,11 @@ impl Admin {
         let backup = Repository::new(bucket).open(name)?;
         let target = self.new_volume(new, &Origin::of(format!("backup {name}"), backup.snapshot()))?;
         let restored = with_bar(backup.snapshot().size_bytes, |progress| backup.restore(&target, progress));
-        let ((), written) = restored.map_err(|error| {
-            anyhow!(
+        let ((), written) = restored.map_err(|error| match error {
+            parvol_backup::Error::Volume(error) if error.is::<Unconfirmed>() => anyhow!(error),
+            _ => anyhow!(
                 "{error}; {new} stays unusable until the command is repeated and succeeds, or it is deleted"
-            )
+            ),
         })?;
         self.report_copy("Restored", name, new, written)
     }

@@ -15,7 +15,7 @@ use serde_json::json;
 use tracing::warn;
 
 use super::Admin;
-use crate::output::{confirm, report, table};
+use crate::output::{confirm, deliver, report, table};
 use crate::roles::gateway::owner_name;
 use crate::size::Size;
 
@@ -48,13 +48,25 @@ impl Admin {
             warn!("{name} is attached, and the copy will fail if it is written meanwhile");
         }
         let salvage = Salvage::survey(&self.managers, &volume).map_err(|error| anyhow!(error))?;
-        let copied = with_bar(volume.summary.size, |progress| {
-            salvage.fill(&self.managers, new, &owner_name(), progress)
+        let publish = |doubts: Doubts| {
+            let Doubts { may_be_old, outdated, lost } = &doubts;
+            let value = json!({
+                "name": new, "source": name, "may_be_old": may_be_old, "outdated": outdated, "lost": lost,
+            });
+            deliver(self.json, &value, |_| format!("Copied {name} to {new}. {}", describe(&doubts))).map_err(
+                |error| {
+                    format!(
+                        "cannot print what {new} may lack, so it stays unusable: {error}; repeat the command"
+                    )
+                    .into()
+                },
+            )
+        };
+        let copied = with_own_bar(volume.summary.size, |progress, bar| {
+            salvage
+                .fill(&self.managers, new, &owner_name(), progress, |doubts| bar.suspend(|| publish(doubts)))
         });
-        let (doubts, _) = copied.map_err(|error| anyhow!(error))?;
-        let value =
-            json!({ "name": new, "source": name, "may_be_old": doubts.may_be_old, "lost": doubts.lost });
-        report(self.json, &value, |_| format!("Copied {name} to {new}. {}", describe(&doubts)))
+        copied.map(drop).map_err(|error| anyhow!(error))
     }
 
     pub(super) fn open_snapshot(
@@ -86,6 +98,14 @@ pub(super) fn with_bar<T, E>(
     size_bytes: u64,
     work: impl FnOnce(&Progress) -> Result<T, E>,
 ) -> Result<(T, u64), E> {
+    with_own_bar(size_bytes, |progress, _| work(progress))
+}
+
+/// The same, for work that must hide the bar to print.
+fn with_own_bar<T, E>(
+    size_bytes: u64,
+    work: impl FnOnce(&Progress, &ProgressBar) -> Result<T, E>,
+) -> Result<(T, u64), E> {
     let style = ProgressStyle::with_template("{bar:40} {percent}%, {msg}").expect("the template is sound");
     let (bar, progress) = (ProgressBar::new(size_bytes).with_style(style), Progress::default());
     let result = thread::scope(|scope| {
@@ -98,7 +118,7 @@ pub(super) fn with_bar<T, E>(
                 thread::park_timeout(REDRAW);
             }
         });
-        let result = work(&progress);
+        let result = work(&progress, &bar);
         bar.finish_and_clear();
         drawing.thread().unpark();
         result
@@ -107,9 +127,16 @@ pub(super) fn with_bar<T, E>(
 }
 
 fn describe(doubts: &Doubts) -> String {
-    let old = doubts.may_be_old.iter().map(|range| (range, "may be old"));
-    let mut all: Vec<(&Range, _)> =
-        old.chain(doubts.lost.iter().map(|range| (range, "lost, now zeroes"))).collect();
+    let unconfirmed = doubts.only_unconfirmed();
+    let lists = [
+        (&unconfirmed, "may be old"),
+        (&doubts.outdated, "from an outdated copy"),
+        (&doubts.lost, "lost, now zeroes"),
+    ];
+    let mut all: Vec<(&Range, _)> = lists
+        .into_iter()
+        .flat_map(|(ranges, state)| ranges.iter().map(move |range| (range, state)))
+        .collect();
     if all.is_empty() {
         return "A majority confirmed every chunk, so nothing is missing.".into();
     }

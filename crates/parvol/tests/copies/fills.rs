@@ -106,3 +106,13 @@ fn metadata_that_is_rebuilt_knows_whether_a_fill_has_ended() {
     assert!(open(&cluster, "a test", "one").is_err());
     qemu_io(&cluster.attach("new", "--force").uri, &["read -P 4 0 4k", "read -P 5 4k 4k"]);
 }
+
+/// Bug 763.
+#[test]
+fn a_salvage_lists_what_its_source_may_not_have_been_filled_with() {
+    let cluster = Cluster::start("");
+    drop(half_filled(&cluster));
+    cluster.wait_healthy();
+    let report = cluster.json("volume salvage new copy --yes");
+    assert_eq!(report["may_be_old"], serde_json::json!([{ "offset": GIB, "len": 3 * GIB }]));
+}

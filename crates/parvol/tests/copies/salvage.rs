@@ -2,7 +2,8 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
-use std::process::Command;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
 
 use parvol_backup::{Progress, Source};
 use parvol_copy::{Doubts, Salvage};
@@ -11,7 +12,7 @@ use serde_json::{Value, json};
 
 use crate::MIB;
 use crate::clients::Load;
-use crate::harness::{Cluster, Signal, qemu_io, succeed};
+use crate::harness::{Cluster, LIMIT, Signal, qemu_io, succeed, try_qemu_io};
 
 fn ranges(ranges: impl IntoIterator<Item = (u64, u64)>) -> Value {
     ranges.into_iter().map(|(offset, len)| json!({ "offset": offset, "len": len })).collect()
@@ -173,6 +174,107 @@ fn a_volume_that_is_being_written_is_not_salvaged() {
     load.check(&cluster.attach("new", ""));
 }
 
+/// Node 1 gets a new disk, and node 2's is destroyed before that rebuild has ended. Node 3 has the first 100 MiB,
+/// and with `fills_up` has no room for the next. `meanwhile` runs while all are stopped. Afterwards all have room.
+fn with_a_half_built_replica(fills_up: bool, meanwhile: impl FnOnce(&Cluster)) -> Cluster {
+    let mut cluster = Cluster::with_capacities(&[512, 512, 176]);
+    let set_capacity = |cluster: &Cluster, node: &str, capacity: &str| {
+        let path = cluster.path(&format!("{node}.toml"));
+        let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+        config["capacity"] = capacity.into();
+        fs::write(path, config.to_string()).unwrap();
+    };
+    cluster.run("volume create db --size 256M --chunk-size 256M");
+    ["write -P 0x61 0 99M", "write -P 0x62 99M 1M"].into_iter().for_each(|it| write(&cluster, it));
+    cluster.wait_healthy();
+    cluster.run("volume verify db");
+    if fills_up {
+        write(&cluster, "write -P 0x63 100M 100M");
+    }
+    cluster.signal("node-1", Signal::KILL);
+    // A rebuild that has ended before the signal is begun again.
+    crate::harness::wait_until("a rebuild is interrupted", || {
+        replace_disks(&mut cluster, &["node-1"]);
+        let files =
+            || fs::read_dir(cluster.path("node-1")).into_iter().flatten().map(|it| it.unwrap().path());
+        let began = Instant::now();
+        let store = loop {
+            match files().find(|it| it.metadata().is_ok_and(|it| it.len() > 80 * MIB)) {
+                Some(store) => break store,
+                None => assert!(began.elapsed() < LIMIT, "no rebuild begins"),
+            }
+            std::thread::sleep(Duration::from_millis(1));
+        };
+        cluster.signal("node-1", Signal::KILL);
+        !fs::read(store).unwrap().chunks(4096).any(|it| it == [0x62; 4096])
+    });
+    cluster.signal("node-2", Signal::KILL);
+    cluster.signal("node-3", Signal::TERM);
+    meanwhile(&cluster);
+    for node in ["node-1", "node-3"] {
+        set_capacity(&cluster, node, "512M");
+        cluster.restart(node);
+    }
+    replace_disks(&mut cluster, &["node-2"]);
+    crate::harness::wait_until("the nodes have started", || {
+        cluster.json("node list").as_array().unwrap().iter().all(|it| it["capacity_bytes"] == 512 * MIB)
+    });
+    wait_until_up(&cluster, 3);
+    cluster
+}
+
+/// Bug 763.
+#[test]
+fn a_half_built_replica_does_not_hide_the_damage_of_the_last_one() {
+    let cluster = with_a_half_built_replica(false, |cluster| damage(cluster, "node-3", 0x62));
+    let report = cluster.json("volume salvage db new --yes");
+    assert_eq!(report["lost"], ranges([(99 * MIB, MIB)]), "{report}");
+    qemu_io(&cluster.attach("new", "").uri, &["read -P 0x61 0 99M", "read -P 0 99M 1M"]);
+}
+
+/// Bug 763.
+#[test]
+fn a_half_built_replica_does_not_hide_the_data_of_one_that_had_filled_up() {
+    let cluster = with_a_half_built_replica(true, |_| {});
+    let report = cluster.json("volume salvage db new --yes");
+    qemu_io(&cluster.attach("new", "").uri, &["read -P 0x61 0 99M", "read -P 0x62 99M 1M"]);
+    let bytes =
+        |list: &str| report[list].as_array().unwrap().iter().map(|it| it["len"].as_u64().unwrap()).sum();
+    let [outdated, lost]: [u64; 2] = ["outdated", "lost"].map(bytes);
+    assert!((100 * MIB..176 * MIB).contains(&outdated) && outdated + lost == 256 * MIB, "{report}");
+}
+
+/// Bug 764.
+#[test]
+fn a_volume_that_grows_meanwhile_is_not_salvaged() {
+    let cluster = Cluster::start("");
+    cluster.run("volume create db --size 64M --chunk-size 64M");
+    let disk = cluster.attach("db", "");
+    qemu_io(&disk.uri, &["write -P 7 0 4k"]);
+    let salvage = survey(&cluster);
+    cluster.run("volume resize db --size 128M");
+    crate::harness::wait_until("the owner has the new space", || {
+        try_qemu_io(&disk.uri, &["write -P 8 100M 4k"])
+    });
+    assert!(finish(&cluster, salvage).unwrap_err().contains("resized or replaced"));
+    assert!(!cluster.json("volume show new")["fill"].is_null());
+}
+
+/// Bug 765.
+#[test]
+fn the_copy_is_unusable_until_its_list_has_been_printed() {
+    let cluster = Cluster::start("");
+    cluster.run("volume create db --size 64M --chunk-size 64M");
+    write(&cluster, "write -P 7 0 1M");
+    let unread = std::io::pipe().unwrap().1;
+    for output in [Stdio::from(unread), fs::File::create("/dev/full").unwrap().into()] {
+        assert!(!cluster.command("volume salvage db new --yes").stdout(output).status().unwrap().success());
+        assert!(!cluster.json("volume show new")["fill"].is_null());
+    }
+    assert!(cluster.run("volume salvage db new --yes").contains("Copied db to new"));
+    qemu_io(&cluster.attach("new", "").uri, &["read -P 7 0 1M"]);
+}
+
 /// The first half of the command. A test then changes the cluster before anything is read.
 fn survey(cluster: &Cluster) -> Salvage {
     let managers = crate::fills::managers(cluster);
@@ -181,8 +283,10 @@ fn survey(cluster: &Cluster) -> Salvage {
 
 /// The second half, with any error as the command prints it.
 fn finish(cluster: &Cluster, salvage: Salvage) -> Result<Doubts, String> {
-    let filled = salvage.fill(&crate::fills::managers(cluster), "new", "a test", &Progress::default());
-    filled.map_err(|error| format!("{:#}", anyhow::anyhow!(error)))
+    let (sender, doubts) = std::sync::mpsc::channel();
+    let (managers, publish) = (crate::fills::managers(cluster), |doubts| Ok(sender.send(doubts)?));
+    let filled = salvage.fill(&managers, "new", "a test", &Progress::default(), publish);
+    filled.map(|()| doubts.try_recv().unwrap()).map_err(|error| format!("{:#}", anyhow::anyhow!(error)))
 }
 
 /// `db` has one chunk, on nodes 1 to 3. Three more have room for the copy.
@@ -222,7 +326,7 @@ fn a_chunk_that_loses_its_majority_meanwhile_is_listed() {
     let (salvage, source) = (survey(&cluster), cluster.first_leader("db"));
     [source, source % 3 + 1].iter().for_each(|node| cluster.signal(&format!("node-{node}"), Signal::KILL));
     wait_until_up(&cluster, 4);
-    let doubts = Doubts { may_be_old: vec![Range::new(0, 64 * MIB)], lost: Vec::new() };
+    let doubts = Doubts { may_be_old: vec![Range::new(0, 64 * MIB)], ..Doubts::default() };
     assert_eq!(finish(&cluster, salvage), Ok(doubts));
     qemu_io(&cluster.attach("new", "").uri, &["read -P 0 0 1M", "read -P 7 1M 5M"]);
 }

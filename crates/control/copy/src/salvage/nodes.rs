@@ -28,6 +28,10 @@ type Caller = (Sender<(usize, CallResult)>, usize);
 #[error("node {0} keeps failing to serve its replica; check that node, and repeat the command to go on")]
 pub(super) struct Unserved(pub NodeId);
 
+pub(super) trait AskReplica {
+    fn ask(&self, node: NodeId, chunk: u32, ask: SalvageRequest) -> Result<Answer, Unserved>;
+}
+
 struct Batch {
     requests: Vec<(NodeId, Request)>,
     timeout: Duration,
@@ -81,8 +85,10 @@ impl Nodes {
         };
         nodes.into_iter().zip(self.call_all(requests, TIMEOUT)).map(answer).collect()
     }
+}
 
-    pub fn ask(&self, node: NodeId, chunk: u32, ask: SalvageRequest) -> Result<Answer, Unserved> {
+impl AskReplica for Nodes {
+    fn ask(&self, node: NodeId, chunk: u32, ask: SalvageRequest) -> Result<Answer, Unserved> {
         self.ask_all([(node, chunk, ask)].into_iter()).pop().expect("each request has a result")
     }
 }

@@ -11,7 +11,7 @@ use parvol_types::vouch::Expected;
 use parvol_types::{Epoch, Fingerprint, Index, NodeId};
 use parvol_wire::{Request, RequestBody, ResponseBody};
 
-use super::nodes::{Nodes, Unserved, nonsense};
+use super::nodes::{AskReplica, Nodes, Unserved, nonsense};
 
 /// A leader that has a majority confirms it in a round trip.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
@@ -32,6 +32,25 @@ impl Replica {
     /// Every read must name it.
     pub fn etag(&self) -> Result<Etag, Unserved> {
         self.is_readable.then_some(self.holdings.etag).ok_or(Unserved(self.node))
+    }
+
+    /// Whether its blocks and its patches show all of its log. A replica whose first resync has not ended has an empty
+    /// log, and whatever blocks it has been sent.
+    pub fn is_complete(&self) -> bool {
+        !self.holdings.is_log_only && (self.holdings.last > Index(0) || self.holdings.is_serving)
+    }
+
+    /// Whether the two have the same bytes.
+    pub fn is_twin_of(&self, other: &Self) -> bool {
+        self.is_complete()
+            && other.is_complete()
+            && is_whole(&self.holdings)
+            && self.version() == other.version()
+    }
+
+    /// The slot before its first write that is not applied, and so may not be committed.
+    fn applied(&self) -> Index {
+        self.patches.first().map_or(self.holdings.last, |patch| Index(patch.index.0.saturating_sub(1)))
     }
 
     pub fn is_ahead_of(&self, other: &Self) -> bool {
@@ -72,15 +91,22 @@ pub(super) fn survey(nodes: &Nodes, layout: &Layout) -> Result<Vec<Chunk>, Volum
             chunks[chunk as usize].replicas.push(Replica { node, holdings: *holdings, patches, is_readable });
         }
     }
-    for chunk in &mut chunks {
-        let rank = |it: Holdings| (!it.is_log_only, it.term, it.is_serving, it.last);
-        chunk.replicas.sort_by_key(|replica| Reverse(rank(replica.holdings)));
-    }
+    chunks.iter_mut().for_each(|chunk| rank(&mut chunk.replicas));
     confirm_leaders(nodes, layout, &mut chunks);
     for upper in 1..chunks.len() {
         resolve_intent(&mut chunks[upper - 1..=upper]);
     }
     Ok(chunks)
+}
+
+/// Puts the best first. A replica joins a term before it has caught up, so the term counts only among those that have.
+fn rank(replicas: &mut [Replica]) {
+    let applied = replicas.iter().filter(|it| it.is_complete()).map(Replica::applied).max();
+    replicas.sort_by_key(|replica| {
+        let Holdings { term, is_serving, last, has_holes, .. } = replica.holdings;
+        let has_caught_up = is_serving || last >= applied.unwrap_or(Index(1));
+        Reverse((replica.is_complete(), has_caught_up, term, is_serving, last, !has_holes))
+    });
 }
 
 /// `None` if the replica stops serving that state.
@@ -127,3 +153,6 @@ fn resolve_intent(pair: &mut [Chunk]) {
         replica.patches.extend(committed.map(|(_, patch)| patch));
     }
 }
+
+#[cfg(test)]
+mod tests;
