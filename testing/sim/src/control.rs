@@ -279,10 +279,16 @@ impl Control {
             }
             let beat = running.reporter.next(report);
             count("reports of a full disk", beat.report.full.into());
-            let heard = match self.hear(now, beat.clone()) {
-                Some(HeartbeatReply::Resend) => self.hear(now, running.reporter.complete(beat)),
-                heard => heard,
-            };
+            let mut heard = self.hear(now, beat.clone());
+            if heard == Some(HeartbeatReply::SendInventory) {
+                let inventory = running.node.inventory();
+                if let Some(cluster) = self.decide(|cluster| cluster.admit_inventory(now, &inventory)) {
+                    cluster.hear_inventory(now, &inventory);
+                }
+            }
+            if matches!(heard, Some(HeartbeatReply::Resend | HeartbeatReply::SendInventory)) {
+                heard = self.hear(now, running.reporter.complete(beat));
+            }
             if let Some(HeartbeatReply::Current(Some(cookie))) = heard {
                 let clock = running.process.clock(now);
                 running.node.call(move |node, _| node.keep_cookie(clock, cookie));

@@ -32,7 +32,7 @@ pub enum Rejection {
     )]
     EmptyMetadata(NodeId),
     #[error(
-        "the manager has not yet heard from two of the nodes of the volume's chunk 0, so it cannot tell whether \
+        "the manager has not yet heard from two of the replicas of the volume's chunk 0, so it cannot tell whether \
          its record of the volume is current; `parvol status` names the nodes that are down"
     )]
     Unconfirmed,

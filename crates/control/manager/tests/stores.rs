@@ -20,6 +20,7 @@ use parvol_manager::metadata::{Embedded, Entry, Etcd, MetadataStore, Op, StoreEr
 use parvol_manager::server::Server;
 use parvol_testbed::ports::free_port;
 use parvol_testbed::wait_within;
+use parvol_types::control::{Assignment, ReplicaReport};
 use parvol_types::limits::{GIB, MAX_VOLUME_CHUNKS, NODE_REPLICAS, TRANSACTION_BYTES, TRANSACTION_OPS};
 use parvol_types::{DiskId, NodeId};
 use tempfile::TempDir;
@@ -93,12 +94,22 @@ fn hear_from_nodes(managers: &Managers) {
     (1..=3).for_each(|id| _ = managers.heartbeat(&heartbeat(id)).unwrap());
 }
 
-/// Each node reports that it has stored its present orders.
+/// Each node reports that it has stored its present orders, and made their replicas.
 fn reconcile_as_nodes(managers: &Managers) {
     for NodeId(id) in managers.nodes().unwrap().iter().map(|node| node.id) {
         let mut beat = heartbeat(id);
-        beat.report.version =
-            managers.node_spec(NodeId(id), WatchCursor::default()).unwrap().unwrap().1.version;
+        let node_spec = managers.node_spec(NodeId(id), WatchCursor::default()).unwrap().unwrap().1;
+        let made = |assignment: &Assignment| ReplicaReport {
+            chunk: assignment.chunk,
+            replica: assignment.replica,
+            term: Default::default(),
+            untrusted: false,
+            data_bytes: 0,
+            leading: None,
+            newest: Default::default(),
+        };
+        beat.report.version = node_spec.version;
+        beat.report.replicas = node_spec.assignments.iter().map(made).collect();
         managers.heartbeat(&beat).unwrap();
     }
 }

@@ -17,6 +17,7 @@ mod groups;
 mod handovers;
 mod health;
 mod invariants;
+mod inventories;
 mod loading;
 mod node_spec;
 mod nodes;
@@ -75,7 +76,7 @@ pub use self::planner::Planner;
 use self::presence::Presence;
 use self::recent::Recent;
 pub use self::records::{Change, ChunkRecord, NodeRecord, VolumeRecord};
-pub use self::recovery::{Findings, Rebuilt, Survey};
+pub use self::recovery::{Findings, Rebuilt, SplitChunk, Survey};
 pub use self::revocations::RevocationList;
 pub use self::snapshots::SnapshotList;
 use self::staleness::Staleness;
@@ -348,6 +349,10 @@ impl Cluster {
         volume.recent.changed_chunks.insert(id.index, self.revision);
         volume.recent.note_chunk(id.index, &old, &record);
         self.moved += usize::from(!old.leaving.is_empty() && record.leaving.is_empty());
+        if id.index == 0 && old.unverified && !record.unverified {
+            // Only from now on are its replicas sent the volume's record.
+            self.staleness.unconfirmed.entry(id.volume).and_modify(|revision| *revision = self.revision);
+        }
         self.unlink(id, &old);
         self.link(id, &record);
         for member in old.target.iter().filter(|member| !record.target.contains(member)) {

@@ -276,6 +276,8 @@ impl Cluster {
         if let Some(refusal) = self.refusal(now, &beat) {
             self.note_claim(now, &beat);
             return refusal;
+        } else if self.awaits_inventory(&beat.report) {
+            return HeartbeatReply::SendInventory;
         }
         let report = &beat.report;
         let (id, edition) = (report.node, (beat.incarnation, beat.version));
@@ -294,7 +296,9 @@ impl Cluster {
         // Every node is sent every version before long, so that any one of them can expose old metadata.
         if report.version == present || report.cluster.is_none() {
             synced_at = now;
-        } else if now - synced_at >= HEARTBEAT / 2 {
+        } else if now - synced_at >= HEARTBEAT / 2
+            || has_started && self.timelines.precedes_recovery(report.version)
+        {
             synced_at = now;
             self.news.insert(Topic::NodeSpec(id));
         }

@@ -13,6 +13,9 @@ use super::snapshots::SnapshotList;
 use super::timelines::Timeline;
 use super::{RevocationList, format};
 
+/// The name of an owner that only the replicas' logs know of.
+const UNRECORDED_OWNER: &str = "a gateway that the metadata has no record of";
+
 /// One step of a decision. A decision's changes are stored together or not at all.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Change {
@@ -140,13 +143,39 @@ impl VolumeRecord {
         self.grown_from_bytes.unwrap_or(self.size_bytes)
     }
 
+    /// The later of each part of two copies of the record. Every part only ever moves one way.
+    pub(super) fn merged_with(&self, other: &Self) -> Self {
+        let ownership = |it: &Self| {
+            (it.epoch, it.owner.is_none(), it.owner.as_ref().is_some_and(|it| it.name != UNRECORDED_OWNER))
+        };
+        let owned = if ownership(other) > ownership(self) { other } else { self };
+        let limited = if other.limits_revision > self.limits_revision { other } else { self };
+        let larger = if other.size_bytes > self.size_bytes { other } else { self };
+        // Each field is named, so that a new one cannot be left out of a recovery.
+        Self {
+            name: self.name.clone(),
+            chunk_bytes: self.chunk_bytes,
+            token: self.token,
+            created: self.created,
+            size_bytes: larger.size_bytes,
+            grown_from_bytes: larger.grown_from_bytes,
+            assigned_chunks: self.assigned_chunks.max(other.assigned_chunks),
+            epoch: owned.epoch,
+            owner: owned.owner.clone(),
+            limits: limited.limits,
+            limits_revision: limited.limits_revision,
+            // A fill that has ended never begins again.
+            fill: owned.fill.clone().filter(|_| self.fill.is_some() && other.fill.is_some()),
+            last_backup: self.last_backup.max(other.last_backup),
+        }
+    }
+
     /// Takes on the latest of these epochs that replicas have seen, if it is later than the record's.
     pub(super) fn with_epochs(self, epochs: impl Iterator<Item = Epoch>) -> Self {
         let Some(epoch) = epochs.filter(|it| *it > self.epoch && it.number <= MAX_COUNTER).max() else {
             return self;
         };
-        let owner =
-            Owner { name: "a gateway that the metadata has no record of".into(), token: 0, process: None };
+        let owner = Owner { name: UNRECORDED_OWNER.into(), token: 0, process: None };
         Self { epoch, owner: Some(owner), ..self }
     }
 }

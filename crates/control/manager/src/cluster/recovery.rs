@@ -62,6 +62,18 @@ pub struct Findings {
     pub renamed_volumes: Vec<String>,
 }
 
+/// A chunk that was made twice, with the nodes of each group.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "chunk {name} was made twice, and nodes {:?} hold other data for it than nodes {:?}, so nothing was changed; stop \
+     the nodes of one group, run this again, and check the volume's data before you give up the other group",
+    groups[0], groups[1]
+)]
+pub struct SplitChunk {
+    name: String,
+    groups: [Vec<u32>; 2],
+}
+
 /// One replica, with its copy of the records.
 struct Found<'a> {
     disk: DiskId,
@@ -105,6 +117,23 @@ impl Survey {
         })
     }
 
+    /// A chunk whose replicas belong to two groups that began separately, unless `old` has its volume's deletion.
+    /// Nothing tells which group has the wanted data, and a rebuild would take either.
+    pub fn split_chunk(&self, old: Option<&Cluster>) -> Option<SplitChunk> {
+        let mut volumes = self.volumes();
+        volumes.retain(|id, _| old.is_none_or(|old| !old.deleted.contains_key(id)));
+        volumes.values().flatten().find_map(|(index, found)| {
+            let first = &found[0].copy;
+            let groups = [true, false].map(|is_first| {
+                let is_in =
+                    |it: &&Found| (it.copy.chunk.initial_config == first.chunk.initial_config) == is_first;
+                Vec::from_iter(found.iter().filter(is_in).map(|it| it.report.replica.node.0))
+            });
+            (!groups[1].is_empty())
+                .then(|| SplitChunk { name: format!("{}/{index}", first.volume.name), groups })
+        })
+    }
+
     /// The highest level that a node has stored.
     pub fn level(&self) -> Level {
         self.members().map(|(_, inventory)| inventory.report.level).fold(Level::OLDEST, Ord::max)
@@ -114,9 +143,9 @@ impl Survey {
     pub fn agrees_with(&self, metadata: &Cluster) -> bool {
         self.cluster() == Some(metadata.id)
             && metadata.staleness.outdated.is_none()
-            && self.members().all(|(_, Inventory { report, .. })| {
+            && self.members().all(|(_, inventory)| {
                 let knows = |replica: &ReplicaReport| !metadata.is_unknown(replica.chunk.volume);
-                !metadata.is_behind(report) && report.replicas.iter().all(knows)
+                !metadata.is_behind_inventory(inventory) && inventory.report.replicas.iter().all(knows)
             })
     }
 
@@ -279,22 +308,14 @@ impl Cluster {
     }
 }
 
-/// The greatest size, and the latest epoch and limits, that any replica knows of.
+/// The latest that any replica knows of the volume.
 fn volume_record(chunks: &Chunks) -> VolumeRecord {
     let found = || chunks.values().flatten();
-    let copies = || found().map(|found| &found.copy.volume);
-    let latest =
-        copies().max_by_key(|copy| (copy.epoch, copy.owner.is_none())).expect("a volume has a replica");
-    let mut record = latest.clone();
-    let sizes = copies().map(|copy| copy.size_bytes);
-    record.size_bytes = sizes.fold(0, u64::max).min(MAX_VOLUME_CHUNKS * record.chunk_bytes);
-    record.assigned_chunks = copies().map(|copy| copy.assigned_chunks).fold(0, u32::max);
-    let last_limited = copies().max_by_key(|copy| copy.limits_revision).unwrap_or(latest);
-    (record.limits, record.limits_revision) = (last_limited.limits, last_limited.limits_revision);
-    record.last_backup = copies().filter_map(|copy| copy.last_backup).max();
-    // A fill that has ended never begins again. One that has not starts over, since the copies lack its progress.
-    let is_filled = copies().any(|copy| copy.fill.is_none());
-    record.fill = record.fill.filter(|_| !is_filled).map(|fill| Fill { filled_bytes: 0, ..fill });
+    let copies = found().map(|found| found.copy.volume.clone());
+    let mut record = copies.reduce(|merged, copy| merged.merged_with(&copy)).expect("a volume has a replica");
+    record.size_bytes = record.size_bytes.min(MAX_VOLUME_CHUNKS * record.chunk_bytes);
+    // A fill that has not ended starts over, since the copies lack its progress.
+    record.fill = record.fill.map(|fill| Fill { filled_bytes: 0, ..fill });
     record.with_epochs(found().map(|found| found.report.newest.epoch))
 }
 

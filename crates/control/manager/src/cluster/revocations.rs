@@ -26,6 +26,12 @@ impl RevocationList {
         &self.credentials
     }
 
+    /// Whether [`Self::merged_with`] would add one of these.
+    pub(super) fn lacks_any_of(&self, ids: &[CredentialId]) -> bool {
+        let known = self.ids();
+        known.len() < MAX_REVOCATIONS && ids.iter().take(MAX_REVOCATIONS).any(|id| !known.contains(id))
+    }
+
     /// The list for a recovery: this one, and whatever else the nodes have stored.
     pub(super) fn merged_with(
         mut self,

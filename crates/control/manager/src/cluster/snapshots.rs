@@ -116,7 +116,13 @@ impl Cluster {
                     owner: owner.name.clone(),
                 });
             }
-            Some(_) => Stage::Creating { epoch: record.epoch, is_by_manager: false },
+            Some(_) => {
+                // The layout asks for the snapshot only if it names the owner's epoch.
+                if record != self.volumes[&volume].record {
+                    changes.push(Change::Volume(volume, record.clone()));
+                }
+                Stage::Creating { epoch: record.epoch, is_by_manager: false }
+            }
             // The last owner's writes may still be on their way. No owner is recorded, so an attach need not wait.
             None => {
                 let epoch = Epoch { timeline: self.timelines.current(), ..record.epoch.next() };
@@ -188,6 +194,8 @@ impl Cluster {
     ) -> Result<Vec<Change>, Rejection> {
         let volume = self.lookup(name)?;
         match self.volumes[&volume].snapshots.named(snapshot).filter(|it| id.is_none_or(|id| id == it.id)) {
+            // The list may be old, and an edit would make it pass for the latest.
+            Some(_) if self.staleness.unconfirmed.contains_key(&volume) => Err(Rejection::Unconfirmed),
             Some(found) => {
                 Ok(self.edit_snapshot(volume, found.id, |record| record.stage = Stage::Deleting(None)))
             }

@@ -4,14 +4,14 @@
 //! does not include that version, the manager records that it is outdated and decides nothing more
 //! until `parvol manager recover` has rebuilt it. Before a node has reported, the node itself refuses
 //! orders from such metadata, and a volume is not handed to a gateway until it is *confirmed*: a
-//! majority of the nodes of its first chunk have stored a version that includes its present size.
+//! majority of the replicas of its first chunk have stored a version that includes its present size.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use parvol_api::{Attachment, ChunkCounts, Health, Rejection, Status};
 use parvol_types::control::{NodeReport, ReplicaReport};
 use parvol_types::limits::{MAX_COUNTER, REPLICAS, TRANSACTION_OPS};
-use parvol_types::{ChunkId, MetadataVersion, NodeId, ReplicaId, Time, TimelineId, VolumeId};
+use parvol_types::{ChunkId, DiskId, MetadataVersion, NodeId, ReplicaId, Time, TimelineId, VolumeId};
 
 use super::nodes::DOWN_AFTER;
 use super::placement::Placer;
@@ -26,6 +26,8 @@ pub(super) struct Staleness {
     pub outdated: Option<NodeId>,
     /// The last node of another cluster that called, and when.
     foreign: Option<(NodeId, Time)>,
+    /// Each node's disk and version when its [inventory](super::inventories) showed nothing newer.
+    pub compared: BTreeMap<NodeId, (DiskId, MetadataVersion)>,
     /// The volumes that are not confirmed, each with the revision that its nodes must store.
     pub unconfirmed: BTreeMap<VolumeId, u64>,
     /// The chunks whose records are [unverified](ChunkRecord::unverified).
@@ -163,22 +165,23 @@ impl Cluster {
     }
 
     /// Whether a majority of these replicas of a chunk 0 have stored the volume's size, as of `revision`.
+    ///
+    /// A node's version says so only if it holds the replica, and if the chunk is not withheld from its node specs.
     pub(super) fn has_majority_stored(&self, chunk: ChunkId, replicas: &[ReplicaId], revision: u64) -> bool {
         let has_stored = |member: &&Member| {
             let Some(heard) = &self.nodes[&member.replica.node].heard else { return false };
+            let Some(replica) = heard.replicas.get(&(chunk, member.replica)) else { return false };
             if heard.report.version.timeline == self.timelines.current() {
                 return heard.report.version.revision >= revision;
             }
             // It may wait seconds for orders from a manager that has gone, so what that one told it counts,
             // once the version of those orders is durable.
             let size_bytes = self.volumes[&chunk.volume].record.size_bytes;
-            let replica = heard.replicas.get(&(chunk, member.replica));
-            !heard.report.is_saving_node_spec
-                && replica.is_some_and(|it| it.newest.volume_bytes == size_bytes)
+            !heard.report.is_saving_node_spec && replica.newest.volume_bytes == size_bytes
         };
         let members =
             self.chunk(chunk).members().filter(|it| replicas.contains(&it.replica) && !self.is_lost(it));
-        members.filter(has_stored).count() > REPLICAS / 2
+        !self.chunk(chunk).unverified && members.filter(has_stored).count() > REPLICAS / 2
     }
 
     /// Calls off each move of a chunk 0 that alone keeps its volume unconfirmed: a majority of the voters has
@@ -284,8 +287,8 @@ impl Cluster {
         if let Some(chunk) = self.staleness.unverified.iter().find(unmade) {
             return Some(format!(
                 "Chunk {}/{} has had no leader since the recovery, and a node that should hold it does not. Start \
-                 every node. If the volume was deleted, delete it again; if it had just been made or grown, run \
-                 `parvol manager recover --no-other-nodes`.",
+                 every node. If the volume was deleted, delete it again with --force; if it had just been made or \
+                 grown, run `parvol manager recover --no-other-nodes`.",
                 self.volumes[&chunk.volume].record.name, chunk.index
             ));
         }

@@ -39,10 +39,15 @@ impl Timelines {
     /// The latest version that includes `version` and that this metadata includes in turn, if there is one.
     ///
     /// Rebuilt metadata has lost its earlier timelines. It starts far above every revision that the nodes
-    /// reported and accepts any lower one, so a node that was down is judged by its replicas instead.
+    /// reported and accepts any lower one, so a node is judged by its [inventory](super::inventories) instead.
     pub fn end_of(&self, version: MetadataVersion, present: MetadataVersion) -> Option<MetadataVersion> {
         let known = [present].into_iter().chain(self.ends()).find(|&end| version.is_within(end));
-        known.or(self.recovered_at().is_some_and(|first| version.revision < first).then_some(version))
+        known.or(self.precedes_recovery(version).then_some(version))
+    }
+
+    /// Whether a node with this version holds records from before the metadata was rebuilt.
+    pub fn precedes_recovery(&self, version: MetadataVersion) -> bool {
+        self.recovered_at().is_some_and(|first| (1..first).contains(&version.revision))
     }
 
     /// The first revision of metadata that was rebuilt.

@@ -88,7 +88,7 @@ impl Cluster {
             return Ok(Vec::new());
         }
         let grown_from_bytes = Some(volume.record.first_size_bytes()).filter(|&first| first < size_bytes);
-        let record = VolumeRecord { size_bytes, grown_from_bytes, ..volume.record.clone() };
+        let record = VolumeRecord { size_bytes, grown_from_bytes, ..self.with_reported_owner(id) };
         self.grow(now, id, record, volume.chunks.len() as u32)
     }
 

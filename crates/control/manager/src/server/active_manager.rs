@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use parvol_api::{HEARTBEAT, Heartbeat, HeartbeatReply, NodeSeen, Rejection};
 use parvol_types::Time;
+use parvol_types::control::Inventory;
 use tokio::sync::watch;
 
 use super::manager_lock::ManagerLock;
@@ -184,6 +185,17 @@ impl ActiveManager {
             },
             |cluster, now| {
                 Ok(challenge.get().map_or_else(|| cluster.hear(now, beat.clone()), HeartbeatReply::Repeat))
+            },
+        )
+    }
+
+    /// Takes in the answer to [`HeartbeatReply::SendInventory`]. Blocks.
+    pub fn admit_inventory(&self, inventory: &Inventory) -> Result<(), Denial> {
+        self.carry_out(
+            |cluster, now| cluster.admit_inventory(now, inventory),
+            |cluster, now| {
+                cluster.hear_inventory(now, inventory);
+                Ok(())
             },
         )
     }

@@ -31,7 +31,7 @@ use super::packed::Packed;
 use super::routes::{Answer, failure, garbled, pack};
 use super::version::refuse_other_versions;
 use super::{listener, runtime};
-use crate::cluster::{Cluster, Findings, Policy, Survey};
+use crate::cluster::{Cluster, Findings, Policy, SplitChunk, Survey};
 use crate::metadata::state::{Scan, Stored};
 use crate::metadata::{MetadataStore, StoreError, Transaction, check_version};
 
@@ -65,6 +65,9 @@ pub enum RecoveryError {
          recovery with that version"
     )]
     LaterFormat(NodeId, u8),
+    /// The operator must choose between two groups.
+    #[error(transparent)]
+    SplitChunk(#[from] SplitChunk),
     /// This program is too old for the cluster.
     #[error(transparent)]
     Level(#[from] LaterLevel),
@@ -132,6 +135,8 @@ impl Recovery {
         LaterLevel::check(survey.level())?;
         if let Some((node, format)) = survey.later_format() {
             return Err(RecoveryError::LaterFormat(node, format));
+        } else if let Some(split) = survey.split_chunk(old.as_ref()) {
+            return Err(split.into());
         }
         match old.as_ref().and_then(|old| survey.foreign_node(old)) {
             Some(node) => Err(RecoveryError::OtherCluster(node)),

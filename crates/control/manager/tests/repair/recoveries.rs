@@ -1,11 +1,15 @@
 //! Repair from records that were rebuilt from one node.
 
-use parvol_api::AdminState;
-use parvol_manager::cluster::Policy;
-use parvol_types::{NodeId, ReplicaId};
+use parvol_api::{
+    AdminState, Attach, BeginFill, Create, CreateSnapshot, FillProgress, GatewayReport, HeartbeatReply,
+    Owner, Rejection, SetLimits,
+};
+use parvol_manager::cluster::{Change, Policy, Survey};
+use parvol_types::limits::GIB;
+use parvol_types::{NodeId, ReplicaId, TimelineId};
 
 use crate::world::{REPAIR_WAIT, World};
-use crate::{A_WHILE, assert_whole, with_volume};
+use crate::{A_WHILE, ask, assert_whole, with_volume};
 
 fn target(world: &World, node: NodeId) -> Vec<ReplicaId> {
     world.nodes[&node].disk.replicas.values().next().unwrap().target.voters.clone()
@@ -68,4 +72,109 @@ fn a_replaced_member_that_returns_during_a_recovery_is_destroyed_once_the_record
     assert_eq!(removals(&world), 0);
     world.decide(|cluster, now| Ok(cluster.repair(now))).unwrap();
     assert_eq!(removals(&world), 1);
+}
+
+fn attach(world: &mut World) {
+    let owner = Owner { name: "ann".into(), token: 1, process: None };
+    world.decide(|cluster, _| cluster.attach("db", &Attach { owner, force: false })).unwrap();
+    world.settle();
+}
+
+fn begin_snapshot(world: &mut World) {
+    let request = CreateSnapshot { name: "monday".into(), token: 2 };
+    world.decide(|cluster, now| cluster.create_snapshot(now, "db", &request, 0)).unwrap();
+    world.settle();
+}
+
+/// Recovers from node 3, which has missed a change, and gives whether node 1 then exposes the metadata as old.
+fn is_missed(mut world: World, change: impl FnOnce(&mut World)) -> bool {
+    world.node(3).cut_off = true;
+    change(&mut world);
+    world.settle();
+    (world.node(1).up, world.node(2).up) = (false, false);
+    world.recover_from(NodeId(3), 0, target(&world, NodeId(3)));
+
+    let beat = world.heartbeat(NodeId(1));
+    assert_eq!(ask(&mut world, &beat), HeartbeatReply::SendInventory);
+    let node_spec = world.cluster.node_spec(NodeId(1), 0).unwrap();
+    assert!(!beat.report.version.is_within(node_spec.ancestor), "its copies would be overwritten");
+    let changes = world.cluster.admit_inventory(world.now, &world.inventory(NodeId(1)));
+    changes.unwrap() == [Change::Outdated(NodeId(1))]
+}
+
+/// Bug 801.
+#[test]
+fn each_change_that_a_recovery_missed_is_noticed_by_itself() {
+    assert!(!is_missed(with_volume(3, 1), |_| {}));
+    assert!(is_missed(with_volume(3, 1), attach));
+    assert!(is_missed(with_volume(3, 1), |world| {
+        let request = SetLimits { iops: Some(5000), bandwidth: None, limits_revision: None };
+        world.decide(|cluster, _| cluster.set_limits("db", request)).unwrap();
+    }));
+
+    let mut world = with_volume(3, 1);
+    begin_snapshot(&mut world);
+    assert!(is_missed(world, |world| {
+        world.decide(|cluster, _| cluster.delete_snapshot("db", "monday", None)).unwrap();
+    }));
+
+    let mut world = World::new(3);
+    let volume = Create { name: "db".into(), size: GIB, chunk_size: GIB, token: 1 };
+    let fill = BeginFill { volume, source: "base@monday".into(), contents: 0, resumes: None };
+    world.decide(|cluster, now| cluster.begin_fill(now, &fill)).unwrap();
+    attach(&mut world);
+    assert!(is_missed(world, |world| {
+        let id = world.cluster.lookup("db").unwrap();
+        let end =
+            FillProgress { token: 1, epoch: world.cluster.latest_epoch(id).unwrap(), filled_bytes: GIB };
+        world.decide(|cluster, _| cluster.note_fill(id, end)).unwrap();
+    }));
+}
+
+/// Bug 801.
+#[test]
+fn a_list_of_snapshots_that_may_be_old_is_not_edited() {
+    let mut world = with_volume(3, 1);
+    begin_snapshot(&mut world);
+    world.decide(|cluster, _| Ok(cluster.begin_timeline(TimelineId(5)))).unwrap();
+    assert_eq!(world.cluster.delete_snapshot("db", "monday", None), Err(Rejection::Unconfirmed));
+}
+
+/// Bug 801.
+#[test]
+fn growth_and_snapshots_use_an_epoch_that_only_the_replicas_know() {
+    let epoch = parvol_types::Epoch::new(7);
+    let with_unrecorded_owner = || {
+        let mut world = with_volume(3, 1);
+        let mut beat = world.heartbeat(NodeId(1));
+        beat.report.replicas[0].newest.epoch = epoch;
+        ask(&mut world, &beat);
+        world
+    };
+    let mut world = with_unrecorded_owner();
+    world.decide(|cluster, now| cluster.resize(now, "db", 20 * GIB)).unwrap();
+    world.settle();
+    assert_eq!(world.node(1).disk.replicas.values().nth(1).unwrap().initial_config.epoch, epoch);
+
+    let mut world = with_unrecorded_owner();
+    let volume = world.cluster.lookup("db").unwrap();
+    assert!(world.cluster.hear_gateway(world.now, volume, &GatewayReport { epoch, ..Default::default() }));
+    begin_snapshot(&mut world);
+    assert!(world.cluster.attachment(world.now, volume).unwrap().snapshot.is_some());
+}
+
+/// Bug 800.
+#[test]
+fn a_recovery_does_not_choose_between_two_groups_of_one_chunk() {
+    let (first, mut second) = (with_volume(3, 1), World::new(0));
+    (4..=6).for_each(|id| second.add(id, crate::world::location(id, None), 4000 * GIB));
+    second.create("db", 1).unwrap();
+    second.settle();
+    let mut survey = Survey::default();
+    for (world, id) in [(&first, NodeId(1)), (&first, NodeId(2)), (&second, NodeId(4))] {
+        assert!(survey.split_chunk(None).is_none());
+        survey.insert(world.nodes[&id].location.clone(), world.inventory(id));
+    }
+    let refusal = survey.split_chunk(None).unwrap().to_string();
+    assert!(refusal.contains("db/0") && refusal.contains("[1, 2]") && refusal.contains("[4]"), "{refusal}");
 }

@@ -236,15 +236,10 @@ impl World {
 
     /// Rebuilds the metadata from one node, whose log has these members for the only chunk.
     pub fn recover_from(&mut self, id: NodeId, generation: u64, members: Vec<ReplicaId>) {
-        let (node, mut survey) = (&self.nodes[&id], Survey::default());
-        let mut report = NodeReport { cluster: Some(self.cluster.id()), ..self.heartbeat(id).report };
-        report.replicas[0].leading = None;
-        let record = node.disk.replicas.values().next().unwrap().record.clone();
-        let replicas = vec![ReplicaInventory { record, generation, members }];
-        survey.insert(
-            node.location.clone(),
-            Inventory { report, record: Vec::new(), peers: Vec::new(), revoked: Vec::new(), replicas },
-        );
+        let (mut inventory, mut survey) = (self.inventory(id), Survey::default());
+        inventory.report.replicas[0].leading = None;
+        (inventory.replicas[0].generation, inventory.replicas[0].members) = (generation, members);
+        survey.insert(self.nodes[&id].location.clone(), inventory);
         let rebuilt = survey.rebuild(TimelineId(9), None, false).unwrap();
         self.cluster = Cluster::new(rebuilt.cluster, self.policy, self.now);
         self.cluster.apply(rebuilt.revision, rebuilt.changes);
@@ -528,6 +523,17 @@ impl World {
         beat
     }
 
+    pub fn inventory(&self, id: NodeId) -> Inventory {
+        let report = NodeReport { cluster: Some(self.cluster.id()), ..self.heartbeat(id).report };
+        let copy = |Assignment { record, target, .. }: &Assignment| ReplicaInventory {
+            record: record.clone(),
+            generation: target.generation,
+            members: target.voters.clone(),
+        };
+        let replicas = self.nodes[&id].disk.replicas.values().map(copy).collect();
+        Inventory { report, record: Vec::new(), peers: Vec::new(), revoked: Vec::new(), replicas }
+    }
+
     fn report(&mut self, id: NodeId) {
         let report = self.heartbeat(id).report;
         if self.may_refuse {
@@ -536,7 +542,13 @@ impl World {
         }
         let beat = self.node(id.0).reporter.next(report);
         self.decide(|cluster, now| cluster.admit(now, &beat)).unwrap();
-        if self.cluster.hear(self.now, beat.clone()) == HeartbeatReply::Resend {
+        let reply = self.cluster.hear(self.now, beat.clone());
+        if reply == HeartbeatReply::SendInventory {
+            let inventory = self.inventory(id);
+            self.decide(|cluster, now| cluster.admit_inventory(now, &inventory)).unwrap();
+            self.cluster.hear_inventory(self.now, &inventory);
+        }
+        if matches!(reply, HeartbeatReply::Resend | HeartbeatReply::SendInventory) {
             let reply = self.cluster.hear(self.now, self.nodes[&id].reporter.complete(beat));
             assert!(matches!(reply, HeartbeatReply::Current(_)));
         }

@@ -5,7 +5,8 @@ use std::time::Duration;
 use axum::Extension;
 use axum::extract::{DefaultBodyLimit, Path, Query};
 use parvol_api::server_link::{NewNodeSpec, NodeSpecPoll};
-use parvol_api::{Heartbeat, HeartbeatReply, LONG_POLL, NodeSeen, Rejection, WatchCursor};
+use parvol_api::{Heartbeat, HeartbeatReply, LONG_POLL, Location, NodeSeen, Rejection, WatchCursor};
+use parvol_types::control::Inventory;
 use parvol_types::limits::MAX_CONTROL_BYTES;
 use parvol_types::{MetadataVersion, NodeId, TimelineId};
 use utoipa_axum::routes;
@@ -22,7 +23,8 @@ const BULK_REPLICAS: usize = 256;
 const ANSWER_ASSIGNMENTS: usize = 8192;
 
 pub(super) fn routes() -> Routes {
-    let reports = Routes::new().routes(routes!(heartbeat)).routes(routes!(heartbeats));
+    let reports =
+        Routes::new().routes(routes!(heartbeat)).routes(routes!(heartbeats)).routes(routes!(inventory));
     let reports = reports.layer(DefaultBodyLimit::max(MAX_CONTROL_BYTES));
     Routes::new().routes(routes!(node_spec)).routes(routes!(node_specs)).merge(reports)
 }
@@ -65,6 +67,17 @@ async fn heartbeats(active: Active, Extension(caller): Extension<Caller>, body: 
     let replies = active.0.hear(beats);
     drop(turn);
     pack(Vec::from_iter(replies.into_iter().map(Result::ok)))
+}
+
+/// Show a node's copies of the records, after a recovery
+#[utoipa::path(post, path = "/v1/inventories", tag = "internal",
+    request_body(content_type = "application/octet-stream"),
+    responses((status = OK, content_type = "application/octet-stream")))]
+async fn inventory(active: Active, Extension(caller): Extension<Caller>, body: Packed) -> Answer {
+    let Some((_, inventory)) = body.unpack::<(Location, Inventory)>() else { return Ok(garbled()) };
+    caller.check_node(inventory.report.node)?;
+    active.block(move |active_manager| active_manager.admit_inventory(&inventory)).await?;
+    pack(())
 }
 
 /// Wait a few seconds for orders other than those seen

@@ -19,7 +19,7 @@ use tokio::runtime::Handle;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::volumes::grant;
+use super::volumes::{await_confirmation, grant};
 use super::{Active, Answer, Routes, json, own_attachment};
 use crate::cluster::{Change, Cluster};
 use crate::server::Manager;
@@ -141,6 +141,9 @@ async fn delete_snapshot(
     Query(SnapshotSeen { snapshot_id }): Query<SnapshotSeen>,
     Query(seen): Query<VolumeSeen>,
 ) -> Answer {
+    if let Ok(volume) = active.0.read(|cluster, _| cluster.lookup(&name)) {
+        await_confirmation(&active.0, volume).await;
+    }
     let delete = move |cluster: &Cluster, _| {
         cluster.check_same_volume(&name, seen)?;
         let changes = cluster.delete_snapshot(&name, &snapshot, snapshot_id.map(SnapshotId))?;

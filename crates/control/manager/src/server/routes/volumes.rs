@@ -239,7 +239,7 @@ async fn attach(
 
 /// After a growth or a change of manager, the nodes' next reports usually confirm the volume.
 /// Returns once waiting no longer helps: the volume is confirmed or gone, or this manager cannot act.
-async fn await_confirmation(active_manager: &ActiveManager, volume: VolumeId) {
+pub(super) async fn await_confirmation(active_manager: &ActiveManager, volume: VolumeId) {
     // Subscribing comes before the first look, so that no change falls between the two.
     let mut changes = active_manager.follow(Topic::Layout(volume));
     let is_early = |cluster: &Cluster, now| {

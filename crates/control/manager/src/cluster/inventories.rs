@@ -1,0 +1,55 @@
+//! Comparing rebuilt metadata with a node's copies of the records, before a node spec overwrites them (C16).
+//!
+//! Rebuilt metadata has lost its earlier timelines, so a version from before the recovery does not tell whether
+//! the node knows more. Such a node is asked for its inventory. Until that shows nothing newer, its heartbeats
+//! are not taken in: it confirms no volume, and gets no node spec that it would apply.
+
+use parvol_api::Rejection;
+use parvol_types::control::{Inventory, NodeReport};
+use parvol_types::{Time, VolumeId};
+
+use super::records::ChunkCopy;
+use super::{Change, Cluster};
+
+impl Cluster {
+    /// What an inventory changes in the records. [`Self::hear_inventory`] follows.
+    pub fn admit_inventory(&self, now: Time, inventory: &Inventory) -> Result<Vec<Change>, Rejection> {
+        let node = inventory.report.node;
+        if inventory.report.cluster.is_some_and(|cluster| cluster != self.id) {
+            return Err(Rejection::ForeignDisk(node));
+        }
+        let is_news = self.check_metadata(now).is_ok() && self.is_behind_inventory(inventory);
+        Ok(Vec::from_iter(is_news.then_some(Change::Outdated(node))))
+    }
+
+    /// Takes in an inventory whose changes have been applied.
+    pub fn hear_inventory(&mut self, now: Time, Inventory { report, .. }: &Inventory) {
+        if self.check_metadata(now).is_ok() && self.nodes.contains_key(&report.node) {
+            self.staleness.compared.insert(report.node, (report.disk, report.version));
+        }
+    }
+
+    /// Whether the node must send its inventory before it is heard. Outdated metadata overwrites nothing.
+    pub(super) fn awaits_inventory(&self, report: &NodeReport) -> bool {
+        self.staleness.outdated.is_none()
+            && self.timelines.precedes_recovery(report.version)
+            && self.staleness.compared.get(&report.node) != Some(&(report.disk, report.version))
+    }
+
+    /// Whether a recovery that heard this node would find something that the metadata lacks.
+    pub(super) fn is_behind_inventory(&self, inventory: &Inventory) -> bool {
+        let Inventory { report, revoked, replicas, .. } = inventory;
+        let mut copies = report.replicas.iter().zip(replicas);
+        self.is_behind(report)
+            || self.timelines.precedes_recovery(report.version)
+                && (self.revocations.lacks_any_of(revoked)
+                    || copies.any(|(replica, held)| self.is_behind_copy(replica.chunk.volume, &held.record)))
+    }
+
+    fn is_behind_copy(&self, volume: VolumeId, copy: &[u8]) -> bool {
+        self.volumes.get(&volume).zip(ChunkCopy::decode(copy)).is_some_and(|(volume, copy)| {
+            copy.snapshots.revision > volume.snapshots.revision
+                || volume.record.merged_with(&copy.volume) != volume.record
+        })
+    }
+}
