@@ -121,8 +121,8 @@ pub enum HeartbeatReply {
     Wait(SocketAddr),
     /// The metadata is being rebuilt: send an inventory.
     SendInventory,
-    /// It would change the node's record, and may be a late one from a run that has ended. Send it again
-    /// with this as [`NodeSeen::revision`].
+    /// It would change the node's record or get another process refused, and may be a late one from a run that has
+    /// ended. Send it again with this as [`NodeSeen::revision`].
     Repeat(u64),
 }
 

@@ -49,7 +49,8 @@ fn a_snapshot_and_its_owner_that_a_recovery_missed_come_back() {
 /// Bug 801.
 #[test]
 fn a_revocation_that_a_recovery_missed_comes_back() {
-    let as_thief = |cluster: &Cluster| format!("volume list --config {}", cluster.path("stolen.toml").display());
+    let as_thief =
+        |cluster: &Cluster| format!("volume list --config {}", cluster.path("stolen.toml").display());
     let cluster = recover_without("--tls", |cluster| {
         let (out, authority) = (cluster.path("tls/stolen"), cluster.path("tls/authority"));
         cluster.run(&format!("tls issue admin --out {} --authority {}", out.display(), authority.display()));

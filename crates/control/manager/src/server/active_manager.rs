@@ -155,7 +155,7 @@ impl ActiveManager {
         Ok(self.update(outcome)?)
     }
 
-    /// Takes in each heartbeat that changes no record, and gives the others back for [`Self::admit`]. Whoever waits for
+    /// Takes in each heartbeat that needs no decision and no echo, and gives the others back for [`Self::admit`]. Whoever waits for
     /// the nodes' specs is woken once.
     pub fn hear(
         &self,
@@ -163,7 +163,12 @@ impl ActiveManager {
     ) -> Vec<Result<HeartbeatReply, Box<Heartbeat>>> {
         self.update(|cluster, now| {
             let hear = |beat: Box<Heartbeat>| match cluster.admit(now, &beat) {
-                Ok(changes) if changes.is_empty() => Ok(cluster.hear(now, *beat)),
+                Ok(changes)
+                    if changes.is_empty()
+                        && cluster.challenge_claimed_node(now, &beat, NodeSeen::default()).is_none() =>
+                {
+                    Ok(cluster.hear(now, *beat))
+                }
                 Err(Rejection::ForeignDisk(node)) => {
                     cluster.note_foreign(now, node);
                     Err(beat)
@@ -184,7 +189,13 @@ impl ActiveManager {
                 Ok(if challenge.get().is_none() { changes } else { Vec::new() })
             },
             |cluster, now| {
-                Ok(challenge.get().map_or_else(|| cluster.hear(now, beat.clone()), HeartbeatReply::Repeat))
+                if let Some(revision) = challenge.get() {
+                    return Ok(HeartbeatReply::Repeat(revision));
+                }
+                // A node that cannot get this reply must still count as running.
+                let challenge = cluster.challenge_claimed_node(now, beat, seen);
+                let reply = cluster.hear(now, beat.clone());
+                Ok(challenge.map_or(reply, HeartbeatReply::Repeat))
             },
         )
     }

@@ -83,3 +83,35 @@ fn a_copy_of_a_disk_is_refused_while_another_runs_or_once_another_has_run() {
     assert_eq!(hear(disk, first, 1, false), HeartbeatReply::Superseded);
     assert!(matches!(hear(disk, second, 1, false), HeartbeatReply::Current(_)));
 }
+
+/// Bug 802.
+#[test]
+fn a_late_heartbeat_of_a_dead_process_does_not_get_the_moved_node_refused() {
+    let mut world = with_volume(3, 1);
+    let (late, [moved, _]) = (world.heartbeat(NodeId(1)), duplicates_of_node_1(&mut world));
+    world.node(1).up = false;
+    assert!(matches!(ask(&mut world, &moved), HeartbeatReply::Wait(_)));
+    world.pass(Duration::from_secs(1));
+    ask(&mut world, &late);
+    // It might be from a node that runs and gets no replies, so the watch begins again.
+    for _ in 0..25 {
+        assert!(matches!(ask(&mut world, &moved), HeartbeatReply::Wait(_)));
+        world.pass(Duration::from_millis(200));
+    }
+    assert!(matches!(ask_until_answered(&mut world, &moved), HeartbeatReply::Current(_)));
+}
+
+/// Bug 802. A peer of 0.2.0 lists every node as reachable when it starts.
+#[test]
+fn the_first_reports_of_peers_that_keep_starting_do_not_get_a_moved_node_refused() {
+    let mut world = with_volume(3, 1);
+    let [moved, _] = duplicates_of_node_1(&mut world);
+    let first_reports = [2, 3].map(|peer| world.heartbeat(NodeId(peer)));
+    world.node(1).up = false;
+    for (run, report) in (10..60).zip(first_reports.iter().cycle()) {
+        world.now = world.now + Duration::from_millis(200);
+        ask(&mut world, &Heartbeat { incarnation: Incarnation(run), ..report.clone() });
+        assert!(matches!(ask(&mut world, &moved), HeartbeatReply::Wait(_)));
+    }
+    assert!(matches!(ask_until_answered(&mut world, &moved), HeartbeatReply::Current(_)));
+}

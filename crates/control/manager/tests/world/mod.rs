@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use parvol_api::reporter::Reporter;
-use parvol_api::{ChunkView, Create, Heartbeat, HeartbeatReply, Location, Rejection, Status};
+use parvol_api::{ChunkView, Create, Heartbeat, HeartbeatReply, Location, NodeSeen, Rejection, Status};
 use parvol_manager::cluster::{Change, Cluster, Planner, Policy, Survey};
 use parvol_types::control::{
     Assignment, Inventory, LeaderReport, NodeCounters, NodeReport, ReplicaInventory, ReplicaReport, Target,
@@ -542,6 +542,10 @@ impl World {
         }
         let beat = self.node(id.0).reporter.next(report);
         self.decide(|cluster, now| cluster.admit(now, &beat)).unwrap();
+        let mut seen = NodeSeen::default();
+        while let revision @ Some(_) = self.cluster.challenge_claimed_node(self.now, &beat, seen) {
+            seen = NodeSeen { revision };
+        }
         let reply = self.cluster.hear(self.now, beat.clone());
         if reply == HeartbeatReply::SendInventory {
             let inventory = self.inventory(id);

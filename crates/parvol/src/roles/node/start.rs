@@ -24,8 +24,8 @@ const RETRY: Duration = Duration::from_millis(200);
 /// Enough for a path to a disk to fail over.
 const OPEN_ATTEMPTS: u32 = 6;
 const OPEN_PAUSE: Duration = Duration::from_secs(1);
-const IF_REFUSED: &str =
-    "empty it and give it another id, or stop the other process for good and start this one with --replace";
+const IF_REFUSED: &str = "to use this disk, make sure that the other process has stopped for good and start this one \
+     with --replace; otherwise keep its data until `parvol status` is ok without it";
 
 /// Opens the node's store, trying again for a while if its disk fails to read.
 pub fn open(plan: &NodePlan, reactor: &mut Reactor) -> Result<(Option<DeviceLock>, Node, Label)> {

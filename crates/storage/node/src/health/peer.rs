@@ -31,6 +31,7 @@ pub(crate) struct PeerHealth {
     condition: Condition,
     /// When the pong came. A peer that was idle until now may have sent it before a slowness that both share began.
     condition_at: Time,
+    has_answered: bool,
     /// This node's check of the path to the peer. [`Peers`](crate::peers::Peers) does its I/O.
     pub path_check: PathCheck,
     is_path_down: bool,
@@ -77,6 +78,11 @@ impl PeerHealth {
         self.grade != Grade::Down
     }
 
+    /// Whether it has answered a ping of this run, and still does. A new peer is only assumed to be reachable.
+    pub fn is_reached(&self) -> bool {
+        self.has_answered && self.is_reachable()
+    }
+
     /// Whether its disk or the link to it is working through a queue. A busy disk is no excuse for what never reaches it.
     pub fn is_busy(&self) -> bool {
         self.condition.is_behind && !self.has_mute_connection || self.is_draining
@@ -116,7 +122,7 @@ impl PeerHealth {
         own_wait: Duration,
         now: Time,
     ) -> Option<PeerChange> {
-        (self.condition, self.condition_at) = (condition, now);
+        (self.condition, self.condition_at, self.has_answered) = (condition, now, true);
         if has_moving_queue {
             self.draining_until = now + STUCK;
         }

@@ -199,7 +199,7 @@ impl PeerTable {
 
     /// In ascending order.
     pub fn reachable(&self) -> impl Iterator<Item = NodeId> {
-        self.peers.iter().filter(|(_, peer)| peer.health.is_reachable()).map(|(&node, _)| node)
+        self.peers.iter().filter(|(_, peer)| peer.health.is_reached()).map(|(&node, _)| node)
     }
 
     pub fn count(&self) -> usize {

@@ -185,3 +185,15 @@ fn a_cluster_that_was_shut_down_cleanly_waits_for_a_machine_that_does_not_boot()
         cluster.take_over();
     });
 }
+
+/// Bug 802. The manager takes the list for a sign that the peer runs.
+#[test]
+fn a_node_that_starts_never_reports_that_it_reaches_a_dead_peer() {
+    let mut cluster = Cluster::start(1, |_| {});
+    let alive = cluster.report(2).node;
+    cluster.kill(0);
+    cluster.kill(1);
+    cluster.boot(0);
+    assert!(cluster.report(0).reachable_peers.iter().all(|&peer| peer == alive));
+    cluster.run_until(|cluster| cluster.report(0).reachable_peers == [alive]);
+}
