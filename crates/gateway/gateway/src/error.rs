@@ -39,10 +39,10 @@ pub enum Error {
          whatever used it here, then stop this service and start it again"
     )]
     LostBeforeRestart(String),
-    /// A takeover waited this long for a manager.
+    /// A takeover waited this long for a manager, or met a new owner after this long.
     #[error(
-        "no manager has answered for {0:?}, and the volume may have a new owner by now; when one answers, check who \
-         owns it and repeat the takeover"
+        "the takeover has waited for over {0:?}, and the volume may have a new owner by now; when a manager answers, \
+         check who owns it and repeat the takeover"
     )]
     TakeoverExpired(Duration),
     /// The manager's layout cannot be used.

@@ -8,7 +8,7 @@ use parvol_api::remote::{CallError, Managers};
 use parvol_api::{Attach, Attachment, Owner, VolumeIdentity, WatchCursor};
 use parvol_io::now;
 use parvol_tls::Credential;
-use parvol_types::{ClusterId, Epoch, SnapshotId, VolumeId};
+use parvol_types::{ClusterId, Epoch, SnapshotId, Time, VolumeId};
 use serde::{Deserialize, Serialize};
 use tracing::{info, warn};
 
@@ -29,7 +29,8 @@ pub struct AttachmentId {
     pub snapshot: Option<SnapshotId>,
 }
 
-/// How long a takeover waits for a manager. One that was forgotten must not fence an owner that came long after it.
+/// How long a takeover waits for a manager, and for how long it may choose the owner that it replaces. One that was
+/// forgotten must not fence an owner that came long after it.
 pub(crate) const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(60);
 /// It covers an election in etcd and then a change of manager, and is well within systemd's 90 s for a stop.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -53,6 +54,7 @@ pub(crate) fn take(
     let mut request = Attach { owner: owner.clone(), force: config.force || config.succeeds.is_some() };
     let (mut replaces, mut watch) = (None, OwnerWatch::default());
     let (mut warned_of, mut last_heard) = (None, now());
+    let mut takeover = Takeover { began: now(), timeout: takeover_timeout, seen: None };
     while !is_stopped() {
         if config.force && now() - last_heard >= takeover_timeout {
             return Err(Error::TakeoverExpired(takeover_timeout));
@@ -73,6 +75,10 @@ pub(crate) fn take(
                 }
                 Err(error) => Err(error),
             },
+            (None, None) if config.force => takeover.ask(
+                || managers.identify(&config.name),
+                |seen| managers.attach_exactly(&config.name, seen, &request),
+            )?,
             (None, None) => managers.attach(&config.name, &request),
         };
         if let Err(CallError::TooEarly(_)) = answer {
@@ -88,6 +94,39 @@ pub(crate) fn take(
         }
     }
     Ok(None)
+}
+
+/// An attachment by force. It replaces only an epoch that it has read within `timeout` of its beginning, however long
+/// it then waits or is paused.
+struct Takeover {
+    began: Time,
+    timeout: Duration,
+    seen: Option<VolumeIdentity>,
+}
+
+impl Takeover {
+    /// Gives the managers' answer. Fails if the volume may have an owner that came too long after it began.
+    fn ask(
+        &mut self,
+        identify: impl Fn() -> Result<VolumeIdentity, CallError>,
+        attach: impl Fn(VolumeIdentity) -> Result<Attachment, CallError>,
+    ) -> Result<Result<Attachment, CallError>, Error> {
+        loop {
+            match self.seen.map(&attach) {
+                None | Some(Err(CallError::Changed(_))) => {}
+                Some(answer) => return Ok(answer),
+            }
+            let latest = match identify() {
+                Ok(latest) => latest,
+                Err(error) => return Ok(Err(error)),
+            };
+            // The clock is read after the epoch, since a pause can fall anywhere.
+            if now() - self.began >= self.timeout {
+                return Err(Error::TakeoverExpired(self.timeout));
+            }
+            self.seen = Some(VolumeIdentity { epoch: latest.epoch, ..self.seen.unwrap_or(latest) });
+        }
+    }
 }
 
 /// Gives the verdict, or the managers' error. Fails if the owner must be left alone.
@@ -201,5 +240,21 @@ mod tests {
         let error = take(&managers, &config, &owner, || now() >= stop_at, Duration::from_millis(250))
             .expect_err("it went on waiting");
         assert!(error.to_string().contains("repeat the takeover"), "{error}");
+    }
+
+    /// Bug 803.
+    #[test]
+    fn a_takeover_names_a_later_owners_epoch_only_while_it_is_young() {
+        let at = |epoch| VolumeIdentity { id: VolumeId(1), epoch };
+        // An attempt to fence the owner of epoch 2 is told to wait.
+        let attach = |seen: VolumeIdentity| match seen.epoch {
+            2 => Err(CallError::TooEarly(String::new())),
+            _ => Err(CallError::Changed(String::new())),
+        };
+        for seen in [None, Some(at(1))] {
+            let ask = |timeout| Takeover { began: now(), timeout, seen }.ask(|| Ok(at(2)), attach);
+            assert!(matches!(ask(Duration::MAX), Ok(Err(CallError::TooEarly(_)))));
+            assert!(matches!(ask(Duration::ZERO), Err(Error::TakeoverExpired(_))));
+        }
     }
 }
