@@ -216,7 +216,8 @@ fn etcd(config: &ManagerConfig, base: &Path, own: Option<&Credential>) -> Result
         "an etcd at https:// needs a credential; set `etcd_credential`"
     );
     ensure!(
-        !own.zip(credential.as_ref()).is_some_and(|(own, etcds)| own.shares_authority_with(etcds)),
+        !own.zip(credential.as_ref())
+            .is_some_and(|(own, etcds)| own.shares_authority_with(etcds) || own.trusts(etcds)),
         "an etcd that trusts the cluster's authority lets every client change the metadata; give etcd an \
          authority of its own"
     );

@@ -206,9 +206,16 @@ fn managers_share_an_etcd_over_mutual_tls() {
     assert!(!reaches_etcd(&cluster.path("tls/admin")));
     let config =
         fs::read_to_string(cluster.path("manager.toml")).unwrap().replace("manager.pid", "edited.pid");
-    fs::write(cluster.path("edited.toml"), config.replace(user.to_str().unwrap(), "tls/admin")).unwrap();
-    let complaint = cluster.fail(&format!("manager run --config {}", cluster.path("edited.toml").display()));
-    assert!(complaint.contains("authority of its own"), "{complaint}");
+    // Bug 804. The second is of the cluster's authority too, but expects etcd's own of the members.
+    let (mixed, authority) = (cluster.path("tls/mixed"), cluster.path("tls/authority"));
+    parvol(&format!("issue viewer --authority {} --out {}", authority.display(), mixed.display()));
+    fs::copy(user.join("ca-cert.pem"), mixed.join("ca-cert.pem")).unwrap();
+    for credential in ["tls/admin", "tls/mixed"] {
+        fs::write(cluster.path("edited.toml"), config.replace(user.to_str().unwrap(), credential)).unwrap();
+        let complaint =
+            cluster.fail(&format!("manager run --config {}", cluster.path("edited.toml").display()));
+        assert!(complaint.contains("authority of its own"), "{complaint}");
+    }
 
     let first_is_active =
         cluster.json("status")["dashboard"] == format!("https://{}/", cluster.address("manager"));

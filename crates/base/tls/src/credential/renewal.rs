@@ -145,8 +145,10 @@ impl Credential {
         }
     }
 
+    /// Whether one of its authorities issued the other's certificate.
+    ///
     /// A credential for etcd may not trust itself, since etcd's clients can have another authority than its members.
-    fn trusts(&self, other: &Self) -> bool {
+    pub fn trusts(&self, other: &Self) -> bool {
         self.material.trusts(&other.material.key.cert)
     }
 }
