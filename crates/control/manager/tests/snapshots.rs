@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use parvol_api::{Attach, CreateSnapshot, GATEWAY_SILENCE, GatewayReport, Owner, Rejection};
 use parvol_types::Epoch;
+use parvol_types::limits::{MAX_SNAPSHOTS, TRANSACTION_BYTES};
 use world::World;
 
 fn request() -> CreateSnapshot {
@@ -50,4 +51,33 @@ fn so_it_does_before_it_gives_up_one_that_is_being_taken() {
     assert!(is_under_way(&mut world));
     world.pass_slowly(GATEWAY_SILENCE);
     assert!(!is_under_way(&mut world));
+}
+
+/// Bug 805.
+#[test]
+fn the_snapshots_of_many_volumes_are_settled_in_transactions_that_fit() {
+    const NAME_BYTES: usize = 64;
+    let mut world = World::new(3);
+    let volumes = Vec::from_iter((0..100).map(|number| format!("db{number}")));
+    volumes.iter().for_each(|volume| world.create(volume, 1).unwrap());
+    world.settle();
+    // An attachment ends each snapshot before it is taken, and these nodes never report that they are rid of one.
+    for listed in 1..=MAX_SNAPSHOTS {
+        for volume in &volumes {
+            let request = CreateSnapshot { name: "s".repeat(NAME_BYTES), token: listed as u64 };
+            world.decide(|cluster, now| cluster.create_snapshot(now, volume, &request, 0)).unwrap();
+            let owner = Owner { name: "ann".into(), token: 1, process: None };
+            world.decide(|cluster, _| cluster.attach(volume, &Attach { owner, force: false })).unwrap();
+            let id = world.cluster.lookup(volume).unwrap();
+            world.decide(|cluster, _| Ok(cluster.release(id, cluster.latest_epoch(id).unwrap()))).unwrap();
+        }
+        let mut left = volumes.len();
+        while left > 0 {
+            let changes = world.cluster.repair(world.now);
+            let name_bytes = changes.len() * listed * NAME_BYTES;
+            assert!((1..=TRANSACTION_BYTES).contains(&name_bytes), "the names alone take {name_bytes} bytes");
+            left -= changes.len();
+            world.decide(|_, _| Ok(changes)).unwrap();
+        }
+    }
 }

@@ -7,13 +7,14 @@
 use parvol_api::{CreateSnapshot, GatewayState, Rejection, SnapshotState, SnapshotView, check_snapshot_name};
 use parvol_types::control::LeaderReport;
 use parvol_types::limits::{
-    MAX_CHUNK_SNAPSHOTS, MAX_NAME_BYTES, MAX_SNAPSHOTS, REPLICAS, SECTOR_BYTES, TRANSACTION_OPS,
+    MAX_CHUNK_SNAPSHOTS, MAX_NAME_BYTES, MAX_SNAPSHOTS, REPLICAS, SECTOR_BYTES, TRANSACTION_BYTES,
+    TRANSACTION_OPS,
 };
 use parvol_types::ownership::{OwnerQuery, SnapshotFailure};
 use parvol_types::text::printable;
 use parvol_types::{ChunkId, Epoch, SnapshotId, Time, VolumeId};
 
-use super::{Change, Cluster, Topic, VolumeRecord};
+use super::{Change, Cluster, Topic, VolumeRecord, format};
 
 /// A volume's snapshots. The replicas of its first chunk keep a copy, for a recovery.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -251,7 +252,13 @@ impl Cluster {
                 }
             })
         };
-        confirmed.flat_map(settle).take(TRANSACTION_OPS).collect()
+        // Each change holds a volume's whole list. Half a transaction leaves room for the keys and the head.
+        let mut bytes = 0;
+        let fits = |change: &Change| {
+            bytes += format::encode(&[], change).len();
+            bytes <= TRANSACTION_BYTES / 2
+        };
+        confirmed.flat_map(settle).take(TRANSACTION_OPS).take_while(fits).collect()
     }
 
     pub(super) fn put_snapshots(&mut self, id: VolumeId, list: SnapshotList) {

@@ -232,7 +232,7 @@ impl ActiveManager {
 
     /// Repairs and balances until the tenure ends, holding the cluster for a fifth of the time at most.
     pub fn plan(&self, nudged: &Receiver<()>) {
-        let mut planner = Planner::default();
+        let (mut planner, mut last_denial) = (Planner::default(), None);
         while !self.has_ended() {
             let (mut spent, mut is_behind) = (Duration::ZERO, false);
             let plan = |cluster: &Cluster, now| {
@@ -245,7 +245,11 @@ impl ActiveManager {
                 spent = start.elapsed();
                 Ok(changes)
             };
-            self.carry_out(plan, |_, _| Ok(())).ok();
+            let denial = self.carry_out(plan, |_, _| Ok(())).err();
+            if let Some(reason) = denial.as_ref().filter(|_| denial != last_denial && !self.has_ended()) {
+                tracing::warn!("repair and balancing wait: {reason}");
+            }
+            last_denial = denial;
             thread::sleep(PLANNING_PAUSE.max(4 * spent));
             if !is_behind {
                 nudged.recv_timeout(HEARTBEAT / 2).ok();
