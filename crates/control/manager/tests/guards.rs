@@ -140,3 +140,14 @@ fn used_space_follows_writes_and_trims_through_failures_moves_and_growth() {
     world.trim("db", 0);
     assert_eq!((used(&mut world), world.status().promised_bytes), (GIB, 90 * GIB));
 }
+
+/// Bug 806.
+#[test]
+fn replicas_that_stay_must_reach_each_other() {
+    let mut world = with_volume(3, 1);
+    let mut beat = world.heartbeat(NodeId(2));
+    beat.report.reachable_peers.retain(|&peer| peer != NodeId(3));
+    world.cluster.hear(world.now, beat);
+    let may_stop = |id| world.cluster.check_stop(world.now, world.now, &[NodeId(id)].into()).unwrap().ok;
+    assert_eq!([1, 2, 3].map(may_stop), [false, true, true]);
+}

@@ -60,7 +60,8 @@ fn explain(check: &StopCheck) -> String {
     let remedy = if *shared_chunks > 0 {
         format!("{shared_chunks} of them have two replicas there, so stop fewer nodes at a time")
     } else if unready.is_empty() {
-        "they are electing a leader or moving a replica, so ask again shortly".into()
+        "they are electing a leader or moving a replica, so ask again shortly; if this lasts, check that their other \
+         nodes reach each other".into()
     } else {
         format!("wait for node {}, whose replicas are down, untrusted, catching up or full", list(unready))
     };

@@ -60,8 +60,14 @@ impl Cluster {
                 && leader.is_none_or(|leader| leader.in_sync.contains(&member.replica))
         };
         let stays = |replica: &ReplicaId| !ids.contains(&replica.node);
-        let counts = |replica: &ReplicaId| {
-            stays(replica) && record.members().any(|member| member.replica == *replica && is_ready(member))
+        let ready = || record.members().filter(|it| stays(&it.replica) && is_ready(it)).map(|it| it.replica);
+        // Followers of one leader need not reach each other, until that leader stops.
+        let reaches = |from: ReplicaId, to: ReplicaId| {
+            fresh(from.node).is_some_and(|heard| heard.report.reachable_peers.contains(&to.node))
+        };
+        let counts = |&replica: &ReplicaId| {
+            ready().any(|it| it == replica)
+                && ready().any(|other| other != replica && reaches(replica, other) && reaches(other, replica))
         };
         let serves = leader.is_some_and(|leader| {
             // A move can end before the nodes stop. Its new member is promoted only once it is in sync.
