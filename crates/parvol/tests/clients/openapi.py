@@ -112,6 +112,7 @@ call("get", "/v1/nodes/{id}/orders", id=1)
 call("post", "/v1/heartbeats", b"", 400)
 call("post", "/v1/batch/heartbeats", b"", 400)
 call("post", "/v1/batch/orders", b"", 400)
+call("post", "/v1/inventories", b"", 400)
 deadline = time.monotonic() + 90
 while not call("get", "/v1/overview")["events"]:
     assert time.monotonic() < deadline
