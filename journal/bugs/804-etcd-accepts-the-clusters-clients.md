@@ -8,6 +8,7 @@ The manager compared only the two `ca-cert.pem` files. The one for etcd names th
 
 ## Fix
 The manager also refuses an `etcd_credential` whose certificate the cluster's authority issued.
+It does not ask etcd, so it still misses one that accepts the cluster's authority beside that of `etcd_credential`.
 
 ## Test
 `managers_share_an_etcd_over_mutual_tls` in `parvol/tests/security/credentials.rs`.
