@@ -441,6 +441,13 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [781](bugs/781-mount-loses-track-of-itself.md): An idle mount never stopped if it had a copy, or a directory above it was renamed.
 - [782](bugs/782-reloads-that-did-not-upgrade.md): Two kinds of mount could not be upgraded by a reload.
 - [783](bugs/783-direct-write-after-a-killed-mount.md): A direct write can succeed after its mount has been killed.
+- [800](bugs/800-a-chunk-founded-twice.md): After a recovery a chunk is founded twice, and its data reads as zeroes.
+- [801](bugs/801-a-recovery-erases-newer-records.md): Nodes that return after a recovery lose their newer records.
+- [802](bugs/802-moved-nodes-refused-for-good.md): Sound nodes at new addresses are refused for good, with advice to empty them.
+- [803](bugs/803-an-old-takeover-fences-a-later-one.md): A takeover that was begun long ago fences a later one.
+- [804](bugs/804-etcd-accepts-the-clusters-clients.md): A manager starts although etcd accepts the cluster's credentials.
+- [805](bugs/805-deleted-snapshots-stop-repair.md): Deleting snapshots of many volumes stops all repair.
+- [806](bugs/806-ok-to-stop-ignores-a-cut-link.md): `node ok-to-stop` approves a stop that stalls a chunk.
 - [820](bugs/820-close-seen-too-late.md): A closed connection's write landed over a later, acknowledged one.
 - [821](bugs/821-half-closed-successor.md): A successor that half-closed did not wait for a dead client.
 - [822](bugs/822-trim-beside-a-freeze.md): A trim during a snapshot made the gateway panic.
