@@ -72,7 +72,6 @@ pub struct Managers {
     active: Arc<AtomicUsize>,
     /// For each address, whether its last answer was from a program that has a level in common with this one.
     is_compatible: Arc<[AtomicBool]>,
-    was_called_revoked: Arc<AtomicBool>,
     agent: ureq::Agent,
     credential: Option<Credential>,
     retry_for: Duration,
@@ -85,7 +84,6 @@ impl Managers {
         let (active, retry_for) = (Arc::default(), Duration::ZERO);
         Self {
             is_compatible: addresses.iter().map(|_| AtomicBool::new(false)).collect(),
-            was_called_revoked: Arc::default(),
             addresses: addresses.into(),
             active,
             agent: https::agent(None, None),
@@ -473,11 +471,6 @@ impl Managers {
         self.with_timeout(self.timeout + LONG_POLL).call(&Method::GET, &path, None)
     }
 
-    /// Whether a manager has refused this credential as revoked since the last answer.
-    pub fn was_called_revoked(&self) -> bool {
-        self.was_called_revoked.load(Ordering::Relaxed)
-    }
-
     /// Whatever the active manager serves at a path that begins with a slash.
     pub fn page(&self, path: &str) -> Result<Response<Vec<u8>>, CallError> {
         self.exchange(&Method::GET, path, None)
@@ -519,11 +512,9 @@ impl Managers {
                         excuses.push(format!("{address}: {}", reason(&response)))
                     }
                     Err(error) => {
-                        self.was_called_revoked.fetch_or(is_revocation(&error), Ordering::Relaxed);
                         excuses.push(format!("{address}: {}", error.to_string().trim_start_matches("io: ")))
                     }
                     Ok(Ok(response)) => {
-                        self.was_called_revoked.store(false, Ordering::Relaxed);
                         let next = turn + usize::from(response.headers().contains_key(CUT_OFF));
                         self.active.store(next % count, Ordering::Relaxed);
                         if response.status() != StatusCode::TOO_EARLY || Instant::now() >= deadline {
@@ -608,11 +599,6 @@ impl Managers {
         }
         Ok(response.map(|_| body))
     }
-}
-
-fn is_revocation(error: &ureq::Error) -> bool {
-    let alert = rustls::Error::AlertReceived(rustls::AlertDescription::CertificateRevoked);
-    matches!(error, ureq::Error::Io(error) if error.get_ref().and_then(|it| it.downcast_ref()) == Some(&alert))
 }
 
 fn check_version(headers: &HeaderMap) -> Result<(), Option<Program>> {

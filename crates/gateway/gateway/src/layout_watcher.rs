@@ -42,7 +42,7 @@ impl LayoutWatcher {
                 credential.revocations().extend(&attachment.revoked);
             }
             // Only a layout tells what else was revoked meanwhile, so a renewal alone does not end this.
-            let is_revoked = news.is_err() && (was_revoked || self.managers.was_called_revoked());
+            let is_revoked = news.as_ref().is_err_and(|error| was_revoked || error.is_revocation());
             if std::mem::replace(&mut was_revoked, is_revoked) != is_revoked {
                 self.mailbox.send(Message::IsRevoked(is_revoked));
             }
