@@ -423,6 +423,12 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [720](bugs/720-read-error-cuts-the-journal.md): A read error at a start made recovery overwrite a sound journal.
 - [721](bugs/721-index-page-given-up-in-an-outage.md): A page of the index was given up during a passing outage.
 - [722](bugs/722-failure-at-a-start-not-retired.md): A write or a sync that failed at a start did not retire the disk.
+- [723](bugs/723-trims-over-a-snapshot-overrun-the-journal.md): Trims over a snapshot filled nodes, or stopped them for good.
+- [724](bugs/724-merge-overruns-the-journal.md): Deleting a snapshot used up all space, and stopped nodes for good.
+- [725](bugs/725-merges-fall-behind.md): Deleted snapshots piled up until the cluster was full.
+- [726](bugs/726-compaction-fills-the-store.md): Above a snapshot, compaction made short trims take four times the space.
+- [727](bugs/727-snapshot-lists-overrun-a-full-node.md): Lists of snapshots overran the journal of a full node.
+- [728](bugs/728-overrun-store-does-not-open.md): A store whose journal had used all space could not be opened.
 - [495](bugs/495-saved-state-outgrows-its-reserve.md): An owner can make a saved state longer than the reserve counts it.
 - [520](bugs/520-learner-destroyed-before-its-group-dropped-it.md): A learner was destroyed before its group had dropped it.
 - [530](bugs/530-deposed-while-loading.md): A manager was deposed while it loaded a large cluster.

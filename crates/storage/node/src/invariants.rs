@@ -13,10 +13,10 @@ impl Node {
     pub fn check_invariants(&self) {
         let (context, replicas) = (&self.context, &self.replicas);
         assert!(context.effects.is_empty(), "an effect was not carried out");
-        assert!(
-            self.deferred.keys().all(|&chunk| replicas.get(chunk).is_none()),
-            "a deferred replica exists"
-        );
+        for (&chunk, deferred) in &self.deferred {
+            let stored = replicas.get(chunk).map(|replica| replica.metadata().record.len());
+            assert!(stored < Some(deferred.record.len()), "an assignment that needs no room is deferred");
+        }
 
         context.health.check_invariants(|chunk| replicas.get(chunk).is_some());
         context.scheduler.check_invariants(replicas.iter().map(Replica::request_bytes).sum());

@@ -57,7 +57,7 @@ pub struct Node {
     /// Whether orders since the last step have given a replica a greater volume size.
     pub(crate) has_grown: bool,
     pub(crate) report_version: u64,
-    /// Replicas that the node has been told to hold, and has no room to make yet.
+    /// Assignments that wait for room, to make their replica or to store their record.
     pub(crate) deferred: BTreeMap<ChunkId, Assignment>,
     pub(crate) activity: Activity,
     pub(crate) inbound: Inbound,
@@ -357,7 +357,7 @@ impl Node {
     }
 
     fn keep_house(&mut self, net: &mut dyn Transport) {
-        self.make_deferred_replicas();
+        self.retry_deferred_assignments();
         let is_full = self.context.is_full();
         let mut changed = std::mem::replace(&mut self.was_full, is_full) != is_full;
         let turn = &mut Turn { context: &mut self.context, net };

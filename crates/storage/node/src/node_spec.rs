@@ -13,7 +13,7 @@ use parvol_types::{ReplicaId, Time};
 use crate::Node;
 use crate::replica::Replica;
 use crate::saved::{self, MetadataCopy, SavedNode, SavedReplica};
-use crate::space::has_room_for_replica;
+use crate::space::{has_room_for_replica, records};
 
 /// Why a node ignored orders.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -104,8 +104,11 @@ impl Node {
         self.saving.is_none()
     }
 
-    pub(crate) fn make_deferred_replicas(&mut self) {
-        let possible = self.deferred.values().filter(|assignment| self.may_make(assignment));
+    pub(crate) fn retry_deferred_assignments(&mut self) {
+        let possible = self.deferred.values().filter(|it| match self.replicas.get(it.chunk) {
+            Some(_) => records::fits(&self.context.store, it.chunk, &it.record),
+            None => self.may_make(it),
+        });
         for assignment in possible.cloned().collect::<Vec<_>>() {
             self.assign(assignment);
         }
@@ -117,15 +120,29 @@ impl Node {
         let founders = &assignment.initial_config.voters;
         let is_down = |id: &ReplicaId| *id != assignment.replica && !self.context.peers.table.is_up(id.node);
         let is_needed = founders.contains(&assignment.replica) && founders.iter().any(is_down);
-        has_room_for_replica(&self.context.store) || is_needed && self.context.store.has_room_for_state()
+        let store = &self.context.store;
+        has_room_for_replica(store) && records::fits(store, assignment.chunk, &assignment.record)
+            || is_needed && store.has_room_for_state()
     }
 
-    fn assign(&mut self, assignment: Assignment) {
+    /// If there is no room for an assignment's record, defers that and leaves the rest to be done now.
+    fn defer_long_record(&mut self, assignment: &mut Assignment) {
+        if let Some(stored) = self.replicas.get(assignment.chunk).map(Replica::metadata)
+            && !records::fits(&self.context.store, assignment.chunk, &assignment.record)
+        {
+            self.deferred.insert(assignment.chunk, assignment.clone());
+            // A manager takes the size in a report to mean that the record has it too.
+            (assignment.record, assignment.volume_bytes) = (stored.record.clone(), stored.volume_bytes);
+        }
+    }
+
+    fn assign(&mut self, mut assignment: Assignment) {
         self.deferred.remove(&assignment.chunk);
         if self.replicas.get(assignment.chunk).is_none() && !self.may_make(&assignment) {
             self.deferred.insert(assignment.chunk, assignment);
             return;
         }
+        self.defer_long_record(&mut assignment);
         let Assignment {
             chunk,
             chunk_bytes,
@@ -181,6 +198,7 @@ impl Node {
                 .delete_snapshots(assignment.deleted_snapshots);
         }
         if !is_stored {
+            records::charge(&mut self.context.store, chunk, &metadata.record);
             self.replicas.touch(chunk).expect("it was just seen").set_metadata(metadata);
         }
     }

@@ -46,6 +46,7 @@ use crate::peers::Channel;
 use crate::resync::{ResyncReceiver, ResyncSender};
 use crate::saved::{self, MetadataCopy, SavedReplica};
 use crate::schedule::{PendingRead, ReadPurpose};
+use crate::space::records;
 
 pub(crate) struct Replica {
     chunk: ChunkId,
@@ -84,6 +85,7 @@ impl Replica {
         };
         state.untrusted |= trust != context.trust && !is_forgiven;
         drop_deleted_layers(context, chunk, &state.checkpoint);
+        records::charge(&mut context.store, chunk, &metadata.record);
         let retain_bytes = context.config.group.retain_bytes.min(context.store.capacity_bytes() / 8);
         let settings = Settings { chunk_bytes, retain_bytes, ..context.config.group };
         let mut group = Group::open(settings, id, Incarnation(context.rng.random()), state, entries);

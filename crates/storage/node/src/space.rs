@@ -11,6 +11,7 @@
 pub(crate) mod allowance;
 mod credit;
 mod local;
+pub(crate) mod records;
 mod reservations;
 
 pub(crate) use self::credit::Credit;

@@ -21,7 +21,11 @@ use crate::sweep::Cursor;
 
 /// A sweep adds this many bytes to the journal for each byte of other records.
 const PACE: u64 = 3;
-/// It adds at least this much to each commit.
+/// The same on a store that [is cramped](is_cramped).
+const CRAMPED_PACE: u64 = 16;
+/// The reserve holds this many bytes for each byte of state: both copies of a journal that is four times as long.
+pub const RESERVE_FACTOR: u64 = 8;
+/// A sweep adds at least this much to each commit.
 const LEAST_COMMIT_BYTES: u64 = 32 << 10;
 /// What it adds in one turn of the event loop, unless it is far behind.
 const SLICE_BYTES: u64 = 2 << 10;
@@ -80,7 +84,25 @@ pub fn backlog_limit_bytes(space: &Space, room_blocks: u64) -> u64 {
 
 /// About how much of the reserve is there for this many bytes of state.
 pub fn reserve_blocks_for(state_bytes: u64) -> u64 {
-    8 * state_bytes / BLOCK_BYTES
+    RESERVE_FACTOR * state_bytes / BLOCK_BYTES
+}
+
+/// How much of the reserve must stay free when a trim adds to the state.
+pub fn trim_floor_blocks(reserve_blocks: u64) -> u64 {
+    reserve_blocks / 3 * 2
+}
+
+/// The free blocks that the journal may need. At its longest it holds twice the state, then a
+/// sweep, and half as much again that came in meanwhile.
+fn reserve_blocks(state_bytes: u64, journal_blocks: u64, space: &Space) -> u64 {
+    let longest_blocks = RESERVE_FACTOR * blocks_for(state_bytes) + 4 * slack_pages(space);
+    longest_blocks.saturating_sub(journal_blocks) + spare_blocks(space)
+}
+
+/// Whether so little is free that the journal should be as short as it can. The state can grow on a full disk,
+/// where the reserve cannot.
+fn is_cramped(state: &State, space: &Space) -> bool {
+    space.free() < 4 * blocks_for(state.checkpoint_bytes()) + 64
 }
 
 impl Checkpoints {
@@ -123,14 +145,19 @@ impl Checkpoints {
         matches!(self.phase, Phase::Publishing { .. })
     }
 
-    /// The free blocks that the journal may need. At its longest it holds twice the state, then a
-    /// sweep, and half as much again that came in meanwhile.
+    /// The free blocks that the journal may need, also for the records that wait.
     pub fn reserve_blocks(&self, state: &State, journal: &Journal, space: &Space) -> u64 {
-        let state_bytes = state.checkpoint_bytes() + state.unused_allowance_bytes();
-        let longest = 4 * blocks_for(state_bytes) + 2 * slack_pages(space);
-        (2 * longest).saturating_sub(journal.blocks())
+        reserve_blocks(state.charged_bytes(), journal.blocks(), space)
             + 2 * blocks_for(journal.backlog_bytes())
-            + spare_blocks(space)
+    }
+
+    /// Drops any sweep that is under way, and queues a whole one for the next commit.
+    pub fn sweep_at_once(&mut self, state: &State, journal: &mut Journal, space: &Space) {
+        self.phase = Phase::Sweeping(Progress { start: journal.tail(), cursor: Cursor::Node });
+        while matches!(self.phase, Phase::Sweeping(_)) {
+            self.owed_bytes = LEAST_COMMIT_BYTES;
+            self.sweep(state, journal, space);
+        }
     }
 
     /// A commit has started. A sweep begins if one is due, and is given its share of the next commit.
@@ -148,15 +175,17 @@ impl Checkpoints {
     }
 
     /// Queues a slice of the state, if the sweep owes one.
-    pub fn sweep(&mut self, state: &State, journal: &mut Journal) {
+    pub fn sweep(&mut self, state: &State, journal: &mut Journal, space: &Space) {
         let before = journal.pushed_bytes();
         let others_bytes = before - std::mem::replace(&mut self.counted_bytes, before);
         let Phase::Sweeping(progress) = &mut self.phase else { return };
-        self.owed_bytes += PACE * others_bytes;
+        // What it queues counts as backlog, and so holds the other records back.
+        let (pace, turns) = if is_cramped(state, space) { (CRAMPED_PACE, 1) } else { (PACE, 8) };
+        self.owed_bytes += pace * others_bytes;
         if self.owed_bytes < SLICE_BYTES {
             return;
         }
-        let goal = SLICE_BYTES.max(self.owed_bytes / 8) as usize;
+        let goal = SLICE_BYTES.max(self.owed_bytes / turns) as usize;
         let mut records = Vec::with_capacity(2 * SLICE_BYTES as usize);
         while progress.cursor != Cursor::Done && records.len() < goal {
             let (record, cursor) = progress.cursor.step(state);
@@ -206,9 +235,35 @@ impl Checkpoints {
 
 fn is_due(state: &State, journal: &Journal, space: &Space) -> bool {
     let state_pages = blocks_for(state.checkpoint_bytes());
-    // The state can grow on a full disk, where the reserve cannot. Sweeping sooner needs less room.
-    let cramped = space.free() < 4 * state_pages + 64;
     let after_sweep = state_pages + state_pages / PACE;
     let growth = (2 * state_pages - after_sweep + slack_pages(space)).min(MOST_GROWTH_PAGES);
-    journal.pages() > after_sweep + if cramped { 8 } else { growth }
+    journal.pages() > after_sweep + if is_cramped(state, space) { 8 } else { growth }
+}
+
+#[cfg(test)]
+mod tests {
+    use parvol_types::limits::{
+        GIB, MAX_CHUNK_SNAPSHOTS, MAX_RECORD_BYTES, MAX_SNAPSHOTS, MIB, REPLICA_METADATA_BYTES,
+    };
+
+    use super::*;
+    use crate::index::PARENT_BYTES;
+    use crate::state::HIDDEN_LEAF_BYTES;
+
+    /// Two thin volumes of 2 TB have every leaf in some number of layers, and trims have used all that they may. Then
+    /// comes all that nobody pays for: each of 400 replicas gets the most snapshots, and the longest list of them.
+    #[test]
+    fn a_checkpoint_fits_a_full_store_of_4_tb_with_any_number_of_snapshots() {
+        let space = Space::new(Default::default(), 0, (4096 * GIB / BLOCK_BYTES) as u32);
+        let unpaid_bytes = 400 * (MAX_CHUNK_SNAPSHOTS as u64 * PARENT_BYTES + MAX_RECORD_BYTES as u64);
+        for layers in 1..=MAX_SNAPSHOTS as u64 + 1 {
+            let index_bytes = layers * (4096 * GIB / (4 * MIB)) * HIDDEN_LEAF_BYTES;
+            let state_bytes = index_bytes + 400 * REPLICA_METADATA_BYTES;
+            let journal_blocks = 2 * blocks_for(state_bytes + state_bytes / PACE);
+            let free_blocks = trim_floor_blocks(reserve_blocks(state_bytes, journal_blocks, &space));
+            let sweep_blocks =
+                2 * blocks_for((state_bytes + unpaid_bytes) * (CRAMPED_PACE + 1) / CRAMPED_PACE);
+            assert!(sweep_blocks < free_blocks, "{layers} layers: {sweep_blocks} of {free_blocks}");
+        }
+    }
 }

@@ -18,7 +18,7 @@ use crate::layout::{BLOCK_SECTORS, Extent, Extents, Span, byte_range, sector_byt
 use crate::reads::Answer;
 use crate::{ReadId, Store};
 
-/// A patch takes no more extents once it is this long.
+/// A patch takes no extent of a piece that begins this far after its own start.
 const PATCH_SECTORS: u32 = 128;
 const PATCHES_IN_FLIGHT: usize = 8;
 /// It yields to installs, and never queues much that the journal would have to wait for.
@@ -30,18 +30,34 @@ const STEPS_PER_TURN: usize = 32;
 struct Patch {
     leaf: LeafKey,
     extents: Extents,
+    /// The blocks of their pieces, less those that the other extents of those pieces will need.
+    freed_blocks: u64,
 }
 
 impl Patch {
     /// The first in a leaf from a sector on.
     fn find(key: LeafKey, leaf: &LeafExtents, from: u32, has_parent: bool) -> Option<Self> {
         let mut extents = leaf.within(from..key.span().end).skip_while(|extent| extent.waste() == 0);
-        let mut patch = Self { leaf: key, extents: [extents.next()?][..].into() };
+        let mut patch = Self { leaf: key, extents: [extents.next()?][..].into(), freed_blocks: 0 };
         let most_gap = if has_parent && !planted!(CompactionFillsGaps) { 0 } else { BLOCK_SECTORS - 1 };
         while let Some(extent) = extents.next().filter(|&extent| patch.takes(extent, most_gap)) {
             patch.extents.push(extent);
         }
+        let mut pieces = patch.extents.clone();
+        pieces.sort_unstable_by_key(|extent| extent.piece);
+        pieces.dedup_by_key(|extent| extent.piece);
+        patch.freed_blocks =
+            pieces.into_iter().map(|extent| patch.share_of_piece(leaf, extent, most_gap)).sum();
         Some(patch)
+    }
+
+    /// A piece is freed only when all its extents have been rewritten, so the others' blocks come off its own.
+    fn share_of_piece(&self, leaf: &LeafExtents, extent: Extent, most_gap: u32) -> u64 {
+        let others: Vec<_> =
+            leaf.parts_of_piece(extent).filter(|part| !self.span().contains(&part.start)).collect();
+        let patches = others.chunk_by(|a, b| b.start - a.end() <= most_gap);
+        let spans: Vec<_> = patches.map(|parts| parts[0].start..parts[parts.len() - 1].end()).collect();
+        u64::from(extent.piece.run().len).saturating_sub(blocks_of(&spans))
     }
 
     fn span(&self) -> Span {
@@ -50,7 +66,9 @@ impl Patch {
 
     fn takes(&self, extent: Extent, most_gap: u32) -> bool {
         let span = self.span();
-        extent.waste() > 0 && extent.start - span.end <= most_gap && span.len() < PATCH_SECTORS as usize
+        extent.waste() > 0
+            && extent.start - span.end <= most_gap
+            && extent.origin() < span.start + PATCH_SECTORS
     }
 
     fn blocks(&self) -> u64 {
@@ -81,13 +99,9 @@ impl Patch {
         spans
     }
 
-    /// Whether it takes more than this many blocks now, or has more extents than that.
+    /// Whether to have it in this many blocks saves space, or saves extents and costs no space.
     fn gains(&self, blocks: u64) -> bool {
-        let mut runs: Vec<_> = self.extents.iter().map(|extent| extent.piece.run()).collect();
-        runs.sort_unstable();
-        runs.dedup();
-        let pinned: u64 = runs.iter().map(|run| u64::from(run.len)).sum();
-        blocks < pinned.max(self.extents.len() as u64)
+        blocks <= self.freed_blocks && blocks < self.freed_blocks.max(self.extents.len() as u64)
     }
 }
 

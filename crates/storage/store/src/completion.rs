@@ -48,7 +48,7 @@ impl<D: Disk> Store<D> {
         self.page_index(now);
         self.advance_recount(now);
         if self.may_sweep() {
-            self.checkpoints.sweep(&self.state, &mut self.journal);
+            self.checkpoints.sweep(&self.state, &mut self.journal, &self.space);
         }
         self.journal.notice(now);
         self.launch(self.journal_need());

@@ -12,7 +12,7 @@ use parvol_io::{Buffer, Disk, DiskOp};
 use parvol_types::Time;
 
 use crate::Event;
-use crate::checksum::Key;
+use crate::checksum::{Checksum, Key};
 use crate::device::{Device, Purpose};
 use crate::layout::{BLOCK_BYTES, Run};
 use crate::page::{self, BODY_BYTES, Link};
@@ -40,6 +40,8 @@ pub struct Journal {
     pages: VecDeque<[u32; 2]>,
     tail: Link,
     mirrors: [Pool; 2],
+    /// Whether the pages of the next commit name one block for both of their copies.
+    is_unmirrored: bool,
     /// The records that are in no commit yet, and the length of each.
     queue: Vec<u8>,
     lengths: VecDeque<usize>,
@@ -69,6 +71,7 @@ impl Journal {
             pages,
             tail,
             mirrors: Default::default(),
+            is_unmirrored: false,
             queue: Vec::new(),
             lengths: VecDeque::new(),
             pushed_bytes: 0,
@@ -189,18 +192,19 @@ impl Journal {
         }
         self.lingering_since = (!self.lengths.is_empty()).then_some(now);
 
-        let pages = bytes.len().div_ceil(BODY_BYTES);
+        let (pages, copies) = (bytes.len().div_ceil(BODY_BYTES), if self.is_unmirrored { 1 } else { 2 });
         // Both mirrors are written from one buffer.
         let mut buffer = Buffer::zeroed(pages * BLOCK_BYTES as usize);
         let mut places = Vec::with_capacity(pages);
         for (body, block) in bytes.chunks(BODY_BYTES).zip(buffer.chunks_mut(BLOCK_BYTES as usize)) {
-            let next = [self.allocate(0, space)?, self.allocate(1, space)?];
             places.push(self.tail.blocks);
+            self.is_unmirrored &= places.len() < pages;
+            let next = self.allocate_page(space)?;
             self.tail = page::encode(&self.key, self.tail, body, places.len() == pages, next, block);
             self.pages.push_back(next);
         }
         let (buffer, mut writes) = (Bytes::from_owner(buffer), 0);
-        for mirror in 0..2 {
+        for mirror in 0..copies {
             let mut rest = buffer.clone();
             for joined in places.chunk_by(|a, b| a[mirror] + 1 == b[mirror]) {
                 let run = Run { start: joined[0][mirror], len: joined.len() as u32 };
@@ -243,6 +247,36 @@ impl Journal {
             }
         }
         runs.into_iter().filter(|run| run.len > 0).for_each(|run| space.release(run, self.issued));
+    }
+
+    /// Frees the second copy of every page, and begins a chain that the old one does not lead to. `previous` must be
+    /// new, and its first commit will have `pages`.
+    /// Gives the blocks of the old chain that are needed until both superblocks name the new one.
+    pub fn start_afresh(
+        &mut self,
+        previous: Checksum,
+        pages: u64,
+        space: &mut Space,
+    ) -> io::Result<Vec<u32>> {
+        let mut kept = Vec::new();
+        for [first, second] in self.pages.drain(..) {
+            kept.push(first);
+            space.unpin(Run::block(second));
+        }
+        self.is_unmirrored = space.free() < 2 * pages;
+        let blocks = self.allocate_page(space)?;
+        self.tail = Link { number: self.tail.number + 1, blocks, previous };
+        self.pages.push_back(blocks);
+        Ok(kept)
+    }
+
+    fn allocate_page(&mut self, space: &mut Space) -> io::Result<[u32; 2]> {
+        let first = self.allocate(0, space)?;
+        if self.is_unmirrored {
+            space.pin(Run::block(first));
+            return Ok([first; 2]);
+        }
+        Ok([first, self.allocate(1, space)?])
     }
 
     fn allocate(&mut self, mirror: usize, space: &mut Space) -> io::Result<u32> {

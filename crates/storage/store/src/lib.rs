@@ -40,6 +40,7 @@ mod latency;
 mod layout;
 mod margins;
 mod merge;
+mod overrun;
 mod pacing;
 mod page;
 mod paging;

@@ -1,18 +1,24 @@
-//! Merges each deleted layer into its child, in the background.
+//! Makes one layer of each deleted layer and its child, in the background.
 //!
-//! A step moves one leaf: the child takes over the extents that it does not cover, and its leaf is
-//! written; then the parent's leaf is removed. The child reads the same before, between and after these
-//! two records, and to repeat a step changes nothing, so a crash needs no cursor. When the parent has no
-//! leaf left, the child takes over its stamps and its parent. No payload is read or moved.
+//! A step moves one leaf from one of them, the *source*, to the other: the *target*'s leaf is written with what is
+//! visible of both, and then the source's is removed. The child reads the same before, between and after these two
+//! records, and to repeat a step changes nothing, so a crash needs no cursor. When the source has no leaf left, the
+//! target takes over its stamps and its place in the chain. No payload is read or moved.
+//!
+//! The source is the layer with fewer leaves, so deleting the oldest snapshot costs only as much as changed after
+//! it. A top layer is never the source, since it keeps gaining leaves.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parvol_io::Disk;
 use parvol_types::{Index, Time};
 
 use crate::Store;
-use crate::index::{LayerId, LeafChange, LeafExtents, LeafKey};
-use crate::layout::{CHUNK_SECTORS, Extent, Run, blocks_for};
+use crate::checkpoint::RESERVE_FACTOR;
+use crate::index::{CHANGE_BYTES, LayerId, LeafChange, LeafExtents, LeafKey, Parent};
+use crate::layout::{BLOCK_BYTES, CHUNK_SECTORS, Extent, Run, blocks_for};
+use crate::paging::LARGEST_PAGES_BLOCKS;
 use crate::record::Record;
 
 /// How many stamps of zeroed space one step copies.
@@ -22,26 +28,77 @@ const PAUSE: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub struct Merge {
-    /// The child and the parent whose stamps are being copied, and the sector at which that goes on.
-    stamps_from: Option<((LayerId, LayerId), u32)>,
+    /// The pair whose stamps are being copied, and the sector at which that goes on.
+    stamps_from: Option<(Pair, u32)>,
+    /// By child, the merges that have left out leaves for lack of room.
+    passes: BTreeMap<LayerId, Pass>,
     /// The room that the last step wanted and did not find.
     wanted_blocks: u64,
     pauses_until: Time,
 }
 
+/// A walk of a full store over a source's leaves, which moves only those that free as much as they take.
+#[derive(Default)]
+struct Pass {
+    next_sector: u32,
+    /// Whether there has been a trim since it began, which calls for another.
+    is_stale: bool,
+}
+
+impl Merge {
+    /// A trim has raised stamps in a layer, and may have hidden more of its parent.
+    pub fn note_trim(&mut self, layer: LayerId) {
+        self.stamps_from.take_if(|(pair, _)| pair.source == layer);
+        self.passes.entry(layer).and_modify(|pass| pass.is_stale = true);
+    }
+}
+
+/// A deleted layer and its child, in either order.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Pair {
+    source: LayerId,
+    target: LayerId,
+}
+
+impl Pair {
+    fn child(self) -> LayerId {
+        self.source.max(self.target)
+    }
+
+    /// The source's leaf and the target's.
+    fn keys(self, first: u32) -> [LeafKey; 2] {
+        [self.source, self.target].map(|layer| LeafKey { layer, first })
+    }
+}
+
+#[derive(Clone, Copy)]
 enum Step {
-    Leaf { child: LeafKey, parent: LeafKey },
-    Finish { child: LayerId, parent: LayerId },
+    Leaf(u32),
+    PassAgain,
+    Finish,
+}
+
+/// A target's leaf as a step leaves it.
+struct Merged {
+    extents: LeafExtents,
+    /// The pieces that it takes over from the source.
+    moved: Vec<Run>,
+    /// Those of its own that it no longer refers to.
+    released: Vec<Run>,
+}
+
+fn total_bytes(runs: impl IntoIterator<Item = Run>) -> u64 {
+    runs.into_iter().map(|run| run.len_bytes() as u64).sum()
 }
 
 impl<D: Disk> Store<D> {
     /// When the next step can be taken, unless it waits for the disk or for room.
     pub(crate) fn merge_deadline(&self) -> Option<Time> {
-        let is_loading = |step: Step| match step {
-            Step::Leaf { child, parent } => self.paging.is_loading(child) || self.paging.is_loading(parent),
-            Step::Finish { .. } => false,
+        let is_ready = match self.next_merge_step()? {
+            (pair, Step::Leaf(first)) => !pair.keys(first).into_iter().any(|key| self.paging.is_loading(key)),
+            _ => true,
         };
-        let can_go_on = self.next_merge_step().is_some_and(|step| !is_loading(step))
+        let can_go_on = is_ready
             && self.write_queues.may_start_bulk()
             && self.is_index_output_short()
             && self.has_room_to_gain(self.merge.wanted_blocks);
@@ -49,64 +106,114 @@ impl<D: Disk> Store<D> {
     }
 
     pub(crate) fn advance_merge(&mut self) {
-        let Some(step) = self.next_merge_step() else { return };
-        if let Step::Leaf { child, parent } = step {
-            [child, parent].into_iter().for_each(|key| self.state.index.keep_cached(key));
+        let Some((pair, step)) = self.next_merge_step() else { return };
+        if let Step::Leaf(first) = step {
+            pair.keys(first).into_iter().for_each(|key| self.state.index.keep_cached(key));
         }
         match step {
             _ if self.merge_deadline().is_none_or(|due| self.now < due) => {}
-            Step::Leaf { child, parent } => self.merge_leaf(child, parent),
-            Step::Finish { child, parent } => self.finish_merge(child, parent),
+            Step::Leaf(first) => self.merge_leaf(pair, first),
+            Step::PassAgain => _ = self.merge.passes.remove(&pair.child()),
+            Step::Finish => self.finish_merge(pair),
         }
     }
 
     /// Passes over leaves whose pages cannot be read for now.
-    fn next_merge_step(&self) -> Option<Step> {
+    fn next_merge_step(&self) -> Option<(Pair, Step)> {
         let index = &self.state.index;
-        let is_blocked = |key: &LeafKey| index.leaf(*key).is_some_and(|leaf| leaf.awaits_retry);
+        let is_blocked = |key: LeafKey| index.leaf(key).is_some_and(|leaf| leaf.awaits_retry);
+        let leaves = |layer| &index.layer(layer).leaves;
         index.merges().find_map(|(child, parent)| {
-            let leaves = &index.layer(parent).leaves;
-            if leaves.is_empty() {
-                return Some(Step::Finish { child, parent });
+            let pair = if index.child(child).is_some() && leaves(child).len() < leaves(parent).len() {
+                Pair { source: child, target: parent }
+            } else {
+                Pair { source: parent, target: child }
+            };
+            if leaves(pair.source).is_empty() {
+                return Some((pair, Step::Finish));
             }
-            let mut pairs = leaves.keys().map(|&first| [child, parent].map(|layer| LeafKey { layer, first }));
-            let [child, parent] = pairs.find(|pair| !pair.iter().any(is_blocked))?;
-            Some(Step::Leaf { child, parent })
+            let pass =
+                self.merge.passes.get(&child).filter(|_| !self.has_room_to_spend(LARGEST_PAGES_BLOCKS));
+            let mut left = leaves(pair.source).range(pass.map_or(0, |pass| pass.next_sector)..);
+            match left.find(|&(&first, _)| !pair.keys(first).into_iter().any(is_blocked)) {
+                Some((&first, _)) => Some((pair, Step::Leaf(first))),
+                None => pass?.is_stale.then_some((pair, Step::PassAgain)),
+            }
         })
     }
 
-    fn merge_leaf(&mut self, child: LeafKey, parent: LeafKey) {
-        let extents = [child, parent].map(|key| self.extents_to_merge(key));
-        let [Some(own), Some(inherited)] = extents else { return };
-        // Each of the child's extents can cut one of the parent's in two.
-        let blocks = 2 * blocks_for(LeafExtents::page_bytes_for(inherited.len() + 2 * own.len()) as u64);
-        if !self.has_room_to_gain(blocks) {
+    fn merge_leaf(&mut self, pair: Pair, first: u32) {
+        let [source, target] = pair.keys(first);
+        let [Some(given), Some(_)] = [source, target].map(|key| self.extents_to_merge(key)) else { return };
+        let merged = self.merged(pair, target, &given);
+        let changes = merged.extents.as_changes().map(|changes| changes.len() as u64);
+        let blocks = if changes.is_some() { 0 } else { 2 * blocks_for(merged.extents.page_bytes() as u64) };
+        let taken_bytes = blocks * BLOCK_BYTES + changes.unwrap_or(0) * CHANGE_BYTES * RESERVE_FACTOR;
+        (self.merge.wanted_blocks, self.merge.pauses_until) = (0, self.now + PAUSE);
+        if !self.has_room_to_spend(blocks)
+            && taken_bytes > self.bytes_freed_by([source, target], &given, &merged)
+        {
+            self.merge.passes.entry(pair.child()).or_default().next_sector = source.span().end;
+            return;
+        } else if !self.has_room_to_gain(blocks) {
             self.merge.wanted_blocks = blocks;
             return;
         }
-        (self.merge.wanted_blocks, self.merge.pauses_until) = (0, self.now + PAUSE);
 
-        let top_stamp = self.state.index.leaf(parent).expect("it was just settled").saved.top_stamp;
-        self.state.index.edit(child, |leaf| leaf.saved.top_stamp = leaf.saved.top_stamp.max(top_stamp));
-        self.settle_leaf(child);
-        let mut moved = Vec::new();
-        self.state.index.edit(child, |leaf| leaf.rewrite(|it| it.inherit(&inherited, |run| moved.push(run))));
+        let Merged { extents, moved, released } = merged;
+        let top_stamp = self.state.index.leaf(source).expect("it was just settled").saved.top_stamp;
+        self.state.index.edit(target, |leaf| leaf.saved.top_stamp = leaf.saved.top_stamp.max(top_stamp));
+        self.settle_leaf(target);
+        released.into_iter().for_each(|run| self.space.release(run, self.journal.next_position()));
         if planted!(MergeRemovesParentFirst) {
-            self.empty_leaf(parent, moved);
-            return self.replace_page(child);
+            self.empty_leaf(source, moved);
+            return self.rewrite_leaf(target, |it| *it = extents);
         }
-        self.replace_page(child);
-        self.empty_leaf(parent, moved);
+        self.rewrite_leaf(target, |it| *it = extents);
+        self.empty_leaf(source, moved);
 
         // Zero extents can go only now: until the last record, a crash would have uncovered the parent's data.
-        let extents = self.state.index.leaf(child).and_then(|leaf| leaf.current());
-        if extents.is_some_and(|it| it.within(child.span()).any(Extent::is_zero))
-            && !self.state.index.has_leaf_below(child)
+        let extents = self.state.index.leaf(target).and_then(|leaf| leaf.current());
+        if extents.is_some_and(|it| it.within(target.span()).any(Extent::is_zero))
+            && !self.state.index.has_leaf_below(target)
             && self.has_room_to_gain(blocks)
         {
-            self.state.index.edit(child, |leaf| leaf.rewrite(LeafExtents::drop_zero_extents));
-            self.replace_page(child);
+            self.rewrite_leaf(target, LeafExtents::drop_zero_extents);
         }
+    }
+
+    /// Works out a step, for leaves that have just been settled. `given` are the source's extents.
+    fn merged(&self, pair: Pair, target: LeafKey, given: &[Extent]) -> Merged {
+        let own = self.state.index.leaf(target).map(|leaf| leaf.current().expect("it was just settled"));
+        let mut extents = own.cloned().unwrap_or_else(|| LeafExtents::empty(target.first));
+        let (mut moved, mut released) = (Vec::new(), Vec::new());
+        if pair.target == pair.child() {
+            extents.inherit(given, |run| moved.push(run));
+        } else {
+            extents.cover_with(given, |run| released.push(run), |run| moved.push(run));
+        }
+        Merged { extents, moved, released }
+    }
+
+    /// What a step gives back: the pages of both leaves, the reserve for their changes, and the hidden pieces.
+    fn bytes_freed_by(&self, keys: [LeafKey; 2], given: &[Extent], merged: &Merged) -> u64 {
+        let leaves = keys.into_iter().filter_map(|key| self.state.index.leaf(key)).map(|leaf| {
+            let page = leaf.saved.page.iter().flat_map(|page| &page.pieces).map(|piece| piece.run());
+            total_bytes(page) + leaf.change_count() as u64 * CHANGE_BYTES * RESERVE_FACTOR
+        });
+        let pieces: BTreeMap<_, _> =
+            given.iter().map(|it| ((it.origin(), it.piece), it.piece.run())).collect();
+        leaves.sum::<u64>() + total_bytes(pieces.into_values().chain(merged.released.iter().copied()))
+            - total_bytes(merged.moved.iter().copied())
+    }
+
+    /// Alters a leaf that is settled, and writes it in the form that takes least space.
+    pub(crate) fn rewrite_leaf(&mut self, key: LeafKey, alter: impl FnOnce(&mut LeafExtents)) {
+        self.state.index.edit(key, |leaf| {
+            leaf.rewrite(alter);
+            leaf.should_condense = true;
+        });
+        self.replace_page(key);
     }
 
     /// A leaf's extents, or `None` if it must be read first, which this starts.
@@ -123,7 +230,7 @@ impl<D: Disk> Store<D> {
     }
 
     /// Removes a leaf that is settled. It releases all that it refers to but the `moved` pieces, whose pins
-    /// have passed to its child.
+    /// have passed to the other layer.
     fn empty_leaf(&mut self, key: LeafKey, mut moved: Vec<Run>) {
         let mut runs = Vec::new();
         self.state.index.edit(key, |leaf| {
@@ -136,21 +243,37 @@ impl<D: Disk> Store<D> {
         for run in runs.into_iter().filter(|run| moved.next_if_eq(run).is_none()) {
             self.space.release(run, self.journal.next_position());
         }
-        assert!(moved.next().is_none(), "a child inherits only what its parent refers to");
+        assert!(moved.next().is_none(), "a leaf gives only what it refers to");
         self.replace_page(key);
     }
 
-    fn finish_merge(&mut self, child: LayerId, parent: LayerId) {
-        let resumed = self.merge.stamps_from.take().filter(|&(pair, _)| pair == (child, parent));
+    fn finish_merge(&mut self, pair @ Pair { source, target }: Pair) {
+        let resumed = self.merge.stamps_from.take().filter(|&(other, _)| other == pair);
         let span = resumed.map_or(0, |(_, from)| from)..CHUNK_SECTORS;
         let stamps =
-            self.state.index.layer(parent).zeroed.within(span).filter(|&(_, stamp)| stamp > Index(0));
+            self.state.index.layer(source).zeroed.within(span).filter(|&(_, stamp)| stamp > Index(0));
         let stamps: Vec<_> = stamps.take(STAMPS_PER_STEP).collect();
-        let Some((last, _)) = stamps.last() else {
-            self.issue(Record::Parent { layer: child, parent: self.state.index.parent(parent) });
-            return self.state.index.orphan(parent);
+        let Some((last, _)) = stamps.last() else { return self.unlink_source(pair) };
+        self.merge.stamps_from = Some((pair, last.end));
+        stamps
+            .into_iter()
+            .for_each(|(span, stamp)| self.issue(Record::Zeroed { layer: target, span, stamp }));
+    }
+
+    fn unlink_source(&mut self, Pair { source, target }: Pair) {
+        let index = &self.state.index;
+        let above = index.child(source).expect("a top layer is never the source");
+        let parent = if above == target {
+            index.parent(source)
+        } else {
+            index.parent(above).map(|parent| Parent { layer: target, ..parent })
         };
-        self.merge.stamps_from = Some(((child, parent), last.end));
-        stamps.into_iter().for_each(|(span, stamp)| self.issue(Record::Zeroed { layer: child, span, stamp }));
+        self.issue(Record::Parent { layer: above, parent });
+        self.state.index.orphan(source);
+        // The merges next to this one now have other leaves to look at.
+        let index = &self.state.index;
+        self.merge.passes.retain(|&child, _| {
+            child != target && index.deleted_parent(child).is_some_and(|it| it != target)
+        });
     }
 }

@@ -29,8 +29,6 @@ const CHANGE_MEMORY_BYTES: u64 = 64;
 const LEAF_MEMORY_BYTES: u64 = 256;
 /// Changes may take this fraction of the index's memory.
 const CHANGES_DIVISOR: u64 = 16;
-/// A leaf with at most this many extents is described by the journal alone, unless that is short of room.
-const MOST_INLINE_EXTENTS: usize = 32;
 
 const LEAVES_PER_TURN: usize = 2;
 const BACKGROUND_READS: usize = 4;
@@ -54,7 +52,7 @@ const REST: Duration = Duration::from_millis(200);
 /// The pause between the leaves whose copies a scrub checks.
 const SCRUB_PAUSE: Duration = Duration::from_millis(5);
 /// Both copies of a leaf whose every sector is an extent.
-const LARGEST_PAGES_BLOCKS: u64 = 80;
+pub const LARGEST_PAGES_BLOCKS: u64 = 80;
 /// No page is written that would leave the journal less than this, beyond what its backlog needs.
 const LEAST_FREE_BLOCKS: u64 = 64;
 /// How many changes are settled while a store opens, if it has room. A leaf counts as `OPEN_LEAF_WORK`.
@@ -138,13 +136,16 @@ impl Paging {
     }
 }
 
+/// The changes that will describe a settled leaf in place of a page, if any will.
+fn inline_changes(leaf: &Leaf) -> Option<Vec<LeafChange>> {
+    let needs_page = leaf.must_write && !leaf.should_condense;
+    Some(leaf.current().expect("it was just settled")).filter(|it| it.len() == 0 || !needs_page)?.as_changes()
+}
+
 /// The blocks that both copies of a new page of a settled leaf take. None if the journal will describe it.
 fn page_blocks(leaf: &Leaf) -> u64 {
     let extents = leaf.current().expect("it was just settled");
-    let needs_page = leaf.must_write && !leaf.should_condense;
-    let is_inline =
-        extents.len() == 0 || extents.len() <= MOST_INLINE_EXTENTS && !needs_page && extents.are_separate();
-    if is_inline { 0 } else { 2 * blocks_for(extents.page_bytes() as u64) }
+    if inline_changes(leaf).is_some() { 0 } else { 2 * blocks_for(extents.page_bytes() as u64) }
 }
 
 impl<D: Disk> Store<D> {
@@ -495,15 +496,14 @@ impl<D: Disk> Store<D> {
     /// Like [`Self::write_leaf`], for a caller that has seen to the room.
     pub(crate) fn replace_page(&mut self, key: LeafKey) {
         let blocks = page_blocks(self.state.index.leaf(key).expect("it was just settled"));
-        let is_inline = blocks == 0;
         self.make_room(blocks * BLOCK_BYTES);
 
         let position = self.journal.next_position();
         let (added, dropped, old_page) = self.state.index.edit(key, |leaf| {
+            let inline = inline_changes(leaf);
             let extents = &mut leaf.cached.as_mut().expect("it was just settled").extents;
-            let (added, dropped) = extents.mark(!is_inline);
-            if is_inline {
-                let changes = extents.within(key.span()).map(LeafChange::Put).collect();
+            let (added, dropped) = extents.mark(inline.is_none());
+            if let Some(changes) = inline {
                 return (added, dropped, leaf.restate(None, changes));
             }
             let bytes = Bytes::from(extents.encode());
@@ -523,7 +523,7 @@ impl<D: Disk> Store<D> {
             .iter()
             .flat_map(|page| &page.pieces)
             .for_each(|piece| self.space.release(piece.run(), position));
-        self.paging.leaf_writes += u64::from(!is_inline);
+        self.paging.leaf_writes += u64::from(blocks > 0);
         self.record_leaf(key, added, dropped);
     }
 

@@ -135,11 +135,15 @@ impl<D: Disk> Store<D> {
             self.settle()?;
         }
         self.refill_reserved_space();
-        self.commit_and_wait()?;
+        if self.needs_new_journal() {
+            self.commit_to_new_journal()?;
+        } else {
+            self.commit_and_wait()?;
+        }
         headers().for_each(|run| self.space.unpin(run));
         // This commit carries a slice of any checkpoint, so even a crash loop finishes one.
         while self.checkpoints.is_behind() {
-            self.checkpoints.sweep(&self.state, &mut self.journal);
+            self.checkpoints.sweep(&self.state, &mut self.journal, &self.space);
         }
         self.commit_and_wait()
     }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use parvol_types::{ChunkId, DequeMap, EntryId};
 
-use crate::index::{BlockIndex, LayerId, Releases};
+use crate::index::{BlockIndex, CHANGE_BYTES, LEAF_BYTES, LayerId, Releases};
 use crate::layout::{Pieces, Run};
 use crate::record::{Entry, Position, Record};
 use crate::space::Counts;
@@ -14,6 +14,8 @@ use crate::space::Counts;
 /// Generous guesses at the size of encodings, from which the journal's reserve is worked out.
 const RECORD_BYTES: u64 = 32;
 const PIECE_BYTES: u64 = 14 + 28;
+/// The most that a trim adds for a leaf of a snapshot.
+pub const HIDDEN_LEAF_BYTES: u64 = LEAF_BYTES + CHANGE_BYTES;
 
 pub struct Held {
     pub header: Bytes,
@@ -43,6 +45,10 @@ pub struct Chunk {
     pub layer: LayerId,
     pub state: Bytes,
     pub held: DequeMap<EntryId, Held>,
+    /// The leaves to which trims that have been accepted will add a zero extent, by first sector.
+    pub promised_leaves: BTreeSet<u32>,
+    /// How much longer than [`State::allowance_bytes`] its state may become.
+    pub extra_allowance_bytes: u64,
 }
 
 #[derive(Default)]
@@ -56,6 +62,10 @@ pub struct State {
     chunk_state_bytes: u64,
     /// How long each chunk's state is expected to become.
     pub allowance_bytes: u64,
+    /// The sum of all [`Chunk::promised_leaves`].
+    promised_leaves: u64,
+    /// The sum of all [`Chunk::extra_allowance_bytes`].
+    extra_allowance_bytes: u64,
 }
 
 impl State {
@@ -64,9 +74,27 @@ impl State {
         self.saved_bytes + self.chunks.len() as u64 * RECORD_BYTES + self.index.checkpoint_bytes()
     }
 
-    /// How much the chunks' states may still grow within their allowances.
-    pub fn unused_allowance_bytes(&self) -> u64 {
-        (self.chunks.len() as u64 * self.allowance_bytes).saturating_sub(self.chunk_state_bytes)
+    /// How long it may become without asking for room again: the chunks' states may grow within their allowances,
+    /// and the trims that have been accepted may be applied.
+    pub fn charged_bytes(&self) -> u64 {
+        let allowed_bytes = self.chunks.len() as u64 * self.allowance_bytes + self.extra_allowance_bytes;
+        self.checkpoint_bytes()
+            + allowed_bytes.saturating_sub(self.chunk_state_bytes)
+            + self.promised_leaves * HIDDEN_LEAF_BYTES
+    }
+
+    pub fn set_extra_allowance(&mut self, chunk: ChunkId, bytes: u64) {
+        let Some(chunk) = self.chunks.get_mut(&chunk) else { return };
+        self.extra_allowance_bytes += bytes;
+        self.extra_allowance_bytes -= std::mem::replace(&mut chunk.extra_allowance_bytes, bytes);
+    }
+
+    /// Changes the [`Chunk::promised_leaves`] of a chunk, if it exists.
+    pub fn edit_promised(&mut self, chunk: ChunkId, change: impl FnOnce(&mut BTreeSet<u32>)) {
+        let Some(Chunk { promised_leaves, .. }) = self.chunks.get_mut(&chunk) else { return };
+        self.promised_leaves -= promised_leaves.len() as u64;
+        change(promised_leaves);
+        self.promised_leaves += promised_leaves.len() as u64;
     }
 
     /// `releases` is absent in replay, which may also meet a chunk before the checkpoint's copy of its save.
@@ -102,11 +130,18 @@ impl State {
                 self.release(old, releases);
             }
             Record::Release { chunk, id } => {
-                let old = self.chunks.get_mut(&chunk).and_then(|chunk| chunk.held.remove(&id));
+                let Some(chunk) = self.chunks.get_mut(&chunk) else { return };
+                let old = chunk.held.remove(&id);
+                if chunk.held.is_empty() {
+                    // Any that are left are of trims that were dropped.
+                    self.promised_leaves -= std::mem::take(&mut chunk.promised_leaves).len() as u64;
+                }
                 self.release(old, releases);
             }
             Record::Remove { chunk } => {
                 let Some(chunk) = self.chunks.remove(&chunk) else { return };
+                self.promised_leaves -= chunk.promised_leaves.len() as u64;
+                self.extra_allowance_bytes -= chunk.extra_allowance_bytes;
                 self.saved_bytes -= chunk.state.len() as u64;
                 self.chunk_state_bytes -= chunk.state.len() as u64;
                 if releases.is_some() {

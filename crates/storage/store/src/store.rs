@@ -13,7 +13,7 @@ use parvol_types::version::Level;
 use parvol_types::{ChunkId, EntryId, Index, Range, Time, TrafficClass, TrustId};
 
 use crate::appends::Appends;
-use crate::checkpoint::{Checkpoints, backlog_limit_bytes, reserve_blocks_for};
+use crate::checkpoint::{Checkpoints, RESERVE_FACTOR, backlog_limit_bytes, reserve_blocks_for};
 use crate::compaction::Compaction;
 use crate::device::Device;
 use crate::index::{LayerId, Releases};
@@ -128,8 +128,11 @@ impl<D: Disk> Store<D> {
     /// Makes a range read as zeroes, and frees its space in the background. Ordered. [`Range::ALL`] is
     /// allowed.
     pub fn zero(&mut self, view: impl Into<View>, range: Range, stamp: Index) {
-        let layer = self.layer_to_change(view.into());
-        self.zero_layer(layer, sectors(range), stamp);
+        let view = view.into();
+        let layer = self.layer_to_change(view);
+        let hidden = self.zero_layer(layer, sectors(range), stamp);
+        self.state
+            .edit_promised(view.chunk, |promised| hidden.iter().for_each(|first| _ = promised.remove(first)));
         if space_for_trim(range) == 0 {
             self.condense_after_trim(layer, sectors(range));
         }
@@ -266,6 +269,17 @@ impl<D: Disk> Store<D> {
     /// Keeps enough free for every chunk's state to grow to this length, also once the disk is full.
     pub fn set_state_allowance(&mut self, bytes: u64) {
         self.state.allowance_bytes = bytes;
+    }
+
+    /// Keeps enough free for one chunk's state to be this much longer still. It is not stored.
+    pub fn set_extra_allowance(&mut self, chunk: ChunkId, bytes: u64) {
+        self.state.set_extra_allowance(chunk, bytes);
+    }
+
+    /// The room that [`Store::set_extra_allowance`] would take from payloads.
+    pub fn room_bytes_for_extra_allowance(&self, chunk: ChunkId, bytes: u64) -> u64 {
+        let granted_bytes = self.state.chunks.get(&chunk).map_or(0, |chunk| chunk.extra_allowance_bytes);
+        RESERVE_FACTOR * bytes.saturating_sub(granted_bytes)
     }
 
     /// The room that making a chunk takes from payloads.
@@ -432,17 +446,19 @@ impl<D: Disk> Store<D> {
         self.issue(Record::Put { layer, extents: Extent::lay_out(&pieces, offset, stamp) });
     }
 
-    pub(crate) fn zero_layer(&mut self, layer: LayerId, span: Span, stamp: Index) {
+    /// Gives the leaves that have got a zero extent.
+    pub(crate) fn zero_layer(&mut self, layer: LayerId, span: Span, stamp: Index) -> BTreeSet<u32> {
+        self.merge.note_trim(layer);
         let index = &self.state.index;
-        let layers = || index.chain(layer).map(|layer| index.layer(layer));
-        let stamp = layers().map(|layer| layer.max_written_stamp(span.clone())).fold(stamp, Index::max);
+        let stamps = index.chain(layer).map(|layer| index.layer(layer).max_written_stamp(span.clone()));
+        let stamp = stamps.fold(stamp, Index::max);
         if index.parent(layer).is_none() || planted!(TrimUncoversParent) {
-            return self.issue(Record::Zero { layer, span, stamp });
+            self.issue(Record::Zero { layer, span, stamp });
+            return BTreeSet::new();
         }
-        // Where no layer has a leaf, there is nothing to hide.
-        let leaves: BTreeSet<u32> =
-            layers().flat_map(|it| it.overlapping(&span)).map(|(first, _)| first).collect();
-        self.issue(Record::Hide { layer, span, stamp, leaves: leaves.into_iter().collect() });
+        let leaves = self.leaves_to_hide(layer, index.chain(layer), &span);
+        self.issue(Record::Hide { layer, span, stamp, leaves: leaves.iter().copied().collect() });
+        leaves
     }
 
     /// One step of a walk over what is visible in some layers. Gives the offset to go on from.

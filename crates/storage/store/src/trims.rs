@@ -1,36 +1,62 @@
 //! Keeps long trims from filling the journal of a full store.
 //!
 //! A long trim asks for no room, since it must be able to free some (C11). But it adds a change to each of the
-//! two leaves that it covers in part, whether or not it frees anything there.
+//! two leaves that it covers in part, whether or not it frees anything there. Above a snapshot it also adds one
+//! for each leaf that the snapshot has in its range, and for those it pays when it is accepted.
+
+use std::collections::BTreeSet;
 
 use parvol_io::Disk;
 use parvol_types::limits::RESERVED_ENTRIES;
 use parvol_types::{ChunkId, Range};
 
-use crate::Store;
-use crate::checkpoint::reserve_blocks_for;
+use crate::checkpoint::{reserve_blocks_for, trim_floor_blocks};
 use crate::index::{CHANGE_BYTES, LEAF_SECTORS, LayerId, Leaf, LeafKey};
 use crate::layout::{BLOCK_BYTES, Extent, Span, byte_range, sectors};
+use crate::state::HIDDEN_LEAF_BYTES;
+use crate::{Store, View};
 
 impl<D: Disk> Store<D> {
     /// Whether a long trim may be taken on. While a third of the journal's reserve is gone, only one that adds no
     /// change may, or one that frees more than it adds. A refusal starts to read the leaves that would show that.
+    /// A trim that may be taken on has also been through [`Store::reserve_for_hiding`].
     pub fn has_room_for_trim(&mut self, chunk: ChunkId, range: Range) -> bool {
         let parts = || partial_leaves(sectors(range));
-        if self.room_bytes() > 0 || self.free_blocks() >= self.reserve_blocks() / 3 * 2 {
-            return true;
-        }
-        !self.may_hide_data(chunk, range)
-            && (parts().all(|part| !self.may_hold_data(chunk, byte_range(part)))
-                || parts().map(|part| self.bytes_freed_by_trim(chunk, part)).sum::<u64>()
-                    >= least_freed_bytes())
+        let has_room_for_ends = self.may_grow_state(0)
+            || parts().all(|part| !self.may_hold_data(chunk, byte_range(part)))
+            || parts().map(|part| self.bytes_freed_by_trim(chunk, part)).sum::<u64>() >= least_freed_bytes();
+        has_room_for_ends
+            && (!self.may_hold_data(chunk, range) || self.reserve_for_hiding(chunk.into(), range))
     }
 
-    /// Whether a trim would cover what a snapshot holds. It then adds a change to every such leaf, and frees nothing there.
-    fn may_hide_data(&self, chunk: ChunkId, range: Range) -> bool {
-        self.layers(chunk.into())
-            .skip(1)
-            .any(|layer| self.state.index.layer(layer).may_hold_data(sectors(range)))
+    /// Keeps room for the zero extents with which a trim will hide what snapshots hold, or says that there is none.
+    /// Trims of the same leaves share it. It is kept until the first is applied, or the chunk releases its last entry.
+    pub fn reserve_for_hiding(&mut self, view: View, range: Range) -> bool {
+        let mut leaves = self.leaves_to_hide(self.layer_of(view), self.layers(view).skip(1), &sectors(range));
+        leaves.retain(|first| !self.state.existing(view.chunk).promised_leaves.contains(first));
+        let fits = leaves.is_empty() || self.may_grow_state(leaves.len() as u64 * HIDDEN_LEAF_BYTES);
+        if fits {
+            self.state.edit_promised(view.chunk, |promised| promised.extend(leaves));
+        }
+        fits
+    }
+
+    /// The leaves in which `layer` needs a new zero extent, to hide what `holders` have in `span`.
+    pub(crate) fn leaves_to_hide(
+        &self,
+        layer: LayerId,
+        holders: impl Iterator<Item = LayerId>,
+        span: &Span,
+    ) -> BTreeSet<u32> {
+        let index = &self.state.index;
+        let leaves = holders.flat_map(|holder| index.layer(holder).overlapping(span)).map(|(first, _)| first);
+        leaves.filter(|&first| !index.hides(LeafKey { layer, first }, span)).collect()
+    }
+
+    fn may_grow_state(&self, bytes: u64) -> bool {
+        let blocks = reserve_blocks_for(bytes);
+        self.room_bytes() > blocks * BLOCK_BYTES
+            || self.free_blocks() >= trim_floor_blocks(self.reserve_blocks() + blocks)
     }
 
     /// At least how much a trim within one leaf would free. What a snapshot holds is in another layer.

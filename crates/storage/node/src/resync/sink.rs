@@ -24,7 +24,8 @@ pub(super) fn is_well_formed(piece: &Piece, chunk_bytes: u64) -> bool {
 /// room and finds none is left to its piece.
 pub(super) fn trim(context: &mut NodeContext, view: View, range: Range, stamp: Index) -> bool {
     let is_worthwhile = context.store.may_hold_data(view, range)
-        && context.space.has_room_for_resync(&context.store, space_for_trim(range), true, context.now);
+        && context.space.has_room_for_resync(&context.store, space_for_trim(range), true, context.now)
+        && context.store.reserve_for_hiding(view, range);
     if is_worthwhile {
         context.store.zero(view, range, stamp);
     }
@@ -80,7 +81,9 @@ pub(super) fn stamp_zeroes(store: &mut Store, view: View, piece: &Piece) {
     let has_parent =
         layers::end_before(store, view.chunk, piece.layer) > Index(0) || store.is_merging(view.chunk);
     for gap in piece.range.gaps(&piece.data()) {
-        if space_for_trim(gap) == 0 || !has_parent && !store.may_hold_data(view, gap) {
+        if space_for_trim(gap) == 0 && store.reserve_for_hiding(view, gap)
+            || !has_parent && !store.may_hold_data(view, gap)
+        {
             store.zero(view, gap, piece.stamp);
         }
     }
@@ -91,7 +94,12 @@ pub(super) fn stamp_zeroes(store: &mut Store, view: View, piece: &Piece) {
 /// Each sector changes once, straight to the leader's value. Zeroing the whole range first would
 /// let a crash leave zeroes where no entry will ever put the data back.
 pub(super) fn install(store: &mut Store, view: View, piece: &Piece, payload: &Payload) -> bool {
-    piece.range.gaps(&piece.data()).for_each(|gap| store.zero(view, gap, piece.stamp));
+    for gap in piece.range.gaps(&piece.data()) {
+        if !store.reserve_for_hiding(view, gap) {
+            return false;
+        }
+        store.zero(view, gap, piece.stamp);
+    }
     let mut rest = payload.bytes().clone();
     for part in &piece.written {
         // The file may have yet to grow.

@@ -62,6 +62,7 @@ pub struct Occupancy {
 }
 
 /// A leaf refers once to each piece in each place, however many extents the piece is cut into.
+#[derive(Clone)]
 pub struct LeafExtents {
     /// In order, without overlap.
     packed: Vec<Packed>,
@@ -172,12 +173,6 @@ impl LeafExtents {
             .filter_map(move |&packed| self.unpack(packed).clip(span.clone()))
     }
 
-    /// Whether each extent has a piece of its own, and so could be a change of a leaf without a page.
-    pub fn are_separate(&self) -> bool {
-        let is_lost = |place: usize| self.unpack(self.packed[place]).piece == Piece::LOST;
-        (0..self.len()).all(|place| self.is_first_of_its_piece(place) && !is_lost(place))
-    }
-
     /// Empties `span`, then puts `new` there, with at least the highest stamp that it replaces.
     /// `release` is given each piece that the leaf then no longer refers to.
     pub fn replace(&mut self, span: Span, new: Option<Extent>, mut release: impl FnMut(Run)) {
@@ -257,6 +252,18 @@ impl LeafExtents {
         self.packed.reserve_exact(packed.len());
         self.packed.extend(packed);
         self.packed.sort_by_key(|packed| packed.start());
+    }
+
+    /// Lays a child's extents over its own, with the same result as if the child had [inherited](Self::inherit) them.
+    /// `release` is given each piece that the leaf no longer refers to, and `note` each that it has come to.
+    pub fn cover_with(&mut self, child: &[Extent], mut release: impl FnMut(Run), note: impl FnMut(Run)) {
+        let mut child = child.to_vec();
+        for extent in &mut child {
+            extent.stamp =
+                self.within(extent.span()).map(|hidden| hidden.stamp).fold(extent.stamp, Index::max);
+            self.replace(extent.span(), None, &mut release);
+        }
+        self.inherit(&child, note);
     }
 
     pub fn drop_zero_extents(&mut self) {

@@ -13,6 +13,8 @@ use crate::layout::{Extent, Piece, Pieces, Run, Span};
 
 /// A leaf with this many changes is written, which keeps the journal short.
 const MOST_CHANGES: usize = 256;
+/// How many of the latest changes are searched for one that a trim repeats.
+const SEARCHED_CHANGES: usize = 32;
 
 #[derive(Clone, Debug)]
 pub enum LeafChange {
@@ -73,6 +75,22 @@ impl SavedLeaf {
 }
 
 impl LeafChange {
+    fn span(&self) -> Span {
+        match self {
+            Self::Put(extent) => extent.span(),
+            Self::Zero(span) => span.clone(),
+        }
+    }
+
+    /// `release` is given each piece that the extents then no longer refer to.
+    pub fn apply_to(&self, extents: &mut LeafExtents, release: impl FnMut(Run)) {
+        extents.replace(
+            self.span(),
+            if let Self::Put(extent) = self { Some(*extent) } else { None },
+            release,
+        );
+    }
+
     fn run(&self) -> Option<Run> {
         if let Self::Put(extent) = self { Some(extent.piece.run()) } else { None }
     }
@@ -143,6 +161,19 @@ impl Leaf {
             changes.reserve_exact(1 + changes.len() / 2);
         }
         changes.push(change);
+    }
+
+    /// Whether one zero extent is known to cover all of `span`, so that another would add nothing.
+    pub fn hides(&self, span: &Span) -> bool {
+        let covers =
+            |extent: Extent| extent.is_zero() && extent.start <= span.start && span.end <= extent.end();
+        if let Some(extents) = self.current() {
+            return extents.within(span.clone()).next().is_some_and(covers);
+        }
+        let overlaps =
+            |change: &&LeafChange| change.span().start < span.end && span.start < change.span().end;
+        let last = self.saved.changes.iter().rev().take(SEARCHED_CHANGES).find(overlaps);
+        !self.is_trimmed && matches!(last, Some(&LeafChange::Put(extent)) if covers(extent))
     }
 
     /// Turns `is_trimmed` into a change. `span` is the leaf's.
@@ -223,10 +254,7 @@ impl Leaf {
                     release(run)
                 }
             };
-            match change {
-                LeafChange::Put(extent) => cached.extents.replace(extent.span(), Some(*extent), release),
-                LeafChange::Zero(span) => cached.extents.replace(span.clone(), None, release),
-            }
+            change.apply_to(&mut cached.extents, release);
             if is_first_time {
                 self.settled += 1;
                 self.unsettled_blocks -= change.run().map_or(0, |run| run.len);

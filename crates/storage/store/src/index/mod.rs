@@ -6,6 +6,7 @@
 
 mod cache;
 mod extents;
+mod inline;
 mod layer;
 mod leaf;
 mod parents;
@@ -21,6 +22,7 @@ use parvol_types::Index;
 
 use self::cache::Cache;
 pub use self::extents::{LEAF_SECTORS, LOST_PAGES, LeafExtents, Occupancy};
+pub use self::inline::MOST_INLINE_CHANGES;
 pub use self::layer::Layer;
 use self::layer::leaf_start;
 pub use self::leaf::{Leaf, LeafChange, LeafPage, SavedLeaf};
@@ -33,10 +35,10 @@ use crate::space::{Counts, Space};
 
 /// Generous guesses at the size of encodings, from which the journal's reserve is worked out.
 pub const CHANGE_BYTES: u64 = 28;
-const LEAF_BYTES: u64 = 24;
+pub const LEAF_BYTES: u64 = 24;
 const PIECE_BYTES: u64 = 14;
 const STEP_BYTES: u64 = 32;
-const PARENT_BYTES: u64 = 32;
+pub const PARENT_BYTES: u64 = 32;
 /// A trim of more leaves than this is settled in the background.
 const LEAVES_SETTLED_AT_ONCE: usize = 2;
 
@@ -112,6 +114,8 @@ impl Totals {
 pub struct BlockIndex {
     layers: BTreeMap<LayerId, Layer>,
     parents: BTreeMap<LayerId, Parent>,
+    /// The same links, as pairs of parent and child.
+    children: BTreeSet<(LayerId, LayerId)>,
     /// The layers whose parents have been deleted.
     merging: BTreeSet<LayerId>,
     /// How many references the leaves' pages have to each block.
@@ -256,9 +260,18 @@ impl BlockIndex {
     ) {
         for &first in leaves {
             let part = span.start.max(first)..span.end.min(first + LEAF_SECTORS);
-            self.put(layer, Extent::zero(part, stamp), releases.as_deref_mut());
+            // Version 0.2.0 also lists the leaves in which a trim only repeats an earlier one.
+            if !self.hides(LeafKey { layer, first }, &span) {
+                self.put(layer, Extent::zero(part, stamp), releases.as_deref_mut());
+            }
         }
         self.note_zeroed(layer, span, stamp);
+    }
+
+    /// Whether a leaf has a zero extent over all of its part of `span`.
+    pub fn hides(&self, key: LeafKey, span: &Span) -> bool {
+        self.leaf(key)
+            .is_some_and(|leaf| leaf.hides(&(span.start.max(key.first)..span.end.min(key.span().end))))
     }
 
     fn note_zeroed(&mut self, layer: LayerId, span: Span, stamp: Index) {
@@ -322,7 +335,11 @@ impl BlockIndex {
         for (&id, layer) in &mut self.layers {
             for (&first, leaf) in &mut layer.leaves {
                 leaf.saved.runs().for_each(|run| pins.add(run));
-                let has_trim = leaf.saved.changes.iter().any(|change| matches!(change, LeafChange::Zero(_)));
+                let has_trim = leaf
+                    .saved
+                    .changes
+                    .iter()
+                    .any(|change| !matches!(change, LeafChange::Put(extent) if !extent.is_zero()));
                 leaf.is_due = has_trim || leaf.should_be_written();
                 self.work.unlist(leaf);
                 let key = LeafKey { layer: id, first };

@@ -31,6 +31,11 @@ impl BlockIndex {
         self.parents.get(&layer).copied()
     }
 
+    /// The layer above one that is frozen.
+    pub fn child(&self, layer: LayerId) -> Option<LayerId> {
+        self.children.range((layer, layer)..=(layer, LayerId(u64::MAX))).next().map(|&(_, child)| child)
+    }
+
     pub fn deleted_parent(&self, layer: LayerId) -> Option<LayerId> {
         self.parent(layer).filter(|parent| parent.snapshot.is_none()).map(|parent| parent.layer)
     }
@@ -41,7 +46,10 @@ impl BlockIndex {
     }
 
     pub fn set_parent(&mut self, layer: LayerId, parent: Option<Parent>) {
-        self.parents.remove(&layer);
+        if let Some(old) = self.parents.remove(&layer) {
+            self.children.remove(&(old.layer, layer));
+        }
+        self.children.extend(parent.map(|parent| (parent.layer, layer)));
         self.merging.remove(&layer);
         self.parents.extend(parent.map(|parent| (layer, parent)));
         self.merging.extend(self.deleted_parent(layer).map(|_| layer));

@@ -4,6 +4,7 @@ mod background;
 mod checksums;
 mod damage;
 mod format;
+mod full_layers;
 mod garbage;
 mod index;
 mod layers;

@@ -5,14 +5,15 @@ use parvol_io::virt::Latency;
 use parvol_store::{Options, Store};
 use parvol_types::Range;
 use parvol_types::limits::{
-    CAPACITY_PER_REPLICA_BYTES, KIB, MIB, MIN_CHUNK_BYTES, REPLICA_METADATA_BYTES, SESSION_COMMANDS,
-    WINDOW_ENTRIES, max_replicas,
+    CAPACITY_PER_REPLICA_BYTES, KIB, MAX_RECORD_BYTES, MIB, MIN_CHUNK_BYTES, REPLICA_METADATA_BYTES,
+    SESSION_COMMANDS, WINDOW_ENTRIES, max_replicas,
 };
 use parvol_types::request::Op;
 use parvol_wire::RequestBody;
 
 use super::owner::HostileOwner;
 use crate::SECOND;
+use crate::cluster::Cluster;
 
 const CAPACITY_MIB: u64 = 32;
 const CANCEL: Op = Op::Cancel(Range::new(0, 512));
@@ -88,6 +89,26 @@ fn no_owner_makes_a_saved_state_longer_than_the_reserve_counts_it() {
     let (_, found) = Store::open(owner.cluster.machines[0].drive.open(), options).unwrap();
     let bytes = found.chunks.iter().map(|chunk| chunk.state.len() as u64).max().unwrap();
     assert!(bytes <= REPLICA_METADATA_BYTES, "a state of {bytes} bytes is longer than the reserve counts it");
+}
+
+/// Bug 727. A list of snapshots is what makes a record long.
+#[test]
+fn a_full_node_takes_longer_records_only_when_it_has_room() {
+    let mut owner = with_most_chunks([CAPACITY_MIB; 3]);
+    owner.fill_nodes();
+    let mut node_spec = owner.cluster.node_spec(2, &owner.layout).unwrap();
+    for bytes in (0..=MAX_RECORD_BYTES).step_by(4096) {
+        node_spec.assignments.iter_mut().for_each(|it| it.record = vec![7; bytes]);
+        owner.cluster.reconcile(2, node_spec.clone());
+        owner.wait(SECOND);
+    }
+    let longest_records = |cluster: &Cluster| {
+        cluster.node(2).inventory().replicas.iter().filter(|it| it.record.len() == MAX_RECORD_BYTES).count()
+    };
+    assert_eq!(longest_records(&owner.cluster), 0);
+    node_spec.removals = node_spec.assignments.drain(..).skip(4).map(|it| (it.chunk, it.replica)).collect();
+    owner.cluster.reconcile(2, node_spec);
+    owner.cluster.run_until(|cluster| longest_records(cluster) == 4);
 }
 
 #[test]

@@ -1,0 +1,28 @@
+//! Charges for the manager's record in a replica's saved state.
+//!
+//! That of a volume's first chunk lists the snapshots, and can be longer than all the rest of the state. A node without
+//! room for a longer record keeps the one that it has, like a node that has not heard from a manager (C12).
+
+use parvol_types::ChunkId;
+use parvol_types::limits::KIB;
+
+use super::spare_bytes;
+use crate::context::Store;
+
+/// Every replica's allowance covers a record of this length.
+const SHORT_RECORD_BYTES: u64 = KIB;
+
+fn extra_bytes(record: &[u8]) -> u64 {
+    (record.len() as u64).saturating_sub(SHORT_RECORD_BYTES)
+}
+
+/// Whether a replica may take this record in place of its own. One that is short, or no longer, always fits.
+pub(crate) fn fits(store: &Store, chunk: ChunkId, record: &[u8]) -> bool {
+    let bytes = store.room_bytes_for_extra_allowance(chunk, extra_bytes(record));
+    store.has_room(bytes) && bytes <= spare_bytes(store)
+}
+
+/// Keeps room in the journal for the record that a replica now has.
+pub(crate) fn charge(store: &mut Store, chunk: ChunkId, record: &[u8]) {
+    store.set_extra_allowance(chunk, extra_bytes(record));
+}
