@@ -507,3 +507,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [890](bugs/890-snapshot-damage-holds-live-volume.md): Reading a snapshot's lost block stalls the live volume's sound one. **Open.**
 - [891](bugs/891-old-size-after-resize.md): A client that connects just after a resize can get the old size. **Open.**
 - [892](bugs/892-untraced-simulator-stalls.md): Eight seeds of the simulator stall, for causes that are not known. **Open.**
+- [784](bugs/784-restart-of-a-cut-off-service.md): A restart of a cut-off service overwrote its successor's data.
+- [785](bugs/785-paused-mount-stalls-its-gateway.md): Pausing a mount's own process stopped its I/O after two minutes.
+- [786](bugs/786-revocation-missed-or-overrated.md): A mount missed one revocation, and stopped needlessly for another.
+- [787](bugs/787-fence-of-a-frozen-or-hidden-mount.md): A fence hung near the limit of tasks, or left a frozen or hidden file system behind.

@@ -867,3 +867,10 @@ An independent review compared every test that changed between 73bd13a and e4e52
 | The manager's `World` | It plans through a new `Planner` in each round, and checks the indexes. | Stricter. But every cell is due to a new planner, and the simulator uses none, so neither tests which cells a lasting one skips. |
 | The golden bytes of a chunk state, in version 4 | They follow the new form of an owner's commands. | Stricter: they now have a previous owner too. Version 3's are unchanged. |
 | The audit's checker | Requests to a reader or a snapshot are judged apart from the owner's. | The owner's are judged as before. |
+
+## With the mount's sentinel
+
+| Test | The change | Verdict of an independent review |
+|---|---|---|
+| Bug 777's | The tool is kept alive, and no longer paused. | Stricter. |
+| The guest's `exercise` | After a kill of the mount, `umount` is repeated until it succeeds, since the sentinel now kills the database before the unit's `mount-evict` has ended. The test had failed once near that step. | Not reviewed. |

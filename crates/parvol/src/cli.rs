@@ -83,6 +83,9 @@ pub enum Command {
     /// Shut down the file system of a mount that has lost its volume or been killed, and kill its writers
     #[command(hide = true)]
     MountEvict(MountEvict),
+    /// Wait for the death of a mount, and then do the same
+    #[command(hide = true)]
+    MountSentinel,
     /// Run and operate storage nodes
     #[command(subcommand)]
     Node(NodeCommand),

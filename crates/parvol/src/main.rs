@@ -48,6 +48,7 @@ fn run(cli: &Cli) -> Result<()> {
         Command::Attach(options) => roles::gateway::run(global, options),
         Command::Mount(options) => mount::run(global, options),
         Command::MountEvict(options) => mount::evict(options),
+        Command::MountSentinel => mount::sentinel::run(),
         Command::MountGateway(options) => mount::gateway_process::run(global, options),
         Command::Status { check: true, .. } => admin::check_health(admin()),
         Command::Status { wait: None, .. } => admin()?.status().map(drop),

@@ -168,3 +168,15 @@ fn a_restarted_service_resumes_its_own_attachment_and_no_volume_that_has_had_ano
     assert!(service.log().contains("lost it before it was restarted"), "{}", service.log());
     assert_eq!(cluster.json("volume show db")["epoch"], epoch);
 }
+
+/// Bug 784.
+#[test]
+fn a_service_that_was_restarted_politely_resumes_no_volume_that_has_had_another_owner() {
+    let (cluster, directory) = (cluster(), tempfile::tempdir_in("/dev/shm").unwrap());
+    for _restart in 0..2 {
+        start_service(&cluster, directory.path()).stop();
+    }
+    cluster.attach("db", "").process.stop();
+    let service = start_service(&cluster, directory.path());
+    assert!(service.log().contains("lost it before it was restarted"), "{}", service.log());
+}

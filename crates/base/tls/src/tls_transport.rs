@@ -45,6 +45,8 @@ pub struct TlsTransport {
     distrusted: Vec<Conn>,
     /// How many revocations there were when the sessions were last checked.
     revocations_seen: usize,
+    /// The nodes that have proved who they are, and then refused our credential as revoked.
+    revokers: BTreeSet<NodeId>,
     blocks: Blocks,
     handshakes_this_turn: usize,
     events: VecDeque<NetEvent>,
@@ -61,6 +63,11 @@ impl TlsTransport {
     /// Who may call.
     pub fn callers(&self) -> Callers {
         self.callers
+    }
+
+    /// How many nodes have ever refused a credential of this transport as revoked.
+    pub fn nodes_that_call_us_revoked(&self) -> usize {
+        self.revokers.len()
     }
 
     /// Changes what later connections show. Those that are open go on, unless the credential
@@ -255,7 +262,10 @@ impl<N: Net> TlsNet<'_, N> {
         tls_transport.holding.insert(conn);
         match opened {
             Ok(grown) => (grown || session.has_opened_all).then_some(NetEvent::Received(conn)),
-            Err(refused) => Some(self.refuse(conn, &refused)),
+            Err(refused) => {
+                tls_transport.revokers.extend(session.revoker(&refused));
+                Some(self.refuse(conn, &refused))
+            }
         }
     }
 

@@ -215,7 +215,7 @@ impl<F: FrontEnd> EventLoop<F> {
             self.checked_chunk = (self.checked_chunk + 1) % volume.layout().chunks.len() as u32;
             volume.check_health(self.checked_chunk);
             self.next_check = now + CHECK_EVERY;
-            if self.state == State::Ready {
+            if self.state == State::Ready && volume.stalled_chunks(now, CHECK_EVERY / 2).is_empty() {
                 tell(Event::Checking);
             }
         }

@@ -41,7 +41,7 @@ pub struct Config {
     pub force: bool,
     /// Whether to take it from an owner that was a process of this host, and is dead.
     pub resume: bool,
-    /// The only attachment that `resume` may replace. Without it, a volume that has no owner is attached too.
+    /// With `resume`, this must be the volume's latest attachment, whether it was released or not.
     pub resumes_only: Option<AttachmentId>,
     /// The attachment whose clients this one goes on serving. It needs no `force`, and is fenced from the start if the
     /// volume has had another owner since.
@@ -74,7 +74,8 @@ pub enum Event {
     Reserve(u64),
     /// The volume can no longer be used, and clients are still connected.
     Lost(Loss),
-    /// It is asking a chunk whether the volume has a later owner, as it does several times a second once it is ready.
+    /// It is asking a chunk whether the volume has a later owner, as it does several times a second once it is ready, and
+    /// no chunk is stalled.
     Checking,
     /// The front end had clients, and now has none.
     LastClientLeft,

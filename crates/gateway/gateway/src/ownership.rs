@@ -63,7 +63,7 @@ pub(crate) fn take(
             (Some(last), _) => succeed(managers, &config.name, last, &request)?,
             (None, Some(seen)) => managers.attach_exactly(&config.name, seen, &request),
             (None, None) if config.resume => match look_at_owner(managers, config, &mut watch)? {
-                Ok(Verdict::Free) => managers.attach(&config.name, &request),
+                Ok(Verdict::Free(seen)) => managers.attach_exactly(&config.name, seen, &request),
                 Ok(Verdict::Unsure) => {
                     thread::sleep(OWNER_POLL);
                     continue;
@@ -141,8 +141,8 @@ fn look_at_owner(
     };
     // The answer to an earlier request of this process may have been lost.
     let is_ours = config.process.is_some() && volume.owner_process == config.process;
-    let owned_as = volume.summary.owner.as_ref().map(|_| (volume.summary.id, volume.summary.epoch));
-    if !is_ours && config.resumes_only.is_some_and(|last| owned_as != Some((last.volume, last.epoch))) {
+    let latest = (volume.summary.id, volume.summary.epoch);
+    if !is_ours && config.resumes_only.is_some_and(|last| latest != (last.volume, last.epoch)) {
         return Err(Error::LostBeforeRestart(config.name.clone()));
     }
     let verdict = watch.look(now(), config.process, &volume);

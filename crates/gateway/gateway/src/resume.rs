@@ -29,7 +29,7 @@ pub enum ResumeError {
 #[derive(Debug)]
 pub(crate) enum Verdict {
     /// There is nobody to replace.
-    Free,
+    Free(VolumeIdentity),
     /// Look again.
     Unsure,
     Dead(VolumeIdentity),
@@ -51,9 +51,10 @@ impl OwnerWatch {
         volume: &VolumeView,
     ) -> Result<Verdict, ResumeError> {
         let (id, epoch) = (volume.summary.id, volume.summary.epoch);
+        let seen = VolumeIdentity { id, epoch: epoch.number };
         // The answer to an earlier request of this process may have been lost.
         if volume.summary.owner.is_none() || (own.is_some() && volume.owner_process == own) {
-            return Ok(Verdict::Free);
+            return Ok(Verdict::Free(seen));
         }
         let owner = volume.owner_process.filter(|owner| own.is_some_and(|own| own.host == owner.host));
         let owner = owner.ok_or(ResumeError::OtherHost)?;
@@ -66,7 +67,7 @@ impl OwnerWatch {
             _ if identity::is_running_here(owner) => ResumeError::RunsHere,
             None => ResumeError::RunsOnClone,
             Some(seconds) if seconds >= enough.as_secs() && watched >= GATEWAY_SILENCE => {
-                return Ok(Verdict::Dead(VolumeIdentity { id, epoch: epoch.number }));
+                return Ok(Verdict::Dead(seen));
             }
             Some(_) => return Ok(Verdict::Unsure),
         };

@@ -1,6 +1,6 @@
 //! Looks for a later owner of a mounted volume, from outside the gateway, which may be paused, dead or waiting.
 //!
-//! One thread follows the managers. Another asks the nodes, but only while no gateway says that it does so itself.
+//! One thread follows the managers. Another asks the nodes, but only while no gateway says that they answer it.
 //! Neither changes anything, and both end once the [`TakeoverWatch`] has been dropped.
 
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
@@ -114,7 +114,13 @@ impl Watcher {
             let (epoch, owner) = self.with_state(|state| state.attachment.clone())?;
             let has_new_credential = || present.as_ref().and_then(|it| it.credential()?.renewed()).is_some();
             if failure.is_some() || renewed_for != Some((epoch, signer)) || has_new_credential() {
-                match self.renew(connect, epoch, &owner) {
+                let renewed = self.renew(connect(), epoch, &owner).or_else(|error| {
+                    // The configuration may be wrong or missing, and the gateway goes on without it.
+                    let Some(present) = &present else { return Err(error) };
+                    let credential = present.credential().and_then(Credential::renewed).ok_or(error)?;
+                    self.renew(Some(present.with_credential(Some(credential))), epoch, &owner)
+                });
+                match renewed {
                     Ok(managers) => (present, renewed_for) = (Some(managers), Some((epoch, signer))),
                     // A new credential may yet be accepted.
                     Err(error @ (CallError::Unreachable(_) | CallError::TooEarly(_)))
@@ -147,10 +153,10 @@ impl Watcher {
         }
     }
 
-    /// Takes up the present configuration and credential, if the volume's managers accept them.
-    fn renew(&self, connect: &Connect, epoch: Epoch, owner: &Owner) -> Result<Managers, CallError> {
+    /// Takes up a configuration and a credential, if the volume's managers accept them.
+    fn renew(&self, managers: Option<Managers>, epoch: Epoch, owner: &Owner) -> Result<Managers, CallError> {
         let unusable = || CallError::Rejected("the configuration does not name the volume's cluster".into());
-        let managers = connect().ok_or_else(unusable)?;
+        let managers = managers.ok_or_else(unusable)?;
         if managers.cluster()? != self.id.cluster {
             return Err(unusable());
         }
@@ -208,6 +214,12 @@ impl Watcher {
                 }
                 transport
                     .wait(&mut reactor, Some(calls.deadline().map_or(next_turn, |due| due.min(next_turn))));
+            }
+            // One node's word must not stop a database.
+            if transport.nodes_that_call_us_revoked() > 1
+                && access.credential.as_ref().and_then(Credential::renewed).is_none()
+            {
+                (self.tell)(Observation::Revoked);
             }
         }
         Ok(())

@@ -1,6 +1,6 @@
 //! A block device that is backed by a gateway.
 
-use std::os::fd::OwnedFd;
+use std::os::fd::{BorrowedFd, OwnedFd};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
@@ -92,6 +92,9 @@ pub trait Device {
     /// Fails unless its number is still reserved. It is until it is dropped, unless somebody kills the process that
     /// holds it.
     fn check(&mut self) -> Result<()>;
+
+    /// While another process has this open, the device is not given back, even if this process dies.
+    fn lifeline(&self) -> Option<BorrowedFd<'_>>;
 
     /// Fails all its requests, also those in progress, once the gateway has closed its connection.
     fn disconnect(&mut self);

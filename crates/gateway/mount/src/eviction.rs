@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, TryRecvError};
+use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -67,14 +67,19 @@ impl Eviction {
                 started.insert(path, start_task(mounts.clone(), work));
             }
         };
+        let shutdown = Arc::new(OnceLock::new());
         for root in mounts.of_target.clone().into_values() {
-            start(root.clone(), Arc::new(move |mounts| _ = shut_down_through(&root, mounts)));
+            let shutdown = shutdown.clone();
+            start(
+                root.clone(),
+                Arc::new(move |mounts| _ = shut_down_through(&root, mounts).map(|()| shutdown.set(()))),
+            );
         }
         for process in Process::all() {
             match process {
                 Ok(process) => {
                     let (path, process) = (process.directory().to_owned(), Arc::new(process));
-                    if mounts.of_target.is_empty() {
+                    if shutdown.get().is_none() {
                         let user = process.clone();
                         start(
                             path.join("cwd"),
@@ -136,7 +141,7 @@ fn examine(process: &Process, mounts: &Mounts, kills_writers: bool) {
     }
 }
 
-/// After `umount --lazy`, only a working directory or an open file still leads into the file system.
+/// After `umount --lazy`, or under another mount, only a working directory or an open file still leads into the file system.
 fn shut_down_through_user(process: &Process, mounts: &Mounts) -> Option<()> {
     let directory = Some(process.directory().join("cwd")).filter(|it| mounts.holds_link(it));
     let files = process.files().filter(|file| mounts.holds_file(file)).map(|file| file.link);

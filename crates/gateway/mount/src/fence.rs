@@ -11,10 +11,15 @@ use std::process::{Child, Command, Stdio};
 use std::sync::{Mutex, MutexGuard};
 
 use anyhow::Result;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::retry_on_intr;
 use tracing::warn;
 
 use crate::eviction::Eviction;
 use crate::identity::FileSystemId;
+
+/// A child that can start no thread waits for the device itself, once it has marked the file system as shut down.
+const LONGEST_WAIT: Timespec = Timespec { tv_sec: 5, tv_nsec: 0 };
 
 /// Shared by all who may close the kernel's connection, or disconnect the device.
 #[derive(Default)]
@@ -26,22 +31,34 @@ struct State {
     target: Option<FileSystemId>,
     /// It may not end before the device has failed.
     child: Option<Child>,
+    sentinel: Option<Child>,
 }
 
 impl Fence {
     /// Names the file system once it is mounted, and `None` before its device is given back.
     pub fn set_target(&self, target: Option<&FileSystemId>) {
-        self.state().target = target.cloned();
+        let mut state = self.state();
+        state.target = target.cloned();
+        if target.is_none() {
+            state.end_sentinel();
+        }
+    }
+
+    /// Takes a process that keeps the device from failing, and ends it once the file system has been shut down or has gone.
+    pub fn set_sentinel(&self, sentinel: Child) {
+        self.state().sentinel = Some(sentinel);
     }
 
     /// The device may fail once this has returned. Only the first call acts, and the others wait for it.
     pub fn shut_down(&self, kills_writers: bool) {
         let mut state = self.state();
-        let Some(target) = state.target.take() else { return };
-        match run_child(&target, kills_writers) {
-            Ok(child) => state.child = Some(child),
-            Err(error) => warn!("{} fails before it has been shut down: {error}", target.point.display()),
+        if let Some(target) = state.target.take() {
+            match run_child(&target, kills_writers) {
+                Ok(child) => state.child = Some(child),
+                Err(error) => warn!("{} fails before it has been shut down: {error}", target.point.display()),
+            }
         }
+        state.end_sentinel();
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -49,20 +66,32 @@ impl Fence {
     }
 }
 
+impl State {
+    fn end_sentinel(&mut self) {
+        if let Some(mut sentinel) = self.sentinel.take() {
+            sentinel.kill().and_then(|()| sentinel.wait()).ok();
+        }
+    }
+}
+
 impl Drop for State {
     fn drop(&mut self) {
+        self.end_sentinel();
         self.child.as_mut().map(Child::try_wait);
     }
 }
 
-/// Returns when the child has done its round.
+/// Returns when the child has done its round, or seems to wait for the device.
 fn run_child(target: &FileSystemId, kills_writers: bool) -> io::Result<Child> {
     let mut command = Command::new("/proc/self/exe");
     command.arg0("parvol").args(["mount-evict", "--on-fence", if kills_writers { "stop" } else { "wait" }]);
     command.arg(format!("--number={}", target.number)).arg("--device").args([&target.device, &target.point]);
     parvol_io::block_stop_signals(&mut command);
     let mut child = command.stdin(Stdio::null()).stdout(Stdio::piped()).spawn()?;
-    child.stdout.take().expect("it is piped").read_exact(&mut [0])?;
+    let output = child.stdout.as_mut().expect("it is piped");
+    if retry_on_intr(|| poll(&mut [PollFd::new(output, PollFlags::IN)], Some(&LONGEST_WAIT)))? > 0 {
+        output.read_exact(&mut [0])?;
+    }
     Ok(child)
 }
 

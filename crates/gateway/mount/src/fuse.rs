@@ -114,6 +114,10 @@ impl Device for Loop {
         self.0.check()
     }
 
+    fn lifeline(&self) -> Option<std::os::fd::BorrowedFd<'_>> {
+        self.0.lifeline()
+    }
+
     /// Closing the connection has done that.
     fn disconnect(&mut self) {}
 }

@@ -1,6 +1,7 @@
 //! Child processes that end with their owner, and tidy up even if this process is killed.
 
 use std::fs::{File, Permissions};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -103,6 +104,11 @@ impl Reservation {
 
     pub fn node(&self) -> &DeviceNode {
         &self.node
+    }
+
+    /// The pipe whose end the guard waits for.
+    pub fn lifeline(&self) -> Option<BorrowedFd<'_>> {
+        self.guard.0.stdin.as_ref().map(AsFd::as_fd)
     }
 
     /// Fails if somebody has killed the guard.

@@ -21,11 +21,11 @@ use crate::table::{self, Entry};
 #[derive(Clone)]
 pub struct FileSystemId {
     /// Where it was mounted, for messages.
-    pub(crate) point: PathBuf,
+    pub point: PathBuf,
     pub(crate) device: PathBuf,
     block_device: Dev,
-    /// See [`Entry::file_system`].
-    pub(crate) number: Dev,
+    /// Its device number in the table of mounts.
+    pub number: Dev,
 }
 
 impl FileSystemId {

@@ -81,6 +81,10 @@ impl Device for Nbd {
         self.reservation.check()
     }
 
+    fn lifeline(&self) -> Option<std::os::fd::BorrowedFd<'_>> {
+        self.reservation.lifeline()
+    }
+
     fn disconnect(&mut self) {
         if std::mem::take(&mut self.is_connected)
             && let Err(error) =

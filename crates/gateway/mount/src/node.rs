@@ -12,7 +12,7 @@ use crate::{queue, tool};
 ///
 /// The program inherits an open descriptor, so the name stays this disk's for as long as it lives, also after this
 /// process has gone.
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub struct DeviceNode {
     path: PathBuf,
     /// Changes when the name goes to another disk.
@@ -31,7 +31,7 @@ impl DeviceNode {
     }
 
     /// Fails if the disk has lost the name. This process must not keep the file, because the last close waits for I/O.
-    pub(crate) fn open(&self) -> Result<File> {
+    pub fn open(&self) -> Result<File> {
         let shown = self.path.display();
         let device = File::open(&self.path).with_context(|| format!("cannot open {shown}"))?;
         ensure!(disk_sequence(&self.path) == self.disk_sequence, "{shown} has been detached");

@@ -11,6 +11,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use parvol_api::OwnerProcess;
 use parvol_gateway::AttachmentId;
 use parvol_mount::Driver;
+use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::retry_on_intr;
 use rustix::net::{
     AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
@@ -91,6 +92,11 @@ pub fn send(socket: impl AsFd, message: &impl Serialize, descriptors: &[Borrowed
     let mut ancillary = SendAncillaryBuffer::new(&mut space);
     assert!(descriptors.is_empty() || ancillary.push(SendAncillaryMessage::ScmRights(descriptors)));
     retry_on_intr(|| sendmsg(&socket, &[IoSlice::new(&packet)], &mut ancillary, SendFlags::NOSIGNAL)).ok();
+}
+
+/// Whether the other process has left so much unread that [`send`] will soon block.
+pub fn is_backed_up(socket: impl AsFd) -> bool {
+    rustix::event::poll(&mut [PollFd::new(&socket, PollFlags::OUT)], Some(&Timespec::default())) == Ok(0)
 }
 
 /// Waits for a message that this program knows. Gives `None` once the other process has ended.

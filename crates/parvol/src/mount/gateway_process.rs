@@ -1,6 +1,7 @@
 //! `parvol mount-gateway`: the child process that carries a mount's I/O. Its standard input is the control socket.
 
 use std::io::stdin;
+use std::os::fd::AsFd;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use parvol_api::split_snapshot_name;
@@ -89,7 +90,11 @@ fn serve(global: &Global, options: &MountGateway) -> Result<()> {
 }
 
 fn tell(event: Event) {
-    report(&match event {
+    tell_through(stdin(), event);
+}
+
+fn tell_through(socket: impl AsFd, event: Event) {
+    let report = match event {
         Event::Attached(attachment) => Report::Attached(attachment),
         Event::Ready { size_bytes, reserve_bytes, is_blank, .. } => {
             Report::Ready(Ready { size_bytes, reserve_bytes, is_blank })
@@ -97,11 +102,30 @@ fn tell(event: Event) {
         Event::Grown(size_bytes) => Report::Grown(size_bytes),
         Event::Reserve(bytes) => Report::Reserve(bytes),
         Event::Lost(loss) => Report::Lost(loss.to_string()),
+        // A mount that is paused must not hold up the I/O.
+        Event::Checking if control::is_backed_up(&socket) => return,
         Event::Checking => Report::Checking,
         Event::LastClientLeft => Report::Disconnected,
-    });
+    };
+    control::send(socket, &report, &[]);
 }
 
 fn report(report: &Report) {
     control::send(stdin(), report, &[]);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 785. On this socket, a report that would block is lost.
+    #[test]
+    fn an_hour_of_unread_checks_leaves_room_for_another_report() {
+        let (gateway, mount) = control::pair().unwrap();
+        rustix::io::ioctl_fionbio(&gateway, true).unwrap();
+        (0..9000).for_each(|_| tell_through(&gateway, Event::Checking));
+        tell_through(gateway, Event::Grown(1));
+        let reports = std::iter::from_fn(|| control::receive(&mount));
+        assert!(matches!(reports.last(), Some((Report::Grown(1), _))));
+    }
 }

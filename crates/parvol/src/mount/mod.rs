@@ -8,6 +8,7 @@ mod control;
 pub mod gateway_process;
 mod gateways;
 mod launcher;
+pub mod sentinel;
 mod signals;
 mod snapshot;
 
@@ -25,6 +26,7 @@ use tracing::info;
 
 use self::control::Ready;
 use self::gateways::Gateways;
+use self::sentinel::Sentinel;
 use crate::cli::{self, Global, OnFence};
 use crate::process::PidFile;
 use crate::{output, systemd};
@@ -55,6 +57,7 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
     let _pid_file = options.pid_file.as_deref().map(PidFile::claim).transpose()?;
     let (connection, export) = driver.open(&directory.path().join("volume"))?;
     let fence = &Fence::default();
+    let sentinel = Sentinel::start(&connection, fence)?;
     let gateways = Gateways::new(global, options, driver, connection, overlay.as_ref(), fence)?;
     let handle = gateways.handle();
 
@@ -71,6 +74,7 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
     thread::scope(|scope| {
         let gateways = scope.spawn(move || {
             let served = gateways.run(&|ready| _ = readiness.send(Some(ready)), &supervisor);
+            fence.shut_down(kills_writers);
             readiness.send(None).ok();
             supervisor.send(Message::Lost(anyhow!("the gateway has stopped"))).ok();
             served.map_err(|error| if is_read_only { without_advice_to_force(error) } else { error })
@@ -94,6 +98,7 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
             drop(directory);
             let may_grow = !options.no_grow && !is_read_only;
             fence.set_target(Some(mount.id()));
+            sentinel.watch(mount.id(), device, kills_writers);
             let growth = Growth::begin(driver, device, point.path(), may_grow.then_some(kind));
             announce(global, options, device, point.path());
             let (point, limit) = (&point, limit.as_ref());

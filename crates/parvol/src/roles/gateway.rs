@@ -91,7 +91,6 @@ fn serve(
         }
         tell(event);
     })?;
-    last.iter().for_each(LastAttachment::remove);
     Ok(())
 }
 

@@ -34,9 +34,4 @@ impl LastAttachment {
             warn!("cannot write {}, so this service must not restart by itself: {error}", self.0.display());
         }
     }
-
-    /// For an attachment that was told to stop.
-    pub fn remove(&self) {
-        fs::remove_file(&self.0).ok();
-    }
 }

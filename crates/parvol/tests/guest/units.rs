@@ -58,7 +58,8 @@ fn exercise(cluster: &Cluster, mut guest: Guest, database: &Database) {
     guest.run(&format!("kill -KILL $(systemctl show --value -p MainPID {mount})"));
     guest.await_that(&has_stopped);
     guest.fail(&find_process);
-    guest.run(&format!("umount /srv/{volume}"));
+    // Whatever has killed the database may still have the file system open.
+    guest.await_that(&format!("umount /srv/{volume}"));
 
     assert_eq!(guest.run(&format!("systemctl start {unit} && {balance}")), "100");
     guest.power_off();

@@ -215,10 +215,9 @@ fn no_direct_write_succeeds_on_a_fenced_mount() {
     }
 }
 
-/// Bug 783. Nobody is left to shut the file system down before its disk fails.
+/// Bug 783.
 #[test]
-#[should_panic(expected = "a direct write succeeded")]
-fn known_issue_a_direct_write_succeeds_after_the_mount_is_killed() {
+fn no_direct_write_succeeds_after_the_mount_is_killed() {
     // XFS sometimes shuts itself down first.
     for _ in 0..8 {
         let said = write_directly_after("xfs", |_, mount| {
@@ -265,4 +264,48 @@ fn the_unit_kills_the_writers_of_a_killed_mount_whose_xfs_has_shut_down() {
     succeed(as_root("sh").args(["-c", &format!("EXIT_CODE=killed {line}")]));
     assert_killed(&mut writer);
     assert!(reader.is_running());
+}
+
+/// Bug 783.
+#[test]
+fn the_writers_of_a_killed_mount_are_killed_too() {
+    let cluster = cluster();
+    let mount = Mount::start(&cluster, "--format");
+    mount.save("data", b"100").unwrap();
+    let mut writer = user(&cluster, python_in_container(), &mount.point, WRITE);
+    mount.signal("KILL");
+    assert_killed(&mut writer);
+    assert!(fs::read(mount.point.join("data")).is_err());
+}
+
+/// Bug 787.
+#[test]
+fn a_frozen_mount_ends_at_a_takeover() {
+    let cluster = cluster();
+    let mut mount = Mount::start(&cluster, "--format");
+    let device = mount.device();
+    succeed(as_root("fsfreeze").arg("--freeze").arg(&mount.point));
+    let _successor = cluster.attach("db", "--force");
+    mount.ends(false, "was fenced");
+    device.await_release();
+}
+
+/// Bug 787.
+#[test]
+fn a_file_system_is_shut_down_although_another_mount_hides_it() {
+    let cluster = cluster();
+    let mut unshare = as_root("unshare");
+    unshare.args(["--mount", PARVOL]);
+    let mut mount = Mount::begin_with(unshare, &cluster, "--format -o noatime");
+    mount.await_words("is mounted at");
+    let script = r#"cd "$0"; echo 100 >data; cat data; fsfreeze -f .; fsfreeze -u .
+        mount -t tmpfs none "${0%/*}"; echo ready
+        while cat data >/dev/null; do sleep 0.02; done"#;
+    let mut nsenter = as_root("nsenter");
+    nsenter.args(["--mount", "--target", fs::read_to_string(&mount.pid_file).unwrap().trim()]);
+    let mut reader =
+        Process::spawn(nsenter.args(["sh", "-ec", script]).arg(&mount.point), cluster.path("reader.log"));
+    wait_until("it reads", || reader.log().contains("ready"));
+    let _successor = cluster.attach("db", "--force");
+    reader.assert_succeeds();
 }

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 
 use crate::harness::{Cluster, PARVOL, Process, Signal, as_root, succeed, wait_until};
+use crate::loss::{WRITE, assert_killed, python, user};
 use crate::{Mount, cluster, noise};
 
 /// Bug 771.
@@ -116,4 +117,23 @@ fn a_stop_releases_the_volume_although_its_gateway_is_not_ready() {
     fs::remove_file(&waiting).unwrap();
     mount.ends(true, "");
     assert!(field("owner").is_null(), "{}", mount.process.log());
+}
+
+/// Bug 787. There is room for the process that shuts the file system down, and for one thread of it.
+#[test]
+fn a_takeover_near_the_limit_of_tasks_kills_the_writers() {
+    let cluster = cluster();
+    let mut mount = Mount::start(&cluster, "--format");
+    mount.save("data", b"").unwrap();
+    let mut writer = user(&cluster, python(), &mount.point, WRITE);
+    let (own, parent) = own_group();
+    let group = format!("{parent}/parvol-{:08x}", rand::random::<u32>());
+    let pid_file = mount.pid_file.clone();
+    let shell = |script| succeed(as_root("sh").args(["-ec", script, &group, &own]).arg(&pid_file));
+    shell(r#"mkdir $0; cat "$2" >$0/cgroup.procs; echo $(($(cat $0/pids.current) + 2)) >$0/pids.max"#);
+    let _successor = cluster.attach("db", "--force");
+    assert_killed(&mut writer);
+    shell("echo max >$0/pids.max");
+    mount.ends(false, "was fenced");
+    shell("until rmdir $0; do sleep 0.1; done");
 }

@@ -99,3 +99,38 @@ fn a_revocation_stops_the_writers_unless_there_is_a_new_credential() {
     assert_killed(&mut writer);
     mount.ends(false, "");
 }
+
+/// Bug 786.
+#[test]
+fn a_new_credential_saves_the_writers_although_the_configuration_has_gone() {
+    let cluster = cluster_with("--tls");
+    let (first, config) = issue(&cluster, "");
+    let mut mount = Mount::start(&cluster, &format!("--format {config}"));
+    mount.signal("STOP");
+    issue(&cluster, "");
+    fs::remove_file(cluster.path("tls/host.toml")).unwrap();
+    mount.signal("CONT");
+    cluster.run(&format!("tls revoke {first}"));
+    // Nothing is meant to happen in this time, so there is no condition to wait for.
+    thread::sleep(std::time::Duration::from_secs(3));
+    mount.signal("TERM");
+    mount.ends(true, "");
+}
+
+/// Bug 786.
+#[test]
+fn a_mount_that_reaches_no_manager_hears_of_its_revocation_from_the_nodes() {
+    let (cluster, hung) = (cluster_with("--tls"), Arc::<AtomicBool>::default());
+    let ((id, option), path) = (issue(&cluster, ""), cluster.path("tls/host.toml"));
+    let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+    let relay = relay(config["managers"][0].as_str().unwrap().into(), hung.clone());
+    config["managers"] = vec![relay.to_string()].into();
+    fs::write(path, config.to_string()).unwrap();
+    let mut mount = Mount::start(&cluster, &format!("--format {option}"));
+    mount.save("data", b"").unwrap();
+    let mut writer = user(&cluster, python(), &mount.point, WRITE);
+    hung.store(true, Ordering::SeqCst);
+    cluster.run(&format!("tls revoke {id}"));
+    assert_killed(&mut writer);
+    mount.ends(false, "revoked");
+}

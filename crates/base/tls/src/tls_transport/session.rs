@@ -5,10 +5,11 @@ use std::io::{BufRead, IoSlice, Write};
 
 use bytes::{Buf, Bytes, BytesMut};
 use parvol_io::Blocks;
+use parvol_types::NodeId;
 use parvol_types::access::{CredentialId, Principal};
 use parvol_types::limits::{INBOX_BYTES, SEAL_BYTES};
 use rustls::pki_types::{CertificateDer, ServerName};
-use rustls::{ClientConnection, Connection, ServerConnection};
+use rustls::{AlertDescription, ClientConnection, Connection, ServerConnection};
 
 use super::admission::{Callers, Refused};
 use crate::Credential;
@@ -88,6 +89,15 @@ impl Session {
         let Some(chain) = self.tls.peer_certificates() else { return !credential.trusts_all_of(earlier) };
         credential.shuts_out(earlier, chain)
             || self.signer.is_some_and(|id| credential.revocations().contains(id))
+    }
+
+    /// The node that was called, if this is its word that we are revoked. During the handshake, anybody could send that.
+    pub fn revoker(&self, refused: &Refused) -> Option<NodeId> {
+        let Principal::Node(node) = self.principal else { return None };
+        let Refused::Tls(rustls::Error::AlertReceived(AlertDescription::CertificateRevoked)) = refused else {
+            return None;
+        };
+        self.certificate().map(|_| node)
     }
 
     pub fn push_copy(&mut self, bytes: &[u8]) {
