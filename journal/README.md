@@ -466,10 +466,10 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [842](bugs/842-overwrite-counts-as-stalled.md): A write that waits for an earlier one is taken for one that lacks space.
 - [843](bugs/843-tls12-client-is-cut-off.md): An NBD client with TLS 1.2 is cut off after at most 256 GiB.
 - [844](bugs/844-merge-never-ends.md): An election never ends if the candidate must fetch much over a slow link. **Open.**
-- [845](bugs/845-reads-keep-vouch-away.md): One hung disk and one restart stop a chunk's writes. **Open.**
-- [846](bugs/846-vouch-too-large.md): The owner of a volume of 8 TB or more can fail to vouch. **Open.**
+- [845](bugs/845-reads-keep-vouch-away.md): One hung disk and one restart stop a chunk's writes.
+- [846](bugs/846-vouch-too-large.md): The owner of a volume of 8 TB or more can fail to vouch.
 - [847](bugs/847-resync-plans-too-long.md): A rebuild never begins if reading the leader's index takes over 5 s. **Open.**
-- [848](bugs/848-border-write-starves.md): A write across a chunk border can wait for seconds under load. **Open.**
+- [848](bugs/848-border-write-starves.md): A write across a chunk border can wait for seconds under load.
 - [849](bugs/849-new-volume-beside-dead-node.md): With a node down, a volume made just after the last was deleted waits. **Open.**
 - [850](bugs/850-reused-address-no-vouch.md): A new node on a dead node's address keeps an owner from vouching. **Open.**
 - [851](bugs/851-recovery-unmade-replica.md): After a recovery, a chunk waits if one node never made its replica. **Open.**
@@ -511,3 +511,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [785](bugs/785-paused-mount-stalls-its-gateway.md): Pausing a mount's own process stopped its I/O after two minutes.
 - [786](bugs/786-revocation-missed-or-overrated.md): A mount missed one revocation, and stopped needlessly for another.
 - [787](bugs/787-fence-of-a-frozen-or-hidden-mount.md): A fence hung near the limit of tasks, or left a frozen or hidden file system behind.
+- [980](bugs/980-repeated-trim-at-the-same-nanosecond.md): A fenced gateway that was resumed from memory had a trim acknowledged.

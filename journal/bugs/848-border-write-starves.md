@@ -1,16 +1,15 @@
 # 848. A write across a chunk border can wait for seconds under load
 
-**This bug is open.**
-
 ## How it showed
 An independent test of replication found it in 0.2.0.
 Large reads fill the gateway's link, beside thousands of small writes a second. A write across a chunk border waited up to 13 s.
 
 ## Cause
-From reading the code: if over 1,024 answers overtake the write's, the gateway cannot check it (`issued.rs`), and sends the write again.
+The answer to a `Decide`, or to any repeated command, lists the chunk's done commands, and the gateway compares them with its own. It kept only the last 1,024 answers for that.
+If more had overtaken this one, it sent the command again, with the same result.
 
 ## Fix
-None yet. What could be tried: keep fingerprints back to the oldest unanswered command.
+It keeps every answer since its oldest unanswered command was issued. The window of command numbers bounds that at 1 MiB for a chunk, which is given back afterwards.
 
 ## Tests
-`testing/cases/protocol/border-write-starves.py` is expected to fail.
+`a_commands_answer_is_compared_however_many_have_overtaken_it` in `client/src/issued.rs`, and `testing/cases/protocol/border-write-starves.py`.

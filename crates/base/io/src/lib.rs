@@ -16,7 +16,7 @@ pub use buffer::{ALIGN_BYTES, Buffer};
 pub use disk::{Completion, Disk, DiskOp, Task, is_out_of_space};
 pub use linux::{
     AllocationError, Blocks, ByteCount, DetachedSocket, DirectDisk, OpenError, Outbox, Polling, Reactor,
-    SharedMemory, Sockets, Waker, Watched, block_stop_signals, boot_id, is_disk_worker, now,
+    SharedMemory, Sockets, Waker, Watched, block_stop_signals, boot_id, fresh_seed, is_disk_worker, now,
     shut_down_file_system, volatile_backing,
 };
 pub use net::{Conn, Digest, Digester, Framing, Net, NetEvent, Remote, Scan};

@@ -36,6 +36,7 @@ mod layout;
 mod links;
 mod live_read;
 mod manager_session;
+mod nonce;
 mod overlap;
 mod replica_calls;
 mod request;

@@ -17,7 +17,7 @@ use parvol_types::limits::{HEALTH_CHECKS, SECTOR_BYTES};
 use parvol_types::ownership::OwnerReply;
 use parvol_types::reader::LiveQuery;
 use parvol_types::request::RequestError;
-use parvol_types::timing::{BEAT, MEMORY, OVERDUE};
+use parvol_types::timing::{BEAT, MEMORY, OVERDUE, STUCK};
 use parvol_types::vouch::Vouch;
 use parvol_types::{BootId, ChunkId, Epoch, NodeId, Range, SnapshotId, Time, VolumeId};
 use parvol_wire::{Frame, Payload, Request, RequestBody, Response, ResponseBody, SnapshotQuery, Transport};
@@ -338,7 +338,7 @@ impl Router {
         let Frame { header: Response { tag, term, is_untrusted, applied, answer, .. }, payload } = frame;
         if tag & PROBE_TAG != 0 {
             let chunk = (tag & !PROBE_TAG) as usize;
-            self.vouching.note_response(chunk, is_untrusted);
+            self.vouching.note_untrusted(chunk, is_untrusted);
             self.routes.get_mut(chunk).into_iter().for_each(|route| route.hear(tick));
             return self.probe_answered(now, net, node, chunk, &answer);
         }
@@ -355,7 +355,7 @@ impl Router {
         let Some(call) = self.calls.get_mut(&CallId(tag)) else { return };
         let route = &mut self.routes[call.chunk()];
         route.hear(tick);
-        self.vouching.note_response(call.chunk(), is_untrusted);
+        self.vouching.note_untrusted(call.chunk(), is_untrusted);
         let issued = &self.issued[call.chunk()];
         let applied_epoch = applied.as_ref().map(|it| it.epoch);
         let applied =
@@ -487,6 +487,8 @@ impl Router {
         for &chunk in stalled {
             let request =
                 Request::new(IDENTIFY_TAG | chunk as u64, self.chunk_id(chunk), RequestBody::Identify);
+            // No follower is probed while the leader answers, so none would say that it is untrusted.
+            self.vouching.note_untrusted(chunk, self.routes[chunk].silence(now, Time::default()) < OVERDUE);
             for node in self.vouching.stalled(now, chunk, self.routes[chunk].reachable(now, &self.links)) {
                 self.links.send(now, net, (node, Channel::Control), &request, &Payload::EMPTY);
             }
@@ -524,9 +526,14 @@ impl Router {
         }
         self.sweep_at = (!oldest.is_empty()).then_some(next);
 
-        let stalled =
-            oldest.iter().filter(|&(&chunk, &(made, _))| self.routes[chunk].silence(now, made) >= OVERDUE);
-        self.identify_replicas(now, net, &stalled.map(|(&chunk, _)| chunk).collect());
+        let mut stalled = BTreeSet::new();
+        for (&chunk, &(made, _)) in &oldest {
+            // A leader that can commit nothing may still answer reads.
+            if now - made >= STUCK || self.routes[chunk].silence(now, made) >= OVERDUE {
+                stalled.insert(chunk);
+            }
+        }
+        self.identify_replicas(now, net, &stalled);
         for (chunk, (made, fencing)) in oldest {
             // Only a leader that a majority confirms answers this, so a deposed one is never chosen.
             let read = self.ask_extents(None, Range::new(0, SECTOR_BYTES));

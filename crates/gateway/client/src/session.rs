@@ -9,6 +9,7 @@ use parvol_wire::{Payload, RequestBody};
 
 use crate::RequestId;
 use crate::issued::fingerprint;
+use crate::nonce::Nonces;
 use crate::overlap::{Access, Overlaps, Predecessors};
 use crate::router::{CallId, Router};
 
@@ -48,6 +49,7 @@ pub(crate) struct Sessions {
     pub router: Router,
     /// The time of the volume's present step.
     pub now: Time,
+    pub nonces: Nonces,
     epoch: Epoch,
     sessions: Vec<Session>,
     /// The chunks in which some claim may have become clear.
@@ -60,6 +62,7 @@ impl Sessions {
         Self {
             router,
             now: Time::default(),
+            nonces: Nonces::default(),
             epoch,
             sessions: Vec::new(),
             ready: VecDeque::new(),
@@ -182,9 +185,9 @@ impl Sessions {
         if let (Some(id), Op::Write(_) | Op::Zero(_)) = (id, op) {
             session.overlaps.numbered(id, seq);
         }
-        let now = if planted!(self.router, TimelessFingerprints) { Time::default() } else { self.now };
+        let nonce = if planted!(self.router, TimelessFingerprints) { 0 } else { self.nonces.get(self.now) };
         let command =
-            Command { epoch: self.epoch, seq, after, op, fingerprint: fingerprint(now, seq, op, &payload) };
+            Command { epoch: self.epoch, seq, after, op, fingerprint: fingerprint(nonce, seq, op, &payload) };
         self.router.call(id, chunk, RequestBody::Command(command), payload)
     }
 

@@ -239,6 +239,12 @@ impl Volume {
         (self.manager.machine, self.sessions.router.machine) = (machine, machine);
     }
 
+    /// Gives it a source of numbers that differ each time its machine is resumed from one snapshot. Without that, only
+    /// the clock tells its commands from those that it has forgotten (C6, C8).
+    pub fn set_fresh_seeds(&mut self, fresh_seed: impl Fn() -> u64 + Send + 'static) {
+        self.sessions.nonces.source = Some(Box::new(fresh_seed));
+    }
+
     /// Where the attachment stands.
     pub fn state(&self) -> State {
         self.stopped.unwrap_or(if self.takeover.is_complete() { State::Ready } else { State::Attaching })
@@ -452,6 +458,7 @@ impl Volume {
             }
         }
         self.sessions.router.advance(now, net);
+        self.sessions.nonces.end_step();
     }
 
     /// When the volume next needs a step, if there is no news before then. `None` while it is idle.

@@ -16,6 +16,7 @@
 
 mod selection;
 
+use std::cmp::max_by_key;
 use std::collections::{BTreeMap, BTreeSet};
 
 use parvol_types::limits::{OWNER_QUERY_CHUNKS, TRANSACTION_OPS};
@@ -29,6 +30,9 @@ use tracing::debug;
 
 use self::selection::Selection;
 
+/// A query takes no further chunk once it has this many. They then fill at most half of what a manager reads of a request.
+const QUERY_TESTIMONIES: usize = 200;
+
 #[derive(Debug, Default)]
 struct Chunk {
     receipts: Receipts,
@@ -36,7 +40,7 @@ struct Chunk {
     is_fenced: bool,
     /// The session in which its last answered check was made.
     armed_in: Option<u64>,
-    /// Whether an untrusted replica has responded since the last attempt began. No other stall costs any messages here.
+    /// Whether there has been a sign of an untrusted replica since the last attempt began. No other stall costs any messages here.
     has_untrusted: bool,
 }
 
@@ -112,9 +116,9 @@ impl Vouching {
         self.chunks.get_mut(chunk).into_iter().for_each(|chunk| chunk.receipts.raise_floor(floor));
     }
 
-    /// Takes note of any response about a chunk. An unknown chunk is ignored.
-    pub fn note_response(&mut self, chunk: usize, is_from_untrusted: bool) {
-        if is_from_untrusted && let Some(state) = self.chunks.get_mut(chunk) {
+    /// Notes whether a chunk may have an untrusted replica. An unknown chunk is ignored.
+    pub fn note_untrusted(&mut self, chunk: usize, may_have_one: bool) {
+        if may_have_one && let Some(state) = self.chunks.get_mut(chunk) {
             state.has_untrusted = true;
         }
     }
@@ -221,9 +225,11 @@ impl Vouching {
     pub fn begin_confirmation(&mut self, OwnerQuery { chunks, floors, testimonies, .. }: &mut OwnerQuery) {
         for (&chunk, attempt) in &mut self.attempts {
             attempt.stage = match std::mem::replace(&mut attempt.stage, Stage::Ended) {
-                Stage::Identified if chunks.len() < OWNER_QUERY_CHUNKS => {
+                Stage::Identified
+                    if chunks.len() < OWNER_QUERY_CHUNKS && testimonies.len() < QUERY_TESTIMONIES =>
+                {
                     chunks.push(chunk as u32);
-                    testimonies.append(&mut attempt.testimonies);
+                    attempt.testimonies.drain(..).for_each(|it| add_testimony(testimonies, it));
                     Stage::Confirming
                 }
                 Stage::Confirmed(vouch)
@@ -291,6 +297,15 @@ impl Vouching {
     }
 }
 
+/// A node gives its testimony for each of its chunks. Of those that differ only in the cookie's age, the oldest cookie shows most.
+fn add_testimony(testimonies: &mut Vec<Testimony>, new: Testimony) {
+    let facts = |it: &Testimony| (it.node, it.set_back, it.manager.map(|shown| shown.cookie));
+    match testimonies.iter_mut().find(|it| facts(it) == facts(&new)) {
+        Some(same) => *same = max_by_key(*same, new, |it| it.manager.map(|shown| shown.least_nanos)),
+        None => testimonies.push(new),
+    }
+}
+
 impl Chunk {
     fn is_armed_in(&self, session: Option<u64>) -> bool {
         session.is_some() && self.armed_in == session
@@ -305,6 +320,51 @@ impl Attempt {
         if awaited.is_empty() {
             let may_help = self.identities.len() >= 2 && self.identities.iter().any(|it| it.untrusted);
             self.stage = if may_help { Stage::Identified } else { Stage::Ended };
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use parvol_types::BootId;
+    use parvol_types::limits::MAX_API_REQUEST_BYTES;
+    use parvol_types::set_back::{SetBack, Sighting};
+
+    use super::*;
+
+    /// Bug 846. The rest of the request is for the floors and the gateway's report.
+    #[test]
+    fn every_query_fits_in_a_request_although_all_chunks_of_the_largest_volume_stall() {
+        let longest: Sighting = postcard::from_bytes(&postcard::to_stdvec(&[u64::MAX; 5]).unwrap()).unwrap();
+        let set_back = Some(SetBack { machine: BootId(u64::MAX), number: u64::MAX });
+        for nodes in [3, 4800] {
+            let of_chunk = |chunk: u32| {
+                [0, 1, 2].map(|at| Testimony {
+                    node: NodeId((3 * chunk + at) % nodes),
+                    set_back,
+                    manager: Some(longest),
+                })
+            };
+            let mut vouching = Vouching::new(Epoch::new(1));
+            for chunk in 0..8192 {
+                let (began, identities, selection) = Default::default();
+                let (testimonies, stage) = (of_chunk(chunk).into(), Stage::Identified);
+                vouching
+                    .attempts
+                    .insert(chunk as usize, Attempt { began, identities, testimonies, stage, selection });
+            }
+            while vouching.wants_confirmation() {
+                let mut query = OwnerQuery::default();
+                vouching.begin_confirmation(&mut query);
+                assert!(postcard::to_stdvec(&query).unwrap().len() <= MAX_API_REQUEST_BYTES * 5 / 8);
+                assert!(
+                    query
+                        .chunks
+                        .iter()
+                        .flat_map(|&it| of_chunk(it))
+                        .all(|it| query.testimonies.contains(&it))
+                );
+            }
         }
     }
 }

@@ -161,6 +161,7 @@ impl Gateway {
             let mut volume = Volume::attach(layout, epoch, Options { io_timeout: config.io_timeout })?;
             volume.set_limits(limits);
             volume.set_machine(parvol_io::boot_id());
+            volume.set_fresh_seeds(parvol_io::fresh_seed);
             if let Some(memory) = command_record {
                 volume.record_commands(memory);
             }

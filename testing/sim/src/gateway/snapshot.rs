@@ -60,6 +60,7 @@ impl Gateway {
         self.volume = Recorded::new(attach(&self.attached_with), self.host.start(), Inputs::new(false));
         let net = self.host.resume(&snapshot.net);
         self.volume = silently(|| snapshot.volume.replay(net, |_| attach(&self.attached_with)));
+        self.volume.call(move |volume, _| volume.set_fresh_seeds(move || now.nanos));
         self.process = snapshot.process.clone();
         self.process.is_paused = false;
         if self.rng.random_ratio(3, 4) {

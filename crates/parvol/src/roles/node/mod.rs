@@ -13,23 +13,19 @@ mod retirement;
 mod server;
 mod start;
 
-use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
-use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail};
 use parvol_api::HeartbeatReply;
 use parvol_api::reporter::Reporter;
-use parvol_io::{Reactor, now};
+use parvol_io::{Reactor, fresh_seed, now};
 use parvol_node::{Node, SpecError};
 use parvol_tls::{Callers, Credential, TlsTransport};
 use parvol_types::Incarnation;
 use parvol_workers::{Policy, ThreadedTransport};
-use rand::TryRngCore;
-use rand::rngs::OsRng;
 use tracing::{error, info};
 
 use self::control::{Control, Request};
@@ -108,13 +104,6 @@ fn run_node(handle: &NodeHandle, requests: Receiver<Request>) -> Result<()> {
     }
     info!("node {} has stopped", config.id);
     Ok(())
-}
-
-/// A snapshot of the machine holds this process's random state. It holds the kernel's too, unless the hypervisor
-/// announces each restore, so the clocks' nanoseconds are mixed in.
-fn fresh_seed() -> u64 {
-    let from_kernel = OsRng.try_next_u64().expect("the kernel gave randomness when this process started");
-    RandomState::new().hash_one((from_kernel, SystemTime::now(), now().nanos))
 }
 
 fn serve(

@@ -35,6 +35,7 @@ mod space;
 mod split_votes;
 mod stalls;
 mod untrusted_and_full;
+mod vouches;
 
 use std::time::Duration;
 

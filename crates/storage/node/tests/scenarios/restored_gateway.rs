@@ -70,6 +70,19 @@ fn a_change_with_the_number_of_a_forgotten_one_is_not_acknowledged() {
     }
 }
 
+/// Bug 980.
+#[test]
+fn a_fenced_gateway_that_repeats_a_forgotten_trim_at_the_same_nanosecond_gets_no_acknowledgement() {
+    let trim = || Request::Zero(Range::new(0, PAGE));
+    let (mut cluster, snapshot) = (in_use(), in_use());
+    answers(&mut cluster, trim(), "the forgotten trim");
+    cluster.take_over();
+    answers(&mut cluster, write(0, 2), "the next owner's write");
+    cluster.resume_gateway(snapshot);
+    cluster.submit(trim());
+    assert_it_stops(&mut cluster);
+}
+
 #[test]
 fn nodes_that_have_restarted_still_tell_the_two_writes_apart() {
     // The forgotten write is still in the log, or only in the saved state.

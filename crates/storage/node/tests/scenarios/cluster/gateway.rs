@@ -59,6 +59,15 @@ impl Cluster {
         self.net = self.world.host([10, 0, 2, self.owners as u8]).start();
     }
 
+    /// Puts the gateway of an identical, shorter run in this one's place, with the clock that it has there.
+    pub fn resume_gateway(&mut self, mut snapshot: Self) {
+        self.net = self.gateway().resume(&snapshot.net.suspend());
+        self.gateway_lag = self.world.now() - snapshot.world.now();
+        self.volume = snapshot.volume;
+        let fresh_seed = self.world.now().nanos;
+        self.volume.set_fresh_seeds(move || fresh_seed);
+    }
+
     /// Puts a reader on another machine in the gateway's place.
     pub fn attach_reader(&mut self) {
         self.volume = Volume::open_read_only(self.layout(), Default::default()).unwrap();

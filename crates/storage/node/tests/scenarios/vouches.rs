@@ -1,0 +1,27 @@
+//! Two sound replicas, a living owner and a manager come to serve with no operator (C9).
+
+use parvol_client::{Reply, Request};
+use parvol_types::Range;
+use parvol_types::limits::MIB;
+
+use crate::SECOND;
+use crate::cluster::{Cluster, PAGE};
+use crate::full_and_failed::{idle, write};
+
+/// Bug 845. The hung node confirms reads from memory, and cannot store the restarted one's trust id.
+#[test]
+fn answered_reads_do_not_keep_the_owner_from_vouching_for_a_write_that_waits() {
+    let mut cluster = Cluster::start(1, |_| {});
+    cluster.write([0]);
+    cluster.machines[2].drive.stall(true);
+    cluster.write([0]);
+    idle(&mut cluster, 5);
+    cluster.kill(1);
+    cluster.boot(1);
+    cluster.submit(write(0, PAGE));
+    let is_written = (0..100).any(|_| {
+        cluster.submit(Request::Read(Range::new(MIB, PAGE)));
+        cluster.run_within(SECOND / 10, |it| it.volume.poll().is_some_and(|it| it.result == Ok(Reply::Done)))
+    });
+    assert!(is_written);
+}
