@@ -512,3 +512,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [786](bugs/786-revocation-missed-or-overrated.md): A mount missed one revocation, and stopped needlessly for another.
 - [787](bugs/787-fence-of-a-frozen-or-hidden-mount.md): A fence hung near the limit of tasks, or left a frozen or hidden file system behind.
 - [980](bugs/980-repeated-trim-at-the-same-nanosecond.md): A fenced gateway that was resumed from memory had a trim acknowledged.
+- [1010](bugs/1010-restart-beside-a-hung-path.md): A dead server's write landed over its successor's journal.

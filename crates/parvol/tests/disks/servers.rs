@@ -133,6 +133,33 @@ fn a_disk_that_a_hung_thread_still_has_is_refused_under_another_name() {
     small.run("fsfreeze --unfreeze $0");
 }
 
+/// Bug 1010. The kernel goes on with a write after its process has ended.
+#[test]
+fn a_disk_is_refused_under_another_name_until_a_dead_servers_last_write_has_ended() {
+    for signal in [Signal::KILL, Signal::TERM] {
+        let mut cluster = Cluster::start(TWO_DISKS);
+        let small = FileSystem::make(&cluster, "400M", "ext4");
+        let hung = cluster.replace_disk("small/image");
+        hung.run(&format!("cp --sparse=always $0 {}", cluster.path("alias").display()));
+        let _alias = Device::attach(&cluster, "node-3", "alias");
+        // Declared last, so that a failure thaws the file system before anything waits for it.
+        let small = small;
+        let _load = cluster.start_load();
+        small.run("fsfreeze --freeze $0");
+        cluster.wait_for_status("its replicas fall behind", |status| status["health"] == "degraded");
+        cluster.signal("node-3", signal);
+
+        let old_bytes = cluster.log("node-3").len();
+        cluster.restart("node-3");
+        let says = |words| cluster.log("node-3")[old_bytes..].contains(words);
+        wait_until("it starts or fails", || says("node 3 listens") || says("node 3 has ended"));
+        assert!(says("under another name"), "{}", cluster.log("node-3"));
+        assert!(cluster.refuses("format 3 --force", "node-3").contains("under another name"));
+        small.run("fsfreeze --unfreeze $0");
+        cluster.reload("node 3 listens");
+    }
+}
+
 /// Bug 826.
 #[test]
 fn a_reload_with_a_mistake_in_any_key_stops_no_node() {

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::fs::File;
 use std::io::{Seek, SeekFrom};
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileTypeExt;
 use std::path::Path;
 use std::rc::Rc;
@@ -59,6 +60,12 @@ impl DirectDisk {
     /// False on a file system that is known to need free space for every write, such as btrfs.
     pub fn overwrites_in_place(&self) -> bool {
         self.is_device || allocation::overwrites_in_place(self.ring.borrow().file())
+    }
+
+    /// Keeps one descriptor, such as a lock, open until this disk is closed and none of its writes is in flight.
+    /// That can be long after the process has exited or been killed.
+    pub fn keep_open(&mut self, fd: OwnedFd) -> std::io::Result<()> {
+        self.ring.borrow_mut().keep_open(fd)
     }
 
     /// Empties a file. Nothing may be in flight.

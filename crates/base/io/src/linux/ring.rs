@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
@@ -171,6 +171,11 @@ impl Ring {
         self.file.set_len(0)?;
         self.size_bytes = 0;
         Ok(())
+    }
+
+    /// The kernel closes a ring's registered files only after the ring's last operation has ended.
+    pub fn keep_open(&mut self, fd: OwnedFd) -> io::Result<()> {
+        self.ring.submitter().register_files(&[fd.as_raw_fd()])
     }
 
     pub fn file(&self) -> &File {
@@ -400,6 +405,8 @@ impl Drop for Ring {
             self.ring.completion().for_each(|entry| drop(flying.remove(entry.user_data() as usize)));
         }
         drop(std::mem::ManuallyDrop::into_inner(flying));
+        // Sooner than the kernel would. This fails if there are none.
+        self.ring.submitter().unregister_files().ok();
     }
 }
 

@@ -12,7 +12,7 @@ use parvol_store::{Label, OpenError};
 use parvol_types::limits::MIB;
 use serde_json::json;
 
-use super::device_lock::{self, DeviceLock};
+use super::device_lock;
 use super::disk::NodeDisk;
 use crate::cli::Global;
 use crate::config::{DiskConfig, ServerConfig};
@@ -31,10 +31,11 @@ pub fn format(global: &Global, ids: &[u32], force: bool) -> Result<()> {
     let mut checked = Vec::new();
     for config in choose(server.disks(base)?, ids, force)? {
         let mut disk = NodeDisk::claim(&server, &config, &mut reactor)?;
-        checked.push((check(&mut disk, force).with_context(|| cannot(&disk.path))?, disk));
+        check(&mut disk, force).with_context(|| cannot(&disk.path))?;
+        checked.push(disk);
     }
     let (mut reports, mut sentences) = (Vec::new(), Vec::new());
-    for (_lock, disk) in checked {
+    for disk in checked {
         let path = disk.path.clone();
         let label = overwrite(disk, force).with_context(|| cannot(&path))?;
         reports.push(json!({"path": path.to_string_lossy(), "node": label.node, "disk": label.disk}));
@@ -57,15 +58,18 @@ fn choose(mut disks: Vec<DiskConfig>, ids: &[u32], force: bool) -> Result<Vec<Di
     Ok(disks)
 }
 
-fn check(disk: &mut NodeDisk, force: bool) -> Result<Option<DeviceLock>> {
-    let old = if disk.disk.is_device() { Label::read(&mut disk.disk).ok().flatten() } else { None };
-    let lock = old.as_ref().map(device_lock::hold).transpose()?;
+fn check(disk: &mut NodeDisk, force: bool) -> Result<()> {
+    if disk.disk.is_device()
+        && let Ok(Some(old)) = Label::read(&mut disk.disk)
+    {
+        device_lock::hold(&old, &mut disk.disk)?;
+    }
     if !force && let Some(contents) = contents(disk)? {
         bail!(
             "it holds {contents}; check that it is the right disk, and pass --force to destroy what it holds"
         );
     }
-    Ok(lock)
+    Ok(())
 }
 
 fn overwrite(mut disk: NodeDisk, force: bool) -> Result<Label> {

@@ -50,7 +50,7 @@ fn run_node(handle: &NodeHandle, requests: Receiver<Request>) -> Result<()> {
         return Ok(());
     }
     let mut reactor = Reactor::with_waker(handle.waker()).context("cannot start the event loop")?;
-    let (_lock, mut node, label) = start::open(plan, &mut reactor)?;
+    let (mut node, label) = start::open(plan, &mut reactor)?;
     // However this ends, the sockets close before the node is dropped, which waits for its disk.
     let (mut reactor, requests) = (reactor, requests);
     handle.note_opened();

@@ -12,7 +12,6 @@ use parvol_node::{Config, HostId, Node, OpenError};
 use parvol_store::{Label, OpenError as StoreError};
 use tracing::warn;
 
-use super::device_lock::DeviceLock;
 use super::disk::NodeDisk;
 use super::plan::NodePlan;
 use super::{control, device_lock};
@@ -28,7 +27,7 @@ const IF_REFUSED: &str = "to use this disk, make sure that the other process has
      with --replace; otherwise keep its data until `parvol status` is ok without it";
 
 /// Opens the node's store, trying again for a while if its disk fails to read.
-pub fn open(plan: &NodePlan, reactor: &mut Reactor) -> Result<(Option<DeviceLock>, Node, Label)> {
+pub fn open(plan: &NodePlan, reactor: &mut Reactor) -> Result<(Node, Label)> {
     for _ in 1..OPEN_ATTEMPTS {
         match try_open(plan, reactor) {
             Err(error) if is_read_error(&error) => warn!("trying again: {error:#}"),
@@ -44,14 +43,15 @@ fn is_read_error(error: &anyhow::Error) -> bool {
         || matches!(error.downcast_ref(), Some(OpenError::Store(StoreError::Unreadable { .. })))
 }
 
-fn try_open(plan: &NodePlan, reactor: &mut Reactor) -> Result<(Option<DeviceLock>, Node, Label)> {
+fn try_open(plan: &NodePlan, reactor: &mut Reactor) -> Result<(Node, Label)> {
     let config = &plan.disk;
     let mut disk = NodeDisk::claim(&plan.shared.config, config, reactor)?;
     let settings = Config { is_volatile: disk.is_volatile, ..settings(plan) };
     let cannot = format!("cannot use {}", disk.path.display());
     let label = disk.identify().context(cannot.clone())?;
-    let lock =
-        disk.disk.is_device().then(|| device_lock::hold(&label)).transpose().context(cannot.clone())?;
+    if disk.disk.is_device() {
+        device_lock::hold(&label, &mut disk.disk).context(cannot.clone())?;
+    }
     plan.shared.retired.check(&label).context(cannot.clone())?;
     let failed = |error: &std::io::Error| plan.shared.retired.note(&label, error);
     disk.restore_allocation(failed).context(cannot.clone())?;
@@ -71,7 +71,7 @@ fn try_open(plan: &NodePlan, reactor: &mut Reactor) -> Result<(Option<DeviceLock
     if settings.is_volatile {
         warn!("{} is in memory: NOTHING WRITTEN THERE IS DURABLE", disk.path.display());
     }
-    Ok((lock, node, label))
+    Ok((node, label))
 }
 
 /// Sends the first heartbeat before the node serves, because only a manager can know that another copy
