@@ -345,13 +345,18 @@ impl Host {
                 let was_untrusted = process.group.is_untrusted();
                 let (is_reset, before) =
                     (matches!(message.body, Body::Reset(_) | Body::Supersede(_)), process.group.identity());
-                out.sights.note(Sight::Fork, matches!(message.body, Body::Supersede(_)));
+                let is_fork = matches!(message.body, Body::Supersede(_));
+                out.sights.note(Sight::Fork, is_fork);
                 process.group.handle_message(from, message, &process.links);
                 out.sights.note(Sight::Readmitted, was_untrusted && !process.group.is_untrusted());
                 if is_reset && process.group.identity().incarnation != before.incarnation {
                     out.sights.note(Sight::Reset, true);
-                    self.forgotten.extend(self.disk.live.records.keys());
-                    self.forgotten_through = self.forgotten_through.max(self.disk.live.complete_through());
+                    // Bug 704: this erasure has no guard, so it counts as a part of the restore that caused the fork.
+                    if is_fork {
+                        self.forgotten.extend(self.disk.live.records.keys());
+                        self.forgotten_through =
+                            self.forgotten_through.max(self.disk.live.complete_through());
+                    }
                     (self.forgetful, self.lost_its_blocks) = (true, true);
                 }
             }

@@ -66,6 +66,7 @@ sights! {
     Vouched: "an owner is answered in a term that it has vouched for",
     BelowFloor: "an owner ignores an answer from below its floor",
     Reset: "a replica that has diverged is reset",
+    Mended: "a replica that may have diverged is mended, and keeps its data",
     NeedlessReset: "a replica is reset although no vouch has followed a rollback",
     Fork: "two replicas find that their logs have forked",
     OutlastedTwoFaults: "a group serves with one host dead and another restarted",

@@ -241,8 +241,16 @@ impl World {
 
     /// Takes a step. A panic in a group is a violation too.
     pub fn step(&mut self, step: Step) -> Result<(), Violation> {
+        // A replica gives up data only at another's word.
+        let receiver = match step {
+            Step::Deliver(n) => Some(self.network[n].to),
+            Step::Poll(at) => Some(at),
+            _ => None,
+        };
+        let held = receiver.map(|at| (at, self.acknowledged_sectors(at, &self.hosts[at].disk.live)));
         catch_unwind(AssertUnwindSafe(|| self.take(step)))
             .unwrap_or_else(|_| Promise::Invariant.require(false, || format!("{step:?} panicked")))?;
+        held.map_or(Ok(()), |(at, held)| self.check_what_was_given_up(at, &held))?;
         if self.setup.black_box {
             return Ok(());
         }

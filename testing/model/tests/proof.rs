@@ -28,17 +28,17 @@ fn no_random_walk_breaks_a_promise() {
         let replay = format!("cargo run --package parvol-model --example walk {}", walk.seed);
         assert_eq!(walk.violation, None, "`{replay}` prints every step");
     }
-    // About one vouching walk in a thousand has a needless reset, so `scenarios/restores.rs` spells one out.
+    // A needless reset takes a mend that fails, which few walks have.
     // No walk may have a fork.
     for &sight in Sight::ALL.iter().filter(|sight| ![Sight::NeedlessReset, Sight::Fork].contains(sight)) {
         assert!(walks.iter().any(|walk| walk.sights.contains(sight)), "never reached: {}", sight.text());
     }
 }
 
-/// Bugs 574 to 576, and 651.
+/// Bugs 574 to 576, 651 and 700.
 #[test]
 fn the_walks_that_once_failed_pass() {
-    for seed in [58_227, 78_924, 88_734, 84_976, VOUCHING + 8_397, VOUCHING + 27_577] {
+    for seed in [58_227, 78_924, 88_734, 84_976, VOUCHING + 1_705, VOUCHING + 8_397, VOUCHING + 27_577] {
         assert_eq!(Walk::new(seed, |_| {}).run().violation, None, "seed {seed}");
     }
 }

@@ -19,6 +19,7 @@ mod invariants;
 mod leadership;
 mod log_only;
 mod membership;
+mod mending;
 mod merge;
 mod old_terms;
 mod readmission;
@@ -77,6 +78,8 @@ pub struct Group {
     untrusted: bool,
     log_only_after: Option<Index>,
     foreign: Option<Provenance>,
+    /// Present if it must be mended before it accepts the offered term history: the highest stamp sent so far.
+    mended_through: Option<Index>,
     peer_copies: PeerCopies,
     /// Whether they have changed since the last save.
     has_unsaved_copies: bool,
@@ -122,6 +125,7 @@ impl Group {
             untrusted: state.untrusted && !planted!(settings, UntrustedVotes),
             log_only_after: state.log_only_after,
             foreign: state.foreign,
+            mended_through: None,
             peer_copies: state.peer_copies,
             has_unsaved_copies: false,
             role: Role::Follower(Follower::default()),

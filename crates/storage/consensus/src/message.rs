@@ -64,6 +64,7 @@ pub enum Body {
     /// My intent's payload is damaged. Supply this entry if you can.
     Fetch(EntryId),
     /// From a follower: your term history may drop something that I have applied, so I cannot join it.
+    /// After an ack that says `Joining`, a resync would remove that doubt.
     Diverged(Voter),
     /// From the leader: then drop all that you have.
     Reset(Box<Reset>),
@@ -119,7 +120,7 @@ pub struct Voter {
     pub is_log_only: bool,
     /// The latest epoch that it holds a fence for, even beyond a hole.
     pub latest_epoch: Epoch,
-    /// How far its log runs without a hole.
+    /// How far its log runs without a hole. In `Diverged`, the last slot that it may hold of the leader's term history.
     pub prefix: Index,
 }
 

@@ -53,6 +53,10 @@ pub enum Fault {
     VouchForAnyGeneration,
     /// A replica joins a term history that drops an entry which it has applied.
     JoinDespiteDivergence,
+    /// A follower that may have diverged is erased, whoever else holds its data.
+    ResetAnyDiverged,
+    /// A replica forgets its doubt as soon as a mend has begun.
+    ForgetUnfinishedMend,
     /// A replica keeps no note of the blocks that an unfinished copy has brought.
     ForgetCopiedBlocks,
     /// A candidate believes the applied prefix of a voter that has diverged.

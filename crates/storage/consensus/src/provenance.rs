@@ -1,7 +1,7 @@
 //! Names the history that a replica's blocks and chunk state come from.
 
 use parvol_types::limits::MAX_COUNTER;
-use parvol_types::{EntryId, Term};
+use parvol_types::{EntryId, Index, Term};
 use serde::{Deserialize, Serialize};
 
 /// The entries that some blocks may show: those of one term history, through one slot.
@@ -14,6 +14,21 @@ pub struct Provenance {
 }
 
 impl Provenance {
+    /// The same term history's entries through another slot.
+    pub(crate) fn through(self, index: Index) -> Self {
+        Self { last: EntryId { index, term: Term(0) }, ..self }
+    }
+
+    /// For blocks whose applied prefix is of this term history, and which may show anything after it. No term history
+    /// continues that.
+    pub(crate) fn mixed(self) -> Self {
+        self.through(Index(MAX_COUNTER))
+    }
+
+    pub(crate) fn is_mixed(self) -> bool {
+        self.last.index.0 == MAX_COUNTER
+    }
+
     pub(crate) fn is_well_formed(self) -> bool {
         self.last.index.0 <= MAX_COUNTER && self.last.term <= self.term_history
     }

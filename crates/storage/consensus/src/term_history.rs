@@ -61,6 +61,16 @@ impl TermHistory {
         self.terms.iter().rev().find(|&&(_, before)| before < index).map(|&(term, _)| term)
     }
 
+    /// The slot before a term's first, if it recalls that term.
+    pub(crate) fn start_of(&self, term: Term) -> Option<Index> {
+        self.terms.iter().find(|&&(other, _)| other == term).map(|&(_, before)| before)
+    }
+
+    /// The last slot of this term or an earlier one, unless the open term is among those.
+    pub(crate) fn end_of(&self, term: Term) -> Option<Index> {
+        self.terms.iter().find(|&&(later, _)| later > term).map(|&(_, before)| before)
+    }
+
     /// Names this term history's slots through `index`.
     pub(crate) fn provenance(&self, index: Index) -> Provenance {
         let own = self.terms.partition_point(|&(_, before)| before < index).saturating_sub(1);
@@ -73,7 +83,8 @@ impl TermHistory {
     /// Whether it is known to fill the slots of `source` as their own term history does.
     pub(crate) fn continues(&self, source: Provenance) -> bool {
         let found = self.terms.binary_search_by_key(&source.term_history, |&(term, _)| term);
-        source.last.index == Index(0) || found.is_ok_and(|at| self.is_unchanged_since(at, source.last.index))
+        source.last.index == Index(0)
+            || !source.is_mixed() && found.is_ok_and(|at| self.is_unchanged_since(at, source.last.index))
     }
 
     /// Whether it may drop one of those entries although that was applied. No election in the entry's own period can.

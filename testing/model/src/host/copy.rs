@@ -208,8 +208,9 @@ impl Process {
             Piece::End(checkpoint, payload) => {
                 let intent = checkpoint.chunk_state.intent;
                 self.arrived.extend(intent.map(|intent| (intent.entry, payload)));
-                let was_log_only = self.group.is_log_only();
+                let (was_log_only, was_mending) = (self.group.is_log_only(), self.group.is_mending());
                 let taken = self.group.finish_resync(*checkpoint);
+                out.sights.note(Sight::Mended, taken && was_mending);
                 out.sights.note(Sight::Completed, taken && was_log_only);
                 out.sights.note(Sight::Copied, taken);
                 out.sights.note(Sight::CopiedIntent, taken && intent.is_some());
@@ -222,9 +223,9 @@ impl Process {
         }
         // No log forks where every peer notices a restore.
         let since = self.links.clock.map_or(stream.since, |_| self.group.resync_since());
-        let may_have_forked = self.links.clock.is_some() && self.group.resyncs_own_changes();
-        let changed =
-            (0..).zip(&disk.live.blocks).filter(|(_, block)| may_have_forked && block.stamp > since);
+        let lists_own =
+            self.links.clock.is_some() && self.group.resyncs_own_changes() || self.group.is_mending();
+        let changed = (0..).zip(&disk.live.blocks).filter(|(_, block)| lists_own && block.stamp > since);
         let asked = changed.map(|(place, _)| place).collect();
         out.events.push(Event::Send(from, Packet::Next(stream, next.map(|next| (next, since, asked)))));
     }

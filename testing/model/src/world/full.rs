@@ -67,7 +67,24 @@ impl World {
 
     /// Whether a group is at one of the limits of C11 that `docs/guarantees.md` states.
     pub(super) fn is_at_a_limit(&self) -> bool {
-        (0..self.setup.chunks).any(|chunk| self.lacks_headroom(chunk) || self.awaits_rolled_back_voter(chunk))
+        (0..self.setup.chunks).any(|chunk| {
+            self.lacks_headroom(chunk)
+                || self.awaits_rolled_back_voter(chunk)
+                || self.keeps_diverged_voter(chunk)
+        })
+    }
+
+    /// Whether a voter that has diverged may not be erased, because one that was rolled back or reset has no room for its data.
+    /// This is open bug 705, which `scenarios/mending.rs` shows.
+    fn keeps_diverged_voter(&self, chunk: usize) -> bool {
+        let hosts = self.hosts_of(chunk);
+        let cannot_catch_up = |&&at: &&HostId| {
+            (self.hosts[at].forgetful || self.hosts[at].lost_its_blocks)
+                && self.hosts[at].disk.room() <= HEADROOM
+        };
+        hosts.iter().filter(cannot_catch_up).any(|&full| {
+            hosts.iter().any(|&at| at != full && self.group(at).is_some_and(Group::awaits_reset))
+        })
     }
 
     /// Whether a leader keeps an overgrown term history for a voter that was rolled back and has no room to catch up.

@@ -8,6 +8,7 @@ mod demotion;
 mod forks;
 mod full;
 mod known_issues;
+mod mending;
 mod old_terms;
 mod readmission;
 mod restores;

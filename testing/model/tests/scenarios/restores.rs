@@ -62,11 +62,11 @@ pub(super) fn write(world: &mut World, at: usize, range: Range, among: &[usize])
 }
 
 /// The first owner's request with this number reaches A, and its answer is lost.
-fn write_unheard(world: &mut World, id: RequestId, range: Range, among: &[usize]) -> Run {
+pub(super) fn write_unheard(world: &mut World, id: RequestId, range: Range, among: &[usize]) -> Run {
     then(world, &[Step::Issue(FIRST, Job::Write(range)), Step::SubmitUnheard(id, A)], among)
 }
 
-fn restore(world: &mut World, at: usize) -> Run {
+pub(super) fn restore(world: &mut World, at: usize) -> Run {
     then(world, &[Step::Restore(at), Step::Start(at)], &[])
 }
 
@@ -112,7 +112,7 @@ pub(super) fn read(world: &mut World, owner: Epoch, hosts: &[usize]) -> Run {
 }
 
 /// A's last entries are checkpointed on these hosts.
-fn settle(world: &mut World, hosts: &[usize]) -> Run {
+pub(super) fn settle(world: &mut World, hosts: &[usize]) -> Run {
     (0..3).try_for_each(|_| then(world, &[Step::Timeout(A)], hosts))?;
     hosts.iter().try_for_each(|&at| world.flush(at))
 }
@@ -151,21 +151,6 @@ fn a_dead_leader_that_returns_with_orphans_keeps_its_blocks() -> Run {
     assert!(serves(&world, B) || serves(&world, C));
     world.heal()?;
     assert!(world.sights().contains(Sight::Orphan) && !world.sights().contains(Sight::Reset));
-    Ok(())
-}
-
-#[test]
-fn one_that_cannot_tell_whether_it_applied_an_orphan_is_reset() -> Run {
-    let mut world = attached(|_| {})?;
-    write(&mut world, A, P, &[A])?;
-    world.write(A, Q)?;
-    world.run_if(|envelope| envelope.slot().is_none_or(|slot| slot.0 == 2))?;
-    world.flush(A)?;
-    world.step(Step::Crash(A))?;
-    restart(&mut world, B)?;
-    vouch(&mut world, FIRST, &[B, C])?;
-    world.heal()?;
-    assert!(world.sights().contains(Sight::NeedlessReset));
     Ok(())
 }
 

@@ -95,6 +95,19 @@ guards!(IgnoreForks, Fresh, fn both_others_are_reset_if_the_follower_has_more(wo
     take_over(&mut world, 2, &ALL)?;
 });
 
+/// Bug 704.
+#[test]
+#[should_panic(expected = "one complete replica is left")]
+fn known_issue_a_forked_replica_is_erased_although_one_other_holds_its_data() {
+    let mut world = super::restores::attached(|_| {}).unwrap();
+    fork(&mut world, &[Step::Submit(0, A), Step::Submit(1, A)], &[Step::SubmitLate(1, A)]).unwrap();
+    for step in [Step::Announce(B), Step::Stand(B, parvol_types::Term(9))] {
+        world.step(step).unwrap();
+        world.run_if(|it| it.body().is_some()).unwrap();
+    }
+    assert!(world.groups().filter(|it| !it.is_log_only()).count() > 1, "one complete replica is left");
+}
+
 /// A stores a write of the first owner in the slot that has the second one's fence elsewhere, and restarts.
 fn miss_a_fence(world: &mut World, meanwhile: &[Step]) -> Run {
     snapshot(world, A)?;

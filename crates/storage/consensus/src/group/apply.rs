@@ -16,7 +16,7 @@ impl Group {
                 (&follower.committed, false)
             }
             // Entries that it could not apply until it had joined might take the room that it needs to join.
-            Role::Follower(follower) if follower.resync.is_none() => {
+            Role::Follower(follower) if follower.resync.is_none() && !self.is_mending() => {
                 shared = IndexSet::through(self.log.shared_prefix(follower.committed.prefix()));
                 (&shared, false)
             }

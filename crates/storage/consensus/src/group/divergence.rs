@@ -3,7 +3,8 @@
 //! The entry was committed with the help of a disk that was then restored. An owner has vouched for that disk because the
 //! answer never counted, or the operator has trusted it by mistake. Both start a [period], so only entries of an earlier one
 //! than the term history's are in question. A replica that cannot rule it out does not join.
-//! At the leader's word it drops all that it has, takes the leader's checkpoint as a log-only untrusted replica, and is sent every block.
+//! It is mended if it can be (see `mending`). Otherwise it is *reset*, once `redundancy` allows that: it drops all that it has,
+//! takes the leader's checkpoint as a log-only untrusted replica, and is sent every block.
 //!
 //! | A replica may show | It knows them by |
 //! |---|---|
@@ -20,7 +21,7 @@ use super::{Group, Role};
 use crate::log::Log;
 use crate::vouch::period;
 use crate::{
-    Action, Body, Effect, Entry, IndexSet, Links, PeerCopies, Provenance, Reset, TermHistory, Voter,
+    Action, Body, Effect, Entry, IndexSet, Links, PeerCopies, Provenance, Reset, Stage, TermHistory, Voter,
 };
 
 impl Group {
@@ -57,7 +58,7 @@ impl Group {
         let is_of_this_period = |it: Provenance| period(it.last.term) == period(self.term);
         let agrees = self.log.accepted.term_history.continues(source)
             || is_of_this_period(source) && is_of_this_period(self.provenance());
-        let is_admitted = source.is_well_formed() && agrees;
+        let is_admitted = source.is_well_formed() && agrees && !self.is_mending();
         if is_admitted {
             self.note_foreign(source);
         }
@@ -67,7 +68,9 @@ impl Group {
     /// The copy under way is about to bring something of this slot. The host carries out the effects so far
     /// before it installs that.
     pub fn note_copied(&mut self, stamp: Index) {
-        if let Some(source) = self.leaders_provenance(stamp)
+        if self.is_mending() && !planted!(self.settings, ForgetUnfinishedMend) {
+            self.note_mended(stamp);
+        } else if let Some(source) = self.leaders_provenance(stamp)
             && !planted!(self.settings, ForgetCopiedBlocks)
         {
             self.note_foreign(source);
@@ -95,7 +98,10 @@ impl Group {
 
     /// Restates what it knows in the terms of a term history that it is about to accept.
     pub(super) fn carry_over_to(&mut self, term_history: &TermHistory) {
-        if let Some(foreign) = &mut self.foreign
+        // It has won an election in the middle of a mend, so its blocks are the chunk's.
+        if self.foreign.is_some_and(Provenance::is_mixed) {
+            self.foreign = Some(term_history.provenance(term_history.sealed()));
+        } else if let Some(foreign) = &mut self.foreign
             && foreign.term_history <= term_history.term()
             && term_history
                 .term_at(foreign.last.index)
@@ -164,9 +170,26 @@ impl Group {
         period(self.provenance().last.term) < period(self.term)
     }
 
+    /// Whether it has refused its leader's term history, and cannot be mended.
+    pub fn awaits_reset(&self) -> bool {
+        matches!(&self.role, Role::Follower(follower) if follower.has_diverged) && !self.is_mending()
+    }
+
+    /// Says that it has diverged, and how much of that term history a reset would take from it.
+    pub(super) fn refusal_of(&self, offered: &TermHistory) -> Body {
+        let (prefix, accepted) = (self.log.applied.prefix(), &self.log.accepted.term_history);
+        let is_prefix_own = self.foreign.is_none_or(|foreign| accepted.continues(foreign));
+        let in_blocks =
+            offered.end_of(accepted.term()).filter(|_| is_prefix_own).map_or(prefix, |end| end.min(prefix));
+        let ids = self.log.after(prefix).map(|entry| entry.id);
+        let last = ids.filter(|&id| id.index <= offered.base() || offered.keeps(id)).last();
+        Body::Diverged(Voter { prefix: last.map_or(in_blocks, |id| id.index), ..self.as_voter() })
+    }
+
     pub(super) fn on_diverged(&mut self, from: ReplicaId, voter: Voter) {
         if let Role::Leader(leader) = &mut self.role
             && let Some(peer) = leader.follower(from)
+            && (peer.incarnation, peer.stage) != (Some(voter.incarnation), Stage::Joined)
         {
             peer.diverged = Some(voter);
             self.has_unsaved_copies |= self.peer_copies.note(from, None);
@@ -176,7 +199,7 @@ impl Group {
     /// A reset removes a copy of the chunk, and a term history that is not sealed may yet lose to one that keeps what
     /// the follower shows. So the leader waits for the seal, unless that needs the follower.
     pub(super) fn reset_diverged_followers(&mut self, links: &impl Links) {
-        while let Role::Leader(leader) = &mut self.role
+        while let Role::Leader(leader) = &self.role
             && self.unsaved == 0
             && self.log_only_after.is_none()
         {
@@ -186,7 +209,14 @@ impl Group {
                     && !peer.is_full
                     && peer.log_only_after.is_none()
             };
-            let Some((to, voter)) = leader.followers.iter().find_map(|peer| Some((peer.id, peer.diverged?)))
+            let is_due = |peer: &&Progress| {
+                let may_be_mended = peer.is_mending()
+                    && !peer.has_tried_mend
+                    && !peer.is_full
+                    && !links.is_full(peer.id.node);
+                !may_be_mended && self.may_erase(peer, links)
+            };
+            let Some(&Progress { id: to, diverged: Some(voter), .. }) = leader.followers.iter().find(is_due)
             else {
                 return;
             };
@@ -198,6 +228,7 @@ impl Group {
             if !leader.serving && leader.members.majority(counts) {
                 return;
             }
+            let Role::Leader(leader) = &mut self.role else { return };
             let Some(peer) = leader.follower(to) else { return };
             peer.diverged = None;
             // It keeps its term, so it will have forgotten only what joining this term history makes up for.

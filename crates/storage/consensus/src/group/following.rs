@@ -21,7 +21,7 @@ pub(super) struct Follower {
     pub owes_vote: Option<(ReplicaId, Box<RequestVote>)>,
     pub owes_ack: bool,
     pub owes_checkpoint: bool,
-    /// Whether it has refused the leader's term history, and waits to be reset.
+    /// Whether it cannot join the leader's term history, and waits to be mended or reset.
     pub has_diverged: bool,
     pub committed: IndexSet<Index>,
     /// The latest fence of this term that it has been sent, and its slot.
@@ -39,12 +39,18 @@ pub(super) struct Follower {
 impl Group {
     pub(super) fn on_new_term(&mut self, from: ReplicaId, term_history: TermHistory) {
         let is_news = self.stage() == Stage::Unaware;
-        let has_diverged = is_news && self.diverges_from(&term_history);
+        let has_diverged = if is_news { self.diverges_from(&term_history) } else { self.is_mending() };
+        let refuses = is_news && has_diverged && !self.can_be_mended(&term_history);
         let Some(follower) = self.hear_leader(from) else { return };
-        (follower.owes_ack, follower.has_diverged) = (!has_diverged, has_diverged);
-        if has_diverged {
-            self.send(from, Body::Diverged(self.as_voter()));
+        (follower.owes_ack, follower.has_diverged) = (!refuses, has_diverged);
+        if refuses {
+            self.send(from, self.refusal_of(&term_history));
         } else if is_news {
+            self.mended_through = has_diverged.then_some(Index(0));
+            if has_diverged {
+                // An offer counts every applied slot as held.
+                self.log.rewind();
+            }
             self.log.offer(term_history);
         }
     }
@@ -150,6 +156,7 @@ impl Group {
         let Some(offered) = &self.log.offered else { return };
         let sealed = offered.term_history.sealed();
         if offered.known.prefix() < sealed
+            || self.is_mending()
             || self.log.damaged_in(&offered.term_history).any(|id| id.index <= sealed)
         {
             return;
@@ -198,6 +205,9 @@ impl Group {
             intent: self.held_intent(),
         };
         self.send(leader, Body::Ack(ack));
+        if let Some(offered) = self.log.offered.as_ref().filter(|_| self.is_mending()) {
+            self.send(leader, self.refusal_of(&offered.term_history));
+        }
     }
 
     pub(super) fn follower_timer(&self, follower: &Follower, links: &impl Links) -> Option<Timer> {

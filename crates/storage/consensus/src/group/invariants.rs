@@ -27,7 +27,7 @@ impl Group {
                     "it polls only without a leader"
                 );
                 assert!(
-                    !follower.has_diverged || self.stage() == Stage::Unaware,
+                    !follower.has_diverged || self.stage() == Stage::Unaware || self.is_mending(),
                     "it joins although it has diverged"
                 );
             }

@@ -89,8 +89,10 @@ pub(super) struct Progress {
     pub readmission: Option<Readmission>,
     /// The incarnation that needs only to join this leader's term history to be readmitted.
     pub readmitted_on_joining: Option<Incarnation>,
-    /// Present from its refusal of the term history until it is told to reset.
+    /// Present from its refusal of the term history until it is told to reset, or a resync has ended.
     pub diverged: Option<Voter>,
+    /// Whether such a resync has ended. It has failed if the follower says again that it has diverged.
+    pub has_tried_mend: bool,
 }
 
 impl Progress {
@@ -163,6 +165,11 @@ impl Leader {
     /// What is known of a member. The leader itself is the only one without.
     pub fn progress(&self, id: ReplicaId) -> Option<&Progress> {
         self.followers.iter().find(|peer| peer.id == id)
+    }
+
+    /// Whether a follower has diverged. Its mend or reset may then need resyncs that cannot wait for the seal.
+    pub fn has_diverged_follower(&self) -> bool {
+        self.followers.iter().any(|peer| peer.diverged.is_some())
     }
 
     /// The followers that are voters.

@@ -71,8 +71,7 @@ impl Group {
         let Role::Leader(leader) = &self.role else { return false };
         leader.progress(to).is_some_and(|peer| {
             let is_beyond_log = peer.is_full || peer.stored.prefix() < self.log.base;
-            is_beyond_log
-                && peer.stored.prefix() < self.log.applied.prefix()
+            (is_beyond_log && peer.stored.prefix() < self.log.applied.prefix() || peer.is_mending())
                 && leader.waits_for(peer, &self.log)
                 && leader.depends_on(to, self.untrusted, &self.log, links)
         })
@@ -85,7 +84,9 @@ impl Group {
         let lacks_only_the_seal = |peer: &Progress| {
             peer.log_only_after.is_some() && peer.stored.prefix() >= self.log.applied.prefix()
         };
-        !leader.serving && leader.progress(to).is_some_and(lacks_only_the_seal)
+        !leader.serving
+            && !leader.has_diverged_follower()
+            && leader.progress(to).is_some_and(lacks_only_the_seal)
     }
 
     /// Whether the copy to a follower should end without its remaining blocks, by

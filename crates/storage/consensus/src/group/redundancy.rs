@@ -1,4 +1,6 @@
-//! A replica gives up data for lack of room only if a majority without it has synced that data.
+//! A replica gives up data only if a majority without it has synced that data.
+//!
+//! A reset (see `divergence`) removes all that a follower holds, and the leader decides that alone.
 //!
 //! Cutting a copy short (see `log_only`) removes one copy of whatever the follower held. The decision has
 //! two halves, and each is made by the replica that has the facts. The leader names a slot through which the
@@ -29,7 +31,7 @@ use parvol_types::{Index, ReplicaId};
 use super::leadership::{Leader, Progress};
 use super::{Group, Role};
 use crate::log::Log;
-use crate::{CommitInfo, IndexSet, PeerCopies, Stage};
+use crate::{CommitInfo, IndexSet, Links, PeerCopies, Stage};
 
 impl Progress {
     /// The slot through which it is known to have synced everything. An untrusted replica's acks are good for this,
@@ -45,6 +47,7 @@ impl Progress {
         let released = if self.log_only_after.is_some() { self.base } else { Index(0) };
         let next_held = self.stored.next_not_in(&IndexSet::default(), released.max(held_twice_through));
         self.stage == Stage::Unaware
+            || self.is_mending()
             || self.awaits_all_voters() && checkpoint > held_twice_through
             || self.refused_for > held_twice_through
             || next_held.is_some_and(|slot| slot <= checkpoint)
@@ -98,9 +101,27 @@ impl Group {
             Some(_) if planted!(self.settings, CutShortWithoutOtherVoter) => leader.last,
             None => self.log.accepted.stored.prefix(),
             Some(other) if other.log_only_after.is_some() && follower.log_only_after.is_none() => Index(0),
+            // Otherwise each of two that have diverged would wait for the other.
+            Some(Progress { diverged: Some(other), .. }) if follower.diverged.is_some() => other.prefix,
             Some(other) if other.incarnation.is_none() && follower.awaits_all_voters() => Index(0),
             Some(other) => other.held_through(&self.peer_copies),
         })
+    }
+
+    /// Whether a follower has diverged, and a majority of complete replicas without it has synced all that it may hold
+    /// of this term history. Only a rollback makes a replica diverge for good, and the earlier reports of a voter that
+    /// was rolled back are void. So a voter that can be asked must have joined.
+    pub(super) fn may_erase(&self, follower: &Progress, links: &impl Links) -> bool {
+        let (Role::Leader(leader), Some(voter)) = (&self.role, follower.diverged) else { return false };
+        let is_complete = |other: &Progress| {
+            let is_absent = other.incarnation.is_none() && !links.is_up(other.id.node);
+            other.id != follower.id
+                && other.log_only_after.is_none()
+                && other.diverged.map_or(other.stage == Stage::Joined || is_absent, |it| !it.is_log_only)
+        };
+        self.held_twice_through(follower.id) >= voter.prefix.min(self.log.accepted.term_history.sealed())
+            && leader.members.majority(|id| leader.progress(id).is_none_or(is_complete))
+            || planted!(self.settings, ResetAnyDiverged)
     }
 
     /// Whether a follower is likely to agree to skip the blocks of a checkpoint at the applied prefix.
@@ -111,6 +132,9 @@ impl Group {
     /// The follower's half: whether it agrees to take a checkpoint without the blocks that go with it.
     /// If not, its acks say why, and the leader goes on with a whole copy.
     pub(super) fn consent_to_skip_blocks(&mut self, checkpoint: Index, held_twice_through: Index) -> bool {
+        if self.is_mending() {
+            return false;
+        }
         let in_blocks = if self.is_log_only() { Index(0) } else { self.log.applied.prefix() };
         let last_held = in_blocks.max(self.log.last_entry_through(checkpoint));
         // It cannot tell which of its entries matter before it has seen the leader's term history.

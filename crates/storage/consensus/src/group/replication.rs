@@ -18,6 +18,7 @@ impl Group {
         let stored_by_all = leader.voters().map(|peer| peer.stored.prefix()).min();
         let stored_by_all = links.clock().and(stored_by_all).unwrap_or_default();
         self.unforked_through = self.unforked_through.max(stored_by_all);
+        let has_diverged_follower = leader.has_diverged_follower();
         let mut unreadable = None;
         for at in 0..leader.followers.len() {
             let stored_by_others = leader.stored_by_others(&leader.followers[at], log, &self.peer_copies);
@@ -62,10 +63,11 @@ impl Group {
             // A later entry may trim what a full follower has no room for. A copy carries the trims first.
             let is_stuck =
                 peer.has_stayed_full(self.settings.timeout) && peer.stored.prefix() < log.applied.prefix();
-            let is_behind = peer.stored.prefix() < log.base;
+            let is_behind = peer.stored.prefix() < log.base || peer.is_mending();
             // Those trims may free the room that the seal lacks. A follower that has applied more would refuse the copy.
-            let is_resync_useful =
-                leader.serving || seal_lacks_room && peer.is_full && peer.applied <= log.applied.prefix();
+            let is_resync_useful = leader.serving
+                || (has_diverged_follower || seal_lacks_room && peer.is_full)
+                    && peer.applied <= log.applied.prefix();
             let needs_resync = is_behind || is_stuck || peer.log_only_after.is_some() && is_resync_useful;
             if needs_resync && !peer.resyncing && is_complete {
                 // It applies and releases what it holds first, so that the copy does not store that twice.
@@ -178,6 +180,9 @@ impl Group {
         }
         peer.heard = true;
         peer.stage = peer.stage.max(ack.stage);
+        if peer.stage == Stage::Joined {
+            peer.diverged.take_if(|voter| voter.incarnation == ack.incarnation);
+        }
         peer.untrusted &= ack.untrusted;
         if can_compare {
             peer.stored.extend(&ack.stored);
@@ -213,6 +218,11 @@ impl Group {
         if !leader.serving {
             if sealed {
                 leader.committed = IndexSet::through(leader.last);
+            }
+            // A resync cannot take a follower back. What one has applied of this term history is final, as in a vote.
+            let needs_resyncs = leader.has_diverged_follower();
+            for peer in leader.followers.iter().filter(|peer| needs_resyncs && peer.stage != Stage::Unaware) {
+                leader.committed.extend(&IndexSet::through(peer.applied.min(leader.last)));
             }
             return;
         }

@@ -21,7 +21,7 @@ impl Group {
     /// Whether a resync must also replace the blocks that *it* has changed after that slot. The leader's branch may
     /// never have touched them. False only for planted faults.
     pub fn resyncs_own_changes(&self) -> bool {
-        self.repairs_forks() && !planted!(self.settings, ResyncOnlyLeadersChanges)
+        self.is_mending() || self.repairs_forks() && !planted!(self.settings, ResyncOnlyLeadersChanges)
     }
 
     /// Keeps what the replica knew of that before it was reopened.
@@ -40,7 +40,7 @@ impl Group {
     /// `through`. It replaces any copy under way, and nothing is applied until it ends.
     pub fn begin_resync(&mut self, from: ReplicaId, term: Term, since: Index, through: Index) -> bool {
         let applied = self.log.applied.prefix();
-        let is_news = applied < through || applied == through && self.is_log_only();
+        let is_news = applied < through || applied == through && (self.is_log_only() || self.is_mending());
         let is_unchecked = self.stage() == Stage::Unaware && self.could_diverge();
         if term != self.term || since > self.blocks_through() || !is_news || is_unchecked {
             return false;
@@ -101,6 +101,7 @@ impl Group {
             }
             return false;
         }
+        self.finish_mending(checkpoint.index);
         self.note_copied(checkpoint.index);
         (self.chunk_state, self.log_only_after) = (checkpoint.chunk_state, log_only_after);
         (self.log.applied, self.log.base) = (IndexSet::through(checkpoint.index), checkpoint.index);
@@ -122,6 +123,7 @@ impl Group {
             && let Some(peer) = leader.follower(to)
         {
             peer.resyncing = false;
+            peer.has_tried_mend |= peer.diverged.take().is_some();
             peer.start_over();
         }
     }

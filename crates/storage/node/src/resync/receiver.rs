@@ -55,13 +55,23 @@ impl ResyncReceiver {
         snapshots: &[Index],
         resumes: Option<ResumePoint>,
     ) -> ResyncMessage {
-        let (chunk, since, applied) = (self.replica.chunk, group.resync_since(), group.applied().last());
+        let (chunk, since) = (self.replica.chunk, group.resync_since());
+        // A leader leaves out the changes of a follower that has applied nothing since its last pass.
+        let applied = group.applied().last().max(if group.is_mending() { since.next() } else { since });
         let is_well_formed = snapshots.len() <= MAX_CHUNK_SNAPSHOTS
             && snapshots.is_sorted_by(|earlier, later| earlier < later)
             && snapshots.iter().all(|&slot| slot <= through && through.0 <= MAX_COUNTER);
-        if !is_well_formed || !group.begin_resync(pass.from, term, since, through) {
+        // A mend must reach every layer.
+        let misses_a_layer = group.is_mending()
+            && (layers::newest(&context.store, chunk) > through
+                || layers::has_skipped(&context.store, chunk, snapshots));
+        if !is_well_formed || misses_a_layer || !group.begin_resync(pass.from, term, since, through) {
             return ResyncMessage::Refused;
         }
+        if group.is_mending() {
+            tracing::info!(%chunk, %since, "mending a replica that may show a write which an election has dropped");
+        }
+        self.record.take_if(|_| !group.may_resume_resync());
         // A replica that was reset has no blocks worth keeping, and has frozen only the layers that came later.
         if group.blocks_through() == Index(0) && layers::has_skipped(&context.store, chunk, snapshots) {
             context.store.erase(chunk);

@@ -1,0 +1,16 @@
+# 705. A replica that cannot be mended waits for the third voter
+
+**Open.** It is the price of the guard of [bug 700](700-sound-replica-erased.md).
+
+## How it showed
+The model's walk 3,000,000,071 found it. A disk is rolled back, and a vouched election drops a write that another replica has applied within its prefix.
+That replica also has the only second copy of earlier writes, and the third voter is down or has no room for them. The chunk waits until that voter returns or gets room.
+`parvol volume salvage` copies the leader's data meanwhile.
+
+## Cause
+A mend never takes a replica's applied prefix back, and a reset would leave those writes on one disk. 0.2.0 reset it, and served.
+A mend that ends at an earlier checkpoint would do. It needs a message that names the prefix which both share.
+
+## Test
+`known_issue_one_that_has_really_diverged_waits_for_the_third_voter` in `model/tests/scenarios/mending.rs`.
+When a walk stalls with such a replica beside a full voter that was rolled back or reset, the model gives room, and then demands every write back.

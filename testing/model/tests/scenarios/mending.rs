@@ -1,0 +1,103 @@
+//! A replica that may have diverged gives up nothing that the chunk could need (bug 700).
+
+use parvol_model::{Envelope, Link, Packet, Promise, Sight, Step, Violation, World};
+
+use super::restores::{
+    FIRST, Run, attached, guards, prepare_vouch, restart, restore, settle, then, vouch, write, write_unheard,
+};
+use super::{A, B, C, P, Q, serves};
+
+/// A dies. The owner vouches for B and C, and C dies once it has voted, so B leads a term that is not sealed.
+fn elect_b_unsealed(world: &mut World) -> Run {
+    world.flush(A)?;
+    then(world, &[Step::Crash(A)], &[])?;
+    [B, C].into_iter().try_for_each(|at| restart(world, at))?;
+    prepare_vouch(world, FIRST, &[B, C])?;
+    [Step::Vouch(0, B), Step::Vouch(0, C)].into_iter().try_for_each(|step| world.step(step))?;
+    let is_offer = |it: &Envelope| matches!(it.body(), Some(parvol_consensus::Body::NewTerm(_)));
+    world.run_if(|it| it.to != A && !is_offer(it))?;
+    assert!(world.group(B).unwrap().is_leader() && !serves(world, B));
+    then(world, &[Step::Crash(C), Step::Start(A), Step::Link(B, C, Link::Down)], &[])?;
+    world.step(Step::Timeout(B))
+}
+
+/// A alone has the entry in this slot, and has applied the next.
+fn apply_past_an_orphan(world: &mut World, slot: u64) -> Run {
+    write(world, A, P, &[A])?;
+    world.write(A, Q)?;
+    world.run_if(|it| it.to != C && it.slot().is_none_or(|it| it.0 == slot + 1)).map(drop)
+}
+
+#[test]
+fn one_that_cannot_tell_whether_it_applied_an_orphan_is_mended() -> Run {
+    let mut world = attached(|_| {})?;
+    apply_past_an_orphan(&mut world, 1)?;
+    world.flush(A)?;
+    world.step(Step::Crash(A))?;
+    restart(&mut world, B)?;
+    vouch(&mut world, FIRST, &[B, C])?;
+    world.heal()?;
+    assert!(world.sights().contains(Sight::Mended) && !world.sights().contains(Sight::Reset));
+    Ok(())
+}
+
+guards!(ResetAnyDiverged, Durable, fn the_only_second_copy_is_mended_and_seals_the_term(world) {
+    write(&mut world, A, P, &[A, B])?;
+    apply_past_an_orphan(&mut world, 2)?;
+    elect_b_unsealed(&mut world)?;
+    world.run_among(&[A, B])?;
+    assert!(world.sights().contains(Sight::Mended) && !world.group(A).unwrap().is_log_only());
+    vouch(&mut world, FIRST, &[A, B])?;
+    assert!(serves(&world, A) || serves(&world, B));
+});
+
+/// A has checkpointed a write that B has forgotten. Both have an acknowledged one that C lacks, and C is down.
+fn diverge_beside_a_dead_voter(world: &mut World) -> Run {
+    write(world, A, P, &[A, B])?;
+    world.step(Step::Backup(B))?;
+    write_unheard(world, 1, Q, &[A, B])?;
+    settle(world, &[A])?;
+    restore(world, B)?;
+    elect_b_unsealed(world)?;
+    world.run_among(&[A, B])
+}
+
+guards!(ResetAnyDiverged, Durable, fn one_that_has_really_diverged_is_reset_only_once_two_others_hold_its_data(world) {
+    diverge_beside_a_dead_voter(&mut world)?;
+    assert_eq!(world.blocks(A), [1, 2]);
+    world.heal()?;
+    assert!(world.sights().contains(Sight::Reset));
+});
+
+/// Bug 705.
+#[test]
+#[should_panic(expected = "no leader serves without the third voter")]
+fn known_issue_one_that_has_really_diverged_waits_for_the_third_voter() {
+    let mut world = attached(|_| {}).unwrap();
+    diverge_beside_a_dead_voter(&mut world).unwrap();
+    vouch(&mut world, FIRST, &[A, B]).unwrap();
+    assert!(serves(&world, A) || serves(&world, B), "no leader serves without the third voter");
+}
+
+guards!(ForgetUnfinishedMend, Final, fn a_mend_that_a_crash_interrupts_starts_again(world) {
+    // A applies a second write to Q, which B then forgets.
+    [Q, P].into_iter().try_for_each(|page| write(&mut world, A, page, &[A, B]))?;
+    world.step(Step::Backup(B))?;
+    write_unheard(&mut world, 2, Q, &[A, B])?;
+    world.flush(A)?;
+    then(&mut world, &[Step::Crash(A)], &[])?;
+    restore(&mut world, B)?;
+    vouch(&mut world, FIRST, &[B, C])?;
+    write(&mut world, B, P, &[B, C])?;
+
+    // The mend brings the new P, and does not reach Q.
+    [Step::Start(A), Step::Timeout(B)].into_iter().try_for_each(|step| world.step(step))?;
+    world.run_if(|it| !matches!(it.packet, Packet::Piece(_, 2.., _)))?;
+    world.flush(A)?;
+    assert_eq!(world.blocks(A), [4, 3]);
+    restart(&mut world, A)?;
+    then(&mut world, &[Step::Announce(A), Step::BreakResyncs(B), Step::Timeout(B)], &[A, B, C])?;
+    if world.blocks(A) != world.blocks(B) {
+        return Err(Violation { promise: Promise::Final, what: format!("A has {:?}", world.blocks(A)) });
+    }
+});
