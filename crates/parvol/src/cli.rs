@@ -452,7 +452,6 @@ pub enum NodeCommand {
     /// A node that has restarted, or was paused or cut off, cannot prove that its disk is current. If another
     /// replica is down as well and no attached owner can vouch for the two, their chunks wait for this.
     /// Vouching for a disk that is in fact old can lose acknowledged writes.
-    /// For a node's new disk, this also vouches that the one which it replaces has not served since.
     Trust {
         /// The nodes
         #[arg(required_unless_present = "without", conflicts_with = "without")]
@@ -460,6 +459,9 @@ pub enum NodeCommand {
         /// Vouch for every node that shares a waiting chunk with these absent ones
         #[arg(long, value_name = "ID", num_args = 1..)]
         without: Vec<u32>,
+        /// Also vouch that each node's old disk has not served since its new one took over. Use it only when `status` asks
+        #[arg(long, conflicts_with = "without")]
+        new_disk: bool,
     },
 }
 

@@ -81,7 +81,9 @@ fn run(cli: &Cli) -> Result<()> {
             NodeCommand::Remove(evacuation) => admin()?.remove(evacuation),
             NodeCommand::Resume(nodes) => admin()?.resume(nodes),
             NodeCommand::Reserve(command) => admin()?.set_reserves(command),
-            NodeCommand::Trust { ids, without } if without.is_empty() => admin()?.trust(ids),
+            NodeCommand::Trust { ids, without, new_disk } if without.is_empty() => {
+                admin()?.trust(ids, *new_disk)
+            }
             NodeCommand::Trust { without, .. } => admin()?.trust_without(without),
         },
         Command::Manager(ManagerCommand::Run) => roles::manager::run(global),

@@ -84,7 +84,7 @@ impl Simulation {
         count("disks that the operator trusted", 1);
         self.demand_within(TIMEOUT, "`node trust` to work", |simulation| {
             let now = simulation.now();
-            simulation.control.decide(|cluster| cluster.trust(now, node)).is_some()
+            simulation.control.decide(|cluster| cluster.trust_new_disk(now, node)).is_some()
         })
     }
 

@@ -396,6 +396,11 @@ impl Managers {
         self.command_node(node, "trust", &())
     }
 
+    /// The same, and that the disk which it replaces has not served since.
+    pub fn trust_new_disk(&self, node: NodeId) -> Result<(), CallError> {
+        self.command_node(node, "trust-new-disk", &())
+    }
+
     /// Reports as a node.
     pub fn heartbeat(&self, beat: &Heartbeat) -> Result<HeartbeatReply, CallError> {
         let mut heard = self.post_packed("heartbeats", beat)?;

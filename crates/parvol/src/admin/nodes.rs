@@ -99,8 +99,11 @@ impl Admin {
         })
     }
 
-    pub fn trust(&self, ids: &[u32]) -> Result<()> {
-        ids.iter().try_for_each(|&id| self.managers.trust(NodeId(id)))?;
+    pub fn trust(&self, ids: &[u32], is_new_disk: bool) -> Result<()> {
+        ids.iter().copied().map(NodeId).try_for_each(|id| match is_new_disk {
+            true => self.managers.trust_new_disk(id),
+            false => self.managers.trust(id),
+        })?;
         report(self.json, &json!({ "trusted": ids }), |_| {
             format!("Vouched for the disk of node {}.", list(ids))
         })
@@ -116,7 +119,7 @@ impl Admin {
             "no chunk waits for node {} that trust would help, so no node was trusted; see `parvol status`",
             list(absent)
         );
-        self.trust(&Vec::from_iter(untrusted))
+        self.trust(&Vec::from_iter(untrusted), false)
     }
 
     fn evacuate(&self, evacuation: &Evacuation, admin_state: AdminState, done: &str) -> Result<()> {

@@ -105,6 +105,7 @@ call("delete", snapshots + "/{snapshot}", status=404, name="db", snapshot="first
 call("get", "/v1/ok-to-stop", nodes="1,2")
 call("get", "/v1/ok-to-stop", status=400, nodes="one")
 call("post", "/v1/nodes/{id}/trust", id=1)
+call("post", "/v1/nodes/{id}/trust-new-disk", id=1)
 call("post", "/v1/nodes/{id}/reserve", "released", id=1)
 call("post", "/v1/nodes/{id}/duty", "drain", id=4)
 call("get", "/v1/nodes/{id}", id=4)

@@ -88,11 +88,16 @@ impl Node {
         if let Some(contact) = node_spec.contact {
             self.context.peers.continuity.on_contact_echoed(contact, node_spec.is_first);
         }
+        let waived =
+            Vec::from_iter(node_spec.assignments.iter().filter(|it| is_waived(it)).map(|it| it.chunk));
         for assignment in node_spec.assignments {
             self.assign(assignment);
         }
         if node_spec.trusted == Some(self.context.trust) {
             let revision = node_spec.trusted_at;
+            for chunk in waived {
+                self.replicas.touch(chunk).into_iter().for_each(|it| it.ignore_trust(revision));
+            }
             self.replicas.touch_where(|it| !it.was_trusted_at(revision), |it| it.trust(revision));
         }
         Ok(())
@@ -266,4 +271,12 @@ impl Node {
             meters: self.context.meters.report(&self.context.store, self.context.now),
         }
     }
+}
+
+/// Whether the operator has written this member off, for its successor on the node's next disk. The chunk may have
+/// served without any majority that it knows of, so no word about its disk makes it a voter again (C9).
+fn is_waived(assignment: &Assignment) -> bool {
+    let id = assignment.replica;
+    assignment.leaving.contains(&id)
+        && assignment.vouched_successor.is_some_and(|next| next.node == id.node && next.serial > id.serial)
 }

@@ -364,6 +364,11 @@ impl Replica {
         self.timer.forget_failures();
     }
 
+    /// Uses up that word without taking it.
+    pub fn ignore_trust(&mut self, revision: u64) {
+        self.spec.trusted_at = Some(revision);
+    }
+
     pub fn was_trusted_at(&self, revision: u64) -> bool {
         self.spec.trusted_at == Some(revision)
     }

@@ -86,7 +86,8 @@ impl Cluster {
         let silent_since = running.map_or(claim.first_asked, |heard| heard.at.max(claim.first_asked));
         let is_gone = self.peers_reaching(now, report.node).next().is_none()
             && (has_stopped || claim.last_asked >= silent_since + WATCH);
-        (!is_gone).then_some(HeartbeatReply::Wait(record.location.address))
+        (!is_gone || self.is_second_unproved_move(beat))
+            .then_some(HeartbeatReply::Wait(record.location.address))
     }
 
     /// The number that a node must echo with this heartbeat, because a newcomer claims its id. If `seen` is that echo,

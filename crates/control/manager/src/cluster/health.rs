@@ -219,8 +219,7 @@ impl<'a> Assessment<'a> {
 
     fn stall(&self, chunk: ChunkId, record: &ChunkRecord) -> Fault {
         let Self { cluster, now, .. } = *self;
-        let reporting = record.target.iter().filter(|member| cluster.word_of(now, chunk, member).is_some());
-        if cluster.awaits_word(now, chunk, record) && reporting.count() >= MAJORITY {
+        if cluster.awaits_word(now, chunk, record) {
             return Fault::BothDisks(record.newest().replica.node);
         }
         let mut oldest: Vec<_> = record.members().copied().collect();

@@ -46,6 +46,7 @@ mod stop_check;
 mod stuck;
 mod succession;
 mod timelines;
+mod unproved_moves;
 mod usage;
 mod versions;
 mod views;
@@ -288,6 +289,7 @@ impl Cluster {
             return;
         };
         let old = mem::replace(&mut node.record, record);
+        node.note_move_from(&old);
         let has_new_disk = old.disk != node.record.disk;
         let has_moved = (old.cell, node.host, node.rack) != (cell, host, rack);
         (node.changed, node.host, node.rack) = (self.revision, host, rack);

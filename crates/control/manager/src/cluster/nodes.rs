@@ -16,6 +16,7 @@ use super::replicas::{ReplicaKey, ReportedReplicas};
 use super::reserve::needs_reserve;
 use super::space::Space;
 use super::stuck::StuckMembers;
+use super::unproved_moves::UnprovedMove;
 use super::{Change, Cluster, NodeRecord, Topic};
 
 /// A node that is silent for this long is down. That only stops it being given new replicas.
@@ -49,6 +50,7 @@ pub(super) struct Node {
     /// When it last reported while its disk had no replica to hold, unless it may have used one since.
     pub unused_at: Option<Time>,
     pub claims: Claims,
+    pub unproved_move: UnprovedMove,
     pub stuck: StuckMembers,
     /// How often a drain's copy of each chunk has been called off while this node's disk was full.
     pub misfits: BTreeMap<ChunkId, u64>,
@@ -141,6 +143,7 @@ impl Node {
             unused_at: None,
             stuck,
             claims,
+            unproved_move: UnprovedMove::default(),
             misfits,
         }
     }
@@ -154,6 +157,7 @@ impl Node {
                 && heard.replicas.chunks().any(|chunk| self.chunks.contains_key(&chunk))
         });
         self.heard = Some(heard);
+        self.settle_move();
     }
 
     /// Notes that a chunk with a member here has changed.
@@ -275,6 +279,9 @@ impl Cluster {
         self.hear_testimonies(now, &beat.report);
         if let Some(refusal) = self.refusal(now, &beat) {
             self.note_claim(now, &beat);
+            if matches!(refusal, HeartbeatReply::Wait(_)) {
+                self.note_waiting_move(now, &beat);
+            }
             return refusal;
         } else if self.awaits_inventory(&beat.report) {
             return HeartbeatReply::SendInventory;
@@ -369,15 +376,14 @@ impl Cluster {
     /// Records the operator's word that a node's disk, as the node now reports it, forgot nothing.
     pub fn trust(&self, now: Time, id: NodeId) -> Result<Vec<Change>, Rejection> {
         let node = self.node(id)?;
-        let report = &node.live(now).ok_or(Rejection::NodeDown(id))?.report;
-        if report.is_isolated {
-            return Err(Rejection::NodeIsolated(id));
-        }
-        let trusted = Some(report.trust);
-        let mut record = NodeRecord { trusted, trusted_at: self.revision + 1, ..node.record.clone() };
-        let mut changes = self.vouch_for_successors(now, id, &mut record);
-        changes.push(Change::Node(id, record));
-        Ok(changes)
+        let trust = match node.live(now) {
+            Some(heard) if heard.report.is_isolated => return Err(Rejection::NodeIsolated(id)),
+            Some(heard) => heard.report.trust,
+            None => node.waiting_trust(now).ok_or(Rejection::NodeDown(id))?,
+        };
+        let record =
+            NodeRecord { trusted: Some(trust), trusted_at: self.revision + 1, ..node.record.clone() };
+        Ok(vec![Change::Node(id, record)])
     }
 
     /// Whether this manager is so new that some healthy node may not have found it yet.

@@ -91,7 +91,8 @@ impl<'c> Placer<'c> {
     ) -> ChunkRecord {
         let (mut next, to) = (record.clone(), new.replica.node);
         next.generation += 1;
-        next.vouched_successor = None;
+        // A waiver lasts until its member is retired.
+        next.vouched_successor.take_if(|_| record.leaving.is_empty());
         next.target.retain(|member| member != old);
         next.target.push(new);
         next.leaving.push(*old);

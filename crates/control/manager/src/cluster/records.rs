@@ -8,7 +8,6 @@ use parvol_types::version::{Level, Program};
 use parvol_types::{ChunkId, DiskId, Epoch, NodeId, ReplicaId, Term, TrustId, VolumeId};
 
 use super::fills::Fill;
-use super::recovery::NO_TRUST;
 use super::snapshots::SnapshotList;
 use super::timelines::Timeline;
 use super::{RevocationList, format};
@@ -74,14 +73,6 @@ impl NodeRecord {
         let history = self.earlier.iter().copied().chain([(self.disk, self.trust)]);
         self.earlier.contains(&(disk, trust))
             && history.rev().find(|seen| seen.0 == disk) != Some((disk, trust))
-    }
-
-    /// Makes every trust id under which an earlier disk was reported count as superseded.
-    pub(super) fn supersede(&mut self, disk: DiskId) {
-        if disk != self.disk {
-            self.earlier.retain(|&seen| seen != (disk, NO_TRUST));
-            self.earlier.push((disk, NO_TRUST));
-        }
     }
 
     /// What [`Self::earlier`] becomes when the node reports this disk and trust id.

@@ -35,6 +35,7 @@ impl Cluster {
             let troubled = present().filter(|(_, node)| self.is_troubled(now, node));
             problems.extend(abridge(troubled, |(&id, node)| self.explain_node(&assessment, id, node)));
         }
+        problems.extend(self.explain_waiting_moves(now));
         problems.extend(self.explain_reserves());
         if total < REPLICAS {
             problems.push(format!("The cluster has {}, and a volume needs three.", plural(total, "node")));
@@ -110,8 +111,8 @@ impl Cluster {
             ),
             Fault::BothDisks(node) => format!(
                 "{which} stalled: a node was lost just as the new disk of node {node} took over from its old one; \
-                 bring the lost node back, or run `parvol node trust {node}` if the old disk has not served with it \
-                 since."
+                 bring the lost node back, or run `parvol node trust {node} --new-disk` if the old disk has not served \
+                 with it since."
             ),
             Fault::LostAndDown { lost, down } => format!(
                 "{which} stalled without a majority, waiting for {}, or for {}, which runs on another disk now.",

@@ -4,12 +4,13 @@
 //! has been promoted, and the new disk from then on. While both are voters it also needs the operator's
 //! word, for the reason that `docs/protocol.md` gives under "Members".
 
+use parvol_api::Rejection;
 use parvol_types::control::Newest;
 use parvol_types::limits::TRANSACTION_OPS;
 use parvol_types::{ChunkId, NodeId, Time};
 
 use super::records::Member;
-use super::{Change, ChunkRecord, Cluster, NodeRecord};
+use super::{Change, ChunkRecord, Cluster};
 
 /// Whose majority a chunk needs while one of its members is replaced.
 pub(super) enum Voters {
@@ -25,9 +26,11 @@ impl Cluster {
     /// How far the chunk's replicas say that its move has come. This holds for moves to any node.
     pub(super) fn voters(&self, now: Time, chunk: ChunkId, record: &ChunkRecord) -> Voters {
         let mut reports = self.promotion_reports(now, chunk, record).peekable();
-        if reports.peek().is_none() {
+        if record.vouched_successor == Some(record.newest().replica) {
+            Voters::New
+        } else if reports.peek().is_none() {
             Voters::Old
-        } else if record.vouched_successor.is_none() && reports.all(|newest| newest.is_replacing) {
+        } else if reports.all(|newest| newest.is_replacing) {
             Voters::Both
         } else {
             Voters::New
@@ -40,31 +43,30 @@ impl Cluster {
         record.leaving.iter().find(|member| member.replica.node == record.newest().replica.node)
     }
 
-    /// Whether a chunk that does not serve has a voter on each of one node's disks, and the new disk runs.
+    /// Whether a chunk that does not serve has a voter on each of one node's disks, and a waiver would give it a majority.
     pub(super) fn awaits_word(&self, now: Time, chunk: ChunkId, record: &ChunkRecord) -> bool {
         self.predecessor(now, chunk, record).is_some()
             && matches!(self.voters(now, chunk, record), Voters::Both)
             && self.word_of(now, chunk, record.newest()).is_some()
-            && record.target.iter().any(|member| self.word_of(now, chunk, member).is_none())
+            && record.target.iter().filter(|member| self.word_of(now, chunk, member).is_none()).count() == 1
             && self.serving(now, chunk, record).is_none()
     }
 
-    /// What `parvol node trust` does for those chunks. It leaves room in the transaction for the node's record
-    /// and the audit log's.
+    /// [`Self::trust`], and the operator's further word that the node's old disk has not served in those chunks.
     ///
-    /// The old disk and the lost voter would be a majority that lacks every write from now on. So that
-    /// record marks the old disk as an old copy, which does not vote if it returns.
-    pub(super) fn vouch_for_successors(&self, now: Time, id: NodeId, node: &mut NodeRecord) -> Vec<Change> {
-        let vouch = |&chunk: &ChunkId| {
+    /// The old disk and the lost voter would be a majority that lacks every write from now on. So a node
+    /// takes no later trust for a member that its assignment shows to be waived.
+    pub fn trust_new_disk(&self, now: Time, id: NodeId) -> Result<Vec<Change>, Rejection> {
+        let trust = self.trust(now, id)?;
+        let waive = |&chunk: &ChunkId| {
             let record = self.chunk(chunk);
             let successor = record.newest().replica;
-            if successor.node != id || !self.awaits_word(now, chunk, record) {
-                return None;
-            }
-            node.supersede(self.predecessor(now, chunk, record)?.disk);
-            Some(Change::Chunk(chunk, ChunkRecord { vouched_successor: Some(successor), ..record.clone() }))
+            (successor.node == id && self.awaits_word(now, chunk, record)).then(|| {
+                Change::Chunk(chunk, ChunkRecord { vouched_successor: Some(successor), ..record.clone() })
+            })
         };
-        self.index.on(id).moving.iter().filter_map(vouch).take(TRANSACTION_OPS - 2).collect()
+        // The transaction also has the node's record and the audit log's.
+        Ok(self.index.on(id).moving.iter().filter_map(waive).take(TRANSACTION_OPS - 2).chain(trust).collect())
     }
 
     fn promotion_reports(

@@ -6,6 +6,7 @@ mod interrupted_moves;
 mod lost_nodes;
 mod recoveries;
 mod replaced_disks;
+mod unproved_moves;
 #[path = "../world/mod.rs"]
 mod world;
 

@@ -56,7 +56,7 @@ fn status_says_what_a_chunk_needs_when_a_node_is_lost_during_a_rebuild_on_the_sa
     world.pass(A_WHILE);
     let successor = world.cluster.node_spec(rebuilt, 0).unwrap().assignments[0].replica;
     let trust = |world: &mut World| {
-        world.decide(|cluster, now| cluster.trust(now, rebuilt)).unwrap();
+        world.decide(|cluster, now| cluster.trust_new_disk(now, rebuilt)).unwrap();
         world.cluster.node_spec(NodeId(1), 0).unwrap().assignments[0].vouched_successor
     };
     assert_says(&world, &format!("waiting for node 3, or for disk {:016x} of node 2", old.id.0));
@@ -83,12 +83,23 @@ fn status_says_what_a_chunk_needs_when_a_node_is_lost_during_a_rebuild_on_the_sa
     assert_says(&world, &format!("waiting for node 3, or for disk {:016x} of node 2", new.id.0));
     assert_eq!(trust(&mut world), None);
 
-    world.node(2).disk = new;
+    let old = std::mem::replace(&mut world.node(2).disk, new);
     let beat = world.heartbeat(rebuilt);
     ask(&mut world, &beat);
-    assert_says(&world, "run `parvol node trust 2` if the old disk has not served");
+    assert_says(&world, "run `parvol node trust 2 --new-disk` if the old disk has not served");
+    // Bug 701: this word says only that no disk was restored.
+    world.decide(|cluster, now| cluster.trust(now, rebuilt)).unwrap();
+    assert_eq!(world.cluster.node_spec(rebuilt, 0).unwrap().assignments[0].vouched_successor, None);
     assert_eq!(trust(&mut world), Some(successor));
 
-    // With the lost node, the old disk would be a majority that lacks every write from now on.
-    assert_eq!(ask(&mut world, &on_old_disk), HeartbeatReply::Superseded);
+    // Bug 702: with the lost node, the old disk would be a majority that lacks every write from now on.
+    let new = std::mem::replace(&mut world.node(2).disk, old);
+    (world.node(1).up, world.node(3).up) = (false, true);
+    [2, 3].into_iter().for_each(|id| world.node(id).untrusted = true);
+    world.pass(A_WHILE);
+    assert_says(&world, &format!("waiting for node 1, or for disk {:016x} of node 2", new.id.0));
+    assert_eq!(
+        world.cluster.node_spec(rebuilt, 0).unwrap().assignments[0].vouched_successor,
+        Some(successor)
+    );
 }

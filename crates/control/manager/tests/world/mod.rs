@@ -254,6 +254,19 @@ impl World {
         up.into_iter().for_each(|id| self.report(id));
     }
 
+    /// A new manager loads the records.
+    pub fn restart_manager(&mut self) {
+        let (mut nodes, mut others) = (BTreeMap::new(), Vec::new());
+        for change in self.stored.iter().cloned() {
+            match change {
+                Change::Node(id, _) => drop(nodes.insert(id, change)),
+                _ => others.push(change),
+            }
+        }
+        self.cluster = Cluster::new(self.cluster.id(), self.policy, self.now);
+        self.cluster.apply(self.serial, Vec::from_iter(nodes.into_values().chain(others)));
+    }
+
     pub fn decide(
         &mut self,
         decide: impl FnOnce(&Cluster, Time) -> Result<Vec<Change>, Rejection>,

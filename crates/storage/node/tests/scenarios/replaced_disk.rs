@@ -72,4 +72,18 @@ fn an_old_disk_does_not_serve_with_the_lost_node_after_its_successor_was_trusted
         );
         cluster.take_over();
     }
+
+    // Bug 702: the operator trusts the old disk, for the sake of another chunk.
+    for is_waived in [true, false] {
+        let (report, mut spec) =
+            (cluster.report(REBUILT), cluster.node_spec(REBUILT, &cluster.layout()).unwrap());
+        (spec.trusted, spec.trusted_at) = (Some(report.trust), u64::from(is_waived));
+        let (old, assignment) = (report.replicas[0].replica, &mut spec.assignments[0]);
+        (assignment.replica, assignment.leaving) = (old, vec![old]);
+        assignment.vouched_successor.take_if(|_| !is_waived);
+        cluster.reconcile(REBUILT, spec.clone());
+        spec.assignments.clear();
+        cluster.reconcile(REBUILT, spec);
+        assert_eq!(cluster.node(REBUILT).group(report.replicas[0].chunk).unwrap().is_untrusted(), is_waived);
+    }
 }

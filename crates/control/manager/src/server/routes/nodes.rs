@@ -27,6 +27,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(set_admin_state))
         .routes(routes!(set_reserve))
         .routes(routes!(trust))
+        .routes(routes!(trust_new_disk))
 }
 
 /// Every node that has not been removed
@@ -138,4 +139,19 @@ async fn trust(
 ) -> Answer {
     let event = caller.did("trust", &format!("node {id}"), "");
     command(active.informed()?, id, seen, event, move |cluster, now| cluster.trust(now, id)).await
+}
+
+/// Vouch for a node's disk, and that the disk which it replaces has not served since
+///
+/// If the old disk has served, its writes are lost.
+#[utoipa::path(post, path = "/v1/nodes/{id}/trust-new-disk", tag = "nodes", params(("id" = NodeId, Path), NodeSeen),
+    responses((status = OK, description = "Done.")))]
+async fn trust_new_disk(
+    active: Active,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<NodeId>,
+    Query(seen): Query<NodeSeen>,
+) -> Answer {
+    let event = caller.did("trust", &format!("node {id}"), "new disk");
+    command(active.informed()?, id, seen, event, move |cluster, now| cluster.trust_new_disk(now, id)).await
 }

@@ -1,0 +1,57 @@
+//! Copies of disks that start at new addresses while the originals are cut off (bug 703).
+
+use std::time::Duration;
+
+use parvol_api::HeartbeatReply;
+use parvol_types::{Incarnation, NodeId, TrustId};
+
+use crate::world::{self, World};
+use crate::{A_WHILE, ask, assert_says, with_volume};
+
+fn without_any_node() -> World {
+    let mut world = with_volume(3, 1);
+    (1..=3).for_each(|id| world.node(id).up = false);
+    world.pass(A_WHILE);
+    world
+}
+
+/// Whether a copy of the node's disk is accepted within 10 s.
+fn accepts_copy(world: &mut World, id: u32) -> bool {
+    let mut beat = world.heartbeat(NodeId(id));
+    beat.location = world::location(id + 10, None);
+    (beat.report.trust, beat.incarnation) = (TrustId(999), Incarnation(999));
+    (beat.report.replicas[0].untrusted, beat.report.replicas[0].leading) = (true, None);
+    (0..50).any(|_| {
+        world.pass(Duration::from_millis(200));
+        !matches!(ask(world, &beat), HeartbeatReply::Wait(_))
+    })
+}
+
+#[test]
+fn the_second_copy_of_a_chunks_disks_waits_for_the_operator() {
+    let mut world = without_any_node();
+    assert!(accepts_copy(&mut world, 1));
+    assert!(!accepts_copy(&mut world, 2), "a second copy was accepted");
+    assert_says(&world, "run `parvol node trust 2` if nothing runs at the old address");
+    world.decide(|cluster, now| cluster.trust(now, NodeId(2))).unwrap();
+    assert!(accepts_copy(&mut world, 2));
+    assert!(!accepts_copy(&mut world, 3));
+}
+
+#[test]
+fn a_node_that_was_shut_down_moves_without_that() {
+    let mut world = without_any_node();
+    let mut last = world.heartbeat(NodeId(2));
+    last.is_last = true;
+    ask(&mut world, &last);
+    assert!(accepts_copy(&mut world, 1) && accepts_copy(&mut world, 2));
+}
+
+#[test]
+#[should_panic(expected = "a second copy was accepted")]
+fn known_issue_a_new_manager_forgets_the_first_copy() {
+    let mut world = without_any_node();
+    assert!(accepts_copy(&mut world, 1));
+    world.restart_manager();
+    assert!(!accepts_copy(&mut world, 2), "a second copy was accepted");
+}
