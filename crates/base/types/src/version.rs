@@ -11,10 +11,12 @@ use serde::{Deserialize, Serialize};
 pub struct Level(pub u16);
 
 impl Level {
+    /// The level of all that the release after 0.2.0 adds.
+    pub const SECOND: Self = Self(2);
     /// The lowest at which this program works. What was stored at a lower one is taken to be at this one.
     pub const OLDEST: Self = Self(1);
     /// The highest at which this program works.
-    pub const NEWEST: Self = Self(1);
+    pub const NEWEST: Self = Self(2);
 }
 
 /// The levels at which one end of a connection can work.

@@ -18,9 +18,9 @@ use crate::loaded::{Loaded, check_receipts};
 use crate::site::Site;
 
 /// What the older program says of what the newer one has stored.
-const UPGRADED: &str = "the cluster has been upgraded to level 2";
+const UPGRADED: &str = "the cluster has been upgraded to level 3";
 /// What a manager says to it.
-const TOO_OLD: &str = "the cluster is at level 2";
+const TOO_OLD: &str = "the cluster is at level 3";
 /// The newer program logs this when it opens a store that holds what only its new message brings.
 const HAS_NEW_STATE: &str = "the fullest peer used";
 
@@ -78,14 +78,14 @@ impl Upgrade<'_> {
 
         MANAGERS.into_iter().try_for_each(|manager| self.restart_manager(manager, Newer))?;
         self.use_commands()?;
-        self.machines.refuses(Newer, "cluster note early", "that needs level 2")?;
+        self.machines.refuses(Newer, "cluster note early", "that needs level 3")?;
 
         self.restart_node("node-1", Older)?;
         self.reload_mount(Older, "is the gateway now")?;
         MANAGERS.into_iter().try_for_each(|manager| self.restart_manager(manager, Older))?;
         wait_until("one version is left", || {
             let status = self.machines.ask(Older, "status")?;
-            Ok(status["level"] == 1 && status["programs"].as_array().is_some_and(|it| it.len() == 1))
+            Ok(status["level"] == 2 && status["programs"].as_array().is_some_and(|it| it.len() == 1))
         })
     }
 
@@ -138,7 +138,7 @@ impl Upgrade<'_> {
             let raised = self.machines.ask(Newer, "cluster upgrade")?;
             let is_pending =
                 raised["pending_nodes"].as_array().is_some_and(|nodes| nodes.contains(&2.into()));
-            ensure!(raised["level"] == 2 && is_pending, "the level was not raised: {raised}");
+            ensure!(raised["level"] == 3 && is_pending, "the level was not raised: {raised}");
         }
         self.goes_on("the level was raised")
     }
@@ -149,8 +149,8 @@ impl Upgrade<'_> {
         self.machines.await_log("manager-2", UPGRADED)?;
         self.machines.run("node-2", Older)?;
         self.machines.await_log("node-2", TOO_OLD)?;
-        self.machines.await_log("node-2", "it works at level 2, and this node at level 1")?;
-        self.machines.await_log("node-1", "it works at level 1, and this node at level 2")?;
+        self.machines.await_log("node-2", "it works at level 3, and this node at level 2")?;
+        self.machines.await_log("node-1", "it works at level 2, and this node at level 3")?;
         self.goes_on("an older node and standby were refused")?;
 
         self.restart_manager("manager-2", Newer)?;
@@ -160,7 +160,7 @@ impl Upgrade<'_> {
             Ok(self.machines.ask(Newer, "cluster versions")?["pending_nodes"][0].is_null())
         })?;
         let events = self.machines.ask(Newer, "events --kind upgrade")?;
-        ensure!(events[0]["detail"] == "from level 1 to 2" && events[1].is_null(), "wrong events: {events}");
+        ensure!(events[0]["detail"] == "from level 2 to 3" && events[1].is_null(), "wrong events: {events}");
         parvol_testbed::run(&mut self.machines.command(Newer, "cluster note upgraded"))?;
         self.goes_on("the new record was stored")
     }
@@ -200,7 +200,7 @@ impl Upgrade<'_> {
         ensure!(self.machines.ask(Newer, "manager recover --config manager.toml")?["rebuilt"] == true);
         MANAGERS.into_iter().try_for_each(|manager| self.machines.run(manager, Newer))?;
         self.machines.settle(Newer)?;
-        ensure!(self.machines.ask(Newer, "status")?["level"] == 2, "the recovery has lost the level");
+        ensure!(self.machines.ask(Newer, "status")?["level"] == 3, "the recovery has lost the level");
         self.goes_on("the metadata was recovered")
     }
 

@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use parvol_api::{Attachment, ChunkCounts, Health, Rejection, Status};
 use parvol_types::control::{NodeReport, ReplicaReport};
 use parvol_types::limits::{MAX_COUNTER, REPLICAS, TRANSACTION_OPS};
+use parvol_types::version::Level;
 use parvol_types::{ChunkId, DiskId, MetadataVersion, NodeId, ReplicaId, Time, TimelineId, VolumeId};
 
 use super::nodes::DOWN_AFTER;
@@ -40,9 +41,12 @@ impl Cluster {
         MetadataVersion { timeline: self.timelines.current(), revision: self.revision }
     }
 
-    /// The first decision of a manager that has loaded the metadata. `id` must be random.
+    /// The first decision of a manager that has loaded the metadata. `id` must be random. A new cluster starts at the
+    /// newest level.
     pub fn begin_timeline(&self, id: TimelineId) -> Vec<Change> {
-        vec![Change::Timeline(Timeline { id, first_revision: self.revision + 1, is_recovery: false })]
+        let timeline = Timeline { id, first_revision: self.revision + 1, is_recovery: false };
+        let level = (self.revision == 0).then_some(Change::Level(Level::NEWEST));
+        [Change::Timeline(timeline)].into_iter().chain(level).collect()
     }
 
     /// Fails if the metadata is known to be old or lost. The manager then must not store a decision,

@@ -173,6 +173,7 @@ impl World {
             removed: BTreeSet::new(),
             serial: 0,
         };
+        world.decide(|_, _| Ok(vec![Change::Level(Level::NEWEST)])).unwrap();
         (1..=nodes).for_each(|id| world.add(id, location(id, None), 4000 * GIB));
         world
     }
