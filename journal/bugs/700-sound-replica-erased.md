@@ -17,15 +17,16 @@ The model missed it twice over. It booked a reset as a loss to a fault, so the e
 - **A reset waits until two other complete replicas hold all that the follower may hold** (`may_erase` in `group/redundancy.rs`). That rests on `held_twice_through`, like the cutting of a resync.
 - The node logs both.
 
-No message or format is new. A follower asks for a mend by an ack that says `Joining`, and then `Diverged`. A leader of 0.2.0 still answers that with a reset.
-A follower of 0.2.0 is never mended, and gets the guard for the slots before its first hole.
+The mend needs level 2. A follower asks for it by an ack that says `Joining`, and then `DivergedHolding`. 0.2.0 would take the note of an unfinished mend for that of an ordinary resync.
+At level 1 there is only the guard, which takes a follower to hold every sealed slot.
 
 ## What was rejected
 | Option | Why not |
 |---|---|
 | The guard alone | With the third node dead for good, the chunk would never serve again after plain crashes. |
 | Asking the store for the stamp of the doubtful range | Stamps are exact only for cached leaves and unmerged trims. The doubt would be rarer, and as harmful. |
-| Taking a follower to hold a whole window past its prefix | The simulator's seed 39 stalled: a full follower held nothing there, and could be neither mended nor reset. `Diverged` now names its last slot. |
+| Taking a follower to hold a whole window past its prefix | The simulator's seed 39 stalled: a full follower held nothing there, and could be neither mended nor reset. `DivergedHolding` names its last slot. |
+| Putting that slot in an old field of `Diverged` | A leader could not tell which meaning it had. The guard also took that upper bound for a lower one when both followers had diverged, and so missed their holes. The new message has both bounds. |
 | Counting only voters that have joined | In the model's walk 3,000,001,705 both followers were in doubt, and each waited for the other. One that has diverged now counts for what it holds, and a log-only one is completed before the seal. |
 | Joining as a log-only replica that keeps its blocks | Such a replica sends no resync, so the loss of the leader's disk would still end the chunk. |
 | Noting a mend's blocks in `foreign` like those of any resync | That note says that all earlier slots agree. After a crash in the middle, the replica joined with the dropped write in its blocks. It is the planted fault `ForgetUnfinishedMend`. |
@@ -34,6 +35,7 @@ A follower of 0.2.0 is never mended, and gets the guard for the slots before its
 - A chunk that needs the returning replica for its majority now waits for the mend, also for reads. That copies what changed since all three voters last agreed, where a reset copied the whole chunk.
 - A replica that cannot be mended waits, and its chunk with it, while the third voter is down or log-only and is not known to hold its data. That takes a rolled-back disk, a full disk,
   or a snapshot that the replica froze just before its crash and the leader has yet to apply ([bug 705](705-diverged-replica-waits-for-the-third.md)).
+- At level 1 it also waits after plain crashes, until the third voter returns or the operator runs `parvol cluster upgrade`.
 - A replica in the middle of a mend cannot win a vouched election.
 
 ## Test

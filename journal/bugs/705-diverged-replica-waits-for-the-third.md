@@ -13,4 +13,4 @@ A mend that ends at an earlier checkpoint would do. It needs a message that name
 
 ## Test
 `known_issue_one_that_has_really_diverged_waits_for_the_third_voter` in `model/tests/scenarios/mending.rs`.
-When a walk stalls with such a replica beside a full voter that was rolled back or reset, the model gives room, and then demands every write back.
+A walk may stall only if the disks show that such a replica really has the only second copy (C1), beside a full voter that was rolled back or reset (C9). The model then gives room, and demands every write back.

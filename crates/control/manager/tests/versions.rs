@@ -118,7 +118,8 @@ fn metadata_below_a_nodes_level_is_outdated_and_a_recovery_keeps_the_highest_lev
         cluster.apply(rebuilt.revision, rebuilt.changes);
         cluster.level()
     };
-    assert_eq!(recovered(&mut world, [Level::OLDEST; 2], true), Level::OLDEST);
+    assert_eq!(recovered(&mut world, [Level::OLDEST; 2], true), Level::NEWEST);
+    assert_eq!(recovered(&mut world, [Level::OLDEST; 2], false), Level::OLDEST);
     assert_eq!(recovered(&mut world, [Level::OLDEST, NEXT], false), NEXT);
 
     let ahead = beat(&mut world, 1, NEWER, NEXT);

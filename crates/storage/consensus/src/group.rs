@@ -38,6 +38,7 @@ mod vouching;
 mod waiting;
 
 use parvol_types::control::Target;
+use parvol_types::version::Level;
 use parvol_types::{EntryId, Incarnation, Index, NodeId, ReplicaId, SnapshotId, Term};
 
 use self::following::Follower;
@@ -48,8 +49,8 @@ use self::stalled_peers::FailedCandidacy;
 use self::succession::Waiver;
 use crate::log::Log;
 use crate::{
-    Body, ChunkState, Effect, Entry, HardState, Links, Message, PeerCopies, Provenance, Settings, Timer,
-    Vouch,
+    Body, ChunkState, Effect, Entry, HardState, Holding, Links, Message, PeerCopies, Provenance, Settings,
+    Timer, Vouch,
 };
 
 /// An entry that a replica found on its disk.
@@ -203,7 +204,8 @@ impl Group {
                 self.on_confirmed(from, round, untrusted, (epoch, last))
             }
             Body::Readmit(incarnation) => self.on_readmit(from, incarnation),
-            Body::Diverged(voter) => self.on_diverged(from, voter),
+            Body::Diverged(voter) => self.on_diverged(from, voter, Holding::UNKNOWN),
+            Body::DivergedHolding(voter, holding) => self.on_diverged(from, voter, holding),
             Body::Reset(reset) => self.on_reset(from, *reset),
             Body::TransferLeader => self.transfer(from),
             Body::TimeoutNow => self.on_take_over(from),
@@ -295,6 +297,11 @@ impl Group {
     /// What it was opened with.
     pub fn settings(&self) -> &Settings {
         &self.settings
+    }
+
+    /// The cluster has reached this level.
+    pub fn set_level(&mut self, level: Level) {
+        self.settings.level = level;
     }
 
     /// This replica.

@@ -64,7 +64,6 @@ pub enum Body {
     /// My intent's payload is damaged. Supply this entry if you can.
     Fetch(EntryId),
     /// From a follower: your term history may drop something that I have applied, so I cannot join it.
-    /// After an ack that says `Joining`, a resync would remove that doubt.
     Diverged(Voter),
     /// From the leader: then drop all that you have.
     Reset(Box<Reset>),
@@ -74,6 +73,22 @@ pub enum Body {
     CompareReply(Question, Option<Box<Comparison>>),
     /// Our logs have forked, and mine has all your commands. Drop yours.
     Supersede(Box<Supersede>),
+    /// Since level 2, in place of `Diverged`. After an ack that says `Joining`, a resync would remove the doubt.
+    DivergedHolding(Voter, Holding),
+}
+
+/// What a follower that has diverged holds of its leader's term history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Holding {
+    /// It has synced every entry through this slot.
+    pub all_through: Index,
+    /// It has none after this slot.
+    pub none_after: Index,
+}
+
+impl Holding {
+    /// What a leader assumes of a follower that has not said.
+    pub(crate) const UNKNOWN: Self = Self { all_through: Index(0), none_after: Index(MAX_COUNTER) };
 }
 
 /// Names a [`Body::Compare`].
@@ -120,7 +135,7 @@ pub struct Voter {
     pub is_log_only: bool,
     /// The latest epoch that it holds a fence for, even beyond a hole.
     pub latest_epoch: Epoch,
-    /// How far its log runs without a hole. In `Diverged`, the last slot that it may hold of the leader's term history.
+    /// How far its log runs without a hole.
     pub prefix: Index,
 }
 

@@ -1,6 +1,7 @@
 //! What a host chooses for a group.
 
 use parvol_types::limits;
+use parvol_types::version::Level;
 use serde::{Deserialize, Serialize};
 
 /// When an entry may commit.
@@ -20,6 +21,8 @@ pub enum Ordering {
 pub struct Settings {
     /// The chunk's size.
     pub chunk_bytes: u64,
+    /// It sends and saves nothing of a higher level.
+    pub level: Level,
     /// When an entry may commit.
     pub ordering: Ordering,
     /// How far past a hole a log may run. The same on every member.
@@ -46,6 +49,7 @@ impl Settings {
     pub fn new(chunk_bytes: u64, ordering: Ordering) -> Self {
         Self {
             chunk_bytes,
+            level: Level::NEWEST,
             ordering,
             window: limits::WINDOW_ENTRIES,
             checkpoint_entries: limits::CHECKPOINT_ENTRIES,

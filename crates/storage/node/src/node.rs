@@ -161,6 +161,7 @@ impl Node {
     fn announce_level(&mut self) {
         if self.announced_level != self.context.store.level() {
             self.announced_level = self.context.store.level();
+            self.replicas.touch_where(|_| true, |replica| replica.set_level(self.announced_level));
             self.configure_peers();
             self.report_version += 1;
         }

@@ -27,6 +27,7 @@ use bytes::Bytes;
 use parvol_consensus::{Checkpoint, Group, Links, Recovered, Settings, planted};
 use parvol_store::{Damage, ReadId, Ticket};
 use parvol_types::control::{ReplicaInventory, ReplicaReport, Target};
+use parvol_types::version::Level;
 use parvol_types::vouch::era;
 use parvol_types::{ChunkId, EntryId, Incarnation, Index, NodeId, Range, ReplicaId, SnapshotId, Term, Time};
 use parvol_wire::Payload;
@@ -87,7 +88,8 @@ impl Replica {
         drop_deleted_layers(context, chunk, &state.checkpoint);
         records::charge(&mut context.store, chunk, &metadata.record);
         let retain_bytes = context.config.group.retain_bytes.min(context.store.capacity_bytes() / 8);
-        let settings = Settings { chunk_bytes, retain_bytes, ..context.config.group };
+        let settings =
+            Settings { chunk_bytes, retain_bytes, level: context.store.level(), ..context.config.group };
         let mut group = Group::open(settings, id, Incarnation(context.rng.random()), state, entries);
         group.note_highest_stamp(
             context.store.max_stamp(chunk, Range::ALL).max(layers::newest(&context.store, chunk)),
@@ -371,6 +373,10 @@ impl Replica {
 
     pub fn was_trusted_at(&self, revision: u64) -> bool {
         self.spec.trusted_at == Some(revision)
+    }
+
+    pub fn set_level(&mut self, level: Level) {
+        self.group.set_level(level);
     }
 
     pub fn raise_term(&mut self, floor: Term) {

@@ -74,17 +74,21 @@ impl World {
         })
     }
 
-    /// Whether a voter that has diverged may not be erased, because one that was rolled back or reset has no room for its data.
-    /// This is open bug 705, which `scenarios/mending.rs` shows.
+    /// Whether a voter that has diverged really has the only second copy of an acknowledged write, which C1 forbids
+    /// erasing, and the third voter is an old disk without the room to catch up, which C9 keeps from voting.
     fn keeps_diverged_voter(&self, chunk: usize) -> bool {
         let hosts = self.hosts_of(chunk);
+        let held = |at: HostId| self.acknowledged_sectors(at, &self.hosts[at].disk.live);
         let cannot_catch_up = |&&at: &&HostId| {
             (self.hosts[at].forgetful || self.hosts[at].lost_its_blocks)
                 && self.hosts[at].disk.room() <= HEADROOM
         };
-        hosts.iter().filter(cannot_catch_up).any(|&full| {
-            hosts.iter().any(|&at| at != full && self.group(at).is_some_and(Group::awaits_reset))
-        })
+        let is_needed = |at: HostId, full: HostId| {
+            let holders = |sector| hosts.iter().filter(|&&other| held(other).contains(&sector)).count();
+            self.group(at).is_some_and(Group::awaits_reset)
+                && held(at).difference(&held(full)).any(|&sector| holders(sector) <= 2)
+        };
+        hosts.iter().filter(cannot_catch_up).any(|&full| hosts.iter().any(|&at| is_needed(at, full)))
     }
 
     /// Whether a leader keeps an overgrown term history for a voter that was rolled back and has no room to catch up.

@@ -1,6 +1,8 @@
 //! A replica that may have diverged gives up nothing that the chunk could need (bug 700).
 
+use parvol_consensus::Body;
 use parvol_model::{Envelope, Link, Packet, Promise, Sight, Step, Violation, World};
+use parvol_types::version::Level;
 
 use super::restores::{
     FIRST, Run, attached, guards, prepare_vouch, restart, restore, settle, then, vouch, write, write_unheard,
@@ -14,7 +16,7 @@ fn elect_b_unsealed(world: &mut World) -> Run {
     [B, C].into_iter().try_for_each(|at| restart(world, at))?;
     prepare_vouch(world, FIRST, &[B, C])?;
     [Step::Vouch(0, B), Step::Vouch(0, C)].into_iter().try_for_each(|step| world.step(step))?;
-    let is_offer = |it: &Envelope| matches!(it.body(), Some(parvol_consensus::Body::NewTerm(_)));
+    let is_offer = |it: &Envelope| matches!(it.body(), Some(Body::NewTerm(_)));
     world.run_if(|it| it.to != A && !is_offer(it))?;
     assert!(world.group(B).unwrap().is_leader() && !serves(world, B));
     then(world, &[Step::Crash(C), Step::Start(A), Step::Link(B, C, Link::Down)], &[])?;
@@ -50,6 +52,23 @@ guards!(ResetAnyDiverged, Durable, fn the_only_second_copy_is_mended_and_seals_t
     vouch(&mut world, FIRST, &[A, B])?;
     assert!(serves(&world, A) || serves(&world, B));
 });
+
+/// 0.2.0 may then be a peer, or open the disk.
+#[test]
+fn at_level_1_it_is_kept_unmended_until_the_third_voter_has_caught_up() -> Run {
+    let mut world = attached(|setup| setup.settings.level = Level::OLDEST)?;
+    write(&mut world, A, P, &[A, B])?;
+    apply_past_an_orphan(&mut world, 2)?;
+    elect_b_unsealed(&mut world)?;
+    world.run_if(|it| {
+        assert!(!matches!(it.body(), Some(Body::DivergedHolding(..))));
+        it.to != C
+    })?;
+    assert!(world.group(A).unwrap().awaits_reset());
+    world.heal()?;
+    assert!(world.sights().contains(Sight::Reset) && !world.sights().contains(Sight::Mended));
+    Ok(())
+}
 
 /// A has checkpointed a write that B has forgotten. Both have an acknowledged one that C lacks, and C is down.
 fn diverge_beside_a_dead_voter(world: &mut World) -> Run {

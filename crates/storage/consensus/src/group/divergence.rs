@@ -13,6 +13,7 @@
 //! | entries that another replica applied, after a copy or a repair | `foreign`, which is saved before the blocks |
 
 use parvol_types::limits::MAX_INDEX_SET_SPAN;
+use parvol_types::version::Level;
 use parvol_types::{Incarnation, Index, ReplicaId, Term};
 
 use super::apply::is_unblocked;
@@ -21,7 +22,8 @@ use super::{Group, Role};
 use crate::log::Log;
 use crate::vouch::period;
 use crate::{
-    Action, Body, Effect, Entry, IndexSet, Links, PeerCopies, Provenance, Reset, Stage, TermHistory, Voter,
+    Action, Body, Effect, Entry, Holding, IndexSet, Links, PeerCopies, Provenance, Reset, Stage, TermHistory,
+    Voter,
 };
 
 impl Group {
@@ -175,23 +177,40 @@ impl Group {
         matches!(&self.role, Role::Follower(follower) if follower.has_diverged) && !self.is_mending()
     }
 
-    /// Says that it has diverged, and how much of that term history a reset would take from it.
+    /// Says that it has diverged.
     pub(super) fn refusal_of(&self, offered: &TermHistory) -> Body {
-        let (prefix, accepted) = (self.log.applied.prefix(), &self.log.accepted.term_history);
-        let is_prefix_own = self.foreign.is_none_or(|foreign| accepted.continues(foreign));
-        let in_blocks =
-            offered.end_of(accepted.term()).filter(|_| is_prefix_own).map_or(prefix, |end| end.min(prefix));
-        let ids = self.log.after(prefix).map(|entry| entry.id);
-        let last = ids.filter(|&id| id.index <= offered.base() || offered.keeps(id)).last();
-        Body::Diverged(Voter { prefix: last.map_or(in_blocks, |id| id.index), ..self.as_voter() })
+        match self.settings.level >= Level::SECOND {
+            true => Body::DivergedHolding(self.as_voter(), self.holding_of(offered)),
+            false => Body::Diverged(self.as_voter()),
+        }
     }
 
-    pub(super) fn on_diverged(&mut self, from: ReplicaId, voter: Voter) {
+    fn holding_of(&self, offered: &TermHistory) -> Holding {
+        let (prefix, accepted) = (self.log.applied.prefix(), &self.log.accepted.term_history);
+        let prefix_within = |term| offered.end_of(term).map_or(prefix, |end| end.min(prefix));
+        // A resync may have brought some of the prefix, from a later term history.
+        let is_prefix_own = self.foreign.is_none_or(|foreign| accepted.continues(foreign));
+        let mut all_through = prefix_within(accepted.term());
+        let in_blocks = if is_prefix_own { all_through } else { prefix };
+        let is_synced = |slot| {
+            self.log.accepted.stored.contains(slot)
+                && accepted.entry_at(slot).is_some_and(|id| offered.keeps(id))
+        };
+        all_through = all_through.min(self.log.accepted.stored.prefix());
+        while offered.skips(all_through.next()) || is_synced(all_through.next()) {
+            all_through = all_through.next();
+        }
+        let ids = self.log.after(prefix).map(|entry| entry.id);
+        let last = ids.filter(|&id| id.index <= offered.base() || offered.keeps(id)).last();
+        Holding { all_through, none_after: last.map_or(in_blocks, |id| id.index) }
+    }
+
+    pub(super) fn on_diverged(&mut self, from: ReplicaId, voter: Voter, holding: Holding) {
         if let Role::Leader(leader) = &mut self.role
             && let Some(peer) = leader.follower(from)
             && (peer.incarnation, peer.stage) != (Some(voter.incarnation), Stage::Joined)
         {
-            peer.diverged = Some(voter);
+            peer.diverged = Some((voter, holding));
             self.has_unsaved_copies |= self.peer_copies.note(from, None);
         }
     }
@@ -216,7 +235,8 @@ impl Group {
                     && !links.is_full(peer.id.node);
                 !may_be_mended && self.may_erase(peer, links)
             };
-            let Some(&Progress { id: to, diverged: Some(voter), .. }) = leader.followers.iter().find(is_due)
+            let Some(&Progress { id: to, diverged: Some((voter, _)), .. }) =
+                leader.followers.iter().find(is_due)
             else {
                 return;
             };

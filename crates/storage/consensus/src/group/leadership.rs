@@ -14,7 +14,7 @@ use super::reads::Rounds;
 use super::transfer::{FailedTransfers, Transfer};
 use super::{Group, Role};
 use crate::chain::Chain;
-use crate::{IndexSet, Links, Members, Round, Stage, Timer, Voter};
+use crate::{Holding, IndexSet, Links, Members, Round, Stage, Timer, Voter};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Leader {
@@ -90,7 +90,7 @@ pub(super) struct Progress {
     /// The incarnation that needs only to join this leader's term history to be readmitted.
     pub readmitted_on_joining: Option<Incarnation>,
     /// Present from its refusal of the term history until it is told to reset, or a resync has ended.
-    pub diverged: Option<Voter>,
+    pub diverged: Option<(Voter, Holding)>,
     /// Whether such a resync has ended. It has failed if the follower says again that it has diverged.
     pub has_tried_mend: bool,
 }

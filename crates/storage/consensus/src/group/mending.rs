@@ -5,6 +5,7 @@
 //! and its accepted term history, so it is still a copy of everything that it has acknowledged.
 
 use parvol_types::Index;
+use parvol_types::version::Level;
 
 use super::leadership::Progress;
 use super::{Group, Role};
@@ -14,7 +15,7 @@ impl Progress {
     /// Whether it has diverged, and has taken the offer all the same.
     pub(super) fn is_mending(&self) -> bool {
         self.stage == Stage::Joining
-            && self.diverged.is_some_and(|it| Some(it.incarnation) == self.incarnation)
+            && self.diverged.is_some_and(|(it, _)| Some(it.incarnation) == self.incarnation)
     }
 }
 
@@ -30,11 +31,11 @@ impl Group {
         !self.is_mending() || self.mended_through > Some(Index(0))
     }
 
-    /// Whether `offered` keeps all of its applied prefix.
+    /// Whether `offered` keeps all of its applied prefix. 0.2.0 would misread the state that a mend saves.
     pub(super) fn can_be_mended(&self, offered: &TermHistory) -> bool {
         let (prefix, accepted) = (self.log.applied.prefix(), &self.log.accepted.term_history);
         match self.foreign.filter(|&foreign| !accepted.continues(foreign)) {
-            _ if planted!(self.settings, ResetAnyDiverged) => false,
+            _ if self.settings.level < Level::SECOND || planted!(self.settings, ResetAnyDiverged) => false,
             // The prefix may have come with a resync. Two term histories that share a term agree on all before it.
             Some(foreign) if foreign.last.index >= prefix => {
                 offered.continues(foreign.through(prefix))

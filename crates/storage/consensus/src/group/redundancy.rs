@@ -102,7 +102,9 @@ impl Group {
             None => self.log.accepted.stored.prefix(),
             Some(other) if other.log_only_after.is_some() && follower.log_only_after.is_none() => Index(0),
             // Otherwise each of two that have diverged would wait for the other.
-            Some(Progress { diverged: Some(other), .. }) if follower.diverged.is_some() => other.prefix,
+            Some(Progress { diverged: Some((_, other)), .. }) if follower.diverged.is_some() => {
+                other.all_through
+            }
             Some(other) if other.incarnation.is_none() && follower.awaits_all_voters() => Index(0),
             Some(other) => other.held_through(&self.peer_copies),
         })
@@ -112,14 +114,17 @@ impl Group {
     /// of this term history. Only a rollback makes a replica diverge for good, and the earlier reports of a voter that
     /// was rolled back are void. So a voter that can be asked must have joined.
     pub(super) fn may_erase(&self, follower: &Progress, links: &impl Links) -> bool {
-        let (Role::Leader(leader), Some(voter)) = (&self.role, follower.diverged) else { return false };
+        let (Role::Leader(leader), Some((_, holding))) = (&self.role, follower.diverged) else {
+            return false;
+        };
         let is_complete = |other: &Progress| {
             let is_absent = other.incarnation.is_none() && !links.is_up(other.id.node);
             other.id != follower.id
                 && other.log_only_after.is_none()
-                && other.diverged.map_or(other.stage == Stage::Joined || is_absent, |it| !it.is_log_only)
+                && other.diverged.map_or(other.stage == Stage::Joined || is_absent, |(it, _)| !it.is_log_only)
         };
-        self.held_twice_through(follower.id) >= voter.prefix.min(self.log.accepted.term_history.sealed())
+        self.held_twice_through(follower.id)
+            >= holding.none_after.min(self.log.accepted.term_history.sealed())
             && leader.members.majority(|id| leader.progress(id).is_none_or(is_complete))
             || planted!(self.settings, ResetAnyDiverged)
     }

@@ -181,7 +181,7 @@ impl Group {
         peer.heard = true;
         peer.stage = peer.stage.max(ack.stage);
         if peer.stage == Stage::Joined {
-            peer.diverged.take_if(|voter| voter.incarnation == ack.incarnation);
+            peer.diverged.take_if(|(voter, _)| voter.incarnation == ack.incarnation);
         }
         peer.untrusted &= ack.untrusted;
         if can_compare {
