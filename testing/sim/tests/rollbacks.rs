@@ -10,7 +10,7 @@ use std::time::Duration;
 use parvol_client::{Fault as OwnerFault, Request};
 use parvol_consensus::{Fault as NodeFault, Settings};
 use parvol_sim::{Fault, MetadataMistake, Plan, Probe, Rollback, Simulation, Soak, Violation, soak};
-use parvol_types::limits::KIB;
+use parvol_types::limits::{KIB, MIN_CHUNK_BYTES};
 use parvol_types::{NodeId, Range};
 use parvol_wire::RequestBody;
 
@@ -601,12 +601,46 @@ fn restores_that_a_peer_does_not_notice_give_no_wrong_answer() {
     };
     let played = play(None, 200);
     assert!(played.failed.is_empty(), "{}", played.failed[0]);
-    for fault in [NodeFault::FenceWithoutRollCall, NodeFault::IgnoreForks, NodeFault::ResyncAfterApplied] {
+    for fault in [NodeFault::FenceWithoutRollCall, NodeFault::IgnoreForks] {
         assert!(
             play(Some(fault), 1000).failed.iter().any(|it| it.1.is_wrong_answer()),
             "{fault:?} was missed"
         );
     }
+}
+
+/// Bug 266. C applies writes whose answers are lost, and is away while A, resumed, fills their slots again and releases them.
+fn resync_a_fork(planted: Option<NodeFault>) -> Outcome {
+    let mut plan = Plan { faults: vec![Fault::RestoreMemory], ..Plan::plain(0) };
+    (plan.node.group.retain_entries, plan.node.group.planted) = (2, planted);
+    plan.policy.repair_wait = 100 * LONG;
+    let (mut cluster, [a, b, c, _]) = start(plan)?;
+    let sector = |n: u64| Range::new(n * 512, 512);
+    write(&mut cluster, PAGE)?;
+    cluster.run_for(A_WHILE)?;
+    cluster.inflict(Fault::SaveMemory, a);
+    cut(&cluster, a, b);
+    cluster.host(a).cut_to(&cluster.owner_host(VOLUME));
+    for n in 0..8 {
+        cluster.write(VOLUME, sector(n))?;
+        cluster.run_for(Duration::from_millis(2))?;
+    }
+    cluster.detach(VOLUME);
+    cluster.resume(a, true);
+    cluster.heal()?;
+    cluster.inflict(Fault::Isolate, c);
+    cluster.attach(VOLUME, None).expect("the manager is up");
+    write(&mut cluster, Range::new(MIN_CHUNK_BYTES - PAGE.len, PAGE.len))?;
+    (0..30).try_for_each(|_| write(&mut cluster, ELSEWHERE))?;
+    cluster.run_for(A_WHILE)?;
+    heal_and_audit(&mut cluster)
+}
+
+#[test]
+fn a_resync_replaces_what_a_follower_applied_on_a_forgotten_branch() -> Outcome {
+    let planted = resync_a_fork(Some(NodeFault::ResyncAfterApplied));
+    assert!(planted.as_ref().is_err_and(|it| it.is_wrong_answer()), "{planted:?}");
+    resync_a_fork(None)
 }
 
 /// Bug 284. A is resumed at once to before a takeover. The old owner's writes then take the slots of the fence and those

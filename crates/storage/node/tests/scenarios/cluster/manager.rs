@@ -150,7 +150,7 @@ impl Cluster {
             record: Vec::new(),
         };
         Some(NodeSpec {
-            level: Level::NEWEST,
+            level: Level::OLDEST,
             cluster: ClusterId(1),
             disk: node.report().disk,
             version: MetadataVersion { revision: self.generation, ..Default::default() },
