@@ -1,6 +1,6 @@
 # 703. Copies of a chunk's disks served beside their originals
 
-**Open in part.**
+**This bug is open.** A part is fixed.
 
 ## How it showed
 An independent stress test found it. Copies of three disks start at new addresses while the originals and their gateway are cut off from the manager.

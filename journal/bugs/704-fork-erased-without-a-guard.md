@@ -1,6 +1,6 @@
 # 704. A replica whose log has forked is erased although only one other holds its data
 
-**Open.**
+**This bug is open.**
 
 ## How it showed
 A first form of the model's check of [bug 700](700-sound-replica-erased.md) found it. A leader is resumed from an image of its memory, a follower does not notice, and the log forks.

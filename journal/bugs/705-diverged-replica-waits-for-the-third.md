@@ -1,6 +1,6 @@
 # 705. A replica that cannot be mended waits for the third voter
 
-**Open.** It is the price of the guard of [bug 700](700-sound-replica-erased.md).
+**This bug is open.** It is the price of the guard of [bug 700](700-sound-replica-erased.md).
 
 ## How it showed
 The model's walk 3,000,000,071 found it. A disk is rolled back, and a vouched election drops a write that another replica has applied within its prefix.

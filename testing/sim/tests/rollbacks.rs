@@ -613,11 +613,14 @@ fn restores_that_a_peer_does_not_notice_give_no_wrong_answer() {
 fn resync_a_fork(planted: Option<NodeFault>) -> Outcome {
     let mut plan = Plan { faults: vec![Fault::RestoreMemory], ..Plan::plain(0) };
     (plan.node.group.retain_entries, plan.node.group.planted) = (2, planted);
-    plan.policy.repair_wait = 100 * LONG;
+    (plan.node.group.checkpoint_entries, plan.policy.repair_wait) = (1, 100 * LONG);
+    // The audit must not overwrite the difference.
+    plan.workload.kinds = [0, 100, 0, 0];
     let (mut cluster, [a, b, c, _]) = start(plan)?;
     let sector = |n: u64| Range::new(n * 512, 512);
     write(&mut cluster, PAGE)?;
     cluster.run_for(A_WHILE)?;
+    (0..4).try_for_each(|_| write(&mut cluster, sector(20)))?;
     cluster.inflict(Fault::SaveMemory, a);
     cut(&cluster, a, b);
     cluster.host(a).cut_to(&cluster.owner_host(VOLUME));
@@ -630,8 +633,7 @@ fn resync_a_fork(planted: Option<NodeFault>) -> Outcome {
     cluster.heal()?;
     cluster.inflict(Fault::Isolate, c);
     cluster.attach(VOLUME, None).expect("the manager is up");
-    write(&mut cluster, Range::new(MIN_CHUNK_BYTES - PAGE.len, PAGE.len))?;
-    (0..30).try_for_each(|_| write(&mut cluster, ELSEWHERE))?;
+    (0..30).try_for_each(|_| write(&mut cluster, Range::new(MIN_CHUNK_BYTES - PAGE.len, PAGE.len)))?;
     cluster.run_for(A_WHILE)?;
     heal_and_audit(&mut cluster)
 }
