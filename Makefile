@@ -56,7 +56,7 @@ short-faults: ## The brief part of `make faults`
 	target/debug/parvol-faults run --short
 
 cases: need-test-tools ## Scripts that show a bug on real processes; an open one must show ARGS="840 842"
-	scripts/need $(FAULT_TOOLS) python3
+	scripts/need $(FAULT_TOOLS) exfat-fuse exfatprogs python3
 	cargo test $(TESTED) --no-run --quiet
 	testing/cases/run $(ARGS)
 

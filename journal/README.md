@@ -335,6 +335,10 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [763](bugs/763-salvage-reads-a-half-built-replica.md): A salvage passed a half-built replica's gaps off as data.
 - [764](bugs/764-salvage-misses-new-chunks.md): A salvage missed writes to space that was added meanwhile.
 - [765](bugs/765-salvage-loses-its-list.md): A salvage could finish its copy and never list what was lost.
+- [766](bugs/766-foreign-files-like-objects.md): Foreign files could still be deleted, or block backups.
+- [767](bugs/767-late-manifest-names-collected-packs.md): A late manifest could name packs that had been collected.
+- [768](bugs/768-names-that-differ-in-case.md): Where case is ignored, one volume's backup was deleted for another's.
+- [769](bugs/769-filled-by-another-file.md): No backup could be deleted from a file system that something else had filled.
 - [540](bugs/540-probes-slow-elections.md): Gateways' probes slowed the elections that they waited for.
 - [541](bugs/541-catch-up-in-one-step.md): A node's return held up the clients of its peers.
 - [542](bugs/542-growth-taken-for-a-hang.md): A node whose file was growing took its disk for slow.
@@ -503,8 +507,8 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [873](bugs/873-reload-at-etcd-quota.md): Reloading a mount while etcd is at its quota stops its I/O.
 - [878](bugs/878-reload-during-stop-keeps-owner.md): A reload late in a mount's stop leaves the volume owned.
 - [880](bugs/880-dirty-limit-is-never-renewed.md): A mount's limit on dirty data does not follow it to smaller nodes.
-- [881](bugs/881-full-directory-cannot-be-emptied.md): No backup can be deleted from a full XFS directory. **Open.**
-- [882](bugs/882-verify-hangs-on-deleted-volume.md): `volume verify` hangs if its volume is deleted. **Open.**
+- [881](bugs/881-full-directory-cannot-be-emptied.md): No backup could be deleted from a full XFS directory.
+- [882](bugs/882-verify-hangs-on-deleted-volume.md): `volume verify` hung if its volume was deleted.
 - [885](bugs/885-duplicate-with-same-advertise.md): A duplicate node with the same `advertise` address can stop the real one. **Open.**
 - [886](bugs/886-etcd-member-ends-vouching.md): One silent etcd member can keep an owner from vouching. **Open.**
 - [887](bugs/887-upgrade-beside-gone-back.md): `cluster upgrade` shuts out nodes that went back unseen. **Open.**

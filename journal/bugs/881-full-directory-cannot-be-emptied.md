@@ -1,16 +1,17 @@
-# 881. No backup can be deleted from a full XFS directory
-
-**This bug is open.**
+# 881. No backup could be deleted from a full XFS directory
 
 ## How it showed
-An independent test of backups found it in 0.2.0.
-Backups have filled an XFS file system. `backup delete` fails with "No space left on device".
+Found by an independent test of backups, on 0.2.0. Backups had filled an XFS file system, and `backup delete` failed with "No space left on device".
 
 ## Cause
-Verified: a deletion must create its record before it removes anything (`repository.rs`).
+A deletion must create its record before it removes anything.
 
 ## Fix
-None yet. What could be tried: keep a spare file, and give it up when the record finds no room.
+An object is given up if it leaves less than 2 MiB free. That is checked after it is synced and before it gets its name, so it holds for any number of writers.
+A spare file was the other option, but a running backup could take its room before the deletion did. See also [769](769-filled-by-another-file.md).
 
 ## Tests
-`testing/cases/backups/full-directory-cannot-be-emptied.py` is expected to fail.
+`testing/cases/backups/full-directory-cannot-be-emptied.py`.
+
+## Cost
+2 MiB of the file system.

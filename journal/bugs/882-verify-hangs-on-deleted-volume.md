@@ -1,16 +1,16 @@
-# 882. `volume verify` hangs if its volume is deleted
-
-**This bug is open.**
+# 882. `volume verify` hung if its volume was deleted
 
 ## How it showed
-An independent test of backups found it in 0.2.0.
-A volume is deleted during `volume verify`. The command prints nothing for minutes.
+Found by an independent test of backups, on 0.2.0. A volume was deleted during `volume verify`, which then printed nothing for minutes.
 
 ## Cause
-From reading the code: `admin/verify.rs` ignores every error of its refresh, and the scan repeats each refusal for a minute.
+`admin/verify.rs` ignored every error of its refresh, and the scan repeats each refusal for a minute.
 
 ## Fix
-None yet. What could be tried: end the command on `NotFound`.
+The command fails as soon as the name is gone, or is another volume's.
 
 ## Tests
-`testing/cases/backups/verify-hangs-on-deleted-volume.py` is expected to fail.
+`testing/cases/backups/verify-hangs-on-deleted-volume.py`.
+
+## Cost
+None.

@@ -28,10 +28,15 @@ pub trait Objects: Sync {
     /// The same, but leaves an object that exists as it is.
     fn put_if_absent(&self, path: &str, bytes: Bytes) -> Result<(), Error>;
 
+    /// Stores an object whose bytes are never read. If there is no room, it may become another name of `neighbour`.
+    fn put_marker(&self, path: &str, _neighbour: &str) -> Result<(), Error> {
+        self.put(path, Bytes::new())
+    }
+
     /// Fails with [`Error::Missing`], or with [`Error::Damaged`] if it is longer than `max_bytes`.
     fn get(&self, path: &str, max_bytes: u64) -> Result<Bytes, Error>;
 
-    /// Gives every entry, or fails. It may or may not show what is added or removed during the call.
+    /// Gives every entry that is not foreign, or fails. It may or may not show what is added or removed during the call.
     fn list(&self, directory: &str) -> Result<Listing, Error>;
 
     /// Makes the objects in a directory durable. One whose `put` failed or was killed may be listed before it is.
@@ -79,6 +84,10 @@ impl Objects for Bucket {
 
     fn put_if_absent(&self, path: &str, bytes: Bytes) -> Result<(), Error> {
         self.0.put_if_absent(path, bytes)
+    }
+
+    fn put_marker(&self, path: &str, neighbour: &str) -> Result<(), Error> {
+        self.0.put_marker(path, neighbour)
     }
 
     fn get(&self, path: &str, max_bytes: u64) -> Result<Bytes, Error> {

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use serde::de::DeserializeOwned;
 
 use crate::format::{BackupId, Manifest, Record, Start, decode_record, encode_record};
@@ -65,7 +64,8 @@ impl Entry {
     }
 
     pub fn mark_deleted(&self, objects: &dyn Objects) -> Result<(), Error> {
-        objects.put(&Record::Deleted.path(&self.name, self.id), Bytes::new())
+        let existing = if self.has_start { Record::Start } else { Record::Manifest };
+        objects.put_marker(&Record::Deleted.path(&self.name, self.id), &existing.path(&self.name, self.id))
     }
 }
 

@@ -6,7 +6,7 @@
 //! for good, however late it is removed.
 //!
 //! Nothing is removed because something was *not* seen. An object is garbage only by its writer's `deleted` record, and a
-//! table whose writer has no records keeps all that it uses.
+//! table whose writer has no such record keeps all that it uses.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -40,7 +40,7 @@ pub(crate) fn collect(objects: &dyn Objects, volume: &str) -> Result<u64, Error>
 enum User<'a> {
     /// A backup that is not deleted. If it is unfinished, the table is its base's.
     Backup(&'a Entry),
-    /// The table's writer, which is not in the catalog.
+    /// No manifest that was read names the table. One may yet, if the storage lets a late one replace the first.
     Unknown,
 }
 
@@ -127,7 +127,10 @@ impl Collection<'_> {
                 self.table_of(entry).map_err(|reason| user.unknown_needs(reason))?.map(|it| (user, it)),
             );
         }
-        let is_unknown = |it: &Object| it.kind == Kind::Table && self.catalog.get(it.writer).is_none();
+        let named = BTreeSet::from_iter(tables.iter().map(|&(_, table)| table));
+        let is_unknown = |it: &Object| {
+            it.kind == Kind::Table && !self.catalog.is_deleted(it.writer) && !named.contains(it)
+        };
         tables.extend(directory.list()?.into_keys().filter(is_unknown).map(|it| (User::Unknown, it)));
         let mut needs = Vec::new();
         for (user, table_object) in tables {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::format::{BLOCK_BYTES, BackupId, Index, Kind, OBJECT_BYTES, Object, Pack, Table};
+use crate::format::{BLOCK_BYTES, BackupId, Index, Kind, OBJECT_BYTES, Object, Pack, Table, parse_segment};
 use crate::{Error, Objects};
 
 /// Level 3 saves a few percent more of a database's pages, at two thirds of the speed.
@@ -29,7 +29,7 @@ impl<'a> Directory<'a> {
     /// The segments that have a directory.
     pub fn segments(objects: &dyn Objects, volume: &str) -> Result<Vec<u32>, Error> {
         let directories = objects.list(&format!("{volume}/segments"))?.directories;
-        Ok(directories.iter().filter_map(|name| name.parse().ok()).collect())
+        Ok(directories.iter().filter_map(|name| parse_segment(name)).collect())
     }
 
     fn path_of(&self, object: Object) -> String {

@@ -30,6 +30,20 @@ pub(crate) fn segment_range(number: u32, size_bytes: u64) -> Range {
     Range::new(offset, SEGMENT_BYTES.min(size_bytes.saturating_sub(offset)))
 }
 
+pub(crate) fn parse_segment(name: &str) -> Option<u32> {
+    name.parse().ok().filter(|number: &u32| number.to_string() == name)
+}
+
+/// Whether no object or directory of a repository can have this name there.
+pub(crate) fn is_foreign(directory: &str, name: &str) -> bool {
+    match directory.split_once('/') {
+        None => parvol_api::check_name(name).is_err(),
+        Some((volume, "records")) => Record::parse(volume, name).is_none(),
+        Some((_, "segments")) => parse_segment(name).is_none(),
+        Some(_) => Object::parse(name).is_none(),
+    }
+}
+
 /// `VOLUME@SNAPSHOT`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
@@ -184,7 +198,8 @@ impl Object {
         let (writer, rest) = file.split_once('.')?;
         let (hash, suffix) = rest.split_once('.')?;
         let kind = [Kind::Pack, Kind::Index, Kind::Table].into_iter().find(|kind| kind.suffix() == suffix)?;
-        Some(Self { writer: BackupId::parse(writer)?, hash: blake3::Hash::from_hex(hash).ok()?.into(), kind })
+        let hash = blake3::Hash::from_hex(hash).ok().filter(|it| *it.to_hex() == *hash)?;
+        Some(Self { writer: BackupId::parse(writer)?, hash: hash.into(), kind })
     }
 }
 

@@ -12,7 +12,7 @@ use parvol_io::mailbox::{self, Mailbox};
 use parvol_io::{Reactor, now};
 use parvol_tls::{Callers, Role, TlsTransport};
 use parvol_types::control::Layout;
-use parvol_types::{NodeId, ReplicaId};
+use parvol_types::{NodeId, ReplicaId, VolumeId};
 use serde_json::{Value, json};
 
 use super::Admin;
@@ -32,7 +32,8 @@ impl Admin {
             "nodes let only an admin compare replicas; use an admin's credential"
         );
         let differs = |(_, finding): &(_, Finding)| matches!(finding, Finding::Difference { .. });
-        let verifier = compare(&self.managers, name, None)?.expect("only a snapshot is given up");
+        let volume = (name, self.managers.identify(name)?.id);
+        let verifier = compare(&self.managers, volume, None)?.expect("only a snapshot is given up");
         let (mut findings, mut equal_bytes) = (Vec::new(), 0);
         let mut add = |snapshot: Option<&SnapshotView>, verifier: Verifier| {
             findings.extend(
@@ -44,7 +45,7 @@ impl Admin {
         for snapshot in
             self.managers.snapshots(Some(name))?.iter().filter(|it| it.state == SnapshotState::Ready)
         {
-            let verifier = compare(&self.managers, name, Some(snapshot))?;
+            let verifier = compare(&self.managers, volume, Some(snapshot))?;
             verifier
                 .filter(|_| exists(&self.managers, snapshot))
                 .into_iter()
@@ -86,10 +87,15 @@ fn exists(managers: &Managers, snapshot: &SnapshotView) -> bool {
 }
 
 /// Gives `None` if the snapshot is deleted meanwhile.
-fn compare(managers: &Managers, name: &str, snapshot: Option<&SnapshotView>) -> Result<Option<Verifier>> {
+fn compare(
+    managers: &Managers,
+    (name, id): (&str, VolumeId),
+    snapshot: Option<&SnapshotView>,
+) -> Result<Option<Verifier>> {
     let mut reactor = Reactor::new().context("cannot start the event loop")?;
     let mut tls_transport = TlsTransport::new(managers.credential().cloned(), None, Callers::Anyone);
-    let (layout, first_voters) = voters(managers, name)?;
+    let deleted = || format!("{name} was deleted while its replicas were compared");
+    let (layout, first_voters) = voters(managers, name, id)?.with_context(deleted)?;
     let mut verifier = match snapshot {
         Some(snapshot) => Verifier::for_snapshot(layout.clone(), snapshot.id, snapshot.size)?,
         None => Verifier::new(layout.clone())?,
@@ -98,17 +104,19 @@ fn compare(managers: &Managers, name: &str, snapshot: Option<&SnapshotView>) -> 
     let (mailbox, layouts) = Mailbox::of(&reactor);
     let (managers, name, snapshot) = (managers.clone(), name.to_owned(), snapshot.cloned());
     mailbox::spawn("layout", move || {
-        while voters(&managers, &name).map_or(true, |news| {
-            mailbox.send(Some(news).filter(|_| snapshot.as_ref().is_none_or(|it| exists(&managers, it))))
-        }) {
+        let is_wanted = || snapshot.as_ref().is_none_or(|it| exists(&managers, it));
+        while voters(&managers, &name, id).map_or(true, |news| mailbox.send((news, is_wanted()))) {
             thread::sleep(REFRESH);
         }
     })?;
     let style = ProgressStyle::with_template("{bar:40} {binary_bytes} of {binary_total_bytes}")?;
     let bar = ProgressBar::new(verifier.progress().total_bytes).with_style(style);
     loop {
-        for news in layouts.try_iter() {
-            let Some((layout, voters)) = news else { return Ok(None) };
+        for (news, is_wanted) in layouts.try_iter() {
+            let (layout, voters) = news.with_context(deleted)?;
+            if !is_wanted {
+                return Ok(None);
+            }
             verifier.set_voters(now(), &layout, &voters)?;
         }
         verifier.step(now(), &mut tls_transport.over(reactor.net()));
@@ -122,9 +130,14 @@ fn compare(managers: &Managers, name: &str, snapshot: Option<&SnapshotView>) -> 
 }
 
 /// The volume's layout, and each chunk's voters. A replica that is still being copied is not one yet.
-fn voters(managers: &Managers, name: &str) -> Result<(Layout, Vec<Vec<ReplicaId>>)> {
+/// Gives `None` if the volume has been deleted, whether or not another has its name.
+fn voters(managers: &Managers, name: &str, id: VolumeId) -> Result<Option<(Layout, Vec<Vec<ReplicaId>>)>> {
     for _ in 0..ATTEMPTS {
-        let volume = managers.volume(name)?;
+        let volume = match managers.volume(name) {
+            Ok(volume) if volume.summary.id == id => volume,
+            Ok(_) | Err(CallError::NotFound(_)) => return Ok(None),
+            Err(error) => return Err(error.into()),
+        };
         let edition = managers.layout(volume.summary.id, WatchCursor::default())?;
         let layout = edition.context("the manager sent no layout")?.1.layout;
         let voters: Vec<_> = volume.chunks.into_iter().map(|chunk| chunk.voters).collect();
@@ -133,7 +146,7 @@ fn voters(managers: &Managers, name: &str) -> Result<(Layout, Vec<Vec<ReplicaId>
             voters.iter().all(|it| nodes.contains(&it.node))
         };
         if layout.chunks.len() == voters.len() && layout.chunks.iter().zip(&voters).all(has_nodes) {
-            return Ok((layout, voters));
+            return Ok(Some((layout, voters)));
         }
         thread::sleep(REFRESH);
     }

@@ -200,6 +200,35 @@ fn a_backup_and_a_clone_that_are_killed_resume_and_a_backup_without_its_base_sna
     assert_equal((&cluster, "db@b"), (&cluster, "new"));
 }
 
+/// `testing/compat/make-backups` has the writes (C19).
+#[test]
+fn the_backups_that_each_release_wrote_are_restored() {
+    let cluster = Cluster::start("");
+    let archives = files(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../testing/compat/backups"));
+    assert!(!archives.is_empty());
+    let a = ["truncate 1100M", "write -P 1 512 5M", "write -P 2 1023M 2M"];
+    let c = [
+        "write -P 3 1M 4k",
+        "write -z 2M 64k",
+        "truncate 1200M",
+        "write -P 4 1199M 1M",
+        "write -P 5 1024M 512",
+    ];
+    for (number, archive) in archives.iter().enumerate() {
+        let (place, expected) = (Place::new(false), cluster.path("expected"));
+        fs::create_dir(&place.dir).and_then(|()| fs::write(&expected, "")).unwrap();
+        succeed(Command::new("tar").arg("-xf").arg(archive).current_dir(&place.dir));
+        for (snapshot, changes) in [("a", &a[..]), ("c", &c)] {
+            qemu_io(expected.to_str().unwrap(), changes);
+            place.json(Some(&cluster), &format!("restore db@{snapshot} {snapshot}{number}"));
+            let disk = cluster.attach(&format!("{snapshot}{number}"), "");
+            succeed(program("qemu-img compare -f raw -F raw").arg(&expected).arg(&disk.uri));
+            place.json(None, &format!("delete db@{snapshot} --yes"));
+        }
+        assert_eq!(files(&place.dir), [] as [PathBuf; 0]);
+    }
+}
+
 /// Runs the nightly block of the manual with a `date` that gives this day, and says whether it succeeded.
 fn run_nightly(cluster: &Cluster, place: &Place, day: u32) -> bool {
     let page = include_str!("../../../../docs/backups.md").split_once("every night\n").unwrap().1;

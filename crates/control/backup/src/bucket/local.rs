@@ -1,20 +1,26 @@
 //! Objects as files in a directory.
 //!
 //! The directory is opened once, and every path is resolved from that handle. So its file system cannot be unmounted
-//! meanwhile, and nothing lands in whatever else comes to have its path. Only `ENOENT` means that something is absent.
+//! meanwhile, and nothing lands in whatever else comes to have its path. Only `ENOENT` and `ENOTDIR`
+//! mean that something is absent.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, linkat, mkdirat, openat, renameat, statat, unlinkat};
+use rustix::fs::{
+    AtFlags, Dir, FileType, Mode, OFlags, fstatvfs, linkat, mkdirat, openat, renameat, statat, unlinkat,
+};
 use rustix::io::Errno;
 
+use crate::format::is_foreign;
 use crate::{Error, Listing, Objects};
 
 /// An object is written to `NAME#NUMBER` first.
 const PARTIAL: char = '#';
+/// What backups leave free, because a deletion must write its record before it can remove anything.
+const RESERVE_BYTES: u64 = 2 << 20;
 
 pub(super) struct Local {
     root: File,
@@ -85,6 +91,30 @@ impl Local {
         published.and_then(|()| self.sync_directories(directory))
     }
 
+    /// Called once an object has taken its room, so it holds for any number of writers.
+    fn check_reserve(&self) -> io::Result<()> {
+        // Some file systems do not tell their size.
+        match fstatvfs(&self.root) {
+            Ok(it) if it.f_blocks > 0 && it.f_bavail.saturating_mul(it.f_frsize) < RESERVE_BYTES => {
+                Err(Errno::NOSPC.into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// On a file system that ignores case, `DB` would list and delete the backups of `db`.
+    fn check_spelling(&self, directory: &str) -> io::Result<()> {
+        let Some((volume, _)) = directory.split_once('/') else { return Ok(()) };
+        let mut names = if self.exists(volume.as_ref())? { self.names("")? } else { Vec::new() };
+        names.retain(|name| name.eq_ignore_ascii_case(volume));
+        match &names[..] {
+            [other] if other != volume => Err(io::Error::other(format!(
+                "this file system ignores case, and holds {other} under that name; use another URL for {volume}"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         Ok(renameat(&self.root, from, &self.root, to)?)
     }
@@ -110,7 +140,19 @@ impl Local {
 
 impl Objects for Local {
     fn put(&self, path: &str, bytes: Bytes) -> Result<(), Error> {
-        self.attempt("write", path, || self.write(path, &bytes, |partial| self.rename(partial, path)))
+        let publish = |partial: &str| self.check_reserve().and_then(|()| self.rename(partial, path));
+        self.attempt("write", path, || self.write(path, &bytes, publish))
+    }
+
+    fn put_marker(&self, path: &str, neighbour: &str) -> Result<(), Error> {
+        self.attempt("write", path, || match self.write(path, &[], |partial| self.rename(partial, path)) {
+            // Something else has used the reserve. A link needs no inode, and seldom a block.
+            Err(full) if matches!(full.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+                linkat(&self.root, neighbour, &self.root, path, AtFlags::empty()).map_err(|_| full)?;
+                self.sync_directories(Path::new(path).parent().expect("an object has a name"))
+            }
+            written => written,
+        })
     }
 
     fn put_if_absent(&self, path: &str, bytes: Bytes) -> Result<(), Error> {
@@ -141,14 +183,17 @@ impl Objects for Local {
 
     fn list(&self, directory: &str) -> Result<Listing, Error> {
         let mut listing = Listing::default();
-        for name in self.attempt("list", directory, || self.names(directory))? {
+        let names = || self.names(directory).and_then(|names| self.check_spelling(directory).map(|()| names));
+        for name in
+            self.attempt("list", directory, names)?.into_iter().filter(|it| !is_foreign(directory, it))
+        {
             let path = Path::new(directory).join(&name);
             let status = if_present(statat(&self.root, &path, AtFlags::empty()));
             let status = status.map_err(|error| failure("list", &self.path.join(path), &error))?;
             match status.map(|it| (FileType::from_raw_mode(it.st_mode), it.st_size)) {
                 Some((FileType::Directory, _)) => listing.directories.push(name),
-                Some((_, bytes)) if !name.contains(PARTIAL) => listing.files.push((name, bytes as u64)),
-                _ => {}
+                Some((_, bytes)) => listing.files.push((name, bytes as u64)),
+                None => {}
             }
         }
         Ok(listing)
@@ -169,7 +214,10 @@ impl Objects for Local {
 
     fn delete_partial(&self, directory: &str, test: &dyn Fn(&str) -> bool) {
         for file in self.names(directory).unwrap_or_default() {
-            if file.split_once(PARTIAL).is_some_and(|(name, _)| test(name)) {
+            if file
+                .split_once(PARTIAL)
+                .is_some_and(|(name, number)| number.parse::<u64>().is_ok() && test(name))
+            {
                 self.remove(&format!("{directory}/{file}")).ok();
             }
         }
@@ -178,7 +226,7 @@ impl Objects for Local {
 
 fn if_present<T>(result: Result<T, impl Into<io::Error>>) -> io::Result<Option<T>> {
     match result.map_err(Into::into) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(None),
         result => result.map(Some),
     }
 }

@@ -98,3 +98,30 @@ fn foreign_files_are_ignored() {
     assert_eq!(Repository::new(&bucket).list().unwrap().len(), 1);
     assert_sound(&bucket, &b);
 }
+
+/// Bug 766.
+#[test]
+fn foreign_files_that_resemble_objects_or_cannot_be_examined_are_left_alone() {
+    let (dir, [a, b, _]) = (memory_dir("backup").unwrap(), Image::three());
+    let bucket = open(dir.path());
+    create(&bucket, &a).unwrap();
+    let mut foreign = vec!["photos/records".to_owned()];
+    for directory in ["db/records", "db/tables", "db/segments/0"] {
+        for (name, _) in bucket.list(directory).unwrap().files {
+            let copies =
+                [format!("{name}#copy"), format!("._{name}"), format!("{name} "), name.to_uppercase()];
+            foreign.extend(copies.map(|copy| format!("{directory}/{copy}")));
+        }
+    }
+    fs::create_dir(dir.path().join("photos")).unwrap();
+    foreign.iter().for_each(|path| fs::write(dir.path().join(path), "mine").unwrap());
+    for directory in ["", "db/records", "db/tables", "db/segments", "db/segments/0"] {
+        symlink("a loop", dir.path().join(directory).join("a loop")).unwrap();
+    }
+    create(&bucket, &b).unwrap();
+    delete(&bucket, "a").unwrap();
+    assert_eq!(Repository::new(&bucket).list().unwrap().len(), 1);
+    assert_sound(&bucket, &b);
+    delete(&bucket, "b").unwrap();
+    foreign.iter().for_each(|path| assert!(dir.path().join(path).exists(), "{path}"));
+}

@@ -99,3 +99,28 @@ fn foreign_keys_are_ignored() {
         },
     );
 }
+
+/// Bug 767. Two commands finish one backup, and only the slower one shares packs with the base.
+#[test]
+fn a_server_that_lets_a_late_manifest_replace_the_first_loses_nothing() {
+    let (server, [a, b, _]) = (MockS3::start(), Image::three_small());
+    let (memory, mut alone) = (Arc::new(with(&[&a])), b.clone());
+    alone.deleted.push("a".into());
+    let (shared, mut twin) = (memory.clone(), None);
+    let bucket = server.answering(move |mut request| {
+        if std::mem::take(&mut request.is_conditional) {
+            let twin: Memory = twin.take().unwrap();
+            create(&twin, &alone).unwrap();
+            twin.all().into_iter().for_each(|(path, bytes)| shared.put(&path, bytes).unwrap());
+            delete(&*shared, "a").unwrap();
+        }
+        let response = request.serve(&shared);
+        if request.key().ends_with(".start") && !request.body.is_empty() {
+            twin = Some(shared.copy());
+        }
+        response
+    });
+    let created = create(bucket, &b);
+    assert_sound(&*memory, &b);
+    created.unwrap();
+}

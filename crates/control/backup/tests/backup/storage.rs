@@ -158,3 +158,17 @@ fn a_bad_variable_is_named() {
     let plain = settings(&server, &[("AWS_ENDPOINT_URL_S3", "http://s3.invalid"), ("AWS_ALLOW_HTTP", "0")]);
     assert!(Bucket::open("s3://backups", &plain, false).err().unwrap().to_string().contains("unencrypted"));
 }
+
+#[test]
+fn an_only_backup_that_is_unfinished_is_deleted_beside_foreign_keys() {
+    let (server, [mut a, ..]) = (S3Server::start(), Image::three());
+    let bucket = Bucket::open(&format!("s3://{}", S3Server::BUCKET), &settings(&server, &[]), false).unwrap();
+    a.is_unreadable = true;
+    create(&bucket, &a).unwrap_err();
+    let [start] = &files(&server.bucket_dir().join("db"))[..] else { panic!("it has more than a start") };
+    let foreign = ["deleted ", "deleted\n", "\r", "\u{1}", "<&>"].map(|suffix| start.with_extension(suffix));
+    foreign.iter().for_each(|path| fs::write(path, "mine").unwrap());
+    assert_eq!(Repository::new(&bucket).list().unwrap().len(), 1);
+    delete(&bucket, "a").unwrap();
+    assert!(!start.exists() && foreign.iter().all(|path| path.exists()));
+}
