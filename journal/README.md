@@ -523,3 +523,5 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [787](bugs/787-fence-of-a-frozen-or-hidden-mount.md): A fence hung near the limit of tasks, or left a frozen or hidden file system behind.
 - [980](bugs/980-repeated-trim-at-the-same-nanosecond.md): A fenced gateway that was resumed from memory had a trim acknowledged.
 - [1010](bugs/1010-restart-beside-a-hung-path.md): A dead server's write landed over its successor's journal.
+- [788](bugs/788-killed-mount-cannot-die.md): A mount that was stopped in a stall, and then killed, could never end.
+- [789](bugs/789-cut-off-host-answers-from-its-cache.md): A host that reaches nobody answers from its cache after a takeover. **Open.**

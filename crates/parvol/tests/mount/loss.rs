@@ -38,7 +38,7 @@ pub fn python() -> Command {
     Command::new("/usr/bin/python3")
 }
 
-fn python_in_container() -> Command {
+pub fn python_in_container() -> Command {
     let mut unshare = as_root("unshare");
     unshare.args(["--mount", "--propagation=private", "/usr/bin/python3"]);
     unshare

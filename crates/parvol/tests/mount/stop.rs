@@ -137,3 +137,20 @@ fn a_takeover_near_the_limit_of_tasks_kills_the_writers() {
     mount.ends(false, "was fenced");
     shell("until rmdir $0; do sleep 0.1; done");
 }
+
+/// Bug 788. Removing the mount point unmounts the last copy, which waits for the disk.
+#[test]
+fn a_mount_can_be_killed_while_it_removes_its_mount_point_in_a_stall() {
+    let cluster = cluster();
+    let mut mount = Mount::start(&cluster, "--format");
+    let _copy = user(&cluster, crate::loss::python_in_container(), &mount.point, "pass");
+    fs::write(mount.point.join("unsynced"), noise()).unwrap();
+    let majority = |signal| ["node-1", "node-2"].map(|node| cluster.signal(node, signal));
+    majority(Signal::STOP);
+    mount.signal("TERM");
+    mount.await_words("I/O is stalled");
+    mount.signal("KILL");
+    mount.process.wait();
+    majority(Signal::CONT);
+    Mount::start(&cluster, "--resume");
+}

@@ -2,6 +2,8 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::path::Path;
+use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{fs, thread};
@@ -133,4 +135,35 @@ fn a_mount_that_reaches_no_manager_hears_of_its_revocation_from_the_nodes() {
     cluster.run(&format!("tls revoke {id}"));
     assert_killed(&mut writer);
     mount.ends(false, "revoked");
+}
+
+/// Bug 789. The gateway reaches nobody while it is paused, and the mount asks the nodes only at their old addresses.
+#[test]
+#[should_panic(expected = "the old host still answers")]
+fn known_issue_a_mount_that_reaches_nobody_answers_from_its_cache_after_a_takeover() {
+    let (mut cluster, hung) = (cluster(), Arc::<AtomicBool>::default());
+    let read = |path: &Path| fs::read_to_string(path).unwrap().parse::<toml::Table>().unwrap();
+    let mut config = read(&cluster.path("client.toml"));
+    config["managers"] =
+        vec![relay(config["managers"][0].as_str().unwrap().into(), hung.clone()).to_string()].into();
+    fs::write(cluster.path("relayed"), config.to_string()).unwrap();
+    let old = Mount::start(
+        &cluster,
+        &format!("--format -o noatime --config {}", cluster.path("relayed").display()),
+    );
+    old.save("balance", b"100").unwrap();
+    hung.store(true, Ordering::SeqCst);
+    signal(&old.gateway(), "STOP");
+    for node in ["node-1", "node-2", "node-3"] {
+        let path = cluster.path(&format!("{node}.toml"));
+        let mut config = read(&path);
+        config["listen"] = format!("127.0.0.1:{}", crate::harness::free_port()).into();
+        fs::write(path, config.to_string()).unwrap();
+        cluster.signal(node, crate::harness::Signal::KILL);
+        cluster.restart(node);
+    }
+    Mount::start(&cluster, "--force").save("balance", b"0").unwrap();
+    let answer = Command::new("timeout").args(["-sKILL", "5", "cat"]).arg(old.point.join("balance")).output();
+    old.kill_gateway();
+    assert_ne!(answer.unwrap().stdout, b"100", "the old host still answers");
 }
