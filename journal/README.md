@@ -525,3 +525,5 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1010](bugs/1010-restart-beside-a-hung-path.md): A dead server's write landed over its successor's journal.
 - [788](bugs/788-killed-mount-cannot-die.md): A mount that was stopped in a stall, and then killed, could never end.
 - [789](bugs/789-cut-off-host-answers-from-its-cache.md): A host that reaches nobody answers from its cache after a takeover. **Open.**
+- [1011](bugs/1011-successor-stops-waiting.md): A successor stopped waiting for a close that was on its way.
+- [1012](bugs/1012-half-closed-reader-stalls.md): A reader that half-closed stopped every client for a second.

@@ -82,6 +82,8 @@ pub(crate) struct Connection {
     /// What had been submitted when it last began to wait for room.
     waiting_since: Option<Submitted>,
     overtaken: Overtaken,
+    /// Whether a change was left in the inbox when its input ended. `None` until it has waited after that.
+    left_changes: Option<bool>,
     requests: usize,
     /// The data that the replies to those requests will carry.
     owed_bytes: u64,
@@ -98,6 +100,7 @@ impl Connection {
             last_pause: Pause::Input,
             waiting_since: None,
             overtaken: Overtaken::default(),
+            left_changes: None,
             requests: 0,
             owed_bytes: 0,
         }
@@ -125,7 +128,17 @@ impl Connection {
                     if self.overtaken.by_request && !self.is_behind(net) {
                         self.overtaken = Overtaken::default();
                     }
-                    self.waiting_since = (pause == Pause::Room).then_some(service.access.submitted);
+                    if self.left_changes.is_none() && net.remote(self.conn) == Remote::Finished {
+                        // The data of an invalid write hides what follows it.
+                        let may_change = |it: Command| it.is_change() || it.data_bytes > 0;
+                        self.left_changes = net.inbox(self.conn).map(|inbox| queued(inbox).any(may_change));
+                    }
+                    let is_at_limit = pause == Pause::Room
+                        || pause == Pause::Turn
+                            && net
+                                .inbox(self.conn)
+                                .is_some_and(|inbox| queued(inbox).nth(NBD_REQUESTS - 1).is_some());
+                    self.waiting_since = is_at_limit.then_some(service.access.submitted);
                     self.last_pause = pause;
                     return (taken, pause);
                 }
@@ -138,18 +151,15 @@ impl Connection {
     }
 
     /// Whether commands have reached the gateway's machine that have yet to be taken.
-    pub fn is_behind(&self, net: &mut impl Net) -> bool {
+    fn is_behind(&self, net: &mut impl Net) -> bool {
         self.takes_commands()
             && (net.inbox(self.conn).is_some_and(|inbox| !inbox.is_empty())
                 || net.has_unread_input(self.conn))
     }
 
-    /// Whether more input is known to be on its way to the inbox.
-    pub fn is_receiving(&self, net: &mut impl Net) -> bool {
-        self.takes_commands()
-            && (net.has_unread_input(self.conn)
-                || net.remote(self.conn) == Remote::Open
-                    && net.inbox(self.conn).is_some_and(|inbox| ends_within_a_command(inbox)))
+    /// False once it is certain that no further change will be taken from it.
+    pub fn may_send_changes(&self) -> bool {
+        self.takes_commands() && self.left_changes != Some(false)
     }
 
     /// Orders the connections that have input. A client that is gone sees no reply, so it can be nobody's successor,
@@ -163,9 +173,10 @@ impl Connection {
         (rank, self.conn)
     }
 
-    /// Whether it has hung up, and the rest of its commands only have to be read. No client can delay that.
+    /// Whether it has hung up, and may have left changes for which there is room. Only its wait for its own
+    /// predecessors can delay those.
     pub fn is_finishing(&self, net: &impl Net) -> bool {
-        self.takes_commands() && self.last_pause != Pause::Room && net.remote(self.conn) != Remote::Open
+        self.may_send_changes() && self.last_pause != Pause::Room && net.remote(self.conn) != Remote::Open
     }
 
     pub fn takes_commands(&self) -> bool {
@@ -302,6 +313,11 @@ impl Connection {
             if !volume.has_room(command.data_bytes.into()) {
                 return Ok(Some(Pause::Room));
             } else if service.must_yield {
+                // A change that is queued behind this command claims the right to write now too.
+                let change = net
+                    .inbox(self.conn)
+                    .and_then(|inbox| queued(inbox).take(NBD_REQUESTS).find(|it| it.is_change()));
+                change.and_then(|change| self.refusal(net, &change, volume, service));
                 return Ok(Some(Pause::Turn));
             }
         }
@@ -416,11 +432,13 @@ fn framing(stream: &[u8]) -> Option<Scan> {
     (u64::from(command.data_bytes) <= MAX_REQUEST_BYTES).then_some(scan)
 }
 
-fn ends_within_a_command(mut stream: &[u8]) -> bool {
-    while let Some(Scan::Whole(bytes)) = framing(stream) {
-        stream = &stream[bytes..];
-    }
-    !stream.is_empty()
+/// The commands at the front of a stream, up to the first that is a change, has data or disconnects.
+fn queued(stream: &[u8]) -> impl Iterator<Item = Command> {
+    let commands = stream.chunks(COMMAND_BYTES).map_while(|bytes| parse::command(bytes).ok()?);
+    commands.scan(false, |has_ended, it| {
+        let is_last = it.is_change() || it.data_bytes > 0 || it.verb == Some(Verb::Disconnect);
+        (!std::mem::replace(has_ended, is_last)).then_some(it)
+    })
 }
 
 /// Hashes the data of a whole write command. A node's frame does not parse as one.

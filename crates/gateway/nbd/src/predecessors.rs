@@ -1,8 +1,10 @@
-//! A connection's first command waits briefly for the older connections to catch up.
+//! Over TCP, a connection's first command waits while an older connection could still change the volume.
 //!
-//! Over TCP a close travels behind whatever is left in the client's send buffer. So a client can have died, and
-//! its successor can have connected, while the gateway still takes the old connection for open. Reading to the end
-//! of the old connection's input shows which it is.
+//! A close travels behind whatever is left in the client's send buffer. So a client can have died, and its
+//! successor can have connected, while the gateway still takes the old connection for open. Nothing on this side
+//! shows whether that buffer is empty, and silence proves nothing. So the wait is never cut short on a guess: it
+//! lasts until the older connections have ended or lost the right to write, or for the whole second that
+//! `docs/nbd.md` promises.
 
 use std::time::Duration;
 
@@ -33,9 +35,9 @@ impl Predecessors {
         }
     }
 
-    /// Forgets each connection that has caught up, even if it falls behind again. Returns whether any is awaited.
-    pub fn update(&mut self, mut is_behind: impl FnMut(Conn) -> bool) -> bool {
-        self.behind.retain(|&conn| is_behind(conn));
+    /// Forgets each connection that can change nothing any more. Returns whether any is awaited.
+    pub fn update(&mut self, mut may_change: impl FnMut(Conn) -> bool) -> bool {
+        self.behind.retain(|&conn| may_change(conn));
         !self.behind.is_empty()
     }
 

@@ -16,7 +16,7 @@ use crate::parse::COMMAND_BYTES;
 use crate::predecessors::Predecessors;
 use crate::writers::{WriteAccess, Writers};
 
-/// How far a connection that waits for room is read in search of its close. Any connection may make the gateway
+/// How far a connection that waits is read in search of its close. Any connection may make the gateway
 /// hold this much, by sending the longest write.
 const READ_AHEAD_BYTES: usize = COMMAND_BYTES + MAX_REQUEST_BYTES as usize;
 
@@ -153,13 +153,15 @@ impl Server {
             let mut progressed = Vec::new();
             let mut is_yielding = false;
             for conn in std::mem::take(&mut self.waiting) {
-                let pause = |server: &Self| server.connections.get(&conn).map(|it| it.last_pause);
+                let pause = |server: &Self| {
+                    server.connections.get(&conn).map(|it| (it.last_pause, it.may_send_changes()))
+                };
                 let before = pause(self);
-                // One that has only just run out of room no longer holds up those that yield to it.
+                // One that has only just run out of room, or of changes, no longer holds up those that yield to it.
                 if self.serve(now, net, volume, conn) || pause(self) != before {
                     progressed.push(conn);
                 }
-                is_yielding |= pause(self) == Some(Pause::Turn);
+                is_yielding |= matches!(pause(self), Some((Pause::Turn, _)));
             }
             self.waiting.sort_by_key(|conn| progressed.contains(conn));
             any |= !progressed.is_empty();
@@ -173,7 +175,8 @@ impl Server {
     fn serve(&mut self, now: Time, net: &mut impl Net, volume: &mut Volume, conn: Conn) -> bool {
         let Some(connection) = self.connections.get(&conn) else { return false };
         self.service.is_full = connection.handshake_by.is_some() && self.users() >= NBD_CONNECTIONS;
-        self.service.must_yield = !connection.takes_commands() || self.must_yield(now, net, conn);
+        self.service.must_yield =
+            !connection.takes_commands() || !volume.is_read_only() && self.must_yield(now, net, conn);
         let connection = self.connections.get_mut(&conn).expect("it was just seen");
         let remote = net.remote(conn);
         // A failed send discards the replies that were queued, which must not count as making room.
@@ -188,7 +191,13 @@ impl Server {
         let has_replaced = self.close_replaced_writer(net, volume);
         match pause {
             Pause::Input => {}
-            Pause::Turn => self.waiting.push(conn),
+            Pause::Turn => {
+                // Others wait for it until all its input is known.
+                if remote != Remote::Open {
+                    net.expect(conn, READ_AHEAD_BYTES);
+                }
+                self.waiting.push(conn);
+            }
             Pause::Room if remote != Remote::Gone => {
                 if remote != Remote::Open {
                     self.half_closed.insert(conn);
@@ -207,16 +216,18 @@ impl Server {
     /// Whether another connection's commands must be taken before this one's. What a client left behind when it
     /// hung up comes before the requests of whoever may have succeeded it.
     fn must_yield(&mut self, now: Time, net: &mut impl Net, conn: Conn) -> bool {
-        let connections = &self.connections;
-        let has_hung_up = net.remote(conn) != Remote::Open;
-        let older = || Predecessors::new(now, connections.range(..conn).map(|(&older, _)| older).collect());
-        let awaits_older = self.predecessors.entry(conn).or_insert_with(older).update(|older| {
+        let (connections, access) = (&self.connections, &self.service.access);
+        // A Unix socket shows its close at once, whatever is still to be read from it.
+        let is_tcp = matches!(self.endpoint, Endpoint::Tcp { .. });
+        let older = connections.range(..conn).map(|(&older, _)| older).filter(|_| is_tcp);
+        let predecessors =
+            self.predecessors.entry(conn).or_insert_with(|| Predecessors::new(now, older.collect()));
+        let awaits_older = predecessors.update(|older| {
             let Some(connection) = connections.get(&older) else { return false };
-            if has_hung_up || connection.last_pause == Pause::Room {
+            if connection.last_pause != Pause::Input {
                 net.expect(older, READ_AHEAD_BYTES);
             }
-            // An open connection yields to one that has hung up, so its input can then be read but not taken.
-            if has_hung_up { connection.is_receiving(net) } else { connection.is_behind(net) }
+            connection.may_send_changes() && !access.is_superseded(older)
         });
         if awaits_older || connections.len() == 1 {
             return awaits_older;

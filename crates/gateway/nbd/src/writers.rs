@@ -64,7 +64,7 @@ impl WriteAccess {
         }
         if self.writers == Writers::All || self.writer == Some(conn) {
             Ok(())
-        } else if self.writer > Some(conn) {
+        } else if self.is_superseded(conn) {
             Err(Error::NewerWriter)
         } else if overtaken.by_change {
             Err(Error::Overtaken)
@@ -72,6 +72,11 @@ impl WriteAccess {
             self.replaced = self.writer.replace(conn);
             Ok(())
         }
+    }
+
+    /// Whether every change from this connection is refused, for good.
+    pub fn is_superseded(&self, conn: Conn) -> bool {
+        self.writer > Some(conn)
     }
 
     pub fn take_replaced(&mut self) -> Option<Conn> {

@@ -103,3 +103,57 @@ fn a_connection_that_hangs_up_after_its_first_command_comes_before_an_older_one(
         }
     }
 }
+
+/// Bug 1011. The gaps are those of a slow link, or of a segment that is lost and sent again.
+#[test]
+fn a_successor_waits_for_a_close_however_the_commands_before_it_are_spaced() {
+    for gaps in [1, 3, 100] {
+        for (mut rig, writes) in [(Rig::new(1), false), (Rig::shared(1), false), (Rig::shared(1), true)] {
+            let old = rig.connect();
+            rig.prove_alive(old, 512);
+            let successor = rig.connect();
+            rig.send(successor, &if writes { write(2, 0, 512, NEW) } else { command(0, READ, 2, 0, 512) });
+            for _ in 0..gaps {
+                rig.send(old, &filler(4096));
+                rig.pass(SECOND * 9 / 10 / gaps);
+            }
+            rig.send(old, &write(1, 0, 512, OLD));
+            rig.pass(SECOND / 100);
+            rig.clients.half_close(old);
+            assert_eq!(rig.reply(successor), (2, 0));
+            let fill = if writes { NEW } else { rig.take(successor, 512)[0] };
+            rig.pass(SECOND);
+            rig.assert_holds(successor, 0, fill);
+        }
+    }
+}
+
+/// Times here are simulated, so they show only whether a connection was made to wait.
+fn is_served_at_once(rig: &mut Rig, conn: Conn) -> bool {
+    let began = rig.script.world.now();
+    rig.prove_alive(conn, 0);
+    rig.script.world.now() - began < SECOND / 10
+}
+
+#[test]
+fn a_new_writer_does_not_wait_for_those_that_may_no_longer_write() {
+    let mut rig = Rig::new(1);
+    let [_idle, replaced, writer] = [(); 3].map(|()| rig.connect());
+    assert!(is_served_at_once(&mut rig, replaced) && is_served_at_once(&mut rig, writer));
+}
+
+/// Bug 1012.
+#[test]
+fn a_reader_that_half_closes_while_it_waits_holds_up_nobody() {
+    let mut rig = Rig::shared(1);
+    let (paused, writer) = (rig.connect(), rig.connect());
+    rig.prove_alive(writer, 0);
+    rig.send(paused, &filler(8192)[..100]);
+    let reader = rig.connect();
+    rig.send(reader, &command(0, READ, 2, 512, 512));
+    rig.pass(SECOND / 100);
+    rig.clients.half_close(reader);
+    rig.pass(SECOND / 100);
+    assert!(is_served_at_once(&mut rig, writer));
+    assert_eq!(rig.reply(reader), (2, 0));
+}
