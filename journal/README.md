@@ -440,9 +440,11 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [700](bugs/700-sound-replica-erased.md): A leader erased the replica that had the only second copy.
 - [701](bugs/701-trust-waived-a-disk-that-served.md): `node trust --without` wrote off an old disk that had served.
 - [702](bugs/702-trust-revived-a-waived-disk.md): `status` advised trusting a disk that had been written off.
-- [703](bugs/703-copied-disks-give-two-owners.md): Copies of a chunk's disks served beside their originals. **Open.**
+- [703](bugs/703-copied-disks-give-two-owners.md): Copies of a chunk's disks served beside their originals.
 - [704](bugs/704-fork-erased-without-a-guard.md): A replica whose log has forked is erased although only one other holds its data. **Open.**
 - [705](bugs/705-diverged-replica-waits-for-the-third.md): A replica that cannot be mended waits for the third voter. **Open.**
+- [706](bugs/706-lost-writes-erased-in-silence.md): A replica that returned with lost writes was erased in silence.
+- [707](bugs/707-trust-covered-a-dropped-write.md): `node trust` covered a replica that had dropped a damaged write.
 - [770](bugs/770-fenced-service-is-restarted.md): systemd restarted a fenced gateway, and the old machine overwrote its successor.
 - [771](bugs/771-stop-takes-mount-from-container.md): One SIGTERM took the mount from a database in a container.
 - [772](bugs/772-writer-of-a-detached-mount-survives.md): The writers of a detached XFS or btrfs survived a takeover.

@@ -1,7 +1,5 @@
 # 703. Copies of a chunk's disks served beside their originals
 
-**This bug is open.** A part is fixed.
-
 ## How it showed
 An independent stress test found it. Copies of three disks start at new addresses while the originals and their gateway are cut off from the manager.
 A takeover succeeded and read old data, and both owners had writes acknowledged.
@@ -10,17 +8,17 @@ A takeover succeeded and read old data, and both owners had writes acknowledged.
 A node that is silent for 5 s, and that no peer reaches, counts as moved. Three untrusted replicas then readmit each other.
 
 ## Fix
-The manager notes a disk that moved although it did not see the node stop. Until that node's replica votes again, no other member of the chunk may move in the same way (`cluster/unproved_moves.rs`).
+From level 2 on, the manager notes in the node's record a disk that moved although it did not see the node stop. Until that node's replica votes again, no other member of the chunk may move in the same way (`cluster/unproved_moves.rs`).
 It waits, and `status` gives the `node trust` that admits it, with its condition.
 
+A first fix kept the note in the manager's memory, and a manager that started while the second copy waited accepted it.
 Asking for a trusted witness at every such move would need no state. But a node that moves beside a dead one would then need an operator, where an owner vouches today.
 
 ## Cost
 Nodes that share a chunk, crash, and come back together at new addresses need an operator. So do nodes that were shut down under an earlier manager.
 
 ## What remains
-The note is in the manager's memory. A manager that starts while the second copy waits accepts it. Storing the note needs a new field in the node's record.
 Copies that take the originals' very addresses are taken for restarts, and so for old disks, of which C9 allows one at a time.
 
 ## Test
-`manager/tests/repair/unproved_moves.rs`, where `known_issue_a_new_manager_forgets_the_first_copy` shows what remains.
+`manager/tests/repair/unproved_moves.rs`.

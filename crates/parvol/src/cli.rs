@@ -462,6 +462,17 @@ pub enum NodeCommand {
         /// Also vouch that each node's old disk has not served since its new one took over. Use it only when `status` asks
         #[arg(long, conflicts_with = "without")]
         new_disk: bool,
+        /// Also trust replicas that have dropped torn or damaged data, which may lose acknowledged writes
+        #[arg(long, conflicts_with = "new_disk")]
+        accept_loss: bool,
+    },
+    /// Let a node give up writes that were lost to a mistaken `node trust`
+    ///
+    /// A replica that returns with such writes keeps them, and takes no part in its chunk. This destroys their last
+    /// copy, and the chunk then has three replicas again.
+    DiscardLostWrites {
+        /// The node that `status` names
+        id: u32,
     },
 }
 

@@ -94,6 +94,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("node reserve release", &["parvol node reserve release", "parvol node reserve release 2 3"]),
     ("node reserve hold", &["parvol node reserve hold"]),
     ("node trust", &["parvol node trust --without 7", "parvol node trust 2 3"]),
+    ("node discard-lost-writes", &["parvol node discard-lost-writes 7"]),
     ("manager run", &["parvol manager run --config manager.toml"]),
     ("manager recover", &["parvol manager recover --config manager.toml"]),
     ("manager open-file", &["parvol manager open-file manager.redb"]),

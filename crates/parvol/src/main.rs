@@ -19,6 +19,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::CommandFactory;
+use parvol_api::remote::Managers;
 use parvol_manager::metadata::Embedded;
 
 use crate::admin::Admin;
@@ -81,10 +82,19 @@ fn run(cli: &Cli) -> Result<()> {
             NodeCommand::Remove(evacuation) => admin()?.remove(evacuation),
             NodeCommand::Resume(nodes) => admin()?.resume(nodes),
             NodeCommand::Reserve(command) => admin()?.set_reserves(command),
-            NodeCommand::Trust { ids, without, new_disk } if without.is_empty() => {
-                admin()?.trust(ids, *new_disk)
+            NodeCommand::Trust { ids, without, new_disk, accept_loss } => {
+                let word = match (new_disk, accept_loss) {
+                    (true, _) => Managers::trust_new_disk,
+                    (_, true) => Managers::accept_loss,
+                    _ => Managers::trust,
+                };
+                if without.is_empty() {
+                    admin()?.trust(ids, word)
+                } else {
+                    admin()?.trust_without(without, word)
+                }
             }
-            NodeCommand::Trust { without, .. } => admin()?.trust_without(without),
+            NodeCommand::DiscardLostWrites { id } => admin()?.discard_lost_writes(*id),
         },
         Command::Manager(ManagerCommand::Run) => roles::manager::run(global),
         Command::Manager(ManagerCommand::Recover(options)) => roles::manager::recover(global, options),

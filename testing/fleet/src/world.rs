@@ -190,7 +190,16 @@ impl World {
         let (generation, volume_bytes) = (group.target.generation, group.volume_bytes);
         let newest = Newest { generation, volume_bytes, ..Newest::default() };
         let term = Term(group.term);
-        ReplicaReport { chunk, replica, term, untrusted: false, data_bytes: CHUNK_BYTES, leading, newest }
+        ReplicaReport {
+            chunk,
+            replica,
+            term,
+            untrusted: false,
+            marks: Default::default(),
+            data_bytes: CHUNK_BYTES,
+            leading,
+            newest,
+        }
     }
 
     /// Elects a leader and begins a copy as the group now needs, and has its members report.

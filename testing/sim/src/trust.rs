@@ -84,7 +84,11 @@ impl Simulation {
         count("disks that the operator trusted", 1);
         self.demand_within(TIMEOUT, "`node trust` to work", |simulation| {
             let now = simulation.now();
+            let replicas = simulation.report(node).map(|report| report.replicas).unwrap_or_default();
             simulation.control.decide(|cluster| cluster.trust_new_disk(now, node)).is_some()
+                // What a sound disk has dropped was torn, or is held elsewhere, so every write is still owed.
+                && (replicas.iter().all(|it| !it.marks.may_have_forgotten)
+                    || simulation.control.decide(|cluster| cluster.accept_loss(now, node)).is_some())
         })
     }
 

@@ -1,5 +1,7 @@
 //! What managers, nodes and gateways tell each other. None of it is on the data path.
 
+mod packed_replica;
+
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
@@ -7,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::access::CredentialId;
 use crate::meters::NodeMeters;
 use crate::set_back::Testimony;
+use crate::trust::{LossMarks, OperatorsWord};
 use crate::version::{Level, Program};
 use crate::{
     ChunkId, ClusterId, DiskId, Epoch, Index, MetadataVersion, NodeId, ReplicaId, ServerId, SnapshotId, Term,
@@ -86,9 +89,9 @@ pub struct NodeSpec {
     pub is_first: bool,
     /// The [contact](Newness::Contact) that the node last reported. If `is_first` holds, it has reported no other.
     pub contact: Option<u64>,
-    /// The operator vouches that the disk was current when it drew this.
-    pub trusted: Option<TrustId>,
-    /// The revision at which the operator last did so. A replica takes each such word once.
+    /// What the operator last said of the disk.
+    pub trusted: OperatorsWord,
+    /// The revision at which the operator did so. A replica takes each such word once.
     pub trusted_at: u64,
     /// Whether clients' writes may use the reserve: the part of the capacity that the node otherwise
     /// keeps from them, so that an operator can end a stall in a full cluster.
@@ -222,6 +225,7 @@ impl Newness {
 
 /// What a node says of one replica. Only its size changes while the group is healthy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "packed_replica::PackedReplica", into = "packed_replica::PackedReplica")]
 pub struct ReplicaReport {
     /// The chunk.
     pub chunk: ChunkId,
@@ -231,6 +235,8 @@ pub struct ReplicaReport {
     pub term: Term,
     /// Whether it may not vote until it is shown to have forgotten nothing.
     pub untrusted: bool,
+    /// What it knows of lost writes.
+    pub marks: LossMarks,
     /// About how much space its blocks take, which is what a new replica would need.
     pub data_bytes: u64,
     /// Present if it leads and serves.

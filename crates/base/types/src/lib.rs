@@ -20,6 +20,7 @@ pub mod text;
 mod time;
 pub mod timing;
 mod traffic;
+pub mod trust;
 pub mod version;
 pub mod vouch;
 

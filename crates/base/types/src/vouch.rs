@@ -32,6 +32,11 @@ pub fn period(term: Term) -> Term {
     Term(term.0 - term.0 % PERIOD_TERMS)
 }
 
+/// Whether a term's period is one that the operator's trust starts, and no vouch does.
+pub fn is_operators_period(term: Term) -> bool {
+    !period(term).0.is_multiple_of(ERA_TERMS)
+}
+
 /// The first term of a period that is later than any election which a replica in this term may have forgotten.
 pub fn period_after(term: Term) -> Term {
     period(Term(term.0.saturating_add(PERIOD_TERMS + PERIOD_TERMS / 2)))

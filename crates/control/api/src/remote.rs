@@ -401,6 +401,16 @@ impl Managers {
         self.command_node(node, "trust-new-disk", &())
     }
 
+    /// The same as [`Self::trust`], although the disk has dropped data that it may have acknowledged.
+    pub fn accept_loss(&self, node: NodeId) -> Result<(), CallError> {
+        self.command_node(node, "accept-loss", &())
+    }
+
+    /// Lets a node give up the writes that its chunks have lost.
+    pub fn discard_lost_writes(&self, node: NodeId) -> Result<(), CallError> {
+        self.command_node(node, "discard-lost-writes", &())
+    }
+
     /// Reports as a node.
     pub fn heartbeat(&self, beat: &Heartbeat) -> Result<HeartbeatReply, CallError> {
         let mut heard = self.post_packed("heartbeats", beat)?;

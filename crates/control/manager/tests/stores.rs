@@ -100,6 +100,7 @@ fn reconcile_as_nodes(managers: &Managers) {
         let mut beat = heartbeat(id);
         let node_spec = managers.node_spec(NodeId(id), WatchCursor::default()).unwrap().unwrap().1;
         let made = |assignment: &Assignment| ReplicaReport {
+            marks: Default::default(),
             chunk: assignment.chunk,
             replica: assignment.replica,
             term: Default::default(),

@@ -5,6 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use parvol_api::remote::{CallError, Managers};
 use parvol_api::{AdminState, NodeState, NodeView, Reserve};
 use parvol_types::NodeId;
 use serde_json::json;
@@ -40,6 +41,8 @@ fn by_host(nodes: &[NodeView]) -> Vec<&NodeView> {
     nodes.sort_by_key(|node| first_ids[&node.location.host]);
     nodes
 }
+
+type TrustCall = fn(&Managers, NodeId) -> Result<(), CallError>;
 
 impl Admin {
     pub fn list_nodes(&self) -> Result<()> {
@@ -99,18 +102,22 @@ impl Admin {
         })
     }
 
-    pub fn trust(&self, ids: &[u32], is_new_disk: bool) -> Result<()> {
-        ids.iter().copied().map(NodeId).try_for_each(|id| match is_new_disk {
-            true => self.managers.trust_new_disk(id),
-            false => self.managers.trust(id),
-        })?;
+    pub fn discard_lost_writes(&self, id: u32) -> Result<()> {
+        self.managers.discard_lost_writes(NodeId(id))?;
+        report(self.json, &json!({ "node": id }), |_| {
+            format!("Node {id} gives up any lost writes that it has kept.")
+        })
+    }
+
+    pub fn trust(&self, ids: &[u32], word: TrustCall) -> Result<()> {
+        ids.iter().try_for_each(|&id| word(&self.managers, NodeId(id)))?;
         report(self.json, &json!({ "trusted": ids }), |_| {
             format!("Vouched for the disk of node {}.", list(ids))
         })
     }
 
     /// Trusts no more nodes than the waiting chunks need, since each may be a mistake.
-    pub fn trust_without(&self, absent: &[u32]) -> Result<()> {
+    pub fn trust_without(&self, absent: &[u32], word: TrustCall) -> Result<()> {
         absent.iter().try_for_each(|&id| self.managers.node(NodeId(id)).map(drop))?;
         let waiting = self.managers.status()?.waiting.into_iter().filter(|it| absent.contains(&it.node.0));
         let untrusted: BTreeSet<_> = waiting.flat_map(|it| it.untrusted).map(|node| node.0).collect();
@@ -119,7 +126,7 @@ impl Admin {
             "no chunk waits for node {} that trust would help, so no node was trusted; see `parvol status`",
             list(absent)
         );
-        self.trust(&Vec::from_iter(untrusted), false)
+        self.trust(&Vec::from_iter(untrusted), word)
     }
 
     fn evacuate(&self, evacuation: &Evacuation, admin_state: AdminState, done: &str) -> Result<()> {

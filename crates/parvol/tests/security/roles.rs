@@ -264,6 +264,8 @@ fn a_manager_keeps_each_role_to_its_own_business() {
         assert_forbidden(managers().set_reserve(NodeId(1), Reserve::Released));
         assert_forbidden(managers().trust(NodeId(1)));
         assert_forbidden(managers().trust_new_disk(NodeId(1)));
+        assert_forbidden(managers().accept_loss(NodeId(1)));
+        assert_forbidden(managers().discard_lost_writes(NodeId(1)));
         assert_forbidden(cluster.take(credential, "theirs"));
         assert_forbidden(cluster.take(credential, "nothing"));
     }

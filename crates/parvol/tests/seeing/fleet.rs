@@ -193,6 +193,7 @@ fn reconciled(assignment: &Assignment) -> ReplicaReport {
     };
     let leading = (leader == Some(assignment.replica)).then_some(leading);
     ReplicaReport {
+        marks: Default::default(),
         chunk: assignment.chunk,
         replica: assignment.replica,
         term: 1.into(),

@@ -2,6 +2,7 @@
 
 use parvol_types::control::InitialConfig;
 use parvol_types::request::Outcome;
+use parvol_types::trust::LossMarks;
 use parvol_types::{EntryId, Epoch, Index, NodeId, Range, ReplicaId, Seq, Term};
 use serde::{Deserialize, Serialize};
 
@@ -136,6 +137,8 @@ pub struct HardState {
     pub foreign: Option<Provenance>,
     /// Present if it has released entries that some voter may lack: every voter has had those through this slot.
     pub unforked_through: Option<Index>,
+    /// What it knows of lost writes.
+    pub marks: LossMarks,
 }
 
 impl HardState {
@@ -154,6 +157,7 @@ impl HardState {
             peer_copies: PeerCopies::default(),
             foreign: None,
             unforked_through: None,
+            marks: LossMarks::default(),
         }
     }
 

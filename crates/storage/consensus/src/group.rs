@@ -18,6 +18,7 @@ mod in_transit;
 mod invariants;
 mod leadership;
 mod log_only;
+mod lost_writes;
 mod membership;
 mod mending;
 mod merge;
@@ -38,6 +39,7 @@ mod vouching;
 mod waiting;
 
 use parvol_types::control::Target;
+use parvol_types::trust::LossMarks;
 use parvol_types::version::Level;
 use parvol_types::{EntryId, Incarnation, Index, NodeId, ReplicaId, SnapshotId, Term};
 
@@ -77,6 +79,11 @@ pub struct Group {
     incarnation: Incarnation,
     term: Term,
     untrusted: bool,
+    marks: LossMarks,
+    /// The entry whose stamp was the highest in its blocks at the start.
+    last_stamped: Option<EntryId>,
+    /// Whether the operator has let it give up the writes that its chunk has lost.
+    may_discard: bool,
     log_only_after: Option<Index>,
     foreign: Option<Provenance>,
     /// Present if it must be mended before it accepts the offered term history: the highest stamp sent so far.
@@ -124,6 +131,9 @@ impl Group {
             incarnation,
             term: state.term,
             untrusted: state.untrusted && !planted!(settings, UntrustedVotes),
+            marks: state.marks,
+            last_stamped: None,
+            may_discard: false,
             log_only_after: state.log_only_after,
             foreign: state.foreign,
             mended_through: None,

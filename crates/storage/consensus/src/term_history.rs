@@ -66,6 +66,11 @@ impl TermHistory {
         self.terms.iter().find(|&&(other, _)| other == term).map(|&(_, before)| before)
     }
 
+    /// The first term that it recalls of any later period.
+    pub(crate) fn first_term_after(&self, earlier_period: Term) -> Option<Term> {
+        self.terms.iter().map(|&(term, _)| term).find(|&term| period(term) > earlier_period)
+    }
+
     /// The last slot of this term or an earlier one, unless the open term is among those.
     pub(crate) fn end_of(&self, term: Term) -> Option<Index> {
         self.terms.iter().find(|&&(later, _)| later > term).map(|&(_, before)| before)

@@ -52,7 +52,7 @@ layout!([V3] {
         checkpoint: Checkpoint,
         log_only_after: Option<Index>,
         peer_copies: PeerCopies,
-    } without { foreign: None, unforked_through: None };
+    } without { foreign: None, unforked_through: None, marks: Default::default() };
     struct ChunkState {
         epoch: Epoch,
         done: IndexSet<Seq>,

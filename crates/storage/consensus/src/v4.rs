@@ -36,7 +36,7 @@ layout!([V4] {
         peer_copies: PeerCopies,
         foreign: Option<Provenance>,
         unforked_through: Option<Index>,
-    };
+    } without { marks: Default::default() };
     struct Provenance { last: EntryId, term_history: Term };
     struct Intent { border: CrossChunkId, range: Range, entry: EntryId, fingerprint: Fingerprint };
     struct Snapshots { held: Vec<(SnapshotId, Index)>, last_deleted: SnapshotId };

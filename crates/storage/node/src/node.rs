@@ -9,6 +9,7 @@ use parvol_store::{Event, RecoveredChunk, Ticket};
 use parvol_types::control::Assignment;
 use parvol_types::limits::NODE_RETAIN_BYTES;
 use parvol_types::timing::BEAT;
+use parvol_types::trust::LossMarks;
 use parvol_types::version::{Level, Levels};
 use parvol_types::{ChunkId, ClusterId, MetadataVersion, NodeId, Time, TrustId};
 use parvol_wire::{Caller, Hello, Payload, Transport};
@@ -79,7 +80,12 @@ impl Node {
         now: Time,
     ) -> Result<Self, OpenError> {
         let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
-        let options = StoreOptions { seed: rng.random(), node: config.id, ..options };
+        let options = StoreOptions {
+            seed: rng.random(),
+            node: config.id,
+            loss_mark: &[LossMarks::MAY_HAVE_FORGOTTEN],
+            ..options
+        };
         let (mut store, found) = Store::open(Box::new(disk), options)?;
         store.set_state_allowance(config.replica_metadata_bytes);
         let state = found.node_state.unwrap_or_default();

@@ -93,12 +93,15 @@ impl Node {
         for assignment in node_spec.assignments {
             self.assign(assignment);
         }
-        if node_spec.trusted == Some(self.context.trust) {
+        if node_spec.trusted.is_about(self.context.trust) {
             let revision = node_spec.trusted_at;
             for chunk in waived {
                 self.replicas.touch(chunk).into_iter().for_each(|it| it.ignore_trust(revision));
             }
-            self.replicas.touch_where(|it| !it.was_trusted_at(revision), |it| it.trust(revision));
+            self.replicas.touch_where(
+                |it| !it.was_trusted_at(revision),
+                |it| it.take_word(node_spec.trusted, revision),
+            );
         }
         Ok(())
     }

@@ -27,6 +27,7 @@ use bytes::Bytes;
 use parvol_consensus::{Checkpoint, Group, Links, Recovered, Settings, planted};
 use parvol_store::{Damage, ReadId, Ticket};
 use parvol_types::control::{ReplicaInventory, ReplicaReport, Target};
+use parvol_types::trust::OperatorsWord;
 use parvol_types::version::Level;
 use parvol_types::vouch::era;
 use parvol_types::{ChunkId, EntryId, Incarnation, Index, NodeId, Range, ReplicaId, SnapshotId, Term, Time};
@@ -359,9 +360,14 @@ impl Replica {
     }
 
     /// Takes the word that the operator gave at this revision of the metadata. It says nothing of a later reset or vouch.
-    pub fn trust(&mut self, revision: u64) {
+    pub fn take_word(&mut self, word: OperatorsWord, revision: u64) {
         self.spec.trusted_at = Some(revision);
-        self.quorum.trust(&mut self.group);
+        match word {
+            OperatorsWord::None => {}
+            OperatorsWord::Trust(_) => self.quorum.trust(&mut self.group, false),
+            OperatorsWord::AcceptLoss(_) => self.quorum.trust(&mut self.group, true),
+            OperatorsWord::DiscardLostWrites(_) => self.group.discard_lost_writes(),
+        }
         // The pre-votes that failed for want of this have backed off to seconds.
         self.timer.forget_failures();
     }

@@ -20,7 +20,7 @@ fn node_spec(node: &Node, version: (u64, u64), ancestor: (u64, u64)) -> NodeSpec
         assignments: Vec::new(),
         removals: Vec::new(),
         peers: Vec::new(),
-        trusted: None,
+        trusted: Default::default(),
         trusted_at: 0,
         reserve_released: false,
         revoked: Vec::new(),

@@ -92,6 +92,9 @@ pub struct Options {
     pub secret: [u8; 16],
     /// Recorded in a new store, as [`Label::node`].
     pub node: NodeId,
+    /// From level 2 on, a recovery appends this to the state of each chunk from which it drops something that may
+    /// have been durable. That is in the commit which makes the drop final.
+    pub loss_mark: &'static [u8],
 }
 
 impl Options {
@@ -105,6 +108,7 @@ impl Options {
             seed,
             secret: ChaCha8Rng::seed_from_u64(seed).random(),
             node: NodeId(0),
+            loss_mark: &[],
         }
     }
 

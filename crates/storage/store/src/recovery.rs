@@ -103,20 +103,29 @@ impl<D: Disk> Store<D> {
             failed: false,
             set_aside_blocks: [0; 4],
         };
-        store.begin_session(salvage)?;
+        store.begin_session(
+            salvage,
+            if superblock.level >= Level::SECOND { options.loss_mark } else { &[] },
+        )?;
         let chunks = store.recovered_chunks(&key)?;
         let node_state = store.state.node.clone();
         Ok((store, Recovered { disk: superblock.disk, trust, node_state, chunks }))
     }
 
     /// Moves the salvaged entries into the journal, in the one commit that also names the new session.
-    fn begin_session(&mut self, salvage: Salvage) -> std::io::Result<()> {
+    fn begin_session(&mut self, salvage: Salvage, loss_mark: &[u8]) -> std::io::Result<()> {
         // First, since what it releases would otherwise wait for the records below to be durable.
         self.settle_after_replay();
         for entry in salvage.entries {
             if self.state.chunks.contains_key(&entry.chunk) {
                 self.issue(Record::Hold(entry));
             }
+        }
+        let has_lost = |chunk: &ChunkId| salvage.journal_cut || salvage.with_bad_payload.contains(chunk);
+        let marked = self.state.chunks.iter().filter(|(chunk, _)| has_lost(chunk) && !loss_mark.is_empty());
+        let marked = marked.map(|(&chunk, it)| (chunk, it.layer, [&it.state[..], loss_mark].concat()));
+        for (chunk, layer, state) in Vec::from_iter(marked) {
+            self.issue(Record::Save { chunk: Some((chunk, layer)), state: state.into() });
         }
         // A crash before that commit is durable must find the same batches again.
         let blocks = if planted!(RecoveryOverwritesHeaders) { &[][..] } else { &salvage.header_blocks };

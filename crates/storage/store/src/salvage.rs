@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use parvol_io::Disk;
+use parvol_types::ChunkId;
 use parvol_types::limits::RESERVED_SPACE_SEGMENTS;
 
 use crate::OpenError;
@@ -23,6 +24,8 @@ pub struct Salvage {
     pub header_blocks: Vec<u32>,
     /// A batch shows that the journal once went further than it does now.
     pub journal_cut: bool,
+    /// The chunks of the entries that were left out for a bad payload.
+    pub with_bad_payload: BTreeSet<ChunkId>,
 }
 
 pub fn salvage(
@@ -75,7 +78,8 @@ pub fn salvage(
     // started does not vote on the strength of what it lacks (C9).
     let pieces = found.iter().flat_map(|(_, entry)| entry.pieces.iter().copied()).collect();
     let bad = bad_pieces(key, pieces, device, Blocks::check_read)?;
-    found.retain(|(_, entry)| !entry.pieces.iter().any(|piece| bad.contains(piece)));
+    let dropped = found.extract_if(.., |(_, entry)| entry.pieces.iter().any(|piece| bad.contains(piece)));
+    salvage.with_bad_payload = dropped.map(|(_, entry)| entry.chunk).collect();
     found.sort_by_key(|&(position, ..)| position);
     salvage.entries = found.into_iter().map(|(_, entry)| entry).collect();
     Ok(salvage)

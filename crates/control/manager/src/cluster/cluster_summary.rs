@@ -17,6 +17,8 @@ use crate::metrics::NodeFigures;
 pub struct ClusterSummary {
     /// Every node, removed or not, and its last report if it is up. The report has no replicas.
     pub nodes: BTreeMap<NodeId, (NodeState, Option<NodeReport>)>,
+    /// The nodes that keep writes which their chunks have lost, and the words that name those chunks.
+    pub lost_writes: BTreeMap<NodeId, String>,
     /// Every volume.
     pub volumes: BTreeMap<VolumeId, VolumeSummary>,
     /// What repair and balancing have before them.
@@ -68,6 +70,7 @@ impl Cluster {
         });
         ClusterSummary {
             nodes: self.nodes.iter().map(|(&id, each)| (id, node(id, each))).collect(),
+            lost_writes: self.holders_of_lost_writes().collect(),
             volumes: volumes.collect(),
             backlog: self.backlog(now),
         }

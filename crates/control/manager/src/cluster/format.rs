@@ -11,6 +11,7 @@ use parvol_types::access::CredentialId;
 use parvol_types::control::{InitialConfig, IoLimits};
 use parvol_types::format::{Codec, decode_all, encode_after};
 use parvol_types::ownership::SnapshotFailure;
+use parvol_types::trust::OperatorsWord;
 use parvol_types::version::{Level, Program};
 use parvol_types::{
     ChunkId, ClusterId, DiskId, Epoch, Incarnation, NodeId, ReplicaId, SnapshotId, Term, TimelineId, TrustId,
@@ -20,6 +21,7 @@ use parvol_types::{
 use super::fills::Fill;
 use super::records::{ChunkCopy, Member, NodeCopy};
 use super::snapshots::{SnapshotList, SnapshotRecord, Stage};
+use super::unproved_moves::UnprovedMove;
 use super::{Change, ChunkRecord, NodeRecord, RevocationList, Timeline, VolumeRecord};
 use crate::metadata::schema::{Head, Holder};
 
@@ -72,10 +74,10 @@ layout!([V3] {
         capacity_bytes: u64,
         disk: DiskId,
         trust: TrustId,
-        trusted: Option<TrustId>; unused (Option<ShutdownMark>, (Vec<Incarnation>, Option<ShutdownMark>)),
+        trusted: OperatorsWord; unused (Option<ShutdownMark>, (Vec<Incarnation>, Option<ShutdownMark>)),
         revision: u64,
         earlier: Vec<(DiskId, TrustId)>,
-    } without { trusted_at: 0, program: None };
+    } without { trusted_at: 0, program: None, unproved_move: UnprovedMove(false) };
     struct ChunkRecord {
         initial_config: InitialConfig,
         generation: u64,
@@ -116,11 +118,12 @@ layout!([V4] {
         capacity_bytes: u64,
         disk: DiskId,
         trust: TrustId,
-        trusted: Option<TrustId>,
+        trusted: OperatorsWord,
         revision: u64,
         earlier: Vec<(DiskId, TrustId)>,
         trusted_at: u64,
         program: Option<Program>,
+        unproved_move: UnprovedMove,
     };
     struct ChunkRecord {
         initial_config: InitialConfig,
@@ -134,6 +137,19 @@ layout!([V4] {
     };
     struct ChunkCopy { volume: VolumeRecord, chunk: ChunkRecord, snapshots: SnapshotList };
 });
+
+/// It ends a node's record, which without it has the bytes of level 1.
+impl Codec<V4> for UnprovedMove {
+    fn encode(&self, bytes: &mut Vec<u8>) {
+        bytes.extend(self.0.then_some(1));
+    }
+
+    fn decode(bytes: &mut &[u8]) -> Option<Self> {
+        let rest = bytes.strip_prefix(&[1]);
+        *bytes = rest.unwrap_or(bytes);
+        Some(Self(rest.is_some()))
+    }
+}
 
 /// What a node of 0.1.0 left at a clean shutdown. It is skipped.
 type ShutdownMark = (DiskId, (Incarnation, Vec<u64>));
@@ -174,6 +190,12 @@ layout!([V3, V4] {
 
     struct Location { address: SocketAddr, host: String, rack: Option<String> };
     enum AdminState { 0 => Serve, 1 => Drain, 2 => Leave };
+    enum OperatorsWord {
+        0 => None,
+        1 => Trust(trust: TrustId),
+        2 => AcceptLoss(trust: TrustId),
+        3 => DiscardLostWrites(trust: TrustId),
+    };
     enum Reserve { 0 => Held, 1 => Released };
 
     struct InitialConfig { voters: Vec<ReplicaId>, epoch: Epoch };

@@ -254,10 +254,11 @@ impl<'a> Assessment<'a> {
         let is_isolated = |member: &Member| node(member).live(now).is_some_and(|it| it.report.is_isolated);
         let isolated = nodes_of(voters().filter(|m| !cluster.is_lost(m) && is_isolated(m)));
         let untrusted = nodes_of(voters().filter(|member| word(member).is_some_and(|word| word.untrusted)));
+        let forgetful = nodes_of(voters().filter(|m| word(m).is_some_and(|it| it.marks.may_have_forgotten)));
         let full = nodes_of(voters().filter(|member| node(member).is_full(now)));
         let is_led = voters().filter_map(word).any(|word| word.is_leading);
         let (absent, spare) = (lost.len() + down.len(), voters().count().saturating_sub(MAJORITY));
-        let wait_for = |node: Option<&NodeId>, absence| Wait::new(*node?, absence, &untrusted);
+        let wait_for = |node: Option<&NodeId>, absence| Wait::new(*node?, absence, &untrusted, &forgetful);
         let wait = wait_for(lost.first().map(|(node, _)| node), Absence::OtherDisk)
             .or_else(|| wait_for(down.first(), Absence::Down))
             .or_else(|| wait_for(isolated.first(), Absence::Isolated));

@@ -55,7 +55,11 @@ impl Cluster {
                 let is_finished =
                     record.map_or(self.deleted.contains_key(&chunk.volume), |it| it.has_retired(replica));
                 let is_member = record.is_some_and(|it| it.members().any(|it| it.replica == replica));
-                assert!(!is_finished, "{replica:?} of {chunk:?} is never destroyed");
+                assert!(
+                    !is_finished
+                        || record.is_some() && heard.replicas[&(chunk, replica)].marks.has_lost_writes,
+                    "{replica:?} of {chunk:?} is never destroyed"
+                );
                 assert!(
                     is_member || self.strays.contains(&(chunk, id)),
                     "{replica:?} of {chunk:?} is overlooked"

@@ -19,6 +19,7 @@ mod health;
 mod invariants;
 mod inventories;
 mod loading;
+mod lost_writes;
 mod node_spec;
 mod nodes;
 mod obstacles;
@@ -289,7 +290,6 @@ impl Cluster {
             return;
         };
         let old = mem::replace(&mut node.record, record);
-        node.note_move_from(&old);
         let has_new_disk = old.disk != node.record.disk;
         let has_moved = (old.cell, node.host, node.rack) != (cell, host, rack);
         (node.changed, node.host, node.rack) = (self.revision, host, rack);

@@ -9,14 +9,14 @@ use parvol_types::control::{LeaderReport, Newness, NodeReport, ReplicaReport, Sl
 use parvol_types::limits::{
     MAX_CHUNK_SNAPSHOTS, MAX_NAME_BYTES, NODE_CONNECTIONS, REPLICAS, REPORTED_MEMBERS, REPORTED_REPLICAS,
 };
-use parvol_types::{ChunkId, DiskId, Incarnation, NodeId, ServerId, Time};
+use parvol_types::trust::OperatorsWord;
+use parvol_types::{ChunkId, DiskId, Incarnation, NodeId, ServerId, Time, TrustId};
 
 use super::claims::Claims;
 use super::replicas::{ReplicaKey, ReportedReplicas};
 use super::reserve::needs_reserve;
 use super::space::Space;
 use super::stuck::StuckMembers;
-use super::unproved_moves::UnprovedMove;
 use super::{Change, Cluster, NodeRecord, Topic};
 
 /// A node that is silent for this long is down. That only stops it being given new replicas.
@@ -50,7 +50,8 @@ pub(super) struct Node {
     /// When it last reported while its disk had no replica to hold, unless it may have used one since.
     pub unused_at: Option<Time>,
     pub claims: Claims,
-    pub unproved_move: UnprovedMove,
+    /// The trust id of a process that must wait at a new address, and when it last asked.
+    pub waiting_move: Option<(TrustId, Time)>,
     pub stuck: StuckMembers,
     /// How often a drain's copy of each chunk has been called off while this node's disk was full.
     pub misfits: BTreeMap<ChunkId, u64>,
@@ -143,7 +144,7 @@ impl Node {
             unused_at: None,
             stuck,
             claims,
-            unproved_move: UnprovedMove::default(),
+            waiting_move: None,
             misfits,
         }
     }
@@ -157,7 +158,7 @@ impl Node {
                 && heard.replicas.chunks().any(|chunk| self.chunks.contains_key(&chunk))
         });
         self.heard = Some(heard);
-        self.settle_move();
+        self.waiting_move = None;
     }
 
     /// Notes that a chunk with a member here has changed.
@@ -246,7 +247,8 @@ impl Cluster {
         record.revision = if is_same { old.revision } else { self.revision + 1 };
         if old.disk == report.disk {
             record.trusted_at = old.trusted_at;
-            record.trusted = old.trusted.filter(|&trusted| trusted == report.trust);
+            record.trusted = Some(old.trusted).filter(|word| word.is_about(report.trust)).unwrap_or_default();
+            record.unproved_move = node.unproved_move(&record, self.level);
         } else if old.admin_state == AdminState::Leave {
             return Ok(self.enrol(id, record));
         }
@@ -375,6 +377,15 @@ impl Cluster {
 
     /// Records the operator's word that a node's disk, as the node now reports it, forgot nothing.
     pub fn trust(&self, now: Time, id: NodeId) -> Result<Vec<Change>, Rejection> {
+        self.record_word(now, id, OperatorsWord::Trust)
+    }
+
+    pub(super) fn record_word(
+        &self,
+        now: Time,
+        id: NodeId,
+        word: fn(TrustId) -> OperatorsWord,
+    ) -> Result<Vec<Change>, Rejection> {
         let node = self.node(id)?;
         let trust = match node.live(now) {
             Some(heard) if heard.report.is_isolated => return Err(Rejection::NodeIsolated(id)),
@@ -382,7 +393,7 @@ impl Cluster {
             None => node.waiting_trust(now).ok_or(Rejection::NodeDown(id))?,
         };
         let record =
-            NodeRecord { trusted: Some(trust), trusted_at: self.revision + 1, ..node.record.clone() };
+            NodeRecord { trusted: word(trust), trusted_at: self.revision + 1, ..node.record.clone() };
         Ok(vec![Change::Node(id, record)])
     }
 

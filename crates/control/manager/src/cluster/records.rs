@@ -4,12 +4,14 @@ use parvol_api::{AdminState, AuditEvent, Location, Owner, Reserve};
 use parvol_types::control::{InitialConfig, IoLimits, NodeReport, Target};
 use parvol_types::limits::{EARLIER_TRUST_IDS, MAX_CHUNK_BYTES, MAX_COUNTER, MIN_CHUNK_BYTES, REPLICAS};
 use parvol_types::text::escape;
+use parvol_types::trust::OperatorsWord;
 use parvol_types::version::{Level, Program};
 use parvol_types::{ChunkId, DiskId, Epoch, NodeId, ReplicaId, Term, TrustId, VolumeId};
 
 use super::fills::Fill;
 use super::snapshots::SnapshotList;
 use super::timelines::Timeline;
+use super::unproved_moves::UnprovedMove;
 use super::{RevocationList, format};
 
 /// The name of an owner that only the replicas' logs know of.
@@ -54,8 +56,8 @@ pub struct NodeRecord {
     pub(super) capacity_bytes: u64,
     pub(super) disk: DiskId,
     pub(super) trust: TrustId,
-    /// What the operator last vouched for.
-    pub(super) trusted: Option<TrustId>,
+    /// What the operator last said of its disk.
+    pub(super) trusted: OperatorsWord,
     /// The metadata's revision then.
     pub(super) trusted_at: u64,
     /// The metadata's revision at the last command to it, or the last change of its disk or trust id.
@@ -64,6 +66,7 @@ pub struct NodeRecord {
     pub(super) earlier: Vec<(DiskId, TrustId)>,
     /// What it last ran, if that is known.
     pub(super) program: Option<Program>,
+    pub(super) unproved_move: UnprovedMove,
 }
 
 impl NodeRecord {
@@ -92,11 +95,12 @@ impl NodeRecord {
             capacity_bytes: report.capacity_bytes,
             disk: report.disk,
             trust: report.trust,
-            trusted: None,
+            trusted: OperatorsWord::None,
             trusted_at: 0,
             revision: 0,
             earlier: Vec::new(),
             program: Some(report.program),
+            unproved_move: UnprovedMove(false),
         }
     }
 }

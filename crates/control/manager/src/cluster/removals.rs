@@ -20,7 +20,10 @@ impl Cluster {
             if record.is_some_and(|record| record.members().any(|member| member.replica == replica)) {
                 continue;
             }
-            if !record.map_or(self.deleted.contains_key(&chunk.volume), |it| it.has_retired(replica)) {
+            let is_kept = heard.replicas.with_lost_writes().contains(&(chunk, replica));
+            if !record
+                .map_or(self.deleted.contains_key(&chunk.volume), |it| it.has_retired(replica) && !is_kept)
+            {
                 self.strays.insert((chunk, id));
             } else if heard.doomed.insert((chunk, replica)) {
                 self.news.insert(Topic::NodeSpec(id));

@@ -1,9 +1,10 @@
 //! What one node has reported of its replicas. These are most of the manager's memory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 
 use parvol_types::control::{LeaderReport, Newest, ReplicaReport};
+use parvol_types::trust::LossMarks;
 use parvol_types::{ChunkId, ReplicaId, Term};
 use rustc_hash::FxHashMap;
 
@@ -15,6 +16,7 @@ pub(super) type ReplicaKey = (ChunkId, ReplicaId);
 pub(super) struct ReportedReplica {
     pub term: Term,
     pub untrusted: bool,
+    pub marks: LossMarks,
     pub is_leading: bool,
     pub data_bytes: u64,
     pub newest: Newest,
@@ -22,8 +24,9 @@ pub(super) struct ReportedReplica {
 
 impl ReportedReplica {
     fn of(report: &ReplicaReport) -> (ReplicaKey, Self) {
-        let ReplicaReport { chunk, replica, term, untrusted, data_bytes, ref leading, newest } = *report;
-        ((chunk, replica), Self { term, untrusted, is_leading: leading.is_some(), data_bytes, newest })
+        let ReplicaReport { chunk, replica, term, untrusted, marks, data_bytes, ref leading, newest } =
+            *report;
+        ((chunk, replica), Self { term, untrusted, marks, is_leading: leading.is_some(), data_bytes, newest })
     }
 }
 
@@ -48,6 +51,7 @@ pub(super) struct ReportedReplicas {
     /// Kept apart, so that the search for a chunk's leader takes no cache miss for its followers.
     leaderships: FxHashMap<ReplicaKey, Box<Leadership>>,
     untrusted: usize,
+    with_lost_writes: BTreeSet<ReplicaKey>,
 }
 
 impl Deref for ReportedReplicas {
@@ -66,7 +70,8 @@ impl ReportedReplicas {
         // Of two reports of one replica, the later counts.
         let leaderships = leaderships.filter(|(key, _)| all[key].is_leading).collect();
         let untrusted = all.values().filter(|it| it.untrusted).count();
-        Self { all, leaderships, untrusted }
+        let with_lost_writes = all.iter().filter(|it| it.1.marks.has_lost_writes).map(|it| *it.0).collect();
+        Self { all, leaderships, untrusted, with_lost_writes }
     }
 
     /// Gives the chunk if more than the replica's size has changed.
@@ -76,12 +81,15 @@ impl ReportedReplicas {
         self.leaderships.extend(Leadership::of(report));
         self.untrusted += usize::from(new.untrusted);
         self.untrusted -= usize::from(old.is_some_and(|old| old.untrusted));
+        self.with_lost_writes.remove(&key);
+        self.with_lost_writes.extend(new.marks.has_lost_writes.then_some(key));
         let resized = old.map(|old| ReportedReplica { data_bytes: new.data_bytes, ..old });
         (resized != Some(new) || led.as_ref() != self.leaderships.get(&key)).then_some(key.0)
     }
 
     pub fn remove(&mut self, key: &ReplicaKey) {
         self.leaderships.remove(key);
+        self.with_lost_writes.remove(key);
         self.untrusted -= usize::from(self.all.remove(key).is_some_and(|old| old.untrusted));
     }
 
@@ -102,6 +110,10 @@ impl ReportedReplicas {
     /// How many say that they lead.
     pub fn leading(&self) -> usize {
         self.leaderships.len()
+    }
+
+    pub fn with_lost_writes(&self) -> &BTreeSet<ReplicaKey> {
+        &self.with_lost_writes
     }
 
     pub fn untrusted(&self) -> usize {

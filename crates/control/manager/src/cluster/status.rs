@@ -10,7 +10,7 @@ use parvol_types::{DiskId, NodeId, Time, VolumeId};
 
 use super::health::{Affected, Assessment, Fault, Findings};
 use super::nodes::Node;
-use super::{Cluster, waiting};
+use super::{Cluster, lost_writes, waiting};
 
 /// How many sentences of one kind fit on a screen beside the others.
 const SENTENCES: usize = 4;
@@ -26,7 +26,8 @@ impl Cluster {
         let (total, up) = (present().count(), live().count());
         let unknown = present().filter(|&(&id, _)| assessment.is_unknown(id)).count();
 
-        let mut problems = self.explain(&findings);
+        let mut problems = abridge(self.holders_of_lost_writes(), lost_writes::explain);
+        problems.extend(self.explain(&findings));
         if up == 0 && unknown > 0 {
             problems
                 .push("No node reports. Either all are down, or the manager is cut off from them.".into());

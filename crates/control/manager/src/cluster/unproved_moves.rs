@@ -4,6 +4,7 @@
 //! beside their originals, which are a majority too. So the second waits until the first votes again, or for the operator.
 
 use parvol_api::Heartbeat;
+use parvol_types::version::Level;
 use parvol_types::{ChunkId, NodeId, Time, TrustId};
 
 use super::nodes::{DOWN_AFTER, Node};
@@ -11,34 +12,28 @@ use super::records::Member;
 use super::status::name_some_nodes;
 use super::{Cluster, NodeRecord};
 
-#[derive(Debug, Default)]
-pub(super) struct UnprovedMove {
-    /// Whether the node has moved so, and has had an untrusted replica ever since.
-    is_accepted: bool,
-    /// The trust id of a process that must wait, and when it last asked.
-    waiting: Option<(TrustId, Time)>,
-}
+/// Whether the node has moved so, and has had an untrusted replica ever since. It needs level 2.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct UnprovedMove(pub bool);
 
 impl Node {
-    /// Follows each change of its record.
-    pub(super) fn note_move_from(&mut self, old: &NodeRecord) {
-        let new = &self.record;
-        self.unproved_move.is_accepted |= old.disk == new.disk
-            && old.trust != new.trust
+    /// For its next record, which has the same disk.
+    pub(super) fn unproved_move(&self, new: &NodeRecord, level: Level) -> UnprovedMove {
+        let old = &self.record;
+        let moves = old.trust != new.trust
             && old.location.address != new.location.address
             && !old.location.address.ip().is_unspecified()
             && !self.was_seen_to_stop();
-    }
-
-    /// Follows each heartbeat that is accepted.
-    pub(super) fn settle_move(&mut self) {
-        self.unproved_move.waiting = None;
-        self.unproved_move.is_accepted &= self.heard.as_ref().is_some_and(|it| it.replicas.untrusted() > 0);
+        let votes_again = self
+            .heard
+            .as_ref()
+            .is_some_and(|it| it.report.trust == old.trust && it.replicas.untrusted() == 0);
+        UnprovedMove(moves && level >= Level::SECOND || old.unproved_move.0 && !votes_again)
     }
 
     /// The trust id of a process that waits for the operator's word.
     pub(super) fn waiting_trust(&self, now: Time) -> Option<TrustId> {
-        let waiting = self.unproved_move.waiting.filter(|&(_, asked)| now < asked + DOWN_AFTER);
+        let waiting = self.waiting_move.filter(|&(_, asked)| now < asked + DOWN_AFTER);
         waiting.filter(|_| self.live(now).is_none()).map(|(trust, _)| trust)
     }
 
@@ -55,11 +50,11 @@ impl Cluster {
             let other = &self.nodes[&member.replica.node];
             let word = || other.heard.as_ref().and_then(|heard| heard.replicas.get(&(chunk, member.replica)));
             member.replica.node != report.node
-                && other.unproved_move.is_accepted
+                && other.record.unproved_move.0
                 && word().is_none_or(|word| word.untrusted)
         };
         report.disk == node.record.disk
-            && node.record.trusted != Some(report.trust)
+            && !node.record.trusted.trusts(report.trust)
             && !node.was_seen_to_stop()
             && node.chunks.keys().any(|&chunk| self.chunk(chunk).members().any(|it| is_unproved(chunk, it)))
     }
@@ -67,7 +62,7 @@ impl Cluster {
     /// Follows each heartbeat that is told to wait.
     pub(super) fn note_waiting_move(&mut self, now: Time, beat: &Heartbeat) {
         let waiting = self.is_second_unproved_move(beat).then_some((beat.report.trust, now));
-        self.nodes[&beat.report.node].unproved_move.waiting = waiting;
+        self.nodes[&beat.report.node].waiting_move = waiting;
     }
 
     pub(super) fn explain_waiting_moves(&self, now: Time) -> Option<String> {

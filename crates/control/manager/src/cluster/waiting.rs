@@ -37,13 +37,16 @@ pub(super) struct Wait {
     node: NodeId,
     absence: Absence,
     untrusted: Vec<NodeId>,
+    /// Those of them that have dropped something which they may have acknowledged.
+    forgetful: Vec<NodeId>,
 }
 
 impl Wait {
     /// `None` if no voter on another node is untrusted, so that the chunk does not need this one.
-    pub fn new(node: NodeId, absence: Absence, untrusted: &[NodeId]) -> Option<Self> {
-        let untrusted: Vec<_> = untrusted.iter().copied().filter(|&other| other != node).collect();
-        (!untrusted.is_empty()).then_some(Self { node, absence, untrusted })
+    pub fn new(node: NodeId, absence: Absence, untrusted: &[NodeId], forgetful: &[NodeId]) -> Option<Self> {
+        let others = |nodes: &[NodeId]| Vec::from_iter(nodes.iter().copied().filter(|&other| other != node));
+        let (untrusted, forgetful) = (others(untrusted), others(forgetful));
+        (!untrusted.is_empty()).then_some(Self { node, absence, untrusted, forgetful })
     }
 }
 
@@ -66,15 +69,20 @@ pub(super) fn awaited_nodes(findings: &Findings) -> Vec<AwaitedNode> {
     nodes.into_iter().map(awaited).collect()
 }
 
-/// All the chunks that wait, and a clause that gives the cause and the remedies.
-pub(super) fn explain(findings: &Findings) -> Option<(Affected, String)> {
-    let all = waits(findings)
+/// The chunks for which trust may lose writes, and then the others, each with a clause that gives the cause and the remedies.
+pub(super) fn explain(findings: &Findings) -> impl Iterator<Item = (Affected, String)> {
+    [true, false].into_iter().filter_map(|may_lose| explain_some(findings, may_lose))
+}
+
+fn explain_some(findings: &Findings, may_lose: bool) -> Option<(Affected, String)> {
+    let waits = || waits(findings).filter(|(wait, _)| wait.forgetful.is_empty() != may_lose);
+    let all = waits()
         .map(|(_, affected)| affected)
         .reduce(|a, b| Affected { first: a.first.min(b.first), count: a.count + b.count })?;
     let (mut absent, mut untrusted) = (BTreeMap::<Absence, BTreeSet<NodeId>>::new(), BTreeSet::new());
-    for (wait, _) in waits(findings) {
+    for (wait, _) in waits() {
         absent.entry(wait.absence).or_default().insert(wait.node);
-        untrusted.extend(&wait.untrusted);
+        untrusted.extend(if may_lose { &wait.forgetful } else { &wait.untrusted });
     }
     let remedies: Vec<_> = absent
         .iter()
@@ -82,12 +90,16 @@ pub(super) fn explain(findings: &Findings) -> Option<(Affected, String)> {
         .collect();
     let ids: Vec<_> =
         BTreeSet::from_iter(absent.values().flatten()).into_iter().map(NodeId::to_string).collect();
-    let clause = format!(
-        "{} cannot prove that nothing was forgotten while down or cut off; {}, or run `parvol node trust --without {}` \
-         if no disk was restored from an older copy",
-        name_some_nodes(&untrusted),
-        remedies.join(" and "),
-        ids.join(" ")
-    );
+    let (nodes, remedies, ids) = (name_some_nodes(&untrusted), remedies.join(" and "), ids.join(" "));
+    let clause = match may_lose {
+        true => format!(
+            "{nodes} dropped torn, damaged or outdated data, and cannot tell whether it was acknowledged; {remedies}. If \
+             you cannot, `parvol node trust --without {ids} --accept-loss` goes on, and may lose acknowledged writes"
+        ),
+        false => format!(
+            "{nodes} cannot prove that nothing was forgotten while down or cut off; {remedies}, or run `parvol node trust \
+             --without {ids}` if no disk was restored from an older copy"
+        ),
+    };
     Some((all, clause))
 }

@@ -120,6 +120,11 @@ impl EventLog {
                 (_, NodeState::Drained) => say(Tone::Good, "finished draining"),
                 (_, NodeState::Removed) => say(Tone::Plain, "left the cluster"),
             }
+            if let Some(chunks) = cluster_summary.lost_writes.get(&id)
+                && !before.lost_writes.contains_key(&id)
+            {
+                say(Tone::Bad, &format!("returned with lost writes to {chunks}"));
+            }
             let Some(report) = report else { continue };
             let Some(old) = self.reports.insert(id, report.clone()) else { continue };
             let restarted = report.meters.uptime < old.meters.uptime;

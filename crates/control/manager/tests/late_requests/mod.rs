@@ -13,6 +13,7 @@ use parvol_manager::server::Server;
 use parvol_types::control::NodeSpec;
 use parvol_types::limits::GIB;
 use parvol_types::ownership::OwnerQuery;
+use parvol_types::trust::OperatorsWord;
 use parvol_types::vouch::terms_of;
 use parvol_types::{Incarnation, NodeId, TrustId};
 use tempfile::TempDir;
@@ -126,7 +127,7 @@ fn a_late_trust_does_not_vouch_for_a_later_copy_of_the_disk() {
     rig.relayed.trust(NODE).unwrap();
     rig.direct.heartbeat(&run_under(5)).unwrap();
     rig.relay.deliver_late();
-    assert_eq!(rig.node_spec().trusted, None);
+    assert_eq!(rig.node_spec().trusted, OperatorsWord::None);
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod duplicates;
 mod failing_nodes;
 mod interrupted_moves;
 mod lost_nodes;
+mod lost_writes;
 mod recoveries;
 mod replaced_disks;
 mod unproved_moves;

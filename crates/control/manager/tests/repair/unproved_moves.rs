@@ -48,10 +48,21 @@ fn a_node_that_was_shut_down_moves_without_that() {
 }
 
 #[test]
-#[should_panic(expected = "a second copy was accepted")]
-fn known_issue_a_new_manager_forgets_the_first_copy() {
+fn a_new_manager_remembers_the_first_copy() {
     let mut world = without_any_node();
     assert!(accepts_copy(&mut world, 1));
     world.restart_manager();
     assert!(!accepts_copy(&mut world, 2), "a second copy was accepted");
+}
+
+#[test]
+fn the_second_may_move_once_the_first_votes_again() {
+    let mut world = without_any_node();
+    assert!(accepts_copy(&mut world, 1));
+    let mut beat = world.heartbeat(NodeId(1));
+    (beat.location, beat.report.trust, beat.incarnation) =
+        (world::location(11, None), TrustId(999), Incarnation(999));
+    (0..2).for_each(|_| _ = ask(&mut world, &beat));
+    world.restart_manager();
+    assert!(accepts_copy(&mut world, 2));
 }

@@ -525,6 +525,7 @@ impl World {
             // Leaders elected later have higher terms than those whose last reports linger.
             let term = Term(self.now.nanos + u64::from(leading.is_some()));
             beat.report.replicas.push(ReplicaReport {
+                marks: Default::default(),
                 chunk,
                 replica: held.replica,
                 term,

@@ -180,6 +180,7 @@ impl Group {
             log_only_after: self.log_only_after,
             peer_copies: self.peer_copies.clone(),
             foreign: self.foreign,
+            marks: self.marks,
             unforked_through: Some(self.unforked_through).filter(|&slot| slot < self.log.base),
         }
     }

@@ -30,6 +30,7 @@ impl Group {
     /// Says, just after [`open`](Self::open), that no block has a higher stamp than this. Until then the group
     /// assumes that it may have applied any entry that it holds.
     pub fn note_highest_stamp(&mut self, stamp: Index) {
+        self.last_stamped = self.log.at(stamp).map(|entry| entry.id).filter(|_| self.foreign.is_none());
         // Not every command leaves a stamp.
         let is_done = |entry: &&Entry| matches!(entry.action, Action::Command(seq, _, _) if self.chunk_state.done.contains(seq));
         let last_done = self.log.after(self.log.applied.prefix()).filter(is_done).last();
@@ -265,7 +266,7 @@ impl Group {
     }
 
     pub(super) fn on_reset(&mut self, from: ReplicaId, reset: Reset) {
-        let is_meant = reset.incarnation == self.incarnation;
+        let is_meant = reset.incarnation == self.incarnation && !self.marks.has_lost_writes;
         let Some(follower) = self.hear_leader(from).filter(|it| it.has_diverged && is_meant) else { return };
         (follower.has_diverged, follower.owes_ack, follower.resync) = (false, true, None);
         self.start_again_from(reset);
@@ -275,6 +276,7 @@ impl Group {
     pub(super) fn start_again_from(&mut self, reset: Reset) {
         // After a crash between these steps nothing reads its blocks, and it still knows that it has diverged.
         (self.untrusted, self.log_only_after) = (true, Some(Index(0)));
+        self.marks.may_have_forgotten = self.settings.level >= Level::SECOND;
         self.save(false);
         self.effects.push(Effect::Erase);
 

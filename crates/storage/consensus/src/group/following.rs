@@ -40,7 +40,11 @@ impl Group {
     pub(super) fn on_new_term(&mut self, from: ReplicaId, term_history: TermHistory) {
         let is_news = self.stage() == Stage::Unaware;
         let has_diverged = if is_news { self.diverges_from(&term_history) } else { self.is_mending() };
-        let refuses = is_news && has_diverged && !self.can_be_mended(&term_history);
+        if is_news && has_diverged {
+            self.look_for_lost_writes(&term_history);
+        }
+        let refuses =
+            is_news && has_diverged && (self.marks.has_lost_writes || !self.can_be_mended(&term_history));
         let Some(follower) = self.hear_leader(from) else { return };
         (follower.owes_ack, follower.has_diverged) = (!refuses, has_diverged);
         if refuses {
@@ -172,6 +176,7 @@ impl Group {
         assert_eq!(term_history.term(), self.term, "a replica accepts only the term history of its term");
         self.carry_over_to(&term_history);
         self.log.accept(term_history);
+        self.forget_lost_writes();
         self.save(true);
         self.release();
         self.log.sweep(&mut self.effects);

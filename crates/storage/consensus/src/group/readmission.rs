@@ -54,8 +54,10 @@ impl Leader {
 impl Group {
     /// The operator vouches for this replica's disk, and may be wrong. So it votes only in a new period, where a
     /// replica that has applied what this one has forgotten finds that it has diverged.
-    pub fn take_operators_word(&mut self) {
-        if !self.untrusted {
+    ///
+    /// That the disk is no older copy says nothing of entries that the replica has dropped. Those need `accepts_loss`.
+    pub fn take_operators_word(&mut self, accepts_loss: bool) {
+        if !self.untrusted || self.marks.may_have_forgotten && !accepts_loss {
             return;
         }
         if !planted!(self.settings, TrustInSamePeriod) {
@@ -68,6 +70,7 @@ impl Group {
     /// Its disk is known to have forgotten nothing that matters.
     pub fn trust(&mut self) {
         if std::mem::take(&mut self.untrusted) {
+            self.marks.may_have_forgotten = false;
             self.save(true);
             if let Role::Follower(follower) = &mut self.role {
                 follower.owes_ack = true;

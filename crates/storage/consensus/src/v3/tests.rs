@@ -67,6 +67,7 @@ fn a_state() {
     let state = HardState {
         foreign: None,
         unforked_through: None,
+        marks: Default::default(),
         term: Term(309),
         untrusted: true,
         term_history: TermHistory {

@@ -64,12 +64,12 @@ impl QuorumWatch {
     }
 
     /// The operator has vouched for this replica.
-    pub fn trust(&mut self, group: &mut Group) {
+    pub fn trust(&mut self, group: &mut Group, accepts_loss: bool) {
         if group.is_untrusted() {
             // It now counts, so the attempt that failed for want of its vote may succeed.
             self.attempt = Attempt::None;
         }
-        group.take_operators_word();
+        group.take_operators_word(accepts_loss);
     }
 
     pub fn note_poller(&mut self, context: &NodeContext, from: ReplicaId) {

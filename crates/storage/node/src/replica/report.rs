@@ -18,6 +18,7 @@ impl ReportCache {
             replica: group.id(),
             term: group.term(),
             untrusted: group.is_untrusted(),
+            marks: group.marks(),
             data_bytes: 0,
             leading: None,
             newest: spec.newest(group),
@@ -30,12 +31,16 @@ impl ReportCache {
         let new = ReplicaReport {
             term: group.term(),
             untrusted: group.is_untrusted(),
+            marks: group.marks(),
             leading: group.report(links),
             newest: spec.newest(group),
             ..*old
         };
         if old.untrusted && !new.untrusted {
             tracing::debug!(chunk = %old.chunk, "cleared to vote again");
+        }
+        if new.marks.has_lost_writes && !old.marks.has_lost_writes {
+            tracing::error!(chunk = %old.chunk, "this replica has writes that its chunk has lost, and keeps them; see `parvol status`");
         }
         std::mem::replace(old, new) != *old
     }

@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 use parvol_consensus::{HardState, V3, V4};
 use parvol_types::access::CredentialId;
 use parvol_types::control::NodeAddress;
+use parvol_types::format::Codec;
 use parvol_types::{ChunkId, ClusterId, DiskId, MetadataVersion, NodeId, ReplicaId, TrustId, layout};
 
 use super::{MetadataCopy, SavedNode, SavedReplica};
@@ -45,9 +46,39 @@ layout!([V4] {
 layout!([V3, V4] {
     struct DiskHistory { 0: BTreeMap<NodeId, Vec<(DiskId, TrustId)>> };
 
-    struct SavedReplica { id: ReplicaId, chunk_bytes: u64, trust: TrustId, state: HardState, metadata: MetadataCopy };
     struct MetadataCopy { volume_bytes: u64, record: Vec<u8>, members: Vec<ReplicaId> };
 });
+
+/// The state's marks come last, which no table can say.
+impl<F> Codec<F> for SavedReplica
+where
+    ReplicaId: Codec<F>,
+    TrustId: Codec<F>,
+    HardState: Codec<F>,
+    MetadataCopy: Codec<F>,
+{
+    fn encode(&self, bytes: &mut Vec<u8>) {
+        let Self { id, chunk_bytes, trust, state, metadata } = self;
+        Codec::<F>::encode(id, bytes);
+        Codec::<F>::encode(chunk_bytes, bytes);
+        Codec::<F>::encode(trust, bytes);
+        Codec::<F>::encode(state, bytes);
+        Codec::<F>::encode(metadata, bytes);
+        Codec::<F>::encode(&state.marks, bytes);
+    }
+
+    fn decode(bytes: &mut &[u8]) -> Option<Self> {
+        let mut saved = Self {
+            id: Codec::<F>::decode(bytes)?,
+            chunk_bytes: Codec::<F>::decode(bytes)?,
+            trust: Codec::<F>::decode(bytes)?,
+            state: Codec::<F>::decode(bytes)?,
+            metadata: Codec::<F>::decode(bytes)?,
+        };
+        saved.state.marks = Codec::<F>::decode(bytes)?;
+        Some(saved)
+    }
+}
 
 #[cfg(test)]
 mod tests;

@@ -13,6 +13,7 @@ use parvol_node::{Config, Node, Ordering, StoreOptions};
 use parvol_types::control::{Layout, NodeAddress, NodeCounters, NodeReport, NodeSpec};
 use parvol_types::limits::{INDEX_MEMORY_BYTES, MIB, MIN_CHUNK_BYTES};
 use parvol_types::ownership::{OwnerReply, Sessions, SnapshotFailure};
+use parvol_types::trust::OperatorsWord;
 use parvol_types::version::Level;
 use parvol_types::{BootId, ClusterId, Epoch, NodeId, ReplicaId, SnapshotId, Term, Time, TrustId, VolumeId};
 use rand::{Rng, SeedableRng};
@@ -36,7 +37,7 @@ pub struct Machine {
     pub is_paused: bool,
     pub gets_node_spec: bool,
     pub index_memory_bytes: u64,
-    trusted: Option<TrustId>,
+    trusted: OperatorsWord,
     /// How often the operator has trusted it.
     trusted_at: u64,
     awaits_trust: bool,
@@ -74,7 +75,7 @@ impl Machine {
             clock_lag: Duration::ZERO,
             is_paused: false,
             gets_node_spec: true,
-            trusted: None,
+            trusted: OperatorsWord::None,
             trusted_at: 0,
             awaits_trust: false,
             is_new: true,
@@ -114,6 +115,7 @@ pub struct Cluster {
     pub has_manager: bool,
     /// Whether a gateway that has attached reaches that manager, without which it cannot vouch.
     pub gateway_has_manager: bool,
+    level: Level,
     /// The snapshots that the manager wants gone.
     pub deleted_snapshots: Vec<SnapshotId>,
     /// What the owner has last told it of one.
@@ -227,6 +229,7 @@ impl Cluster {
             config,
             has_manager: true,
             gateway_has_manager: true,
+            level: Level::OLDEST,
             vouched_successor: None,
             deleted_snapshots: Vec::new(),
             snapshot_outcome: None,

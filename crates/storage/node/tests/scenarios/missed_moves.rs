@@ -3,6 +3,7 @@
 use parvol_client::{Reply, Request};
 use parvol_types::Range;
 use parvol_types::control::NodeSpec;
+use parvol_types::trust::OperatorsWord;
 
 use crate::SECOND;
 use crate::cluster::{Cluster, PAGE};
@@ -30,8 +31,10 @@ fn assert_serves_once_trusted(cluster: &mut Cluster) {
     assert!(cluster.reply_within(10 * SECOND).is_none(), "a restarted voter counted on its own word");
     for at in [BEHIND, NEWCOMER] {
         // They are told nothing of the members.
-        let (spec, trusted) =
-            (cluster.node_spec(at, &cluster.layout()).unwrap(), Some(cluster.report(at).trust));
+        let (spec, trusted) = (
+            cluster.node_spec(at, &cluster.layout()).unwrap(),
+            OperatorsWord::Trust(cluster.report(at).trust),
+        );
         cluster.reconcile(at, NodeSpec { assignments: Vec::new(), trusted, ..spec });
     }
     let reply = cluster.reply_within(10 * SECOND);

@@ -4,6 +4,7 @@
 use parvol_client::{Reply, Request};
 use parvol_node::Config;
 use parvol_types::Range;
+use parvol_types::trust::OperatorsWord;
 use parvol_types::vouch::period;
 
 use crate::SECOND;
@@ -99,4 +100,78 @@ fn after_a_trust_that_was_right_it_needs_no_copy() {
     cluster.boot(A);
     cluster.check();
     assert!((0..3).all(|at| cluster.counters(at).copy_bytes == 0));
+}
+
+/// Bug 706. A is killed before or after a checkpoint has the writes.
+#[test]
+fn at_level_2_it_keeps_what_was_lost_until_the_operator_discards_that() {
+    for idle_seconds in [0, 5] {
+        let mut cluster = upgraded_with_eight_pages();
+        let backup = cluster.machines[B].drive.snapshot();
+        cluster.kill(C);
+        for page in 8..72 {
+            let data = vec![9; PAGE as usize].into();
+            answers(&mut cluster, Request::Write { offset: page * PAGE, data }, "a write that will be lost");
+            cluster.run_within(SECOND / 100, |_| false);
+        }
+        idle(&mut cluster, idle_seconds);
+        [A, B].into_iter().for_each(|at| cluster.kill(at));
+        cluster.machines[B].drive.restore(&backup);
+        [B, C].into_iter().for_each(|at| cluster.boot_trusted(at));
+        cluster.take_over();
+        cluster.read_back();
+        for _ in 0..2 {
+            cluster.boot_trusted(A);
+            cluster.write(0..4);
+            idle(&mut cluster, 10);
+            let kept = &cluster.report(A).replicas[0];
+            assert!(kept.data_bytes > 8 * PAGE && kept.marks.has_lost_writes, "{kept:?}");
+            cluster.take_over();
+            cluster.read_back();
+            cluster.kill(A);
+        }
+        cluster.boot(A);
+        assert!(group(&cluster, A, 0).marks().has_lost_writes);
+        idle(&mut cluster, 1);
+        cluster.say(A, OperatorsWord::DiscardLostWrites);
+        cluster.check();
+        assert_eq!(group(&cluster, A, 0).marks(), Default::default());
+    }
+}
+
+/// Bug 707.
+#[test]
+fn plain_trust_does_not_cover_a_replica_that_dropped_a_damaged_write() {
+    for accepts_loss in [false, true] {
+        let mut cluster = upgraded_with_eight_pages();
+        cluster.kill(C);
+        idle(&mut cluster, 5);
+        cluster.write([8]);
+        [A, B].into_iter().for_each(|at| cluster.cut_power(at));
+        cluster.damage(B, 8);
+        // The next start finds nothing to drop.
+        cluster.boot(B);
+        cluster.cut_power(B);
+        [B, C].into_iter().for_each(|at| cluster.boot_trusted(at));
+        let serves = |cluster: &Cluster| [B, C].into_iter().any(|at| group(cluster, at, 0).is_serving());
+        idle(&mut cluster, 20);
+        assert!(!serves(&cluster), "the chunk serves without an acknowledged write");
+        if accepts_loss {
+            cluster.say(B, OperatorsWord::AcceptLoss);
+            cluster.run_until(|cluster| serves(cluster));
+        } else {
+            cluster.boot(A);
+            cluster.check();
+        }
+        assert_eq!(group(&cluster, B, 0).marks(), Default::default());
+    }
+}
+
+fn upgraded_with_eight_pages() -> Cluster {
+    let mut cluster = Cluster::start(1, |_| {});
+    cluster.gateway_has_manager = false;
+    cluster.upgrade();
+    cluster.write(0..8);
+    cluster.settle();
+    cluster
 }

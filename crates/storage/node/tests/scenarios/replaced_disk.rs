@@ -1,6 +1,7 @@
 //! A node is rebuilt on a new disk, and another is lost while the old and the new replica are both voters.
 
 use parvol_client::{Reply, Request};
+use parvol_types::trust::OperatorsWord;
 use parvol_types::{ChunkId, Range, VolumeId};
 
 use crate::SECOND;
@@ -77,7 +78,7 @@ fn an_old_disk_does_not_serve_with_the_lost_node_after_its_successor_was_trusted
     for is_waived in [true, false] {
         let (report, mut spec) =
             (cluster.report(REBUILT), cluster.node_spec(REBUILT, &cluster.layout()).unwrap());
-        (spec.trusted, spec.trusted_at) = (Some(report.trust), u64::from(is_waived));
+        (spec.trusted, spec.trusted_at) = (OperatorsWord::Trust(report.trust), u64::from(is_waived));
         let (old, assignment) = (report.replicas[0].replica, &mut spec.assignments[0]);
         (assignment.replica, assignment.leaving) = (old, vec![old]);
         assignment.vouched_successor.take_if(|_| !is_waived);

@@ -28,6 +28,8 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(set_reserve))
         .routes(routes!(trust))
         .routes(routes!(trust_new_disk))
+        .routes(routes!(accept_loss))
+        .routes(routes!(discard_lost_writes))
 }
 
 /// Every node that has not been removed
@@ -154,4 +156,35 @@ async fn trust_new_disk(
 ) -> Answer {
     let event = caller.did("trust", &format!("node {id}"), "new disk");
     command(active.informed()?, id, seen, event, move |cluster, now| cluster.trust_new_disk(now, id)).await
+}
+
+/// Vouch for a node's disk, although it has dropped data that it may have acknowledged
+///
+/// Such writes are lost.
+#[utoipa::path(post, path = "/v1/nodes/{id}/accept-loss", tag = "nodes", params(("id" = NodeId, Path), NodeSeen),
+    responses((status = OK, description = "Done.")))]
+async fn accept_loss(
+    active: Active,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<NodeId>,
+    Query(seen): Query<NodeSeen>,
+) -> Answer {
+    let event = caller.did("trust", &format!("node {id}"), "accepting a loss");
+    command(active.informed()?, id, seen, event, move |cluster, now| cluster.accept_loss(now, id)).await
+}
+
+/// Let a node give up the writes that its chunks have lost
+///
+/// It may have their last copy.
+#[utoipa::path(post, path = "/v1/nodes/{id}/discard-lost-writes", tag = "nodes", params(("id" = NodeId, Path), NodeSeen),
+    responses((status = OK, description = "Done.")))]
+async fn discard_lost_writes(
+    active: Active,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<NodeId>,
+    Query(seen): Query<NodeSeen>,
+) -> Answer {
+    let event = caller.did("discard", &format!("node {id}"), "lost writes");
+    command(active.informed()?, id, seen, event, move |cluster, now| cluster.discard_lost_writes(now, id))
+        .await
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use parvol_types::control::{Assignment, InitialConfig, Layout, NodeSpec, Target};
 use parvol_types::limits::MIN_CHUNK_BYTES;
 use parvol_types::ownership::{OwnerQuery, OwnerReply};
+use parvol_types::trust::OperatorsWord;
 use parvol_types::version::Level;
 use parvol_types::{ChunkId, ClusterId, Epoch, MetadataVersion, ReplicaId, Term};
 
@@ -46,9 +47,19 @@ impl Cluster {
 
     /// Does the same for a machine that is untrusted. As with the command, the word is for its present trust id.
     pub fn trust(&mut self, at: usize) {
+        self.say(at, OperatorsWord::Trust);
+    }
+
+    /// Does what `parvol cluster upgrade` does.
+    pub fn upgrade(&mut self) {
+        self.level = Level::NEWEST;
+        self.give_node_spec();
+    }
+
+    pub fn say(&mut self, at: usize, word: fn(parvol_types::TrustId) -> OperatorsWord) {
         let report = self.report(at);
         self.machines[at].awaits_trust = report.is_isolated;
-        self.machines[at].trusted = Some(report.trust);
+        self.machines[at].trusted = word(report.trust);
         self.machines[at].trusted_at += 1;
         self.give_node_spec();
     }
@@ -150,7 +161,7 @@ impl Cluster {
             record: Vec::new(),
         };
         Some(NodeSpec {
-            level: Level::OLDEST,
+            level: self.level,
             cluster: ClusterId(1),
             disk: node.report().disk,
             version: MetadataVersion { revision: self.generation, ..Default::default() },

@@ -1,0 +1,43 @@
+//! A [`ReplicaReport`] as it is sent. One without marks has the bytes of level 1.
+
+use serde::{Deserialize, Serialize};
+
+use super::{LeaderReport, Newest, ReplicaReport};
+use crate::trust::LossMarks;
+use crate::{ChunkId, ReplicaId, Term};
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct PackedReplica(ChunkId, ReplicaId, Term, Standing, u64, Option<LeaderReport>, Newest);
+
+/// The first two have the bytes of a `bool`.
+#[derive(Serialize, Deserialize)]
+enum Standing {
+    Trusted,
+    Untrusted,
+    Marked { untrusted: bool, marks: LossMarks },
+}
+
+impl From<ReplicaReport> for PackedReplica {
+    fn from(report: ReplicaReport) -> Self {
+        let ReplicaReport { chunk, replica, term, untrusted, marks, data_bytes, leading, newest } = report;
+        let standing = match untrusted {
+            _ if marks != LossMarks::default() => Standing::Marked { untrusted, marks },
+            true => Standing::Untrusted,
+            false => Standing::Trusted,
+        };
+        Self(chunk, replica, term, standing, data_bytes, leading, newest)
+    }
+}
+
+impl From<PackedReplica> for ReplicaReport {
+    fn from(
+        PackedReplica(chunk, replica, term, standing, data_bytes, leading, newest): PackedReplica,
+    ) -> Self {
+        let (untrusted, marks) = match standing {
+            Standing::Trusted => (false, LossMarks::default()),
+            Standing::Untrusted => (true, LossMarks::default()),
+            Standing::Marked { untrusted, marks } => (untrusted, marks),
+        };
+        Self { chunk, replica, term, untrusted, marks, data_bytes, leading, newest }
+    }
+}

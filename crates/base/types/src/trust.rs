@@ -1,0 +1,64 @@
+//! What a replica knows of lost writes, and what the operator may say about its disk (C9).
+
+use serde::{Deserialize, Serialize};
+
+use crate::TrustId;
+use crate::format::Codec;
+
+/// What the operator last said of a disk, which then had this trust id. The first two have the bytes of an `Option`,
+/// and the others need level 2.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OperatorsWord {
+    /// Nothing.
+    #[default]
+    None,
+    /// It is no older copy.
+    Trust(TrustId),
+    /// The same, and its replicas may vote even if they know that they [may have forgotten](LossMarks::may_have_forgotten).
+    AcceptLoss(TrustId),
+    /// Its replicas may give up the [writes that their chunks have lost](LossMarks::has_lost_writes). This trusts nothing.
+    DiscardLostWrites(TrustId),
+}
+
+impl OperatorsWord {
+    /// Whether it was said of the disk under this trust id.
+    pub fn is_about(self, trust: TrustId) -> bool {
+        self.trusts(trust) || self == Self::DiscardLostWrites(trust)
+    }
+
+    /// Whether it says that the disk is no older copy under this trust id.
+    pub fn trusts(self, trust: TrustId) -> bool {
+        [Self::Trust(trust), Self::AcceptLoss(trust)].contains(&self)
+    }
+}
+
+/// What a replica has found out about lost writes. Neither is set below level 2.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LossMarks {
+    /// Since it last voted, it has dropped entries that it may have acknowledged.
+    pub may_have_forgotten: bool,
+    /// It has applied writes that its chunk has lost to a mistaken trust, and keeps them.
+    pub has_lost_writes: bool,
+}
+
+impl LossMarks {
+    /// Appending this to stored marks sets [`Self::may_have_forgotten`].
+    pub const MAY_HAVE_FORGOTTEN: u8 = 1;
+    const HAS_LOST_WRITES: u8 = 2;
+}
+
+/// A byte for each mark, so it must end a record. Without any, that record has the bytes of level 1.
+impl<F> Codec<F> for LossMarks {
+    fn encode(&self, bytes: &mut Vec<u8>) {
+        bytes.extend(self.may_have_forgotten.then_some(Self::MAY_HAVE_FORGOTTEN));
+        bytes.extend(self.has_lost_writes.then_some(Self::HAS_LOST_WRITES));
+    }
+
+    fn decode(bytes: &mut &[u8]) -> Option<Self> {
+        std::mem::take(bytes).iter().try_fold(Self::default(), |marks, &byte| match byte {
+            Self::MAY_HAVE_FORGOTTEN => Some(Self { may_have_forgotten: true, ..marks }),
+            Self::HAS_LOST_WRITES => Some(Self { has_lost_writes: true, ..marks }),
+            _ => None,
+        })
+    }
+}

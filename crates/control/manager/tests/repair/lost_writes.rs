@@ -1,0 +1,44 @@
+//! What the manager does about replicas that know of lost writes (bugs 706 and 707).
+
+use parvol_types::NodeId;
+use parvol_types::trust::OperatorsWord;
+
+use crate::world::REPAIR_WAIT;
+use crate::{A_WHILE, ask, assert_says, with_volume};
+
+#[test]
+fn a_replica_with_lost_writes_is_named_and_not_destroyed_although_it_was_replaced() {
+    let mut world = with_volume(4, 1);
+    let mut beat =
+        (1..=4).map(|id| world.heartbeat(NodeId(id))).find(|it| !it.report.replicas.is_empty()).unwrap();
+    let id = beat.report.node;
+    world.node(id.0).up = false;
+    world.pass(2 * REPAIR_WAIT);
+    world.settle();
+
+    (beat.report.replicas[0].marks.has_lost_writes, beat.report.replicas[0].leading) = (true, None);
+    ask(&mut world, &beat);
+    assert_says(&world, &format!("`parvol node discard-lost-writes {id}`"));
+    assert!(world.cluster.cluster_summary(world.now).lost_writes.contains_key(&id));
+    assert_eq!(world.cluster.node_spec(id, 0).unwrap().removals, []);
+
+    world.decide(|cluster, now| cluster.discard_lost_writes(now, id)).unwrap();
+    let word = world.cluster.node_spec(id, 0).unwrap().trusted;
+    assert_eq!(word, OperatorsWord::DiscardLostWrites(beat.report.trust));
+    beat.report.replicas[0].marks.has_lost_writes = false;
+    ask(&mut world, &beat);
+    assert_eq!(world.cluster.node_spec(id, 0).unwrap().removals.len(), 1);
+}
+
+#[test]
+fn status_does_not_call_trust_safe_for_a_replica_that_dropped_a_write() {
+    let mut world = with_volume(3, 1);
+    (world.node(1).up, world.node(2).untrusted) = (false, true);
+    world.pass(A_WHILE);
+    assert_says(&world, "`parvol node trust --without 1` if no disk was restored");
+    let mut beat = world.heartbeat(NodeId(2));
+    beat.report.replicas[0].marks.may_have_forgotten = true;
+    ask(&mut world, &beat);
+    assert_says(&world, "`parvol node trust --without 1 --accept-loss` goes on, and may lose");
+    assert!(world.status().problems.iter().all(|it| !it.contains("if no disk was restored")));
+}

@@ -1,0 +1,61 @@
+//! A replica that has applied writes which its chunk has lost keeps them, until the operator gives them up (C9).
+//!
+//! An applied entry was on a majority. An election on an owner's vouch drops one only if it was never answered. One on
+//! the operator's trust drops one only if that trust was a mistake, and this replica may then have the last copy of
+//! acknowledged writes. So it is neither mended nor reset, and does not join.
+
+use parvol_types::trust::LossMarks;
+use parvol_types::version::Level;
+use parvol_types::{EntryId, Term};
+
+use super::Group;
+use crate::TermHistory;
+use crate::vouch::{is_operators_period, period};
+
+impl Group {
+    /// What it knows of lost writes.
+    pub fn marks(&self) -> LossMarks {
+        self.marks
+    }
+
+    /// The operator gives up the writes that it keeps, if any.
+    pub fn discard_lost_writes(&mut self) {
+        if std::mem::take(&mut self.marks.has_lost_writes) {
+            self.may_discard = true;
+            self.save(true);
+        }
+    }
+
+    /// Follows the offer of a term history from which it has diverged.
+    pub(super) fn look_for_lost_writes(&mut self, offered: &TermHistory) {
+        let is_by_mistake =
+            |term: Term| offered.first_term_after(period(term)).is_some_and(is_operators_period);
+        if self.settings.level >= Level::SECOND
+            && !self.marks.has_lost_writes
+            && !self.may_discard
+            && self.applied_and_dropped(offered).any(|id| is_by_mistake(id.term))
+        {
+            self.marks.has_lost_writes = true;
+            self.save(true);
+        }
+    }
+
+    /// It accepts a term history, so it shows nothing that the chunk lacks.
+    pub(super) fn forget_lost_writes(&mut self) {
+        (self.marks.has_lost_writes, self.may_discard) = (false, false);
+        self.last_stamped.take_if(|id| !self.log.accepted.term_history.keeps(*id));
+    }
+
+    /// Some entries that were surely applied, and that `offered` surely drops. Doubt alone follows plain crashes too.
+    fn applied_and_dropped(&self, offered: &TermHistory) -> impl Iterator<Item = EntryId> {
+        let (applied, accepted) = (&self.log.applied, &self.log.accepted.term_history);
+        let copied = self.foreign.filter(|&foreign| !accepted.continues(foreign));
+        let slots = offered.skipped.iter().copied().filter(|&slot| applied.contains(slot));
+        let own = slots.chain([applied.last()]).filter_map(|slot| accepted.entry_at(slot));
+        let own = own.chain(self.last_stamped).filter(move |_| copied.is_none());
+        let copied = copied.map(|it| it.last).filter(|id| id.term > Term(0));
+        own.filter(|&id| !offered.keeps(id))
+            .chain(copied.filter(|id| offered.term_at(id.index) != Some(id.term)))
+            .filter(|id| id.index > offered.base())
+    }
+}
