@@ -529,3 +529,5 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [789](bugs/789-cut-off-host-answers-from-its-cache.md): A host that reaches nobody answers from its cache after a takeover. **Open.**
 - [1011](bugs/1011-successor-stops-waiting.md): A successor stopped waiting for a close that was on its way.
 - [1012](bugs/1012-half-closed-reader-stalls.md): A reader that half-closed stopped every client for a second.
+- [1013](bugs/1013-reload-with-a-bad-credential.md): A reload restarted a node on a credential that it had just refused.
+- [1014](bugs/1014-reload-check-misses.md): Four mistakes passed a reload's check.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::symlink;
 
 use serde_json::{Value, json};
 
@@ -20,6 +21,18 @@ impl Cluster {
         let before = count();
         self.signal("node-3", Signal::HUP);
         wait_until(words, || count() > before);
+    }
+
+    /// Reloads server 3 with one key changed, which it must refuse for this reason, and puts its file back.
+    #[track_caller]
+    fn refuses_reload(&self, key: &str, value: &str, reason: &str) {
+        let before = fs::read(self.path("node-3.toml")).unwrap();
+        self.reconfigure("node-3", "node-3", &[(key, value.into())]);
+        let old_bytes = self.log("node-3").len();
+        self.reload("reloaded: ");
+        let log = &self.log("node-3")[old_bytes..];
+        assert!(log.contains("nothing was reloaded") && log.contains(reason), "{key}: {log}");
+        fs::write(self.path("node-3.toml"), before).unwrap();
     }
 
     fn node(&self, id: u64) -> Value {
@@ -103,6 +116,7 @@ fn a_disk_is_replaced_while_it_still_hangs() {
     cluster.wait_for_status("its replicas fall behind", |status| status["health"] == "degraded");
     load.wait_for_progress();
 
+    fs::create_dir(cluster.path("new")).unwrap();
     cluster.reconfigure("node-3", "node-3", &[("data", "new".into())]);
     cluster.reload("node 3 listens");
     assert!(cluster.log("node-3").contains("is left behind as hung"));
@@ -182,6 +196,73 @@ fn a_reload_with_a_mistake_in_any_key_stops_no_node() {
         assert!(log.rsplit("nothing was reloaded").next().unwrap().contains(reason), "{key}: {log}");
     }
     assert!(!cluster.log("node-3").contains("has stopped"));
+}
+
+/// Bug 1013.
+#[test]
+fn a_reload_restarts_no_node_on_a_credential_that_its_peers_would_refuse() {
+    let cluster = Cluster::start("--tls --node-capacity 200M");
+    let tls = cluster.path("tls").display().to_string();
+    cluster.run(&format!("tls init {tls}/other"));
+    cluster.run(&format!("tls issue node 3 --authority {tls}/other --out {tls}/node-3"));
+    cluster.refuses_reload("capacity", "300M", "another authority");
+
+    cluster.run(&format!("tls issue node 3 --authority {tls}/authority --out {tls}/revoked"));
+    cluster.run(&format!("tls revoke {tls}/revoked"));
+    for file in fs::read_dir(cluster.path("tls/revoked")).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), cluster.path("tls/node-3").join(file.file_name())).unwrap();
+    }
+    wait_until("the node has heard", || cluster.log("node-3").contains("revoked"));
+    cluster.refuses_reload("capacity", "300M", "has been revoked");
+
+    let text = fs::read_to_string(cluster.path("node-3.toml")).unwrap();
+    fs::write(cluster.path("node-3.toml"), text.replace("credential =", "# credential =")).unwrap();
+    cluster.refuses_reload("capacity", "300M", "TLS on or off");
+    assert!(!cluster.log("node-3").contains("has stopped"));
+}
+
+/// Bug 1014, as are the next three.
+#[test]
+fn a_reload_does_not_move_a_node_to_a_missing_directory() {
+    let cluster = Cluster::start(TWO_DISKS);
+    cluster.refuses_reload("data", "ndoe-3", "does not exist");
+    assert!(!cluster.path("ndoe-3").exists());
+}
+
+#[test]
+fn a_reload_does_not_move_a_node_to_an_unfinished_copy() {
+    let cluster = Cluster::start(TWO_DISKS);
+    fs::create_dir(cluster.path("copy")).unwrap();
+    fs::write(cluster.path("copy/store"), &fs::read(cluster.path("node-3/store")).unwrap()[..9 << 20])
+        .unwrap();
+    cluster.refuses_reload("data", "copy", "bytes");
+}
+
+#[test]
+fn a_reload_does_not_move_a_node_to_an_address_where_its_port_is_taken() {
+    let cluster = Cluster::start(&format!("{TWO_DISKS} --tls"));
+    let port = |id| cluster.node(id)["address"].as_str().unwrap().rsplit(':').next().unwrap().to_owned();
+    let taken = format!("127.0.0.2:{}", port(3));
+    let _taken = std::net::TcpListener::bind(&taken).unwrap();
+    cluster.reconfigure("node-3", "node-3", &[("advertise", taken.as_str().into())]);
+    for listen in [taken, format!("0.0.0.0:{}", port(3)), format!("0.0.0.0:{}", port(10003))] {
+        cluster.refuses_reload("listen", &listen, "`listen` cannot be");
+    }
+}
+
+#[test]
+fn a_reload_leaves_a_node_running_whose_link_now_leads_to_a_blank_device() {
+    let cluster = Cluster::start(TWO_DISKS);
+    symlink("node-3", cluster.path("link")).unwrap();
+    cluster.reconfigure("node-3", "node-3", &[("data", "link".into())]);
+    cluster.reload("node 3 listens");
+    let blank = Device::attach(&cluster, "spare", "image");
+    fs::remove_file(cluster.path("link")).unwrap();
+    symlink(&blank.path, cluster.path("link")).unwrap();
+    cluster.reload("parvol node format");
+    assert_eq!(cluster.log("node-3").matches("node 3 has stopped").count(), 1);
+    format(&cluster, "node-3", "3");
+    cluster.reload("node 3 listens");
 }
 
 #[test]

@@ -47,6 +47,14 @@ impl<D: Disk> Store<D> {
         Self::start(disk, options, true)
     }
 
+    /// Fails if the journal cannot be replayed, as in a copy that was cut short. It writes only to repair a journal
+    /// page from its mirror, so the next open finds the same state.
+    pub fn check(disk: D) -> Result<(), OpenError> {
+        let mut device = Device::new(disk);
+        let superblock = Copies::read(&mut device)?.newest().ok_or(OpenError::NotAStore)?;
+        replay(&superblock, &Key::new(superblock.secret), &mut device).map(drop)
+    }
+
     fn start(disk: D, options: Options, overwrite: bool) -> Result<(Self, Recovered), OpenError> {
         options.check()?;
         let mut capacity = options.capacity_bytes / BLOCK_BYTES;

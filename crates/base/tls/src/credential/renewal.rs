@@ -115,6 +115,11 @@ impl Credential {
         outcome.ok().flatten()
     }
 
+    /// Fails, with the end of a sentence about `new`, if a running process would not take it up in place of this one.
+    pub fn check_replacement(&self, new: &Self) -> Result<(), &'static str> {
+        self.check_soundness(new).and_then(|()| self.check_succession(new))
+    }
+
     fn check_soundness(&self, new: &Self) -> Result<(), &'static str> {
         if new.expires() <= SystemTime::now() {
             Err("has expired")

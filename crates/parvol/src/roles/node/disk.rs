@@ -131,7 +131,7 @@ impl Backing {
 }
 
 /// Whether `data` is a block device. Fails unless it is one, or is a directory or could become one.
-fn is_device(data: &Path) -> Result<bool> {
+pub fn is_device(data: &Path) -> Result<bool> {
     match fs::metadata(data) {
         Ok(found) if found.file_type().is_block_device() => return Ok(true),
         Ok(found) => ensure!(found.is_dir(), "it is not a directory or a block device; correct `data`"),

@@ -1,13 +1,14 @@
 //! What a reload checks before it stops any node, so that a file with a mistake changes nothing.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{Seek, SeekFrom};
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use parvol_io::{Reactor, mailbox};
+use parvol_store::Store;
 
 use super::disk::{self, Backing, NodeDisk};
 use super::handle::NodeHandle;
@@ -23,11 +24,14 @@ pub fn check(plans: &[NodePlan], running: &[Arc<NodeHandle>]) -> Result<()> {
         disks.any(|disk| *disk != plan.disk && disk.conflict(&plan.disk).is_some())
     };
     for plan in plans.iter().filter(displaces) {
+        let listen = plan.disk.listen;
+        let sharers = plans.iter().filter(|other| overlap(listen, other.disk.listen)).count();
+        ensure!(sharers <= 1, "`listen` cannot be {listen}, since another disk has that port");
         let (id, plan, running) = (plan.disk.id, plan.clone(), running.to_vec());
         let (sender, verdict) = mpsc::channel();
         // The disk may hang.
         mailbox::spawn("check reload", move || {
-            sender.send(check_address(&plan, &running).and_then(|()| check_disk(&plan, &running))).ok();
+            sender.send(check_one(&plan, &running)).ok();
         })?;
         let verdict = verdict.recv_timeout(TIMEOUT).context("its `data` does not answer").flatten();
         verdict.with_context(|| format!("node {id} could not start"))?;
@@ -35,13 +39,60 @@ pub fn check(plans: &[NodePlan], running: &[Arc<NodeHandle>]) -> Result<()> {
     Ok(())
 }
 
-fn check_address(plan: &NodePlan, running: &[Arc<NodeHandle>]) -> Result<()> {
-    let mut address = plan.disk.listen;
-    if running.iter().any(|node| node.plan.disk.listen.port() == address.port()) {
+/// Fails if the node could not start once those in its way have stopped. On a hung disk this may never return.
+pub fn check_one(plan: &NodePlan, running: &[Arc<NodeHandle>]) -> Result<()> {
+    for old in running.iter().map(|node| &node.plan).filter(|old| old.disk.conflict(&plan.disk).is_some()) {
+        check_credential(plan, old)?;
+        let data = &plan.disk.data;
+        ensure!(
+            *data == old.disk.data || disk::is_device(data)? || data.exists(),
+            "{} does not exist; correct `data`, or make that directory to start the node empty there",
+            data.display()
+        );
+    }
+    let listen = plan.disk.listen;
+    check_address(listen, running).with_context(|| format!("`listen` cannot be {listen}"))?;
+    check_disk(plan, running)
+}
+
+fn check_credential(plan: &NodePlan, old: &NodePlan) -> Result<()> {
+    match (&old.credential, &plan.credential) {
+        (None, None) => Ok(()),
+        (Some(old), Some(new)) => old
+            .latest()
+            .acting_as_server()
+            .check_replacement(new)
+            .map_err(|why| anyhow!("its `credential` {why}")),
+        _ => bail!("a reload cannot turn TLS on or off; correct `credential`, or restart the server"),
+    }
+}
+
+fn check_address(mut address: SocketAddr, running: &[Arc<NodeHandle>]) -> Result<()> {
+    let own = running.iter().filter(|node| overlap(address, node.plan.disk.listen)).count();
+    // The port cannot be tried while this server has it.
+    if own > 0 {
+        ensure!(!address.ip().is_unspecified() || listeners(address) <= own, "another program has that port");
         address.set_port(0);
     }
-    TcpListener::bind(address).with_context(|| format!("`listen` cannot be {}", plan.disk.listen))?;
+    TcpListener::bind(address)?;
     Ok(())
+}
+
+/// Whether listening on one keeps the other from being used.
+fn overlap(a: SocketAddr, b: SocketAddr) -> bool {
+    let covers = |a: SocketAddr, b: SocketAddr| a.ip().is_unspecified() && (a.is_ipv6() || b.is_ipv4());
+    a.port() != 0 && a.port() == b.port() && (a == b || covers(a, b) || covers(b, a))
+}
+
+/// How many sockets listen at addresses that a wildcard covers.
+fn listeners(wildcard: SocketAddr) -> usize {
+    const LISTEN: &str = "0A";
+    let tables =
+        if wildcard.is_ipv6() { &["/proc/net/tcp", "/proc/net/tcp6"][..] } else { &["/proc/net/tcp"] };
+    let text = String::from_iter(tables.iter().filter_map(|path| fs::read_to_string(path).ok()));
+    let port = format!(":{:04X}", wildcard.port());
+    let rows = text.lines().map(|line| Vec::from_iter(line.split_whitespace()));
+    rows.filter(|row| matches!(row[..], [_, local, _, LISTEN, ..] if local.ends_with(&port))).count()
 }
 
 fn check_disk(plan: &NodePlan, running: &[Arc<NodeHandle>]) -> Result<()> {
@@ -51,7 +102,8 @@ fn check_disk(plan: &NodePlan, running: &[Arc<NodeHandle>]) -> Result<()> {
     let Some(holder) = running.iter().find(|node| backing.is_some_and(|it| node.has_open(it))) else {
         let mut reactor = Reactor::new()?;
         let mut disk = NodeDisk::claim(&plan.shared.config, config, &mut reactor)?;
-        return disk.identify().and_then(|label| plan.shared.retired.check(&label)).with_context(cannot);
+        disk.identify().and_then(|label| plan.shared.retired.check(&label)).with_context(cannot)?;
+        return Store::check(disk.disk).with_context(cannot);
     };
     let owner = holder.plan.disk.id;
     ensure!(owner == config.id, "{} belongs to node {owner}; correct `id` or `data`", config.data.display());

@@ -171,7 +171,13 @@ impl Server {
             } else if !node.is_stopping() {
                 self.due.remove(id);
                 let (node, events) = (node.clone(), self.sender.clone());
-                let check = move || _ = node.is_swapped().then(|| events.send(Event::Swapped(node)));
+                let (plan, running) =
+                    (self.wanted[id].clone(), Vec::from_iter(self.running.values().cloned()));
+                let check = move || match node.is_swapped().then(|| preflight::check_one(&plan, &running)) {
+                    Some(Ok(())) => _ = events.send(Event::Swapped(node)),
+                    Some(Err(error)) => error!("node {} stays on its old disk: {error:#}", plan.disk.id),
+                    None => {}
+                };
                 mailbox::spawn("check disk", check)
                     .unwrap_or_else(|error| warn!("cannot check whether node {id} has a new disk: {error}"));
             }
