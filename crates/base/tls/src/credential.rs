@@ -53,6 +53,13 @@ impl Credential {
         self.fork(None)
     }
 
+    /// One for finding out whether the servers that this one trusts accept `other`. It is never renewed.
+    #[must_use]
+    pub fn calling_as(&self, other: &Self) -> Self {
+        let material = Arc::new(self.material.calling_as(&other.material));
+        Self::first(&other.source.dir, None, self.revocations().clone(), material)
+    }
+
     fn fork(&self, node: Option<NodeId>) -> Self {
         Self::first(&self.source.dir, node, self.revocations().clone(), self.material.clone())
     }

@@ -22,6 +22,7 @@ const CLUSTER_VERSIONS: &[&SupportedProtocolVersion] = &[&TLS13];
 /// The NBD specification requires a server to support TLS 1.2.
 const NBD_VERSIONS: &[&SupportedProtocolVersion] = &[&TLS13, &TLS12];
 
+#[derive(Clone)]
 pub(crate) struct Material {
     pub authorities: Vec<CertificateDer<'static>>,
     pub key: Arc<CertifiedKey>,
@@ -80,6 +81,13 @@ impl Material {
         };
         let (server, nbd_server) = (server_for(CLUSTER_VERSIONS)?, server_for(NBD_VERSIONS)?);
         Ok(Self { authorities, key, issuers, verifier, client: Arc::new(client), server, nbd_server })
+    }
+
+    /// One that calls the servers which this one trusts, and shows them the other's certificate.
+    pub fn calling_as(&self, other: &Self) -> Self {
+        let mut client = ClientConfig::clone(&self.client);
+        client.client_auth_cert_resolver = other.client.client_auth_cert_resolver.clone();
+        Self { key: other.key.clone(), client: Arc::new(client), ..self.clone() }
     }
 
     pub fn certificate(&self) -> &CertificateDer<'static> {

@@ -222,5 +222,10 @@ fn etcd(config: &ManagerConfig, base: &Path, own: Option<&Credential>) -> Result
          authority of its own"
     );
     security::watch(credential.as_ref())?;
-    Ok(Etcd::new(&config.etcd, config.etcd_prefix.as_deref().unwrap_or("/parvol"), credential.as_ref()))
+    let etcd =
+        Etcd::new(&config.etcd, config.etcd_prefix.as_deref().unwrap_or("/parvol"), credential.as_ref());
+    if let Some((own, etcds)) = own.cloned().zip(credential) {
+        etcd.check_closed_to(move || etcds.latest().calling_as(&own.latest()))?;
+    }
+    Ok(etcd)
 }

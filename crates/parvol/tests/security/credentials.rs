@@ -250,3 +250,29 @@ fn status_warns_of_the_credentials_of_etcd_and_of_a_standby() {
     wait_until("status counts the standby's", names_it);
     assert!((0..10).all(|_| names_it()));
 }
+
+/// Bug 804.
+#[test]
+fn a_manager_refuses_an_etcd_that_trusts_the_clusters_authority_beside_its_own() {
+    let (cluster, home) = (Cluster::start("--tls"), tempfile::tempdir().unwrap());
+    let parvol =
+        |line: &str| succeed(program(&format!("{} tls {line}", crate::harness::PARVOL)).current_dir(&home));
+    parvol("init authority");
+    parvol("issue viewer --authority authority --out member --host 127.0.0.1");
+    parvol("issue viewer --authority authority --out user");
+    let (member, user) = (home.path().join("member"), home.path().join("user"));
+    let both = [&user, &cluster.path("tls/admin")].map(|dir| fs::read(dir.join("ca-cert.pem")).unwrap());
+    fs::write(member.join("ca-cert.pem"), both.concat()).unwrap();
+    let etcd = Etcd::start_with(1, Some(&member));
+    let agent = parvol_api::https::agent(Some(&crate::intruder::load(&user)), None);
+    wait_until("etcd serves", || agent.get(format!("{}/health", etcd.urls())).call().is_ok());
+
+    let (own, config) = (cluster.path("tls/manager"), home.path().join("manager.toml"));
+    let (port, url) = (parvol_testbed::ports::free_port(), etcd.urls());
+    let keys = format!(
+        "listen = '127.0.0.1:{port}'\ncredential = {own:?}\netcd = ['{url}']\netcd_credential = {user:?}"
+    );
+    fs::write(&config, keys).unwrap();
+    let complaint = cluster.fail(&format!("manager run --config {}", config.display()));
+    assert!(complaint.contains("accepts the cluster's credentials"), "{complaint}");
+}

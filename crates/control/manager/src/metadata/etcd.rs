@@ -17,10 +17,14 @@ use parvol_tls::Credential;
 use serde_json::{Value, json};
 
 use self::answer::{Effect, Fault, OUT_OF_SPACE, read_answer};
+use super::schema::HEAD;
 use super::{Entry, MetadataStore, Op, StoreError, Transaction, prefix_end};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
-/// Keys in one answer. A value is at most a volume's chunks, and nearly all are tiny.
+/// For the first try of a short read, if there is another member. A manager that waited longer for a silent one would
+/// miss a standby's challenge.
+const SHORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Keys in one answer, unless etcd finds that too large. Nearly all values are tiny.
 const PAGE_KEYS: usize = 2000;
 /// How often each member is asked for its certificate. Calls use one member, over a lasting connection.
 const CERTIFICATE_CHECK: Duration = Duration::from_secs(60);
@@ -36,6 +40,8 @@ pub struct Etcd {
     current: AtomicUsize,
     root: String,
     expiries: Arc<Expiries>,
+    /// Says which member last let in a credential that it must not.
+    opening: Arc<Mutex<Option<String>>>,
 }
 
 impl Etcd {
@@ -57,43 +63,51 @@ impl Etcd {
             agent: https::agent(credential, None),
             endpoints,
             expiries,
+            opening: Arc::default(),
             current: AtomicUsize::new(0),
             root: format!("{}/", root.trim_end_matches('/')),
         }
     }
 
+    /// Fails if a member serves the credential that `outsider` gives. Members may be down or be changed, so they are
+    /// asked again each minute, for [`MetadataStore::problem`].
+    pub fn check_closed_to(
+        &self,
+        outsider: impl Fn() -> Credential + Send + 'static,
+    ) -> Result<(), StoreError> {
+        let (endpoints, key) = (self.endpoints.clone(), self.key(HEAD));
+        let find = move || find_opening(&outsider(), &endpoints, &key);
+        find().map_or(Ok(()), |opening| Err(StoreError::Refused(opening)))?;
+        let opening = Arc::downgrade(&self.opening);
+        thread::spawn(move || {
+            loop {
+                thread::sleep(CERTIFICATE_CHECK);
+                let Some(opening) = opening.upgrade() else { return };
+                let found = find();
+                *opening.lock().expect("a panic ends the manager") = found;
+            }
+        });
+        Ok(())
+    }
+
     /// One attempt. A failure moves on to the next endpoint for the next call.
-    fn attempt(&self, path: &str, body: &Value) -> Result<Value, Fault> {
+    fn attempt(&self, path: &str, body: &Value, timeout: Duration) -> Result<Value, Fault> {
         let turn = self.current.load(Ordering::Relaxed);
         let endpoint = &self.endpoints[turn % self.endpoints.len()];
-        let url = format!("{endpoint}/v3/{path}");
-        names::await_host(&url);
-        let request = self.agent.post(url).config().timeout_global(Some(TIMEOUT)).build();
-        read_answer(request.send(body.to_string())).map_err(|Fault(effect, reason)| {
-            self.current.store(turn + 1, Ordering::Relaxed);
+        post(&self.agent, endpoint, path, body, timeout).map_err(|Fault(effect, reason)| {
+            self.current.fetch_max(turn + 1, Ordering::Relaxed);
             Fault(effect, format!("etcd at {endpoint} failed: {reason}"))
         })
     }
 
-    /// Tries each endpoint once, for as long as the call may be repeated.
-    fn call(&self, path: &str, body: &Value, may_repeat: impl Fn(Effect) -> bool) -> Result<Value, Fault> {
-        let mut answer = self.attempt(path, body);
-        for _ in 1..self.endpoints.len() {
-            if answer.as_ref().is_err_and(|fault| may_repeat(fault.0)) {
-                answer = self.attempt(path, body);
-            }
-        }
-        answer
+    fn short_timeout(&self) -> Duration {
+        if self.endpoints.len() > 1 { SHORT_TIMEOUT } else { TIMEOUT }
     }
 
-    /// etcd applies the transaction that takes it past its quota, and answers as if it had refused it. A key that
-    /// the transaction both guards and writes shows which it was, since no two writers give such a key one value.
+    /// A transaction may have taken effect although no answer said so: etcd applies the one that takes it past its
+    /// quota, and answers as if it had refused it. Call this once no copy of the transaction can still take effect.
     fn settle(&self, transaction: &Transaction, reason: String) -> Result<Option<u64>, StoreError> {
-        let witness = transaction.ops.iter().find_map(|op| {
-            let Op::Put(key, value) = op else { return None };
-            transaction.guards.iter().find(|guard| guard.0 == *key).map(|guard| (key, value, guard.1))
-        });
-        let Some((key, value, before)) = witness else { return Err(StoreError::Failed(reason)) };
+        let Some((key, value, before)) = witness(transaction) else { return Err(StoreError::Failed(reason)) };
         match self.get(key)? {
             now if now.as_ref().map_or(0, |now| now.revision) == before => Err(StoreError::Refused(reason)),
             Some(now) if now.value == *value => Ok(Some(now.revision)),
@@ -102,9 +116,15 @@ impl Etcd {
     }
 
     /// Gives whether there are more keys.
-    fn range(&self, start: &str, end: &str, into: &mut Vec<Entry>) -> Result<bool, StoreError> {
-        let body = json!({ "key": self.key(start), "range_end": self.key(end), "limit": PAGE_KEYS });
-        let answer = self.call("kv/range", &body, |_| true).map_err(|fault| StoreError::Failed(fault.1))?;
+    fn range(&self, start: &str, end: &str, limit: usize, into: &mut Vec<Entry>) -> Result<bool, StoreError> {
+        let body = json!({ "key": self.key(start), "range_end": self.key(end), "limit": limit });
+        let short = Some(self.short_timeout()).filter(|&short| limit == 1 && short < TIMEOUT);
+        let mut answer = self.attempt("kv/range", &body, short.unwrap_or(TIMEOUT));
+        // Each member gets the whole timeout once.
+        for _ in usize::from(short.is_none())..self.endpoints.len() {
+            answer = answer.or_else(|_| self.attempt("kv/range", &body, TIMEOUT));
+        }
+        let answer = answer.map_err(|fault| StoreError::Failed(fault.1))?;
         for pair in answer["kvs"].as_array().into_iter().flatten() {
             into.push(self.entry(pair).ok_or_else(garbled)?);
         }
@@ -123,6 +143,41 @@ impl Etcd {
             revision: pair["mod_revision"].as_str()?.parse().ok()?,
         })
     }
+}
+
+fn post(
+    agent: &ureq::Agent,
+    endpoint: &str,
+    path: &str,
+    body: &Value,
+    timeout: Duration,
+) -> Result<Value, Fault> {
+    let url = format!("{endpoint}/v3/{path}");
+    names::await_host(&url);
+    read_answer(agent.post(url).config().timeout_global(Some(timeout)).build().send(body.to_string()))
+}
+
+/// A key that the transaction both guards and writes, with its new value and its old revision. Such a transaction takes
+/// effect once at most, and the key shows whether it has, since no two writers give it one value.
+fn witness(transaction: &Transaction) -> Option<(&String, &Vec<u8>, u64)> {
+    transaction.ops.iter().find_map(|op| {
+        let Op::Put(key, value) = op else { return None };
+        transaction.guards.iter().find(|guard| guard.0 == *key).map(|guard| (key, value, guard.1))
+    })
+}
+
+/// Names a member that lets `outsider` read this key.
+fn find_opening(outsider: &Credential, endpoints: &[String], key: &str) -> Option<String> {
+    let (agent, body) = (&https::agent(Some(outsider), None), &json!({ "key": key }));
+    let serves = |endpoint| post(agent, endpoint, "kv/range", body, TIMEOUT).is_ok().then_some(endpoint);
+    let open = thread::scope(|scope| {
+        let calls = Vec::from_iter(endpoints.iter().map(|endpoint| scope.spawn(move || serves(endpoint))));
+        calls.into_iter().find_map(|call| call.join().expect("a panic ends the manager"))
+    })?;
+    Some(format!(
+        "The etcd at {open} accepts the cluster's credentials, so every client can change the metadata; run it with \
+         --client-cert-auth, and let it trust only an authority of its own."
+    ))
 }
 
 /// Keeps the expiries current until their owner is dropped.
@@ -150,8 +205,12 @@ impl MetadataStore for Etcd {
         known.iter().map(|(holder, &at)| (at, holder.clone())).collect()
     }
 
+    fn problem(&self) -> Option<String> {
+        self.opening.lock().expect("a panic ends the manager").clone()
+    }
+
     fn check_writable(&self) -> Result<(), StoreError> {
-        let status = self.attempt("maintenance/status", &json!({})).unwrap_or_default();
+        let status = self.attempt("maintenance/status", &json!({}), self.short_timeout()).unwrap_or_default();
         let mut alarms = status["errors"].as_array().into_iter().flatten().filter_map(Value::as_str);
         if alarms.any(|alarm| alarm.contains("NOSPACE")) {
             return Err(StoreError::Refused(format!("etcd refuses writes: {OUT_OF_SPACE}")));
@@ -161,16 +220,26 @@ impl MetadataStore for Etcd {
 
     fn get(&self, key: &str) -> Result<Option<Entry>, StoreError> {
         let mut entries = Vec::new();
-        self.range(key, &format!("{key}\0"), &mut entries)?;
+        self.range(key, &format!("{key}\0"), 1, &mut entries)?;
         Ok(entries.pop())
     }
 
     fn scan(&self, prefix: &str) -> Result<Vec<Entry>, StoreError> {
-        let (mut entries, mut start) = (Vec::new(), prefix.to_owned());
-        while self.range(&start, &prefix_end(prefix), &mut entries)? {
-            start = format!("{}\0", entries.last().ok_or_else(garbled)?.key);
+        let (mut entries, mut start, mut limit) = (Vec::<Entry>::new(), prefix.to_owned(), PAGE_KEYS);
+        loop {
+            match self.range(&start, &prefix_end(prefix), limit, &mut entries) {
+                Ok(false) => return Ok(entries),
+                Ok(true) => {
+                    start = format!("{}\0", entries.last().ok_or_else(garbled)?.key);
+                    limit = PAGE_KEYS.min(limit + limit.div_ceil(4));
+                }
+                // The JSON gateway of etcd 3.4.16 passes 4 MiB at most.
+                Err(error) if limit > 1 && error.to_string().contains("message larger than max") => {
+                    limit /= 2
+                }
+                Err(error) => return Err(error),
+            }
         }
-        Ok(entries)
     }
 
     fn commit(&self, transaction: &Transaction) -> Result<Option<u64>, StoreError> {
@@ -189,15 +258,24 @@ impl MetadataStore for Etcd {
             "compare": transaction.guards.iter().map(guard).collect::<Value>(),
             "success": transaction.ops.iter().map(step).collect::<Value>(),
         });
-        let answer = match self.call("kv/txn", &body, |effect| effect == Effect::None) {
-            Ok(answer) => answer,
-            Err(Fault(Effect::None, reason)) => return Err(StoreError::Refused(reason)),
-            Err(Fault(Effect::Ended, reason)) => return self.settle(transaction, reason),
-            Err(Fault(Effect::Unknown, reason)) => return Err(StoreError::Failed(reason)),
-        };
-        if answer["succeeded"] != true {
-            return Ok(None);
+        // Why an attempt may still take effect, if one may.
+        let (mut doubt, mut refusal) = (None, String::new());
+        for _ in &self.endpoints {
+            match self.attempt("kv/txn", &body, TIMEOUT) {
+                Ok(answer) if answer["succeeded"] == true => {
+                    let revision = answer["header"]["revision"].as_str().and_then(|text| text.parse().ok());
+                    return revision.map(Some).ok_or_else(garbled);
+                }
+                // Revisions only rise, so the guard now fails for an earlier attempt too.
+                Ok(_) => return doubt.map_or(Ok(None), |reason| self.settle(transaction, reason)),
+                Err(Fault(Effect::None, reason)) => refusal = reason,
+                Err(Fault(Effect::Ended, reason)) if doubt.is_none() => {
+                    return self.settle(transaction, reason);
+                }
+                Err(Fault(Effect::Unknown, reason)) if witness(transaction).is_some() => doubt = Some(reason),
+                Err(Fault(_, reason)) => return Err(StoreError::Failed(reason)),
+            }
         }
-        answer["header"]["revision"].as_str().and_then(|text| text.parse().ok()).map(Some).ok_or_else(garbled)
+        Err(doubt.map_or(StoreError::Refused(refusal), StoreError::Failed))
     }
 }

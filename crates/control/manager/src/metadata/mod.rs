@@ -111,6 +111,11 @@ pub trait MetadataStore: Send + Sync {
         Ok(())
     }
 
+    /// What the operator must change in how the store is set up. This does not block.
+    fn problem(&self) -> Option<String> {
+        None
+    }
+
     /// When each certificate that the store depends on expires, and whose it is. This does not block.
     fn expiries(&self) -> Vec<(SystemTime, String)> {
         Vec::new()

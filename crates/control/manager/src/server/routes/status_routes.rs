@@ -135,6 +135,7 @@ fn describe(manager: &Manager, active_manager: &ActiveManager) -> Status {
         status.problems.insert(0, problem);
     }
     status.problems.extend(expiry_warning(manager));
+    status.problems.extend(manager.store.problem());
     status
 }
 
