@@ -28,11 +28,20 @@ impl LayoutWatcher {
     pub fn run(mut self) {
         let (mut follower, mut signer, mut granted_by) =
             (LayoutFollower::new(self.volume.volume), None, None);
-        let (mut last_refusal, mut was_revoked) = (None, false);
+        let (mut last_refusal, mut last_complaint, mut was_revoked) = (None, None, false);
         loop {
-            // A grant lasts only as long as its signer's certificate, so each new one signs afresh.
             let renewed = self.managers.credential().and_then(Credential::renewed);
-            if (renewed.is_some() || granted_by != signer) && self.renew(renewed) {
+            match renewed.map(|new| self.renew(Some(new))) {
+                Some(Ok(true)) => granted_by = signer,
+                Some(Err(error)) if last_complaint.as_ref() != Some(&error) => warn!(
+                    "keeping the present credential: the new one gets no grant: {}",
+                    last_complaint.insert(error)
+                ),
+                Some(_) => {}
+                None => last_complaint = None,
+            }
+            // A grant lasts only as long as its signer's certificate, so each new one signs afresh.
+            if granted_by != signer && self.renew(None) == Ok(true) {
                 granted_by = signer;
             }
             let news = follower.next(&self.managers);
@@ -82,18 +91,18 @@ impl LayoutWatcher {
     }
 
     /// A new credential is used only once there is a grant for it. Gives whether that has come.
-    fn renew(&mut self, renewed: Option<Credential>) -> bool {
+    fn renew(&mut self, renewed: Option<Credential>) -> Result<bool, CallError> {
         let managers =
             renewed.map_or_else(|| self.managers.clone(), |new| self.managers.with_credential(Some(new)));
-        let Some(credential) = managers.credential() else { return true };
+        let Some(credential) = managers.credential() else { return Ok(true) };
         let grant = match &self.owner {
             Some(owner) => managers.renew_grant(self.volume.volume, owner),
             None => managers.read_grant(self.volume.volume),
         };
-        let Ok(Some(grant)) = grant else { return false };
+        let Some(grant) = grant? else { return Ok(false) };
         self.mailbox.send(Message::Renewed(credential.clone(), Box::new(grant)));
         credential.adopt();
         self.managers = managers;
-        true
+        Ok(true)
     }
 }
