@@ -3,7 +3,7 @@
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use parvol_io::{Buffer, Disk, DiskOp, Reactor};
@@ -34,10 +34,13 @@ pub fn format(global: &Global, ids: &[u32], force: bool) -> Result<()> {
         check(&mut disk, force).with_context(|| cannot(&disk.path))?;
         checked.push(disk);
     }
-    let (mut reports, mut sentences) = (Vec::new(), Vec::new());
+    let (mut reports, mut sentences) = (Vec::new(), Vec::<String>::new());
     for disk in checked {
         let path = disk.path.clone();
-        let label = overwrite(disk, force).with_context(|| cannot(&path))?;
+        let label = overwrite(disk, force).with_context(|| match sentences.is_empty() {
+            true => cannot(&path),
+            false => format!("{} But {}", sentences.join(" "), cannot(&path)),
+        })?;
         reports.push(json!({"path": path.to_string_lossy(), "node": label.node, "disk": label.disk}));
         sentences.push(format!("Formatted {} for node {}.", path.display(), label.node));
     }
@@ -59,6 +62,7 @@ fn choose(mut disks: Vec<DiskConfig>, ids: &[u32], force: bool) -> Result<Vec<Di
 }
 
 fn check(disk: &mut NodeDisk, force: bool) -> Result<()> {
+    ensure!(!(disk.disk.is_device() && is_read_only(&disk.path)), "it is read-only; make it writable");
     if disk.disk.is_device()
         && let Ok(Some(old)) = Label::read(&mut disk.disk)
     {
@@ -123,9 +127,18 @@ fn first_data(disk: &mut impl Disk) -> Result<Option<u64>> {
     Ok(None)
 }
 
+fn sysfs_directory(device: &Path) -> Option<PathBuf> {
+    let number = device.metadata().ok()?.rdev();
+    Some(format!("/sys/dev/block/{}:{}", rustix::fs::major(number), rustix::fs::minor(number)).into())
+}
+
+/// The kernel lets such a device be opened for writing, and fails only the writes.
+fn is_read_only(device: &Path) -> bool {
+    sysfs_directory(device).is_some_and(|it| fs::read(it.join("ro")).is_ok_and(|flag| flag.starts_with(b"1")))
+}
+
 fn has_partitions(device: &Path) -> bool {
-    let Ok(number) = device.metadata().map(|found| found.rdev()) else { return false };
-    let directory = format!("/sys/dev/block/{}:{}", rustix::fs::major(number), rustix::fs::minor(number));
+    let Some(directory) = sysfs_directory(device) else { return false };
     fs::read_dir(directory)
         .into_iter()
         .flatten()
