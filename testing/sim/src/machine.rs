@@ -227,7 +227,7 @@ impl Machine {
         }
         process.stepped(now, node.deadline());
         self.stutter.iter_mut().for_each(|stutter| stutter.after_step(process));
-        if node.is_superseded() || *is_superseded {
+        if node.is_superseded_by_majority() || *is_superseded {
             assert!(*is_restored, "node {} has returned to an old trust id", self.id);
             count("old copies that stopped", 1);
             self.kill();

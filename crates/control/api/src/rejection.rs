@@ -36,6 +36,22 @@ pub enum Rejection {
          its record of the volume is current; `parvol status` names the nodes that are down"
     )]
     Unconfirmed,
+    #[error("a takeover that began after this one is waiting too, and goes first")]
+    LaterTakeoverWaits,
+    #[error(
+        "a takeover by {0} began after this one, and has got the volume; repeat this one to replace that owner"
+    )]
+    LaterTakeoverWon(String),
+    #[error(
+        "the metadata is older than what node {0} says that it has seen, and no other server says so; stop every \
+         manager and run `parvol manager recover`, or if that node's key may be stolen, revoke it instead"
+    )]
+    Disputed(NodeId),
+    #[error(
+        "node {0} has not reported just now, so it may have gone back to the old version; start it or let it reach the \
+         manager, or run `parvol node remove {0}`"
+    )]
+    VersionUnknown(NodeId),
     #[error(
         "the last recovery found no replica of the volume's chunk {0}; start the nodes that hold it, or if no node \
          does, delete the volume or run `parvol manager recover --no-other-nodes`, which makes it again, empty"
@@ -179,7 +195,7 @@ pub enum Rejection {
     #[error("node {0} changed while this request was on its way; check `parvol node list`, and try again")]
     NodeChanged(NodeId),
     #[error(
-        "the other nodes could not hold three copies on distinct hosts without node {0}; add a node first"
+        "the other nodes could not hold three copies on distinct hosts without node {0}; start or add a node first"
     )]
     Indispensable(NodeId),
     #[error("node {0}'s disk belongs to another cluster; point it at that cluster's managers, or empty it")]

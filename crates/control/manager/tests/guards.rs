@@ -151,3 +151,22 @@ fn replicas_that_stay_must_reach_each_other() {
     let may_stop = |id| world.cluster.check_stop(world.now, world.now, &[NodeId(id)].into()).unwrap().ok;
     assert_eq!([1, 2, 3].map(may_stop), [false, true, true]);
 }
+
+/// Bug 888.
+#[test]
+fn a_dead_node_is_no_place_for_a_drain_and_can_be_removed_during_one() {
+    for drains_first in [false, true] {
+        let mut world = with_volume(4, 1);
+        let holders = world.chunks("db").remove(0).replicas;
+        let spare = (1..=4).find(|&id| !holders.contains(&NodeId(id))).unwrap();
+        world.node(spare).up = false;
+        world.pass(5 * SECOND);
+        if drains_first {
+            set_admin_state(&mut world, holders[0].0, AdminState::Drain).unwrap();
+        }
+        world.pass(world::REPAIR_WAIT);
+        let drain = set_admin_state(&mut world, holders[0].0, AdminState::Drain);
+        assert_eq!(drain, Err(Rejection::Indispensable(holders[0])));
+        set_admin_state(&mut world, spare, AdminState::Leave).unwrap();
+    }
+}

@@ -1,6 +1,7 @@
 //! The same tests over both metadata stores: the store itself, and real managers on top of it.
 
 mod audit_log;
+mod etcd_members;
 mod late_requests;
 mod other_managers;
 mod strict_requests;
@@ -464,4 +465,28 @@ fn a_transaction_goes_to_the_next_member_if_one_refuses_the_connection() {
     let commit = |endpoints: &[String]| Etcd::new(endpoints, "/test", None).commit(&transaction);
     assert!(matches!(commit(std::slice::from_ref(&dead)), Err(StoreError::Refused(_))));
     assert!(commit(&[dead, etcd.urls()]).unwrap().is_some());
+}
+
+/// Bug 807.
+#[test]
+fn of_takeovers_that_wait_for_nodes_the_later_wins_whichever_asks_first() {
+    with_embedded(|store| {
+        let (_server, address) = start(store);
+        let managers = reach(&[&address]);
+        hear_from_nodes(&managers);
+        create(&managers, "db", 1).unwrap();
+        reconcile_as_nodes(&managers);
+        managers.resize("db", 20 * GIB).unwrap();
+        let ask = |token| {
+            managers.with_retry_for(Duration::ZERO).with_timeout(TIMEOUT).attach("db", &takeover(token))
+        };
+        assert!([1, 2].map(ask).iter().all(|answer| matches!(answer, Err(CallError::TooEarly(_)))));
+        wait_until(|| {
+            reconcile_as_nodes(&managers);
+            assert!(ask(1).is_err(), "the earlier one has won");
+            ask(2).is_ok()
+        });
+        assert!(matches!(ask(1), Err(CallError::Rejected(why)) if why.contains("began after this one")));
+        ask(3).unwrap();
+    });
 }

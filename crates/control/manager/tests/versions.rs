@@ -128,3 +128,24 @@ fn metadata_below_a_nodes_level_is_outdated_and_a_recovery_keeps_the_highest_lev
     assert_eq!(world.cluster.admit(world.now, &ahead), Ok(Vec::new()));
     assert_eq!(recovered(&mut world, [Level::OLDEST; 2], true), NEXT);
 }
+
+/// Bug 887.
+#[test]
+fn a_silent_node_may_have_gone_back() {
+    let mut world = World::new(3);
+    world.create("db", 1).unwrap();
+    world.settle();
+    let check = |world: &mut World| {
+        let asked = world.now;
+        world.pass(GATEWAY_SILENCE);
+        world.cluster.check_versions_are_fresh(world.now, asked)
+    };
+    assert_eq!(check(&mut world), Ok(()));
+    world.node(1).cut_off = true;
+    assert_eq!(check(&mut world), Err(Rejection::VersionUnknown(NodeId(1))));
+    world.node(1).up = false;
+    assert_eq!(check(&mut world), Ok(()));
+    // The two could be serving behind a partition.
+    world.node(2).up = false;
+    assert_eq!(check(&mut world), Err(Rejection::VersionUnknown(NodeId(1))));
+}

@@ -283,15 +283,25 @@ fn a_node_cannot_make_the_manager_keep_ever_more_of_its_reports() {
     assert_eq!(world.status().health, Health::Ok);
 }
 
-/// Bug 89: nobody else can check what a node says that it has seen.
+/// Bug 89.
 #[test]
-#[should_panic(expected = "one node's word stopped the manager")]
-fn known_issue_a_node_that_lies_about_the_metadata_stops_the_manager() {
-    let mut world = World::new(3);
-    let mut lie = world.heartbeat(NodeId(1));
-    (lie.report.cluster, lie.report.version.revision) = (Some(world.cluster.id()), u64::MAX);
-    world.decide(|cluster, now| cluster.admit(now, &lie)).unwrap();
-    assert!(world.cluster.check_metadata(world.now).is_ok(), "one node's word stopped the manager");
+fn a_dispute_holds_up_only_that_node_and_its_volumes_until_its_credential_is_revoked() {
+    let mut world = World::new(4);
+    world.create("db", 1).unwrap();
+    world.settle();
+    let (volume, holders) = (world.cluster.lookup("db").unwrap(), world.chunks("db").remove(0).replicas);
+    let idle = (1..=4).map(NodeId).find(|node| !holders.contains(node)).unwrap();
+    let id = parvol_types::access::CredentialId(7);
+    world.cluster.note_dispute(idle, id);
+    assert_eq!(world.cluster.check_confirmed(volume), Ok(()));
+    assert_eq!(world.cluster.trust(world.now, holders[1]), Err(Rejection::Disputed(idle)));
+    world.cluster.note_dispute(holders[0], id);
+    assert_eq!(world.cluster.check_confirmed(volume), Err(Rejection::Disputed(holders[0])));
+    assert!(world.cluster.node_spec(holders[0], 0).is_none());
+    let state = parvol_api::CredentialState::Issued;
+    let credential = parvol_api::CredentialView { id, holder: None, expires_unix_seconds: None, state };
+    world.decide(|cluster, _| cluster.revoke(credential, 0)).unwrap();
+    assert_eq!(world.cluster.check_confirmed(volume), Ok(()));
 }
 
 /// Bug 260. A node that is restored to the moment of its first replicas reports the same again, but for the number.

@@ -142,6 +142,20 @@ fn a_blank_disk_that_was_refused_a_nodes_id_stays_refused() {
     assert_the_copy_is_refused_for_good(&mut cluster);
 }
 
+/// Bug 885.
+#[test]
+fn a_duplicate_that_advertises_the_running_nodes_address_is_refused() {
+    for (options, data) in [("", "blank"), ("--tls", "copy")] {
+        let mut cluster = Cluster::start_on_disk(options);
+        let config: toml::Table = fs::read_to_string(cluster.path("node-2.toml")).unwrap().parse().unwrap();
+        let advertise = ("advertise", config["listen"].clone());
+        let changes = [("data", data.into()), another_address(&cluster), advertise];
+        copy_node_2(&cluster, &[]);
+        cluster.reconfigure("node-2", "node-2-copy", &changes);
+        assert_the_copy_is_refused_for_good(&mut cluster);
+    }
+}
+
 #[test]
 fn a_clone_that_starts_while_no_manager_runs_does_not_replace_the_node() {
     let (mut cluster, _attachment) = with_data();

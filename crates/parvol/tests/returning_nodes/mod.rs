@@ -98,3 +98,27 @@ fn a_node_that_has_destroyed_its_replica_does_not_confirm_an_old_size() {
     cluster.recover("");
     qemu_io(&cluster.attach("db", "--force").uri, &["read -P 0x11 64M 8k"]);
 }
+
+/// Bug 89.
+#[test]
+fn under_tls_it_takes_the_word_of_two_servers_to_stop_a_manager() {
+    let mut cluster = Cluster::start("--tls");
+    cluster.run(&format!("volume create db {SMALL}"));
+    cluster.wait_healthy();
+    cluster.signal("manager", Signal::TERM);
+    let backup = fs::read(cluster.path("manager.redb")).unwrap();
+    cluster.restart("manager");
+    cluster.signal("node-3", Signal::TERM);
+    cluster.run("volume resize db --size 128M");
+    cluster.run("volume set db --iops 5000");
+    ["node-2", "manager"].into_iter().for_each(|name| cluster.signal(name, Signal::TERM));
+    fs::write(cluster.path("manager.redb"), backup).unwrap();
+    cluster.restart("manager");
+
+    cluster.wait_for_problem("the metadata is older than what node 1");
+    cluster.run("volume list");
+    assert!(cluster.fail("volume resize db --size 128M").contains("no other server says so"));
+    cluster.restart("node-2");
+    cluster.wait_for_problem("This manager refuses to act");
+    cluster.fail("volume list");
+}

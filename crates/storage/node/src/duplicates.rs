@@ -13,6 +13,21 @@ impl Node {
         self.saved.as_ref().is_some_and(|saved| saved.registered_as.0 != self.context.config.address)
     }
 
+    /// Whether a peer says that a later copy of this disk has run. That peer ignores this node.
+    pub fn is_superseded(&self) -> bool {
+        !self.context.peers.refusing.is_empty()
+    }
+
+    /// Whether two voters of one of its groups say so, which are on two servers. The node must then stop.
+    pub fn is_superseded_by_majority(&self) -> bool {
+        let refusing = &self.context.peers.refusing;
+        refusing.len() > 1
+            && self.replicas.iter().any(|replica| {
+                let members = replica.group().latest_members();
+                refusing.iter().filter(|&&node| members.voters.iter().any(|it| it.node == node)).count() > 1
+            })
+    }
+
     /// Whether a manager has ever refused this disk as a duplicate. Such a node must not be stepped.
     pub fn is_refused(&self) -> bool {
         self.is_refused

@@ -319,12 +319,6 @@ impl Node {
         self.context.scheduler.is_streaming(&self.context.store, self.context.now)
     }
 
-    /// Whether a peer knows that another copy of this disk has run since this one did. That peer ignores
-    /// the node, which must stop (C9).
-    pub fn is_superseded(&self) -> bool {
-        self.context.peers.is_superseded
-    }
-
     /// Changes whenever the node starts or rejoins its peers.
     pub fn trust_id(&self) -> TrustId {
         self.context.trust

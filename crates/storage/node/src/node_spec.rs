@@ -269,7 +269,7 @@ impl Node {
             newness: self.newness(),
             testimonies: self.testimonies(),
             running_owners: self.inbound.running_owners(self.context.now),
-            reachable_peers: self.context.peers.table.reachable().collect(),
+            reachable_peers: self.context.peers.table.reachable(self.context.now).collect(),
             counters: self.context.meters.counters,
             meters: self.context.meters.report(&self.context.store, self.context.now),
         }

@@ -13,7 +13,7 @@ mod table;
 mod turns;
 
 use std::cell::LazyCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parvol_consensus::{Body, Message, RollCall};
@@ -55,8 +55,8 @@ pub(crate) struct Peers {
     pub round_trips: Option<RoundTrips>,
     /// Those that have come back on connections which this node has dialled.
     pub roll_call_answers: Vec<(NodeId, PeerMessage)>,
-    /// Whether a peer has said that this is an old copy of the disk.
-    pub is_superseded: bool,
+    /// The peers whose last pong said that this is an old copy of the disk.
+    pub refusing: BTreeSet<NodeId>,
 }
 
 impl Peers {
@@ -75,7 +75,7 @@ impl Peers {
             probing: Vec::new(),
             unwanted: Vec::new(),
             roll_call_answers: Vec::new(),
-            is_superseded: false,
+            refusing: BTreeSet::new(),
         }
     }
 
@@ -102,6 +102,7 @@ impl Peers {
         }
         self.announce_identity(net, now);
         self.continuity.rejoin(net);
+        self.refusing.clear();
     }
 
     /// Tells every peer of a trust id under which another copy of this disk has run. If there is no room to, the peer
@@ -334,17 +335,25 @@ impl Peers {
     fn on_pong(&mut self, net: &mut dyn Transport, now: Time, mut pong: Pong, own_wait: Duration) {
         let from = pong.node;
         let Some(peer) = self.table.get_mut(from) else { return };
+        // One peer's word costs only that peer, which counts as silent from now on.
+        if peer.recognition(&pong) == Some(Recognition::Superseded) {
+            if self.refusing.insert(from) {
+                tracing::error!(
+                    "node {from} says that another copy of this disk has taken over, and ignores this one; run only \
+                     one of them, and if it is to be this one, restart it"
+                );
+            }
+            return;
+        }
+        self.refusing.remove(&from);
         peer.time_round_trip(self.round_trips.get_or_insert_default(), now);
         self.probes.on_pong(from, now);
-        self.is_superseded |= peer.recognition(&pong) == Some(Recognition::Superseded);
         self.cookies.on_pong(now, from, pong.shown);
         pong.testimony.take().into_iter().for_each(|it| self.cookies.relay(from, *it));
         if pong.has_called_before {
             self.continuity.note_earlier_call();
         }
-        if !self.is_superseded {
-            self.continuity.on_pong(net, from, pong.host, pong.server);
-        }
+        self.continuity.on_pong(net, from, pong.host, pong.server);
         let was_path_down = peer.health.is_path_down();
         let change = peer.on_pong(net, &pong, self.host, own_wait, now);
         // TCP may have backed off for minutes on the connections that the fault held up.

@@ -22,6 +22,9 @@ use super::recovery::NO_TRUST;
 /// How long the manager watches for the node. It covers a running node's search for a new manager, and the
 /// time for which peers go on reporting that they reach a dead one.
 const WATCH: Duration = Duration::from_secs(5);
+/// How long a peer must go on reaching the node to disprove a claim. A report names a peer for 4 s after its last
+/// answer, whatever `peer_timeout` is, and may be 3 s late.
+const SIGHTING: Duration = Duration::from_secs(8);
 /// A newcomer asks five times a second. After a gap this long the manager may have been deaf, so it starts again.
 const GAP: Duration = Duration::from_millis(1500);
 const CLAIMS_PER_NODE: usize = 8;
@@ -78,7 +81,7 @@ impl Cluster {
         let running = node.heard.as_ref().filter(|heard| !heard.stopped);
         let has_stopped = node.heard.is_some() && running.is_none();
         let has_lasted = |it: Sighting| {
-            self.peers_reaching(now, report.node).any(|peer| it.is_by(peer) && peer.at >= it.since + WATCH)
+            self.peers_reaching(now, report.node).any(|peer| it.is_by(peer) && peer.at >= it.since + SIGHTING)
         };
         if claim.is_disproved || !has_stopped && claim.sighting.is_some_and(has_lasted) {
             return Some(HeartbeatReply::Duplicate(record.location.address));

@@ -25,7 +25,9 @@ impl Cluster {
     /// obeyed orders of revision [`since`](Self::revision_of), what has not changed is left out; zero
     /// leaves out nothing.
     pub fn node_spec(&self, id: NodeId, since: u64) -> Option<NodeSpec> {
-        let node = self.nodes.get(&id).filter(|_| self.staleness.outdated.is_none())?;
+        let may_know_more =
+            self.staleness.outdated.is_some() || self.disputing_nodes().any(|node| node == id);
+        let node = self.nodes.get(&id).filter(|_| !may_know_more)?;
         let version = self.version();
         let stored = node.heard.as_ref().map(|heard| heard.report.version);
         // A node that is still in an earlier timeline may have refused the last orders.

@@ -50,6 +50,8 @@ pub(super) struct Node {
     /// When it last reported while its disk had no replica to hold, unless it may have used one since.
     pub unused_at: Option<Time>,
     pub claims: Claims,
+    /// When a process last reported under its id from a disk of another cluster.
+    pub foreign_at: Option<Time>,
     /// The trust id of a process that must wait at a new address, and when it last asked.
     pub waiting_move: Option<(TrustId, Time)>,
     pub stuck: StuckMembers,
@@ -142,6 +144,7 @@ impl Node {
             preferred: 0,
             heard: None,
             unused_at: None,
+            foreign_at: None,
             stuck,
             claims,
             waiting_move: None,
@@ -288,6 +291,7 @@ impl Cluster {
         } else if self.awaits_inventory(&beat.report) {
             return HeartbeatReply::SendInventory;
         }
+        self.staleness.disputes.remove(&beat.report.node);
         let report = &beat.report;
         let (id, edition) = (report.node, (beat.incarnation, beat.version));
         let (present, served) = (self.version(), self.served_before(now, &beat));
@@ -369,7 +373,16 @@ impl Cluster {
         // An empty node may be the only place for the replicas of one that drains.
         let is_needed = !node.chunks.is_empty()
             || node.record.admin_state == AdminState::Serve && self.nodes.values().any(Node::is_draining);
-        if admin_state != AdminState::Serve && is_needed && !self.can_spare(id, |_| true) {
+        // A node that is being repaired away is no place for replicas. Giving one up loses none either.
+        let last_report =
+            self.nodes.values().flat_map(|it| &it.heard).fold(self.started, |last, it| last.max(it.at));
+        let is_dead = |node: &Node| {
+            self.downtime(last_report, node)
+                .is_some_and(|down| down >= self.policy.repair_wait.max(DOWN_AFTER))
+        };
+        let is_place = |other: &Node| is_dead(node) || !is_dead(other);
+        let is_useless = is_dead(node) && node.chunks.is_empty();
+        if admin_state != AdminState::Serve && is_needed && !is_useless && !self.can_spare(id, is_place) {
             return Err(Rejection::Indispensable(id));
         }
         Ok(vec![Change::Node(id, NodeRecord { admin_state, ..node.record.clone() })])
@@ -387,6 +400,9 @@ impl Cluster {
         word: fn(TrustId) -> OperatorsWord,
     ) -> Result<Vec<Change>, Rejection> {
         let node = self.node(id)?;
+        if let Some(disputing) = self.disputing_nodes().next() {
+            return Err(Rejection::Disputed(disputing));
+        }
         let trust = match node.live(now) {
             Some(heard) if heard.report.is_isolated => return Err(Rejection::NodeIsolated(id)),
             Some(heard) => heard.report.trust,

@@ -9,6 +9,7 @@ use parvol_types::control::Target;
 use parvol_types::vouch::MAX_EARLIER_TARGETS;
 
 use super::ChunkRecord;
+use super::takeovers::WaitingTakeovers;
 
 #[derive(Debug, Default)]
 pub(super) struct Recent {
@@ -18,6 +19,7 @@ pub(super) struct Recent {
     pub earlier_targets: BTreeMap<u32, Vec<Target>>,
     /// The revision at which each chunk last changed, if it has under this manager.
     pub changed_chunks: BTreeMap<u32, u64>,
+    pub takeovers: WaitingTakeovers,
 }
 
 impl Recent {

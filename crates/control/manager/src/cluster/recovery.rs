@@ -285,7 +285,7 @@ impl Survey {
 }
 
 impl Cluster {
-    /// A recovery has to guess the disk of a member that only a log names. This gives such a member the disk
+    /// A recovery does not know the disk of a member that only a log names. This gives such a member the disk
     /// that reports it. It would otherwise count as lost while it votes.
     pub(super) fn correct_guessed_disks(&self, now: Time) -> Vec<Change> {
         if self.timelines.recovered_at().is_none() {
@@ -326,7 +326,7 @@ fn chunk_records(
     is_complete: bool,
 ) -> Vec<ChunkRecord> {
     let mut known: BTreeMap<_, _> =
-        chunks.iter().map(|(&index, found)| (index, chunk_record(found, nodes))).collect();
+        chunks.iter().map(|(&index, found)| (index, chunk_record(found))).collect();
     // A chunk that was not found is given the nodes of one that was.
     let hosts =
         known.values().next().expect("a volume has a replica").target.iter().map(|it| it.replica.node);
@@ -355,7 +355,7 @@ fn chunk_records(
 }
 
 /// The latest copy of the record, unless the group itself has gone further.
-fn chunk_record(found: &[Found], nodes: &BTreeMap<NodeId, NodeRecord>) -> ChunkRecord {
+fn chunk_record(found: &[Found]) -> ChunkRecord {
     let group =
         found.iter().max_by_key(|it| (it.inventory.generation, it.report.leading.is_some(), it.report.term));
     let group = group.expect("a chunk has a replica");
@@ -369,7 +369,8 @@ fn chunk_record(found: &[Found], nodes: &BTreeMap<NodeId, NodeRecord>) -> ChunkR
         let held = found.iter().find(|found| found.report.replica == replica).map(|found| found.disk);
         let recorded =
             copies().flat_map(ChunkRecord::members).find(|it| it.replica == replica).map(|it| it.disk);
-        Member { replica, disk: held.or(recorded).unwrap_or(nodes[&replica.node].disk), trust: NO_TRUST }
+        // The node's present disk may be a later one, on which the member would be made again, empty.
+        Member { replica, disk: held.or(recorded).unwrap_or(NO_DISK), trust: NO_TRUST }
     };
     if !record.explains(generation, members) && members.len() >= REPLICAS {
         // The target that the group was moving to is unknown, so a new one calls the move off.

@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use parvol_api::{Attachment, ChunkCounts, Health, Rejection, Status};
+use parvol_types::access::CredentialId;
 use parvol_types::control::{NodeReport, ReplicaReport};
 use parvol_types::limits::{MAX_COUNTER, REPLICAS, TRANSACTION_OPS};
 use parvol_types::version::Level;
@@ -25,6 +26,8 @@ use super::{Change, ChunkRecord, Cluster, Topic, VolumeRecord, all_chunks};
 pub(super) struct Staleness {
     /// The node that showed the metadata to be outdated. This alone is stored.
     pub outdated: Option<NodeId>,
+    /// The nodes that [dispute](super::disputes) it, and the credential with which each did.
+    pub disputes: BTreeMap<NodeId, CredentialId>,
     /// The last node of another cluster that called, and when.
     foreign: Option<(NodeId, Time)>,
     /// Each node's disk and version when its [inventory](super::inventories) showed nothing newer.
@@ -64,6 +67,7 @@ impl Cluster {
     /// A gateway learns of growth only once this holds, and a manager that has just loaded the metadata
     /// needs it again. The two majorities share a node, so no gateway is given a size that has gone back.
     pub fn check_confirmed(&self, volume: VolumeId) -> Result<(), Rejection> {
+        self.check_undisputed(volume)?;
         if let Some(chunk) = self.unknown_chunks(volume).next() {
             return Err(Rejection::ChunkUnknown(chunk.index));
         }
@@ -95,6 +99,9 @@ impl Cluster {
 
     /// Notes that a heartbeat was rejected because the node's disk belongs to another cluster.
     pub fn note_foreign(&mut self, now: Time, node: NodeId) {
+        if let Some(known) = self.nodes.get_mut(&node) {
+            known.foreign_at = Some(now);
+        }
         let last = self.staleness.foreign.replace((node, now));
         self.stirs += u64::from(last.is_none_or(|(_, at)| now - at >= DOWN_AFTER));
     }
@@ -272,6 +279,12 @@ impl Cluster {
     fn metadata_problem(&self, now: Time) -> Option<String> {
         if let Err(rejection) = self.check_metadata(now) {
             return Some(format!("This manager refuses to act: {rejection}."));
+        }
+        if let Some(node) = self.disputing_nodes().next() {
+            return Some(format!(
+                "The volumes on node {node} cannot be attached: {}.",
+                Rejection::Disputed(node)
+            ));
         }
         if self.nodes.is_empty() {
             return Some("The metadata is empty and no node has reported yet; start the nodes.".into());

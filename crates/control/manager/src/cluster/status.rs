@@ -9,7 +9,7 @@ use parvol_types::limits::REPLICAS;
 use parvol_types::{DiskId, NodeId, Time, VolumeId};
 
 use super::health::{Affected, Assessment, Fault, Findings};
-use super::nodes::Node;
+use super::nodes::{DOWN_AFTER, Node};
 use super::{Cluster, lost_writes, waiting};
 
 /// How many sentences of one kind fit on a screen beside the others.
@@ -274,7 +274,13 @@ impl Cluster {
             let host = &node.record.location.host;
             down += &format!(" (the other disks of {host} run, and its log says why this one does not)");
         }
-        if assessment.is_unknown(id) {
+        if node.foreign_at.is_some_and(|at| assessment.now - at < DOWN_AFTER) {
+            format!(
+                "Node {id} runs, and is refused because its disk belongs to another cluster. If that disk was new when \
+                 the metadata was lost, and the node logs that it holds 0 replicas, stop the node, run `parvol node \
+                 format {id} --force` there, and start it. Otherwise check its `data` and `managers`."
+            )
+        } else if assessment.is_unknown(id) {
             format!(
                 "Node {id} has not reported for {time} and may be running; check that it reaches the manager."
             )

@@ -95,6 +95,17 @@ impl Cluster {
         }
     }
 
+    /// Fails if a node that has not reported after `asked` may be serving. It starts without a manager (C12), so it could
+    /// run another program than its record names. It is known to be down once all its peers have reported so.
+    pub fn check_versions_are_fresh(&self, now: Time, asked: Time) -> Result<(), Rejection> {
+        let fresh = |id: &NodeId| self.nodes[id].live(now).filter(|heard| heard.at > asked);
+        let unknown = self.nodes.iter().find(|&(id, node)| {
+            let may_reach = |peer| fresh(peer).is_none_or(|heard| heard.report.reachable_peers.contains(id));
+            fresh(id).is_none() && node.peers.keys().any(may_reach)
+        });
+        unknown.map_or(Ok(()), |(&id, _)| Err(Rejection::VersionUnknown(id)))
+    }
+
     pub(super) fn put_level(&mut self, level: Level) {
         self.level = level.max(Level::OLDEST);
         self.news.extend(self.nodes.keys().copied().map(Topic::NodeSpec));

@@ -13,6 +13,7 @@ use parvol_types::Time;
 use parvol_types::control::Inventory;
 use tokio::sync::watch;
 
+use super::access::Caller;
 use super::manager_lock::ManagerLock;
 use super::routes::Detaches;
 use super::watch::Watch;
@@ -180,9 +181,15 @@ impl ActiveManager {
     }
 
     /// Takes in any heartbeat. Blocks.
-    pub fn admit(&self, beat: &Heartbeat, seen: NodeSeen) -> Result<HeartbeatReply, Denial> {
+    pub(super) fn admit(
+        &self,
+        caller: &Caller,
+        beat: &Heartbeat,
+        seen: NodeSeen,
+    ) -> Result<HeartbeatReply, Denial> {
         let challenge = Cell::new(None);
-        self.carry_out(
+        self.carry_out_for_node(
+            caller,
             |cluster, now| {
                 let changes = cluster.admit(now, beat)?;
                 challenge.set(cluster.heartbeat_challenge(beat.report.node, seen, &changes));
@@ -201,12 +208,41 @@ impl ActiveManager {
     }
 
     /// Takes in the answer to [`HeartbeatReply::SendInventory`]. Blocks.
-    pub fn admit_inventory(&self, inventory: &Inventory) -> Result<(), Denial> {
-        self.carry_out(
+    pub(super) fn admit_inventory(&self, caller: &Caller, inventory: &Inventory) -> Result<(), Denial> {
+        self.carry_out_for_node(
+            caller,
             |cluster, now| cluster.admit_inventory(now, inventory),
             |cluster, now| {
                 cluster.hear_inventory(now, inventory);
                 Ok(())
+            },
+        )
+    }
+
+    /// Carries out what a node's report asks for, except that one credential alone cannot have the metadata marked as
+    /// outdated.
+    fn carry_out_for_node<T>(
+        &self,
+        caller: &Caller,
+        decide: impl FnOnce(&Cluster, Time) -> Result<Vec<Change>, Rejection>,
+        outcome: impl FnOnce(&mut Cluster, Time) -> Result<T, Rejection>,
+    ) -> Result<T, Denial> {
+        let dispute = Cell::new(None);
+        self.carry_out(
+            |cluster, now| {
+                let changes = decide(cluster, now)?;
+                if let ([Change::Outdated(node)], Some(identity)) = (&changes[..], caller.identity())
+                    && cluster.disputing_nodes().all(|other| caller.check_node(other).is_ok())
+                {
+                    dispute.set(Some((*node, identity.id)));
+                    return Ok(Vec::new());
+                }
+                Ok(changes)
+            },
+            |cluster, now| {
+                let Some((node, credential)) = dispute.get() else { return outcome(cluster, now) };
+                cluster.note_dispute(node, credential);
+                Err(Rejection::Disputed(node))
             },
         )
     }

@@ -303,9 +303,11 @@ impl IntoResponse for Denial {
             Self::Rejected(
                 Rejection::Unconfirmed
                 | Rejection::NodeIsolated(_)
+                | Rejection::LaterTakeoverWaits
                 | Rejection::OwnerWatched
                 | Rejection::OwnerNotYetHeard
                 | Rejection::MembersNotYetHeard
+                | Rejection::VersionUnknown(_)
                 | Rejection::SnapshotUnderWay(_)
                 | Rejection::StillFencing(_),
             ) => StatusCode::TOO_EARLY,

@@ -4,12 +4,12 @@ use parvol_api::{
     AdminState, Attach, BeginFill, Create, CreateSnapshot, FillProgress, GatewayReport, HeartbeatReply,
     Owner, Rejection, SetLimits,
 };
-use parvol_manager::cluster::{Change, Policy, Survey};
+use parvol_manager::cluster::{Change, Cluster, Policy, Survey};
 use parvol_types::limits::GIB;
 use parvol_types::{NodeId, ReplicaId, TimelineId};
 
 use crate::world::{REPAIR_WAIT, World};
-use crate::{A_WHILE, ask, assert_whole, with_volume};
+use crate::{A_WHILE, ask, assert_says, assert_whole, with_volume};
 
 fn target(world: &World, node: NodeId) -> Vec<ReplicaId> {
     world.nodes[&node].disk.replicas.values().next().unwrap().target.voters.clone()
@@ -177,4 +177,38 @@ fn a_recovery_does_not_choose_between_two_groups_of_one_chunk() {
     }
     let refusal = survey.split_chunk(None).unwrap().to_string();
     assert!(refusal.contains("db/0") && refusal.contains("[1, 2]") && refusal.contains("[4]"), "{refusal}");
+}
+
+/// Bug 809.
+#[test]
+fn a_voter_that_only_a_log_names_is_not_made_again_on_its_nodes_new_disk() {
+    let mut world = with_volume(4, 1);
+    let founders = target(&world, world.chunks("db")[0].replicas[0]);
+    let spare = (1..=4).map(NodeId).find(|&node| founders.iter().all(|it| it.node != node)).unwrap();
+    let voter = ReplicaId { node: spare, serial: 4 };
+    // The log has the end of a move of which the node had no node spec, and the new member's disk is empty.
+    let (mut survivor, mut survey) = (world.inventory(founders[0].node), Survey::default());
+    survivor.report.replicas[0].leading = None;
+    (survivor.replicas[0].generation, survivor.replicas[0].members) =
+        (1, vec![founders[0], founders[1], voter]);
+    for inventory in [survivor, world.inventory(spare)] {
+        survey.insert(world.nodes[&inventory.report.node].location.clone(), inventory);
+    }
+    let rebuilt = survey.rebuild(TimelineId(9), None, true).unwrap();
+    world.cluster = Cluster::new(rebuilt.cluster, Policy::default(), world.now);
+    world.cluster.apply(rebuilt.revision, rebuilt.changes);
+    let assigned = |node| world.cluster.node_spec(node, 0).unwrap().assignments.len();
+    assert_eq!((assigned(founders[0].node), assigned(spare)), (1, 0));
+}
+
+/// Bug 852.
+#[test]
+fn the_status_says_why_a_node_on_another_clusters_disk_is_not_heard() {
+    let mut world = with_volume(3, 1);
+    world.node(1).up = false;
+    world.pass(A_WHILE);
+    world.cluster.note_foreign(world.now, NodeId(1));
+    assert_says(&world, "Node 1 runs, and is refused because its disk belongs to another cluster");
+    world.pass(A_WHILE);
+    assert_says(&world, "Node 1 has been down");
 }

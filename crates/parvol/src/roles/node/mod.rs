@@ -7,6 +7,7 @@ mod device_lock;
 mod disk;
 mod format;
 mod handle;
+mod own_address;
 mod plan;
 mod preflight;
 mod retirement;
@@ -61,6 +62,9 @@ fn run_node(handle: &NodeHandle, requests: Receiver<Request>) -> Result<()> {
     }
     let incarnation = Incarnation(rand::random());
     start::check_not_refused(&mut node, plan.replace)?;
+    if own_address::is_taken(plan, &node)? {
+        return start::stop_duplicate(node, location.address);
+    }
     let listening = reactor.net().listen_tcp(config.listen);
     listening.with_context(|| format!("cannot listen on {}", config.listen))?;
     let link = Arc::new(plan.shared.link.join(plan.managers.clone()));
@@ -139,7 +143,7 @@ fn serve(
         node.step(now(), &mut transport.over(reactor.net()), fresh_seed)?;
         // Only a step notices that the process was paused, which makes its replicas untrusted.
         measurements.into_iter().for_each(|reply| _ = reply.send(node.report()));
-        if node.is_superseded() {
+        if node.is_superseded_by_majority() {
             return Ok(End::Replaced);
         }
         if std::mem::replace(&mut announced, node.report_version()) != announced {

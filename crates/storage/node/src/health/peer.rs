@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use parvol_types::timing::{HICCUP, HOLD_DOWN, SLOW, STUCK};
+use parvol_types::timing::{HANG_UP, HICCUP, HOLD_DOWN, IDLE_PING, SLOW, STUCK};
 use parvol_types::{NodeId, Time};
 use parvol_wire::PathCheck;
 
@@ -78,9 +78,10 @@ impl PeerHealth {
         self.grade != Grade::Down
     }
 
-    /// Whether it has answered a ping of this run, and still does. A new peer is only assumed to be reachable.
-    pub fn is_reached(&self) -> bool {
-        self.has_answered && self.is_reachable()
+    /// Whether it has lately answered a ping of this run. It is assumed to be reachable from the start, and for the
+    /// whole of a long `peer_timeout`.
+    pub fn is_reached(&self, now: Time) -> bool {
+        self.has_answered && self.is_reachable() && now < self.condition_at + IDLE_PING + HANG_UP
     }
 
     /// Whether its disk or the link to it is working through a queue. A busy disk is no excuse for what never reaches it.

@@ -198,8 +198,8 @@ impl PeerTable {
     }
 
     /// In ascending order.
-    pub fn reachable(&self) -> impl Iterator<Item = NodeId> {
-        self.peers.iter().filter(|(_, peer)| peer.health.is_reached()).map(|(&node, _)| node)
+    pub fn reachable(&self, now: Time) -> impl Iterator<Item = NodeId> {
+        self.peers.iter().filter(move |(_, peer)| peer.health.is_reached(now)).map(|(&node, _)| node)
     }
 
     pub fn count(&self) -> usize {

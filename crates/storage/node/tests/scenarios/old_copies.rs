@@ -49,6 +49,7 @@ fn assert_the_old_copy_does_not_vote(mut cluster: Cluster, old: LeftBehind) {
     cluster.submit(Request::Read(Range::new(0, PAGE)));
     assert!(cluster.reply_within(10 * SECOND).is_none(), "a read was served from the old copy");
     assert!(cluster.node(1).is_superseded());
+    assert!(!cluster.node(1).is_superseded_by_majority(), "bug 89: it stops on one peer's word");
 
     cluster.kill(1);
     (0..2).for_each(|at| cluster.boot(at));
@@ -160,4 +161,16 @@ fn a_replica_that_returns_with_abandoned_writes_does_not_unseat_the_leader() {
     assert_eq!(term(&cluster), before);
     cluster.write([0]);
     cluster.compare_replicas();
+}
+
+#[test]
+fn an_old_copy_stops_once_both_other_voters_refuse_it() {
+    let mut cluster = Cluster::start(1, |_| {});
+    let old = move_the_disk(&mut cluster);
+    cluster.run_until(|cluster| !is_untrusted(cluster, 1));
+    cluster.kill(1);
+    let machine = &mut cluster.machines[1];
+    machine.drive = old.drive;
+    machine.running = Some(Recorded::new(old.node, machine.host.listen(PORT), Inputs::new(false)));
+    cluster.run_until(|cluster| cluster.node(1).is_superseded_by_majority());
 }

@@ -197,3 +197,14 @@ fn a_node_that_starts_never_reports_that_it_reaches_a_dead_peer() {
     assert!(cluster.report(0).reachable_peers.iter().all(|&peer| peer == alive));
     cluster.run_until(|cluster| cluster.report(0).reachable_peers == [alive]);
 }
+
+/// Bug 808.
+#[test]
+fn a_silent_peer_is_not_reported_as_reached_for_the_whole_of_a_long_timeout() {
+    let mut cluster = Cluster::start(1, |config| config.peer_timeout = 30 * crate::SECOND);
+    let silent = cluster.report(1).node;
+    let is_missed = |cluster: &mut Cluster| !cluster.report(0).reachable_peers.contains(&silent);
+    assert!(!cluster.run_within(60 * crate::SECOND, is_missed));
+    cluster.machines[1].is_paused = true;
+    assert!(cluster.run_within(6 * crate::SECOND, is_missed));
+}

@@ -43,7 +43,9 @@ async fn heartbeat(
     caller.check_node(beat.report.node)?;
     match active.0.hear(vec![beat]).remove(0) {
         Ok(heard) => pack(heard),
-        Err(beat) => pack(active.block(move |active_manager| active_manager.admit(&beat, seen)).await?),
+        Err(beat) => {
+            pack(active.block(move |active_manager| active_manager.admit(&caller, &beat, seen)).await?)
+        }
     }
 }
 
@@ -76,7 +78,7 @@ async fn heartbeats(active: Active, Extension(caller): Extension<Caller>, body: 
 async fn inventory(active: Active, Extension(caller): Extension<Caller>, body: Packed) -> Answer {
     let Some((_, inventory)) = body.unpack::<(Location, Inventory)>() else { return Ok(garbled()) };
     caller.check_node(inventory.report.node)?;
-    active.block(move |active_manager| active_manager.admit_inventory(&inventory)).await?;
+    active.block(move |active_manager| active_manager.admit_inventory(&caller, &inventory)).await?;
     pack(())
 }
 

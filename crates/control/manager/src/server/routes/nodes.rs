@@ -17,7 +17,7 @@ use crate::cluster::{Change, Cluster};
 use crate::server::access::Caller;
 
 /// How long `ok-to-stop` waits for a node to report. One that has not by then does not count.
-const FRESH_REPORTS: Duration = HEARTBEAT.saturating_mul(2);
+pub(super) const FRESH_REPORTS: Duration = HEARTBEAT.saturating_mul(2);
 
 pub(super) fn routes() -> Routes {
     Routes::new()

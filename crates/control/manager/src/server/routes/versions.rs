@@ -4,8 +4,10 @@ use std::time::Instant;
 
 use axum::{Extension, Json};
 use parvol_api::{HEARTBEAT, Upgrade, Versions};
+use parvol_types::Time;
 use utoipa_axum::routes;
 
+use super::nodes::FRESH_REPORTS;
 use super::{Active, Answer, Routes, json};
 use crate::cluster::Cluster;
 use crate::server::access::Caller;
@@ -31,9 +33,20 @@ async fn upgrade(
     Json(request): Json<Upgrade>,
 ) -> Answer {
     let active = active.informed()?;
+    let asked = active.0.read(|_, now| now);
+    let awaits_reports = |cluster: &Cluster, now: Time| {
+        now - asked < FRESH_REPORTS && cluster.check_versions_are_fresh(now, asked).is_err()
+    };
+    while active.0.read(awaits_reports) {
+        tokio::time::sleep(HEARTBEAT / 20).await;
+    }
     let raise = move |cluster: &Cluster, now| {
+        let changes = cluster.upgrade(now, request.level)?;
+        if !changes.is_empty() {
+            cluster.check_versions_are_fresh(now, asked)?;
+        }
         let detail = format!("from level {} to {}", cluster.level(), request.level);
-        Ok(cluster.audited(cluster.upgrade(now, request.level)?, caller.did("upgrade", "cluster", &detail)))
+        Ok(cluster.audited(changes, caller.did("upgrade", "cluster", &detail)))
     };
     active.clone().decide(raise).await?;
     let deadline = Instant::now() + 2 * HEARTBEAT;

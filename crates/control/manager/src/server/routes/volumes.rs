@@ -213,9 +213,10 @@ async fn attach(
         await_confirmation(&active.0, volume).await;
     }
     let attach = move |active_manager: &ActiveManager| {
-        let mut attachment = active_manager.decide(
-            |cluster, _| {
+        let answer = active_manager.decide(
+            |cluster, now| {
                 caller.check_name(cluster, &name)?;
+                cluster.check_takeover_order(now, &name, &request.owner)?;
                 cluster.check_same_epoch(&name, seen, &request.owner)?;
                 let changes = cluster.attach(&name, &request)?;
                 let Some((_, last)) = cluster.owner(cluster.lookup(&name)?) else { return Ok(changes) };
@@ -229,7 +230,13 @@ async fn attach(
                 cluster.hear_gateway(now, attachment.layout.volume, &report);
                 Ok(attachment)
             },
-        )?;
+        );
+        if let (Ok(volume), Err(Denial::Rejected(Rejection::Unconfirmed | Rejection::LaterTakeoverWaits))) =
+            (&volume, &answer)
+        {
+            active_manager.update(|cluster, now| cluster.note_waiting_attach(now, *volume, &request));
+        }
+        let mut attachment = answer?;
         let volume = VolumeKey { cluster: attachment.layout.cluster, volume: attachment.layout.volume };
         attachment.grant = grant(&manager, &caller, volume, attachment.epoch);
         Ok(attachment)

@@ -120,3 +120,44 @@ fn known_issue_a_replica_that_has_missed_a_move_needs_a_manager_or_a_third_membe
     outsider.cluster.run_within(SECOND, |_| false);
     assert!(!outsider.say(ask_for_blocks()).is_empty(), "the new member is not heard");
 }
+
+/// Bug 89: nobody can check how much room a peer needs.
+#[test]
+#[should_panic(expected = "one peer's claim took the node's room")]
+fn known_issue_a_peer_can_claim_all_of_a_nodes_free_space() {
+    let Outsider { mut cluster, mut net, .. } = Outsider::start(&[]);
+    let (layout, from) = (cluster.layout(), Caller::Node { node: OUTSIDER.node, disk: Default::default() });
+    let conns = Vec::from_iter(layout.nodes.iter().map(|node| net.connect(node.address)));
+    conns.iter().for_each(|&conn| parvol_wire::send(&mut net, conn, &Hello::new(layout.cluster, from)));
+    let claim = parvol_node::CreditRequest { reserved_bytes: u64::MAX, ..Default::default() };
+    let ping = PeerMessage::Ping { claim, cookie: None, is_new: false, measure: None };
+    let (mut greeted, mut own_pong) = (conns.clone(), None);
+    let is_answered = (0..1000).any(|round| {
+        // A claim counts only while its peer answers pings.
+        while let Some(event) = net.poll() {
+            let NetEvent::Received(conn) = event else { continue };
+            if !greeted.contains(&conn) {
+                greeted.extend(parvol_wire::receive_hello(&mut net, conn).unwrap().map(|_| conn));
+            }
+            while let Some(frame) = parvol_wire::receive(&mut net, conn).unwrap() {
+                match frame.header {
+                    PeerMessage::Pong(mut pong) => {
+                        pong.node = OUTSIDER.node;
+                        own_pong = Some(PeerMessage::Pong(pong));
+                    }
+                    PeerMessage::Ping { .. } => {
+                        own_pong.iter().for_each(|it| parvol_wire::send(&mut net, conn, it))
+                    }
+                    _ => {}
+                }
+            }
+        }
+        conns.iter().for_each(|&conn| parvol_wire::send(&mut net, conn, &ping));
+        net.flush();
+        if round == 500 {
+            cluster.submit(parvol_client::Request::Write { offset: 0, data: vec![7; 1 << 20].into() });
+        }
+        cluster.reply_within(SECOND / 100).is_some()
+    });
+    assert!(is_answered, "one peer's claim took the node's room");
+}
