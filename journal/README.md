@@ -466,6 +466,9 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [804](bugs/804-etcd-accepts-the-clusters-clients.md): A manager starts although etcd accepts the cluster's credentials.
 - [805](bugs/805-deleted-snapshots-stop-repair.md): Deleting snapshots of many volumes stops all repair.
 - [806](bugs/806-ok-to-stop-ignores-a-cut-link.md): `node ok-to-stop` approves a stop that stalls a chunk.
+- [807](bugs/807-an-earlier-waiting-takeover-wins.md): Of two takeovers that wait for nodes, the earlier could win.
+- [808](bugs/808-long-peer-timeout-refuses-a-moved-node.md): With a long `peer_timeout`, a moved node was refused as a duplicate.
+- [809](bugs/809-a-recovery-guesses-a-voters-disk.md): A recovery could give a voter's identity to an empty disk.
 - [820](bugs/820-close-seen-too-late.md): A closed connection's write landed over a later, acknowledged one.
 - [821](bugs/821-half-closed-successor.md): A successor that half-closed did not wait for a dead client.
 - [822](bugs/822-trim-beside-a-freeze.md): A trim during a snapshot made the gateway panic.
@@ -485,9 +488,9 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [849](bugs/849-new-volume-beside-dead-node.md): With a node down, a volume made just after the last was deleted waits. **Open.**
 - [850](bugs/850-reused-address-no-vouch.md): A new node on a dead node's address keeps an owner from vouching. **Open.**
 - [851](bugs/851-recovery-unmade-replica.md): After a recovery, a chunk waits if one node never made its replica. **Open.**
-- [852](bugs/852-new-disk-joins-empty-metadata.md): A new disk that starts before a recovery is shut out after it. **Open.**
-- [853](bugs/853-unusable-renewal-stops-grants.md): A wrong new credential silently ends a gateway's renewal of its grant. **Open.**
-- [854](bugs/854-etcd-page-over-4-mib.md): On etcd 3.4.16, no manager starts beyond about 52,000 chunks. **Open.**
+- [852](bugs/852-new-disk-joins-empty-metadata.md): A new disk that starts before a recovery is shut out after it.
+- [853](bugs/853-unusable-renewal-stops-grants.md): A wrong new credential silently ends a gateway's renewal of its grant.
+- [854](bugs/854-etcd-page-over-4-mib.md): On etcd 3.4.16, no manager starts beyond about 52,000 chunks.
 - [855](bugs/855-etcd-3.5-with-tls.md): A manager cannot use etcd 3.5.7 over TLS. **Open.**
 - [856](bugs/856-takeover-raises-no-alert.md): `ParvolRequestsFailing` does not fire for a takeover. **Open.**
 - [857](bugs/857-format-as-root-locks-out-the-node.md): `node format` as root locks a node out of its directory. **Open.**
@@ -516,6 +519,13 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [887](bugs/887-upgrade-beside-gone-back.md): `cluster upgrade` shuts out nodes that went back unseen. **Open.**
 - [888](bugs/888-drain-counts-dead-nodes.md): A drain counts a dead node as a place for replicas. **Open.**
 - [889](bugs/889-format-not-all-or-none.md): `node format` can format some disks and then fail. **Open.**
+- [881](bugs/881-full-directory-cannot-be-emptied.md): No backup can be deleted from a full XFS directory. **Open.**
+- [882](bugs/882-verify-hangs-on-deleted-volume.md): `volume verify` hangs if its volume is deleted. **Open.**
+- [885](bugs/885-duplicate-with-same-advertise.md): A duplicate node with the same `advertise` address can stop the real one.
+- [886](bugs/886-etcd-member-ends-vouching.md): One silent etcd member can keep an owner from vouching.
+- [887](bugs/887-upgrade-beside-gone-back.md): `cluster upgrade` shuts out nodes that went back unseen.
+- [888](bugs/888-drain-counts-dead-nodes.md): A drain counts a dead node as a place for replicas.
+- [889](bugs/889-format-not-all-or-none.md): `node format` can format some disks and then fail.
 - [890](bugs/890-snapshot-damage-holds-live-volume.md): Reading a snapshot's lost block stalls the live volume's sound one. **Open.**
 - [891](bugs/891-old-size-after-resize.md): A client that connects just after a resize can get the old size. **Open.**
 - [892](bugs/892-untraced-simulator-stalls.md): Eight seeds of the simulator stall, for causes that are not known. **Open.**

@@ -11,8 +11,7 @@ Each "ask again" from a manager restarted the takeover's minute. The limit was c
 A takeover names only an epoch that it has read within a minute of its beginning, and reads the clock after the epoch. It may wait for nodes for as long as it takes, but if the epoch
 changes after that minute it fails, and says to repeat it.
 
-So of two takeovers that have both waited for over a minute either may win, and the other fails without fencing it. An order kept by the manager was rejected: it cannot tell an operator's takeover
-from a mount that is replacing its gateway, which must never win against one.
+That left the order of two takeovers that have both waited for over a minute: see [bug 807](807-an-earlier-waiting-takeover-wins.md).
 
 ## Test
 `a_takeover_names_a_later_owners_epoch_only_while_it_is_young` in `gateway/src/ownership.rs`.

@@ -8,7 +8,8 @@ The manager compared only the two `ca-cert.pem` files. The one for etcd names th
 
 ## Fix
 The manager also refuses an `etcd_credential` whose certificate the cluster's authority issued.
-It does not ask etcd, so it still misses one that accepts the cluster's authority beside that of `etcd_credential`.
+That misses an etcd which trusts both authorities, or checks no client. So a starting manager also asks each member for one key with its own credential, and refuses to start if any answers.
+It asks again each minute, and `status` then names that member. Stopping a running manager would protect nothing. etcd logs each rejected connection, and a silent member delays a start by 3 s.
 
 ## Test
-`managers_share_an_etcd_over_mutual_tls` in `parvol/tests/security/credentials.rs`.
+`managers_share_an_etcd_over_mutual_tls` and `a_manager_refuses_an_etcd_that_trusts_the_clusters_authority_beside_its_own` in `parvol/tests/security/credentials.rs`.

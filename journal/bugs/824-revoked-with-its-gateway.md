@@ -11,5 +11,7 @@ A gateway that a manager refuses as revoked takes no command from a TLS client u
 
 Suspending on any refusal would have been simpler, but an expired credential or a wrong clock must not stop open connections (C8).
 
+For a while this fix did nothing, as a later independent test of the clients found. It looked for a TLS alert that a fix to mounts had begun to turn into a sentence. Both now use `CallError::is_revocation`.
+
 ## Tests
 The case `clients/revoked-with-its-gateway.py` in `testing/cases`.

@@ -1,7 +1,5 @@
 # 888. A drain counts a dead node as a place for replicas
 
-**This bug is open.**
-
 ## How it showed
 An independent test of the operator's commands found it in 0.2.0.
 The only spare node is dead. `node drain` is accepted and moves nothing, and the `node remove` that `status` advises is refused.
@@ -10,7 +8,8 @@ The only spare node is dead. `node drain` is accepted and moves nothing, and the
 From reading the code: `set_admin_state` in `cluster/nodes.rs` counts every node as a place, dead or not.
 
 ## Fix
-None yet. What could be tried: count only the nodes that are up.
+A node that has been silent for `repair_wait` while others report is no place for the replicas of a living one. If it holds nothing, it can always be removed.
+Counting only the nodes that are up would have refused a drain during any reboot.
 
 ## Tests
-`testing/cases/operator/drain-counts-dead-nodes.py` is expected to fail.
+`a_dead_node_is_no_place_for_a_drain_and_can_be_removed_during_one` in `manager/tests/guards.rs`, and the case `operator/drain-counts-dead-nodes.py`.

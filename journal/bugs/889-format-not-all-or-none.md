@@ -1,7 +1,5 @@
 # 889. `node format` can format some disks and then fail
 
-**This bug is open.**
-
 ## How it showed
 An independent test of the operator's commands found it in 0.2.0.
 A later device is read-only or too small. `node format` fails after it has formatted the earlier ones.
@@ -10,7 +8,8 @@ A later device is read-only or too small. `node format` fails after it has forma
 From reading the code: `check` in `roles/node/format.rs` tests neither size nor whether a device can be written.
 
 ## Fix
-None yet. What could be tried: test both before any disk is formatted.
+A read-only device is refused before any disk is formatted. The size has been checked there since [bug 826](826-reload-with-a-mistake.md).
+A disk can still fail while it is written, and the error then names those that were formatted before it.
 
 ## Tests
-`testing/cases/operator/format-not-all-or-none.py` is expected to fail.
+The case `operator/format-not-all-or-none.py`.

@@ -10,15 +10,21 @@ peers exit and claim their free space, which breaks C15. It could also grow the 
 Old metadata and old copies of a disk are found from what single nodes report, and nobody else can check that.
 
 ## Fix
-Only the growth of what the manager keeps is fixed. It refuses a heartbeat that would leave it with reports of more than 16,384 replicas on one node, which is eight times
-what a node is given, or that has overlong lists of members or peers.
+- **A node no longer exits on one peer's word.** It discards that peer's pong and logs why, which is no less safe than if the pong had been lost. It exits on the word of a manager, or of two voters of one of its groups.
+  An old copy that only one peer and no manager knows for such now runs until it is restarted.
+- **Under TLS, one credential no longer stops the managers.** Its node is not heard and gets no node spec, the volumes that it holds are not confirmed, and `node trust` is refused. `status` asks for a recovery or a revocation,
+  and a revocation ends it at once. The word of a second server stops the managers as before. Without TLS anyone can speak as any node, so there one word is enough.
+  The cost: while only one server knows that the metadata is old, the manager goes on deciding about other things, as it would if that server were down.
+- A manager refuses a heartbeat that would leave it with reports of more than 16,384 replicas on one node, which is eight times what a node is given, or that has overlong lists of members or peers.
+
+Having managers sign each version was rejected. It needs a new stored format, and proves nothing that a node has learnt from its peers.
 
 The rest is not fixed, so guard the nodes' keys.
-- To wait for a second node's word about the metadata or a disk would let old metadata or an old disk act meanwhile, which can lose data.
 - Heartbeats that are still arriving are bounded only by 64 MiB for each of a credential's 1,024 connections.
 - A claim of space has no useful bound. An honest one covers all the entries that the peer lacks, in every chunk that the node leads, and can exceed
   the peer's free space. A peer that set aside less would promise the same room twice.
 
 ## Test
-`known_issue_a_node_that_lies_about_the_metadata_stops_the_manager` in `manager/tests/volumes.rs` shows the first of these.
-`a_node_cannot_make_the_manager_keep_ever_more_of_its_reports`, beside it, gets no refusal without the bound.
+`known_issue_a_peer_can_claim_all_of_a_nodes_free_space` in `node/tests/scenarios/hostile/peer.rs` shows the last of these.
+The fixes have `under_tls_it_takes_the_word_of_two_servers_to_stop_a_manager` in `parvol/tests/returning_nodes`, `node/tests/scenarios/old_copies.rs`, and in `manager/tests/volumes.rs`
+`a_dispute_holds_up_only_that_node_and_its_volumes_until_its_credential_is_revoked` and `a_node_cannot_make_the_manager_keep_ever_more_of_its_reports`.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """`cluster upgrade` succeeds while two nodes that went back cannot reach the manager (P147). --control: they reach it."""
 from kit_operator import *
-NEXT = os.environ.get("PARVOL_NEXT", "/work/main/target/versions/parvol-next")
+NEXT = os.environ["PARVOL_NEXT"]
 def test():
     with Rig() as r:
         r.create("v", 2); r.well(); r.program = NEXT
