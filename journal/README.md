@@ -528,7 +528,11 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [889](bugs/889-format-not-all-or-none.md): `node format` can format some disks and then fail.
 - [890](bugs/890-snapshot-damage-holds-live-volume.md): Reading a snapshot's lost block stalls the live volume's sound one. **Open.**
 - [891](bugs/891-old-size-after-resize.md): A client that connects just after a resize can get the old size. **Open.**
-- [892](bugs/892-untraced-simulator-stalls.md): Eight seeds of the simulator stall, for causes that are not known. **Open.**
+- [1030](bugs/1030-repeat-stalls-the-merge.md): No election ended once a restored leader had logged one write twice.
+- [1031](bugs/1031-hand-over-restarts-a-takeover.md): Hand-overs made a takeover's roll call start again and again.
+- [1032](bugs/1032-slow-voter-replaced-late.md): A voter that was too slow to catch up was replaced only after nine copies.
+- [1033](bugs/1033-vouch-changes-before-the-election-ends.md): During a move, the owner changed its vouch before the election could end.
+- [1034](bugs/1034-diverged-beside-log-only.md): A replica that has diverged and a log-only one do not serve without the third. **Open.**
 - [784](bugs/784-restart-of-a-cut-off-service.md): A restart of a cut-off service overwrote its successor's data.
 - [785](bugs/785-paused-mount-stalls-its-gateway.md): Pausing a mount's own process stopped its I/O after two minutes.
 - [786](bugs/786-revocation-missed-or-overrated.md): A mount missed one revocation, and stopped needlessly for another.

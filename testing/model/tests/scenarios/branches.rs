@@ -172,3 +172,28 @@ fn after_a_resync(world: &mut World, first: Job) -> Run {
     assert_eq!(world.group(B).unwrap().held_slots(), Index(4)..Index(4));
     Ok(())
 }
+
+/// Bug 1030. The last slot is the same command as the first, and the one between them is for the other page.
+#[test]
+fn an_election_keeps_a_repeat_that_changes_nothing() -> Run {
+    for first in [Job::Write(P), Job::Zero(P)] {
+        let mut world = attached(|_| {})?;
+        fork(&mut world, &[first, Job::Write(Q), Job::Write(Q)], &[0, 1], &[1, 2, 0])?;
+        elect_without_a(&mut world)?;
+        assert!(serves(&world, B));
+        assert_eq!([B, C].map(|at| world.blocks(at)), [[1, 2]; 2]);
+    }
+    Ok(())
+}
+
+/// The last write waits only for the repeat, so a follower could apply the first copy on top of it.
+#[test]
+fn but_not_one_that_a_later_entry_overwrites() -> Run {
+    let mut world = attached(|_| {})?;
+    fork(&mut world, &[P, Q, P].map(Job::Write), &[0], &[1, 0])?;
+    world.step(Step::Submit(2, A))?;
+    world.run_if(|it| it.to == C && carries(it, 3))?;
+    elect_without_a(&mut world)?;
+    assert!(world.group(B).unwrap().holds(Index(3)) && !serves(&world, B));
+    Ok(())
+}

@@ -4,9 +4,10 @@ use parvol_consensus::{Ordering, Settings};
 use parvol_model::{HostId, Job, Link, Setup, Step, Violation, World};
 use parvol_types::{Epoch, Term};
 
-use super::full::comes_to_serve;
+use super::full::{comes_to_serve, is_no_block};
 use super::old_terms::{take_over_in_a_new_term, world_without_b};
-use super::{A, B, C, carries, sectors};
+use super::restores::then;
+use super::{A, B, C, P, Q, carries, sectors, serves};
 
 /// A leads, and has committed a write to each sector with the one follower that is named for it. No
 /// follower has room for another write.
@@ -94,4 +95,48 @@ fn known_issue_a_takeover_beside_a_log_only_replica_waits_once_the_term_history_
     let is_answered = fences.into_iter().all(|fence| world.is_answered(fence));
     world.heal().unwrap();
     assert!(is_answered, "the takeover waits for the absent voter");
+}
+
+fn trim(world: &mut World, request: usize, among: &[HostId]) -> Result<(), Violation> {
+    then(world, &[Step::Issue(Epoch::new(1), Job::Zero(P)), Step::SubmitUnheard(request, A)], among)
+}
+
+/// C is log-only, and has joined a term of B's that drops a trim which A has applied. Then B stops, and A returns.
+fn drop_an_entry_beside_a_log_only_voter() -> Result<World, Violation> {
+    let (settings, capacities) =
+        (Settings::new(Q.end(), Ordering::Parallel), [None, None, Some(1), None, None]);
+    // The count of copies would miss that trim, whose answer nobody heard.
+    let mut world = World::new(Setup { chunks: 1, settings, black_box: true, capacities });
+    world.elect(A, 1, &[A, B, C])?;
+    for page in [P, Q] {
+        world.write(A, page)?;
+        world.drain()?;
+    }
+    world.step(Step::Link(A, B, Link::Down))?;
+    trim(&mut world, 2, &[A, C])?;
+    then(&mut world, &[Step::Link(A, B, Link::Up), Step::Announce(B)], &[A, B])?;
+    world.step(Step::Backup(B))?;
+    trim(&mut world, 3, &[A, B])?;
+    world.flush(A)?;
+    then(&mut world, &[Step::Restore(B), Step::Start(B), Step::Trust(B)], &[])?;
+    then(&mut world, &[Step::Crash(A), Step::Link(B, A, Link::Down)], &[])?;
+    // Any `node trust` makes the terms jump so far.
+    world.step(Step::Stand(B, Term(1 << 14)))?;
+    world.run_if(is_no_block)?;
+    assert!(serves(&world, B) && world.group(C).unwrap().is_log_only());
+    then(&mut world, &[Step::Crash(B), Step::Start(A)], &[])?;
+    then(&mut world, &[Step::Link(A, B, Link::Down), Step::Link(C, B, Link::Down), Step::Wake(A)], &[])?;
+    Ok(world)
+}
+
+/// Bug 1034. A needs new blocks, and C has none to send it.
+#[test]
+#[should_panic(expected = "no leader serves without the absent voter")]
+fn known_issue_a_replica_that_has_diverged_does_not_join_a_log_only_leader() {
+    let mut world = drop_an_entry_beside_a_log_only_voter().unwrap();
+    let serves = comes_to_serve(&mut world, &[A, C]).unwrap();
+    let links = [A, C].map(|at| Step::Link(at, B, Link::Up));
+    then(&mut world, &[Step::Start(B), links[0], links[1], Step::Announce(B)], &[A, B, C]).unwrap();
+    assert!(comes_to_serve(&mut world, &[A, B, C]).unwrap());
+    assert!(serves, "no leader serves without the absent voter");
 }

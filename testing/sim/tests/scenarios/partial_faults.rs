@@ -216,3 +216,40 @@ fn a_follower_is_resynced_while_reads_saturate_its_leaders_disk() -> Outcome {
     assert_eq!(cluster.report(follower).expect("it runs").replicas[0].data_bytes, 8 * MIB);
     Ok(())
 }
+
+/// Bug 1031. The fence waits for the silent voter's lease, and a successor would have to call the roll again.
+#[test]
+fn a_leader_does_not_hand_over_while_a_takeover_waits_for_its_roll_call() -> Outcome {
+    let (mut cluster, [preferred, one, other]) = start(Plan::plain(1))?;
+    cluster.inflict(Fault::Kill, preferred);
+    write(&mut cluster, PAGE)?;
+    cluster.cure(Fault::Kill, preferred);
+    cluster.demand("its return", |cluster| cluster.is_whole())?;
+    let serves = |cluster: &Simulation, node| cluster.group(node, CHUNK).unwrap().is_serving();
+    let (leader, silent) = if serves(&cluster, one) { (one, other) } else { (other, one) };
+    cluster.inflict(Fault::Pause, silent);
+    cluster.attach(VOLUME, None);
+    cluster.demand("the fence", |cluster| cluster.group(leader, CHUNK).unwrap().latest_epoch().number > 1)?;
+    assert!(serves(&cluster, leader));
+    cluster.demand("the hand-over", |cluster| serves(cluster, preferred))
+}
+
+/// Bug 1032. Each pass takes its disk 8 s, and writes are not slowed for one that slow (C13).
+#[test]
+fn a_voter_that_is_too_slow_for_the_throttle_is_replaced_within_a_few_passes() -> Outcome {
+    let mut plan = Plan::plain(1);
+    plan.node.group.retain_bytes = 8 * MIB;
+    let (mut cluster, [leader, sound, slow, spare]) = common::start(plan)?;
+    for (node, rate) in [(leader, 10 * MIB), (sound, 10 * MIB), (slow, MIB)] {
+        cluster.drive(node).set_bytes_per_second(Some(rate));
+    }
+    for at in (0..8).cycle().take(2000) {
+        write(&mut cluster, Range::new(at * MIB, MIB))?;
+        if cluster.group(spare, CHUNK).is_some() {
+            let passes = cluster.report(leader).unwrap().counters.copies;
+            assert!(passes <= 6, "it was replaced only after {passes} passes");
+            return Ok(());
+        }
+    }
+    panic!("it was not replaced");
+}

@@ -5,7 +5,7 @@
 
 use parvol_types::control::Target;
 use parvol_types::limits::REPLICAS;
-use parvol_types::timing::{Backoff, STUCK};
+use parvol_types::timing::{Backoff, GIVE_UP, STUCK};
 use parvol_types::vouch::Identity;
 use parvol_types::{Term, Time};
 
@@ -31,10 +31,13 @@ impl Selection {
         let (round, turn) = (self.turns / REPLICAS, self.turns % REPLICAS);
         let is_promising =
             |it: &Identity| it.term > floor && (it.is_leader || it.term.0 - floor.0 <= MOST_CANDIDACIES);
-        if turn == 0 && identities.iter().any(is_promising) {
+        let has_election = identities.iter().any(is_promising);
+        // An election's roll call waits longer than `STUCK` for the voter that is left out, if that one has more entries.
+        let least = if has_election { GIVE_UP } else { STUCK };
+        if turn == 0 && has_election {
             self.since = None;
         } else if now - *self.since.get_or_insert(now)
-            >= Backoff::doubling(STUCK, MOST_DOUBLINGS).after(round as u32)
+            >= Backoff::doubling(STUCK, MOST_DOUBLINGS).after(round as u32).max(least)
         {
             *self = Self { turns: self.turns + 1, since: Some(now) };
         }
@@ -51,21 +54,32 @@ mod tests {
 
     use super::*;
 
+    /// Bug 1033.
+    #[test]
+    fn a_voter_stays_out_while_the_election_without_it_calls_the_roll() {
+        let replicas = [1, 2, 3, 4].map(|serial| ReplicaId { node: NodeId(serial), serial });
+        let target = Target { generation: 1, voters: replicas[1..].to_vec() };
+        let (start, floor) = (Time::default(), Term(100));
+        for (term, waited, left_out) in [(100, STUCK, 2), (101, 2 * STUCK, 1), (101, GIVE_UP, 2)] {
+            let mut selection = Selection { turns: 1, since: Some(start) };
+            let mut identities = replicas.map(|replica| identity(replica, Term(term), false)).to_vec();
+            selection.narrow(start + waited, &mut identities, &target, floor);
+            assert!(identities.iter().all(|it| it.replica != replicas[left_out]), "{term}, {waited:?}");
+        }
+    }
+
+    fn identity(replica: ReplicaId, term: Term, is_leader: bool) -> Identity {
+        let (voters, known_to) = Default::default();
+        Identity { replica, incarnation: Incarnation(1), term, untrusted: true, is_leader, voters, known_to }
+    }
+
     /// Bug 294.
     #[test]
     fn a_voter_is_left_out_if_election_after_election_gives_no_leader() {
         let replicas = [1, 2, 3, 4].map(|serial| ReplicaId { node: NodeId(serial), serial });
         let target = Target { generation: 1, voters: replicas[1..].to_vec() };
         for (terms, is_leader, named) in [(0, false, 3), (2, false, 4), (50, true, 4), (50, false, 3)] {
-            let identities = replicas.map(|replica| Identity {
-                replica,
-                incarnation: Incarnation(1),
-                term: Term(100 + terms),
-                untrusted: true,
-                is_leader,
-                voters: Vec::new(),
-                known_to: Vec::new(),
-            });
+            let identities = replicas.map(|replica| identity(replica, Term(100 + terms), is_leader));
             let (mut selection, mut identities) = (Selection::default(), identities.to_vec());
             for now in [Time::default(), Time::default() + STUCK] {
                 selection.narrow(now, &mut identities, &target, Term(100));

@@ -5,7 +5,8 @@
 //! |---|---|
 //! | waits for a command or a fence that is not there | It was never applied, and is skipped. |
 //! | waits for all before it, and those are not what it was made for | The same. |
-//! | repeats a command, follows a later fence, or overlaps an entry that it does not wait for | Both may have been answered. The election waits. |
+//! | repeats a write or a trim that nothing has overlapped since | It changes nothing, and is kept. |
+//! | repeats any other command, follows a later fence, or overlaps an entry that it does not wait for | Both may have been answered. The election waits. |
 
 use parvol_types::Index;
 
@@ -56,10 +57,11 @@ impl Group {
             || needs.epoch == epoch.number && !needs.commands.iter().all(|&seq| numbers.contains(seq));
         let is_repeat = matches!(entry.action, Action::Command(seq, ..)
             if numbers.contains(seq) && !self.chunk_state.ahead.contains(entry.id.index, seq));
-        let conflicts = is_repeat
+        let twin = is_repeat.then(|| self.harmless_twin(entry, skipped)).flatten();
+        let conflicts = is_repeat && twin.is_none()
             || needs.epoch < epoch.number
             || needs.members.is_some_and(|members| members != kept.members)
-            || self.overlaps_unawaited_entry(entry, skipped);
+            || self.overlaps_unawaited_entry(entry, |slot| Some(slot) == twin || skipped.contains(&slot));
         let was_never_applied = lacks_predecessor || conflicts && !entry.action.may_pass_holes();
         match (was_never_applied, conflicts) {
             (true, _) if !self.log.applied.contains(entry.id.index) => Fate::Skip,
@@ -68,13 +70,27 @@ impl Group {
         }
     }
 
+    /// The slot of a kept entry with the very same command, if the two may be applied in either order. They need not
+    /// wait for each other, so no third entry may overlap them from the earlier one on.
+    fn harmless_twin(&self, entry: &Entry, skipped: &[Index]) -> Option<Index> {
+        let slot = entry.id.index;
+        let others =
+            |after| self.log.after(after).filter(|it| it.id.index != slot && !skipped.contains(&it.id.index));
+        let is_kept = |other: Index| other < slot || self.log.applied.contains(other);
+        let twin =
+            others(self.log.base).find(|it| it.action == entry.action && is_kept(it.id.index))?.id.index;
+        let overlaps =
+            |it: &Entry| it.id.index != twin && it.action.footprint().overlaps(entry.action.footprint());
+        (entry.action.may_pass_holes() && !others(twin.min(slot)).any(overlaps)).then_some(twin)
+    }
+
     /// Its leader has named every such entry, back to the first that covers it.
-    fn overlaps_unawaited_entry(&self, entry: &Entry, skipped: &[Index]) -> bool {
+    fn overlaps_unawaited_entry(&self, entry: &Entry, is_exempt: impl Fn(Index) -> bool) -> bool {
         let (Entry { id, look_behind, .. }, range) = (entry, entry.action.footprint());
         let covers = |&slot: &Index| self.log.at(slot).is_some_and(|it| it.action.footprint().covers(range));
         let seen_after = look_behind.overlaps(id.index).find(covers).unwrap_or(look_behind.horizon(id.index));
         let seen = self.log.after(seen_after.max(self.log.base)).take_while(|it| it.id.index < id.index);
         seen.filter(|it| it.action.footprint().overlaps(range))
-            .any(|it| !look_behind.waits_for(id.index, it.id.index) && !skipped.contains(&it.id.index))
+            .any(|it| !look_behind.waits_for(id.index, it.id.index) && !is_exempt(it.id.index))
     }
 }

@@ -94,6 +94,11 @@ impl LeaderChoice {
         group.request_lead();
     }
 
+    /// Requests have waited for an election, or a fence for its roll call. A successor would make them wait again.
+    pub fn stay_for_a_while(&mut self, now: Time) {
+        self.stays_until = self.stays_until.max(now + OVERDUE);
+    }
+
     /// Whether the group's first election is still another replica's to start.
     pub fn has_head_start(&self, context: &NodeContext, group: &Group) -> bool {
         group.term() == Term(0) && context.now < self.head_start_ends && self.prefers_another(context, group)
@@ -110,7 +115,7 @@ impl LeaderChoice {
     ) {
         let now = turn.context.now;
         if !std::mem::replace(&mut self.was_serving, group.is_serving()) {
-            self.stays_until = self.stays_until.max(now + OVERDUE);
+            self.stay_for_a_while(now);
         }
         if grade != Grade::Stuck && self.deadline(turn.context, group).is_none_or(|due| now < due) {
             return;

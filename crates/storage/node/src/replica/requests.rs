@@ -360,6 +360,7 @@ impl Replica {
         if self.group.is_serving() && epoch > self.group.latest_epoch() {
             self.requests.waiting_fence = (epoch, turn.context.now + OVERDUE);
             allowance::check_next_entry(turn, &self.info(), &mut self.group, &Action::Fence(epoch))?;
+            self.leader_choice.stay_for_a_while(turn.context.now);
         }
         let admission = self.group.fence(epoch, &mut turn.links(self.chunk))?;
         if let Admission::Appended(_) = admission {

@@ -32,6 +32,8 @@ use crate::peers::Peers;
 const SETBACKS_TO_THROTTLE: u32 = 2;
 /// After this many of them in a row, the resync no longer counts as making progress.
 const SETBACKS_TO_GIVE_UP: u32 = 8;
+/// Once the throttle has been suspended this often, one more setback is enough. A slow follower's passes are long.
+const SUSPENSIONS_TO_GIVE_UP: u32 = 3;
 /// A follower is very slow if it stores less than this, or less than this fraction of what was being written.
 const LEAST_BYTES_PER_SECOND: u64 = 2 * MIB;
 const GREATEST_SHORTFALL: u64 = 8;
@@ -160,6 +162,12 @@ impl FollowerThrottle {
         let rate = (written_bytes as f64 / (now - since).max(GRACE).as_secs_f64()) as u64;
         let share = if self.is_last_resort() { 0 } else { rate / GREATEST_SHORTFALL };
         (until <= now).then_some(share.max(LEAST_BYTES_PER_SECOND))
+    }
+
+    fn is_outrun(&self) -> bool {
+        let is_too_slow = !self.is_needed && self.suspensions >= SUSPENSIONS_TO_GIVE_UP;
+        let most_setbacks = if is_too_slow { SETBACKS_TO_THROTTLE + 1 } else { SETBACKS_TO_GIVE_UP };
+        self.is_behind && self.setbacks_in_a_row >= most_setbacks
     }
 
     fn is_last_resort(&self) -> bool {
@@ -292,9 +300,7 @@ impl WriteThrottle {
 
     /// Whether a follower is so slow that its resync will not end under this load.
     pub(super) fn is_outrun(&self, to: ReplicaId) -> bool {
-        self.followers
-            .iter()
-            .any(|it| it.to == to && it.is_behind && it.setbacks_in_a_row >= SETBACKS_TO_GIVE_UP)
+        self.followers.iter().any(|it| it.to == to && it.is_outrun())
     }
 
     /// Counts what followers have stored from the log, and notes which have caught up.
