@@ -545,3 +545,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1012](bugs/1012-half-closed-reader-stalls.md): A reader that half-closed stopped every client for a second.
 - [1013](bugs/1013-reload-with-a-bad-credential.md): A reload restarted a node on a credential that it had just refused.
 - [1014](bugs/1014-reload-check-misses.md): Four mistakes passed a reload's check.
+- [1015](bugs/1015-replaced-client-reconnects.md): A replaced client reconnected and wrote over its successor.

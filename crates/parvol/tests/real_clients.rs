@@ -122,6 +122,13 @@ fn the_write_of_a_client_that_hangs_or_dies_does_not_undo_its_successors() {
     }
 }
 
+/// Bug 1015.
+#[test]
+fn a_replaced_process_that_reconnects_to_a_unix_socket_cannot_write() {
+    let (_cluster, disk) = three_chunks("");
+    succeed(script("replaced_process.py").arg(&disk.socket));
+}
+
 #[test]
 fn qemu_migrates_and_reconnects() {
     let (_cluster, disk) = three_chunks("");

@@ -19,5 +19,5 @@ pub use linux::{
     SharedMemory, Sockets, Waker, Watched, block_stop_signals, boot_id, fresh_seed, is_disk_worker, now,
     shut_down_file_system, volatile_backing,
 };
-pub use net::{Conn, Digest, Digester, Framing, Net, NetEvent, Remote, Scan};
+pub use net::{Conn, Digest, Digester, Framing, Net, NetEvent, PeerProcess, Remote, Scan};
 pub use slots::release_idle_buffers;

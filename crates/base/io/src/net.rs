@@ -47,6 +47,15 @@ pub enum Remote {
     Gone,
 }
 
+/// A process on this machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PeerProcess {
+    /// Its id, which is used again after it has ended. It is 0 outside our PID namespace.
+    pub pid: i32,
+    /// What tells it from others with that id.
+    pub instance: u64,
+}
+
 /// What the front of a stream of messages holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Scan {
@@ -79,6 +88,11 @@ pub trait Net {
     /// What the other end has proved. Under TLS that is settled before its first byte is shown.
     fn principal(&self, _conn: Conn) -> Principal {
         Principal::Unchecked
+    }
+
+    /// The process at the other end of a Unix socket, if that can be told. This takes several system calls.
+    fn peer_process(&self, _conn: Conn) -> Option<PeerProcess> {
+        None
     }
 
     /// Answers a [`Principal::Unauthenticated`] that has asked in the clear for TLS. What is queued still

@@ -12,7 +12,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use parvol_io::{Blocks, Conn, DetachedSocket, Framing, Net, NetEvent, Reactor, Remote, Sockets};
+use parvol_io::{
+    Blocks, Conn, DetachedSocket, Framing, Net, NetEvent, PeerProcess, Reactor, Remote, Sockets,
+};
 use parvol_types::access::Principal;
 use parvol_types::limits::{HANDSHAKES_PER_TURN, SEAL_BYTES, SHORT_TRANSFER_BYTES, SOCKET_TURN_BYTES};
 use parvol_types::{NodeId, Time, TrafficClass};
@@ -394,6 +396,10 @@ impl<N: Net> Net for TlsNet<'_, N> {
 
     fn remote(&self, conn: Conn) -> Remote {
         self.tls_transport.remote(self.net, conn)
+    }
+
+    fn peer_process(&self, conn: Conn) -> Option<PeerProcess> {
+        self.net.peer_process(conn)
     }
 
     fn refresh_remotes(&mut self) {

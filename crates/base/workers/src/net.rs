@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use bytes::{Bytes, BytesMut};
-use parvol_io::{Conn, Digest, Framing, Net, NetEvent, Remote, Sockets};
+use parvol_io::{Conn, Digest, Framing, Net, NetEvent, PeerProcess, Remote, Sockets};
 use parvol_tls::TlsNet;
 use parvol_types::access::Principal;
 use parvol_types::{NodeId, TrafficClass};
@@ -129,6 +129,10 @@ impl Net for ThreadedNet<'_> {
     fn remote(&self, conn: Conn) -> Remote {
         let seen = self.transport.tls.remote(self.sockets, conn);
         self.transport.offloaded.get(&conn).map_or(seen, |it| it.remote(seen))
+    }
+
+    fn peer_process(&self, conn: Conn) -> Option<PeerProcess> {
+        self.sockets.peer_process(conn)
     }
 
     fn refresh_remotes(&mut self) {

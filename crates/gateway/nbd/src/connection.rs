@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use parvol_client::{Failure, Reply, Request, RequestId, Volume, write_digest};
-use parvol_io::{Conn, Digest, Net, Remote, Scan};
+use parvol_io::{Conn, Digest, Net, PeerProcess, Remote, Scan};
 use parvol_types::Time;
 use parvol_types::access::Principal;
 use parvol_types::limits::{MAX_EXTENTS, MAX_REQUEST_BYTES, NBD_OPTION_BYTES, NBD_REPLY_BYTES, NBD_REQUESTS};
@@ -74,6 +74,7 @@ pub(crate) enum Pause {
 #[derive(Debug)]
 pub(crate) struct Connection {
     conn: Conn,
+    pub process: Option<PeerProcess>,
     phase: Phase,
     terms: Terms,
     /// Present until the transmission phase.
@@ -94,6 +95,7 @@ impl Connection {
         net.send_copy(conn, &handshake::greeting());
         Self {
             conn,
+            process: net.peer_process(conn),
             phase: Phase::Flags,
             terms: Terms::default(),
             handshake_by: Some(now + HANDSHAKE_TIME),
@@ -341,7 +343,7 @@ impl Connection {
         service: &mut Service,
     ) -> Option<Error> {
         if command.is_change() && volume.check(&Request::Zero(command.range())).is_ok() {
-            service.access.admit(self.conn, net.remote(self.conn), self.overtaken).err()
+            service.access.admit(self.conn, self.process, net.remote(self.conn), self.overtaken).err()
         } else {
             None
         }

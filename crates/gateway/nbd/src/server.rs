@@ -5,7 +5,7 @@ use std::io;
 
 use parvol_client::{Completion, Volume};
 use parvol_gateway::FrontEnd;
-use parvol_io::{Conn, Digest, Net, NetEvent, Reactor, Remote};
+use parvol_io::{Conn, Digest, Net, NetEvent, PeerProcess, Reactor, Remote};
 use parvol_types::Time;
 use parvol_types::limits::{MAX_REQUEST_BYTES, NBD_CONNECTIONS, NBD_UNAUTHENTICATED_CONNECTIONS};
 use tracing::warn;
@@ -188,7 +188,8 @@ impl Server {
         if !connection.takes_commands() {
             self.predecessors.remove(&conn);
         }
-        let has_replaced = self.close_replaced_writer(net, volume);
+        let process = connection.process;
+        let has_replaced = self.close_replaced_writer(net, volume, process);
         match pause {
             Pause::Input => {}
             Pause::Turn => {
@@ -240,7 +241,12 @@ impl Server {
 
     /// Nothing more is taken from it and nothing more is answered, so each change that it saw acknowledged comes
     /// before all of the new writer's. Returns whether there was one.
-    fn close_replaced_writer(&mut self, net: &mut impl Net, volume: &mut Volume) -> bool {
+    fn close_replaced_writer(
+        &mut self,
+        net: &mut impl Net,
+        volume: &mut Volume,
+        successor: Option<PeerProcess>,
+    ) -> bool {
         let replaced = self.service.access.take_replaced();
         let Some(conn) = replaced.filter(|conn| self.connections.contains_key(conn)) else { return false };
         if net.remote(conn) == Remote::Open {
@@ -248,6 +254,11 @@ impl Server {
                 "closing an NBD client's connection: a newer connection has begun to write; if both are meant to, \
                  attach with --shared"
             );
+            // It may reconnect by itself, and repeat over its successor's data what was not answered.
+            if let Some(process) = self.connections[&conn].process.filter(|&it| Some(it) != successor) {
+                warn!("process {} may not write through this attachment again; restart it", process.pid);
+                self.service.access.fence(process);
+            }
         }
         self.close(net, volume, conn);
         true

@@ -3,7 +3,10 @@
 //! The kernel does not record in which order bytes reached different sockets, so the gateway cannot order the
 //! changes of two connections. It takes changes from one at a time instead, unless the export is shared.
 
-use parvol_io::{Conn, Remote};
+use std::collections::VecDeque;
+
+use parvol_io::{Conn, PeerProcess, Remote};
+use parvol_types::limits::NBD_FENCED_PROCESSES;
 
 use crate::reply::Error;
 
@@ -48,22 +51,37 @@ pub(crate) struct WriteAccess {
     /// It stays the writer after it has closed, so that an older connection's late change is still refused.
     writer: Option<Conn>,
     replaced: Option<Conn>,
+    fenced: VecDeque<PeerProcess>,
 }
 
 impl WriteAccess {
     pub fn new(writers: Writers) -> Self {
-        Self { writers, submitted: Submitted::default(), writer: None, replaced: None }
+        Self {
+            writers,
+            submitted: Submitted::default(),
+            writer: None,
+            replaced: None,
+            fenced: VecDeque::new(),
+        }
     }
 
     /// Decides on a valid change as soon as its header has arrived, and again each time until it is taken.
     /// Afterwards, the caller must close [the replaced writer](Self::take_replaced) before it serves or answers it.
-    pub fn admit(&mut self, conn: Conn, remote: Remote, overtaken: Overtaken) -> Result<(), Error> {
+    pub fn admit(
+        &mut self,
+        conn: Conn,
+        process: Option<PeerProcess>,
+        remote: Remote,
+        overtaken: Overtaken,
+    ) -> Result<(), Error> {
         // Its client may have died, and a successor may have used the same blocks.
         if overtaken.by_request && remote != Remote::Open {
             return Err(Error::HungUp);
         }
         if self.writers == Writers::All || self.writer == Some(conn) {
             Ok(())
+        } else if process.is_some_and(|it| self.fenced.contains(&it)) {
+            Err(Error::ReplacedProcess)
         } else if self.is_superseded(conn) {
             Err(Error::NewerWriter)
         } else if overtaken.by_change {
@@ -77,6 +95,12 @@ impl WriteAccess {
     /// Whether every change from this connection is refused, for good.
     pub fn is_superseded(&self, conn: Conn) -> bool {
         self.writer > Some(conn)
+    }
+
+    /// Refuses the changes of all later connections of a process.
+    pub fn fence(&mut self, process: PeerProcess) {
+        self.fenced.truncate(NBD_FENCED_PROCESSES - 1);
+        self.fenced.push_front(process);
     }
 
     pub fn take_replaced(&mut self) -> Option<Conn> {

@@ -12,6 +12,7 @@ mod io_budget;
 mod listener;
 mod lock;
 mod outbox;
+mod peer;
 mod polling;
 mod reactor;
 mod ring;

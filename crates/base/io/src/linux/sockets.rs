@@ -27,7 +27,7 @@ use super::listener::Listener;
 use super::outbox::Outbox;
 use super::tcp::{self, Delivery, Peer};
 use super::watch::{Watched, Watches};
-use crate::{Conn, Framing, Net, NetEvent, Remote};
+use crate::{Conn, Framing, Net, NetEvent, PeerProcess, Remote};
 
 /// A `Conn` is a serial number above the slot in the table. Serial 0 names what is not a connection.
 const SLOT_BITS: u32 = 20;
@@ -353,6 +353,10 @@ impl Net for Sockets {
 
     fn remote(&self, conn: Conn) -> Remote {
         self.table.get(conn).map_or(Remote::Gone, Connection::remote)
+    }
+
+    fn peer_process(&self, conn: Conn) -> Option<PeerProcess> {
+        super::peer::process(self.table.get(conn)?.socket.as_ref()?)
     }
 
     fn refresh_remotes(&mut self) {
