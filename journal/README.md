@@ -433,6 +433,9 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [726](bugs/726-compaction-fills-the-store.md): Above a snapshot, compaction made short trims take four times the space.
 - [727](bugs/727-snapshot-lists-overrun-a-full-node.md): Lists of snapshots overran the journal of a full node.
 - [728](bugs/728-overrun-store-does-not-open.md): A store whose journal had used all space could not be opened.
+- [729](bugs/729-trims-between-snapshots.md): Trims between snapshots hid the same leaves again in every layer.
+- [730](bugs/730-one-bad-replica-shuts-its-node.md): One replica whose state made no sense kept its whole node from starting.
+- [732](bugs/732-cut-piece-beside-a-follower-that-is-behind.md): Damage to a partly overwritten block on a leader can stall its chunk while a node is down. **Open.**
 - [495](bugs/495-saved-state-outgrows-its-reserve.md): An owner can make a saved state longer than the reserve counts it.
 - [520](bugs/520-learner-destroyed-before-its-group-dropped-it.md): A learner was destroyed before its group had dropped it.
 - [530](bugs/530-deposed-while-loading.md): A manager was deposed while it loaded a large cluster.
@@ -499,14 +502,14 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [860](bugs/860-many-snapshots-rebuild-loops.md): With hundreds of snapshots, an interrupted rebuild barely moves. **Open.**
 - [861](bugs/861-resync-fills-follower.md): An interrupted rebuild of a volume with snapshots can fill the new node. **Open.**
 - [862](bugs/862-rotation-restarts-rebuild.md): A rebuild never ends while snapshots are rotated quickly. **Open.**
-- [863](bugs/863-scrub-never-leaves-chunk.md): Frequent snapshots can keep the scrub in one chunk. **Open.**
-- [864](bugs/864-repair-refused-for-a-neighbours-stamp.md): One bad block on a leader can stall its chunk while a node is down. **Open.**
+- [863](bugs/863-scrub-never-leaves-chunk.md): Frequent snapshots can keep the scrub in one chunk.
+- [864](bugs/864-repair-refused-for-a-neighbours-stamp.md): One bad block on a leader can stall its chunk while a node is down.
 - [865](bugs/865-unreadable-index-stalls-leader.md): A leader whose disk fails only reads can stall writes for ten minutes.
-- [866](bugs/866-hung-disk-blocks-restart.md): A server that was stopped with a hung disk cannot start again. **Open.**
-- [867](bugs/867-hung-at-start-not-replaced.md): A reload misses a replaced disk if the old one hung at the start. **Open.**
-- [868](bugs/868-scrub-forgets-its-layer.md): A restart makes the scrub repeat all of a chunk's snapshots. **Open.**
+- [866](bugs/866-hung-disk-blocks-restart.md): A server that was stopped with a hung disk cannot start again.
+- [867](bugs/867-hung-at-start-not-replaced.md): A reload misses a replaced disk if the old one hung at the start.
+- [868](bugs/868-scrub-forgets-its-layer.md): A restart makes the scrub repeat all of a chunk's snapshots.
 - [869](bugs/869-short-outage-ends-vouching.md): With one node down, a network outage of 3 s needs an operator. **Open.**
-- [870](bugs/870-snapshots-starve-the-event-loop.md): Many snapshots of many replicas slow a node, and can stop the cluster. **Open.**
+- [870](bugs/870-snapshots-starve-the-event-loop.md): Many snapshots of many replicas slow a node, and can stop the cluster.
 - [871](bugs/871-memory-limit-deadlock.md): A mount can deadlock in a memory cgroup that it shares with a writer.
 - [872](bugs/872-memory-limit-no-new-gateway.md): In a full memory cgroup, a mount's new gateway may never start.
 - [873](bugs/873-reload-at-etcd-quota.md): Reloading a mount while etcd is at its quota stops its I/O.
@@ -527,6 +530,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [888](bugs/888-drain-counts-dead-nodes.md): A drain counts a dead node as a place for replicas.
 - [889](bugs/889-format-not-all-or-none.md): `node format` can format some disks and then fail.
 - [890](bugs/890-snapshot-damage-holds-live-volume.md): Reading a snapshot's lost block stalls the live volume's sound one. **Open.**
+- [890](bugs/890-snapshot-damage-holds-live-volume.md): Reading a snapshot's lost block stalls the live volume's sound one.
 - [891](bugs/891-old-size-after-resize.md): A client that connects just after a resize can get the old size. **Open.**
 - [1030](bugs/1030-repeat-stalls-the-merge.md): No election ended once a restored leader had logged one write twice.
 - [1031](bugs/1031-hand-over-restarts-a-takeover.md): Hand-overs made a takeover's roll call start again and again.

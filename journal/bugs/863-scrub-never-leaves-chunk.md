@@ -1,7 +1,5 @@
 # 863. Frequent snapshots can keep the scrub in one chunk
 
-**This bug is open.**
-
 ## How it showed
 An independent test of snapshots found it in 0.2.0.
 A chunk takes scattered writes and frequent snapshots. The scrub never gets past it, so damage in the node's later chunks is not found.
@@ -10,7 +8,7 @@ A chunk takes scattered writes and frequent snapshots. The scrub never gets past
 From reading the code: the scrub pays for 256 KiB for each extent of each layer, and leaves a chunk only from its top layer (`schedule/scrub.rs`). Layers come faster than it ends them.
 
 ## Fix
-None yet. What could be tried: read only a layer's own extents, and fix the last layer on entering a chunk.
+The scrub reads each 4 MiB in all layers before it goes on, and takes only the layers that were there when it began on them. Above the oldest layer, a read ends with that layer's own last extent in it.
 
 ## Tests
-`testing/cases/snapshots/scrub-never-leaves-chunk.py` is expected to fail.
+`testing/cases/snapshots/scrub-never-leaves-chunk.py`, and `the_scrub_gets_past_a_chunk_whose_layers_come_faster_than_it_reads_them` in `node/tests/scenarios/snapshots.rs`.

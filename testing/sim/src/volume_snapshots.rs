@@ -102,23 +102,28 @@ impl Simulation {
         }
     }
 
+    /// Deletes every snapshot of a volume that has been made, unless the manager refuses.
+    pub fn delete_snapshots(&mut self, volume: VolumeId) {
+        let keys: Vec<_> = self.snapshots.ready.keys().copied().filter(|key| key.0 == volume).collect();
+        keys.into_iter().for_each(|key| self.delete_snapshot(key));
+    }
+
+    fn delete_snapshot(&mut self, key: (VolumeId, SnapshotId)) {
+        let (name, _) = &self.snapshots.ready[&key];
+        if self.control.decide(|cluster| cluster.delete_snapshot(&key.0.to_string(), name, None)).is_some() {
+            count("snapshots deleted", 1);
+            self.snapshots.ready.remove(&key);
+        }
+    }
+
     /// Takes, deletes or starts to read one.
     pub(crate) fn use_snapshots(&mut self) {
         let Some(volume) = self.volumes().into_iter().choose(&mut self.rng) else { return };
         let kept = self.snapshots.ready.iter().filter(|(key, _)| key.0 == volume);
         let (is_crowded, any) = (kept.clone().count() >= MOST_KEPT, kept.choose(&mut self.rng));
-        match (any.map(|(&key, (name, _))| (key, name.clone())), self.rng.random_range(0..5)) {
-            (Some((key, _)), 0) if self.snapshots.readers.len() < MOST_READERS => self.start_reader(key),
-            (Some((key, name)), draw) if draw == 1 || is_crowded => {
-                if self
-                    .control
-                    .decide(|cluster| cluster.delete_snapshot(&volume.to_string(), &name, None))
-                    .is_some()
-                {
-                    count("snapshots deleted", 1);
-                    self.snapshots.ready.remove(&key);
-                }
-            }
+        match (any.map(|(&key, _)| key), self.rng.random_range(0..5)) {
+            (Some(key), 0) if self.snapshots.readers.len() < MOST_READERS => self.start_reader(key),
+            (Some(key), draw) if draw == 1 || is_crowded => self.delete_snapshot(key),
             _ => self.ask_for_snapshot(volume),
         }
     }

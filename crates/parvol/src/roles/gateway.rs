@@ -113,7 +113,7 @@ pub fn prepare(
     mailbox::spawn("stops", move || stops.for_each(|()| handle.stop()))?;
     if let Some(address) = metrics {
         let handle = gateway.handle();
-        metrics::export(global, address, managers.credential(), move || {
+        metrics::export(global, address, metrics::IfTaken::Fail, managers.credential(), move || {
             Some(Page { gateways: vec![(name.clone(), handle.measure()?.meters)], ..Page::default() })
         })?;
     }

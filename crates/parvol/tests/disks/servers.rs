@@ -7,9 +7,9 @@ use std::os::unix::fs::symlink;
 use serde_json::{Value, json};
 
 use crate::clients::Load;
-use crate::devices::{Device, format};
+use crate::devices::{Device, format, without_node_3};
 use crate::harness::{Attachment, Cluster, Signal, free_port, wait_until};
-use crate::space_and_failure::FileSystem;
+use crate::space_and_failure::{FileSystem, start_node_3};
 
 const TWO_DISKS: &str = "--disks 2 --node-capacity 200M";
 
@@ -71,6 +71,19 @@ impl Cluster {
         assert_eq!(self.node(10003)["state"], "up");
         assert_eq!(self.log("node-3").matches("node 10003 listens").count(), 1);
     }
+}
+
+/// Bug 866. A process that is stuck in a hung disk keeps its ports.
+#[test]
+fn a_server_runs_while_its_metrics_port_is_taken_and_opens_it_later() {
+    let cluster = without_node_3();
+    let taken = std::net::TcpListener::bind(("127.0.0.1", cluster.configure_metrics("node-3"))).unwrap();
+    let address = taken.local_addr().unwrap();
+    let node = start_node_3(&cluster);
+    wait_until("it waits for the port", || node.log().contains("waiting to serve metrics"));
+    wait_until("it is up", || cluster.node(3)["state"] == "up");
+    drop(taken);
+    wait_until("it has the port", || node.log().contains(&format!("serving metrics on {address}")));
 }
 
 fn fail_and_replace_a_disk(arguments: &str) {

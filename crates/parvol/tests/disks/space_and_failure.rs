@@ -62,7 +62,7 @@ fn serve_from_node_3(cluster: &Cluster) -> (Process, Attachment) {
 }
 
 /// Its failures are noted in the cluster's directory.
-fn start_node_3(cluster: &Cluster) -> Process {
+pub fn start_node_3(cluster: &Cluster) -> Process {
     let (config, directory) = (cluster.path("node-3.toml"), cluster.path(""));
     let arguments = format!("node run --config {} --retired-dir {}", config.display(), directory.display());
     Process::spawn(&mut cluster.command(&arguments), cluster.path("node-3.log"))

@@ -42,7 +42,8 @@ impl Entry {
         }
     }
 
-    pub(crate) fn is_well_formed(&self, chunk_bytes: u64) -> bool {
+    /// Whether a group may take it.
+    pub fn is_well_formed(&self, chunk_bytes: u64) -> bool {
         let action = match &self.action {
             Action::Command(_, op, _) => is_well_formed(op, chunk_bytes),
             Action::Fence(_) | Action::DeleteSnapshot(_) => true,

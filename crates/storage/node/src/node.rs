@@ -1,6 +1,6 @@
 //! The event loop's one step, start-up and shutdown.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use parvol_consensus::Group;
@@ -40,8 +40,10 @@ pub enum OpenError {
     /// The disk is another node's.
     #[error("this disk belongs to node {0}; give the node that id, or another directory")]
     OtherNode(NodeId),
-    /// The store is sound, and what it holds makes no sense.
-    #[error("the disk was written by another version of parvol; run that version")]
+    /// The store is sound, and the node's own state in it makes no sense.
+    #[error(
+        "the node's saved state makes no sense to this version; keep the disk as it is, and report this as a bug"
+    )]
     Unreadable,
 }
 
@@ -60,6 +62,8 @@ pub struct Node {
     pub(crate) report_version: u64,
     /// Assignments that wait for room, to make their replica or to store their record.
     pub(crate) deferred: BTreeMap<ChunkId, Assignment>,
+    /// The chunks whose stored replicas make no sense. They are left as they are, since their blocks may yet be needed.
+    pub(crate) unreadable: BTreeSet<ChunkId>,
     pub(crate) activity: Activity,
     pub(crate) inbound: Inbound,
     pub(crate) scrub: Scrub,
@@ -126,6 +130,7 @@ impl Node {
             is_refused: state.starts_with(saved::REFUSED),
             report_version: 0,
             deferred: BTreeMap::new(),
+            unreadable: BTreeSet::new(),
             activity: Activity::default(),
             inbound: Inbound::default(),
             scrub: Scrub::resume(scrubbed, config.scrub_pause, now),
@@ -134,18 +139,24 @@ impl Node {
             announced_level,
         };
         node.configure_peers();
-        for chunk in found.chunks {
-            node.recover(chunk).ok_or(OpenError::Unreadable)?;
-        }
+        found.chunks.into_iter().for_each(|chunk| node.recover(chunk));
         Ok(node)
     }
 
-    fn recover(&mut self, found: RecoveredChunk) -> Option<()> {
-        let (saved, entries) = saved::decode_replica(&found)?;
+    fn recover(&mut self, found: RecoveredChunk) {
+        let Some((saved, entries)) = saved::decode_replica(&found) else {
+            tracing::error!(
+                chunk = %found.chunk,
+                "the stored replica makes no sense, so the node runs without it; report this as a bug, and replace this \
+                 disk once `parvol status` shows that every chunk serves without it"
+            );
+            self.context.meters.counters.damage_found += 1;
+            self.unreadable.insert(found.chunk);
+            return;
+        };
         self.context.meters.counters.damage_found +=
             entries.iter().filter(|found| found.damaged).count() as u64;
         self.replicas.insert(found.chunk, Replica::open(&mut self.context, found.chunk, saved, entries));
-        Some(())
     }
 
     pub(crate) fn configure_peers(&mut self) {

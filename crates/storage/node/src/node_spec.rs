@@ -145,6 +145,9 @@ impl Node {
     }
 
     fn assign(&mut self, mut assignment: Assignment) {
+        if self.unreadable.contains(&assignment.chunk) {
+            return;
+        }
         self.deferred.remove(&assignment.chunk);
         if self.replicas.get(assignment.chunk).is_none() && !self.may_make(&assignment) {
             self.deferred.insert(assignment.chunk, assignment);

@@ -5,11 +5,12 @@ mod v3;
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use parvol_consensus::{HardState, Recovered, V3, V4};
+use parvol_consensus::{Entry, HardState, Recovered, V3, V4};
 use parvol_store::RecoveredChunk;
 use parvol_types::access::CredentialId;
 use parvol_types::control::NodeAddress;
 use parvol_types::format::{Codec, decode_all, encode_after};
+use parvol_types::limits::MAX_CHUNK_BYTES;
 use parvol_types::{ClusterId, MetadataVersion, NodeId, ReplicaId, TrustId};
 
 use crate::disk_history::DiskHistory;
@@ -70,12 +71,30 @@ pub(crate) fn decode<T: Codec<V3> + Codec<V4>>(bytes: &[u8]) -> Option<T> {
     }
 }
 
+/// Panics if the state would not open again. The node then starts from the one before it.
+pub(crate) fn encode_replica(saved: &SavedReplica) -> Bytes {
+    let bytes = encode(saved);
+    assert!(decode_state(&bytes).is_some(), "a save would not open again");
+    bytes
+}
+
+fn decode_state(bytes: &[u8]) -> Option<SavedReplica> {
+    decode(bytes).filter(|it: &SavedReplica| {
+        it.chunk_bytes <= MAX_CHUNK_BYTES && it.state.is_well_formed(it.chunk_bytes)
+    })
+}
+
 /// The state and the entries of a replica that the store has recovered, unless they make no sense.
 pub(crate) fn decode_replica(found: &RecoveredChunk) -> Option<(SavedReplica, Vec<Recovered>)> {
-    let saved = decode(&found.state).filter(|it: &SavedReplica| it.state.is_well_formed(it.chunk_bytes))?;
-    let entries =
-        found.entries.iter().map(|it| Some(Recovered { entry: decode(&it.header)?, damaged: it.damaged }));
-    Some((saved, entries.collect::<Option<_>>()?))
+    let saved = decode_state(&found.state)?;
+    let entries = found.entries.iter().map(|held| {
+        let entry: Entry = decode(&held.header)?;
+        let is_sound = (entry.id, entry.payload_bytes()) == (held.id, held.payload_bytes)
+            && entry.is_well_formed(saved.chunk_bytes);
+        is_sound.then_some(Recovered { entry, damaged: held.damaged })
+    });
+    let entries = entries.collect::<Option<_>>()?;
+    Some((saved, entries))
 }
 
 /// What a node would open a replica's group from, for looking into a store without running it.

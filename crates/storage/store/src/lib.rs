@@ -31,6 +31,7 @@ mod checkpoint;
 mod checksum;
 mod compaction;
 mod completion;
+mod copies;
 mod device;
 mod format;
 mod index;

@@ -1,9 +1,11 @@
 //! What the owner of a store may ask about the frozen layers of a chunk.
 
+use std::sync::Arc;
+
 use parvol_io::Disk;
 use parvol_types::{ChunkId, Range};
 
-use crate::index::{LayerId, Parent};
+use crate::index::{LEAF_SECTORS, LayerId, Parent};
 use crate::layout::{Extent, byte_range, push_joined, sectors};
 use crate::record::Record;
 use crate::{LayerExtent, LayerName, Snapshot, Store, View, Walk};
@@ -53,14 +55,8 @@ impl<D: Disk> Store<D> {
     }
 
     /// A chunk's snapshots, newest first.
-    pub fn snapshots(&self, chunk: ChunkId) -> Vec<Snapshot> {
-        let index = &self.state.index;
-        let snapshots = self.parents(chunk).filter_map(|(_, parent)| {
-            let data_bytes =
-                index.with_deleted(parent.layer).map(|layer| index.layer(layer).data_bytes).sum();
-            Some(Snapshot { id: parent.snapshot?, data_bytes })
-        });
-        snapshots.collect()
+    pub fn snapshots(&self, chunk: ChunkId) -> Arc<[Snapshot]> {
+        self.state.index.frozen_sizes(self.state.layer_of(chunk)).snapshots
     }
 
     /// The names of a chunk's snapshots, newest first.
@@ -95,6 +91,27 @@ impl<D: Disk> Store<D> {
             }
         });
         Walk { found, resume }
+    }
+
+    /// A step of a walk over a chunk's leaves, by offset and then from the oldest layer up. Gives the range and the view of
+    /// the first that is no earlier than the one of `from` at `offset`.
+    pub fn next_leaf(&self, from: View, offset: u64) -> Option<(Range, View)> {
+        let here = sectors(Range::new(offset, 0)).start / LEAF_SECTORS * LEAF_SECTORS;
+        let top = Parent { layer: self.state.layer_of(from.chunk), snapshot: None };
+        let (mut view, mut start, mut found) = (View::from(from.chunk), here, None);
+        for Parent { layer, snapshot } in std::iter::once(top).chain(self.parents(from.chunk).map(|it| it.1))
+        {
+            // A deleted layer belongs to the view above it.
+            if snapshot.is_some() && std::mem::replace(&mut view.snapshot, snapshot) == from.snapshot {
+                start += LEAF_SECTORS;
+            }
+            if let Some((&first, _)) = self.state.index.layer(layer).leaves.range(start..).next()
+                && found.is_none_or(|(least, _)| first <= least)
+            {
+                found = Some((first, view));
+            }
+        }
+        found.map(|(first, view)| (byte_range(first..first + LEAF_SECTORS), view))
     }
 
     /// A view's own layer, and then those below it.

@@ -319,7 +319,8 @@ impl<D: Disk> Store<D> {
     /// About how much space the blocks of a chunk and its snapshots take, without the entries that it holds.
     /// It lags changes to leaves that are not in memory.
     pub fn data_bytes(&self, chunk: ChunkId) -> u64 {
-        self.layers(chunk.into()).map(|layer| self.state.index.layer(layer).data_bytes).sum()
+        let (index, top) = (&self.state.index, self.state.layer_of(chunk));
+        index.layer(top).data_bytes + index.frozen_sizes(top).data_bytes
     }
 
     /// How many bytes have been accepted and are not yet durable. The caller bounds this.
@@ -456,7 +457,7 @@ impl<D: Disk> Store<D> {
             self.issue(Record::Zero { layer, span, stamp });
             return BTreeSet::new();
         }
-        let leaves = self.leaves_to_hide(layer, index.chain(layer), &span);
+        let leaves = self.leaves_to_hide(layer, &span, true);
         self.issue(Record::Hide { layer, span, stamp, leaves: leaves.iter().copied().collect() });
         leaves
     }

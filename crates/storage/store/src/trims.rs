@@ -4,7 +4,7 @@
 //! two leaves that it covers in part, whether or not it frees anything there. Above a snapshot it also adds one
 //! for each leaf that the snapshot has in its range, and for those it pays when it is accepted.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use parvol_io::Disk;
 use parvol_types::limits::RESERVED_ENTRIES;
@@ -32,7 +32,7 @@ impl<D: Disk> Store<D> {
     /// Keeps room for the zero extents with which a trim will hide what snapshots hold, or says that there is none.
     /// Trims of the same leaves share it. It is kept until the first is applied, or the chunk releases its last entry.
     pub fn reserve_for_hiding(&mut self, view: View, range: Range) -> bool {
-        let mut leaves = self.leaves_to_hide(self.layer_of(view), self.layers(view).skip(1), &sectors(range));
+        let mut leaves = self.leaves_to_hide(self.layer_of(view), &sectors(range), false);
         leaves.retain(|first| !self.state.existing(view.chunk).promised_leaves.contains(first));
         let fits = leaves.is_empty() || self.may_grow_state(leaves.len() as u64 * HIDDEN_LEAF_BYTES);
         if fits {
@@ -41,16 +41,19 @@ impl<D: Disk> Store<D> {
         fits
     }
 
-    /// The leaves in which `layer` needs a new zero extent, to hide what `holders` have in `span`.
-    pub(crate) fn leaves_to_hide(
-        &self,
-        layer: LayerId,
-        holders: impl Iterator<Item = LayerId>,
-        span: &Span,
-    ) -> BTreeSet<u32> {
-        let index = &self.state.index;
-        let leaves = holders.flat_map(|holder| index.layer(holder).overlapping(span)).map(|(first, _)| first);
-        leaves.filter(|&first| !index.hides(LeafKey { layer, first }, span)).collect()
+    /// The leaves in which `layer` needs a new zero extent over `span`, because the highest layer that has the leaf has
+    /// none. Those that no lower layer has are listed only `with_own`.
+    pub(crate) fn leaves_to_hide(&self, layer: LayerId, span: &Span, with_own: bool) -> BTreeSet<u32> {
+        let (index, mut is_hidden, mut leaves) = (&self.state.index, BTreeMap::new(), BTreeSet::new());
+        for holder in index.chain(layer) {
+            for (first, _) in index.layer(holder).overlapping(span) {
+                let hides = || index.hides(LeafKey { layer: holder, first }, span);
+                if !*is_hidden.entry(first).or_insert_with(hides) && (with_own || holder != layer) {
+                    leaves.insert(first);
+                }
+            }
+        }
+        leaves
     }
 
     fn may_grow_state(&self, bytes: u64) -> bool {

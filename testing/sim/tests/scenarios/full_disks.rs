@@ -148,3 +148,41 @@ fn a_node_regains_its_capacity_when_its_file_system_has_room_again() -> Outcome 
     assert!(cluster.run_until(LONG, |cluster| capacity(cluster) == whole)?, "its capacity stayed low");
     Ok(())
 }
+
+/// Bugs 723, 724 and 729. A thin chunk's index weighs as much as its data, and the third node is the smallest.
+#[test]
+fn snapshots_and_trims_of_a_thin_volume_stop_no_full_node() -> Outcome {
+    const LEAF: u64 = 4 * MIB;
+    const LEAVES: u64 = 1024;
+    for seed in 0..3 {
+        // With the last seed the third node has so much memory that its index needs no pages.
+        let capacities = [64, 64, [12, 13, 9][seed as usize]].map(|mib| Capacity::of(mib * MIB)).into();
+        let mut plan = Plan { capacities, takes_snapshots: true, ..Plan::plain(seed) };
+        plan.workload.chunk_bytes = LEAVES * LEAF;
+        // Each pass of the scrub ends with a checkpoint.
+        (plan.node.scrub_pause, plan.node.scrub_bytes_per_second) = (Duration::from_secs(5), 1024 * MIB);
+        let (mut cluster, [_, _, _]) = start(plan)?;
+        for round in 0..40 {
+            match round {
+                0 => (0..LEAVES)
+                    .try_for_each(|leaf| cluster.write(VOLUME, Range::new(leaf * LEAF, 4 * KIB)))?,
+                1 => (0..LEAVES)
+                    .try_for_each(|leaf| cluster.write(VOLUME, Range::new(leaf * LEAF + KIB, 512)))?,
+                _ => cluster.submit(VOLUME, Request::Zero(Range::new(LEAF, (LEAVES - 1) * LEAF)))?,
+            }
+            cluster.demand("every answer", |cluster| cluster.is_idle())?;
+            cluster.ask_for_snapshot(VOLUME);
+            cluster.run_for(Duration::from_secs(2))?;
+            if round % 8 == seed {
+                cluster.inflict(Fault::Kill, NodeId(3));
+                cluster.cure(Fault::Kill, NodeId(3));
+            }
+        }
+        assert!(cluster.report(NodeId(3)).unwrap().full);
+        cluster.read_everything()?;
+        cluster.delete_snapshots(VOLUME);
+        cluster.demand("three replicas", |cluster| cluster.is_whole())?;
+        cluster.audit()?;
+    }
+    Ok(())
+}

@@ -121,12 +121,19 @@ pub enum Backing {
 impl Backing {
     /// On a hung disk this may never return.
     pub fn of(data: &Path) -> Option<Self> {
-        let found = fs::metadata(data).ok()?;
-        if found.file_type().is_block_device() {
-            return Some(Self::Device(found.rdev()));
+        match Self::place_of(data)? {
+            device @ Self::Device(_) => Some(device),
+            Self::File { .. } => Self::place_of(&data.join(STORE_FILE)),
         }
-        let file = fs::metadata(data.join(STORE_FILE)).ok()?;
-        Some(Self::File { device: file.dev(), inode: file.ino() })
+    }
+
+    /// The device, directory or file that a path itself leads to.
+    pub fn place_of(path: &Path) -> Option<Self> {
+        let found = fs::metadata(path).ok()?;
+        Some(match found.file_type().is_block_device() {
+            true => Self::Device(found.rdev()),
+            false => Self::File { device: found.dev(), inode: found.ino() },
+        })
     }
 }
 

@@ -25,6 +25,8 @@ pub struct NodeHandle {
     pub plan: NodePlan,
     mailbox: Mailbox<Request>,
     waker: Waker,
+    /// What `data` led to when the node began to open it, and the store that it then opened.
+    place: OnceLock<Option<Backing>>,
     backing: OnceLock<Option<Backing>>,
     stop_by: OnceLock<Instant>,
 }
@@ -33,8 +35,8 @@ impl NodeHandle {
     pub fn new(plan: NodePlan) -> Result<(Arc<Self>, Receiver<Request>)> {
         let waker = Waker::new()?;
         let (mailbox, requests) = Mailbox::with_waker(waker.clone());
-        let (backing, stop_by) = Default::default();
-        Ok((Arc::new(Self { plan, mailbox, waker, backing, stop_by }), requests))
+        let (place, backing, stop_by) = Default::default();
+        Ok((Arc::new(Self { plan, mailbox, waker, place, backing, stop_by }), requests))
     }
 
     pub fn mailbox(&self) -> Mailbox<Request> {
@@ -45,6 +47,10 @@ impl NodeHandle {
         self.waker.clone()
     }
 
+    pub fn note_opening(&self) {
+        self.place.set(Backing::place_of(&self.plan.disk.data)).ok();
+    }
+
     pub fn note_opened(&self) {
         self.backing.set(Backing::of(&self.plan.disk.data)).ok();
     }
@@ -53,9 +59,19 @@ impl NodeHandle {
         self.backing.get() == Some(&Some(backing))
     }
 
-    /// Whether `data` no longer leads to the store that the node has open. On a hung disk this may never return.
+    /// Whether `data` no longer leads to the store that the node has open, or is opening. On a hung disk this may never
+    /// return.
     pub fn is_swapped(&self) -> bool {
-        self.backing.get().is_some_and(|opened| *opened != Backing::of(&self.plan.disk.data))
+        let place = Backing::place_of(&self.plan.disk.data);
+        if self.place.get().is_none() {
+            std::thread::sleep(STOP_TIMEOUT);
+        }
+        match (self.backing.get(), self.place.get()) {
+            (Some(opened), _) => *opened != Backing::of(&self.plan.disk.data),
+            (None, Some(opening)) => opening.is_some() && *opening != place,
+            // The node hangs in a lookup that has just worked here.
+            (None, None) => true,
+        }
     }
 
     pub fn stop(&self) {

@@ -46,6 +46,7 @@ enum End {
 /// Runs one disk on this thread, until it fails or is asked to stop.
 fn run_node(handle: &NodeHandle, requests: Receiver<Request>) -> Result<()> {
     let plan @ NodePlan { disk: config, location, .. } = &handle.plan;
+    handle.note_opening();
     let go_on = || !handle.is_stopping();
     if !address::wait_for(config.listen, go_on) {
         return Ok(());

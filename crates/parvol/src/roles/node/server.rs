@@ -66,7 +66,7 @@ pub fn run(global: &Global, replace: bool, retired_dir: Option<&Path>) -> Result
         let events = server.sender.clone();
         let credential = plans[0].credential.as_ref().map(Credential::acting_as_server);
         security::watch(credential.as_ref())?;
-        metrics::export(global, address, credential.as_ref(), move || {
+        metrics::export(global, address, metrics::IfTaken::Wait, credential.as_ref(), move || {
             let (reply, nodes) = mpsc::sync_channel(1);
             events.send(Event::Measure(reply)).ok()?;
             nodes.recv().ok().map(handle::measure)

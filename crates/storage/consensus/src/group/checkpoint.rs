@@ -189,6 +189,7 @@ impl Group {
         self.absorb_foreign();
         let members = &self.chunk_state.members;
         self.peer_copies.retain(|id| members.all().any(|member| member == id));
+        self.check_applied_is_committed();
         let state = self.state();
         (self.saved_index, self.unsaved_bytes, self.has_unsaved_copies) = (state.checkpoint.index, 0, false);
         if urgent {

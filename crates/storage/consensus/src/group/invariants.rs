@@ -36,6 +36,18 @@ impl Group {
         }
     }
 
+    /// It is cheap enough to come before each save, which would make such a mistake last.
+    pub(super) fn check_applied_is_committed(&self) {
+        if let Role::Leader(leader) = &self.role
+            && leader.serving
+        {
+            assert!(
+                leader.committed.prefix() >= self.log.applied.prefix(),
+                "only a committed slot is applied"
+            );
+        }
+    }
+
     fn check_leader(&self, leader: &Leader) {
         let Leader { last, ref committed, ref members, .. } = *leader;
         assert_eq!(self.stage(), Stage::Joined, "a leader has accepted its own term history");
@@ -61,7 +73,7 @@ impl Group {
                 self.log.accepted.term_history.sealed() <= self.log.applied.prefix(),
                 "it serves before the seal"
             );
-            assert!(committed.prefix() >= self.log.applied.prefix(), "only a committed slot is applied");
+            self.check_applied_is_committed();
             assert!(leader.epoch >= self.chunk_state.epoch, "epochs only rise along a log");
             assert!(
                 leader.epoch > self.chunk_state.epoch || leader.admitted.includes(&self.chunk_state.done)

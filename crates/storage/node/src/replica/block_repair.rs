@@ -4,6 +4,8 @@
 //! range. They may be newer: such entries are final, and will be applied here too. But they must show the chunk
 //! at a slot of the damaged [layer](crate::layers): no earlier than its beginning, and no later than its freeze.
 //!
+//! Failing that, any replica's blocks will do if they match the checksums of the damaged ones.
+//!
 //! A leader whose damage cannot be repaired, or keeps coming, gives way: reads and resyncs wait for
 //! it, and the other two may be sound.
 
@@ -20,12 +22,14 @@ use rand::Rng;
 
 use super::ReplicaInfo;
 use crate::blocks::{BLOCK_BYTES, nonzero_parts, slice_of};
-use crate::context::{NodeContext, Turn};
+use crate::context::{NodeContext, Store, Turn};
 use crate::peers::Channel;
 use crate::schedule::ReadPurpose;
 use crate::{BlockRepairMessage, GroupMessage, layers};
 
 const ATTEMPTS: usize = 6;
+/// The attempts after these go by checksums, where the store has them.
+const ATTEMPTS_BY_STAMP: usize = 4;
 /// More damage this soon after a repair shows a failing disk.
 const RELAPSE_WITHIN: Duration = Duration::from_secs(1);
 
@@ -42,6 +46,8 @@ struct RepairQueue {
     /// For the first range: the open request, and how many were made.
     asked: Option<u64>,
     attempts: usize,
+    /// The range that the last request asked for, if its answer must match the store's checksums.
+    checksummed: Option<Range>,
     /// Where its layer ended when it was last asked for.
     layer_end: Index,
     due: Time,
@@ -65,9 +71,11 @@ impl BlockRepair {
         self.queue.is_some()
     }
 
-    /// Whether some of a range waits to be repaired.
-    pub fn overlaps(&self, range: Range) -> bool {
-        self.queue.as_ref().is_some_and(|queue| queue.ranges.iter().any(|damaged| damaged.1.overlaps(range)))
+    /// Whether some of a range waits to be repaired in the layer of a slot. Another layer may have sound data there.
+    pub fn overlaps(&self, store: &Store, layer: Index, range: Range) -> bool {
+        let view = |layer| self.replica.view(store, layer);
+        let mut damaged = self.queue.iter().flat_map(|queue| &queue.ranges);
+        damaged.any(|damaged| damaged.1.overlaps(range) && view(damaged.0) == view(layer))
     }
 
     pub fn deadline(&self) -> Option<Time> {
@@ -90,6 +98,7 @@ impl BlockRepair {
                 ranges: VecDeque::new(),
                 asked: None,
                 attempts: 0,
+                checksummed: None,
                 layer_end: layers::TOP,
                 due: now,
                 source: 1,
@@ -182,7 +191,12 @@ impl BlockRepair {
         let stamp = context.store.max_stamp(view, range);
         let through = if group.is_receiving_resync() { stamp } else { stamp.min(group.applied().last()) };
         let after = layers::end_before(&context.store, chunk, layer);
-        let request = GroupMessage::Repair(id, BlockRepairMessage::Ask(range, through.max(after), after));
+        queue.checksummed = (queue.attempts > ATTEMPTS_BY_STAMP)
+            .then(|| context.store.checksummed_range(view, range).filter(|it| it.len <= REPAIR_PIECE_BYTES))
+            .flatten();
+        let (range, through) =
+            queue.checksummed.map_or((range, through.max(after)), |range| (range, Index(0)));
+        let request = GroupMessage::Repair(id, BlockRepairMessage::Ask(range, through, after));
         self.replica.send(turn, source, Channel::Control, request, &Payload::EMPTY);
     }
 
@@ -208,8 +222,12 @@ impl BlockRepair {
             // The layer has been deleted, and the answer would replace the later writes that it was merged with.
             return None;
         }
-        let (stamp, bytes) =
-            data.filter(|(stamp, bytes)| *stamp <= latest && bytes.len() as u64 == range.len)?;
+        let ((stamp, bytes), range) = (data?, queue.checksummed.unwrap_or(range));
+        let stamp = match queue.checksummed {
+            // The same bytes keep the stamps that they have.
+            Some(_) => context.store.is_copy(view, range, bytes).then_some(Index(0))?,
+            None => (stamp <= latest && bytes.len() as u64 == range.len).then_some(stamp)?,
+        };
         // A store that cannot read a page of its index reports unwritten blocks as damaged too, and
         // repair must not fill it with them.
         let parts = nonzero_parts(range, bytes);

@@ -71,7 +71,7 @@ impl ClientReads {
         range: Range,
     ) -> Result<Started, RequestError> {
         // A fenced owner must not be left waiting for damaged blocks, which may never be repaired.
-        self.may_read(context, replica, repair, range)
+        self.may_read(context, replica, repair, TOP, range)
             .map_err(|refusal| group.fenced_read(epoch).unwrap_or(refusal))?;
         let round = group.read(epoch, range)?;
         context.scheduler.note_awaited(context.now);
@@ -133,7 +133,7 @@ impl ClientReads {
         query: LiveQuery,
     ) -> Result<(Started, Option<Overlay>), RequestError> {
         if let LiveQuery::Read { range, .. } = query {
-            self.may_read(context, replica, repair, range)?;
+            self.may_read(context, replica, repair, TOP, range)?;
         }
         live_reads::start(context, replica, group, query)
     }
@@ -155,7 +155,10 @@ impl ClientReads {
                 let layer = group.chunk_state().snapshots.slot_of(id).ok_or(RequestError::Busy)?;
                 return self.start_digest(context, replica, group, repair, layer, range);
             }
-            SnapshotQuery::Read(range) => self.may_read(context, replica, repair, range).map(|()| range)?,
+            SnapshotQuery::Read(range) => {
+                let layer = group.chunk_state().snapshots.slot_of(id).unwrap_or(TOP);
+                self.may_read(context, replica, repair, layer, range).map(|()| range)?
+            }
             SnapshotQuery::Extents(range) | SnapshotQuery::Changes(_, range) => {
                 self.may_wait_for_round(context, replica)?;
                 Some(range)
@@ -200,7 +203,7 @@ impl ClientReads {
         layer: Index,
         range: Range,
     ) -> Result<Started, RequestError> {
-        self.may_read(context, replica, repair, range)?;
+        self.may_read(context, replica, repair, layer, range)?;
         let (view, rest) =
             (replica.view(&context.store, layer), Range::new(range.end(), replica.chunk_bytes - range.end()));
         // What a snapshot shares with the one before it is compared with that one.
@@ -227,13 +230,18 @@ impl ClientReads {
         context: &NodeContext,
         replica: &ReplicaInfo,
         repair: &BlockRepair,
+        layer: Index,
         range: Range,
     ) -> Result<(), RequestError> {
         if range.len > MAX_REQUEST_BYTES || !range.is_sectors_within(replica.chunk_bytes) {
             return Err(RequestError::Invalid);
         }
         let crowded = self.is_crowded(context, replica, NODE_HELD_BYTES);
-        if crowded || repair.overlaps(range) { Err(RequestError::Busy) } else { Ok(()) }
+        if crowded || repair.overlaps(&context.store, layer, range) {
+            Err(RequestError::Busy)
+        } else {
+            Ok(())
+        }
     }
 
     /// Keeps a request that one of the `start_` methods has accepted.

@@ -1,4 +1,7 @@
 //! Reads every written block in the background, so that damage is found while other replicas are sound.
+//!
+//! It reads each 4 MiB of a chunk in all layers before it goes on. So an offset says how far it has got, and new
+//! snapshots cannot keep it in a chunk.
 
 use std::time::Duration;
 
@@ -37,10 +40,15 @@ impl Default for ScrubProgress {
 
 pub(crate) struct Scrub {
     chunk: ChunkId,
-    /// A slot of the layer that is being read. The oldest goes first, so that damage is repaired where it lies. A
-    /// restart goes back to that one.
+    /// Where it begins in each layer of the present 4 MiB.
+    start: u64,
+    /// Whether it reads the top layer, and so is done with all that comes before `offset`.
+    is_at_top: bool,
+    /// A slot of the layer that is being read. The oldest goes first, so that damage is repaired where it lies.
     layer: Index,
     offset: u64,
+    /// The newest frozen layer when it began on these 4 MiB. It ends with the next, however many have come since.
+    last_frozen: Index,
     /// Absent while a read is in flight.
     due: Option<Time>,
     /// Whether `due` is the start of a pass.
@@ -59,8 +67,11 @@ impl Scrub {
         let is_pausing = !wait.is_zero();
         Self {
             chunk,
+            start: offset,
+is_at_top: false,
             layer: Index(0),
             offset,
+            last_frozen: layers::TOP,
             due: Some(now + wait),
             is_pausing,
             next_save: now + save_interval(is_pausing, pause),
@@ -83,7 +94,7 @@ impl Scrub {
             Some(due) => {
                 ScrubProgress::Pausing { seconds: pause.saturating_sub(due - context.now).as_secs() }
             }
-            None => ScrubProgress::Reading { chunk: self.chunk, offset: self.offset },
+            None => ScrubProgress::Reading { chunk: self.chunk, offset: if self.is_at_top { self.offset } else { self.start } },
         };
         context.store.save_node(saved::encode(saved), false);
     }
@@ -106,29 +117,55 @@ impl Scrub {
         };
         let chunk = replica.chunk();
         if std::mem::replace(&mut self.chunk, chunk) != chunk {
-            (self.layer, self.offset) = (Index(0), 0);
+            self.begin_leaf(0);
         }
         self.due = Some(context.now + BREATH);
         if replica.is_repairing() {
             return;
         }
 
-        let rest = Range::new(self.offset, replica.info().chunk_bytes.saturating_sub(self.offset));
-        let view = replica.info().view(&context.store, self.layer);
-        let walk = context.store.layer_extents(view, rest);
-        match (walk.found.iter().find(|extent| !extent.is_zero).map(|extent| extent.range), walk.resume) {
+        let from = replica.info().view(&context.store, self.layer);
+        let Some((leaf, view)) = context.store.next_leaf(from, self.start) else {
+            self.chunk.index += 1;
+            return self.begin_leaf(0);
+        };
+        if leaf.offset > self.start {
+            self.begin_leaf(leaf.offset);
+        } else if view != from {
+            self.offset = self.start;
+        }
+        let below = layers::end_before(&context.store, chunk, layers::end_of(view));
+        (self.layer, self.is_at_top) = (below.next(), view.snapshot.is_none());
+        self.last_frozen = self.last_frozen.min(layers::newest(&context.store, chunk));
+
+        let walk = context.store.layer_extents(view, Range::new(self.offset, leaf.end() - self.offset));
+        let mut data = walk.found.iter().filter(|extent| !extent.is_zero).map(|extent| extent.range);
+        match (data.next(), walk.resume) {
             (Some(first), _) => {
-                let range = Range::new(first.offset, REPAIR_PIECE_BYTES.min(rest.end() - first.offset));
+                let mut end = leaf.end().min(first.offset + REPAIR_PIECE_BYTES);
+                if below > Index(0) {
+                    // What it inherits has just been read.
+                    end = end.min(data.take_while(|next| next.offset < end).last().unwrap_or(first).end());
+                }
+                let range = Range::new(first.offset, end - first.offset);
                 replica.info().read_blocks(context, self.layer, range, ReadPurpose::Scrub(range));
                 context.scheduler.background.pay(BackgroundWork::Scrub, range.len, context.now);
                 self.due = None;
             }
             (None, Some(resume)) => self.offset = resume,
-            (None, None) if view.snapshot.is_some() => {
-                (self.layer, self.offset) = (layers::end_of(view).next(), 0)
+            (None, None) => {
+                if view.snapshot.is_some() && self.layer <= self.last_frozen {
+                    (self.layer, self.offset) = (layers::end_of(view).next(), self.start);
+                } else {
+                    self.begin_leaf(leaf.end());
+                }
             }
-            (None, None) => (self.chunk.index, self.layer, self.offset) = (chunk.index + 1, Index(0), 0),
         }
+    }
+
+    fn begin_leaf(&mut self, offset: u64) {
+        (self.start, self.layer, self.offset, self.last_frozen) = (offset, Index(0), offset, layers::TOP);
+self.is_at_top = false;
     }
 
     /// The replica repairs what was damaged. If it cannot, the next pass tries again.

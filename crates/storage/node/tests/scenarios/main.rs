@@ -4,6 +4,7 @@ mod bursts;
 mod clones;
 mod cluster;
 mod compared_pieces;
+mod damage;
 mod full_and_failed;
 mod full_follower;
 mod giving_way;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use parvol_client::{Failure, Reply, Request, State, Verifier, Volume};
 use parvol_io::virt::VirtNet;
-use parvol_types::limits::{MAX_CHUNK_SNAPSHOTS, MIB, MIN_CHUNK_BYTES};
+use parvol_types::limits::{MAX_CHUNK_SNAPSHOTS, MIB, MIN_CHUNK_BYTES, REPAIR_PIECE_BYTES};
 use parvol_types::ownership::SnapshotFailure;
 use parvol_types::{ChunkId, Range, SnapshotId, VolumeId};
 
@@ -213,6 +213,68 @@ fn damage_that_only_a_snapshot_holds_is_repaired_from_that_snapshot() {
     assert_eq!([0, 2].map(|at| cluster.counters(at).damage_repaired), [1, 0], "a read finds the leader's");
     cluster.run_until(|cluster| cluster.counters(2).damage_repaired == 1);
     check_on_the_third(&mut cluster, &[snapshot]);
+}
+
+/// Bug 890.
+#[test]
+fn a_read_of_a_snapshots_lost_block_does_not_hold_up_the_volumes_newer_one() {
+    let mut cluster = Cluster::start(1, |_| {});
+    cluster.write([3]);
+    let snapshot = take(&mut cluster, 1);
+    cluster.run_within(5 * SECOND, |_| false);
+    (0..3).for_each(|at| cluster.damage(at, 3));
+    cluster.write([3]);
+    let mut reader = Reader::open(&cluster, snapshot.id);
+    reader.volume.submit(cluster.world.now(), Request::Read(Range::new(3 * PAGE, PAGE))).unwrap();
+    for _ in 0..20 {
+        cluster.submit(Request::Read(Range::new(3 * PAGE, PAGE)));
+        cluster.run_within(SECOND, |cluster| {
+            reader.volume.step(cluster.world.now(), &mut reader.net);
+            false
+        });
+        assert!(cluster.volume.poll().is_some_and(|it| it.result == Ok(Reply::Data(cluster.page(3)))));
+    }
+    assert!(reader.volume.poll().is_none());
+}
+
+/// Bug 868. Each layer takes the scrub 400 s, and node 2 restarts every 150 s.
+#[test]
+fn the_scrub_reaches_the_last_layer_of_a_node_that_keeps_restarting() {
+    let mut cluster = Cluster::start(1, |config| {
+        (config.scrub_pause, config.scrub_bytes_per_second) = (10 * SECOND, REPAIR_PIECE_BYTES / 25)
+    });
+    let pages = || (0..16).flat_map(|leaf| (0..REPAIR_PIECE_BYTES / PAGE).map(move |page| leaf * 256 + page));
+    cluster.write(pages());
+    take(&mut cluster, 1);
+    cluster.write(pages());
+    cluster.run_within(5 * SECOND, |_| false);
+    cluster.damage(2, 12 * 256);
+    let is_repaired = (0..8).any(|_| {
+        cluster.cut_power(2);
+        cluster.boot(2);
+        cluster.run_within(150 * SECOND, |cluster| cluster.counters(2).damage_repaired > 0)
+    });
+    assert!(is_repaired);
+}
+
+/// Bug 863.
+#[test]
+fn the_scrub_gets_past_a_chunk_whose_layers_come_faster_than_it_reads_them() {
+    let mut cluster = Cluster::start(2, |config| {
+        (config.scrub_pause, config.scrub_bytes_per_second) = (10 * SECOND, 8 * PAGE)
+    });
+    cluster.write([MIN_CHUNK_BYTES / PAGE]);
+    cluster.run_within(SECOND, |_| false);
+    cluster.damage(2, MIN_CHUNK_BYTES / PAGE);
+    let is_repaired = (1..100).any(|id| {
+        cluster.write((0..16).map(|leaf| leaf * 256));
+        take(&mut cluster, id);
+        if id > 4 {
+            delete(&mut cluster, SnapshotId(id - 4));
+        }
+        cluster.run_within(SECOND, |cluster| cluster.counters(2).damage_repaired > 0)
+    });
+    assert!(is_repaired);
 }
 
 #[test]

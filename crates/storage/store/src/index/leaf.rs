@@ -134,6 +134,8 @@ pub struct Leaf {
     pub must_write: bool,
     /// Whether to write it if that takes no more space than it frees.
     pub should_condense: bool,
+    /// Whether its page is known to be one zero extent over all of it. A restart forgets that.
+    pub page_hides_all: bool,
     /// Zero unless the last read of its page failed. It then counts the retries at which the disk read other blocks.
     pub failed_reads: u16,
     /// Whether background work leaves it alone until it is time to read its page again.
@@ -173,7 +175,11 @@ impl Leaf {
         let overlaps =
             |change: &&LeafChange| change.span().start < span.end && span.start < change.span().end;
         let last = self.saved.changes.iter().rev().take(SEARCHED_CHANGES).find(overlaps);
-        !self.is_trimmed && matches!(last, Some(&LeafChange::Put(extent)) if covers(extent))
+        let is_hidden = match last {
+            Some(change) => matches!(change, &LeafChange::Put(extent) if covers(extent)),
+            None => self.page_hides_all && self.saved.changes.is_empty(),
+        };
+        is_hidden && !self.is_trimmed
     }
 
     /// Turns `is_trimmed` into a change. `span` is the leaf's.

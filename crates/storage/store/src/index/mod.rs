@@ -11,6 +11,7 @@ mod layer;
 mod leaf;
 mod parents;
 mod queue;
+mod sizes;
 mod walks;
 mod work;
 mod zeroed_ranges;
@@ -121,6 +122,7 @@ pub struct BlockIndex {
     /// How many references the leaves' pages have to each block.
     pub page_references: Counts,
     totals: Totals,
+    sizes: sizes::SizeCache,
     zeroed_ranges: u64,
     cache: Cache,
     work: Work,
@@ -188,6 +190,7 @@ impl BlockIndex {
         self.totals.replace(old, new);
         self.waste_sectors_made += new.waste_sectors.saturating_sub(old.waste_sectors);
         layer.data_bytes = layer.data_bytes + u64::from(leaf.occupancy.data_bytes) - u64::from(old_bytes);
+        let is_resized = leaf.occupancy.data_bytes != old_bytes;
         if old.cached_bytes == 0 && new.cached_bytes > 0 {
             self.cache.admit(key);
         }
@@ -198,6 +201,9 @@ impl BlockIndex {
         }
         if leaf.is_deferred != was_deferred {
             self.work.set_deferred(key, leaf.is_deferred);
+        }
+        if is_resized && self.child(key.layer).is_some() {
+            self.forget_sizes(key.layer);
         }
         result
     }

@@ -46,6 +46,8 @@ impl BlockIndex {
     }
 
     pub fn set_parent(&mut self, layer: LayerId, parent: Option<Parent>) {
+        self.forget_sizes(layer);
+        parent.inspect(|parent| self.forget_sizes(parent.layer));
         if let Some(old) = self.parents.remove(&layer) {
             self.children.remove(&(old.layer, layer));
         }

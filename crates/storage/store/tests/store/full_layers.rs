@@ -84,6 +84,25 @@ fn a_trim_over_a_snapshot_pays_once_when_it_is_accepted() {
     assert!(accepted < before && applied.abs_diff(accepted) <= 32 * KIB, "{before}, {accepted}, {applied}");
 }
 
+/// Bug 729. A follower that catches up accepts all these trims before it applies the first.
+#[test]
+fn trims_between_snapshots_hide_a_leaf_only_once() {
+    let mut rig = thin(8 * MIB, 1000);
+    (0..200).for_each(|_| assert!(rig.store().has_room_for_trim(CHUNK, Range::ALL)));
+    fill(&mut rig);
+    for number in 2..202 {
+        rig.store().zero(CHUNK, Range::ALL, Index(number));
+        rig.store().freeze(CHUNK, &[LayerName(number)]);
+        rig.store().scrub_metadata();
+        settle(&mut rig);
+    }
+    (2..202).for_each(|number| rig.store().delete_snapshot(CHUNK, LayerName(number)));
+    settle(&mut rig);
+    rig.reopen();
+    assert!(read(&mut rig, None, 7 * LEAF, BLOCK) == vec![0; BLOCK as usize]);
+    assert!(read(&mut rig, Some(FIRST), 7 * LEAF, BLOCK) == vec![1; BLOCK as usize]);
+}
+
 /// Bug 724.
 #[test]
 fn a_merge_of_leaves_with_cut_pieces_needs_no_page() {

@@ -609,7 +609,7 @@ impl Run {
                     .insert(entry.id, Entry { header: entry.header.to_vec(), tags: tags(serial, bytes) });
             }
             chunk.tags = self.read_tags(contents.chunk, None);
-            for snapshot in self.rig.store().snapshots(contents.chunk).into_iter().rev() {
+            for snapshot in self.rig.store().snapshots(contents.chunk).iter().rev() {
                 chunk.snapshots.push((snapshot.id, self.read_tags(contents.chunk, Some(snapshot.id))));
             }
             found.insert(contents.chunk, chunk);

@@ -178,7 +178,7 @@ fn freeze(node: &mut Node) -> String {
 fn merge(node: &mut Node) -> String {
     let mut merging: Vec<_> = (0..node.data_bytes.div_ceil(CHUNK_BYTES)).map(chunk).collect();
     for &chunk in &merging {
-        let oldest = node.store.snapshots(chunk).pop().expect("the phase `freeze` comes first");
+        let oldest = *node.store.snapshots(chunk).last().expect("the phase `freeze` comes first");
         node.store.delete_snapshot(chunk, oldest.id);
     }
     let tally = node.run(STEADY_UNIFORM, |node, _| {
