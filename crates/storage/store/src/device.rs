@@ -60,6 +60,8 @@ pub struct Device<D> {
     pub disk: D,
     /// What an unreadable block is filled with. No client may be able to guess it.
     pub filler: u64,
+    /// As in [`crate::Options`].
+    pub skips_bad_sectors: bool,
     next_token: u64,
     in_flight: BTreeMap<u64, Purpose>,
     pub waits: Waits,
@@ -105,7 +107,14 @@ fn write_ops(parts: &[(u32, Bytes)], sync: bool) -> impl Iterator<Item = DiskOp>
 
 impl<D: Disk> Device<D> {
     pub fn new(disk: D) -> Self {
-        Self { disk, filler: u64::MAX, next_token: 0, in_flight: BTreeMap::new(), waits: Waits::default() }
+        Self {
+            disk,
+            filler: u64::MAX,
+            skips_bad_sectors: false,
+            next_token: 0,
+            in_flight: BTreeMap::new(),
+            waits: Waits::default(),
+        }
     }
 
     /// `started` is absent for a read.
@@ -227,8 +236,10 @@ impl<D: Disk> Device<D> {
             }
         }
         let failed: Vec<u32> = found.errors.iter().map(|&(block, _)| block).collect();
+        let skips_bad_sectors = self.skips_bad_sectors;
         let mut can_read = |block| self.run(read_op(Run::block(block))).is_ok();
-        found.are_errors_damage = !failed.is_empty()
+        found.are_errors_damage = skips_bad_sectors
+            && !failed.is_empty()
             && (run.start..run.end()).find(|block| !failed.contains(block)).is_some_and(|sound| {
                 (0..BAD_SECTOR_RETRIES)
                     .all(|_| failed.iter().all(|&block| !can_read(block) && can_read(sound)))

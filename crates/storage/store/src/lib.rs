@@ -96,6 +96,9 @@ pub struct Options {
     /// From level 2 on, a recovery appends this to the state of each chunk from which it drops something that may
     /// have been durable. That is in the commit which makes the drop final.
     pub loss_mark: &'static [u8],
+    /// Whether recovery may take a block that fails a few reads in a row for a bad sector, and go on without it.
+    /// Whoever can wait for the errors to pass should first try without.
+    pub skips_bad_sectors: bool,
 }
 
 impl Options {
@@ -110,6 +113,7 @@ impl Options {
             secret: ChaCha8Rng::seed_from_u64(seed).random(),
             node: NodeId(0),
             loss_mark: &[],
+            skips_bad_sectors: true,
         }
     }
 

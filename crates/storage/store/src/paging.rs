@@ -504,7 +504,10 @@ impl<D: Disk> Store<D> {
             let extents = &mut leaf.cached.as_mut().expect("it was just settled").extents;
             let (added, dropped) = extents.mark(inline.is_none());
             leaf.page_hides_all = inline.is_none()
-                && extents.within(key.span()).next().is_some_and(|it| it.is_zero() && it.span() == key.span());
+                && extents
+                    .within(key.span())
+                    .next()
+                    .is_some_and(|it| it.is_zero() && it.span() == key.span());
             if let Some(changes) = inline {
                 return (added, dropped, leaf.restate(None, changes));
             }

@@ -243,6 +243,7 @@ fn recover(
 ) -> Result<Found, OpenError> {
     let key = Key::new(superblock.secret);
     device.filler = random(options, superblock.disk.0).random();
+    device.skips_bad_sectors = options.skips_bad_sectors;
     let replayed = replay(&superblock, &key, device)?;
     let last = &replayed.last;
     let salvage = salvage(&key, last, margins::blocks_between(&device.disk), device)?;

@@ -29,13 +29,13 @@ const IF_REFUSED: &str = "to use this disk, make sure that the other process has
 /// Opens the node's store, trying again for a while if its disk fails to read.
 pub fn open(plan: &NodePlan, reactor: &mut Reactor) -> Result<(Node, Label)> {
     for _ in 1..OPEN_ATTEMPTS {
-        match try_open(plan, reactor) {
+        match try_open(plan, reactor, false) {
             Err(error) if is_read_error(&error) => warn!("trying again: {error:#}"),
             opened => return opened,
         }
         std::thread::sleep(OPEN_PAUSE);
     }
-    try_open(plan, reactor)
+    try_open(plan, reactor, true)
 }
 
 fn is_read_error(error: &anyhow::Error) -> bool {
@@ -43,7 +43,7 @@ fn is_read_error(error: &anyhow::Error) -> bool {
         || matches!(error.downcast_ref(), Some(OpenError::Store(StoreError::Unreadable { .. })))
 }
 
-fn try_open(plan: &NodePlan, reactor: &mut Reactor) -> Result<(Node, Label)> {
+fn try_open(plan: &NodePlan, reactor: &mut Reactor, is_last_attempt: bool) -> Result<(Node, Label)> {
     let config = &plan.disk;
     let mut disk = NodeDisk::claim(&plan.shared.config, config, reactor)?;
     let settings = Config { is_volatile: disk.is_volatile, ..settings(plan) };
@@ -55,6 +55,7 @@ fn try_open(plan: &NodePlan, reactor: &mut Reactor) -> Result<(Node, Label)> {
     plan.shared.retired.check(&label).context(cannot.clone())?;
     let failed = |error: &std::io::Error| plan.shared.retired.note(&label, error);
     disk.restore_allocation(failed).context(cannot.clone())?;
+    disk.options.skips_bad_sectors = is_last_attempt;
     let opened = Node::open(settings, disk.disk, disk.options, now()).map_err(|error| match error {
         OpenError::Store(StoreError::Io(error)) => failed(&error),
         error => error.into(),

@@ -68,7 +68,7 @@ impl Scrub {
         Self {
             chunk,
             start: offset,
-is_at_top: false,
+            is_at_top: false,
             layer: Index(0),
             offset,
             last_frozen: layers::TOP,
@@ -94,7 +94,10 @@ is_at_top: false,
             Some(due) => {
                 ScrubProgress::Pausing { seconds: pause.saturating_sub(due - context.now).as_secs() }
             }
-            None => ScrubProgress::Reading { chunk: self.chunk, offset: if self.is_at_top { self.offset } else { self.start } },
+            None => ScrubProgress::Reading {
+                chunk: self.chunk,
+                offset: if self.is_at_top { self.offset } else { self.start },
+            },
         };
         context.store.save_node(saved::encode(saved), false);
     }
@@ -165,7 +168,7 @@ is_at_top: false,
 
     fn begin_leaf(&mut self, offset: u64) {
         (self.start, self.layer, self.offset, self.last_frozen) = (offset, Index(0), offset, layers::TOP);
-self.is_at_top = false;
+        self.is_at_top = false;
     }
 
     /// The replica repairs what was damaged. If it cannot, the next pass tries again.

@@ -173,3 +173,20 @@ fn a_read_error_at_a_start_refuses_the_store_and_destroys_nothing() {
         assert!(refusal.is_some_and(|text| text.contains("cannot be read")), "{part}");
     }
 }
+
+/// Bug 720. One of these blocks is the header of the append's batch.
+#[test]
+fn a_passing_error_of_one_block_loses_nothing_unless_bad_sectors_may_be_skipped() {
+    for is_before in [true, false] {
+        let (mut rig, _) = Rig::new(4 * MIB);
+        let (id, bytes) = rig.append(PAGE);
+        rig.until_appended(id);
+        let place = rig.place_of(&bytes);
+        let block = if is_before { place - BLOCK } else { place + PAGE };
+        rig.drive.fail(Failure::BadSectors(block..block + SECTOR));
+        rig.options.skips_bad_sectors = false;
+        assert!(rig.try_open().is_err());
+        rig.drive.heal();
+        assert_eq!(rig.reopen().chunks[0].entries.len(), 1);
+    }
+}
