@@ -7,7 +7,7 @@ An independent review of the design found it by reading. No input is known to ma
 `Node::open` failed at the first state that did not decode, and blamed another version. The checks that would keep such a state from being saved ran only in tests.
 
 ## Fix
-The node logs the replica, counts it as damage, and runs without it. It leaves its data alone and ignores its assignments, so it never makes an empty replica in its place.
+The node logs the replica, counts it as damage, and runs without it. It leaves its data alone and ignores its assignments, so it never makes an empty replica in its place. A state with a later version byte still refuses the whole node.
 Held entries are checked at a start as those of peers are. Before each save, release builds check that the bytes decode to a sound state, and that a leader has applied only committed slots.
 
 ## Cost

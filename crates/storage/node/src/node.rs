@@ -40,6 +40,9 @@ pub enum OpenError {
     /// The disk is another node's.
     #[error("this disk belongs to node {0}; give the node that id, or another directory")]
     OtherNode(NodeId),
+    /// A later release has stored something.
+    #[error("the disk was written by another version of parvol; run that version")]
+    LaterVersion,
     /// The store is sound, and the node's own state in it makes no sense.
     #[error(
         "the node's saved state makes no sense to this version; keep the disk as it is, and report this as a bug"
@@ -93,7 +96,11 @@ impl Node {
         let (mut store, found) = Store::open(Box::new(disk), options)?;
         store.set_state_allowance(config.replica_metadata_bytes);
         let state = found.node_state.unwrap_or_default();
-        let saved = Some(state.strip_prefix(saved::REFUSED).unwrap_or(&state))
+        let own_state = state.strip_prefix(saved::REFUSED).unwrap_or(&state);
+        if saved::is_later(own_state) || found.chunks.iter().any(|chunk| saved::is_later(&chunk.state)) {
+            return Err(OpenError::LaterVersion);
+        }
+        let saved = Some(own_state)
             .filter(|bytes| !bytes.is_empty())
             .map(|bytes| saved::decode::<SavedNode>(bytes).ok_or(OpenError::Unreadable))
             .transpose()?;

@@ -71,6 +71,11 @@ pub(crate) fn decode<T: Codec<V3> + Codec<V4>>(bytes: &[u8]) -> Option<T> {
     }
 }
 
+/// Whether a later release wrote these bytes.
+pub(crate) fn is_later(bytes: &[u8]) -> bool {
+    bytes.first().is_some_and(|&version| version > VERSION)
+}
+
 /// Panics if the state would not open again. The node then starts from the one before it.
 pub(crate) fn encode_replica(saved: &SavedReplica) -> Bytes {
     let bytes = encode(saved);

@@ -72,7 +72,7 @@ fn a_node_runs_without_a_replica_whose_state_makes_no_sense_and_keeps_its_data()
         Store::open(cluster.machines[2].drive.open(), options).unwrap().0
     };
     let mut store = stop_and_open(&mut cluster);
-    store.save(BAD, "nonsense".into(), true);
+    store.save(BAD, "\x04nonsense".into(), true);
     store.stop().unwrap();
 
     cluster.boot(2);
@@ -84,5 +84,5 @@ fn a_node_runs_without_a_replica_whose_state_makes_no_sense_and_keeps_its_data()
     cluster.write([MIN_CHUNK_BYTES / PAGE]);
 
     let store = stop_and_open(&mut cluster);
-    assert!(store.contents(BAD).unwrap().state == "nonsense" && store.data_bytes(BAD) == PAGE);
+    assert!(store.contents(BAD).unwrap().state == "\x04nonsense" && store.data_bytes(BAD) == PAGE);
 }
