@@ -117,7 +117,8 @@ impl Issuer {
             }
             None => is_of_this_run,
         };
-        if is_foreign {
+        // A node at another's former address takes the cookie that was meant for that one.
+        if is_foreign && !self.latest.values().any(|&(own, _)| cookie.is_copy_of(own)) {
             Some(Evidence::ForeignCookie)
         } else {
             (is_own_clock && (now + CLOCK_SLACK).nanos < least_nanos).then_some(Evidence::LostTime)

@@ -161,3 +161,16 @@ fn a_gateway_that_shows_a_token_again_begins_a_new_session() {
     rig.tokens[0] = in_the_snapshot;
     assert_eq!(rig.continues(None), [false, true]);
 }
+
+/// Bug 849.
+#[test]
+fn a_node_is_new_again_as_soon_as_its_last_volume_is_deleted() {
+    let mut world = World::new(3);
+    world.create("db", 1).unwrap();
+    world.settle();
+    assert!(!world.cluster.node_spec(NODE, 0).unwrap().is_first);
+    let deleted = parvol_manager::cluster::Change::Deleted(world.cluster.lookup("db").unwrap(), 0);
+    world.decide(|_, _| Ok(vec![deleted])).unwrap();
+    world.create("db", 1).unwrap();
+    assert!(world.cluster.node_spec(NODE, 0).unwrap().is_first);
+}

@@ -154,7 +154,8 @@ impl Peers {
     /// Whether a roll call may end without a peer's answer.
     pub fn is_lost(&mut self, node: NodeId, call: RollCall, now: Time) -> bool {
         let is_silent = !self.table.is_reachable(node);
-        let is_lost = !self.table.knows(node) || self.probes.is_lost(node, call, is_silent, now);
+        let is_lost =
+            !self.table.knows(node) || self.probes.is_lost(node, call, self.table.health(node), now);
         self.table.need_news_of(node, now);
         if is_silent && !is_lost {
             self.table.mark_due(now);
@@ -347,7 +348,7 @@ impl Peers {
         }
         self.refusing.remove(&from);
         peer.time_round_trip(self.round_trips.get_or_insert_default(), now);
-        self.probes.on_pong(from, now);
+        self.probes.on_pong(from, peer.health.is_path_down(), now);
         self.cookies.on_pong(now, from, pong.shown);
         pong.testimony.take().into_iter().for_each(|it| self.cookies.relay(from, *it));
         if pong.has_called_before {
@@ -412,6 +413,8 @@ impl Peers {
         for (node, asked) in overdue.map(|peer| (peer.id, peer.pings.unanswered_since())).collect::<Vec<_>>()
         {
             match asked {
+                // The other node would take each such call, and its end, for a loss of its own connections.
+                None if self.table.has_lost_address(node) => self.hang_up(net, now, node),
                 None => self.ping(
                     net,
                     now,

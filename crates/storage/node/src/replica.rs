@@ -185,6 +185,8 @@ impl Replica {
         self.leader_choice.advance(turn, self.chunk, &mut self.group, grade, self.resync_sender.is_active());
         if self.timer.has_run_out(turn.context.now, self.group.term())
             && !self.leader_choice.has_head_start(turn.context, &self.group)
+            // A new term would have the same entries sent again, behind those that it makes useless.
+            && !self.group.awaited_suppliers().any(|it| turn.context.peers.table.is_supplying(it.node, turn.context.now))
         {
             self.timer.note_timeout(&self.group);
             self.group.handle_timeout(&turn.links(self.chunk));

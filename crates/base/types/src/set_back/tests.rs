@@ -124,3 +124,12 @@ fn a_first_cookie_that_was_lost_for_a_while_hides_no_slow_pace() {
     life.lag = 32_000 / 2 + 1500;
     assert_eq!(life.exchange(32_000, &mut holder), Some(Evidence::LostTime));
 }
+
+/// Bug 850.
+#[test]
+fn a_cookie_that_reached_the_next_node_at_an_address_is_no_evidence() {
+    let (mut life, mut dead, mut next) = (Life::start(1, 0), Holder::default(), Holder::default());
+    (1..5).for_each(|millis| assert_eq!(life.exchange(millis, &mut dead), None));
+    life.send(5, &mut next);
+    assert_eq!(life.issuer.judge(at(6), NodeId(2), next.show(at(6))), None);
+}

@@ -385,6 +385,7 @@ impl Cluster {
         for (index, record) in (0..).zip(&volume.chunks) {
             self.unlink(ChunkId { volume: id, index }, record);
             self.forget_stuck(ChunkId { volume: id, index }, record.target.iter());
+            record.members().for_each(|member| self.nodes[&member.replica.node].note_if_unused());
         }
         self.news.insert(Topic::Layout(id));
     }

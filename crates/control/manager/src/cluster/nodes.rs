@@ -63,6 +63,8 @@ pub(super) struct Node {
 #[derive(Debug)]
 pub(super) struct Hearing {
     pub at: Time,
+    /// When this manager first heard it from that disk.
+    pub first_at: Time,
     edition: (Incarnation, u64),
     /// When it last had the metadata's present version, or was sent it for lacking it.
     synced_at: Time,
@@ -149,6 +151,13 @@ impl Node {
             claims,
             waiting_move: None,
             misfits,
+        }
+    }
+
+    /// It may have lost its last replica, and be given new ones before its next report.
+    pub fn note_if_unused(&mut self) {
+        if self.chunks.is_empty() {
+            self.unused_at = self.heard.as_ref().map(|heard| heard.at);
         }
     }
 
@@ -336,6 +345,7 @@ impl Cluster {
             node.stuck.note_start(now, report.disk);
         }
         let last = node.heard.take();
+        let first_at = last.as_ref().map_or(now, |last| last.first_at);
         if last.is_none() && now < self.warm_at {
             self.warm_at = self.warm_at.max(now + WARM_UP_GAP);
         }
@@ -347,7 +357,7 @@ impl Cluster {
         }
         let (replicas, doomed) = last.map(|last| (last.replicas, last.doomed)).unwrap_or_default();
         let mut heard =
-            Hearing { at: now, edition, synced_at, stopped, noted_space, report, replicas, doomed };
+            Hearing { at: now, first_at, edition, synced_at, stopped, noted_space, report, replicas, doomed };
         self.note_epochs(id, &changed);
         self.note_periods(&changed);
         self.note_usage(id, &changed);

@@ -147,7 +147,25 @@ impl Cluster {
             let has_failed = |member: &&Member| gone(member) || self.cannot_join(now, chunk, serving, member);
             refused.or(Some(record.newest()).filter(has_failed))
         }?;
+        if self.is_lost(member) && !self.has_served_since_loss(now, record, serving, member) {
+            return None;
+        }
         Some(Need { chunk, member, serving, bytes: self.data_bytes(now, chunk, record) })
+    }
+
+    /// Whether the reports that show the chunk serving are newer than the loss of this member's disk. Another member may
+    /// have failed with it. That disk could then save the chunk by returning, but only while the target still has it.
+    fn has_served_since_loss(
+        &self,
+        now: Time,
+        record: &ChunkRecord,
+        serving: Serving,
+        lost: &Member,
+    ) -> bool {
+        let found_at = self.nodes[&lost.replica.node].heard.as_ref().map(|heard| heard.first_at);
+        let mut hearings =
+            self.in_sync(record, serving.report).filter_map(|it| self.nodes[&it.replica.node].live(now));
+        hearings.all(|heard| Some(heard.at) >= found_at)
     }
 
     /// Whether a new member's node filled up, failed or was drained before the copy ended. The chunk can

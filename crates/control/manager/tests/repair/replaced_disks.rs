@@ -103,3 +103,15 @@ fn status_says_what_a_chunk_needs_when_a_node_is_lost_during_a_rebuild_on_the_sa
         Some(successor)
     );
 }
+
+/// Bug 590.
+#[test]
+fn no_member_is_written_off_on_the_last_report_of_a_node_that_failed_with_it() {
+    let mut world = with_volume(3, 6);
+    let (old, moves) = (world.wipe(2), world.moves);
+    world.node(3).up = false;
+    world.pass(std::time::Duration::from_secs(1));
+    world.node(2).disk = old;
+    world.pass(A_WHILE);
+    assert_eq!(world.moves, moves);
+}

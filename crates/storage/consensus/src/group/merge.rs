@@ -199,6 +199,15 @@ impl Group {
         matches!(&self.role, Role::Candidate(candidate) if !self.has_votes(candidate))
     }
 
+    /// If it is a candidate, the voters whose votes name entries that it lacks. Those are sent with the vote.
+    pub fn awaited_suppliers(&self) -> impl Iterator<Item = ReplicaId> {
+        let votes = if let Role::Candidate(candidate) = &self.role { Some(&candidate.votes) } else { None };
+        let view = &self.log.accepted;
+        let has_more =
+            |vote: &Vote| vote.term_history == view.term_history.term() && !view.known.includes(&vote.known);
+        votes.into_iter().flatten().filter(move |(_, vote)| has_more(vote)).map(|(&id, _)| id)
+    }
+
     pub(super) fn has_votes(&self, candidate: &Candidate) -> bool {
         self.has_votes_without_vouch(candidate) || self.vouched_voters(candidate).is_some()
     }

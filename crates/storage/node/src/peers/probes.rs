@@ -14,6 +14,7 @@ use parvol_types::{NodeId, Time};
 use parvol_wire::Transport;
 
 use super::pings::hang_up_after;
+use crate::health::PeerHealth;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Outcome {
@@ -31,6 +32,9 @@ struct PeerProbes {
     last_pong: Option<Time>,
     /// Whether a roll call has done without it since it last answered anything.
     was_lost: bool,
+    /// Whether a roll call has waited for it in vain, and the path to it has not worked since. Pongs and probes are small,
+    /// and pass where its other answers do not.
+    is_mute: bool,
 }
 
 pub(super) struct Probes {
@@ -54,13 +58,15 @@ impl Probes {
         }
     }
 
-    pub fn on_pong(&mut self, node: NodeId, now: Time) {
+    pub fn on_pong(&mut self, node: NodeId, is_path_down: bool, now: Time) {
         let peer = self.peers.entry(node).or_default();
+        peer.is_mute &= is_path_down;
         (peer.due, peer.last_pong, peer.was_lost) = (None, Some(now), false);
     }
 
-    /// It asks for a probe if it has none that is recent enough, and the peer `is_suspected`.
-    pub fn is_lost(&mut self, node: NodeId, call: RollCall, is_suspected: bool, now: Time) -> bool {
+    /// It asks for a probe if it has none that is recent enough, and the peer is silent.
+    pub fn is_lost(&mut self, node: NodeId, call: RollCall, health: &PeerHealth, now: Time) -> bool {
+        let (is_suspected, is_path_down) = (!health.is_reachable(), health.is_path_down());
         let (called, lease, election_wait) =
             (Time { nanos: call.began }, self.lease, self.peer_timeout * 3 / 4);
         let is_for_fence = call.occasion == Occasion::Fence;
@@ -68,7 +74,8 @@ impl Probes {
         let has_waited =
             now >= called + if is_for_fence { lease } else { IDLE_PING + hang_up_after(self.peer_timeout) };
         let peer = self.peers.entry(node).or_default();
-        if has_waited || call.occasion == Occasion::Request && peer.was_lost {
+        peer.is_mute |= has_waited && is_path_down;
+        if has_waited || call.occasion == Occasion::Request && (peer.was_lost || peer.is_mute) {
             return true;
         }
         let allowed_age = if is_for_fence { Duration::ZERO } else { OVERDUE };
@@ -142,6 +149,36 @@ impl PeerProbes {
         {
             net.close(conn);
             *outcome = how;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Condition;
+
+    /// Bug 859.
+    #[test]
+    fn a_peer_that_answers_only_pings_is_waited_for_once_until_its_path_works() {
+        let (node, at) = (NodeId(1), |seconds| Time::default() + OVERDUE * seconds);
+        let (mut probes, mut health) = (Probes::new(HICCUP, 5 * OVERDUE), PeerHealth::new(node));
+        for (began, now, has_failed_path_check, is_lost) in [
+            (0, 1, true, false),
+            (0, 4, true, true),
+            (5, 5, true, true),
+            (6, 6, false, false),
+            (7, 7, true, false),
+        ] {
+            health.on_pong(
+                Condition { has_failed_path_check, ..Condition::default() },
+                false,
+                Duration::ZERO,
+                at(now),
+            );
+            probes.on_pong(node, health.is_path_down(), at(now));
+            let call = RollCall { began: at(began).nanos, occasion: Occasion::Request };
+            assert_eq!(probes.is_lost(node, call, &health, at(now)), is_lost, "after {now} s");
         }
     }
 }

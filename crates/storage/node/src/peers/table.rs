@@ -5,7 +5,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use parvol_types::control::NodeAddress;
-use parvol_types::timing::HANG_UP;
+use parvol_types::limits::MIB;
+use parvol_types::timing::{HANG_UP, OVERDUE, STUCK};
 use parvol_types::{BootId, NodeId, Time};
 
 use super::peer::Peer;
@@ -213,6 +214,26 @@ impl PeerTable {
     /// Whether the managers have given the peer another address than this one.
     pub fn is_elsewhere(&self, node: NodeId, address: SocketAddr) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.address != address)
+    }
+
+    /// An entry that follows one of the peer's votes has arrived. The next may be as long, and its link slow.
+    pub fn note_supply(&mut self, node: NodeId, payload_bytes: u64, now: Time) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            let next_by = now + STUCK + OVERDUE * (payload_bytes / MIB) as u32;
+            peer.supplies_until = peer.supplies_until.max(next_by);
+        }
+    }
+
+    /// Whether such entries keep arriving, for any chunk. Those of all chunks share one queue.
+    pub fn is_supplying(&self, node: NodeId, now: Time) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.health.is_up() && now < peer.supplies_until)
+    }
+
+    /// Whether the peer is silent, and another answers at its address.
+    pub(super) fn has_lost_address(&self, node: NodeId) -> bool {
+        let silent = self.peers.get(&node).filter(|peer| !peer.health.is_reachable());
+        silent
+            .is_some_and(|peer| self.iter().any(|it| it.address == peer.address && it.health.is_reachable()))
     }
 
     pub fn has_stored_trust_id(&self, node: NodeId) -> bool {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parvol_consensus::{Checkpoint, Group, planted};
 use parvol_types::limits::{COPY_WINDOW_PIECES, EXTENT_BYTES, MIN_CHUNK_BYTES, REPAIR_PIECE_BYTES};
-use parvol_types::timing::{BEAT, TICK};
+use parvol_types::timing::{BEAT, OVERDUE, TICK};
 use parvol_types::{Index, Range, ReplicaId, Time};
 use parvol_wire::Payload;
 use rand::Rng;
@@ -85,6 +85,8 @@ pub(super) struct Pass {
     pause: Option<Pause>,
     /// It does nothing before this, while the store reads its index.
     waits_until: Time,
+    /// When the follower last answered.
+    answered_at: Time,
     /// Whether the [`ResyncSlots`] counts it.
     is_active: bool,
     window: SendWindow,
@@ -147,6 +149,7 @@ impl Pass {
             last_applied,
             earlier,
             is_first: true,
+            answered_at: context.now,
             todo: BlockSet::default(),
             written: BlockSet::default(),
             to_trim: BlockSet::default(),
@@ -220,6 +223,7 @@ impl Pass {
                 Ok(Some(offset)) => self.phase = Phase::Planning { offset },
                 Ok(None) => self.start_sending(turn.context, &mut shared.throttle),
             }
+            self.report_search(turn, Vec::new());
         }
         if self.may_trim() {
             self.send_trims(turn);
@@ -300,12 +304,22 @@ impl Pass {
     /// Sends the ranges of zeroes among the first blocks that have yet to be searched.
     fn send_trims(&mut self, turn: &mut Turn) {
         let (store, layer, mut trims) = (&mut turn.context.store, self.plan.layer(), Vec::new());
+        let unsearched_bytes = self.to_trim.bytes();
         if source::find_zeroes(store, &self.replica, layer, &mut self.to_trim, &mut self.written, &mut trims)
             .is_err()
         {
             self.wait_for_index(turn.context.now);
         }
-        if !trims.is_empty() {
+        if !trims.is_empty() || self.to_trim.bytes() < unsearched_bytes {
+            self.report_search(turn, trims);
+        }
+    }
+
+    /// A search of the index has got further, and has found these zeroes. Both sides give up a pass that is silent, so a
+    /// long search reports even if it finds none.
+    fn report_search(&mut self, turn: &mut Turn, trims: Vec<(Range, Index)>) {
+        let layer = self.plan.layer();
+        if !trims.is_empty() || self.pieces_in_flight == 0 && turn.context.now - self.answered_at >= OVERDUE {
             self.pieces_in_flight += 1;
             self.send(turn, ResyncMessage::Trim(layer, trims), &Payload::EMPTY);
         }
@@ -520,6 +534,7 @@ impl Pass {
         reply: &ResyncMessage,
     ) {
         let (now, chunk_bytes) = (context.now, self.replica.chunk_bytes);
+        self.answered_at = now;
         if let ResyncMessage::Got(range, ..)
         | ResyncMessage::NoRoom(range, _)
         | ResyncMessage::Shadowed(range, _) = reply
@@ -568,6 +583,7 @@ impl Pass {
                     }
                 }
             }
+            (ResyncMessage::Got(..), Phase::Planning { .. }) => self.note_answered(0),
             (&ResyncMessage::GotIntentPart(bytes), Phase::Sending | Phase::CuttingShort) => {
                 self.window.note_answer(now, bytes);
                 self.note_answered(bytes);
@@ -680,7 +696,11 @@ impl Pass {
         assert!((BLOCK_BYTES..=REPAIR_PIECE_BYTES).contains(&self.piece_bytes));
         match self.phase {
             Phase::Offered | Phase::Planning { .. } => {
-                assert_eq!(self.pieces_in_flight, 0, "a layer follows all pieces of the last")
+                // One empty report of the search may be on its way.
+                assert!(
+                    self.pieces_in_flight <= 1 && self.bytes_in_flight == 0,
+                    "a layer follows all pieces of the last"
+                )
             }
             Phase::Sending => assert!(self.record.is_some(), "a pass sends without a record to resume from"),
             Phase::Ending | Phase::CutShort => {

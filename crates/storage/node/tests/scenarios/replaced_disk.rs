@@ -88,3 +88,27 @@ fn an_old_disk_does_not_serve_with_the_lost_node_after_its_successor_was_trusted
         assert_eq!(cluster.node(REBUILT).group(report.replicas[0].chunk).unwrap().is_untrusted(), is_waived);
     }
 }
+
+/// Bug 847. Reading the leader's index takes longer than a resync may be silent.
+#[test]
+fn a_disk_is_rebuilt_although_the_search_for_its_blocks_takes_long() {
+    let mut cluster = Cluster::start(1, |_| {});
+    cluster.write((0..4096).step_by(8));
+    for at in 0..2 {
+        cluster.machines[at].index_memory_bytes = 0;
+        cluster.kill(at);
+        cluster.boot(at);
+        cluster.settle();
+    }
+    crate::full_and_failed::idle(&mut cluster, 10);
+    cluster
+        .machines
+        .iter()
+        .for_each(|it| it.drive.set_latency(parvol_io::virt::Latency::micros(800_000, 800_000)));
+    cluster.kill(2);
+    cluster.wipe(2);
+    cluster.boot(2);
+    assert!(
+        cluster.run_within(600 * crate::SECOND, |cluster| (0..2).any(|at| cluster.counters(at).copies > 0))
+    );
+}

@@ -1,11 +1,11 @@
-//! A chunk needs a copy over a slow link, since its third voter is dead (C7).
+//! A chunk needs a copy or an election over a slow link, since its third voter is dead (C7).
 
 use parvol_client::Reply;
 use parvol_types::limits::{KIB, MIB};
 
 use crate::SECOND;
 use crate::cluster::{Cluster, PAGE};
-use crate::full_and_failed::{group, idle, write};
+use crate::full_and_failed::{answers, group, idle, write};
 
 /// Machine 2 is down, and will need a copy of 512 KiB.
 fn with_a_voter_behind() -> Cluster {
@@ -69,4 +69,23 @@ fn an_interrupted_copy_ends_at_a_few_kib_a_second() {
     for kib_per_second in (6..=14).rev() {
         assert!(an_interrupted_copy_ends(kib_per_second), "not at {kib_per_second} KiB/s");
     }
+}
+
+/// Bug 844. Machine 2 has the longer prefix, and must fetch all that lies beyond machine 1's hole.
+#[test]
+fn an_election_ends_although_its_entries_take_many_timeouts_to_arrive() {
+    let mut cluster = Cluster::start(1, |_| {});
+    cluster.add_bystander();
+    answers(&mut cluster, write(0, PAGE), "the first write");
+    let [leader, holed, behind] = [0, 1, 2].map(|at| cluster.machines[at].host.clone());
+    cluster.world.set_small_packet_bytes(32 << 10);
+    leader.cut_large_packets_to(&holed);
+    answers(&mut cluster, write(32, 128 * KIB), "the write that makes the hole");
+    leader.cut_to(&behind);
+    (1..25).for_each(|mib| answers(&mut cluster, write(mib, PAGE), "a write beyond the hole"));
+    assert!(group(&cluster, 1, 0).has_hole_before(group(&cluster, 0, 0).applied().last()));
+    cluster.cut_power(0);
+    cluster.world.set_connection_bytes_per_second(Some(16 * KIB));
+    cluster.submit(write(0, 512));
+    assert_eq!(cluster.reply_within(45 * SECOND), Some(Reply::Done));
 }
