@@ -71,6 +71,8 @@ fn golden_bodies_of_calls() {
         packed::<GatewayReport>("gateway's report"),
         packed::<(OwnerQuery, Option<GatewayReport>)>("owner's session"),
         packed::<(OwnerReply, Option<u32>)>("its answer"),
+        packed::<(OwnerQuery, Option<GatewayReport>, Option<u64>)>("owner's resumable session"),
+        packed::<(OwnerReply, Option<u32>, Option<u64>)>("its answer"),
         json_samples::<Attach>("attach"),
         json_samples::<Edition>("layout"),
         json_samples::<ReaderReport>("reader"),

@@ -4,6 +4,8 @@
 //! next query must show. So a session ends if either side restarts or is restored from a snapshot, or if another
 //! manager answers, whatever connections and proxies lie between the two. If the two were restored together, or between
 //! two queries, it ends on the [testimony](crate::set_back) of the nodes.
+//!
+//! A query that fails is repeated with the same token and nonce, so no outage ends a session.
 
 mod sessions;
 
@@ -14,10 +16,10 @@ use serde::{Deserialize, Serialize};
 pub use self::sessions::Sessions;
 use crate::control::Target;
 use crate::set_back::Testimony;
-use crate::{BootId, Epoch, SnapshotId, Term};
+use crate::{BootId, Epoch, SnapshotId, Term, Time};
 
-/// Either side ends a session if two exchanges in a row span this long by its own clock. The other side could have been
-/// snapshotted and restored in between, together with its clock.
+/// If two exchanges in a row span this long by either clock, one side could have been snapshotted and restored in between.
+/// The session then goes on only if the owner has run throughout, and finds that the two clocks agree.
 pub const SESSION_LAPSE: Duration = Duration::from_secs(5);
 
 /// Continues a session once.
@@ -43,6 +45,10 @@ pub struct OwnerQuery {
     pub testimonies: Vec<Testimony>,
     /// What came of the last snapshot that it was asked for: the volume's size at that instant, or a failure.
     pub snapshot: Option<(SnapshotId, Result<u64, SnapshotFailure>)>,
+    /// Drawn when the token is first shown, so it tells a repeat from the query of a restored owner. A caller that gives one
+    /// also checks the reply's [clock](OwnerReply::clock). It travels beside the query, since 0.2.0 has none.
+    #[serde(skip)]
+    pub nonce: Option<u64>,
 }
 
 /// Why a snapshot was given up. A number names a chunk.
@@ -89,6 +95,9 @@ pub struct OwnerReply {
     pub floors: Vec<(u32, Term)>,
     /// The chunks that seem to have no leader with a majority. The owner checks them even if it is idle.
     pub leaderless: Vec<u32>,
+    /// The manager's, as it answered. It travels beside the reply, since 0.2.0 has none.
+    #[serde(skip)]
+    pub clock: Option<Time>,
 }
 
 impl OwnerReply {

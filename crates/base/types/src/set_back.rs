@@ -21,6 +21,11 @@ const CLOCK_DRIFT: u32 = 1000;
 /// Allowed for the first cookie's way to its holder, when that pace is measured.
 const DELAY: Duration = Duration::from_millis(50);
 
+/// Whether a clock that counted `own` while another counted `other` has fallen further behind than drift explains.
+pub fn has_lost_time(own: Duration, other: Duration) -> bool {
+    own + CLOCK_SLACK < other - other / CLOCK_DRIFT
+}
+
 /// Marks a moment in its issuer's life.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cookie {

@@ -362,7 +362,18 @@ impl Managers {
         query: &OwnerQuery,
         report: Option<&GatewayReport>,
     ) -> Result<(OwnerReply, Option<u32>), CallError> {
-        self.post_packed(&format!("layouts/{volume}/session"), &(query, report))
+        let path = format!("layouts/{volume}/resumable-session");
+        match self.post_packed::<(_, _, Option<u64>)>(&path, &(query, report, query.nonce)) {
+            Ok((reply, unseen_chunk, clock)) => Ok((
+                OwnerReply { clock: clock.map(|nanos| parvol_types::Time { nanos }), ..reply },
+                unseen_chunk,
+            )),
+            // A manager of 0.2.0 lacks that call.
+            Err(CallError::Rejected(_)) => {
+                self.post_packed(&format!("layouts/{volume}/session"), &(query, report))
+            }
+            Err(error) => Err(error),
+        }
     }
 
     /// Every node.

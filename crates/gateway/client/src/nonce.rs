@@ -18,6 +18,11 @@ impl Nonces {
         now.nanos ^ *self.drawn.get_or_insert_with(|| self.source.as_ref().map_or(0, |draw| draw()))
     }
 
+    /// For use between two steps.
+    pub fn draw(&self, now: Time) -> u64 {
+        now.nanos ^ self.source.as_ref().map_or(0, |draw| draw())
+    }
+
     /// A number that outlived its step could be in a snapshot.
     pub fn end_step(&mut self) {
         self.drawn = None;

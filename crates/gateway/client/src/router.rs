@@ -269,13 +269,13 @@ impl Router {
         self.call(None, chunk, ask, Payload::EMPTY);
     }
 
-    /// Takes the manager's reply, which is absent if the session has ended.
+    /// Takes the manager's reply, which is absent if the call failed or the session has ended.
     pub fn manager_answered(&mut self, continuity: Continuity, reply: Option<&OwnerReply>) {
         match continuity {
             _ if planted!(self, VouchUnarmed) && self.vouching.is_armed(0) => {}
             Continuity::Ended => self.vouching.end_session(),
             Continuity::Begun => self.vouching.begin_session(),
-            Continuity::Continued => {}
+            Continuity::Continued | Continuity::Unknown => {}
         }
         self.vouches.extend(self.vouching.end_confirmation(reply));
         reply

@@ -222,6 +222,7 @@ impl Volume {
     /// Whether the chunk has answered in the present session with the manager, as vouching requires (C9).
     pub fn can_vouch_for(&self, chunk: u32) -> bool {
         self.stopped.is_none()
+            && !self.manager.has_failed()
             && (chunk as usize) < self.layout.chunks.len()
             && self.sessions.router.vouching.is_armed(chunk as usize)
     }
@@ -313,12 +314,14 @@ impl Volume {
     }
 
     /// What to ask the manager, if that is due. Each query needs one call of
-    /// [`handle_manager_reply`](Self::handle_manager_reply) before there is another.
+    /// [`handle_manager_reply`](Self::handle_manager_reply) before there is another. Call this at least once a second,
+    /// or the attachment takes itself to have been paused.
     pub fn poll_manager_query(&mut self, now: Time) -> Option<OwnerQuery> {
+        self.manager.note_running(now);
         self.manager_deadline().filter(|&due| due <= now)?;
         let wants_confirmation = self.wants_confirmation();
         self.is_confirming_takeover = self.takeover_awaits_manager();
-        let mut query = self.manager.query(now, wants_confirmation);
+        let mut query = self.manager.query(now, self.sessions.nonces.draw(now), wants_confirmation);
         self.sessions.router.vouching.begin_confirmation(&mut query);
         Some(OwnerQuery { snapshot: self.cuts.report(), ..query })
     }

@@ -1,16 +1,23 @@
 //! A manager's side of the owners' sessions. None outlives its memory, or a set-back of either side's machine.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
-use super::{OwnerQuery, SESSION_LAPSE, SessionToken};
+use super::{OwnerQuery, OwnerReply, SESSION_LAPSE, SessionToken};
 use crate::set_back::{Cookie, Issuer, SetBack, Testimony};
 use crate::{BootId, NodeId, Time, TimelineId, VolumeId};
 
-#[derive(Clone, Copy, Debug)]
+/// A copy of a query may be overtaken by this many later queries, and still do no harm.
+const RECALLED_QUERIES: usize = 16;
+
+#[derive(Clone, Debug)]
 struct Session {
     token: SessionToken,
     given_at: Time,
     machine: Option<BootId>,
+    /// What was said with that token.
+    is_continued: bool,
+    /// Those of its last queries, the latest first.
+    nonces: VecDeque<u64>,
 }
 
 /// All that one tenure of a manager keeps of them.
@@ -31,17 +38,36 @@ impl Sessions {
         Self { machine, last_token, cookies, ..Self::default() }
     }
 
-    /// Takes a query of the volume's latest owner. Returns the next token, and whether the session is unbroken.
-    pub fn answer(&mut self, now: Time, volume: VolumeId, query: &OwnerQuery) -> (SessionToken, bool) {
-        self.last_token.0 = self.last_token.0.wrapping_add(1);
-        let next = Session { token: self.last_token, given_at: now, machine: query.machine };
-        let last = self.sessions.insert(volume, next);
+    /// Takes a query of the volume's latest owner. Returns the parts of the reply that concern the session.
+    pub fn answer(&mut self, now: Time, volume: VolumeId, query: &OwnerQuery) -> OwnerReply {
         // What an owner passes on ends no session but its own.
-        let is_set_back = |it| self.shows_set_back(now, it) || self.is_news_of(query.machine, it);
-        let is_continued = last
-            .is_some_and(|last| Some(last.token) == query.token && now - last.given_at < SESSION_LAPSE)
-            && !query.testimonies.iter().any(is_set_back);
-        (next.token, is_continued)
+        let shows_restore = |it| self.shows_set_back(now, it) || self.is_news_of(query.machine, it);
+        let is_sound = !query.testimonies.iter().any(shows_restore);
+        let reply = OwnerReply { epoch: query.epoch, clock: Some(now), ..OwnerReply::default() };
+        if let Some(session) = self.sessions.get_mut(&volume) {
+            match session.nonces.iter().position(|&it| Some(it) == query.nonce) {
+                Some(0) => {
+                    session.is_continued &= is_sound;
+                    return OwnerReply { token: session.token, is_continued: session.is_continued, ..reply };
+                }
+                // Nobody waits for this reply but a restored owner, and that gets no token that it could use.
+                Some(_) => return reply,
+                None => {}
+            }
+        }
+        let last = self.sessions.remove(&volume);
+        let is_continued = is_sound
+            && last.as_ref().is_some_and(|last| {
+                Some(last.token) == query.token
+                    && (query.nonce.is_some() || now - last.given_at < SESSION_LAPSE)
+            });
+        let earlier = last.filter(|_| query.nonce.is_some()).into_iter().flat_map(|last| last.nonces);
+        let nonces = query.nonce.into_iter().chain(earlier).take(RECALLED_QUERIES).collect();
+        self.last_token.0 = self.last_token.0.wrapping_add(1);
+        let token = self.last_token;
+        self.sessions
+            .insert(volume, Session { token, given_at: now, machine: query.machine, is_continued, nonces });
+        OwnerReply { token, is_continued, ..reply }
     }
 
     /// Takes the testimonies in a node's report. Returns whether they show that this manager has been set back.

@@ -64,12 +64,12 @@ impl Cluster {
         if epoch != query.epoch {
             return Ok(OwnerReply { epoch, ..OwnerReply::default() });
         }
-        let (token, is_continued) = self.owner_sessions.answer(now, volume, query);
+        let session = self.owner_sessions.answer(now, volume, query);
         let records = &self.volumes[&volume].chunks;
         let floors = query.floors.iter().take(TRANSACTION_OPS);
         let floors =
             floors.filter_map(|&(index, _)| Some((index, records.get(index as usize)?.floor))).collect();
-        let mut reply = OwnerReply { epoch, token, is_continued, floors, ..OwnerReply::default() };
+        let mut reply = OwnerReply { floors, ..session };
         // Until the nodes have reported, they have had no chance to show that the metadata is old.
         if !self.is_warming_up(now) {
             let target = |&index: &u32| {

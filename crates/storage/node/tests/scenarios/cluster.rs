@@ -366,10 +366,11 @@ impl Cluster {
                 self.has_manager && self.gateway_has_manager || self.volume.state() == State::Attaching;
             let reply = is_heard.then(|| {
                 let heard_at = behind(&self.world, self.manager_lag);
-                let (token, is_continued) = self.sessions.answer(heard_at, VolumeId(1), &query);
+                let OwnerReply { token, is_continued, clock, .. } =
+                    self.sessions.answer(heard_at, VolumeId(1), &query);
                 self.store_floors(&query.floors);
                 self.snapshot_outcome = query.snapshot;
-                OwnerReply { is_continued, token, ..self.answer_owner(&query) }
+                OwnerReply { is_continued, token, clock, ..self.answer_owner(&query) }
             });
             self.volume.handle_manager_reply(now, reply);
             self.volume.step(now, &mut self.net);

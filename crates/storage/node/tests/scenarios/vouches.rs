@@ -25,3 +25,22 @@ fn answered_reads_do_not_keep_the_owner_from_vouching_for_a_write_that_waits() {
     });
     assert!(is_written);
 }
+
+/// Bug 869.
+#[test]
+fn an_outage_of_the_whole_network_beside_a_dead_node_needs_no_operator() {
+    for seconds in [3, 10, 600] {
+        let mut cluster = Cluster::start(1, |_| {});
+        cluster.write([0]);
+        cluster.kill(2);
+        cluster.write([0]);
+        idle(&mut cluster, 5);
+        cluster.machines.iter().for_each(|it| it.host.isolate(true));
+        cluster.has_manager = false;
+        idle(&mut cluster, seconds);
+        cluster.world.heal_net();
+        cluster.has_manager = true;
+        cluster.submit(Request::Read(Range::new(0, PAGE)));
+        assert!(cluster.reply_within(10 * SECOND) == Some(Reply::Data(cluster.page(0))), "after {seconds} s");
+    }
+}

@@ -41,6 +41,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(release))
         .routes(routes!(report))
         .routes(routes!(session))
+        .routes(routes!(resumable_session))
 }
 
 /// Every volume
@@ -379,6 +380,26 @@ async fn session(
     // The query may wait for the metadata, and the gateway sends later reports meanwhile.
     let unseen_chunk = report.and_then(|report| hear_report(&active, volume, report));
     pack((continue_session(&active, &manager, volume, query).await?, unseen_chunk))
+}
+
+/// Continue an owner's session with a query that may be repeated, in postcard
+///
+/// The same, with the query's nonce and the manager's clock.
+#[utoipa::path(post, path = "/v1/layouts/{volume}/resumable-session", tag = "gateways", params(("volume" = VolumeId, Path)),
+    request_body(content_type = "application/octet-stream"),
+    responses((status = OK, content_type = "application/octet-stream")))]
+async fn resumable_session(
+    active: Active,
+    State(manager): State<Arc<Manager>>,
+    Extension(caller): Extension<Caller>,
+    Path(volume): Path<VolumeId>,
+    body: Packed,
+) -> Answer {
+    caller.check_volume(active.0.manager_lock.cluster, volume)?;
+    let Some((query, report, nonce)) = body.unpack::<(_, Option<_>, _)>() else { return Ok(garbled()) };
+    let unseen_chunk = report.and_then(|report| hear_report(&active, volume, report));
+    let reply = continue_session(&active, &manager, volume, OwnerQuery { nonce, ..query }).await?;
+    pack((&reply, unseen_chunk, reply.clock.map(|clock| clock.nanos)))
 }
 
 pub(super) async fn continue_session(
