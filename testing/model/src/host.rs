@@ -486,7 +486,7 @@ impl Process {
             match effect {
                 Effect::Send { to, message } => self.damaged.extend(send(disk, to, message, out)),
                 Effect::Confirmed(round) => self.confirmed = Some(round),
-                Effect::Agreed(_) => unreachable!("this host watches no round"),
+                Effect::Agreed(..) => unreachable!("this host watches no round"),
                 Effect::Answer { asked, outcome } => {
                     if let Ok(at) = self.waiting.binary_search(&asked) {
                         out.events.push(Event::Answer(

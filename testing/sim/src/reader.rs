@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use parvol_client::{Options, Reply, Request, RequestId, Volume};
 use parvol_io::virt::{Host, VirtNet};
+use parvol_manager::cluster::Cluster;
 use parvol_types::control::Layout;
+use parvol_types::ownership::OwnerReply;
 use parvol_types::{Time, VolumeId};
 use rand::SeedableRng;
 
@@ -62,7 +64,12 @@ impl Reader {
         self.appetite > 0 && self.in_flight.len() < self.workload.depth
     }
 
-    pub fn step(&mut self, now: Time, history: &mut History) -> Result<(), Violation> {
+    pub fn step(
+        &mut self,
+        now: Time,
+        history: &mut History,
+        manager: Option<&Cluster>,
+    ) -> Result<(), Violation> {
         act_as("reader", 0);
         let clock = self.process.clock(now);
         while self.may_submit() {
@@ -77,13 +84,22 @@ impl Reader {
             self.in_flight.insert(id, history.begin_live_read(range));
         }
         self.volume.step(clock, &mut self.net);
+        if let Some(query) = self.volume.poll_manager_query(clock) {
+            let floors = manager.and_then(|it| it.floors(now, self.id, &query.chunks).ok());
+            count("floors confirmed to readers", floors.is_some().into());
+            self.volume.handle_manager_reply(
+                clock,
+                floors.map(|floors| OwnerReply { floors, ..Default::default() }),
+            );
+        }
         while let Some(completion) = self.volume.poll() {
             let read = self.in_flight.remove(&completion.id).expect("a request ends once");
             let reply: Reply = completion.result.expect("a reader's request only waits");
             history.end_live_read(read, &reply)?;
             count("answers to readers", 1);
         }
-        self.process.stepped(now, self.volume.deadline());
+        self.process
+            .stepped(now, self.volume.deadline().into_iter().chain(self.volume.manager_deadline()).min());
         if self.process.is_spinning() { Err(Violation::Spinning("a reader".into())) } else { Ok(()) }
     }
 }

@@ -144,7 +144,8 @@ impl Simulation {
         self.snapshots.step_readers(now, &mut self.histories)?;
         for reader in &mut self.readers {
             if reader.next_step().is_some_and(|due| due <= now) {
-                reader.step(now, self.histories.get_mut(&reader.id).expect("a volume has a history"))?;
+                let history = self.histories.get_mut(&reader.id).expect("a volume has a history");
+                reader.step(now, history, self.control.cluster.as_ref())?;
             }
         }
         self.verification.as_mut().map_or(Ok(()), |verification| verification.step_if_due(now))

@@ -207,7 +207,8 @@ pub struct Response {
     pub term: Term,
     /// The [count](Tick::count) of that replica's clock, if it served as the leader.
     pub ticks: Option<u64>,
-    /// Whether that replica was untrusted, which the owner may be able to vouch for.
+    /// Whether that replica was untrusted, which the owner may be able to vouch for. With what a reader has asked for, it
+    /// says that some voter was not heard, so a later leader may have been vouched for.
     pub is_untrusted: bool,
     /// Comes with the answer to a read, and to a command whose number the leader already knew. With the answer to a
     /// fence, it is about the previous owner.

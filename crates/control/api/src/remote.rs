@@ -376,6 +376,26 @@ impl Managers {
         }
     }
 
+    /// The floors of these chunks, from a manager that is active after this call has begun.
+    pub fn floors(
+        &self,
+        volume: VolumeId,
+        chunks: &[u32],
+    ) -> Result<Vec<(u32, parvol_types::Term)>, CallError> {
+        match self.post_packed(&format!("layouts/{volume}/floors"), &chunks) {
+            // A manager of 0.2.0 lacks that call.
+            Err(CallError::Rejected(_)) => {
+                let floors =
+                    self.layout(volume, WatchCursor::default())?.ok_or_else(garbled)?.1.layout.floors;
+                let of = |&chunk| {
+                    floors.iter().copied().find(|it| it.0 == chunk).unwrap_or((chunk, Default::default()))
+                };
+                Ok(chunks.iter().map(of).collect())
+            }
+            answer => answer,
+        }
+    }
+
     /// Every node.
     pub fn nodes(&self) -> Result<Vec<NodeView>, CallError> {
         self.get("nodes")

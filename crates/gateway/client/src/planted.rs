@@ -17,6 +17,8 @@ pub enum Fault {
     IgnoreFingerprints,
     /// Two commands with the same number and contents have the same fingerprint.
     TimelessFingerprints,
+    /// A reader passes on an answer to which some voter has not agreed, without asking for the floor.
+    ReaderAsksNoManager,
     /// An owner never compares the chunk's commands with its own.
     IgnoreForeignCommands,
     /// A write that follows a snapshot does not wait for its chunk's freeze.

@@ -19,11 +19,12 @@ use parvol_types::reader::LiveQuery;
 use parvol_types::request::RequestError;
 use parvol_types::timing::{BEAT, MEMORY, OVERDUE, STUCK};
 use parvol_types::vouch::Vouch;
-use parvol_types::{BootId, ChunkId, Epoch, NodeId, Range, SnapshotId, Time, VolumeId};
+use parvol_types::{BootId, ChunkId, Epoch, NodeId, Range, SnapshotId, Term, Time, VolumeId};
 use parvol_wire::{Frame, Payload, Request, RequestBody, Response, ResponseBody, SnapshotQuery, Transport};
 use tracing::warn;
 
 use self::call::Call;
+use self::held_reads::{HeldRead, HeldReads};
 use self::route::Route;
 use crate::RequestId;
 use crate::command_record::CommandRecord;
@@ -33,6 +34,7 @@ use crate::manager_session::Continuity;
 use crate::vouching::Vouching;
 
 mod call;
+mod held_reads;
 mod route;
 
 /// Marks the tag of a probe. The other bits are its chunk.
@@ -72,6 +74,7 @@ pub(crate) enum View {
 #[derive(Debug)]
 pub(crate) struct Router {
     pub vouching: Vouching,
+    pub held_reads: HeldReads,
     pub record: Option<CommandRecord>,
     pub machine: Option<BootId>,
     #[cfg(feature = "planted-faults")]
@@ -103,6 +106,7 @@ impl Router {
         let first = CallId(IGNORED_TAG + 1);
         let mut router = Self {
             vouching: Vouching::new(epoch),
+            held_reads: HeldReads::default(),
             record: None,
             machine: None,
             #[cfg(feature = "planted-faults")]
@@ -208,6 +212,7 @@ impl Router {
     /// Forgets a call that changes nothing.
     pub fn forget(&mut self, id: CallId) {
         self.calls.remove(&id);
+        self.held_reads.forget(id);
     }
 
     pub fn has_payload(&self, id: CallId) -> bool {
@@ -283,6 +288,22 @@ impl Router {
             .flat_map(|reply| &reply.leaderless)
             .for_each(|&chunk| self.vouching.check(chunk as usize));
         self.make_checks();
+    }
+
+    /// Takes the manager's reply to a reader. A read that was answered from below a floor is made again. So is one
+    /// that got no floor, since the lost voter may return before a manager does.
+    pub fn floors_confirmed(&mut self, floors: &[(u32, Term)]) {
+        let floors = BTreeMap::from_iter(floors.iter().copied());
+        floors.iter().for_each(|(&chunk, &floor)| self.vouching.raise_floor(chunk as usize, floor));
+        for (id, HeldRead { mut call, term, answer }) in self.held_reads.end_query() {
+            if floors.get(&(call.chunk() as u32)).is_some_and(|&floor| term >= floor) {
+                self.answers.push_back(answer);
+            } else {
+                call.recall();
+                self.calls.insert(id, call);
+                self.sweep_by(Time::default());
+            }
+        }
     }
 
     pub fn handle(&mut self, now: Time, net: &mut impl Transport, event: NetEvent) {
@@ -425,16 +446,15 @@ impl Router {
                 if let (RequestBody::Fence(_), Ok(_)) = (&call.message.ask, &result) {
                     self.record.iter_mut().for_each(|record| record.fenced(chunk, applied_epoch));
                 }
-                let (ask, shows_restore) = (call.message.ask, origin == Origin::Foreign);
-                self.answers.push_back(Answered {
-                    request,
-                    chunk,
-                    ask,
-                    result,
-                    shows_restore,
-                    landed_earlier,
-                    payload,
-                });
+                let (ask, shows_restore) = (call.message.ask.clone(), origin == Origin::Foreign);
+                let needs_floor =
+                    self.view == View::Live && is_untrusted && request.is_some() && result.is_ok();
+                let answer = Answered { request, chunk, ask, result, shows_restore, landed_earlier, payload };
+                if needs_floor && !planted!(self, ReaderAsksNoManager) {
+                    self.held_reads.hold(CallId(tag), HeldRead { call, term, answer });
+                } else {
+                    self.answers.push_back(answer);
+                }
             }
         }
     }

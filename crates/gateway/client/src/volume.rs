@@ -84,7 +84,8 @@ struct Load {
 /// [`handle`](Self::handle) and [`advance`](Self::advance) instead.
 ///
 /// The caller also carries each [query](Self::poll_manager_query) to the manager and its reply back. The takeover
-/// needs that, and so does vouching for replicas. Reads and writes do not (C12).
+/// needs that, and so does vouching for replicas. Reads and writes do not (C12). A reader's query asks only for
+/// the floors of its chunks, and its reads wait for that while a voter is lost.
 #[derive(Debug)]
 pub struct Volume {
     layout: Layout,
@@ -322,6 +323,7 @@ impl Volume {
         let wants_confirmation = self.wants_confirmation();
         self.is_confirming_takeover = self.takeover_awaits_manager();
         let mut query = self.manager.query(now, self.sessions.nonces.draw(now), wants_confirmation);
+        query.chunks = self.sessions.router.held_reads.begin_query();
         self.sessions.router.vouching.begin_confirmation(&mut query);
         Some(OwnerQuery { snapshot: self.cuts.report(), ..query })
     }
@@ -329,6 +331,13 @@ impl Volume {
     /// Takes the reply to the last query, or `None` if the call failed. The volume then needs a step.
     pub fn handle_manager_reply(&mut self, now: Time, reply: Option<OwnerReply>) {
         let continuity = self.manager.answered(now, reply.as_ref());
+        if self.is_read_only() {
+            self.sessions.router.floors_confirmed(&reply.unwrap_or_default().floors);
+            while let Some(answered) = self.sessions.router.poll() {
+                self.answered(now, answered);
+            }
+            return;
+        }
         self.sessions
             .router
             .manager_answered(continuity, reply.as_ref().filter(|_| continuity != Continuity::Ended));
@@ -343,7 +352,9 @@ impl Volume {
     /// When the next query of the manager is due. It is not part of the [`deadline`](Self::deadline).
     pub fn manager_deadline(&self) -> Option<Time> {
         let is_urgent = self.wants_confirmation() || self.cuts.has_news();
-        self.manager.deadline(is_urgent).filter(|_| self.stopped.is_none() && !self.is_read_only())
+        self.manager
+            .deadline(is_urgent)
+            .filter(|_| self.stopped.is_none() && (is_urgent || !self.is_read_only()))
     }
 
     /// Whether there is room for a request with this much data to write. A front end that submits
@@ -483,7 +494,8 @@ impl Volume {
     }
 
     fn wants_confirmation(&self) -> bool {
-        self.takeover_awaits_manager() || self.sessions.router.vouching.wants_confirmation()
+        let Router { vouching, held_reads, .. } = &self.sessions.router;
+        self.takeover_awaits_manager() || vouching.wants_confirmation() || !held_reads.is_empty()
     }
 
     /// The chunks are armed first, so that a volume can vouch from the moment that it is ready.

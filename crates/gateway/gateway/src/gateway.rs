@@ -200,6 +200,9 @@ impl Gateway {
             (managers.clone(), mailbox.clone(), reader::name(&config, found.as_ref()));
         mailbox::spawn("report", move || reporter::run_reader(&callee, key.volume, name, &asked))
             .map_err(Error::Start)?;
+        let ((queries, received), callee, told) = (mpsc::channel(), managers.clone(), mailbox.clone());
+        mailbox::spawn("floors", move || reader::carry_queries(&callee, key.volume, received, &told))
+            .map_err(Error::Start)?;
         let watcher = LayoutWatcher { managers, volume: key, owner: None, mailbox };
         mailbox::spawn("layout", move || watcher.run()).map_err(Error::Start)?;
         let options = Options { io_timeout: config.io_timeout };
@@ -208,9 +211,8 @@ impl Gateway {
             None => Volume::open_read_only(layout, options)?,
         };
         volume.set_limits(config.read_limits);
-        let (no_queries, _) = mpsc::channel();
         EventLoop::new(&config, id.epoch, reserve_bytes, reactor, transport, DataPath { volume, front_end })
-            .run(&messages, no_queries, tell)
+            .run(&messages, queries, tell)
     }
 }
 

@@ -1,11 +1,16 @@
 //! Finding the snapshot or the volume that a gateway is to serve read-only. It takes nothing from anyone, so there is nothing to release.
 
 use std::mem::discriminant;
+use std::sync::mpsc::Receiver;
 
 use parvol_api::remote::{CallError, Managers};
 use parvol_api::{Attachment, Rejection, SnapshotState, SnapshotView, WatchCursor, split_snapshot_name};
+use parvol_io::mailbox::Mailbox;
+use parvol_types::VolumeId;
+use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use tracing::warn;
 
+use crate::event_loop::Message;
 use crate::{AttachmentId, Config, Error, Loss};
 
 /// Waits for a manager. The attachment has a reader's grant. Gives `None` if told to stop first.
@@ -58,4 +63,23 @@ fn try_to_find(managers: &Managers, name: &str) -> Result<(Option<SnapshotView>,
     let edition = managers.layout(volume, WatchCursor::default())?;
     let (_, attachment) = edition.ok_or_else(|| CallError::TooEarly("the manager sent no layout".into()))?;
     Ok((snapshot, Attachment { grant, ..attachment }))
+}
+
+/// Answers a reader's queries for floors, until the event loop has gone.
+pub(crate) fn carry_queries(
+    managers: &Managers,
+    volume: VolumeId,
+    queries: Receiver<OwnerQuery>,
+    mailbox: &Mailbox<Message>,
+) {
+    let mut has_failed = false;
+    for query in queries {
+        let floors = managers.floors(volume, &query.chunks);
+        if let (false, Err(error)) = (std::mem::replace(&mut has_failed, floors.is_err()), &floors) {
+            warn!("reads wait for a manager, since a replica does not answer: {error}");
+        }
+        mailbox.send(Message::ManagerReply(
+            floors.ok().map(|floors| OwnerReply { floors, ..OwnerReply::default() }),
+        ));
+    }
 }

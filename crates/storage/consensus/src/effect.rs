@@ -70,7 +70,8 @@ pub enum Effect {
     /// Reads that were given this round or an earlier one may be answered.
     Confirmed(Round),
     /// Every voter that is not lost has agreed to this [watched](crate::Group::watch_round) round, and the earlier ones.
-    Agreed(Round),
+    /// The second is the last of them to which every voter has.
+    Agreed(Round, Round),
     /// The log no longer has what a follower needs. Take a [checkpoint](crate::Group::checkpoint),
     /// then send it all blocks whose stamp is after `since` (see
     /// [`begin_resync`](crate::Group::begin_copy)), and call

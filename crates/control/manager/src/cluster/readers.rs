@@ -1,4 +1,5 @@
 //! Who reads each volume without owning it, and when it was last backed up. Both are only shown.
+//! A reader may also ask for floors.
 
 use std::collections::BTreeMap;
 
@@ -6,7 +7,7 @@ use parvol_api::{GATEWAY_SILENCE, ReaderReport, Rejection};
 use parvol_types::limits::{MAX_NAME_BYTES, SHOWN_READERS};
 use parvol_types::text::printable;
 use parvol_types::version::Program;
-use parvol_types::{Time, VolumeId};
+use parvol_types::{Term, Time, VolumeId};
 
 use super::{Change, Cluster, VolumeRecord};
 
@@ -54,6 +55,13 @@ impl Cluster {
                 readers.insert(report.token, KnownReader { name, program: report.program, reported_at: now });
             }
         }
+    }
+
+    /// The floors of these chunks. The caller has proved, since it was asked, that this manager is still active.
+    pub fn floors(&self, now: Time, volume: VolumeId, chunks: &[u32]) -> Result<Vec<(u32, Term)>, Rejection> {
+        self.check_metadata(now)?;
+        let records = &self.volumes.get(&volume).ok_or(Rejection::VolumeGone)?.chunks;
+        Ok(chunks.iter().filter_map(|&index| Some((index, records.get(index as usize)?.floor))).collect())
     }
 
     /// Fails unless the volume may be read.

@@ -123,7 +123,10 @@ fn allows(role: &Role, method: &Method, route: &str, node: Option<NodeId>) -> bo
         ("/v1/nodes/{id}/orders", role) => node.is_some_and(|node| role.may_be(node)),
         (_, Role::Admin) => true,
         ("/v1/volumes/{name}/snapshots/{snapshot}/backup", Role::Client(_) | Role::Reader(_)) => true,
-        ("/v1/layouts/{volume}/read-grant" | "/v1/layouts/{volume}/reader", Role::Reader(_)) => true,
+        (
+            "/v1/layouts/{volume}/read-grant" | "/v1/layouts/{volume}/reader" | "/v1/layouts/{volume}/floors",
+            Role::Reader(_),
+        ) => true,
         (
             "/v1/volumes/{name}"
             | "/v1/volumes/{name}/snapshots"

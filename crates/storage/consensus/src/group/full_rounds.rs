@@ -101,7 +101,8 @@ impl Group {
         }
         if agreed > leader.rounds.agreed {
             leader.rounds.agreed = agreed;
-            self.effects.push(Effect::Agreed(agreed));
+            let by_all = leader.voters().map(|peer| peer.agreement.counted).fold(agreed, Round::min);
+            self.effects.push(Effect::Agreed(agreed, by_all));
         }
         self.ask_questions();
         limit

@@ -108,7 +108,7 @@ impl Replica {
                 self.requests.on_answer(turn, self.group.chunk_state(), asked, outcome)
             }
             Effect::Confirmed(round) => self.requests.on_confirmed(turn, round),
-            Effect::Agreed(round) => self.requests.on_agreed(turn, round),
+            Effect::Agreed(round, by_all) => self.requests.on_agreed(turn, round, by_all),
             Effect::Resync { to, .. } => self.resync_sender.start(to, turn.context.now),
             Effect::Elected { filled, skipped } => {
                 tracing::debug!(%chunk, term = %self.group.term(), filled, skipped, "elected");

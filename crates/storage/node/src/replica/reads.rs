@@ -58,6 +58,7 @@ pub(super) struct ClientReads {
     reads: VecDeque<Read>,
     confirmed: Round,
     agreed: Round,
+    agreed_by_all: Round,
 }
 
 impl ClientReads {
@@ -265,8 +266,8 @@ impl ClientReads {
         self.finish_reads(turn);
     }
 
-    pub fn on_agreed(&mut self, turn: &mut Turn, round: Round) {
-        self.agreed = round;
+    pub fn on_agreed(&mut self, turn: &mut Turn, round: Round, by_all: Round) {
+        (self.agreed, self.agreed_by_all) = (round, by_all);
         self.finish_reads(turn);
     }
 
@@ -317,8 +318,12 @@ impl ClientReads {
             return false;
         }
         turn.context.scheduler.memory.release(self.reads[at].request.tenant, self.reads[at].held_bytes());
-        let Read { request: Request { client, payload, .. }, answer, applied, overlay, .. } =
-            self.reads.remove(at).expect("it was just seen");
+        let Read {
+            request: Request { mut client, payload, ask, .. }, round, answer, applied, overlay, ..
+        } = self.reads.remove(at).expect("it was just seen");
+        if matches!(ask, RequestBody::Live(_)) {
+            client.is_untrusted = round > self.agreed_by_all;
+        }
         let payload = match overlay {
             Some(overlay) => Payload::new(overlay.lay_over(payload.bytes())),
             None => payload,

@@ -415,8 +415,8 @@ impl Requests {
         self.reads.on_confirmed(turn, round);
     }
 
-    pub fn on_agreed(&mut self, turn: &mut Turn, round: Round) {
-        self.reads.on_agreed(turn, round);
+    pub fn on_agreed(&mut self, turn: &mut Turn, round: Round, by_all: Round) {
+        self.reads.on_agreed(turn, round, by_all);
     }
 
     /// After damage the read starts again, round and all: repaired blocks may be newer than its round.

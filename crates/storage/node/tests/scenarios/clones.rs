@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use parvol_client::{Reply, Request, State};
+use parvol_client::{Reply, Request, State, Volume};
 use parvol_consensus::Group;
 use parvol_types::vouch::terms_of;
 use parvol_types::{ChunkId, Epoch, Range, VolumeId};
@@ -33,10 +33,8 @@ fn cut(cluster: &Cluster, side: &[usize], other_side: &[usize]) {
     }
 }
 
-/// Bug 135.
-#[test]
-fn the_next_owner_reads_nothing_from_the_original_of_a_clone_that_was_vouched_for() {
-    let mut cluster = written();
+/// Page 0 is written on machine 2 and a clone of machine 1, while the original still serves beside machine 0.
+fn write_on_a_clone(mut cluster: Cluster) -> Cluster {
     cluster.machines[0].gets_node_spec = false;
     let original = cluster.start_clone(1);
     let hosts = |cluster: &Cluster, side: [usize; 2]| side.map(|at| cluster.machines[at].host.clone());
@@ -48,7 +46,44 @@ fn the_next_owner_reads_nothing_from_the_original_of_a_clone_that_was_vouched_fo
     }
     cluster.write([0]);
     assert!(group(&cluster, 0).is_serving(), "the original's side has noticed");
+    cluster
+}
 
+/// Bug 981.
+fn read_beside_the_original(tune: impl Fn(&mut Volume)) {
+    for has_manager in [false, true] {
+        let cluster = written();
+        let mut reader = Volume::open_read_only(cluster.layout(), Default::default()).unwrap();
+        tune(&mut reader);
+        let mut cluster = write_on_a_clone(cluster);
+        cluster.attach_reader();
+        (cluster.volume, cluster.gateway_has_manager) = (reader, has_manager);
+        cluster.submit(Request::Read(Range::new(0, PAGE)));
+        let is_current = |cluster: &Cluster, reply| reply == Reply::Data(cluster.page(0));
+        let early = cluster.reply_within(20 * SECOND);
+        cluster.gateway_has_manager = true;
+        cluster.volume.set_layout(cluster.layout()).unwrap();
+        let reply = early.or_else(|| cluster.reply_within(20 * SECOND)).expect("the read is answered");
+        assert!(is_current(&cluster, reply), "a stale page was read");
+    }
+}
+
+#[test]
+fn a_reader_reads_nothing_from_the_original_of_a_clone_that_was_vouched_for() {
+    read_beside_the_original(|_| {});
+}
+
+#[test]
+#[cfg(feature = "planted-faults")]
+#[should_panic(expected = "a stale page was read")]
+fn a_reader_does_unless_it_asks_for_the_floor() {
+    read_beside_the_original(|reader| reader.plant(parvol_client::Fault::ReaderAsksNoManager));
+}
+
+/// Bug 135.
+#[test]
+fn the_next_owner_reads_nothing_from_the_original_of_a_clone_that_was_vouched_for() {
+    let mut cluster = write_on_a_clone(written());
     (1..3).for_each(|at| cluster.kill(at));
     cluster.erase_clone(1);
     cluster.take_over();

@@ -365,6 +365,9 @@ impl Cluster {
             let is_heard =
                 self.has_manager && self.gateway_has_manager || self.volume.state() == State::Attaching;
             let reply = is_heard.then(|| {
+                if self.volume.is_read_only() {
+                    return self.answer_reader(&query);
+                }
                 let heard_at = behind(&self.world, self.manager_lag);
                 let OwnerReply { token, is_continued, clock, .. } =
                     self.sessions.answer(heard_at, VolumeId(1), &query);

@@ -41,6 +41,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(release))
         .routes(routes!(report))
         .routes(routes!(session))
+        .routes(routes!(floors))
         .routes(routes!(resumable_session))
 }
 
@@ -359,6 +360,24 @@ fn hear_report(active: &Active, volume: VolumeId, report: GatewayReport) -> Opti
         lock(&active.0.watch.monitor).hear(now, volume, report);
     }
     unseen_chunk
+}
+
+/// Confirm the floors of some chunks, in postcard
+///
+/// A reader needs them before it uses an answer to which some voter has not agreed.
+#[utoipa::path(post, path = "/v1/layouts/{volume}/floors", tag = "gateways", params(("volume" = VolumeId, Path)),
+    request_body(content_type = "application/octet-stream"),
+    responses((status = OK, content_type = "application/octet-stream")))]
+async fn floors(
+    active: Active,
+    Extension(caller): Extension<Caller>,
+    Path(volume): Path<VolumeId>,
+    body: Packed,
+) -> Answer {
+    caller.check_volume(active.0.manager_lock.cluster, volume)?;
+    let Some(chunks) = body.unpack::<Vec<u32>>() else { return Ok(garbled()) };
+    active.block(ActiveManager::confirm).await?;
+    pack(active.0.read(|cluster, now| cluster.floors(now, volume, &chunks))?)
 }
 
 /// Continue an owner's session, in postcard

@@ -183,6 +183,11 @@ impl Cluster {
         })
     }
 
+    pub fn answer_reader(&self, query: &OwnerQuery) -> OwnerReply {
+        let floor = |&chunk| (chunk, self.floors.get(&chunk).copied().unwrap_or_default());
+        OwnerReply { floors: query.chunks.iter().map(floor).collect(), ..OwnerReply::default() }
+    }
+
     /// What a manager that hears every running node tells a gateway.
     pub fn answer_owner(&self, query: &OwnerQuery) -> OwnerReply {
         let target = |&index: &u32| {
