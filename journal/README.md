@@ -423,7 +423,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [574](bugs/574-stored-entry-still-marked-as-writing.md): An entry that counted as stored was still marked as being written.
 - [575](bugs/575-late-duplicate-is-never-released.md): An idle follower kept a late duplicate of a released entry.
 - [576](bugs/576-model-erases-a-queued-entry.md): The model erased an entry of a host that was resumed with its memory.
-- [590](bugs/590-returned-disk-is-not-vouched-for.md): A disk that returns after two were gone can wait for an operator. **Open.**
+- [590](bugs/590-returned-disk-is-not-vouched-for.md): A disk that returns after two were gone can wait for an operator.
 - [720](bugs/720-read-error-cuts-the-journal.md): A read error at a start made recovery overwrite a sound journal.
 - [721](bugs/721-index-page-given-up-in-an-outage.md): A page of the index was given up during a passing outage.
 - [722](bugs/722-failure-at-a-start-not-retired.md): A write or a sync that failed at a start did not retire the disk.
@@ -483,13 +483,13 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [841](bugs/841-many-readers-stall.md): About a hundred readers of one volume disconnect each other. **Open.**
 - [842](bugs/842-overwrite-counts-as-stalled.md): A write that waits for an earlier one is taken for one that lacks space.
 - [843](bugs/843-tls12-client-is-cut-off.md): An NBD client with TLS 1.2 is cut off after at most 256 GiB.
-- [844](bugs/844-merge-never-ends.md): An election never ends if the candidate must fetch much over a slow link. **Open.**
+- [844](bugs/844-merge-never-ends.md): An election never ends if the candidate must fetch much over a slow link.
 - [845](bugs/845-reads-keep-vouch-away.md): One hung disk and one restart stop a chunk's writes.
 - [846](bugs/846-vouch-too-large.md): The owner of a volume of 8 TB or more can fail to vouch.
-- [847](bugs/847-resync-plans-too-long.md): A rebuild never begins if reading the leader's index takes over 5 s. **Open.**
+- [847](bugs/847-resync-plans-too-long.md): A rebuild never begins if reading the leader's index takes over 5 s.
 - [848](bugs/848-border-write-starves.md): A write across a chunk border can wait for seconds under load.
-- [849](bugs/849-new-volume-beside-dead-node.md): With a node down, a volume made just after the last was deleted waits. **Open.**
-- [850](bugs/850-reused-address-no-vouch.md): A new node on a dead node's address keeps an owner from vouching. **Open.**
+- [849](bugs/849-new-volume-beside-dead-node.md): With a node down, a volume made just after the last was deleted waits.
+- [850](bugs/850-reused-address-no-vouch.md): A new node on a dead node's address keeps an owner from vouching.
 - [851](bugs/851-recovery-unmade-replica.md): After a recovery, a chunk waits if one node never made its replica. **Open.**
 - [852](bugs/852-new-disk-joins-empty-metadata.md): A new disk that starts before a recovery is shut out after it.
 - [853](bugs/853-unusable-renewal-stops-grants.md): A wrong new credential silently ends a gateway's renewal of its grant.
@@ -498,7 +498,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [856](bugs/856-takeover-raises-no-alert.md): `ParvolRequestsFailing` does not fire for a takeover. **Open.**
 - [857](bugs/857-format-as-root-locks-out-the-node.md): `node format` as root locks a node out of its directory. **Open.**
 - [858](bugs/858-authority-with-wrong-key-issues.md): `tls issue` signs with a key that is not its authority's. **Open.**
-- [859](bugs/859-wrong-mtu-slows-every-read.md): A node with a wrong MTU makes a reader wait 4 s again and again. **Open.**
+- [859](bugs/859-wrong-mtu-slows-every-read.md): A node with a wrong MTU makes a reader wait 4 s again and again.
 - [860](bugs/860-many-snapshots-rebuild-loops.md): With hundreds of snapshots, an interrupted rebuild barely moves. **Open.**
 - [861](bugs/861-resync-fills-follower.md): An interrupted rebuild of a volume with snapshots can fill the new node. **Open.**
 - [862](bugs/862-rotation-restarts-rebuild.md): A rebuild never ends while snapshots are rotated quickly. **Open.**

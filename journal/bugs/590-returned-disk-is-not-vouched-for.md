@@ -1,7 +1,5 @@
 # 590. A disk that returns after two were gone can wait for an operator
 
-**This bug is open.**
-
 ## How it showed
 The audit's part `recipes` hung at 93ab817e, in [Two disks are gone](../../docs/operate.md#two-disks-are-gone). Nodes 2 and 3 were killed and started on empty disks.
 Node 2 was stopped 160 ms later, and started on its old disk. The volume had stayed attached, so its owner should have vouched for that disk.
@@ -12,12 +10,13 @@ That ended the stall. The replicas were then equal, and the recipe's marked bloc
 An independent test of the operator's commands reproduced it 4 times of 4. The empty disk must start within about 3.5 s of the loss.
 
 ## Cause
-It is verified that exactly the chunks that list node 2 as leaving wait. The rest is from reading the code.
-The dead leader's last report still counts as serving, so the manager replaces node 2's replica (`cluster/repair.rs`), and the old disk leaves the chunk's target.
-`choose_helpful` in `vouch.rs` wants two replicas of the target, finds one, and makes no vouch. The same happens if the second disk fails during the first one's rebuild.
+A dead node's last report counts for 3.5 s. So the chunk seemed to serve, the manager replaced node 2's replica, and the old disk left the target. A vouch needs two replicas of the target.
 
 ## Fix
-None yet. The manager could replace a replica only on a leader's report that came after the new disk's first heartbeat. A failure during the rebuild would still need `node trust`.
+A member on a replaced disk is written off only once each member that is in sync has reported since the new disk first did, or counts as down. That delays a rebuild by up to a second.
+
+If the second disk fails later, during the rebuild, the chunk still waits for `node trust`. The owner must not vouch then: the absent voter and the new disk may have become a majority,
+in a move that the two in reach have missed or forgotten. The recipe now says so.
 
 ## Tests
-`testing/cases/operator/old-disk-not-vouched.py` is expected to fail. The recipe in `make test` can meet this bug too.
+`no_member_is_written_off_on_the_last_report_of_a_node_that_failed_with_it` in `manager/tests/repair/replaced_disks.rs`, and `testing/cases/operator/old-disk-not-vouched.py`.

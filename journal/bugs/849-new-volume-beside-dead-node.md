@@ -1,16 +1,14 @@
 # 849. With a node down, a volume made just after the last was deleted waits
 
-**This bug is open.**
-
 ## How it showed
 An independent test of replication found it in 0.2.0.
 One of three nodes is down. The only volume is deleted, and another is made at once. It does not attach.
 
 ## Cause
-From reading the code: a node without replicas has no peers, and counts as isolated (`continuity.rs`). Unless the manager has heard that it is empty, its next replicas begin untrusted.
+A node whose last replica goes has no peers, and becomes isolated. Its next replicas are trusted only if the manager calls them its first, and that took a report between the deletion and the creation.
 
 ## Fix
-None yet. What could be tried: found no chunk on such a node until it has reported that it is empty.
+The deletion itself marks each node that it empties as unused, as of that node's last report. That is what a report which was still on its way would have done.
 
 ## Tests
-`testing/cases/protocol/new-volume-beside-dead-node.py` is expected to fail.
+`a_node_is_new_again_as_soon_as_its_last_volume_is_deleted` in `manager/tests/set_backs.rs`, and `testing/cases/protocol/new-volume-beside-dead-node.py`.
