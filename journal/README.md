@@ -510,6 +510,11 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [868](bugs/868-scrub-forgets-its-layer.md): A restart makes the scrub repeat all of a chunk's snapshots.
 - [869](bugs/869-short-outage-ends-vouching.md): With one node down, a network outage of 3 s needs an operator. **Open.**
 - [870](bugs/870-snapshots-starve-the-event-loop.md): Many snapshots of many replicas slow a node, and can stop the cluster.
+- [866](bugs/866-hung-disk-blocks-restart.md): A server that was stopped with a hung disk cannot start again. **Open.**
+- [867](bugs/867-hung-at-start-not-replaced.md): A reload misses a replaced disk if the old one hung at the start. **Open.**
+- [868](bugs/868-scrub-forgets-its-layer.md): A restart makes the scrub repeat all of a chunk's snapshots. **Open.**
+- [869](bugs/869-short-outage-ends-vouching.md): With one node down, a network outage of 3 s needs an operator.
+- [870](bugs/870-snapshots-starve-the-event-loop.md): Many snapshots of many replicas slow a node, and can stop the cluster. **Open.**
 - [871](bugs/871-memory-limit-deadlock.md): A mount can deadlock in a memory cgroup that it shares with a writer.
 - [872](bugs/872-memory-limit-no-new-gateway.md): In a full memory cgroup, a mount's new gateway may never start.
 - [873](bugs/873-reload-at-etcd-quota.md): Reloading a mount while etcd is at its quota stops its I/O.
@@ -550,3 +555,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1013](bugs/1013-reload-with-a-bad-credential.md): A reload restarted a node on a credential that it had just refused.
 - [1014](bugs/1014-reload-check-misses.md): Four mistakes passed a reload's check.
 - [1015](bugs/1015-replaced-client-reconnects.md): A replaced client reconnected and wrote over its successor.
+- [982](bugs/982-no-vouch-after-a-pause-or-a-new-manager.md): With one node down, a paused gateway or a new manager can leave a chunk waiting. **Open.**
