@@ -494,6 +494,10 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [852](bugs/852-new-disk-joins-empty-metadata.md): A new disk that starts before a recovery is shut out after it.
 - [853](bugs/853-unusable-renewal-stops-grants.md): A wrong new credential silently ends a gateway's renewal of its grant.
 - [854](bugs/854-etcd-page-over-4-mib.md): On etcd 3.4.16, no manager starts beyond about 52,000 chunks.
+- [851](bugs/851-recovery-unmade-replica.md): After a recovery, a chunk waits if one node never made its replica.
+- [852](bugs/852-new-disk-joins-empty-metadata.md): A new disk that starts before a recovery is shut out after it. **Open.**
+- [853](bugs/853-unusable-renewal-stops-grants.md): A wrong new credential silently ends a gateway's renewal of its grant. **Open.**
+- [854](bugs/854-etcd-page-over-4-mib.md): On etcd 3.4.16, no manager starts beyond about 52,000 chunks. **Open.**
 - [855](bugs/855-etcd-3.5-with-tls.md): A manager cannot use etcd 3.5.7 over TLS. **Open.**
 - [856](bugs/856-takeover-raises-no-alert.md): `ParvolRequestsFailing` does not fire for a takeover. **Open.**
 - [857](bugs/857-format-as-root-locks-out-the-node.md): `node format` as root locks a node out of its directory. **Open.**
@@ -555,4 +559,5 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1013](bugs/1013-reload-with-a-bad-credential.md): A reload restarted a node on a credential that it had just refused.
 - [1014](bugs/1014-reload-check-misses.md): Four mistakes passed a reload's check.
 - [1015](bugs/1015-replaced-client-reconnects.md): A replaced client reconnected and wrote over its successor.
+- [981](bugs/981-reader-beside-the-original-of-a-clone.md): A reader got old data from the original of a copied disk.
 - [982](bugs/982-no-vouch-after-a-pause-or-a-new-manager.md): With one node down, a paused gateway or a new manager can leave a chunk waiting. **Open.**

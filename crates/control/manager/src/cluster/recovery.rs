@@ -11,7 +11,9 @@ use parvol_api::{AdminState, Location};
 use parvol_types::control::{InitialConfig, Inventory, ReplicaInventory, ReplicaReport};
 use parvol_types::limits::{MAX_NAME_BYTES, MAX_VOLUME_CHUNKS, REPLICAS, TRANSACTION_OPS};
 use parvol_types::version::Level;
-use parvol_types::{ChunkId, ClusterId, DiskId, NodeId, ReplicaId, Time, TimelineId, TrustId, VolumeId};
+use parvol_types::{
+    ChunkId, ClusterId, DiskId, MetadataVersion, NodeId, ReplicaId, Time, TimelineId, TrustId, VolumeId,
+};
 use serde::Serialize;
 
 use super::fills::Fill;
@@ -77,6 +79,8 @@ pub struct SplitChunk {
 /// One replica, with its copy of the records.
 struct Found<'a> {
     disk: DiskId,
+    /// Of its node's last orders.
+    version: MetadataVersion,
     report: &'a ReplicaReport,
     inventory: &'a ReplicaInventory,
     copy: ChunkCopy,
@@ -191,7 +195,11 @@ impl Survey {
                 record.name = format!("{stem}.{volume}");
                 findings.renamed_volumes.push(record.name.clone());
             }
-            let records = chunk_records(&record, &chunks, &nodes, is_complete);
+            let mut records = chunk_records(&record, &chunks, &nodes, is_complete);
+            for (index, record) in (0..).zip(&mut records) {
+                record.unverified &=
+                    !chunks.get(&index).is_some_and(|found| self.lacks_only_an_unmade_replica(record, found));
+            }
             findings.volumes.push(record.name.clone());
             findings
                 .incomplete_volumes
@@ -207,6 +215,17 @@ impl Survey {
         }
         findings.volumes.sort();
         Some(Rebuilt { cluster, revision, changes, findings })
+    }
+
+    /// Whether two founders were found, and the third's node has had no orders as late as theirs. It would destroy its
+    /// replica only after a move, and they know of none. So it has yet to make it, and the record is current.
+    fn lacks_only_an_unmade_replica(&self, record: &ChunkRecord, found: &[Found]) -> bool {
+        let is_missing = |member: &&Member| found.iter().all(|it| it.report.replica != member.replica);
+        let [missing] = Vec::from_iter(record.target.iter().filter(is_missing))[..] else { return false };
+        let Some((_, Inventory { report, .. })) = self.0.get(&missing.replica.node) else { return false };
+        record.generation == 0
+            && report.disk == missing.disk
+            && found.iter().all(|it| report.version != it.version && report.version.is_within(it.version))
     }
 
     /// The cluster with the most replicas. A disk that is new may have joined a manager on empty metadata.
@@ -233,6 +252,7 @@ impl Survey {
                 let chunks = volumes.entry(report.chunk.volume).or_default();
                 chunks.entry(report.chunk.index).or_default().push(Found {
                     disk: node.disk,
+                    version: node.version,
                     report,
                     inventory,
                     copy,

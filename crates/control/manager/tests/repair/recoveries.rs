@@ -212,3 +212,25 @@ fn the_status_says_why_a_node_on_another_clusters_disk_is_not_heard() {
     world.pass(A_WHILE);
     assert_says(&world, "Node 1 has been down");
 }
+
+/// Bug 851.
+#[test]
+fn a_recovery_has_a_missing_replica_made_only_if_its_node_never_heard_of_it() {
+    for was_down in [true, false] {
+        let mut world = World::new(3);
+        world.node(3).up = !was_down;
+        world.create("db", 1).unwrap();
+        world.settle();
+        world.node(3).disk.replicas.clear();
+        let mut survey = Survey::default();
+        for id in [1, 2, 3].map(NodeId) {
+            let mut inventory = world.inventory(id);
+            inventory.report.replicas.iter_mut().for_each(|it| it.leading = None);
+            survey.insert(world.nodes[&id].location.clone(), inventory);
+        }
+        let rebuilt = survey.rebuild(TimelineId(9), None, false).unwrap();
+        let mut cluster = Cluster::new(rebuilt.cluster, Policy::default(), world.now);
+        cluster.apply(rebuilt.revision, rebuilt.changes);
+        assert_eq!(cluster.node_spec(NodeId(3), 0).unwrap().assignments.len(), usize::from(was_down));
+    }
+}

@@ -130,6 +130,43 @@ fn nor_does_its_write_compete_with_the_one_that_it_has_forgotten() {
     RESTORES.into_iter().for_each(|restored| assert_is_not_served(restored(|_| {}), write()));
 }
 
+/// Bug 983. The gateway is a virtual machine of its own, which is resumed together with the leader's.
+#[test]
+#[should_panic(expected = "a restored owner was served")]
+fn known_issue_an_owner_that_is_restored_with_a_voter_on_another_machine_reads_old_data() {
+    let mut cluster = restored_with_the_leader(|_| {});
+    cluster.volume.set_machine(Some(BootId(0)));
+    assert_is_not_served(cluster, read());
+}
+
+/// Bug 983. Nothing that runs knows of the write, so all is as if the holder had died before it.
+#[test]
+fn known_issue_an_owner_or_a_reader_reads_old_data_once_the_only_holder_is_lost() {
+    for is_reader in [false, true] {
+        let mut cluster = restored_with_the_leader(|_| {});
+        cluster.kill(B);
+        if is_reader {
+            cluster.attach_reader();
+        }
+        cluster.submit(read());
+        assert!(cluster.reply_within(20 * SECOND).is_some_and(|it| it != Reply::Data(cluster.page(0))));
+    }
+}
+
+#[test]
+fn zz_measure() {
+    for millis in [0, 1, 10, 50] {
+        for full in [false, true] {
+            let mut cluster = Cluster::start(1, |_| {});
+            cluster.volume.set_machine(Some(if full { cluster.machines[B].boot } else { BootId(0) }));
+            cluster.machines[C].host.delay(Duration::from_millis(millis));
+            let mut times = Vec::from_iter((0..101).map(|_| time_of_requests(&mut cluster, 0)));
+            times.sort();
+            println!("MEASURED {millis} {full} {:?}", times[50]);
+        }
+    }
+}
+
 /// Bug 375. No ping has passed since the snapshot, so only the logs show the restore.
 #[test]
 fn the_holder_is_heard_although_it_has_restarted_or_its_disk_hangs() {

@@ -44,3 +44,20 @@ fn an_outage_of_the_whole_network_beside_a_dead_node_needs_no_operator() {
         assert!(cluster.reply_within(10 * SECOND) == Some(Reply::Data(cluster.page(0))), "after {seconds} s");
     }
 }
+
+/// Bug 982.
+#[test]
+#[should_panic(expected = "the chunk waits")]
+fn known_issue_a_gateway_that_was_paused_with_a_second_node_does_not_vouch() {
+    let mut cluster = Cluster::start(1, |_| {});
+    cluster.write([0]);
+    cluster.kill(2);
+    idle(&mut cluster, 5);
+    let idle_reader = parvol_client::Volume::open_read_only(cluster.layout(), Default::default()).unwrap();
+    let paused = std::mem::replace(&mut cluster.volume, idle_reader);
+    cluster.machines[1].is_paused = true;
+    idle(&mut cluster, 6);
+    (cluster.volume, cluster.machines[1].is_paused) = (paused, false);
+    cluster.submit(Request::Read(Range::new(0, PAGE)));
+    assert!(cluster.reply_within(60 * SECOND).is_some(), "the chunk waits");
+}
