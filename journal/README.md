@@ -561,3 +561,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1015](bugs/1015-replaced-client-reconnects.md): A replaced client reconnected and wrote over its successor.
 - [981](bugs/981-reader-beside-the-original-of-a-clone.md): A reader got old data from the original of a copied disk.
 - [982](bugs/982-no-vouch-after-a-pause-or-a-new-manager.md): With one node down, a paused gateway or a new manager can leave a chunk waiting. **Open.**
+- [983](bugs/983-old-data-after-an-unnoticed-restore.md): After a restore of memory that no peer notices, an owner or a reader can get old data. **Open.**

@@ -9,7 +9,7 @@ A reader's round waits for every voter that is not lost. This node's pongs and p
 The leader did without it after 4 s, but remembered that for no other chunk or round. An owner on a voter's machine waited in the same way.
 
 ## Fix
-A voter that has been waited for in vain, while the check of its path fails, stays lost for all chunks' requests until that check passes. Elections and fences wait as before.
+A wait of 1 s has the path to the voter checked. One that has been waited for in vain, while that check fails, stays lost for all chunks' requests until that check passes. Elections and fences wait as before.
 A failed check alone does not make it lost, since its answers may still arrive.
 
 ## Tests

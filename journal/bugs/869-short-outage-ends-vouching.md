@@ -26,4 +26,5 @@ A pause of the gateway itself, and a change of manager, still end the session: [
 
 ## Tests
 The model takes a session as given, and its rules for a vouch are unchanged. `client/src/manager_session/tests.rs` runs both real sides through every order of seven losses, delays and outages,
-and restores either side after every order of six. Also `an_outage_of_the_whole_network_beside_a_dead_node_needs_no_operator` in `node/tests/scenarios/vouches.rs`, and `testing/cases/stress/short-outage-ends-vouching.py`.
+and restores either side after every order of six. That found a hole in the first version: a manager that was restored after a repeat knew the token, and its clock had run backwards unnoticed.
+Also `an_outage_of_the_whole_network_beside_a_dead_node_needs_no_operator` in `node/tests/scenarios/vouches.rs`, and `testing/cases/stress/short-outage-ends-vouching.py`.

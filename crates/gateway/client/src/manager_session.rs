@@ -124,8 +124,8 @@ impl ManagerSession {
     /// No token shows a restore between two exchanges. It sets a clock back, or else looks like a pause. Clocks that
     /// have not kept the same pace so far could hide that.
     fn hides_no_restore(&self, Session { first, last, .. }: Session, next: Exchange) -> bool {
-        // A manager that gives no clock applies the lapse itself.
-        if last.managers_clock.is_none() && next.managers_clock.is_some() {
+        // A manager that gives no clock applies the lapse itself. One that does must not have gone back in time.
+        if next.managers_clock.is_some_and(|clock| last.managers_clock.is_none_or(|before| clock < before)) {
             return false;
         }
         let gap = (next.answered_at - last.asked_at).max(last.managers_time_to(next).unwrap_or_default());

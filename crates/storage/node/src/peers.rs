@@ -16,11 +16,11 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use parvol_consensus::{Body, Message, RollCall};
+use parvol_consensus::{Body, Message, Occasion, RollCall};
 use parvol_io::Conn;
 use parvol_types::control::{Newness, NodeAddress};
 use parvol_types::limits::PEER_BACKLOG_BYTES;
-use parvol_types::timing::{HICCUP, IDLE_PING};
+use parvol_types::timing::{HICCUP, IDLE_PING, OVERDUE};
 use parvol_types::{ChunkId, NodeId, Time, TrustId};
 use parvol_wire::{DiskIdentity, Hello, Payload, Transport};
 
@@ -157,6 +157,9 @@ impl Peers {
         let is_lost =
             !self.table.knows(node) || self.probes.is_lost(node, call, self.table.health(node), now);
         self.table.need_news_of(node, now);
+        if !is_lost && call.occasion == Occasion::Request && now - (Time { nanos: call.began }) >= OVERDUE {
+            self.table.check_path(node, now);
+        }
         if is_silent && !is_lost {
             self.table.mark_due(now);
         }

@@ -170,7 +170,8 @@ fn an_owner_whose_session_broke_during_the_stall_waits() {
     assert_waits_after_a_second_fault(|cluster| {
         cluster.gateway_has_manager = false;
         idle(cluster, 2);
-        cluster.gateway_has_manager = true;
+        // Another manager answers.
+        (cluster.gateway_has_manager, cluster.sessions) = (true, Default::default());
     });
 }
 

@@ -153,20 +153,6 @@ fn known_issue_an_owner_or_a_reader_reads_old_data_once_the_only_holder_is_lost(
     }
 }
 
-#[test]
-fn zz_measure() {
-    for millis in [0, 1, 10, 50] {
-        for full in [false, true] {
-            let mut cluster = Cluster::start(1, |_| {});
-            cluster.volume.set_machine(Some(if full { cluster.machines[B].boot } else { BootId(0) }));
-            cluster.machines[C].host.delay(Duration::from_millis(millis));
-            let mut times = Vec::from_iter((0..101).map(|_| time_of_requests(&mut cluster, 0)));
-            times.sort();
-            println!("MEASURED {millis} {full} {:?}", times[50]);
-        }
-    }
-}
-
 /// Bug 375. No ping has passed since the snapshot, so only the logs show the restore.
 #[test]
 fn the_holder_is_heard_although_it_has_restarted_or_its_disk_hangs() {
@@ -214,6 +200,9 @@ fn a_reader_that_waits_for_the_third_voter_holds_up_no_request_of_the_owner() {
         let mut completion = None;
         cluster.run_within(limit, |cluster| {
             reader.step(cluster.world.now(), &mut net);
+            if let Some(query) = reader.poll_manager_query(cluster.world.now()) {
+                reader.handle_manager_reply(cluster.world.now(), Some(cluster.answer_reader(&query)));
+            }
             completion = completion.take().or_else(|| reader.poll());
             completion.is_some()
         });

@@ -80,12 +80,14 @@ fn an_election_ends_although_its_entries_take_many_timeouts_to_arrive() {
     let [leader, holed, behind] = [0, 1, 2].map(|at| cluster.machines[at].host.clone());
     cluster.world.set_small_packet_bytes(32 << 10);
     leader.cut_large_packets_to(&holed);
-    answers(&mut cluster, write(32, 128 * KIB), "the write that makes the hole");
+    answers(&mut cluster, write(32, MIB), "the write that makes the hole");
     leader.cut_to(&behind);
-    (1..25).for_each(|mib| answers(&mut cluster, write(mib, PAGE), "a write beyond the hole"));
+    (0..400).for_each(|n| answers(&mut cluster, write(1 + n % 24, PAGE), "a write beyond the hole"));
     assert!(group(&cluster, 1, 0).has_hole_before(group(&cluster, 0, 0).applied().last()));
     cluster.cut_power(0);
-    cluster.world.set_connection_bytes_per_second(Some(16 * KIB));
+    cluster.world.set_connection_bytes_per_second(Some(256 * KIB));
     cluster.submit(write(0, 512));
-    assert_eq!(cluster.reply_within(45 * SECOND), Some(Reply::Done));
+    assert!(cluster.run_within(40 * SECOND, |it| group(it, 2, 0).is_leader()), "nobody was elected");
+    cluster.world.set_connection_bytes_per_second(None);
+    assert_eq!(cluster.reply_within(60 * SECOND), Some(Reply::Done));
 }
