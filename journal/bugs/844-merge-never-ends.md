@@ -16,7 +16,7 @@ A voter that is not up is not waited for.
 Two other ways were judged on paper. Storing late entries in any role would bypass the comparison that keeps two branches of a log apart, which ends with the candidacy.
 A timeout that doubles without limit would queue about eight copies first.
 
-A voter still reads all that the candidate lacks at once, which only the window bounds.
+Each timeout that passes before the first entry arrives still costs one more copy of them all. And a voter still reads all that the candidate lacks at once, which only the window bounds.
 
 ## Tests
 `an_election_ends_although_its_entries_take_many_timeouts_to_arrive` in `node/tests/scenarios/slow_links.rs`, and `testing/cases/protocol/merge-never-ends.py`.

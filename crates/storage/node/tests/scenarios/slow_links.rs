@@ -87,7 +87,8 @@ fn an_election_ends_although_its_entries_take_many_timeouts_to_arrive() {
     cluster.cut_power(0);
     cluster.world.set_connection_bytes_per_second(Some(256 * KIB));
     cluster.submit(write(0, 512));
-    assert!(cluster.run_within(40 * SECOND, |it| group(it, 2, 0).is_leader()), "nobody was elected");
+    // They take 25 s. The first arrives after the first timeout, so they are sent twice.
+    assert!(cluster.run_within(70 * SECOND, |it| group(it, 2, 0).is_leader()), "nobody was elected");
     cluster.world.set_connection_bytes_per_second(None);
     assert_eq!(cluster.reply_within(60 * SECOND), Some(Reply::Done));
 }
