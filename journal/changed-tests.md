@@ -868,6 +868,15 @@ An independent review compared every test that changed between 73bd13a and e4e52
 | The golden bytes of a chunk state, in version 4 | They follow the new form of an owner's commands. | Stricter: they now have a previous owner too. Version 3's are unchanged. |
 | The audit's checker | Requests to a reader or a snapshot are judged apart from the owner's. | The owner's are judged as before. |
 
+## With the fixes of failed reads and of full stores
+
+| Test | The change | Verdict of an independent review |
+|---|---|---|
+| `no_payload_of_one_repeated_byte_passes_while_it_cannot_be_read` | Blocks of zeroes, which include all free space, are no longer made unreadable, since that now refuses the store. | The fault is narrower. |
+| `an_unreadable_page_is_given_up_early_if_its_changes_pile_up` | It demanded [bug 721](bugs/721-index-page-given-up-in-an-outage.md). Its successor demands that the data stays. | It had lost its bound on the space used, which it has again. |
+| The node's invariant "a deferred replica exists" | An assignment may also wait for room for [a longer record](bugs/727-snapshot-lists-overrun-a-full-node.md). | It also accepted a record of under 1 KiB, which it no longer does. |
+| The store's model | An open that is cut short may fail as unreadable, and no longer as damaged. | At least as strict. |
+
 ## With the mount's sentinel
 
 | Test | The change | Verdict of an independent review |

@@ -14,9 +14,11 @@ A read now says which blocks failed. Each of those four places asks before it co
 The first version refused on any error. Four tests of damage then failed: a bad sector is freed once its data has been repaired, so it soon lies in the reserved space, and one such sector kept a whole store shut.
 A block there now counts as damaged if it fails every retry while its neighbour can be read in between. That is the known case of a damaged batch header, and it is logged.
 Those retries take under a millisecond, so an error of 50 ms on the header alone still lost its append. Only the last of the six attempts now passes over a bad sector.
+An independent test of the fix found that 256 KiB of bad free space, which has no readable neighbour, still kept a store shut. From level 2 on a superblock can stand in for the neighbour,
+and whatever is passed over marks every replica as one that may have forgotten.
 
 ## Cost
-A store stays shut if both copies of a journal page, or the payload of an append that the journal lacks, are unreadable for good. Its replicas are rebuilt from their peers. A bad sector in the reserved space delays a start by 5 s.
+A store stays shut if both copies of a journal page, or the payload of an append that the journal lacks, are unreadable for good. Its replicas are rebuilt from their peers. A bad sector in the reserved space delays a start by 5 s. At level 1, a run of 256 KiB of them keeps the store shut too.
 
 ## Test
 `a_read_error_at_a_start_refuses_the_store_and_destroys_nothing` in `store/tests/store/damage.rs`.

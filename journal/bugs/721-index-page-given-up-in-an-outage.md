@@ -7,7 +7,7 @@ An independent test of the store suspected it from reading. Two new tests then l
 An unreadable page was given up once its leaf had 16,384 changes, which a log makes in seconds, or after 3,000 failed reads, which clients can cause as quickly. Nothing asked whether the whole disk was failing.
 
 ## Fix
-Only the store's own retries count, one in 200 ms, and only while the disk can read a superblock at each. So a page is given up only after both copies have been bad sectors of a working disk for ten minutes.
+Only the store's own retries count, one in 200 ms, and only while the disk can read either superblock at each. So a page is given up only after both copies have been bad sectors of a working disk for ten minutes.
 Changes that pile up meanwhile hold writes back, and that wait counts as the disk's, so the node gives way as it does when its disk hangs.
 
 ## Cost

@@ -6,6 +6,7 @@
 use crate::Node;
 use crate::replica::Replica;
 use crate::schedule::ReadPurpose;
+use crate::space::records::SHORT_RECORD_BYTES;
 
 impl Node {
     /// Panics if the node's state contradicts itself. It walks all of that state, so it is meant for tests, which
@@ -15,7 +16,9 @@ impl Node {
         assert!(context.effects.is_empty(), "an effect was not carried out");
         for (&chunk, deferred) in &self.deferred {
             let stored = replicas.get(chunk).map(|replica| replica.metadata().record.len());
-            assert!(stored < Some(deferred.record.len()), "an assignment that needs no room is deferred");
+            let bytes = deferred.record.len();
+            let needs_room = stored.is_none_or(|stored| bytes > stored.max(SHORT_RECORD_BYTES as usize));
+            assert!(needs_room, "an assignment that needs no room is deferred");
         }
 
         context.health.check_invariants(|chunk| replicas.get(chunk).is_some());

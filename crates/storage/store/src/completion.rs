@@ -5,7 +5,7 @@ use std::io;
 use parvol_io::Disk;
 use parvol_types::Time;
 
-use crate::device::{Outcome, Purpose};
+use crate::device::{Outcome, Purpose, probe_op};
 use crate::layout::SEGMENT_BLOCKS;
 use crate::record::{Position, Summary};
 use crate::write_queues::JournalNeed;
@@ -211,7 +211,8 @@ impl<D: Disk> Store<D> {
                 let answer = self.reads.assembled(id, &mut self.device);
                 answer.into_iter().for_each(|answer| self.finish_read(id, answer));
             }
-            (Purpose::Probe(key), outcome) => self.finish_probe(key, outcome.is_ok()),
+            (Purpose::Probe(key, 0), Err(_)) => self.device.submit(probe_op(1), Purpose::Probe(key, 1), None),
+            (Purpose::Probe(key, _), outcome) => self.finish_probe(key, outcome.is_ok()),
             _ if self.failed => {}
             (Purpose::Growth, outcome) => {
                 if let Err(error) =

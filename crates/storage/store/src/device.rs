@@ -10,6 +10,7 @@ use parvol_types::limits::DISK_WORKER_BYTES;
 
 use crate::index::LeafKey;
 use crate::layout::{BLOCK_BYTES, Run, blocks_for};
+use crate::superblock::COPIES;
 use crate::waits::Waits;
 use crate::{OpenError, ReadId};
 
@@ -24,8 +25,8 @@ pub enum Purpose {
     Growth,
     Read(ReadId, Run),
     Assembly(ReadId),
-    /// A read that shows whether the disk fails everywhere, or only at the page of this leaf.
-    Probe(LeafKey),
+    /// A read of one of the superblocks, which shows whether the disk fails everywhere, or only at the page of this leaf.
+    Probe(LeafKey, usize),
 }
 
 pub type Outcome = io::Result<Option<Buffer>>;
@@ -37,7 +38,7 @@ pub struct Blocks {
     pub bytes: Buffer,
     /// The unreadable blocks, each with the disk's error.
     errors: Vec<(u32, String)>,
-    /// Whether they are bad sectors: each failed at every retry, while a block beside them never did.
+    /// Whether they are bad sectors: each failed at every retry, while another block never did.
     pub are_errors_damage: bool,
 }
 
@@ -56,12 +57,25 @@ impl Blocks {
     }
 }
 
+/// Which unreadable blocks recovery may take for bad sectors.
+#[derive(Clone, Copy)]
+pub enum Skippable {
+    Nothing,
+    /// Those near a block that can be read.
+    SingleBlocks,
+    /// Also whole runs, if a superblock can be read.
+    Runs,
+}
+
+pub fn probe_op(copy: usize) -> DiskOp {
+    DiskOp::Read { offset: COPIES[copy], buffer: Buffer::to_fill(BLOCK_BYTES as usize) }
+}
+
 pub struct Device<D> {
     pub disk: D,
     /// What an unreadable block is filled with. No client may be able to guess it.
     pub filler: u64,
-    /// As in [`crate::Options`].
-    pub skips_bad_sectors: bool,
+    pub skippable: Skippable,
     next_token: u64,
     in_flight: BTreeMap<u64, Purpose>,
     pub waits: Waits,
@@ -110,7 +124,7 @@ impl<D: Disk> Device<D> {
         Self {
             disk,
             filler: u64::MAX,
-            skips_bad_sectors: false,
+            skippable: Skippable::Nothing,
             next_token: 0,
             in_flight: BTreeMap::new(),
             waits: Waits::default(),
@@ -236,14 +250,17 @@ impl<D: Disk> Device<D> {
             }
         }
         let failed: Vec<u32> = found.errors.iter().map(|&(block, _)| block).collect();
-        let skips_bad_sectors = self.skips_bad_sectors;
-        let mut can_read = |block| self.run(read_op(Run::block(block))).is_ok();
-        found.are_errors_damage = skips_bad_sectors
-            && !failed.is_empty()
-            && (run.start..run.end()).find(|block| !failed.contains(block)).is_some_and(|sound| {
-                (0..BAD_SECTOR_RETRIES)
-                    .all(|_| failed.iter().all(|&block| !can_read(block) && can_read(sound)))
-            });
+        let near = (run.start..run.end()).find(|block| !failed.contains(block));
+        let mut fails_alone = |block| {
+            self.run(read_op(Run::block(block))).is_err()
+                && match (self.skippable, near) {
+                    (Skippable::Nothing, _) | (Skippable::SingleBlocks, None) => false,
+                    (_, Some(near)) => self.run(read_op(Run::block(near))).is_ok(),
+                    (Skippable::Runs, None) => (0..COPIES.len()).any(|copy| self.run(probe_op(copy)).is_ok()),
+                }
+        };
+        found.are_errors_damage = !failed.is_empty()
+            && (0..BAD_SECTOR_RETRIES).all(|_| failed.iter().all(|&block| fails_alone(block)));
         found
     }
 }

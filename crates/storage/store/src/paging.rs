@@ -8,20 +8,19 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use parvol_io::{Buffer, Disk, DiskOp};
+use parvol_io::Disk;
 use parvol_types::limits::{MAX_CHUNK_BYTES, MAX_REQUEST_BYTES, MOST_INDEX_CHANGES};
 use parvol_types::{Index, Range, Time};
 use smallvec::SmallVec;
 
 use crate::checkpoint::reserve_blocks_for;
-use crate::device::Purpose;
+use crate::device::{Purpose, probe_op};
 use crate::index::{
     CHANGE_BYTES, LayerId, Leaf, LeafChange, LeafExtents, LeafKey, LeafPage, Releases, Wanted, overlay,
 };
 use crate::layout::{BLOCK_BYTES, Extent, Extents, Pieces, Run, Span, blocks_for, sectors};
 use crate::reads::{Answer, Finished};
 use crate::record::Record;
-use crate::superblock::COPIES;
 use crate::{Event, ReadId, Store};
 
 /// What a change and a leaf without its extents cost in memory, with the allocator's overhead.
@@ -369,8 +368,7 @@ impl<D: Disk> Store<D> {
             self.paging.retries.pop_front();
             if self.state.index.leaf(key).is_some_and(|leaf| leaf.awaits_retry) {
                 self.state.index.edit(key, |leaf| (leaf.awaits_retry, leaf.is_due) = (false, true));
-                let probe = DiskOp::Read { offset: COPIES[0], buffer: Buffer::to_fill(BLOCK_BYTES as usize) };
-                self.device.submit(probe, Purpose::Probe(key), None);
+                self.device.submit(probe_op(0), Purpose::Probe(key, 0), None);
             }
         }
         self.paging.stalled_since =

@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::checkpoint::Checkpoints;
 use crate::checksum::Key;
-use crate::device::Device;
+use crate::device::{Device, Skippable};
 use crate::format::{FIRST_PAGE, erase, is_blank};
 use crate::journal::Journal;
 use crate::layout::{BLOCK_BYTES, LEAST_BLOCKS, Piece, Run, SEGMENT_BLOCKS, UNUSED_BLOCK};
@@ -129,7 +129,9 @@ impl<D: Disk> Store<D> {
                 self.issue(Record::Hold(entry));
             }
         }
-        let has_lost = |chunk: &ChunkId| salvage.journal_cut || salvage.with_bad_payload.contains(chunk);
+        let has_lost = |chunk: &ChunkId| {
+            salvage.journal_cut || salvage.has_skipped || salvage.with_bad_payload.contains(chunk)
+        };
         let marked = self.state.chunks.iter().filter(|(chunk, _)| has_lost(chunk) && !loss_mark.is_empty());
         let marked = marked.map(|(&chunk, it)| (chunk, it.layer, [&it.state[..], loss_mark].concat()));
         for (chunk, layer, state) in Vec::from_iter(marked) {
@@ -243,7 +245,12 @@ fn recover(
 ) -> Result<Found, OpenError> {
     let key = Key::new(superblock.secret);
     device.filler = random(options, superblock.disk.0).random();
-    device.skips_bad_sectors = options.skips_bad_sectors;
+    device.skippable = match options.skips_bad_sectors {
+        false => Skippable::Nothing,
+        // Only from this level on can it record that appends may have been lost.
+        true if superblock.level >= Level::SECOND => Skippable::Runs,
+        true => Skippable::SingleBlocks,
+    };
     let replayed = replay(&superblock, &key, device)?;
     let last = &replayed.last;
     let salvage = salvage(&key, last, margins::blocks_between(&device.disk), device)?;

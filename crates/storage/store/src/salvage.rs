@@ -24,6 +24,8 @@ pub struct Salvage {
     pub header_blocks: Vec<u32>,
     /// A batch shows that the journal once went further than it does now.
     pub journal_cut: bool,
+    /// A bad sector may have been the header of a batch, of any chunk.
+    pub has_skipped: bool,
     /// The chunks of the entries that were left out for a bad payload.
     pub with_bad_payload: BTreeSet<ChunkId>,
 }
@@ -52,6 +54,7 @@ pub fn salvage(
             // Nearly all of this space is free, and a bad sector is freed as soon as its data has been repaired.
             Err(OpenError::Unreadable { offset, .. }) if window.are_errors_damage => {
                 tracing::warn!(offset, "the search for the last appends has passed over a bad sector");
+                salvage.has_skipped = true;
             }
             checked => checked?,
         }

@@ -10,7 +10,7 @@ use super::spare_bytes;
 use crate::context::Store;
 
 /// Every replica's allowance covers a record of this length.
-const SHORT_RECORD_BYTES: u64 = KIB;
+pub(crate) const SHORT_RECORD_BYTES: u64 = KIB;
 
 fn extra_bytes(record: &[u8]) -> u64 {
     (record.len() as u64).saturating_sub(SHORT_RECORD_BYTES)

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use parvol_io::virt::Failure;
 use parvol_store::{Damage, OpenError};
 use parvol_types::limits::MIB;
+use parvol_types::version::Level;
 use parvol_types::{Index, Range};
 
 use crate::rig::{BLOCK, CHUNK, PAGE, Rig, SECTOR, payload};
@@ -189,4 +190,19 @@ fn a_passing_error_of_one_block_loses_nothing_unless_bad_sectors_may_be_skipped(
         rig.drive.heal();
         assert_eq!(rig.reopen().chunks[0].entries.len(), 1);
     }
+}
+
+/// Bug 720.
+#[test]
+fn a_store_opens_past_a_long_run_of_bad_sectors_and_records_that_it_may_have_lost_appends() {
+    let (mut rig, _) = Rig::new(4 * MIB);
+    rig.store().raise_level(Level::SECOND);
+    rig.store().save(CHUNK, "state".into(), true);
+    rig.settle();
+    let (id, bytes) = rig.append(PAGE);
+    rig.until_appended(id);
+    let start = rig.place_of(&bytes) / (64 * BLOCK) * 64 * BLOCK;
+    rig.drive.fail(Failure::BadSectors(start..start + 64 * BLOCK));
+    rig.options.loss_mark = b"!";
+    assert_eq!(rig.reopen().chunks[0].state, "state!");
 }

@@ -259,6 +259,7 @@ fn changes_that_pile_up_on_an_unreadable_page_hold_writes_back_and_lose_nothing(
     let (mut rig, written, copies) = with_pages();
     rig.options.index_memory_bytes = GIB;
     rig.reopen();
+    let before_bytes = rig.store().usage().used_bytes - rig.store().journal_bytes();
     make_unreadable(&rig, &copies);
     (0..20_000).for_each(|_| rig.store().zero(CHUNK, Range::new(MIB, SECTOR), Index(9)));
     rig.run_for(Duration::from_secs(5));
@@ -270,6 +271,21 @@ fn changes_that_pile_up_on_an_unreadable_page_hold_writes_back_and_lose_nothing(
     assert!(backlog_bytes > 8 * MIB && wait > Duration::from_secs(4), "{backlog_bytes}, {wait:?}");
     let now = rig.world.now();
     assert_eq!(rig.store().disk_wait(now), Duration::ZERO);
+    let used_bytes = rig.store().usage().used_bytes - rig.store().journal_bytes();
+    assert!(used_bytes < before_bytes + MIB / 4, "{before_bytes} bytes have become {used_bytes}");
+}
+
+/// Bug 721.
+#[test]
+fn a_page_that_stays_unreadable_is_given_up_although_the_first_superblock_is_unreadable_too() {
+    let (mut rig, _, copies) = with_pages();
+    make_unreadable(&rig, &copies);
+    rig.drive.fail(Failure::BadSectors(0..SECTOR));
+    assert!(rig.read(CHUNK, 0, PAGE).is_err());
+    rig.run_for(Duration::from_secs(700));
+    rig.drive.heal();
+    rig.settle();
+    assert_eq!(rig.read(CHUNK, 0, LEAF).err(), Some(Damage(vec![Range::new(0, LEAF)])));
 }
 
 /// Bug 721.
