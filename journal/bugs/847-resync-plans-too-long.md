@@ -13,3 +13,4 @@ A follower of 0.2.0 takes that message too.
 
 ## Tests
 `a_disk_is_rebuilt_although_the_search_for_its_blocks_takes_long` in `node/tests/scenarios/replaced_disk.rs`, and `testing/cases/protocol/resync-plans-too-long.py`.
+The scenario's disks take 2 s for each operation. At 0.8 s and 1.4 s it passed without the fix too.

@@ -104,7 +104,7 @@ fn a_disk_is_rebuilt_although_the_search_for_its_blocks_takes_long() {
     cluster
         .machines
         .iter()
-        .for_each(|it| it.drive.set_latency(parvol_io::virt::Latency::micros(800_000, 800_000)));
+        .for_each(|it| it.drive.set_latency(parvol_io::virt::Latency::micros(2_000_000, 2_000_000)));
     cluster.kill(2);
     cluster.wipe(2);
     cluster.boot(2);
