@@ -4,6 +4,7 @@ use parvol_consensus::Body;
 use parvol_model::{Envelope, Link, Packet, Promise, Sight, Step, Violation, World};
 use parvol_types::version::Level;
 
+use super::full::{comes_to_serve, crash_b_and_pause_the_copy_to_c};
 use super::restores::{
     FIRST, Run, attached, guards, prepare_vouch, restart, restore, settle, then, vouch, write, write_unheard,
 };
@@ -120,3 +121,41 @@ guards!(ForgetUnfinishedMend, Final, fn a_mend_that_a_crash_interrupts_starts_ag
         return Err(Violation { promise: Promise::Final, what: format!("A has {:?}", world.blocks(A)) });
     }
 });
+
+/// Bug 984. Only C can win, since it has the later term history, and it has no blocks to mend A with.
+#[test]
+fn known_issue_one_that_is_in_doubt_waits_beside_a_log_only_voter() -> Run {
+    let mut world = attached(|setup| setup.capacities[C] = Some(9))?;
+    write(&mut world, A, P, &[A, B])?;
+    world.step(Step::Compact(A))?;
+    world.write(A, Q)?;
+    world.run_among(&[A])?;
+    crash_b_and_pause_the_copy_to_c(&mut world)?;
+    let run_without_resyncs = |world: &mut World, hosts: &[usize]| {
+        hosts.iter().cycle().take(6).try_for_each(|&at| {
+            world.step(Step::Timeout(at))?;
+            world.run_if(|it| hosts.contains(&it.to) && it.body().is_some()).map(drop)
+        })
+    };
+    [Step::Start(B), Step::Link(A, B, Link::Up)].into_iter().try_for_each(|step| world.step(step))?;
+    run_without_resyncs(&mut world, &[A, B, C])?;
+    write(&mut world, A, P, &[A])?;
+    let orphan = world.group(A).unwrap().held_slots().end.0 - 1;
+    world.write(A, Q)?;
+    world.run_if(|it| it.body().is_some() && it.slot().is_none_or(|it| it.0 != orphan))?;
+    world.flush(A)?;
+    world.step(Step::Crash(A))?;
+    restart(&mut world, B)?;
+    prepare_vouch(&mut world, FIRST, &[B, C])?;
+    [Step::Vouch(0, B), Step::Vouch(0, C)].into_iter().try_for_each(|step| world.step(step))?;
+    run_without_resyncs(&mut world, &[B, C])?;
+    assert!(serves(&world, B) && world.group(C).unwrap().is_log_only());
+
+    then(&mut world, &[Step::Crash(B), Step::Start(A)], &[])?;
+    vouch(&mut world, FIRST, &[A, C])?;
+    assert!(!comes_to_serve(&mut world, &[A, C])? && world.group(C).unwrap().is_leader());
+    // Nor does anything end the wait if B's disk is gone for good.
+    let violation = world.heal().unwrap_err();
+    assert_eq!(violation.what, "with the disk of host 1 lost: chunk 0 does not have one leader");
+    Ok(())
+}
