@@ -448,6 +448,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [705](bugs/705-diverged-replica-waits-for-the-third.md): A replica that cannot be mended waits for the third voter. **Open.**
 - [706](bugs/706-lost-writes-erased-in-silence.md): A replica that returned with lost writes was erased in silence.
 - [707](bugs/707-trust-covered-a-dropped-write.md): `node trust` covered a replica that had dropped a damaged write.
+- [708](bugs/708-only-holder-removed-unasked.md): A restored leader removed the only holder of a write without asking it.
 - [770](bugs/770-fenced-service-is-restarted.md): systemd restarted a fenced gateway, and the old machine overwrote its successor.
 - [771](bugs/771-stop-takes-mount-from-container.md): One SIGTERM took the mount from a database in a container.
 - [772](bugs/772-writer-of-a-detached-mount-survives.md): The writers of a detached XFS or btrfs survived a takeover.

@@ -17,7 +17,7 @@ The seed now ends as bug 270, with both branches intact.
 The voter stays while it is down, or a restart of its node would lose the writes. The price is that the replacement of one that is lost for good waits for the next attachment or leader.
 Its successor holds a third copy meanwhile, but does not vote.
 
-A move that ends before the fork is found still gives the branch up, as C8 says of a replica that has been replaced since the image was taken. A roll call before each removal would narrow that. It was not tried.
+A move that ended before the fork was found still gave the branch up: [bug 708](708-only-holder-removed-unasked.md).
 
 ## Tests
 `a_voter_on_a_rival_branch_is_replaced_only_once_a_later_owner_has_done_without_it` and `nor_is_it_removed_if_the_fork_is_found_after_its_successors_promotion` in `model/tests/scenarios/roll_calls.rs`.

@@ -41,4 +41,5 @@ At level 1 there is only the guard, which takes a follower to hold every sealed 
 ## Test
 `model/tests/scenarios/mending.rs`. With the old rule planted as `ResetAnyDiverged`, two of its runs break C1.
 The model no longer counts a copy that a reset has erased. It also checks, by what owners were told and after any vouch, that a replica gives up an acknowledged write only if two others hold it.
+The simulator checks the same by owners' commands whenever a voter gives up its blocks (`sim/src/copies.rs`). `no_replica_is_erased_while_it_has_the_only_second_copy` shows that the old rule fails there too.
 A fork's erasure still has no guard: [bug 704](704-fork-erased-without-a-guard.md).

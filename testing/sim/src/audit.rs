@@ -145,6 +145,7 @@ impl Simulation {
         self.expect_owners_to_vouch();
         // No audit finds all damage.
         self.victim.take_if(|victim| !self.machines[victim.0 as usize - 1].is_damaged);
+        self.copies.note_audit();
         count("audits", 1);
         Ok(())
     }

@@ -156,6 +156,9 @@ impl Fault {
 impl Simulation {
     /// Starts a fault.
     pub fn inflict(&mut self, fault: Fault, node: NodeId) {
+        if fault.loses_data() {
+            self.copies.note_loss(node);
+        }
         act_as("fault", node.0.into());
         tracing::trace!(?fault, "begins");
         count("faults", 1);

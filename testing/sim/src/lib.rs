@@ -13,6 +13,7 @@
 mod audit;
 mod capacity;
 mod control;
+mod copies;
 mod exhaustion;
 mod failover;
 mod fault;

@@ -12,6 +12,7 @@ use parvol_types::{ChunkId, NodeId, Range, Time, VolumeId};
 use rand::{Rng as _, SeedableRng};
 
 use crate::control::Control;
+use crate::copies::Copies;
 use crate::gateway::Gateway;
 use crate::machine::Machine;
 use crate::reader::Reader;
@@ -37,6 +38,7 @@ pub struct Simulation {
     pub(crate) is_broken_for_good: bool,
     /// The one node that may have lost data in this round. Nobody vouches for its disk.
     pub(crate) victim: Option<NodeId>,
+    pub(crate) copies: Copies,
     next_control: Time,
     hosts: u16,
     fingerprint: DefaultHasher,
@@ -60,6 +62,7 @@ impl Simulation {
             broken: None,
             is_broken_for_good: false,
             victim: None,
+            copies: Copies::default(),
             next_control: Time::default(),
             hosts: 0,
             fingerprint: DefaultHasher::new(),
@@ -131,8 +134,12 @@ impl Simulation {
                 (now, machine.id).hash(&mut self.fingerprint);
                 if machine.running.is_none() {
                     machine.start(now, &self.plan, &mut self.rng)?;
+                    machine.running.iter().for_each(|_| self.copies.forget(machine.id));
                 }
                 machine.step(now)?;
+                if let Some(running) = machine.running.as_ref().filter(|_| self.plan.counts_copies()) {
+                    self.copies.check(&running.node, self.plan.restores_memory())?;
+                }
             }
         }
         for gateway in &mut self.gateways {
@@ -214,6 +221,8 @@ impl Simulation {
         let now = self.now();
         self.machine(node).lose_power();
         self.machine(node).resume(now, sets_clock_back);
+        self.copies.note_loss(node);
+        self.copies.forget(node);
     }
 
     /// A node's part in a group, if it runs and has one.

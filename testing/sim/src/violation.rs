@@ -1,6 +1,6 @@
 //! The ways in which a run can fail.
 
-use parvol_types::{ChunkId, Index, NodeId};
+use parvol_types::{ChunkId, Index, NodeId, Seq};
 
 use crate::{Turn, WriteId};
 
@@ -26,6 +26,8 @@ pub enum Violation {
     Stuck { awaited: &'static str, state: String },
     #[error("C1: no sound replica of chunk {chunk} holds {slot:?}, which was applied")]
     Lost { chunk: ChunkId, slot: Index },
+    #[error("C1: node {node} gave up command {seq:?} of chunk {chunk}, which only its leader holds")]
+    OneCopy { chunk: ChunkId, node: NodeId, seq: Seq },
     #[error("C5: the replicas differ: {0}")]
     Diverged(String),
     #[error("C21: snapshot {0} cannot be read: {1}")]
@@ -44,6 +46,7 @@ impl Violation {
         !matches!(
             self,
             Self::Refused(_)
+                | Self::OneCopy { .. }
                 | Self::Stuck { .. }
                 | Self::Unstartable(..)
                 | Self::Spinning(_)

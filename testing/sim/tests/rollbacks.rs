@@ -723,3 +723,35 @@ fn keeps_rival_branches(fault: Option<Fault>) -> Outcome {
     assert!(has_rivals(&cluster), "a branch was given up");
     Ok(())
 }
+
+/// Bug 700. A and B have a write that C lacks. A has also applied one that B forgets, and C can vote but not catch up.
+fn return_diverged_beside_a_laggard(planted: Option<NodeFault>) -> Outcome {
+    let mut plan = Plan::plain(0);
+    plan.node.group.planted = planted;
+    let (mut cluster, [a, b, c]) = start(plan)?;
+    cluster.inflict(Fault::Kill, c);
+    write(&mut cluster, PAGE)?;
+    cluster.run_for(A_WHILE)?;
+    (0..4).try_for_each(|_| write(&mut cluster, PAGE))?;
+    cluster.inflict(Fault::BackUp, b);
+    cluster.host(a).cut_to(&cluster.owner_host(VOLUME));
+    cluster.write(VOLUME, Range::new(PAGE.end(), PAGE.len))?;
+    cluster.run_for(Duration::from_millis(100))?;
+    cluster.inflict(Fault::Pause, a);
+    cluster.inflict(Fault::RollBack, b);
+    cluster.host(b).cut_large_packets_to(&cluster.host(c));
+    [b, c].into_iter().for_each(|node| cluster.cure(Fault::Kill, node));
+    assert!(cluster.run_until(LONG, |it| it.group(b, CHUNK).is_some_and(|group| group.is_leader()))?);
+    cluster.cure(Fault::Pause, a);
+    cluster.run_for(Duration::from_millis(100))?;
+    cluster.inflict(Fault::Kill, c);
+    cluster.run_for(A_WHILE)?;
+    heal_and_audit(&mut cluster)
+}
+
+#[test]
+fn no_replica_is_erased_while_it_has_the_only_second_copy() -> Outcome {
+    let planted = return_diverged_beside_a_laggard(Some(NodeFault::ResetAnyDiverged));
+    assert!(matches!(planted, Err(Violation::OneCopy { .. })), "{planted:?}");
+    return_diverged_beside_a_laggard(None)
+}

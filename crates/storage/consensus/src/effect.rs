@@ -238,7 +238,7 @@ pub enum Occasion {
     Election,
     /// A fence.
     Fence,
-    /// A [full round](crate::Group::start_full_round). A node that was lost stays so until it is heard again.
+    /// A [full round](crate::Group::start_full_round), or the removal of a voter. A node that was lost stays so until it is heard again.
     Request,
 }
 

@@ -121,6 +121,8 @@ pub enum Fault {
     VouchForTwoPairs,
     /// A leader admits a fence without word from every voter that it can reach.
     FenceWithoutRollCall,
+    /// A leader removes a voter without comparing their logs.
+    RemoveWithoutRollCall,
     /// A candidate wins without that.
     ElectWithoutRollCall,
     /// Replicas do not notice that they fill a slot differently.

@@ -357,6 +357,11 @@ impl Node {
         spare_bytes(&self.context.store)
     }
 
+    /// Its part in each group.
+    pub fn groups(&self) -> impl Iterator<Item = (ChunkId, &Group)> {
+        self.replicas.iter().map(|replica| (replica.chunk(), replica.group()))
+    }
+
     /// The state of one group, for finding out why it is stuck.
     pub fn group(&self, chunk: ChunkId) -> Option<&Group> {
         self.replicas.get(chunk).map(Replica::group)

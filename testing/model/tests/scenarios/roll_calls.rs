@@ -1,6 +1,6 @@
 //! Restores with memory that C does not notice, while the third replica knows better (bugs 265 and 266).
 
-use parvol_model::{Job, Link, Sight, Step, World};
+use parvol_model::{Job, Link, Setup, Sight, Step, World};
 
 use super::restores::{FIRST, Run, attached, guards, take_over, then, write};
 use super::{A, B, C, D, P, Q, carries, voters};
@@ -24,6 +24,34 @@ guards!(FenceWithoutRollCall, Fresh, fn a_restored_leader_admits_no_fence_withou
     forget_a_write(&mut world, A)?;
     take_over(&mut world, 1, &[A, C])?;
 });
+
+/// A forgets a write that only B has, and is told to replace B, whose answers are late. The move forks the log, so the
+/// run is judged by its answers and its final disks.
+fn replace_the_holder(adjust: impl Fn(&mut Setup)) -> Run {
+    let mut world = attached(|setup| {
+        setup.black_box = true;
+        adjust(setup);
+    })?;
+    forget_a_write(&mut world, A)?;
+    world.step(Step::Replace(B))?;
+    world.run_if(|it| it.to != B)?;
+    assert!(voters(&world, A).contains(&1), "B had the only copy of an answered write");
+    world.heal()
+}
+
+/// Bug 708.
+#[test]
+fn nor_does_it_remove_that_follower() -> Run {
+    replace_the_holder(|_| {})
+}
+
+#[test]
+#[cfg(feature = "planted-faults")]
+#[should_panic(expected = "B had the only copy")]
+fn without_a_comparison_it_would() {
+    replace_the_holder(|setup| setup.settings.planted = Some(parvol_consensus::Fault::RemoveWithoutRollCall))
+        .ok();
+}
 
 // Bug 284.
 guards!(ReadPastForgottenFence, OneWriter, fn nor_does_it_serve_the_owner_before_a_fence_that_it_has_forgotten(world) {

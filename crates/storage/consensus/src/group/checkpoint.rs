@@ -4,7 +4,7 @@ use parvol_types::{EntryId, Index, Range, ReplicaId};
 
 use super::leadership::Progress;
 use super::{Group, Role};
-use crate::{Body, Checkpoint, Demand, Effect, HardState, Links, Stage};
+use crate::{Body, Checkpoint, Demand, Effect, Entry, HardState, Links, Stage};
 
 impl Group {
     /// The state at the applied prefix. Blocks that are read after this call go with it.
@@ -17,6 +17,11 @@ impl Group {
         // Only a planted fault applies any other kind so early, and a fence's range is too long to list.
         let later = self.log.after(self.log.applied.prefix()).filter(|entry| entry.action.may_pass_holes());
         later.filter(|entry| self.log.applied.contains(entry.id.index)).map(|entry| entry.action.footprint())
+    }
+
+    /// The entries that it holds after a slot, in order.
+    pub fn entries_after(&self, slot: Index) -> impl Iterator<Item = &Entry> {
+        self.log.after(slot)
     }
 
     /// The payload of the entries that it holds.

@@ -66,6 +66,8 @@ pub(super) struct Progress {
     pub asked: bool,
     /// Whether a comparison of their logs has been started since then, and since it joined.
     pub is_compared: bool,
+    /// The members from which it is to be removed, and when the comparison for that began.
+    pub removal_call: Option<(Index, u64)>,
     /// How far the leader's own disk had come when it was last asked.
     pub told_stored: Index,
     /// It has room reserved for the entries that it lacks through this slot.

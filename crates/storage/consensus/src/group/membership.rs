@@ -43,7 +43,7 @@ impl Group {
         members.chain(self.leader()).filter(|&id| id != self.me)
     }
 
-    pub(super) fn advance_membership(&mut self, links: &impl Links) {
+    pub(super) fn advance_membership(&mut self, links: &mut impl Links) {
         let Ok(leader) = self.serving_leader() else { return };
         // The barrier: the last change is applied only once a majority of the new voters holds the
         // whole log up to it. The seal is the same barrier against other terms' changes.
@@ -55,6 +55,10 @@ impl Group {
         match self.next_step(leader, links) {
             Some(Step::Change(members)) => {
                 let members = Members { index: leader.last.next(), ..members };
+                let removed = leader.members.voters.iter().copied().find(|&id| !members.has_voter(id));
+                if removed.is_some_and(|voter| !self.has_compared_before_removing(voter, links)) {
+                    return;
+                }
                 // With the window full, the next poll tries again.
                 let _ = self.propose(Action::Members(Box::new(members)));
             }

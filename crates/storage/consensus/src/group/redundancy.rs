@@ -129,6 +129,12 @@ impl Group {
             || planted!(self.settings, ResetAnyDiverged)
     }
 
+    /// Whether the host may erase this replica's blocks, because they are no copy of anything: it was reset, or its log
+    /// still has every entry.
+    pub fn may_erase_blocks(&self) -> bool {
+        self.blocks_through() == Index(0)
+    }
+
     /// Whether a follower is likely to agree to skip the blocks of a checkpoint at the applied prefix.
     pub(super) fn expects_consent(&self, peer: &Progress) -> bool {
         !peer.would_refuse(self.log.applied.prefix(), self.held_twice_through(peer.id))

@@ -6,6 +6,7 @@
 //! |---|---|
 //! | A candidate ends a term. | The third voter drops the forgotten entries as orphans. |
 //! | A leader admits a fence. | The new owner, who knows of no write, reads the old data. |
+//! | A leader removes a voter, and asks that one. | The last copy of the forgotten entries is destroyed. |
 //!
 //! A leader also compares its log with that of each follower that joins or returns, which finds `forks`.
 
@@ -195,6 +196,20 @@ impl Group {
             |open| leader.members.has_voter(open.peer) && (open.round.is_none() || open.has_forked),
             links,
         )
+    }
+
+    /// Whether a leader may remove this voter. The first call starts the comparison.
+    pub(super) fn has_compared_before_removing(&mut self, voter: ReplicaId, links: &mut impl Links) -> bool {
+        let now = links.clock().filter(|_| !planted!(self.settings, RemoveWithoutRollCall));
+        let (Role::Leader(leader), Some(now)) = (&mut self.role, now) else { return true };
+        let members = leader.members.index;
+        let Some(peer) = leader.follower(voter) else { return true };
+        peer.removal_call.take_if(|call| call.0 != members);
+        let (_, began) = *peer.removal_call.get_or_insert_with(|| {
+            self.roll.open(voter, false);
+            (members, now)
+        });
+        !self.roll.awaits(voter) || links.is_lost(voter.node, RollCall { began, occasion: Occasion::Request })
     }
 
     pub(super) fn advance_comparisons(&mut self, links: &impl Links) {

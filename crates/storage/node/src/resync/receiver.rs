@@ -73,7 +73,7 @@ impl ResyncReceiver {
         }
         self.record.take_if(|_| !group.may_resume_resync());
         // A replica that was reset has no blocks worth keeping, and has frozen only the layers that came later.
-        if group.blocks_through() == Index(0) && layers::has_skipped(&context.store, chunk, snapshots) {
+        if group.may_erase_blocks() && layers::has_skipped(&context.store, chunk, snapshots) {
             context.store.erase(chunk);
             self.record = None;
         }
