@@ -11,5 +11,10 @@ until every voter answers. Vouching had made that false.
 A replica that holds a vouch for the leader's term is treated as a trusted one in that decision. If it really was restored, the chunk may then have only one complete replica until room is made.
 Its blocks are not read meanwhile, so no answer is wrong.
 
+## Why it is not forbidden
+Taking this back was tried: both `would_refuse` and `consent_to_skip_blocks` went by `untrusted` alone. 3,000 vouching walks and 123 of the simulator's seeds with small disks passed, so the case is rare.
+It was not kept, because it adds no copy. The rollback took the second copy of the later writes, and the full disk has no room to get it back, whether the chunk waits or serves.
+A log-only voter admits no write either. Waiting would only hold up the trims that make that room.
+
 ## Test
 `a_new_leader_knows_what_the_dead_one_held_even_after_its_own_restart` in `node/tests/scenarios/full_and_failed.rs`.

@@ -11,5 +11,9 @@ Nothing is lost unless that disk fails too, which is a second loss beside the re
 `Supersede` asks only that its sender holds all the receiver's commands. The guard of a reset does not fit: the sender need not lead, and elections wait until the fork is gone,
 so waiting for a second holder would never end. A mend needs a prefix that both share and a leader to send it.
 
+A follower also empties itself at the end of a resync if it has a snapshot in another slot than its leader, which only a fork causes (`group/resync.rs`). If it waited, it could be elected and serve a wrong snapshot.
+
+No fix has been built. A forked replica could keep its blocks as a log-only one from `unforked_through` on. That would shorten the window and help a salvage, but such a replica still cannot serve.
+
 ## Test
 `known_issue_a_forked_replica_is_erased_although_one_other_holds_its_data` in `model/tests/scenarios/roll_calls.rs`. Other runs of the model count this erasure as a part of the restore.
