@@ -564,3 +564,5 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [982](bugs/982-no-vouch-after-a-pause-or-a-new-manager.md): With one node down, a paused gateway or a new manager can leave a chunk waiting. **Open.**
 - [983](bugs/983-old-data-after-an-unnoticed-restore.md): After a restore of memory that no peer notices, an owner or a reader can get old data. **Open.**
 - [984](bugs/984-doubt-beside-a-log-only-voter.md): A replica that is in doubt waits beside a log-only voter. **Open.**
+- [1060](bugs/1060-bad-inode-blocks-backups.md): One damaged inode blocked all new backups of a volume.
+- [1061](bugs/1061-increment-on-the-damaged-twin.md): An increment could build on the damaged one of two twins.

@@ -883,3 +883,11 @@ An independent review compared every test that changed between 73bd13a and e4e52
 |---|---|---|
 | Bug 777's | The tool is kept alive, and no longer paused. | Stricter. |
 | The guest's `exercise` | After a kill of the mount, `umount` is repeated until it succeeds, since the sentinel now kills the database before the unit's `mount-evict` has ended. The test had failed once near that step. | Not reviewed. |
+
+## With the fixes to backups
+
+| Test | The change | Verdict of an independent review |
+|---|---|---|
+| `assert_only`, and two tests of deleting an unfinished backup | A `deleted` record may stay (bug 747). | Looser than that needs. They were then tightened: no such record may stay for a backup that had finished. |
+| `backups_with_lost_objects_can_all_be_deleted` | The same. | Relaxed by exactly that record. |
+| The recipes | They use `backup prune`. | Stricter, except that an extra unfinished backup would pass. |

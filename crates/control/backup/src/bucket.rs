@@ -19,6 +19,11 @@ pub struct Listing {
     pub directories: Vec<String>,
 }
 
+impl Listing {
+    /// The size of a pack, an index or a table that is there and cannot be examined.
+    pub(crate) const UNKNOWN_SIZE: u64 = u64::MAX;
+}
+
 /// Storage for a [`Repository`](crate::Repository). Each call sees the effect of every call that ended before it began,
 /// as in S3. Paths are relative, with `/` between their parts.
 pub trait Objects: Sync {

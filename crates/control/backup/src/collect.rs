@@ -182,7 +182,8 @@ impl Collection<'_> {
         if !garbage.is_empty() {
             spare(&mut garbage)?;
             directory.delete(garbage.keys().copied())?;
-            self.freed.fetch_add(garbage.values().sum(), Ordering::Relaxed);
+            let sizes = garbage.into_values().filter(|&bytes| bytes != crate::Listing::UNKNOWN_SIZE);
+            self.freed.fetch_add(sizes.sum(), Ordering::Relaxed);
         }
         Ok(())
     }

@@ -173,7 +173,7 @@ impl Creation<'_> {
     }
 }
 
-/// The backup of the closest snapshot that has one.
+/// The backup of the closest snapshot that has one. Of twins it is the full one, which a restore reads too.
 fn choose_base(
     objects: &dyn Objects,
     catalog: &Catalog,
@@ -183,7 +183,7 @@ fn choose_base(
     for entry in catalog.live().filter(|entry| entry.is_complete()) {
         let Some(start) = unless_lost(entry.describe(objects))? else { continue };
         let distance = earlier.iter().position(|identity| *identity == start.snapshot.identity);
-        candidates.extend(distance.map(|distance| (distance, entry.id)));
+        candidates.extend(distance.map(|distance| (distance, start.base.is_some(), entry.id)));
     }
-    Ok(candidates.into_iter().min().map(|(_, id)| id))
+    Ok(candidates.into_iter().min().map(|(.., id)| id))
 }

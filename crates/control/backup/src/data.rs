@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::format::{BLOCK_BYTES, BackupId, Index, Kind, OBJECT_BYTES, Object, Pack, Table, parse_segment};
-use crate::{Error, Objects};
+use crate::{Error, Listing, Objects};
 
 /// Level 3 saves a few percent more of a database's pages, at two thirds of the speed.
 const ZSTD_LEVEL: i32 = 1;
@@ -46,6 +46,8 @@ impl<'a> Directory<'a> {
         let present = self.list()?;
         packs.iter().try_for_each(|pack| match present.get(&pack.object) {
             None => Err(Error::Missing(self.path_of(pack.object))),
+            // Reading it tells whether it is lost.
+            Some(&Listing::UNKNOWN_SIZE) => self.get_pack(pack).map(drop),
             Some(&bytes) if bytes != u64::from(pack.stored_bytes) => {
                 Err(Error::Damaged(self.path_of(pack.object)))
             }

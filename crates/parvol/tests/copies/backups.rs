@@ -263,6 +263,8 @@ fn the_nightly_recipe_keeps_seven_complete_backups_and_those_of_another_cluster(
     assert_eq!(Vec::from_iter(names(cluster.json("snapshot list"), "ready")), ["20270115", "before-upgrade"]);
     assert!(fail(&mut place.command(Some(&cluster), "prune db --keep 1")).contains("add --yes"));
     assert!(fail(&mut place.command(Some(&cluster), "prune db --keep 0 --yes")).contains("--keep"));
+    let unset_variable = "prune db --keep 9 --snapshots --prefix= --yes";
+    assert!(fail(&mut place.command(Some(&cluster), unset_variable)).contains("--prefix"));
 }
 
 /// Bug 759. The second server would serve what a proxy is sent.

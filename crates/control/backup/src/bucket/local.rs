@@ -14,7 +14,7 @@ use rustix::fs::{
 };
 use rustix::io::Errno;
 
-use crate::format::is_foreign;
+use crate::format::{Object, is_foreign};
 use crate::{Error, Listing, Objects};
 
 /// An object is written to `NAME#NUMBER` first.
@@ -189,6 +189,10 @@ impl Objects for Local {
         {
             let path = Path::new(directory).join(&name);
             let status = if_present(statat(&self.root, &path, AtFlags::empty()));
+            if status.is_err() && Object::parse(&name).is_some() {
+                listing.files.push((name, Listing::UNKNOWN_SIZE));
+                continue;
+            }
             let status = status.map_err(|error| failure("list", &self.path.join(path), &error))?;
             match status.map(|it| (FileType::from_raw_mode(it.st_mode), it.st_size)) {
                 Some((FileType::Directory, _)) => listing.directories.push(name),
@@ -232,5 +236,9 @@ fn if_present<T>(result: Result<T, impl Into<io::Error>>) -> io::Result<Option<T
 }
 
 fn failure(verb: &'static str, path: &Path, error: &io::Error) -> Error {
-    Error::Storage { verb, object: path.display().to_string(), reason: error.to_string() }
+    let mut reason = error.to_string();
+    if error.kind() == ErrorKind::StorageFull {
+        reason += "; to make room delete backups, also unfinished ones, which keep their base's data";
+    }
+    Error::Storage { verb, object: path.display().to_string(), reason }
 }

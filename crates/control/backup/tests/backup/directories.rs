@@ -125,3 +125,18 @@ fn foreign_files_that_resemble_objects_or_cannot_be_examined_are_left_alone() {
     delete(&bucket, "b").unwrap();
     foreign.iter().for_each(|path| assert!(dir.path().join(path).exists(), "{path}"));
 }
+
+/// Bug 1060. A link to itself stands for a damaged inode.
+#[test]
+fn a_pack_that_cannot_be_examined_holds_up_no_other_backup() {
+    let (dir, [a, b, _]) = (memory_dir("backup").unwrap(), Image::three_small());
+    let bucket = open(dir.path());
+    create(&bucket, &a).unwrap();
+    let mut files = fs::read_dir(dir.path().join("db/segments/0")).unwrap().map(|it| it.unwrap().path());
+    let pack = files.find(|path| path.extension() == Some("pack".as_ref())).unwrap();
+    fs::remove_file(&pack).and_then(|()| symlink(&pack, &pack)).unwrap();
+    crate::create_full(&bucket, &b).unwrap();
+    delete(&bucket, "a").unwrap();
+    assert!(!pack.is_symlink());
+    assert_sound(&bucket, &b);
+}

@@ -40,7 +40,10 @@ fn assert_only(memory: &Memory, image: &Image) {
         listed.iter().all(|it| (it.name.snapshot(), it.state) == (image.name(), State::Complete)),
         "{listed:?}"
     );
+    // Only the record of a twin that was given up may stay.
+    let before = memory.all();
     delete(memory, image.name()).unwrap();
+    assert!(memory.all().keys().all(|path| before.contains_key(path)));
     assert_eq!(memory.all_but_tombstone_of(image.name()), [""; 0]);
 }
 
@@ -77,6 +80,8 @@ fn a_running_backup_that_is_deleted_says_so_and_leaves_nothing() {
                 }
                 if had_base {
                     assert_sound(memory, &a);
+                    let listed = Repository::new(memory).list().unwrap();
+                    assert!(matches!(&listed[..], [only] if only.state == State::Complete), "{listed:?}");
                     delete(memory, "a").unwrap();
                 }
                 assert_eq!(memory.all_but_tombstone_of("b"), [""; 0]);
@@ -168,10 +173,10 @@ fn a_second_command_never_deletes_the_backup_that_the_first_has_confirmed() {
     }
 }
 
-/// Bug 742.
+/// Bugs 742 and 1061.
 #[test]
 fn an_increment_never_takes_the_place_of_a_full_backup_that_runs_beside_it() {
-    let [a, b, _] = Image::three_small();
+    let [a, b, c] = Image::three_small();
     let before = with(&[&a]);
     before.rot_packs();
     for full_pause in 0..50 {
@@ -183,7 +188,11 @@ fn an_increment_never_takes_the_place_of_a_full_backup_that_runs_beside_it() {
                 (increment_pause, |it| create(it, &b)),
             );
             match full {
-                Ok(_) => assert_sound(&memory, &b),
+                Ok(_) => {
+                    assert_sound(&memory, &b);
+                    create(&memory, &c).unwrap();
+                    assert_sound(&memory, &c);
+                }
                 Err(error) => assert!(matches!(error, Error::NotFull(_)), "{error}"),
             }
         }

@@ -21,7 +21,7 @@ pub struct Prune {
     #[arg(long, value_name = "COUNT")]
     keep: NonZeroUsize,
     /// Count and delete only those whose snapshot's name begins with this
-    #[arg(long, value_name = "TEXT")]
+    #[arg(long, value_name = "TEXT", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     prefix: Option<String>,
     /// Also delete the volume's snapshots with that prefix that are older than its latest complete backup
     #[arg(long, requires = "prefix")]

@@ -1,0 +1,13 @@
+# 1061. An increment could build on the damaged one of two twins
+
+## How it showed
+An independent test of the fixes to backups found it. A pack rotted, and `--full` ran beside an increment of the same snapshot. That backup verified, but the next increment shared the rotten pack in 8 of 16 tries.
+
+## Cause
+A restore prefers the full twin since bug 742, while the choice of a base went by id.
+
+## Fix
+Both prefer the full one.
+
+## Test
+`an_increment_never_takes_the_place_of_a_full_backup_that_runs_beside_it` in `backup/tests/backup/interleavings.rs`.
