@@ -882,7 +882,9 @@ An independent review compared every test that changed between 73bd13a and e4e52
 | Test | The change | Verdict of an independent review |
 |---|---|---|
 | Bug 777's | The tool is kept alive, and no longer paused. | Stricter. |
-| The guest's `exercise` | After a kill of the mount, `umount` is repeated until it succeeds, since the sentinel now kills the database before the unit's `mount-evict` has ended. The test had failed once near that step. | Not reviewed. |
+| The guest's `exercise` | After a kill of the mount, `umount` is repeated until it succeeds, since the sentinel now kills the database before the unit's `mount-evict` has ended. The test had failed once near that step. | Slightly weaker, which the sentinel justifies. |
+| The scripts of bugs 873, 878 and 880 | They became tests in Rust. | The first is stricter. The others no longer cover a reload. |
+| The scripts of bugs 843, 871 and 872 | The same. They had not run in `make test`. | Weaker: they check the cipher, the refusal and the flag, and not that I/O goes on. |
 
 ## With the fixes to backups
 
@@ -891,3 +893,13 @@ An independent review compared every test that changed between 73bd13a and e4e52
 | `assert_only`, and two tests of deleting an unfinished backup | A `deleted` record may stay (bug 747). | Looser than that needs. They were then tightened: no such record may stay for a backup that had finished. |
 | `backups_with_lost_objects_can_all_be_deleted` | The same. | Relaxed by exactly that record. |
 | The recipes | They use `backup prune`. | Stricter, except that an extra unfinished backup would pass. |
+
+## With mending and level 2
+
+| Test | The change | Verdict of an independent review |
+|---|---|---|
+| The model's `full.rs` | It excuses the stall of bug 705. | Weaker. |
+| The model's walks; `rolling.rs` | They run at level 2, and from level 2 to 3. | Level 1 has one scenario, and no test upgrades from 0.2.0. |
+| The simulator's operator | It always trusts as for a new disk. | As before, but plain trust is never simulated. |
+| The simulator's `rollbacks.rs` | One directed test catches `ResyncAfterApplied`. | Random runs need no longer catch it. |
+| The manager's `versions.rs` | A new cluster starts at level 2. | It no longer checks that a recovery keeps level 1. |

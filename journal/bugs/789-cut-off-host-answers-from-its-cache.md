@@ -4,6 +4,7 @@
 
 ## How it showed
 The manual has stated it as a limit since [bug 168](168-fenced-database-answers-from-its-cache.md), and an independent reading counted it as a wrong answer. A mount that is cut off, or whose credential has expired, cannot learn of a takeover. Its page cache and its database answer with old data for as long as that lasts.
+An independent test of the fix of [786](786-revocation-missed-or-overrated.md) showed the same for a mount that reaches the nodes, but whose grant a revocation has ended, and that reaches no manager for another.
 
 ## Cause
 Nothing stops a host that has not been told to stop.

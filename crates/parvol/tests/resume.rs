@@ -180,3 +180,14 @@ fn a_service_that_was_restarted_politely_resumes_no_volume_that_has_had_another_
     let service = start_service(&cluster, directory.path());
     assert!(service.log().contains("lost it before it was restarted"), "{}", service.log());
 }
+
+/// Bug 790.
+#[test]
+#[should_panic(expected = "lost it before it was restarted")]
+fn known_issue_a_snapshot_during_a_restart_passes_for_another_owner() {
+    let (cluster, directory) = (cluster(), tempfile::tempdir_in("/dev/shm").unwrap());
+    start_service(&cluster, directory.path()).stop();
+    cluster.run("snapshot create db@meanwhile");
+    let service = start_service(&cluster, directory.path());
+    assert!(service.log().contains("is ready at"), "{}", service.log());
+}

@@ -63,7 +63,10 @@ pub(crate) fn take(
             (Some(last), _) => succeed(managers, &config.name, last, &request)?,
             (None, Some(seen)) => managers.attach_exactly(&config.name, seen, &request),
             (None, None) if config.resume => match look_at_owner(managers, config, &mut watch)? {
-                Ok(Verdict::Free(seen)) => managers.attach_exactly(&config.name, seen, &request),
+                Ok(Verdict::Free(seen)) => match managers.attach_exactly(&config.name, seen, &request) {
+                    Err(CallError::Changed(_)) => continue,
+                    answer => answer,
+                },
                 Ok(Verdict::Unsure) => {
                     thread::sleep(OWNER_POLL);
                     continue;

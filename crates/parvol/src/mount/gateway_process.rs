@@ -20,6 +20,8 @@ use crate::roles::gateway;
 pub fn run(global: &Global, options: &MountGateway) -> Result<()> {
     rustix::net::sockopt::socket_type(stdin()).context("only `parvol mount` runs this command")?;
     rustix::thread::set_name(c"parvol-gateway")?;
+    // A paused gateway would keep the device of a dead mount from failing.
+    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
     // A mount of the previous release does not pass this on.
     parvol_mount::become_io_flusher().ok();
     if let Err(error) = serve(global, options) {

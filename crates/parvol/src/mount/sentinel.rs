@@ -59,10 +59,11 @@ pub fn run() -> Result<()> {
     // So that its number does not become another file system's meanwhile.
     let _reserved = device.open()?;
     warn!("the mount of {} has died; shutting the file system down", point.display());
-    let fence = Fence::default();
-    fence.set_target(Some(&FileSystemId::new(point.as_ref(), device.path(), number)?));
+    let (fence, target) = (Fence::default(), FileSystemId::new(point.as_ref(), device.path(), number)?);
+    fence.set_target(Some(&target));
     fence.shut_down(kills_writers);
     // The device's last close waits for I/O, which only this fails.
     drop(held);
-    Ok(())
+    // So may the shutdown have waited, before it could thaw a frozen file system.
+    parvol_mount::evict(&target, kills_writers)
 }

@@ -309,3 +309,18 @@ fn a_file_system_is_shut_down_although_another_mount_hides_it() {
     let _successor = cluster.attach("db", "--force");
     reader.assert_succeeds();
 }
+
+/// Bug 787.
+#[test]
+fn a_killed_mount_frees_its_device_although_it_is_frozen_and_its_gateway_is_paused() {
+    let cluster = cluster();
+    let mount = Mount::start(&cluster, "--format");
+    let (device, gateway, sentinel) =
+        (mount.device(), mount.gateway(), mount.child("parvol-sentinel").unwrap());
+    succeed(as_root("fsfreeze").arg("--freeze").arg(&mount.point));
+    signal(&gateway, "STOP");
+    mount.signal("KILL");
+    [gateway, sentinel].iter().for_each(|process| crate::await_end(process));
+    drop(mount);
+    device.await_release();
+}

@@ -2,7 +2,6 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -137,33 +136,23 @@ fn a_mount_that_reaches_no_manager_hears_of_its_revocation_from_the_nodes() {
     mount.ends(false, "revoked");
 }
 
-/// Bug 789. The gateway reaches nobody while it is paused, and the mount asks the nodes only at their old addresses.
+/// Bug 789. The nodes refuse its old credential, and its new one needs a manager's grant.
 #[test]
 #[should_panic(expected = "the old host still answers")]
 fn known_issue_a_mount_that_reaches_nobody_answers_from_its_cache_after_a_takeover() {
-    let (mut cluster, hung) = (cluster(), Arc::<AtomicBool>::default());
-    let read = |path: &Path| fs::read_to_string(path).unwrap().parse::<toml::Table>().unwrap();
-    let mut config = read(&cluster.path("client.toml"));
-    config["managers"] =
-        vec![relay(config["managers"][0].as_str().unwrap().into(), hung.clone()).to_string()].into();
-    fs::write(cluster.path("relayed"), config.to_string()).unwrap();
-    let old = Mount::start(
-        &cluster,
-        &format!("--format -o noatime --config {}", cluster.path("relayed").display()),
-    );
+    let (cluster, hung) = (cluster_with("--tls"), Arc::<AtomicBool>::default());
+    let ((id, _), relayed) = (issue(&cluster, ""), cluster.path("tls/relayed.toml"));
+    let mut config: toml::Table = fs::read_to_string(cluster.path("tls/host.toml")).unwrap().parse().unwrap();
+    let relay = relay(config["managers"][0].as_str().unwrap().into(), hung.clone());
+    config["managers"] = vec![relay.to_string()].into();
+    fs::write(&relayed, config.to_string()).unwrap();
+    let old = Mount::start(&cluster, &format!("--format -o noatime --config {}", relayed.display()));
     old.save("balance", b"100").unwrap();
     hung.store(true, Ordering::SeqCst);
-    signal(&old.gateway(), "STOP");
-    for node in ["node-1", "node-2", "node-3"] {
-        let path = cluster.path(&format!("{node}.toml"));
-        let mut config = read(&path);
-        config["listen"] = format!("127.0.0.1:{}", crate::harness::free_port()).into();
-        fs::write(path, config.to_string()).unwrap();
-        cluster.signal(node, crate::harness::Signal::KILL);
-        cluster.restart(node);
-    }
-    Mount::start(&cluster, "--force").save("balance", b"0").unwrap();
+    issue(&cluster, "");
+    cluster.run(&format!("tls revoke {id}"));
+    let new = Mount::start(&cluster, "--force");
+    new.save("balance", b"0").unwrap();
     let answer = Command::new("timeout").args(["-sKILL", "5", "cat"]).arg(old.point.join("balance")).output();
-    old.kill_gateway();
     assert_ne!(answer.unwrap().stdout, b"100", "the old host still answers");
 }
