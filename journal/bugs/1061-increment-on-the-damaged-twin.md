@@ -10,4 +10,4 @@ A restore prefers the full twin since bug 742, while the choice of a base went b
 Both prefer the full one.
 
 ## Test
-`an_increment_never_takes_the_place_of_a_full_backup_that_runs_beside_it` in `backup/tests/backup/interleavings.rs`.
+`an_increment_builds_on_the_full_one_of_two_twins` in `backup/tests/backup/interleavings.rs`.

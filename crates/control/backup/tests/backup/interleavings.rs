@@ -173,10 +173,10 @@ fn a_second_command_never_deletes_the_backup_that_the_first_has_confirmed() {
     }
 }
 
-/// Bugs 742 and 1061.
+/// Bug 742.
 #[test]
 fn an_increment_never_takes_the_place_of_a_full_backup_that_runs_beside_it() {
-    let [a, b, c] = Image::three_small();
+    let [a, b, _] = Image::three_small();
     let before = with(&[&a]);
     before.rot_packs();
     for full_pause in 0..50 {
@@ -188,11 +188,7 @@ fn an_increment_never_takes_the_place_of_a_full_backup_that_runs_beside_it() {
                 (increment_pause, |it| create(it, &b)),
             );
             match full {
-                Ok(_) => {
-                    assert_sound(&memory, &b);
-                    create(&memory, &c).unwrap();
-                    assert_sound(&memory, &c);
-                }
+                Ok(_) => assert_sound(&memory, &b),
                 Err(error) => assert!(matches!(error, Error::NotFull(_)), "{error}"),
             }
         }
@@ -213,6 +209,24 @@ fn a_running_backup_that_is_deleted_and_then_killed_neither_returns_nor_keeps_it
             _ = create(&memory.hooked(hook), &a);
             create(&memory, &a).unwrap();
             assert_only(&memory, &a);
+        }
+    }
+}
+
+/// Bug 1061.
+#[test]
+fn an_increment_builds_on_the_full_one_of_two_twins() {
+    let [a, b, c] = Image::three_small();
+    let before = with(&[&a]);
+    before.rot_packs();
+    for increment_pause in 0..30 {
+        for full_pause in 0..30 {
+            let memory = before.copy();
+            let increment = (increment_pause, |it: &dyn Objects| create(it, &b));
+            if overtake(&memory, increment, (full_pause, |it| create_full(it, &b))).1.is_ok() {
+                create(&memory, &c).unwrap();
+                assert_sound(&memory, &c);
+            }
         }
     }
 }

@@ -52,7 +52,8 @@ fn an_interrupted_backup_survives_the_deletion_of_its_base_and_leaves_nothing_wh
         let given_up = memory.copy();
         assert!(matches!(delete(&given_up, "b"), Ok(_) | Err(Error::NotFound(_))));
         assert_eq!(given_up.all_but_tombstone_of("b"), [""; 0]);
-        let has_finished = memory.all().keys().any(|path| path.ends_with(".manifest"));
+        let has_finished =
+            memory.all().keys().any(|path| path.contains("/b.") && path.ends_with(".manifest"));
         assert!(given_up.all().len() <= usize::from(!has_finished));
         create(&memory, &b).unwrap();
         assert_sound(&memory, &b);
