@@ -903,3 +903,10 @@ An independent review compared every test that changed between 73bd13a and e4e52
 | The simulator's operator | It always trusts as for a new disk. | As before, but plain trust is never simulated. |
 | The simulator's `rollbacks.rs` | One directed test catches `ResyncAfterApplied`. | Random runs need no longer catch it. |
 | The manager's `versions.rs` | A new cluster starts at level 2. | It no longer checks that a recovery keeps level 1. |
+
+## With the readers' floor and the owner's session
+
+| Test | The change | Verdict of an independent review |
+|---|---|---|
+| The first of `parvol/tests/readers.rs` | It no longer kills the manager and a leader together, since bug 981's fix makes a reader wait then. Its author calls it looser. | Not reviewed. |
+| `an_owner_whose_session_broke_during_the_stall_waits` | It demanded bug 869. A new manager now breaks the session. | Not reviewed. |

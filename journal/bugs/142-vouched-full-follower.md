@@ -12,7 +12,7 @@ A replica that holds a vouch for the leader's term is treated as a trusted one i
 Its blocks are not read meanwhile, so no answer is wrong.
 
 ## Why it is not forbidden
-Taking this back was tried: both `would_refuse` and `consent_to_skip_blocks` went by `untrusted` alone. 3,000 vouching walks and 123 of the simulator's seeds with small disks passed, so the case is rare.
+Taking this back was tried: both `would_refuse` and `consent_to_skip_blocks` went by `untrusted` alone ([the patch](../vouched-log-only.patch)). 3,000 vouching walks and 123 of the simulator's seeds with small disks passed, so the case is rare.
 It was not kept, because it adds no copy. The rollback took the second copy of the later writes, and the full disk has no room to get it back, whether the chunk waits or serves.
 A log-only voter admits no write either. Waiting would only hold up the trims that make that room.
 

@@ -1,0 +1,33 @@
+# The limits of 0.2.0 that admit a loss or a wrong answer
+
+An independent reading of the manual and the journal found 25. Each needs a fix, a proof that none is possible, or an attempt that has failed. No argument below has been checked independently.
+
+| # | The limit | Outcome |
+|---|---|---|
+| 1, 8 | Both branches of a fork have writes, and the repair of forks is not proved | Open: [270](bugs/270-fork-with-commands-on-both-sides.md), [704](bugs/704-fork-erased-without-a-guard.md). Neither option has been built |
+| 2, 6 | A resume of memory looks like a pause | Not yet argued |
+| 3 | The only holder of a write is replaced | Fixed while that holder answers: [708](bugs/708-only-holder-removed-unasked.md) |
+| 4, 5, 7 | An owner or a reader gets old data after an unnoticed resume | Open, with an argument that no fix is possible: [983](bugs/983-old-data-after-an-unnoticed-restore.md) |
+| 9 | A copied disk, and then old metadata | Not tried |
+| 10 | A reader beside the original of a copied disk | Fixed: [981](bugs/981-reader-beside-the-original-of-a-clone.md) |
+| 11 | A mistaken trust erases the evidence | Fixed for writes that the returning replica had applied: [706](bugs/706-lost-writes-erased-in-silence.md) |
+| 12 | A trusted disk has forgotten a whole move | Not tried |
+| 13 | A host that is cut off answers from its cache | Open, with a design: [789](bugs/789-cut-off-host-answers-from-its-cache.md) |
+| 14 | With `--shared`, a hung client's write lands late | Not tried |
+| 15 | A replaced client reconnects and wins | Fixed on a Unix socket, and argued for TCP: [1015](bugs/1015-replaced-client-reconnects.md) |
+| 16 | A trim across a chunk border lands in part | Not tried |
+| 17 | A vouched disk becomes log-only | Tried, and not kept, since waiting adds no copy: [142](bugs/142-vouched-full-follower.md) |
+| 18 | Two disks of a chunk are destroyed | Not yet argued |
+| 19 | Old metadata forgets what no node heard | Not tried |
+| 20 | A duplicate is taken for a move | A second one among a chunk's members waits: [703](bugs/703-copied-disks-give-two-owners.md) |
+| 21, 22, 24 | A hidden store in memory; traffic without TLS; foreign data that `node format` misses | Not tried |
+| 23 | A damaged entry passes for a torn one | Fixed for a payload and a journal page, and not for a batch header: [707](bugs/707-trust-covered-a-dropped-write.md) |
+| 25 | Four fixes that have no test | Not written |
+
+## Leads that nobody has followed
+
+- Seed 2997159000043 stalled on 9611da3a with unmerged changes to the store. A full replica was mended again and again while its resync failed. It resembles [705](bugs/705-diverged-replica-waits-for-the-third.md), and passes on other commits.
+- With one node paused and a small one nearly full, a write waited 13 s while `status` named no full node. It was seen once.
+- A late `note_backup` may credit a later snapshot of the same name.
+- Nothing replaces a mount's sentinel if it alone dies.
+- No test runs today's gateway or reader beside a manager of 0.2.0, where it falls back on older calls.
