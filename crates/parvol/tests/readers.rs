@@ -3,6 +3,8 @@
 mod clients;
 mod harness;
 
+use std::io::{Read, Write};
+use std::os::unix::net::UnixStream;
 use std::process::Command;
 
 use clients::script;
@@ -128,4 +130,23 @@ fn a_credential_can_be_limited_to_reading() {
         );
     }
     qemu_io(&writer.uri, &["write -P 2 0 1M"]);
+}
+
+/// The size that a new connection is told.
+fn exported_size(disk: &Attachment) -> u64 {
+    let (mut socket, mut bytes) = (UnixStream::connect(&disk.socket).unwrap(), [0; 26]);
+    socket.write_all(b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\0").unwrap();
+    socket.read_exact(&mut bytes).unwrap();
+    u64::from_be_bytes(*bytes.last_chunk().unwrap())
+}
+
+/// Bug 891.
+#[test]
+fn a_client_that_connects_right_after_a_resize_is_told_the_new_size() {
+    let cluster = with_volume("");
+    let disks = [cluster.attach("db", ""), cluster.attach("db", "--read-only")];
+    for mib in 129..190 {
+        cluster.run("volume resize db --size +1M");
+        assert_eq!(exported_size(&disks[mib % 2]) >> 20, mib as u64);
+    }
 }

@@ -34,6 +34,8 @@ pub(crate) enum Message {
     Deleted,
     /// To the last query, or `None` if the call failed.
     ManagerReply(Option<OwnerReply>),
+    /// The same, to a query about the size.
+    Size(Option<u64>),
     Measure(SyncSender<GatewayReport>),
     IsAttaching(SyncSender<bool>),
     /// Check the health of this chunk, which the manager cannot see.
@@ -96,6 +98,7 @@ impl<F: FrontEnd> EventLoop<F> {
         &mut self,
         messages: &Receiver<Message>,
         queries: Sender<OwnerQuery>,
+        size_queries: Sender<()>,
         tell: &dyn Fn(Event),
     ) -> Result<(), Error> {
         loop {
@@ -108,6 +111,9 @@ impl<F: FrontEnd> EventLoop<F> {
             self.step(now, tell)?;
             if let Some(query) = self.data_path.volume.poll_manager_query(now) {
                 queries.send(query).expect("the thread that carries queries outlives the event loop");
+            }
+            if self.data_path.front_end.poll_size_query() {
+                size_queries.send(()).expect("the thread that carries queries outlives the event loop");
             }
             if had_clients && self.data_path.front_end.clients() == 0 {
                 tell(Event::LastClientLeft);
@@ -189,6 +195,7 @@ impl<F: FrontEnd> EventLoop<F> {
             }
             Message::Deleted => return Err(Error::Deleted(self.name.clone())),
             Message::ManagerReply(reply) => volume.handle_manager_reply(now, reply),
+            Message::Size(size_bytes) => self.data_path.front_end.handle_size_reply(size_bytes),
             Message::Measure(reply) => {
                 let (uptime, broken) =
                     (now - self.began, matches!(self.state, State::Broken { .. } | State::Restored { .. }));

@@ -52,6 +52,14 @@ pub trait FrontEnd {
     /// Submits the requests that completions or sent replies have made room for. Returns whether it did anything.
     fn resume(&mut self, now: Time, net: &mut impl Net, volume: &mut Volume) -> bool;
 
+    /// Whether to ask the managers for the volume's size now. Each query gets one [reply](Self::handle_size_reply).
+    fn poll_size_query(&mut self) -> bool {
+        false
+    }
+
+    /// Takes the size that the volume's layout will soon have, if that is known.
+    fn handle_size_reply(&mut self, _size_bytes: Option<u64>) {}
+
     /// When it next needs a step, if nothing happens before then.
     fn deadline(&self) -> Option<Time> {
         None

@@ -20,7 +20,9 @@ use crate::event_loop::{EventLoop, Message};
 use crate::layout_watcher::LayoutWatcher;
 use crate::ownership::{self, TAKEOVER_TIMEOUT, Taken};
 use crate::reporter::Reporter;
-use crate::{AttachmentId, DataPath, Error, FrontEnd, Loss, manager_session, reader, reporter, wait_log};
+use crate::{
+    AttachmentId, DataPath, Error, FrontEnd, Loss, manager_session, reader, reporter, size_queries, wait_log,
+};
 
 /// Which volume to attach, and how.
 #[derive(Clone, Debug, Default)]
@@ -157,20 +159,23 @@ impl Gateway {
         let transport = transport(&managers, Callers::UsersOf(key), grant, &front_end);
         // An earlier owner may go on working until every chunk is fenced, so the volume must not be left with none.
         let mut may_release = !is_takeover;
-        let served = start_threads(&managers, config.name.clone(), key, owner, mailbox).and_then(|queries| {
-            let mut volume = Volume::attach(layout, epoch, Options { io_timeout: config.io_timeout })?;
-            volume.set_limits(limits);
-            volume.set_machine(parvol_io::boot_id());
-            volume.set_fresh_seeds(parvol_io::fresh_seed);
-            if let Some(memory) = command_record {
-                volume.record_commands(memory);
-            }
-            let data_path = DataPath { volume, front_end };
-            let mut event_loop = EventLoop::new(&config, epoch, reserve_bytes, reactor, transport, data_path);
-            let served = event_loop.run(&messages, queries, tell);
-            may_release |= event_loop.was_ready();
-            served
-        });
+        let served =
+            start_threads(&managers, config.name.clone(), key, owner, mailbox.clone()).and_then(|queries| {
+                let size_queries = size_queries::start(&managers, Some(config.name.clone()), &mailbox)?;
+                let mut volume = Volume::attach(layout, epoch, Options { io_timeout: config.io_timeout })?;
+                volume.set_limits(limits);
+                volume.set_machine(parvol_io::boot_id());
+                volume.set_fresh_seeds(parvol_io::fresh_seed);
+                if let Some(memory) = command_record {
+                    volume.record_commands(memory);
+                }
+                let data_path = DataPath { volume, front_end };
+                let mut event_loop =
+                    EventLoop::new(&config, epoch, reserve_bytes, reactor, transport, data_path);
+                let served = event_loop.run(&messages, queries, size_queries, tell);
+                may_release |= event_loop.was_ready();
+                served
+            });
         if !may_release {
             warn!(
                 "the takeover did not finish and the old owner may still be working, so the next attach will need --force"
@@ -203,6 +208,8 @@ impl Gateway {
         let ((queries, received), callee, told) = (mpsc::channel(), managers.clone(), mailbox.clone());
         mailbox::spawn("floors", move || reader::carry_queries(&callee, key.volume, received, &told))
             .map_err(Error::Start)?;
+        let size_queries =
+            size_queries::start(&managers, found.is_none().then(|| config.name.clone()), &mailbox)?;
         let watcher = LayoutWatcher { managers, volume: key, owner: None, mailbox };
         mailbox::spawn("layout", move || watcher.run()).map_err(Error::Start)?;
         let options = Options { io_timeout: config.io_timeout };
@@ -212,7 +219,7 @@ impl Gateway {
         };
         volume.set_limits(config.read_limits);
         EventLoop::new(&config, id.epoch, reserve_bytes, reactor, transport, DataPath { volume, front_end })
-            .run(&messages, queries, tell)
+            .run(&messages, queries, size_queries, tell)
     }
 }
 

@@ -34,6 +34,7 @@ mod ownership;
 mod reader;
 mod reporter;
 mod resume;
+mod size_queries;
 mod stall_log;
 mod takeover_watch;
 mod wait_log;

@@ -15,6 +15,7 @@ pub mod parse;
 mod predecessors;
 mod reply;
 mod server;
+mod size_check;
 mod writers;
 
 pub use endpoint::{Endpoint, socket_uri};

@@ -7,6 +7,7 @@ use parvol_client::{Completion, Volume};
 use parvol_gateway::FrontEnd;
 use parvol_io::{Conn, Digest, Net, NetEvent, PeerProcess, Reactor, Remote};
 use parvol_types::Time;
+use parvol_types::access::Principal;
 use parvol_types::limits::{MAX_REQUEST_BYTES, NBD_CONNECTIONS, NBD_UNAUTHENTICATED_CONNECTIONS};
 use tracing::warn;
 
@@ -14,6 +15,7 @@ use crate::Endpoint;
 use crate::connection::{Connection, Pause, Service};
 use crate::parse::COMMAND_BYTES;
 use crate::predecessors::Predecessors;
+use crate::size_check::SizeCheck;
 use crate::writers::{WriteAccess, Writers};
 
 /// How far a connection that waits is read in search of its close. Any connection may make the gateway
@@ -32,6 +34,7 @@ pub struct Server {
     predecessors: BTreeMap<Conn, Predecessors>,
     /// The connections that were half-closed and then had to wait for room.
     half_closed: BTreeSet<Conn>,
+    size_check: SizeCheck,
 }
 
 impl FrontEnd for Server {
@@ -82,6 +85,7 @@ impl FrontEnd for Server {
 
     fn advance(&mut self, now: Time, net: &mut impl Net, volume: &mut Volume) {
         self.close_dawdlers(now, net);
+        self.size_check.retain(|conn| self.connections.get(conn).is_some_and(|it| it.handshake_by.is_some()));
         self.predecessors.values_mut().for_each(|predecessors| predecessors.tick(now));
         self.serve_waiting(now, net, volume);
         self.close_half_closed_if_in_the_way(net, volume);
@@ -97,9 +101,20 @@ impl FrontEnd for Server {
         self.serve_waiting(now, net, volume)
     }
 
+    fn poll_size_query(&mut self) -> bool {
+        self.size_check.poll_query()
+    }
+
+    fn handle_size_reply(&mut self, size_bytes: Option<u64>) {
+        self.size_check.handle_reply(size_bytes);
+    }
+
     fn deadline(&self) -> Option<Time> {
         let handshakes = self.connections.values().filter_map(|connection| connection.handshake_by);
-        handshakes.chain(self.predecessors.values().filter_map(Predecessors::deadline)).min()
+        handshakes
+            .chain(self.predecessors.values().filter_map(Predecessors::deadline))
+            .chain(self.size_check.deadline())
+            .min()
     }
 
     fn clients(&self) -> usize {
@@ -138,6 +153,7 @@ impl Server {
             waiting: Vec::new(),
             predecessors: BTreeMap::new(),
             half_closed: BTreeSet::new(),
+            size_check: SizeCheck::default(),
         }
     }
 
@@ -174,6 +190,15 @@ impl Server {
     /// Returns whether a message was taken or the connection was closed.
     fn serve(&mut self, now: Time, net: &mut impl Net, volume: &mut Volume, conn: Conn) -> bool {
         let Some(connection) = self.connections.get(&conn) else { return false };
+        if connection.handshake_by.is_some()
+            && net.principal(conn) != Principal::Unauthenticated
+            && self.size_check.must_wait(now, conn, volume.layout().size_bytes)
+        {
+            // It may have sent everything at once, and half-closed.
+            net.allow_half_close(conn);
+            self.waiting.push(conn);
+            return false;
+        }
         self.service.is_full = connection.handshake_by.is_some() && self.users() >= NBD_CONNECTIONS;
         self.service.must_yield =
             !connection.takes_commands() || !volume.is_read_only() && self.must_yield(now, net, conn);

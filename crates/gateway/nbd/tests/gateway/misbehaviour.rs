@@ -185,3 +185,13 @@ fn shutting_down_answers_what_has_begun_and_leaves_the_rest_to_be_repeated() {
     rig.pass(SECOND);
     assert!(rig.clients.inbox(conn).unwrap().is_empty());
 }
+
+#[test]
+fn a_manager_that_never_answers_keeps_no_client_out() {
+    let mut rig = Rig::new(1);
+    rig.answers_size_queries = false;
+    for _ in 0..2 {
+        let conn = rig.connect();
+        rig.prove_alive(conn, 0);
+    }
+}

@@ -43,6 +43,7 @@ pub struct Rig {
     pub gateway: DataPath<Server>,
     pub gateway_net: VirtNet,
     pub clients: VirtNet,
+    pub answers_size_queries: bool,
 }
 
 impl Rig {
@@ -61,7 +62,13 @@ impl Rig {
         let clients = script.world.host([10, 0, 2, 1]).start();
         let front_end =
             Server::new("disk", Endpoint::Tcp { address: ADDRESS.parse().unwrap(), tls: false }, writers);
-        let mut rig = Self { script, gateway: DataPath { volume, front_end }, gateway_net, clients };
+        let mut rig = Self {
+            script,
+            gateway: DataPath { volume, front_end },
+            gateway_net,
+            clients,
+            answers_size_queries: true,
+        };
         // A real gateway accepts no client before this.
         rig.until(|rig| rig.gateway.volume.state() == State::Ready);
         rig.script.log.clear();
@@ -149,6 +156,10 @@ impl Rig {
             self.gateway.step(now, &mut self.gateway_net);
             while let Some(query) = self.gateway.volume.poll_manager_query(now) {
                 self.gateway.volume.handle_manager_reply(now, Some(OwnerReply::confirming(&query)));
+                self.gateway.step(now, &mut self.gateway_net);
+            }
+            while self.answers_size_queries && self.gateway.front_end.poll_size_query() {
+                self.gateway.front_end.handle_size_reply(Some(self.gateway.volume.layout().size_bytes));
                 self.gateway.step(now, &mut self.gateway_net);
             }
             if done(self) {
