@@ -482,7 +482,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [825](bugs/825-two-threads-on-one-disk.md): After a reload, two threads wrote to one disk.
 - [826](bugs/826-reload-with-a-mistake.md): A reload with a bad setting stopped every node of a server.
 - [840](bugs/840-snapshot-under-limit.md): A snapshot of a volume with a limit can stop its log for 10 s.
-- [841](bugs/841-many-readers-stall.md): About a hundred readers of one volume disconnect each other. **Open.**
+- [841](bugs/841-many-readers-stall.md): About a hundred readers of one volume disconnect each other.
 - [842](bugs/842-overwrite-counts-as-stalled.md): A write that waits for an earlier one is taken for one that lacks space.
 - [843](bugs/843-tls12-client-is-cut-off.md): An NBD client with TLS 1.2 is cut off after at most 256 GiB.
 - [844](bugs/844-merge-never-ends.md): An election never ends if the candidate must fetch much over a slow link.

@@ -117,7 +117,9 @@ pub const MAX_SNAPSHOT_NAME_BYTES: usize = 64;
 /// The most chunks that a gateway is freezing before a write has asked for it.
 pub const BACKGROUND_FREEZES: usize = 8;
 /// The most connections to a node from all the readers of one volume.
-pub const READER_CONNECTIONS: usize = 8 * CALLER_CONNECTIONS;
+pub const READER_CONNECTIONS: usize = NODE_CONNECTIONS / 4;
+/// The most that a node buffers for those connections together.
+pub const READER_BUFFERED_BYTES: u64 = 128 * CLIENT_UNSENT_BYTES;
 /// The most readers of one volume that a manager lists.
 pub const SHOWN_READERS: usize = 64;
 /// The standby managers whose versions the active one keeps.

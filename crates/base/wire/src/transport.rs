@@ -34,6 +34,9 @@ pub trait Transport {
     /// How many queued bytes the socket has not taken. The caller bounds this.
     fn unsent_bytes(&self, conn: Conn) -> usize;
 
+    /// How many received bytes have yet to be taken as frames, apart from those that another thread is receiving.
+    fn untaken_bytes(&mut self, conn: Conn) -> usize;
+
     /// See [`Net::is_backed_up`].
     fn is_backed_up(&self, conn: Conn) -> bool;
 
@@ -78,6 +81,10 @@ impl<N: Net + ?Sized> Transport for N {
 
     fn unsent_bytes(&self, conn: Conn) -> usize {
         Net::unsent_bytes(self, conn)
+    }
+
+    fn untaken_bytes(&mut self, conn: Conn) -> usize {
+        self.inbox(conn).map_or(0, |inbox| inbox.len())
     }
 
     fn is_backed_up(&self, conn: Conn) -> bool {

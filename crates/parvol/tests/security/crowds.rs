@@ -13,10 +13,10 @@ use parvol_api::{Attachment, Release};
 use parvol_tls::manager_name;
 use parvol_types::limits::{
     CALLER_CONNECTIONS, CLIENT_UNSENT_BYTES, CREDENTIAL_CONNECTIONS, MAX_PAYLOAD_BYTES, MAX_REQUEST_BYTES,
-    NBD_UNAUTHENTICATED_CONNECTIONS, UNAUTHENTICATED_CALLERS,
+    NBD_UNAUTHENTICATED_CONNECTIONS, READER_CONNECTIONS, UNAUTHENTICATED_CALLERS,
 };
 use parvol_types::{ChunkId, Range};
-use parvol_wire::{Payload, Request, RequestBody, Response};
+use parvol_wire::{Caller, Hello, Payload, Request, RequestBody, Response};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit};
 use rustls::{ClientConnection, StreamOwned};
 
@@ -173,6 +173,30 @@ fn a_greedy_credential_crowds_out_only_itself() {
     });
     assert!(is_open(&first));
     qemu_io(&cluster.attach("disk", "--force").uri, &["write -P 1 0 32M", "read -P 1 0 32M"]);
+}
+
+/// Bug 841.
+#[test]
+fn a_volumes_readers_do_not_evict_each_other() {
+    allow_many_sockets();
+    let cluster = Cluster::start("--tls");
+    cluster.run("volume create disk --size 64M");
+    let (key, admin) = (cluster.key("disk"), cluster.path("tls/admin"));
+    let (tls, grant) =
+        (load(&admin).client_config(), cluster.managers(&admin).read_grant(key.volume).unwrap());
+    let hello = || Hello::new(key.cluster, Caller::Reader { volume: key.volume });
+    let is_served = |reader: &mut Intruder| reader.ask(key.volume, RequestBody::Ping).is_some();
+    let call = || {
+        let mut reader = Intruder::call(&cluster, tls.clone(), grant.as_ref(), hello());
+        is_served(&mut reader).then_some(reader)
+    };
+    // As many as 400 busy attachments need, and then more than the node allows.
+    let mut readers = Vec::from_iter((0..400 * 9).map(|_| call().unwrap()));
+    readers.extend((readers.len()..READER_CONNECTIONS + 10).filter_map(|_| call()));
+    assert!(readers.iter_mut().all(is_served));
+    assert_eq!(readers.len(), READER_CONNECTIONS);
+    readers.pop();
+    wait_until("its place is free", || call().is_some());
 }
 
 #[test]

@@ -1,10 +1,10 @@
 //! What a caller may say, given what it has proved (C14), and how many connections it may have (C15).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use parvol_io::Conn;
 use parvol_types::access::{Principal, VolumeKey};
-use parvol_types::limits::{CALLER_CONNECTIONS, READER_CONNECTIONS};
+use parvol_types::limits::{CALLER_CONNECTIONS, READER_BUFFERED_BYTES, READER_CONNECTIONS};
 use parvol_types::{Epoch, NodeId, VolumeId};
 use parvol_wire::{Caller, Hello, RequestBody, SnapshotQuery};
 
@@ -53,7 +53,8 @@ impl Party {
 }
 
 /// Each party's connections. One with too many loses its own oldest, and a volume's earlier owners
-/// lose theirs first, so nobody can crowd out another.
+/// lose theirs first, so nobody can crowd out another. A volume's readers are many processes, each of which would dial
+/// again and evict the next, so there the newcomer is refused.
 #[derive(Default)]
 pub(crate) struct Quotas {
     parties: BTreeMap<Party, BTreeSet<(Epoch, Conn)>>,
@@ -73,10 +74,25 @@ impl Quotas {
         self.places.insert(conn, (party, rank));
         let connections = self.parties.entry(party).or_default();
         connections.insert((rank, conn));
-        connections
-            .first()
-            .filter(|_| connections.len() > party.most_connections())
-            .map(|&(_, oldest)| oldest)
+        let surplus = if let Party::Readers(_) = party { connections.last() } else { connections.first() };
+        surplus.filter(|_| connections.len() > party.most_connections()).map(|&(_, conn)| conn)
+    }
+
+    /// The connections to close, the fullest first, so that no volume's readers have too much buffered.
+    pub fn overfull_readers(&self, mut buffered_bytes: impl FnMut(Conn) -> u64) -> Vec<Conn> {
+        let mut overfull = Vec::new();
+        for (_, connections) in self.parties.iter().filter(|(party, _)| matches!(party, Party::Readers(_))) {
+            let mut sizes =
+                BinaryHeap::from_iter(connections.iter().map(|&(_, conn)| (buffered_bytes(conn), conn)));
+            let mut total: u64 = sizes.iter().map(|&(bytes, _)| bytes).sum();
+            while total > READER_BUFFERED_BYTES
+                && let Some((bytes, conn)) = sizes.pop()
+            {
+                total -= bytes;
+                overfull.push(conn);
+            }
+        }
+        overfull
     }
 
     pub fn leave(&mut self, conn: Conn) {
@@ -96,5 +112,21 @@ impl Quotas {
             self.parties.iter().all(|(party, conns)| (1..=party.most_connections()).contains(&conns.len())),
             "a party has no connection, or too many"
         );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_fullest_readers_of_an_overfull_volume_are_closed() {
+        let mut quotas = Quotas::default();
+        let (volumes, tenths) = ([1, 1, 1, 1, 2], [4, 7, 5, 6, 9]);
+        for (conn, volume) in (0..).zip(volumes) {
+            quotas.enter(Conn(conn), Principal::Unchecked, Caller::Reader { volume: VolumeId(volume) });
+        }
+        let closed = quotas.overfull_readers(|conn| READER_BUFFERED_BYTES / 10 * tenths[conn.0 as usize]);
+        assert_eq!(closed, [Conn(1), Conn(3)]);
     }
 }

@@ -68,6 +68,7 @@ pub(crate) struct Inbound {
     held: BTreeMap<Conn, Time>,
     next_warning: Time,
     next_keep_alive: Time,
+    next_reader_check: Time,
 }
 
 impl Inbound {
@@ -115,6 +116,12 @@ impl Inbound {
             Ok(Flow::Introduced(caller)) => {
                 self.unauthenticated_callers.remove(&conn);
                 if let Some(surplus) = self.quotas.enter(conn, turn.net.principal(conn), *caller) {
+                    if let Caller::Reader { volume } = *caller
+                        && self.next_warning <= turn.context.now
+                    {
+                        self.next_warning = turn.context.now + WARN_EVERY;
+                        tracing::warn!(%volume, "refusing a reader, since this volume's have all the connections that they may; stop some");
+                    }
                     self.close(turn, surplus);
                 }
                 self.on_received(turn, replicas, cluster, conn);
@@ -142,6 +149,7 @@ impl Inbound {
         for conn in turn.context.peers.continuity.take_expired(turn.context.now) {
             self.close(turn, conn);
         }
+        self.close_overfull_readers(turn);
         let mut queue: Vec<_> = self.held.iter().map(|(&conn, &since)| (since, conn)).collect();
         queue.sort_unstable();
         for (_, conn) in queue {
@@ -158,6 +166,21 @@ impl Inbound {
         {
             self.close(turn, conn);
         }
+    }
+
+    fn close_overfull_readers(&mut self, turn: &mut Turn) {
+        if turn.context.now < self.next_reader_check {
+            return;
+        }
+        self.next_reader_check = turn.context.now + SILENCE;
+        let overfull = self.quotas.overfull_readers(|conn| {
+            let held_bytes = match &self.connections[&conn] {
+                InboundState::Client(_, Some(frame), _) => frame.payload.len(),
+                _ => 0,
+            };
+            (held_bytes + turn.net.untaken_bytes(conn) + turn.net.unsent_bytes(conn)) as u64
+        });
+        overfull.into_iter().for_each(|conn| self.close(turn, conn));
     }
 
     /// The attachments that have lately shown that they run.
