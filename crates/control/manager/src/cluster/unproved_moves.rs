@@ -1,4 +1,5 @@
-//! A disk that appears at a new address, although its node was not seen to stop, may be a copy of one that is cut off (C6).
+//! A disk that appears at a new address may be a copy of one that is cut off (C6). That the manager saw the node stop
+//! proves nothing, since a node starts at its old address without a manager (C12).
 //!
 //! One such copy is harmless, since the chunk's other voters readmit it only if they are current. Two could serve
 //! beside their originals, which are a majority too. So the second waits until the first votes again, or for the operator.
@@ -7,12 +8,12 @@ use parvol_api::Heartbeat;
 use parvol_types::version::Level;
 use parvol_types::{ChunkId, NodeId, Time, TrustId};
 
-use super::nodes::{DOWN_AFTER, Node};
+use super::nodes::{DOWN_AFTER, Hearing, Node};
 use super::records::Member;
 use super::status::name_some_nodes;
 use super::{Cluster, NodeRecord};
 
-/// Whether the node has moved so, and has had an untrusted replica ever since. It needs level 2.
+/// Whether the node has changed its address, and has had an untrusted replica ever since. It needs level 2.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct UnprovedMove(pub bool);
 
@@ -22,12 +23,8 @@ impl Node {
         let old = &self.record;
         let moves = old.trust != new.trust
             && old.location.address != new.location.address
-            && !old.location.address.ip().is_unspecified()
-            && !self.was_seen_to_stop();
-        let votes_again = self
-            .heard
-            .as_ref()
-            .is_some_and(|it| it.report.trust == old.trust && it.replicas.untrusted() == 0);
+            && !old.location.address.ip().is_unspecified();
+        let votes_again = self.heard_as_recorded().is_some_and(|it| it.replicas.untrusted() == 0);
         UnprovedMove(moves && level >= Level::SECOND || old.unproved_move.0 && !votes_again)
     }
 
@@ -37,8 +34,10 @@ impl Node {
         waiting.filter(|_| self.live(now).is_none()).map(|(trust, _)| trust)
     }
 
-    fn was_seen_to_stop(&self) -> bool {
-        self.heard.as_ref().is_some_and(|heard| heard.stopped)
+    /// What it last said, unless that was under an earlier trust id. A process is admitted before its first complete
+    /// report, and until then the last report is still the original's.
+    fn heard_as_recorded(&self) -> Option<&Hearing> {
+        self.heard.as_ref().filter(|heard| heard.report.trust == self.record.trust)
     }
 }
 
@@ -48,14 +47,14 @@ impl Cluster {
         let (report, node) = (&beat.report, &self.nodes[&beat.report.node]);
         let is_unproved = |chunk: ChunkId, member: &Member| {
             let other = &self.nodes[&member.replica.node];
-            let word = || other.heard.as_ref().and_then(|heard| heard.replicas.get(&(chunk, member.replica)));
+            let word =
+                || other.heard_as_recorded().and_then(|heard| heard.replicas.get(&(chunk, member.replica)));
             member.replica.node != report.node
                 && other.record.unproved_move.0
                 && word().is_none_or(|word| word.untrusted)
         };
         report.disk == node.record.disk
             && !node.record.trusted.trusts(report.trust)
-            && !node.was_seen_to_stop()
             && node.chunks.keys().any(|&chunk| self.chunk(chunk).members().any(|it| is_unproved(chunk, it)))
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use parvol_api::HeartbeatReply;
+use parvol_api::{Heartbeat, HeartbeatReply};
 use parvol_types::{Incarnation, NodeId, TrustId};
 
 use crate::world::{self, World};
@@ -17,13 +17,21 @@ fn without_any_node() -> World {
 
 /// Whether a copy of the node's disk is accepted within 10 s.
 fn accepts_copy(world: &mut World, id: u32) -> bool {
+    accepts(world, &heartbeat_of_copy(world, id))
+}
+
+fn heartbeat_of_copy(world: &World, id: u32) -> Heartbeat {
     let mut beat = world.heartbeat(NodeId(id));
     beat.location = world::location(id + 10, None);
     (beat.report.trust, beat.incarnation) = (TrustId(999), Incarnation(999));
     (beat.report.replicas[0].untrusted, beat.report.replicas[0].leading) = (true, None);
+    beat
+}
+
+fn accepts(world: &mut World, beat: &Heartbeat) -> bool {
     (0..50).any(|_| {
         world.pass(Duration::from_millis(200));
-        !matches!(ask(world, &beat), HeartbeatReply::Wait(_))
+        !matches!(ask(world, beat), HeartbeatReply::Wait(_))
     })
 }
 
@@ -38,13 +46,29 @@ fn the_second_copy_of_a_chunks_disks_waits_for_the_operator() {
     assert!(!accepts_copy(&mut world, 3));
 }
 
+/// Bug 1070: the originals may have started again where the manager does not hear them.
 #[test]
-fn a_node_that_was_shut_down_moves_without_that() {
+fn a_clean_stop_does_not_prove_a_move() {
     let mut world = without_any_node();
-    let mut last = world.heartbeat(NodeId(2));
-    last.is_last = true;
-    ask(&mut world, &last);
-    assert!(accepts_copy(&mut world, 1) && accepts_copy(&mut world, 2));
+    for id in 1..=3 {
+        let mut last = world.heartbeat(NodeId(id));
+        last.is_last = true;
+        ask(&mut world, &last);
+    }
+    assert!(accepts_copy(&mut world, 1));
+    assert!(!accepts_copy(&mut world, 2), "a second copy was accepted");
+    assert_says(&world, "run `parvol node trust 2` if nothing runs at the old address");
+    world.decide(|cluster, now| cluster.trust(now, NodeId(2))).unwrap();
+    assert!(accepts_copy(&mut world, 2));
+}
+
+/// Bug 1071.
+#[test]
+fn the_originals_last_report_does_not_speak_for_the_first_copy() {
+    let mut world = without_any_node();
+    let only_changes = Heartbeat { since: Some(1), ..heartbeat_of_copy(&world, 1) };
+    assert!(accepts(&mut world, &only_changes));
+    assert!(!accepts_copy(&mut world, 2), "a second copy was accepted");
 }
 
 #[test]
