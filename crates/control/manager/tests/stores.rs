@@ -15,7 +15,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use parvol_api::remote::{CallError, Managers};
-use parvol_api::{Attach, Attachment, Create, Heartbeat, Owner, VolumeIdentity, WatchCursor};
+use parvol_api::{Attach, Attachment, Create, Heartbeat, Owner, VolumeIdentity, WatchCursor, version_header};
 use parvol_manager::cluster::Policy;
 use parvol_manager::metadata::{Embedded, Entry, Etcd, MetadataStore, Op, StoreError, Transaction};
 use parvol_manager::server::Server;
@@ -23,7 +23,8 @@ use parvol_testbed::ports::free_port;
 use parvol_testbed::wait_within;
 use parvol_types::control::{Assignment, ReplicaReport};
 use parvol_types::limits::{GIB, MAX_VOLUME_CHUNKS, NODE_REPLICAS, TRANSACTION_BYTES, TRANSACTION_OPS};
-use parvol_types::{DiskId, NodeId};
+use parvol_types::version::Level;
+use parvol_types::{ClusterId, DiskId, NodeId};
 use tempfile::TempDir;
 
 /// The records of one decision, and the head.
@@ -489,4 +490,32 @@ fn of_takeovers_that_wait_for_nodes_the_later_wins_whichever_asks_first() {
         assert!(matches!(ask(1), Err(CallError::Rejected(why)) if why.contains("began after this one")));
         ask(3).unwrap();
     });
+}
+
+/// Bug 1072. Empty metadata starts at the newest level, at which this node cannot work.
+#[test]
+fn a_node_of_the_version_before_shows_that_the_metadata_was_lost() {
+    let dir = TempDir::new().unwrap();
+    let (_server, address) = start(Arc::new(Embedded::open(&dir.path().join("metadata")).unwrap()));
+    let managers = reach(&[&address]);
+    assert!(managers.volumes().unwrap().is_empty());
+    let mut beat = heartbeat(1);
+    (beat.report.cluster, beat.report.program.levels.newest) = (Some(ClusterId(8)), Level::OLDEST);
+    let report = |beat: &Heartbeat| {
+        let (name, body) = (version_header::NAME, postcard::to_stdvec(beat).unwrap());
+        let head = format!(
+            "POST /v1/heartbeats HTTP/1.1\r\nhost: localhost\r\n{name}: 0.2.0 1-1\r\ncontent-length: {}\r\n\r\n",
+            body.len()
+        );
+        let answer = late_requests::relay::send(&address, &[head.as_bytes(), &body].concat());
+        assert!(answer.starts_with(b"HTTP/1.1 421"), "{}", String::from_utf8_lossy(&answer));
+    };
+    let is_noticed = |_| {
+        report(&beat);
+        managers.status().unwrap().problems.concat().contains("`parvol manager recover`")
+    };
+    assert!((0..3).any(is_noticed));
+    // A new disk is still refused, for its level.
+    beat.report.cluster = None;
+    report(&beat);
 }

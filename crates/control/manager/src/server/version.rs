@@ -25,6 +25,7 @@ pub(super) async fn refuse_other_versions(
     next: Next,
 ) -> Response {
     let refusal = match request.headers().get(version_header::NAME).map(version_header::parse) {
+        Some(Some(caller)) if is_heartbeat(&request) && caller.levels.overlaps(Levels::OWN) => None,
         Some(Some(caller)) => refusal(manager.as_deref(), caller),
         None if !is_early_change(&request) => None,
         _ => Some(no_common_level()),
@@ -35,6 +36,12 @@ pub(super) async fn refuse_other_versions(
     };
     response.headers_mut().insert(version_header::NAME, version_header::own());
     response
+}
+
+/// A heartbeat names its program, and is refused for its level only once it has been read. It may first show that
+/// the metadata was lost, in which case the level is not the cluster's.
+fn is_heartbeat(request: &Request) -> bool {
+    matches!(request.uri().path(), "/v1/heartbeats" | "/v1/batch/heartbeats")
 }
 
 fn is_early_change(request: &Request) -> bool {
