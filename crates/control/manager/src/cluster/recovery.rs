@@ -385,6 +385,9 @@ fn chunk_record(found: &[Found]) -> ChunkRecord {
         .max_by_key(|it| (it.generation, it.explains(generation, members), Reverse(it.leaving.len())));
     let mut record = latest.expect("a chunk has a replica").clone();
     record.floor = copies().map(|copy| copy.floor).fold(record.floor, Ord::max);
+    // A waiver does not raise the generation, so a node that has missed it may have the latest copy.
+    let as_new = copies().filter(|copy| copy.generation == record.generation);
+    record.vouched_successor = as_new.filter_map(|copy| copy.vouched_successor).max_by_key(|it| it.serial);
     let member = |&replica: &ReplicaId| {
         let held = found.iter().find(|found| found.report.replica == replica).map(|found| found.disk);
         let recorded =

@@ -234,3 +234,33 @@ fn a_recovery_has_a_missing_replica_made_only_if_its_node_never_heard_of_it() {
         assert_eq!(cluster.node_spec(NodeId(3), 0).unwrap().assignments.len(), usize::from(was_down));
     }
 }
+
+/// Bug 1073. A waiver does not raise the record's generation, so a copy without it looks just as new.
+#[test]
+fn a_recovery_keeps_a_waiver_that_one_node_has_missed() {
+    for (witness, rebuilt, lost) in [(1, 2, 3), (3, 2, 1)] {
+        let mut world = with_volume(3, 1);
+        world.copying = false;
+        world.wipe(rebuilt);
+        world.settle();
+        world.node(lost).up = false;
+        world.pass(A_WHILE);
+        let successor = world.cluster.node_spec(NodeId(rebuilt), 0).unwrap().assignments[0].replica;
+        let mut beat = world.heartbeat(NodeId(witness));
+        let report = &mut beat.report.replicas[0];
+        (report.newest.voter_serial, report.newest.is_replacing) = (successor.serial, true);
+        ask(&mut world, &beat);
+        world.decide(|cluster, now| cluster.trust_new_disk(now, NodeId(rebuilt))).unwrap();
+        world.pass(A_WHILE);
+
+        let mut survey = Survey::default();
+        for (&id, node) in &world.nodes {
+            survey.insert(node.location.clone(), world.inventory(id));
+        }
+        let recovered = survey.rebuild(TimelineId(9), None, true).unwrap();
+        let mut cluster = Cluster::new(recovered.cluster, Policy::default(), world.now);
+        cluster.apply(recovered.revision, recovered.changes);
+        let node_spec = cluster.node_spec(NodeId(lost), 0).unwrap();
+        assert_eq!(node_spec.assignments[0].vouched_successor, Some(successor));
+    }
+}
