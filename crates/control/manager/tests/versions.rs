@@ -149,3 +149,23 @@ fn a_silent_node_may_have_gone_back() {
     world.node(2).up = false;
     assert_eq!(check(&mut world), Err(Rejection::VersionUnknown(NodeId(1))));
 }
+
+/// Bug 1074.
+#[test]
+fn status_names_the_upgrade_for_a_chunk_that_elects_nobody_at_level_1() {
+    for level in [Level::OLDEST, Level::SECOND] {
+        let mut world = World::new(3);
+        world.decide(|_, _| Ok(vec![Change::Level(level)])).unwrap();
+        world.create("db", 1).unwrap();
+        world.settle();
+        world.now = world.now + 2 * GATEWAY_SILENCE;
+        for id in 1..=3 {
+            let mut beat = world.heartbeat(NodeId(id));
+            beat.report.replicas[0].leading = None;
+            world.cluster.hear(world.now, beat);
+        }
+        let problem = &world.status().problems[0];
+        assert!(problem.contains("waiting for a leader"), "{problem}");
+        assert_eq!(problem.contains("`parvol cluster upgrade`"), level == Level::OLDEST, "{problem}");
+    }
+}
