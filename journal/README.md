@@ -544,6 +544,13 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [890](bugs/890-snapshot-damage-holds-live-volume.md): Reading a snapshot's lost block stalls the live volume's sound one.
 - [891](bugs/891-old-size-after-resize.md): A client that connects just after a resize can get the old size. **Open.**
 - [891](bugs/891-old-size-after-resize.md): A client that connects just after a resize can get the old size.
+- [1070](bugs/1070-copies-after-a-clean-stop.md): Copies that were made after a clean stop served beside their originals.
+- [1071](bugs/1071-copies-that-ask-together.md): Copies of disks that asked at the same moment were all admitted.
+- [1072](bugs/1072-lost-metadata-beside-old-nodes.md): Lost metadata went unnoticed beside nodes of 0.2.0.
+- [1073](bugs/1073-recovery-drops-a-waiver.md): A recovery could forget that a disk had been written off.
+- [1074](bugs/1074-two-diverged-at-level-1.md): At level 1, two replicas that may have diverged wait for each other. **Open.**
+- [1075](bugs/1075-diverged-at-level-1-waits.md): At level 1, a replica that may have diverged waits for the third voter. **Open.**
+- [1076](bugs/1076-mend-loses-its-leader.md): A chunk waits if its leader dies in the middle of a mend. **Open.**
 - [1030](bugs/1030-repeat-stalls-the-merge.md): No election ended once a restored leader had logged one write twice.
 - [1031](bugs/1031-hand-over-restarts-a-takeover.md): Hand-overs made a takeover's roll call start again and again.
 - [1032](bugs/1032-slow-voter-replaced-late.md): A voter that was too slow to catch up was replaced only after nine copies.

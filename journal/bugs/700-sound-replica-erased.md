@@ -35,8 +35,8 @@ At level 1 there is only the guard, which takes a follower to hold every sealed 
 - A chunk that needs the returning replica for its majority now waits for the mend, also for reads. That copies what changed since all three voters last agreed, where a reset copied the whole chunk.
 - A replica that cannot be mended waits, and its chunk with it, while the third voter is down or log-only and is not known to hold its data. That takes a rolled-back disk, a full disk,
   or a snapshot that the replica froze just before its crash and the leader has yet to apply ([bug 705](705-diverged-replica-waits-for-the-third.md)).
-- At level 1 it also waits after plain crashes, until the third voter returns or the operator runs `parvol cluster upgrade`.
-- A replica in the middle of a mend cannot win a vouched election.
+- At level 1 it also waits after plain crashes, until the third voter returns or the operator runs `parvol cluster upgrade` ([bug 1075](1075-diverged-at-level-1-waits.md)). Two such replicas wait for each other ([bug 1074](1074-two-diverged-at-level-1.md)).
+- A replica in the middle of a mend cannot win a vouched election ([bug 1076](1076-mend-loses-its-leader.md)).
 
 ## Test
 `model/tests/scenarios/mending.rs`. With the old rule planted as `ResetAnyDiverged`, two of its runs break C1.

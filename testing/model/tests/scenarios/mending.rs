@@ -1,12 +1,16 @@
 //! A replica that may have diverged gives up nothing that the chunk could need (bug 700).
 
+use std::cell::Cell;
+
 use parvol_consensus::Body;
 use parvol_model::{Envelope, Link, Packet, Promise, Sight, Step, Violation, World};
+use parvol_types::Range;
 use parvol_types::version::Level;
 
 use super::full::{comes_to_serve, crash_b_and_pause_the_copy_to_c};
 use super::restores::{
-    FIRST, Run, attached, guards, prepare_vouch, restart, restore, settle, then, vouch, write, write_unheard,
+    FIRST, Run, attached, elect_among, guards, prepare_vouch, restart, restore, settle, then, vouch, write,
+    write_unheard,
 };
 use super::{A, B, C, P, Q, serves};
 
@@ -158,4 +162,75 @@ fn known_issue_one_that_is_in_doubt_waits_beside_a_log_only_voter() -> Run {
     let violation = world.heal().unwrap_err();
     assert_eq!(violation.what, "with the disk of host 1 lost: chunk 0 does not have one leader");
     Ok(())
+}
+
+/// The leader applies a write with this follower, past one that nobody else got, and dies.
+fn die_past_an_orphan(world: &mut World, leader: usize, follower: usize, lost: Range) -> Run {
+    let orphan = Cell::new(None);
+    world.write(leader, lost)?;
+    world.run_if(|it| {
+        orphan.set(orphan.get().max(it.slot()));
+        false
+    })?;
+    world.write(leader, Q)?;
+    world.run_if(|it| [leader, follower].contains(&it.to) && it.slot() != orphan.get())?;
+    world.flush(leader)?;
+    then(world, &[Step::Crash(leader)], &[])
+}
+
+fn serves_after_two_leaders_died_in_turn(level: Level) -> Result<bool, Violation> {
+    // The owner holds back any write that overlaps the first orphan.
+    let third = Range::new(Q.end(), Q.len);
+    let mut world =
+        attached(|setup| (setup.settings.level, setup.settings.chunk_bytes) = (level, third.end()))?;
+    write(&mut world, A, P, &[A, B, C])?;
+    die_past_an_orphan(&mut world, A, B, P)?;
+    restart(&mut world, C)?;
+    vouch(&mut world, FIRST, &[B, C])?;
+    let (leader, other) = if serves(&world, B) { (B, C) } else { (C, B) };
+    die_past_an_orphan(&mut world, leader, other, third)?;
+    world.step(Step::Start(A))?;
+    vouch(&mut world, FIRST, &[other, A])?;
+    world.step(Step::Start(leader))?;
+    elect_among(&mut world, &[A, B, C])?;
+    Ok([A, B, C].into_iter().any(|at| serves(&world, at)))
+}
+
+/// Bug 1074.
+#[test]
+#[should_panic(expected = "no leader serves with all three voters up")]
+fn known_issue_at_level_1_two_that_may_have_diverged_wait_for_each_other() {
+    assert!(serves_after_two_leaders_died_in_turn(Level::SECOND).unwrap());
+    let serves = serves_after_two_leaders_died_in_turn(Level::OLDEST).unwrap();
+    assert!(serves, "no leader serves with all three voters up");
+}
+
+/// Bug 1075.
+#[test]
+#[should_panic(expected = "no leader serves without the third voter")]
+fn known_issue_at_level_1_one_that_may_have_diverged_waits_for_the_third_voter() {
+    let mut world = attached(|setup| setup.settings.level = Level::OLDEST).unwrap();
+    write(&mut world, A, P, &[A, B]).unwrap();
+    apply_past_an_orphan(&mut world, 2).unwrap();
+    elect_b_unsealed(&mut world).unwrap();
+    world.run_among(&[A, B]).unwrap();
+    vouch(&mut world, FIRST, &[A, B]).unwrap();
+    assert!(serves(&world, A) || serves(&world, B), "no leader serves without the third voter");
+}
+
+/// Bug 1076.
+#[test]
+#[should_panic(expected = "no leader serves without the one that began the mend")]
+fn known_issue_a_mend_that_loses_its_leader_stalls_beside_a_voter_that_is_behind() {
+    let mut world = attached(|_| {}).unwrap();
+    write(&mut world, A, P, &[A, B]).unwrap();
+    apply_past_an_orphan(&mut world, 2).unwrap();
+    elect_b_unsealed(&mut world).unwrap();
+    world.run_if(|it| it.to != C && !matches!(it.packet, Packet::Piece(_, 2.., _))).unwrap();
+    assert!(world.group(A).unwrap().is_mending());
+    then(&mut world, &[Step::Crash(B), Step::Start(C)], &[]).unwrap();
+    vouch(&mut world, FIRST, &[A, C]).unwrap();
+    let serves = serves(&world, A) || serves(&world, C);
+    world.heal().unwrap();
+    assert!(serves, "no leader serves without the one that began the mend");
 }
