@@ -20,7 +20,6 @@ fn start_waiting(cluster: &Cluster, log: &str, arguments: &str) -> Process {
 fn every_role_waits_for_its_address_and_can_be_stopped_meanwhile() {
     in_namespaces(|| {
         let cluster = Cluster::start("");
-        cluster.run("volume create db --size 64M");
         let run = |role: &str, name: &str| {
             format!("{role} run --config {}", cluster.path(&format!("{name}.toml")).display())
         };
@@ -39,6 +38,21 @@ fn every_role_waits_for_its_address_and_can_be_stopped_meanwhile() {
             ("node-3", run("node", "node-3")),
             ("attach", format!("attach db --listen {LATE}:10809")),
         ];
+
+        // The nodes move before they hold replicas, or two of them would wait for `node trust`.
+        let servers =
+            roles[..4].iter().map(|(name, it)| start_waiting(&cluster, &format!("first-{name}"), it));
+        let mut servers = Vec::from_iter(servers);
+        shell(&format!("ip address add {LATE}/32 dev lo"));
+        wait_until("the nodes have moved", || {
+            servers[1..].iter().all(|node| node.output().contains(&format!("listens on {LATE}")))
+        });
+        cluster.wait_for_status("the nodes report", |status| status["nodes"]["up"] == 3);
+        cluster.run("volume create db --size 64M");
+        cluster.wait_healthy();
+        servers.iter_mut().rev().for_each(Process::stop);
+        shell(&format!("ip address del {LATE}/32 dev lo"));
+
         let start = || roles.each_ref().map(|(name, arguments)| start_waiting(&cluster, name, arguments));
         start().iter_mut().for_each(Process::stop);
 
