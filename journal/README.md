@@ -576,3 +576,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1060](bugs/1060-bad-inode-blocks-backups.md): One damaged inode blocked all new backups of a volume.
 - [1061](bugs/1061-increment-on-the-damaged-twin.md): An increment could build on the damaged one of two twins.
 - [790](bugs/790-restart-refused-needlessly.md): A service's restart can be refused although the volume has had no other owner. **Open.**
+- [1062](bugs/1062-delete-during-a-dispute.md): An attached volume could be deleted while a node disputed the metadata.

@@ -910,3 +910,10 @@ An independent review compared every test that changed between 73bd13a and e4e52
 |---|---|---|
 | The first of `parvol/tests/readers.rs` | It no longer kills the manager and a leader together, since bug 981's fix makes a reader wait then. Its author calls it looser. | Not reviewed. |
 | `an_owner_whose_session_broke_during_the_stall_waits` | It demanded bug 869. A new manager now breaks the session. | Not reviewed. |
+
+## With the fixes to the manager
+
+| Test | The change | Verdict of an independent review |
+|---|---|---|
+| The simulator's check of an old trust id | It needed the word of two peers. | Weaker. One peer's word fails the run again. |
+| Bug 89's expected failure | It became two passing tests. | Narrower, with no deletion. Bug 1062 added one. |

@@ -12,7 +12,7 @@ Old metadata and old copies of a disk are found from what single nodes report, a
 ## Fix
 - **A node no longer exits on one peer's word.** It discards that peer's pong and logs why, which is no less safe than if the pong had been lost. It exits on the word of a manager, or of two voters of one of its groups.
   An old copy that only one peer and no manager knows for such now runs until it is restarted.
-- **Under TLS, one credential no longer stops the managers.** Its node is not heard and gets no node spec, the volumes that it holds are not confirmed, and `node trust` is refused. `status` asks for a recovery or a revocation,
+- **Under TLS, one credential no longer stops the managers.** Its node is not heard and gets no node spec, the volumes that it holds are not confirmed, and every command but a revocation or a takeover is refused. `status` asks for a recovery or a revocation,
   and a revocation ends it at once. The word of a second server stops the managers as before. Without TLS anyone can speak as any node, so there one word is enough.
   The cost: while only one server knows that the metadata is old, the manager goes on deciding about other things, as it would if that server were down.
 - A manager refuses a heartbeat that would leave it with reports of more than 16,384 replicas on one node, which is eight times what a node is given, or that has overlong lists of members or peers.

@@ -227,8 +227,9 @@ impl Machine {
         }
         process.stepped(now, node.deadline());
         self.stutter.iter_mut().for_each(|stutter| stutter.after_step(process));
+        let is_accused = node.is_superseded() || *is_superseded;
+        assert!(*is_restored || !is_accused, "node {} has returned to an old trust id", self.id);
         if node.is_superseded_by_majority() || *is_superseded {
-            assert!(*is_restored, "node {} has returned to an old trust id", self.id);
             count("old copies that stopped", 1);
             self.kill();
             self.start_at = Some(now + RESTART_AFTER);

@@ -117,7 +117,9 @@ fn under_tls_it_takes_the_word_of_two_servers_to_stop_a_manager() {
 
     cluster.wait_for_problem("the metadata is older than what node 1");
     cluster.run("volume list");
-    assert!(cluster.fail("volume resize db --size 128M").contains("no other server says so"));
+    for command in ["resize db --size 128M", "delete db --yes", "delete db --force --yes"] {
+        assert!(cluster.fail(&format!("volume {command}")).contains("no other server says so"));
+    }
     cluster.restart("node-2");
     cluster.wait_for_problem("This manager refuses to act");
     cluster.fail("volume list");

@@ -119,9 +119,7 @@ impl Cluster {
         let is_unfilled = matches!(record.check_filled(None), Err(Rejection::Unfilled { .. }));
         match &record.owner.filter(|_| !is_unfilled) {
             Some(owner) if !force => Err(Rejection::Owned { volume: name.into(), owner: owner.name.clone() }),
-            None if !force && self.check_confirmed(id) == Err(Rejection::Unconfirmed) => {
-                Err(Rejection::Unconfirmed)
-            }
+            None if !force && let Err(rejection) = self.check_confirmed(id) => Err(rejection),
             None if !force && self.volumes[&id].snapshots.ready_count() > 0 => {
                 Err(Rejection::HasSnapshots(name.into()))
             }

@@ -121,7 +121,10 @@ impl ActiveManager {
         let mut stores_something = false;
         let decide = |cluster: &Cluster, now| {
             cluster.check_metadata(now)?;
-            decide(cluster, now).inspect(|changes| stores_something = !changes.is_empty())
+            let changes = decide(cluster, now)?;
+            cluster.check_command(&changes)?;
+            stores_something = !changes.is_empty();
+            Ok(changes)
         };
         let answer = self.carry_out(decide, outcome);
         // A transaction proves that this manager is active. Without one, the answer may be out of date.
