@@ -577,3 +577,5 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1061](bugs/1061-increment-on-the-damaged-twin.md): An increment could build on the damaged one of two twins.
 - [790](bugs/790-restart-refused-needlessly.md): A service's restart can be refused although the volume has had no other owner. **Open.**
 - [1062](bugs/1062-delete-during-a-dispute.md): An attached volume could be deleted while a node disputed the metadata.
+- [1063](bugs/1063-unmade-replica-and-a-late-node.md): A chunk that one node never made waits if another misses the recovery. **Open.**
+- [1064](bugs/1064-twin-without-a-manager.md): A duplicate node on an empty disk is accepted if it starts while no manager answers. **Open.**

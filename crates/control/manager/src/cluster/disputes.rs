@@ -25,9 +25,7 @@ impl Cluster {
     /// Fails if these changes are a command that must wait for the end of a dispute. The metadata may lack an owner, a
     /// snapshot, or the revocation of the very caller. A revocation can end the dispute, and a takeover must not wait.
     pub fn check_command(&self, changes: &[Change]) -> Result<(), Rejection> {
-        let must_wait = |change: &Change| {
-            matches!(change, Change::Audited(_, event) if !["revoke", "takeover"].contains(&&*event.kind))
-        };
+        let must_wait = |change: &Change| matches!(change, Change::Audited(_, event) if !["revoke", "takeover"].contains(&&*event.kind));
         let node = self.disputing_nodes().next().filter(|_| changes.iter().any(must_wait));
         node.map_or(Ok(()), |node| Err(Rejection::Disputed(node)))
     }

@@ -117,9 +117,12 @@ impl Cluster {
         let record = self.with_reported_owner(id);
         // A volume that is being filled has no data of its own.
         let is_unfilled = matches!(record.check_filled(None), Err(Rejection::Unfilled { .. }));
-        match &record.owner.filter(|_| !is_unfilled) {
+        let owner = record.owner.filter(|_| !is_unfilled);
+        if owner.is_none() && !force {
+            self.check_confirmed(id)?;
+        }
+        match &owner {
             Some(owner) if !force => Err(Rejection::Owned { volume: name.into(), owner: owner.name.clone() }),
-            None if !force && let Err(rejection) = self.check_confirmed(id) => Err(rejection),
             None if !force && self.volumes[&id].snapshots.ready_count() > 0 => {
                 Err(Rejection::HasSnapshots(name.into()))
             }
