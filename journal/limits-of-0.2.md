@@ -31,3 +31,4 @@ An independent reading of the manual and the journal found 25. Each needs a fix,
 - A late `note_backup` may credit a later snapshot of the same name.
 - Nothing replaces a mount's sentinel if it alone dies.
 - No test runs today's gateway or reader beside a manager of 0.2.0, where it falls back on older calls.
+- By reading, `manager recover` drops the note of an unproved move, so a recovery between two copies of disks may admit both.
