@@ -579,3 +579,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1062](bugs/1062-delete-during-a-dispute.md): An attached volume could be deleted while a node disputed the metadata.
 - [1063](bugs/1063-unmade-replica-and-a-late-node.md): A chunk that one node never made waits if another misses the recovery. **Open.**
 - [1064](bugs/1064-twin-without-a-manager.md): A duplicate node on an empty disk is accepted if it starts while no manager answers. **Open.**
+- [1065](bugs/1065-returned-disk-and-a-long-timeout.md): With a long `peer_timeout`, a disk that returns after two were gone waits for an operator. **Open.**

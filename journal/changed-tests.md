@@ -908,8 +908,8 @@ An independent review compared every test that changed between 73bd13a and e4e52
 
 | Test | The change | Verdict of an independent review |
 |---|---|---|
-| The first of `parvol/tests/readers.rs` | It no longer kills the manager and a leader together, since bug 981's fix makes a reader wait then. Its author calls it looser. | Not reviewed. |
-| `an_owner_whose_session_broke_during_the_stall_waits` | It demanded bug 869. A new manager now breaks the session. | Not reviewed. |
+| The first of `parvol/tests/readers.rs` | It no longer kills the manager and a leader together, since bug 981's fix makes a reader wait then. | Looser. It neither asserts that wait, nor shows a reader finding a new leader with no manager. |
+| `an_owner_whose_session_broke_during_the_stall_waits` | It demanded bug 869. A new manager now breaks the session. | As strict. |
 
 ## With the fixes to the manager
 

@@ -1,20 +1,20 @@
 # The limits of 0.2.0 that admit a loss or a wrong answer
 
-An independent reading of the manual and the journal found 25. Each needs a fix, a proof that none is possible, or an attempt that has failed. No argument below has been checked independently.
+An independent reading of the manual and the journal found 25. Each needs a fix, a proof that none is possible, or an attempt that has failed. The argument of row 17 has not been checked independently.
 
 | # | The limit | Outcome |
 |---|---|---|
 | 1, 8 | Both branches of a fork have writes, and the repair of forks is not proved | Open: [270](bugs/270-fork-with-commands-on-both-sides.md), [704](bugs/704-fork-erased-without-a-guard.md). Neither option has been built |
 | 2, 6 | A resume of memory looks like a pause | Not yet argued |
 | 3 | The only holder of a write is replaced | Fixed while that holder answers: [708](bugs/708-only-holder-removed-unasked.md) |
-| 4, 5, 7 | An owner or a reader gets old data after an unnoticed resume | Open, with an argument that no fix is possible: [983](bugs/983-old-data-after-an-unnoticed-restore.md) |
+| 4, 5, 7 | An owner or a reader gets old data after an unnoticed resume | Open. An independent review found fixes left to try for 5 and 7: [983](bugs/983-old-data-after-an-unnoticed-restore.md) |
 | 9 | A copied disk, and then old metadata | Not tried |
 | 10 | A reader beside the original of a copied disk | Fixed: [981](bugs/981-reader-beside-the-original-of-a-clone.md) |
 | 11 | A mistaken trust erases the evidence | Fixed for writes that the returning replica had applied: [706](bugs/706-lost-writes-erased-in-silence.md) |
 | 12 | A trusted disk has forgotten a whole move | Not tried |
 | 13 | A host that is cut off answers from its cache | Open, with a design: [789](bugs/789-cut-off-host-answers-from-its-cache.md) |
 | 14 | With `--shared`, a hung client's write lands late | Not tried |
-| 15 | A replaced client reconnects and wins | Fixed on a Unix socket, and argued for TCP: [1015](bugs/1015-replaced-client-reconnects.md) |
+| 15 | A replaced client reconnects and wins | Fixed on a Unix socket. Over TCP, refusing by address or credential is left to try: [1015](bugs/1015-replaced-client-reconnects.md) |
 | 16 | A trim across a chunk border lands in part | Not tried |
 | 17 | A vouched disk becomes log-only | Tried, and not kept, since waiting adds no copy: [142](bugs/142-vouched-full-follower.md) |
 | 18 | Two disks of a chunk are destroyed | Not yet argued |
@@ -30,5 +30,4 @@ An independent reading of the manual and the journal found 25. Each needs a fix,
 - With one node paused and a small one nearly full, a write waited 13 s while `status` named no full node. It was seen once.
 - A late `note_backup` may credit a later snapshot of the same name.
 - Nothing replaces a mount's sentinel if it alone dies.
-- No test runs today's gateway or reader beside a manager of 0.2.0, where it falls back on older calls.
 - By reading, `manager recover` drops the note of an unproved move, so a recovery between two copies of disks may admit both.

@@ -11,7 +11,7 @@ On a Unix socket the kernel names the peer's process. When one process replaces 
 
 The cost is that a stray write beside a running virtual machine now gives that machine write errors until it or the gateway is restarted. Before, it went on over a disk that had changed under it.
 
-## Why the rest cannot be fixed
+## What remains
 Take two runs in which the gateway cannot see the peer's process. In both, A connects and writes, and then B does. A third connection then comes from A's host, with A's credential, and sends a write.
 
 1. It is A, repeating an old write. That should be refused.
@@ -23,6 +23,9 @@ So the gateway receives the same bytes in both runs, and must answer alike. Refu
 A gateway that has been restarted is a new attachment, and cannot know whom the operator means it for. The missing identity has to come from outside: a new address for the successor, as [nbd.md](../../docs/nbd.md#fencing-a-client) says.
 
 A process is named by the inode of its `SO_PEERPIDFD`. Before Linux 6.9 its id and start time serve, and the kernel shows neither for one outside the gateway's PID namespace.
+
+An independent review found that this argument holds only where both clients share an address and a credential. Otherwise the gateway could refuse the replaced one's, which has not been tried.
+It also showed that a proxy of one process is fenced with all its clients, once a local writer has replaced one of them.
 
 ## Tests
 `a_replaced_process_that_reconnects_to_a_unix_socket_cannot_write` in `parvol/tests/real_clients.rs`.

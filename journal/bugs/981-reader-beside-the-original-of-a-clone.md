@@ -13,6 +13,8 @@ The floor is stored before the vouch is sent, so an answer at or above it misses
 
 The mark reuses a flag that readers of 0.2.0 ignore, so it needs no new level. With a manager of 0.2.0, the floors come from its layout.
 
+Only an upgraded leader marks its answer, so an independent test still got old data from nodes of 0.2.0.
+
 ## What it costs
 While a voter is lost, each read also waits for a manager, and **with no manager it waits until one or the voter returns**. C12 promised otherwise, and the two promises cannot both hold:
 to A, B and the reader, this partition is the same as the death of C and the managers. Owners and readers of snapshots need no manager, as before.

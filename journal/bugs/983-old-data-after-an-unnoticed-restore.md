@@ -35,5 +35,9 @@ These are medians of 101 pairs of a 16 KiB write and its read, in the scenarios'
 
 A log that does not wait for a slow follower is what parvol is for, so this was not kept. It is a change of one line, in `needs_full_round`.
 
+## An independent review
+Cases 1 and 4 hold if nothing outside the image signals the restore, as a hypervisor's generation id could. Case 3 is a choice for speed, and has a fix.
+Case 2 is proved only with no owner in reach: passing a live owner's position on through the manager would narrow it.
+
 ## Tests
 The two `known_issue_` tests in `node/tests/scenarios/shared_machines.rs` show cases 1 to 3.
