@@ -115,6 +115,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [finite-space.md](finite-space.md): nodes that fill up in the simulator and the model, and which stalls a checker may excuse.
 - [fault-tests.md](fault-tests.md): real faults on real processes, the judge of their histories, and the counts.
 - [separate-machines.md](separate-machines.md): the cluster on thirty machines, and through power cuts.
+- [checks-after-0.2.md](checks-after-0.2.md): the checks and the cost of the first fixes to 0.2.0.
 - [limits-of-0.2.md](limits-of-0.2.md): what became of each limit of 0.2.0 that admits a loss or a wrong answer.
 - [changed-tests.md](changed-tests.md): each test that was changed after it failed, and whether rightly.
 - [audit.md](audit.md): every promise checked from outside, on one machine and on six.
