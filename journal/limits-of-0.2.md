@@ -32,5 +32,3 @@ An independent reading of the manual and the journal found 25. Each needs a fix,
 - Nothing replaces a mount's sentinel if it alone dies.
 - By reading, `manager recover` drops the note of an unproved move, so a recovery between two copies of disks may admit both.
 - By reading, a gateway that is resumed from memory could freeze different chunks of one snapshot in its two lives, against C21.
-- [honest-simulator.patch](honest-simulator.patch) applies to 86330356. It removes most of the simulator's excuses, runs gateways on storage servers, and makes `status` give advice when untrusted replicas wait for a node that fails in part.
-  It is not merged: its tests of planted faults never finished, and its changes to the checker need an independent review.

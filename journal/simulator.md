@@ -27,13 +27,18 @@ HTTP. A scripted one would have been quicker, and would have missed bugs 5 and 6
 data (wiped, rolled back, lost), and only one is ever damaged. After each storm one node stays broken and,
 if the others can vote, every request must be answered, half of the time without a manager. 
 
-**The operator ends only the waits of C9.** It runs `node trust` if one voter is missing, another is untrusted, and the owner cannot vouch: there is no manager,
-or the chunk has not answered in the owner's present session. After an audit the owner must be able to, whatever it says itself.
+**The operator ends only the waits of C9.** It runs `node trust` if one voter is missing, another is untrusted, and the owner cannot vouch,
+since the chunk has not answered in the owner's present session. After an audit the owner must be able to, whatever it says itself.
+`status` must advise the trust, and while requests wait only their chunks count. No node is trusted while one of its chunks waits for a vouch, and a stall with no manager fails the seed, unless disks are full.
+The operator knows which disk was restored, and not which is damaged. A seventh of the seeds that have room end by trusting a damaged disk that holds the only second copy of some writes.
 Some seeds also demand service within 5 s of a second node's return beside a dead one.
 
 **A sixth of the seeds begin with a rollback**: of a disk, of a disk with its memory, its gateways or the metadata, or to a machine or disk that was replaced.
 Storms restore disks, nodes and gateways too. Memory is restored by replaying a process's recorded inputs, so no shipping type needs to be copied.
-A restored machine stays off for as long as nobody could notice (C8). A gateway's snapshot is taken only while it is idle, since a request that is issued twice has no place in a history.
+A restored machine stays off for as long as nobody could notice (C8). A gateway is saved with its requests in flight. Each keeps its turn, and a change that is not known to be in may also land at a new one, since the gateway may not have sent it yet.
+A snapshot that a restored gateway takes is judged like any other. A fork is audited too, so a soak fails on [bug 270](bugs/270-fork-with-commands-on-both-sides.md) now and then. The fixed seeds allow that one stall, a few times at most.
+
+**In a fifth of the seeds most gateways run on storage servers.** They name that machine, so their requests take full rounds. They lose power with it, and are saved and restored with it.
 
 **A third of the seeds have nodes that fill up**, and they are enlarged only at a stated limit: [finite-space.md](finite-space.md).
 
@@ -145,4 +150,4 @@ Only the model catches the removal of these: the fence beyond a hole, shared ter
 The NBD server, TLS, HTTP, etcd and the Linux side of `io`. The network has latency and no bandwidth, and
 so has a disk unless a fault limits it. Outside a partial failure, a stall is found only if it lasts a minute. Opening a store takes no virtual time.
 
-A soak of 3,500 seeds at 65bd300 found no stall, apart from those of bug 270, which it excuses.
+A soak of 3,500 seeds at 65bd300 found no stall, apart from those of bug 270, which it then excused.

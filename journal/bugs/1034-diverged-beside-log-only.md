@@ -7,7 +7,7 @@ Seeds 2300000002008 and 2300000003882 of the simulator, on 0.2.0. One node was b
 
 ## Cause
 An election after a vouch or a trust had dropped entries that a replica might have applied. Such a replica joins only once the leader has sent it new blocks.
-In the first seed the leader was full and log-only, so it had none to send. In the second, the follower was the full one. It had received part of a copy from the broken node, and the leader did not reset it with that node away, much as in [bug 705](705-diverged-replica-waits-for-the-third.md).
+In the first seed the leader was full and log-only, so it had none to send, as in [bug 984](984-doubt-beside-a-log-only-voter.md). In the second, the follower was the full one. It had received part of a copy from the broken node, and the leader did not reset it with that node away, much as in [bug 705](705-diverged-replica-waits-for-the-third.md).
 
 ## Fix
 Not fixed. The chunk serves again when the third replica returns.

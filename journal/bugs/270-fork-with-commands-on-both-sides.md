@@ -3,7 +3,7 @@
 **This bug is open.**
 
 ## How it showed
-In the model, and in about 1 in 200 of the simulator's unnoticed restores, which end there. A leader takes write P with B, is resumed from a snapshot, and takes Q with C.
+In the model, and in about 1 in 200 of the simulator's unnoticed restores, which fail there. A leader takes write P with B, is resumed from a snapshot, and takes Q with C.
 Both were in flight at once, so both may have been answered. The replicas find the fork, and neither side gives way. No answer is wrong.
 
 Takeovers and elections wait while both sides answer. If P was never answered, the owner repeats it and the fork is repaired. Otherwise the owner waits too.

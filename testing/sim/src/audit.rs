@@ -143,9 +143,8 @@ impl Simulation {
         self.compare_replicas()?;
         self.audit_snapshots()?;
         self.expect_owners_to_vouch();
-        // No audit finds all damage.
-        self.victim.take_if(|victim| !self.machines[victim.0 as usize - 1].is_damaged);
         self.copies.note_audit();
+        self.restored = None;
         count("audits", 1);
         Ok(())
     }
@@ -271,6 +270,7 @@ impl Simulation {
 
     fn describe(&self) -> String {
         let mut text = self.broken.map(|node| format!("  node {node} is broken\n")).unwrap_or_default();
+        self.problems().iter().for_each(|problem| _ = writeln!(text, "  status: {problem}"));
         let occupancy = self.occupancy();
         for gateway in self.gateways.iter().filter(|gateway| !gateway.is_idle()) {
             _ = writeln!(text, "  {}", gateway.describe(self.now()));

@@ -18,6 +18,14 @@ const LEAST_SPARE_BYTES: u64 = 16 * KIB;
 impl Simulation {
     /// Takes the operator's next step if a stall is at a limit. Returns whether there was one.
     pub(crate) fn relieve_exhaustion(&mut self) -> Result<bool, Violation> {
+        let stalled = self.stalled_chunks();
+        if self.untrusted_replicas_beside(self.broken).iter().any(|it| stalled.contains(&it.chunk))
+            && self.control.cluster.is_none()
+        {
+            count("limit of C12: an untrusted replica needed a manager", 1);
+            self.cure(Fault::StopManager, NodeId(1));
+            return Ok(true);
+        }
         if self.end_permitted_waits(self.broken)? {
             return Ok(true);
         }
@@ -167,7 +175,7 @@ impl Simulation {
     fn untrusted_replicas_of(&self, volume: VolumeId) -> Vec<ReplicaReport> {
         let replicas = self.groups().into_values().flatten();
         replicas
-            .filter(|it| it.chunk.volume == volume && it.untrusted && Some(it.replica.node) != self.victim)
+            .filter(|it| it.chunk.volume == volume && it.untrusted && Some(it.replica.node) != self.restored)
             .collect()
     }
 

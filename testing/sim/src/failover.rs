@@ -42,7 +42,12 @@ impl Simulation {
         for _ in 0..self.rng.random_range(1..4) {
             self.run_for(self.by_the_slowest_clock(RESUME_WITHIN))?;
             let second = *nodes[1..].choose(&mut self.rng).expect("there are three nodes");
-            let absence = one_of(&mut self.rng, ABSENCES);
+            // An owner that loses power with the second node cannot vouch for it (C9).
+            let has_gateway = self.gateways.iter().any(|gateway| gateway.server() == Some(second));
+            let absence = match one_of(&mut self.rng, ABSENCES) {
+                Fault::PowerLoss if has_gateway => Fault::Kill,
+                absence => absence,
+            };
             self.inflict_in_a_burst(absence, second)?;
             let away = Duration::from_millis(one_of(&mut self.rng, [10, 500, 3000, 10_000]));
             self.run_for(away)?;

@@ -12,6 +12,7 @@ use parvol_wire::{Caller, Request, RequestBody};
 use rand::Rng as _;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
+use crate::gateway::Gateway;
 use crate::machine::{Machine, PORT};
 use crate::process::Stutter;
 use crate::recorder::{act_as, count};
@@ -118,7 +119,7 @@ faults! {
     TakeOverFromPaused,
     /// The same from one that is cut off.
     TakeOverFromIsolated,
-    /// A snapshot is taken of each idle gateway's memory.
+    /// A snapshot is taken of each gateway's memory.
     SaveGateways,
     /// Each gateway that has a snapshot goes on from it, as soon as the manager can notice that (C8).
     RestoreGateways,
@@ -162,7 +163,7 @@ impl Simulation {
         act_as("fault", node.0.into());
         tracing::trace!(?fault, "begins");
         count("faults", 1);
-        let (others, gap) = (self.other_hosts(node), self.rng.random_range(1..400));
+        let (now, others, gap) = (self.now(), self.other_hosts(node), self.rng.random_range(1..400));
         let (machine, rng) = (&mut self.machines[node.0 as usize - 1], &mut self.rng);
         machine.is_damaged |= fault.damages();
         match fault {
@@ -215,14 +216,15 @@ impl Simulation {
             Fault::Wipe => replace_disk(machine, &Image::default(), rng.random()),
             Fault::BackUp => machine.backup = machine.drive.snapshot(),
             Fault::RollBack => replace_disk(machine, &machine.backup.clone(), rng.random()),
-            Fault::SaveMemory if self.plan.restores_memory() => machine.save_memory(self.world.now()),
+            Fault::SaveMemory if self.plan.restores_memory() => {
+                machine.save_memory(now);
+                self.gateways_on(Some(node)).for_each(|gateway| gateway.save_memory(now));
+            }
             Fault::SaveGateways if self.plan.restores_gateways() => {
-                self.gateways.iter_mut().for_each(|gateway| gateway.save_memory(self.world.now()))
+                self.gateways_on(None).for_each(|gateway| gateway.save_memory(now))
             }
             Fault::SaveMemory | Fault::SaveGateways => {}
-            Fault::RestoreGateways => {
-                self.gateways.iter_mut().for_each(|gateway| gateway.restore_memory(self.world.now()))
-            }
+            Fault::RestoreGateways => self.gateways_on(None).for_each(|gateway| gateway.restore_memory(now)),
             Fault::RestoreMemory => machine.restore_memory(),
             Fault::Drain => {
                 _ = self.control.decide(|cluster| cluster.set_admin_state(node, AdminState::Drain))
@@ -309,6 +311,11 @@ impl Simulation {
         }
     }
 
+    /// Those on this server, or those that have a machine of their own.
+    fn gateways_on(&mut self, server: Option<NodeId>) -> impl Iterator<Item = &mut Gateway> {
+        self.gateways.iter_mut().filter(move |gateway| gateway.server() == server)
+    }
+
     fn other_hosts(&self, node: NodeId) -> Vec<Host> {
         let machines = self.machines.iter().filter(|machine| machine.id != node).map(|machine| &machine.host);
         machines.chain(self.gateways.iter().map(|gateway| &gateway.host)).cloned().collect()
@@ -330,13 +337,16 @@ impl Simulation {
             fault == Fault::BadSectors || sectors::is_data(&head) == (fault == Fault::FlipData)
         });
         let hits = self.rng.random_range(1..if fault == Fault::FlipData { 60 } else { 12 });
-        for block in blocks.choose_multiple(&mut self.rng, hits) {
+        let blocks = blocks.choose_multiple(&mut self.rng, hits);
+        for block in blocks.clone() {
             if fault == Fault::BadSectors {
                 drive.fail(Failure::BadSectors(block));
             } else {
                 drive.flip_bit(self.rng.random_range(block), self.rng.random_range(0..8));
             }
         }
+        let damaged = drive.snapshot();
+        blocks.into_iter().for_each(|block| self.machine(node).damage.note(block, &image, &damaged));
     }
 
     fn take_over(&mut self, fault: Fault) {

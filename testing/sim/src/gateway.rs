@@ -1,5 +1,6 @@
 //! One attachment of a volume, with the client that uses it.
 
+mod server;
 mod snapshot;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -11,9 +12,10 @@ use parvol_io::virt::{Host, Inputs, Recorded};
 use parvol_types::control::Layout;
 use parvol_types::limits::SECTOR_BYTES;
 use parvol_types::ownership::{OwnerQuery, OwnerReply};
-use parvol_types::{ChunkId, Epoch, Range, Time, VolumeId};
+use parvol_types::{ChunkId, Epoch, Range, SnapshotId, Time, VolumeId};
 use rand::{Rng as _, SeedableRng};
 
+use self::server::Server;
 use self::snapshot::Snapshot;
 use crate::process::Process;
 use crate::recorder::{act_as, count};
@@ -42,6 +44,9 @@ pub(crate) struct Gateway {
     pub vouches_for_chunks: usize,
     volume: Recorded<Volume>,
     attached_with: (Attachment, Options),
+    server: Option<Server>,
+    /// Whether that has lost power.
+    is_off: bool,
     snapshot: Option<Snapshot>,
     /// Present while its machine is off, to go on from the snapshot.
     resume_at: Option<Time>,
@@ -55,7 +60,8 @@ pub(crate) struct Gateway {
     /// Whether the manager tells it of later owners. If not, only nodes do.
     hears_of_owners: bool,
     /// What it takes a snapshot for in its next step.
-    wanted_snapshot: Option<parvol_types::SnapshotId>,
+    wanted_snapshot: Option<SnapshotId>,
+    last_cut: Option<SnapshotId>,
     /// The outcome of a query of the manager, on its way.
     late_reply: Option<Option<OwnerReply>>,
     in_flight: BTreeMap<RequestId, InFlight>,
@@ -68,8 +74,11 @@ pub(crate) struct Gateway {
     overdue_trims: Vec<Range>,
 }
 
+#[derive(Clone)]
 struct InFlight {
     turn: Turn,
+    /// Its second turn, if it came back with the gateway's memory.
+    repeat: Option<Turn>,
     range: Range,
     is_write: bool,
     is_read: bool,
@@ -109,6 +118,8 @@ impl Gateway {
             vouches_for_chunks: 0,
             volume,
             attached_with,
+            server: None,
+            is_off: false,
             snapshot: None,
             resume_at: None,
             is_restored: false,
@@ -119,6 +130,7 @@ impl Gateway {
             workload: plan.workload,
             hears_of_owners: rng.random_ratio(1, 4),
             wanted_snapshot: None,
+            last_cut: None,
             late_reply: None,
             in_flight: BTreeMap::new(),
             stalled: 0,
@@ -143,13 +155,22 @@ impl Gateway {
     }
 
     pub fn is_running(&self) -> bool {
-        !self.process.is_paused && self.resume_at.is_none()
+        !self.process.is_paused && self.has_power()
+    }
+
+    /// Nobody waits for its answers, at least until its server is resumed.
+    fn is_gone(&self) -> bool {
+        self.has_exited || self.is_off
+    }
+
+    fn has_power(&self) -> bool {
+        !self.is_off && self.resume_at.is_none()
     }
 
     /// Whether C9 counts on its word for a chunk's replicas. It cannot excuse itself by failing to arm the chunk.
     pub fn must_vouch_for(&self, chunk: ChunkId) -> bool {
         (chunk.index as usize) < self.vouches_for_chunks
-            || self.resume_at.is_none() && self.volume.can_vouch_for(chunk.index)
+            || self.has_power() && self.volume.can_vouch_for(chunk.index)
     }
 
     pub fn is_attaching(&self) -> bool {
@@ -225,10 +246,10 @@ impl Gateway {
     /// The first thing that it waits for although it neither is a write to a chunk that `may_stall`,
     /// nor has to wait behind one.
     pub fn first_unexcused(&self, may_stall: impl Fn(ChunkId) -> bool) -> Option<String> {
-        if self.has_exited {
+        if self.is_gone() {
             return None;
         }
-        if self.resume_at.is_some() {
+        if !self.has_power() {
             return Some("its machine to be resumed".into());
         }
         if self.volume.state() == State::Attaching {
@@ -284,8 +305,8 @@ impl Gateway {
 
     /// Whether it waits for nothing and wants nothing.
     pub fn is_idle(&self) -> bool {
-        self.has_exited
-            || self.resume_at.is_none()
+        self.is_gone()
+            || self.has_power()
                 && self.volume.is_idle()
                 && self.volume.state() != State::Attaching
                 && !self.is_hungry()
@@ -304,6 +325,12 @@ impl Gateway {
         matches!(self.volume.state(), State::Fenced { .. })
     }
 
+    pub fn stalled_chunks(&self, now: Time) -> Vec<ChunkId> {
+        let stalled = self.volume.stalled_chunks(self.process.clock(now), Duration::from_secs(1));
+        let chunks = stalled.into_iter().map(|index| ChunkId { volume: self.id, index });
+        chunks.filter(|_| !self.is_idle()).collect()
+    }
+
     pub fn describe(&self, now: Time) -> String {
         let (volume, epoch, state) = (self.id, self.epoch, self.volume.state());
         let stalled = self.volume.stalled_chunks(self.process.clock(now), Duration::from_secs(1));
@@ -314,13 +341,16 @@ impl Gateway {
     }
 
     pub fn next_step(&mut self) -> Option<Time> {
+        if self.is_off {
+            return None;
+        }
         self.resume_at.or(self.process.next_step(self.volume.net().has_news() || self.may_submit()))
     }
 
     pub fn step(&mut self, now: Time, history: &mut History) -> Result<(), Violation> {
         self.act();
         if self.resume_at.take().is_some() {
-            self.resume(now);
+            self.resume(now, history);
         }
         let clock = self.process.clock(now);
         while self.may_submit() {
@@ -348,6 +378,7 @@ impl Gateway {
             tracing::trace!(%turn, kind = kind(&request), "issued");
             let in_flight = InFlight {
                 turn,
+                repeat: None,
                 range: request.range(),
                 is_write: matches!(request, Request::Write { .. }),
                 is_read: matches!(request, Request::Read(_) | Request::Extents(_)),
@@ -355,11 +386,13 @@ impl Gateway {
             self.submitted += 1;
             match self.volume.call(move |volume, _| volume.submit(clock, request)) {
                 Ok(id) => drop(self.in_flight.insert(id, in_flight)),
-                Err(failure) => self.record(history, turn, &Err(failure))?,
+                Err(failure) => self.record(history, turn, None, &Err(failure))?,
             }
         }
-        if let Some(snapshot) = self.wanted_snapshot.take() {
-            history.cut(self.epoch, snapshot, self.is_restored);
+        if let Some(snapshot) = self.wanted_snapshot.take().filter(|&it| Some(it) > self.last_cut) {
+            count("snapshots that a restored gateway took", self.is_restored.into());
+            self.last_cut = Some(snapshot);
+            history.cut(self.epoch, snapshot);
             self.volume.call(move |volume, _| volume.take_snapshot(snapshot));
         }
         self.volume.call(move |volume, net| volume.step(clock, net));
@@ -374,7 +407,7 @@ impl Gateway {
             State::Attaching | State::Fenced { .. } | State::SnapshotDeleted => {}
         }
         while let Some(completion) = self.volume.call(|volume, _| volume.poll()) {
-            let InFlight { turn, range, is_write, is_read } =
+            let InFlight { turn, repeat, range, is_write, is_read } =
                 self.in_flight.remove(&completion.id).expect("a request ends once");
             if !is_write && !is_read && completion.result == Err(Failure::TimedOut { certain: false }) {
                 self.overdue_trims.push(range);
@@ -382,7 +415,7 @@ impl Gateway {
             self.stalled = self.stalled.min(self.in_flight.len());
             tracing::trace!(%turn, outcome = outcome(&completion.result), "answered");
             count(outcome(&completion.result), 1);
-            self.record(history, turn, &completion.result)?;
+            self.record(history, turn, repeat, &completion.result)?;
         }
         if self.volume.is_idle() {
             self.overdue_trims.clear();
@@ -398,6 +431,7 @@ impl Gateway {
         &self,
         history: &mut History,
         turn: Turn,
+        repeat: Option<Turn>,
         answer: &Result<Reply, Failure>,
     ) -> Result<(), Violation> {
         match answer {
@@ -406,12 +440,18 @@ impl Gateway {
             Err(Failure::BeyondEnd) if self.is_restored && turn.range().end() > self.size_bytes() => {
                 history.answer(turn, &Err(Failure::TimedOut { certain: true }))
             }
-            _ => history.answer(turn, answer),
+            _ => match repeat {
+                Some(repeat) => {
+                    count("restored requests that succeeded", answer.is_ok().into());
+                    history.answer_again(turn, repeat, answer)
+                }
+                None => history.answer(turn, answer),
+            },
         }
     }
 
     pub fn is_hungry(&self) -> bool {
-        self.appetite > 0 || !self.script.is_empty() || !self.writes.is_empty()
+        !self.is_off && (self.appetite > 0 || !self.script.is_empty() || !self.writes.is_empty())
     }
 
     fn act(&self) {

@@ -7,6 +7,7 @@
 //! swapped overlap and a revived write all come down to that.
 
 mod live_reads;
+mod repeats;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -74,11 +75,14 @@ impl fmt::Display for Outcome {
 }
 
 /// What is atomic: a write, or one chunk's part of a trim.
+#[derive(Clone)]
 struct Change {
     turn: Turn,
     range: Range,
     content: Content,
     outcome: Option<Outcome>,
+    /// The change that it repeats, which may have landed in its place.
+    original: Option<Turn>,
 }
 
 impl Change {
@@ -105,6 +109,7 @@ enum Sector {
 }
 
 /// All that was asked of one volume.
+#[derive(Clone)]
 pub struct History {
     volume: VolumeId,
     chunk_bytes: u64,
@@ -112,8 +117,8 @@ pub struct History {
     changes: Vec<Change>,
     issued: u64,
     owner: Epoch,
-    /// The turn of each snapshot. There is none if a restored gateway took it, whose forgotten writes may be on either side.
-    cuts: BTreeMap<SnapshotId, Option<Turn>>,
+    /// The turn of each snapshot. If a restored gateway took it again, reads must all agree with one of its turns.
+    cuts: BTreeMap<SnapshotId, Vec<Turn>>,
 }
 
 impl History {
@@ -148,8 +153,13 @@ impl History {
     pub fn issue(&mut self, epoch: Epoch, request: &Request) -> Turn {
         let turn = Turn { epoch, number: self.issued, range: request.range(), is_late: epoch < self.owner };
         self.issued += 1;
-        let change =
-            |range, content| Change { turn, range, content, outcome: turn.is_late.then_some(Outcome::Late) };
+        let change = |range, content| Change {
+            turn,
+            range,
+            content,
+            outcome: turn.is_late.then_some(Outcome::Late),
+            original: None,
+        };
         let at = self.place_of(turn);
         match *request {
             Request::Write { .. } => {
@@ -166,10 +176,13 @@ impl History {
         turn
     }
 
-    /// An owner takes a snapshot, unless it has already.
-    pub(crate) fn cut(&mut self, epoch: Epoch, snapshot: SnapshotId, is_restored: bool) {
+    /// An owner takes a snapshot, or takes one again that it has forgotten before the manager heard of it.
+    pub(crate) fn cut(&mut self, epoch: Epoch, snapshot: SnapshotId) {
         let turn = self.issue(epoch, &Request::Read(Range::default()));
-        self.cuts.entry(snapshot).or_insert(Some(turn)).take_if(|_| is_restored);
+        let cuts = self.cuts.entry(snapshot).or_default();
+        if cuts.first().is_none_or(|first| first.epoch == epoch) {
+            cuts.push(turn);
+        }
     }
 
     /// A read of a snapshot has its answer.
@@ -179,9 +192,18 @@ impl History {
         range: Range,
         answer: &Result<Reply, Failure>,
     ) -> Result<(), Violation> {
-        let cut = *self.cuts.get(&snapshot).expect("an owner has taken it");
-        crate::recorder::count("reads of snapshots checked", cut.is_some().into());
-        cut.map_or(Ok(()), |cut| self.answer(Turn { range, ..cut }, answer))
+        let mut cuts = self.cuts.get(&snapshot).expect("an owner has taken it").clone();
+        crate::recorder::count("reads of snapshots checked", 1);
+        let first = cuts[0];
+        if cuts.len() > 1 {
+            cuts.retain(|&cut| self.clone().answer(Turn { range, ..cut }, answer).is_ok());
+            self.cuts.insert(snapshot, cuts.clone());
+        }
+        match cuts[..] {
+            [] => self.answer(Turn { range, ..first }, answer),
+            [cut] => self.answer(Turn { range, ..cut }, answer),
+            _ => Ok(()),
+        }
     }
 
     /// A request has its answer.
@@ -285,10 +307,15 @@ impl History {
 
     /// What follows from a sector that no change later than the one at `at` explains.
     fn meet(&mut self, read: Turn, offset: u64, sector: Sector, at: usize) -> Result<Sector, Violation> {
+        if self.may_show_either_copy(sector, offset, at) {
+            return Ok(Sector::Explained);
+        }
         let change = &mut self.changes[at];
         let is_trim = change.content == Content::Zeroes;
         match (sector, change.outcome) {
-            (Sector::Shows(content), _) if content == change.content && !is_trim => {
+            (Sector::Shows(content), _)
+                if content == change.content && !is_trim && !change.is_void_repeat() =>
+            {
                 change.settle(Outcome::SeenBy(read)).map(|()| Sector::Explained)
             }
             (_, Some(outcome)) if !outcome.is_in() => Ok(sector),

@@ -10,9 +10,10 @@ use parvol_node::{Config, Node, OpenError, StoreOptions};
 use parvol_store::OpenError as StoreError;
 use parvol_types::control::{NodeCounters, NodeSpec};
 use parvol_types::limits::{GIB, KIB, MIN_STORE_BYTES, STORE_MARGIN_BYTES};
-use parvol_types::{Incarnation, NodeId, Time};
+use parvol_types::{BootId, Incarnation, NodeId, Time};
 use rand::Rng as _;
 
+use crate::damage::Damage;
 use crate::process::{Process, Stutter};
 use crate::recorder::{act_as, count};
 use crate::snapshot::Snapshot;
@@ -24,6 +25,10 @@ const RESTART_AFTER: Duration = Duration::from_millis(300);
 pub(crate) struct Machine {
     pub id: NodeId,
     pub host: Host,
+    pub boot: BootId,
+    pub power_cuts: u64,
+    /// A process of this boot. Those that name the boot must all read its clock.
+    pub timekeeper: Option<Process>,
     pub drive: Drive,
     pub running: Option<Running>,
     /// Absent while the node runs, and while a fault keeps it down.
@@ -37,8 +42,9 @@ pub(crate) struct Machine {
     /// Cut off from the manager.
     pub is_isolated: bool,
     pub stutter: Option<Stutter>,
-    /// Whether its disk has ever been damaged, which may keep it from opening.
+    /// Whether its disk has ever been damaged.
     pub is_damaged: bool,
+    pub damage: Damage,
     /// Whether release 0.1.0 would take its disk for current, by a file in its memory or the mark of a clean shutdown.
     pub has_witness: bool,
 }
@@ -95,6 +101,9 @@ impl Machine {
             id,
             host: world.host([10, 0, 0, id.0 as u8]),
             drive: world.drive(DriveConfig { room_bytes: capacity.room_bytes(), ..plan.drive }),
+            boot: BootId(id.0.into()),
+            power_cuts: 0,
+            timekeeper: None,
             running: None,
             start_at: Some(Time::default()),
             capacity,
@@ -104,6 +113,7 @@ impl Machine {
             is_isolated: false,
             stutter: None,
             is_damaged: false,
+            damage: Damage::default(),
             has_witness: true,
         }
     }
@@ -114,7 +124,11 @@ impl Machine {
             self.resume_once_noticeable(now, rng);
             return Ok(());
         }
-        let process = Process::start(plan, rng);
+        let mut process = Process::start(plan, rng);
+        if plan.has_shared_machines {
+            let first = self.timekeeper.get_or_insert(process.clone());
+            process.share_clock(first);
+        }
         let options = StoreOptions {
             initial_bytes: MIN_STORE_BYTES,
             index_memory_bytes: [0, 64 * KIB, GIB][(plan.seed + u64::from(self.id.0)) as usize % 3],
@@ -122,7 +136,8 @@ impl Machine {
         };
         let was_witnessed = std::mem::replace(&mut self.has_witness, true);
         let group = plan.witnessed_settings.filter(|_| was_witnessed).unwrap_or(plan.node.group);
-        let config = Config { id: self.id, group, ..plan.node };
+        let config =
+            Config { id: self.id, group, boot: plan.has_shared_machines.then_some(self.boot), ..plan.node };
         let errors = self.drive.counts().errors;
         let (inputs, clock) = (Inputs::new(plan.restores_memory()), process.clock(now));
         let opened = Node::open(config, inputs.disk(self.drive.open()), options, clock);
@@ -155,7 +170,7 @@ impl Machine {
                 count("a start failed with its disk", 1);
             }
             Err(OpenError::Store(error @ (StoreError::Damaged(_) | StoreError::NotAStore)))
-                if self.is_damaged =>
+                if self.damage.may_be_fatal(&self.drive.snapshot()) =>
             {
                 tracing::warn!(%error, "a store was too damaged to open");
                 self.drive.restore(&Image::default());
@@ -172,6 +187,9 @@ impl Machine {
 
     pub fn lose_power(&mut self) {
         self.has_witness = false;
+        self.power_cuts += 1;
+        self.timekeeper = None;
+        self.boot = BootId(self.power_cuts << 32 | u64::from(self.id.0));
         self.host.lose_power();
         self.drive.lose_power();
         self.kill();

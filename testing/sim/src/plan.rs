@@ -67,6 +67,10 @@ pub struct Plan {
     pub takes_snapshots: bool,
     /// Whether each volume has a read-only attachment too.
     pub has_readers: bool,
+    /// Whether the run ends with a damaged disk that `status` tells the operator to trust.
+    pub trusts_damage: bool,
+    /// Whether most gateways run on storage servers.
+    pub has_shared_machines: bool,
     /// Planted by a test.
     pub metadata_mistake: Option<MetadataMistake>,
     /// Planted by a test, in every gateway.
@@ -139,6 +143,8 @@ impl Plan {
             sets_metadata_back: seed % 4 == 3,
             takes_snapshots: seed % Self::FIRST_WITH_CROWDING >= Self::FIRST_WITH_SNAPSHOTS,
             has_readers: seed >= Self::FIRST_WITH_READERS && seed.is_multiple_of(3),
+            trusts_damage: seed % 7 == 1,
+            has_shared_machines: seed % 5 == 2,
             metadata_mistake: None,
             #[cfg(feature = "planted-faults")]
             owner_mistake: None,
@@ -202,7 +208,9 @@ impl Plan {
 
     /// The same for gateways.
     pub(crate) fn restores_gateways(&self) -> bool {
-        self.rollback == Some(Rollback::MemoryAndGateways) || self.faults.contains(&Fault::RestoreGateways)
+        self.rollback == Some(Rollback::MemoryAndGateways)
+            || self.faults.contains(&Fault::RestoreGateways)
+            || self.has_shared_machines && self.restores_memory()
     }
 
     /// The settings that ship, on three nodes with one volume of two chunks. Scenarios begin here.
@@ -241,6 +249,8 @@ impl Plan {
             faults_per_round: 0,
             fault_gap: Duration::ZERO,
             has_readers: false,
+            trusts_damage: false,
+            has_shared_machines: false,
             sets_metadata_back: false,
             takes_snapshots: false,
             metadata_mistake: None,

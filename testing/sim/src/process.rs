@@ -42,6 +42,11 @@ impl Process {
         }
     }
 
+    /// Reads the same clock as another process of its machine's boot.
+    pub fn share_clock(&mut self, other: &Self) {
+        (self.offset_nanos, self.rate) = (other.offset_nanos, other.rate);
+    }
+
     pub fn clock(&self, now: Time) -> Time {
         Time { nanos: self.offset_nanos + now.nanos * self.rate / 1000 }
     }

@@ -76,7 +76,7 @@ impl Simulation {
         let [restored, holder, laggard] = [0, 1, 2].map(|at| group[at].replica.node);
         tracing::trace!(?rollback, %chunk, %restored, %holder, %laggard, "begins");
 
-        self.victim = Some(restored);
+        self.restored = Some(restored);
         let absence = one_of(&mut self.rng, ABSENCES);
         if rollback == Rollback::ReplacedDisk {
             self.replace_disk_until_promoted(chunk, restored, holder)?;

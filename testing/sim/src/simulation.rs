@@ -9,6 +9,7 @@ use parvol_consensus::Group;
 use parvol_io::virt::{Drive, Host, World};
 use parvol_types::control::NodeReport;
 use parvol_types::{ChunkId, NodeId, Range, Time, VolumeId};
+use rand::seq::IteratorRandom;
 use rand::{Rng as _, SeedableRng};
 
 use crate::control::Control;
@@ -36,9 +37,9 @@ pub struct Simulation {
     /// The node that a lasting fault keeps from taking part, while answers are demanded of the others.
     pub(crate) broken: Option<NodeId>,
     pub(crate) is_broken_for_good: bool,
-    /// The one node that may have lost data in this round. Nobody vouches for its disk.
-    pub(crate) victim: Option<NodeId>,
     pub(crate) copies: Copies,
+    /// The node whose disk was restored from an older copy since the last audit. The operator does not trust it.
+    pub(crate) restored: Option<NodeId>,
     next_control: Time,
     hosts: u16,
     fingerprint: DefaultHasher,
@@ -61,8 +62,8 @@ impl Simulation {
             snapshots: Default::default(),
             broken: None,
             is_broken_for_good: false,
-            victim: None,
             copies: Copies::default(),
+            restored: None,
             next_control: Time::default(),
             hosts: 0,
             fingerprint: DefaultHasher::new(),
@@ -115,6 +116,7 @@ impl Simulation {
     }
 
     fn step_everyone(&mut self, now: Time) -> Result<(), Violation> {
+        self.gateways.iter_mut().for_each(|gateway| gateway.follow_server(now, &self.machines));
         self.readers.retain(|reader| self.histories.contains_key(&reader.id));
         if self.next_control <= now {
             self.control.tick(now, &mut self.machines, &mut self.gateways, &mut self.rng);
@@ -158,7 +160,7 @@ impl Simulation {
         self.verification.as_mut().map_or(Ok(()), |verification| verification.step_if_due(now))
     }
 
-    /// A gateway exits once it has noticed its restore, and the operator attaches the volume again.
+    /// A gateway exits once it has noticed its restore or lost power, and the operator attaches the volume again.
     fn replace_a_restored_gateway(&mut self) {
         let Some(at) = self.gateways.iter().position(|it| it.has_exited) else {
             return;
@@ -166,8 +168,7 @@ impl Simulation {
         let volume = self.gateways[at].id;
         let has_successor = self.gateways[at + 1..].iter().any(|gateway| gateway.id == volume);
         if has_successor || self.attach(volume, None).is_some() {
-            count("restored gateways that stopped", 1);
-            self.gateways.remove(at);
+            count("restored gateways that stopped", self.gateways.remove(at).is_running().into());
         }
     }
 
@@ -199,6 +200,11 @@ impl Simulation {
     /// What a node says of itself, if it runs.
     pub fn report(&self, node: NodeId) -> Option<NodeReport> {
         self.machines[node.0 as usize - 1].running.as_ref().map(|running| running.node.report())
+    }
+
+    /// What `parvol status` complains of, if the manager is up.
+    pub fn problems(&self) -> Vec<String> {
+        self.control.cluster.iter().flat_map(|it| it.status(self.now(), String::new()).problems).collect()
     }
 
     /// A node's drive.
@@ -260,7 +266,12 @@ impl Simulation {
     pub fn attach(&mut self, volume: VolumeId, io_timeout: Option<Duration>) -> Option<()> {
         let attachment = self.control.attach(self.now(), volume)?;
         let host = self.new_host();
-        self.gateways.push(Gateway::attach(attachment, io_timeout, host, &self.plan, &mut self.rng));
+        let mut gateway = Gateway::attach(attachment, io_timeout, host, &self.plan, &mut self.rng);
+        if self.plan.has_shared_machines && self.rng.random_ratio(3, 4) {
+            let servers = self.machines.iter().filter(|machine| machine.running.is_some());
+            servers.choose(&mut self.rng).into_iter().for_each(|server| gateway.run_on(server));
+        }
+        self.gateways.push(gateway);
         Some(())
     }
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 use parvol_api::reporter::Reporter;
 use parvol_io::virt::{Inputs, Recording, SuspendedDrive, SuspendedNet};
 use parvol_node::{Config, Node, StoreOptions};
-use parvol_types::Time;
 use parvol_types::control::NodeSpec;
+use parvol_types::{BootId, Time};
 use rand::Rng as _;
 
 use crate::Rng;
@@ -18,6 +18,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(50);
 
 pub(crate) struct Snapshot {
     taken_at: Time,
+    boot: BootId,
     drive: SuspendedDrive,
     net: SuspendedNet,
     node: Recording<Node>,
@@ -32,6 +33,7 @@ impl Machine {
         let Some(running) = &mut self.running else { return };
         self.snapshot = Some(Snapshot {
             taken_at: now,
+            boot: self.boot,
             drive: self.drive.suspend(),
             net: running.node.net().suspend(),
             node: running.node.recording(),
@@ -46,6 +48,11 @@ impl Machine {
     pub fn restore_memory(&mut self) {
         self.lose_power();
         self.is_restoring = self.snapshot.is_some();
+    }
+
+    /// When the snapshot was taken, if the machine will go on from it or is in the same boot.
+    pub fn restored_to(&self) -> Option<Time> {
+        self.snapshot.as_ref().filter(|it| self.is_restoring || it.boot == self.boot).map(|it| it.taken_at)
     }
 
     /// C8 excepts a restore that a peer cannot notice: one after which a connection on which the node pings
@@ -65,6 +72,7 @@ impl Machine {
         (self.is_restoring, self.start_at) = (false, None);
         self.drive.lose_power_after(None);
         let snapshot = self.snapshot.as_ref().expect("there is a snapshot");
+        self.boot = snapshot.boot;
         let (disk, (config, options, clock)) = (self.drive.resume(&snapshot.drive), snapshot.opened_with);
         let open = |inputs: &Inputs| {
             Node::open(config, inputs.disk(disk), options, clock).expect("it opened before")
@@ -75,6 +83,7 @@ impl Machine {
         if sets_clock_back {
             process.set_clock_back(snapshot.taken_at, now);
         }
+        self.timekeeper = Some(process.clone());
         let running = Running::new(node, snapshot.opened_with, process, snapshot.reporter.clone());
         self.running = Some(Running { is_restored: true, node_spec: snapshot.node_spec.clone(), ..running });
     }

@@ -35,7 +35,7 @@ struct Storm {
     /// The victim's replicas are gone for good, which may happen once between two audits.
     is_written_off: bool,
     is_lost: bool,
-    has_lost_data: bool,
+    is_restored: bool,
     cures: BTreeMap<(Time, u32), (Fault, NodeId)>,
 }
 
@@ -48,8 +48,8 @@ impl Simulation {
         if let Some(rollback) = self.plan.rollback {
             self.roll_back(rollback)?;
         }
-        if self.plan.has_unnoticed_restore && !self.restore_unnoticed()? {
-            return Ok(());
+        if self.plan.has_unnoticed_restore {
+            self.restore_unnoticed()?;
         }
         if self.plan.fails_over {
             self.fail_over()?;
@@ -65,7 +65,7 @@ impl Simulation {
                 victim,
                 is_written_off: false,
                 is_lost: false,
-                has_lost_data: false,
+                is_restored: false,
                 cures: BTreeMap::new(),
             };
             self.inflict(Fault::BackUp, victim);
@@ -79,7 +79,7 @@ impl Simulation {
             self.rage(&mut storm)?;
             self.heal_all_but(Some(victim))?;
             (self.broken, self.is_broken_for_good) = (Some(victim), storm.is_lost);
-            self.victim = (storm.has_lost_data || self.machine(victim).is_damaged).then_some(victim);
+            self.restored = storm.is_restored.then_some(victim);
             self.outlast(&storm)?;
             self.broken = storm.is_lost.then_some(victim);
             self.heal_all_but(self.broken)?;
@@ -96,6 +96,9 @@ impl Simulation {
             if self.plan.sets_metadata_back {
                 self.set_metadata_back(metadata)?;
             }
+        }
+        if self.plan.trusts_damage && !self.plan.is_short_of_space() {
+            self.trust_a_damaged_disk()?;
         }
         if self.plan.has_readers {
             self.demand_answers_to_readers()?;
@@ -136,8 +139,7 @@ impl Simulation {
             }
             if self.admits(storm, fault, node) {
                 self.inflict(fault, node);
-                storm.has_lost_data |=
-                    matches!(fault, Fault::Wipe | Fault::Lose | Fault::RollBack | Fault::RestoreMemory);
+                storm.is_restored |= matches!(fault, Fault::RollBack | Fault::RestoreMemory);
                 let lasts = one_of(&mut self.rng, [20, 500, 500, 2500, 9000]);
                 let ends = self.now() + Duration::from_millis(self.rng.random_range(0..lasts));
                 storm.cures.extend((fault != Fault::Lose).then_some(((ends, number), (fault, node))));
@@ -211,6 +213,12 @@ impl Simulation {
         }
         self.demand_answers_to("answers with one node broken")?;
         if self.rng.random() {
+            // A chunk that nobody has asked may still need a vouch or a trust, and so the manager.
+            if !self.plan.is_short_of_space() {
+                self.demand_node_spec_reconciled(victim)?;
+                self.volumes().into_iter().for_each(|volume| self.ask_every_chunk(volume, false));
+                self.demand_answers_to("answers with one node broken")?;
+            }
             self.demand_node_spec_reconciled(victim)?;
             // A restored gateway may have been replaced meanwhile, and a takeover needs the manager.
             if !self.gateways.iter().any(|gateway| gateway.is_attaching()) {

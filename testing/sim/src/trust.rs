@@ -1,7 +1,8 @@
 //! The one wait that C9 permits, and the operator who ends it.
 //!
 //! A chunk may wait if one voter is missing, another is untrusted, and its owner cannot vouch. The operator runs
-//! `parvol node trust` in that case alone, so any other wait is reported as a stall.
+//! `parvol node trust` in that case alone, so any other wait is reported as a stall. It trusts only the nodes that
+//! `parvol status` names. It knows which disk it has restored from an older copy, and not which one is damaged.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -18,6 +19,8 @@ use crate::{Fault, Simulation, Violation};
 const TRUST_AFTER: Duration = Duration::from_secs(15);
 /// A manager that returns may make further replicas, which are untrusted too.
 const MOST_VISITS: usize = 2;
+/// How `status` advises a trust if it cannot tell which voter is missing.
+const FOR_EACH_CHUNK: &str = "`parvol node trust ID...`";
 
 impl Simulation {
     /// Every chunk has been serving for some seconds, with the manager up.
@@ -60,16 +63,43 @@ impl Simulation {
         self.demand_within(timeout, awaited, holds)
     }
 
-    /// Returns whether there were any. It is right to trust every node that has lost no data.
+    /// Returns whether there were any. While requests wait, only their chunks count.
     pub(crate) fn end_permitted_waits(&mut self, missing: Option<NodeId>) -> Result<bool, Violation> {
-        let mut untrusted_replicas = self.untrusted_replicas_beside(missing);
-        untrusted_replicas
-            .retain(|it| Some(it.replica.node) != self.victim && !self.must_owner_vouch(it.chunk));
+        let (mut untrusted_replicas, stalled) =
+            (self.untrusted_replicas_beside(missing), self.stalled_chunks());
+        untrusted_replicas.retain(|it| {
+            Some(it.replica.node) != self.restored && (stalled.is_empty() || stalled.contains(&it.chunk))
+        });
+        // Trust is given to a whole node, so it would hide a vouch that fails in another of its chunks.
+        let awaits_vouch =
+            |it: &&ReplicaReport| stalled.contains(&it.chunk) && self.must_owner_vouch(it.chunk);
+        let spared =
+            BTreeSet::from_iter(untrusted_replicas.iter().filter(awaits_vouch).map(|it| it.replica.node));
+        untrusted_replicas.retain(|it| {
+            let node = it.replica.node;
+            !self.must_owner_vouch(it.chunk) && !spared.contains(&node) && self.is_trust_advised(node)
+        });
         if untrusted_replicas.is_empty() {
             return Ok(false);
         }
         count("limit of C9: no owner could vouch for an untrusted replica", 1);
         self.trust(untrusted_replicas).map(|()| true)
+    }
+
+    /// Those that some gateway has long waited for.
+    pub(crate) fn stalled_chunks(&self) -> BTreeSet<ChunkId> {
+        self.gateways.iter().flat_map(|gateway| gateway.stalled_chunks(self.now())).collect()
+    }
+
+    fn is_trust_advised(&self, node: NodeId) -> bool {
+        let Some(cluster) = &self.control.cluster else { return false };
+        let (status, command) =
+            (cluster.status(self.now(), String::new()), format!("`parvol node trust {node} "));
+        status.waiting.iter().any(|awaited| awaited.untrusted.contains(&node))
+            || status
+                .problems
+                .iter()
+                .any(|problem| problem.contains(&command) || problem.contains(FOR_EACH_CHUNK))
     }
 
     /// Runs `parvol node trust` on the nodes of these replicas, which needs a manager.

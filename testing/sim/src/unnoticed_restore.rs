@@ -13,11 +13,18 @@ use crate::{Fault, Simulation, Violation};
 
 /// Long enough for dead connections to be replaced, and for an election after that.
 const A_WHILE: Duration = Duration::from_secs(10);
+const RIVALS: &str = "one of two rival branches to give way (bug 270)";
+
+impl Violation {
+    /// Whether the audit after such a restore has stalled on open bug 270. About one in 200 does.
+    pub fn is_stall_of_rival_branches(&self) -> bool {
+        matches!(self, Self::Stuck { awaited: RIVALS, .. })
+    }
+}
 
 impl Simulation {
-    /// Plays one in a healthy cluster, then heals it and audits. Returns false if the run cannot go on, because two
-    /// branches of a chunk each have a command that the other lacks (bug 270).
-    pub(crate) fn restore_unnoticed(&mut self) -> Result<bool, Violation> {
+    /// Plays one in a healthy cluster, then heals it and audits.
+    pub(crate) fn restore_unnoticed(&mut self) -> Result<(), Violation> {
         self.burst(40);
         self.settle()?;
         let (chunk, mut group) = self.groups().into_iter().choose(&mut self.rng).expect("there is a chunk");
@@ -51,23 +58,24 @@ impl Simulation {
         count("restores that a peer did not notice", 1);
         self.heal()?;
         self.run_for(A_WHILE)?;
-        if self.has_fork() {
-            count("bug 270: forks that waited", 1);
-            return Ok(false);
-        }
-        self.audit().map(|()| true)
+        self.audit().map_err(|violation| match violation {
+            Violation::Stuck { state, .. } if self.has_rival_branches() => {
+                Violation::Stuck { awaited: RIVALS, state }
+            }
+            other => other,
+        })
+    }
+
+    fn has_rival_branches(&self) -> bool {
+        self.groups().into_iter().any(|(chunk, replicas)| {
+            let groups = || replicas.iter().filter_map(|it| self.group(it.replica.node, chunk));
+            groups().any(|one| groups().any(|other| one.is_on_a_rival_branch_to(other)))
+        })
     }
 
     fn work_for_a_moment(&mut self, most: Duration) -> Result<(), Violation> {
         self.burst(20);
         let moment = self.rng.random_range(Duration::ZERO..most);
         self.run_for(moment)
-    }
-
-    fn has_fork(&self) -> bool {
-        self.groups().into_iter().any(|(chunk, replicas)| {
-            let groups = || replicas.iter().filter_map(|it| self.group(it.replica.node, chunk));
-            groups().any(|one| groups().any(|other| one.is_on_a_rival_branch_to(other)))
-        })
     }
 }

@@ -155,3 +155,31 @@ fn block_status_that_hides_data() {
     assert_eq!(owner.history.answer(turn, &status(vec![BOTH])), Ok(()));
     assert!(matches!(owner.history.answer(turn, &status(vec![])), Err(Violation::Missed { .. })));
 }
+
+#[test]
+fn a_restored_write_may_land_after_a_later_one_only_if_it_had_not_been_seen() {
+    for was_seen in [false, true] {
+        let mut owner = Owner::new();
+        let (turn, restored) = owner.issue(owner.epoch);
+        if was_seen {
+            owner.read([restored; 2]).unwrap();
+        }
+        owner.write();
+        owner.history.repeat(turn);
+        assert_eq!(owner.read([restored; 2]).is_err(), was_seen);
+    }
+}
+
+#[test]
+fn a_restored_write_that_is_acknowledged_must_be_there_and_whole() {
+    for first_answer in [false, true].map(|certain| Err(Failure::TimedOut { certain })) {
+        for sectors in 0..=2 {
+            let mut owner = Owner::new();
+            let (turn, restored) = owner.issue(owner.epoch);
+            owner.history.answer(turn, &first_answer).unwrap();
+            let repeat = owner.history.repeat(turn);
+            owner.history.answer_again(turn, repeat, &Ok(Reply::Done)).unwrap();
+            assert_eq!(owner.read([0, 1].map(|at| restored.filter(|_| at < sectors))).is_ok(), sectors == 2);
+        }
+    }
+}

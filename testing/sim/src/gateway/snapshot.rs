@@ -1,13 +1,16 @@
 //! A hypervisor's snapshot of a gateway's machine.
 
+use std::collections::BTreeMap;
+
 use parvol_api::Attachment;
-use parvol_client::{Options, State, Volume};
+use parvol_client::{Options, RequestId, Volume};
 use parvol_io::virt::{Inputs, Recorded, Recording, SuspendedNet};
-use parvol_types::Time;
-use parvol_types::ownership::SESSION_LAPSE;
+use parvol_types::ownership::{OwnerReply, SESSION_LAPSE};
+use parvol_types::{Range, SnapshotId, Time};
 use rand::Rng as _;
 
-use super::Gateway;
+use super::{Gateway, InFlight};
+use crate::History;
 use crate::process::Process;
 use crate::recorder::{count, silently};
 
@@ -16,23 +19,27 @@ pub(super) struct Snapshot {
     net: SuspendedNet,
     volume: Recording<Volume>,
     process: Process,
+    in_flight: BTreeMap<RequestId, InFlight>,
+    overdue_trims: Vec<Range>,
+    last_cut: Option<SnapshotId>,
+    late_reply: Option<Option<OwnerReply>>,
     /// Whether the manager has answered the gateway since.
     pub is_token_used: bool,
 }
 
 impl Gateway {
-    /// Takes a snapshot if no request is in flight. One that is would be issued twice, which no history can order.
+    /// Takes a snapshot, whatever it is doing.
     pub fn save_memory(&mut self, now: Time) {
-        if self.resume_at.is_none()
-            && self.volume.is_idle()
-            && self.volume.state() == State::Ready
-            && self.late_reply.is_none()
-        {
+        if self.has_power() {
             self.snapshot = Some(Snapshot {
                 taken_at: now,
                 net: self.volume.net().suspend(),
                 volume: self.volume.recording(),
                 process: self.process.clone(),
+                in_flight: self.in_flight.clone(),
+                overdue_trims: self.overdue_trims.clone(),
+                last_cut: self.last_cut,
+                late_reply: self.late_reply.clone(),
                 is_token_used: false,
             });
         }
@@ -43,8 +50,17 @@ impl Gateway {
     pub fn restore_memory(&mut self, now: Time) {
         let Some(snapshot) = &self.snapshot else { return };
         let resume_at = if snapshot.is_token_used { now } else { snapshot.taken_at + SESSION_LAPSE };
+        self.lose_power();
         self.resume_at = Some(resume_at);
+    }
+
+    pub(super) fn saved_at(&self) -> Option<Time> {
+        self.snapshot.as_ref().map(|snapshot| snapshot.taken_at)
+    }
+
+    pub(super) fn lose_power(&mut self) {
         self.host.lose_power();
+        self.resume_at = None;
         (self.noticed_restore_at, self.has_exited) = (None, false);
         self.in_flight.clear();
         self.overdue_trims.clear();
@@ -53,7 +69,8 @@ impl Gateway {
     }
 
     /// Its client draws other requests than it did the first time.
-    pub(super) fn resume(&mut self, now: Time) {
+    pub(super) fn resume(&mut self, now: Time, history: &mut History) {
+        tracing::trace!("is restored");
         count("gateways restored with their memory", 1);
         let snapshot = self.snapshot.as_ref().expect("it is being restored");
         // Dropping the old process later would end the resumed one, which has the same id.
@@ -61,11 +78,16 @@ impl Gateway {
         let net = self.host.resume(&snapshot.net);
         self.volume = silently(|| snapshot.volume.replay(net, |_| attach(&self.attached_with)));
         self.volume.call(move |volume, _| volume.set_fresh_seeds(move || now.nanos));
-        self.process = snapshot.process.clone();
+        let last = std::mem::replace(&mut self.process, snapshot.process.clone());
         self.process.is_paused = false;
-        if self.rng.random_ratio(3, 4) {
+        if self.server.is_some() {
+            self.process.share_clock(&last);
+        } else if self.rng.random_ratio(3, 4) {
             self.process.set_clock_back(snapshot.taken_at, now);
         }
+        (self.in_flight, self.overdue_trims) = (snapshot.in_flight.clone(), snapshot.overdue_trims.clone());
+        (self.last_cut, self.late_reply) = (snapshot.last_cut, snapshot.late_reply.clone());
+        self.in_flight.values_mut().for_each(|request| request.repeat = Some(history.repeat(request.turn)));
         self.is_restored = true;
     }
 }

@@ -40,7 +40,8 @@ impl History {
             if was_in == Some(false) {
                 continue;
             }
-            let is_write = change.content != Content::Zeroes;
+            // A repeat's contents may be those of its original, which must then be whole in its own place.
+            let is_write = change.content != Content::Zeroes && change.original.is_none();
             let is_shown = is_write && shown[places(span, change.range)].contains(&Some(change.content));
             for place in places(span, change.range) {
                 is_explained[place] |= shown[place] == Some(change.content);

@@ -253,3 +253,22 @@ fn a_voter_that_is_too_slow_for_the_throttle_is_replaced_within_a_few_passes() -
     }
     panic!("it was not replaced");
 }
+
+/// Bug 1035. Every node reports and has a peer, so the manager cannot tell which one is missing.
+#[test]
+fn status_tells_how_to_end_an_election_that_untrusted_replicas_cannot_finish() -> Outcome {
+    let (mut cluster, [one, other, third]) = start(Plan::plain(1))?;
+    cluster.detach(VOLUME);
+    cluster.inflict(Fault::Blackout, one);
+    cluster.inflict(Fault::BlockPort, third);
+    cluster.cure(Fault::Blackout, one);
+    cluster.demand("an attachment", |cluster| cluster.attach(VOLUME, None).is_some())?;
+    cluster.run_for(LONG)?;
+    let problems = cluster.problems();
+    assert!(
+        !cluster.is_idle() && problems.iter().any(|it| it.contains("`parvol node trust ID...`")),
+        "{problems:?}"
+    );
+    [one, other].into_iter().try_for_each(|node| cluster.trust_node(node))?;
+    cluster.demand_answers()
+}

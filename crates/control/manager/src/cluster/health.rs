@@ -46,7 +46,10 @@ pub(super) enum Fault {
     Isolated(Vec<NodeId>),
     /// It has a leader, and too few followers with room to keep up.
     NoRoom(Vec<NodeId>),
-    Electing,
+    /// All its voters report. An untrusted one counts only if all three reach each other (C9).
+    Electing {
+        has_untrusted: bool,
+    },
     /// A node that does not report may be leading it.
     Unseen,
     /// It served a moment ago, and its next leader may have yet to report.
@@ -187,7 +190,7 @@ impl<'a> Assessment<'a> {
             None if self.may_serve_unseen(chunk, record) => Some(Fault::Unseen),
             None if record.is_unknown() => Some(Fault::NotFound),
             None => Some(match self.stall(chunk, record) {
-                Fault::Electing if cluster.handovers.may_have_new_leader(now, chunk) => {
+                Fault::Electing { .. } if cluster.handovers.may_have_new_leader(now, chunk) => {
                     Fault::ChangingLeaders
                 }
                 fault => fault,
@@ -231,7 +234,7 @@ impl<'a> Assessment<'a> {
             Voters::New => new(),
             // What the new three lack is named first, since the old voter may be gone for good.
             Voters::Both => match (new(), old()) {
-                (mild @ (Fault::NoRoom(_) | Fault::Electing), old) => mild.min(old),
+                (mild @ (Fault::NoRoom(_) | Fault::Electing { .. }), old) => mild.min(old),
                 // No trust makes up for old voters that are absent.
                 (
                     Fault::Untrusted(_),
@@ -277,7 +280,7 @@ impl<'a> Assessment<'a> {
         } else if let Some(wait) = full.iter().find_map(|node| wait_for(Some(node), Absence::Full)) {
             Fault::Untrusted(wait)
         } else {
-            Fault::Electing
+            Fault::Electing { has_untrusted: !untrusted.is_empty() }
         }
     }
 }

@@ -80,11 +80,12 @@ impl Cluster {
         let mut sentences = Vec::from_iter(
             waiting.map(|(chunks, clause)| format!("{} stalled: {clause}.", self.subject(chunks))),
         );
+        let has_command = !sentences.is_empty();
         let mut gateways = findings.gateways.clone();
         gateways.sort_by_key(|&(_, _, time)| Reverse(time));
         for health in [Health::Unavailable, Health::Unknown, Health::Degraded] {
             let faults = findings.faults.iter().filter(|(fault, _)| fault.health() == health);
-            let faults = faults.filter_map(|(fault, &chunks)| self.explain_fault(fault, chunks));
+            let faults = faults.filter_map(|(fault, &chunks)| self.explain_fault(fault, chunks, has_command));
             sentences.extend(abridge(faults, |sentence| sentence));
             let gateways = gateways.iter().filter(|(_, state, _)| state.health() == health);
             sentences.extend(abridge(gateways, |&(id, state, time)| self.explain_gateway(id, state, time)));
@@ -101,8 +102,8 @@ impl Cluster {
         }
     }
 
-    /// `None` for the faults that [`waiting::explain`] covers together.
-    fn explain_fault(&self, fault: &Fault, chunks: Affected) -> Option<String> {
+    /// `None` for the faults that [`waiting::explain`] covers together. If that `has_command`, no other trust is advised.
+    fn explain_fault(&self, fault: &Fault, chunks: Affected, has_command: bool) -> Option<String> {
         let (which, count) = (self.subject(chunks), chunks.count);
         Some(match fault {
             Fault::NotFound => format!("{which} on no node that reported to the last recovery."),
@@ -133,11 +134,16 @@ impl Cluster {
             Fault::NoRoom(nodes) => {
                 format!("{which} stalled for writes, for lack of room on {}.", name_nodes(nodes))
             }
-            Fault::Electing if self.level < Level::SECOND => format!(
+            Fault::Electing { .. } if self.level < Level::SECOND => format!(
                 "{which} waiting for a leader to be elected. If that lasts, a replica may need level 2 to rejoin after a \
                  crash; finish the upgrade of every machine, and run `parvol cluster upgrade`."
             ),
-            Fault::Electing => format!("{which} waiting for a leader to be elected."),
+            Fault::Electing { has_untrusted: true } if !has_command => format!(
+                "{which} waiting for a leader to be elected. That needs all three nodes, since one cannot prove that \
+                 nothing was forgotten. If this lasts, repair the network between them, or run \
+                 `parvol node trust ID...` for two that reach each other if no disk was restored from an older copy."
+            ),
+            Fault::Electing { .. } => format!("{which} waiting for a leader to be elected."),
             Fault::Unseen => {
                 format!("{which} in an unknown state: a node that does not report may be leading.")
             }
