@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parvol_client::Request;
@@ -40,6 +42,8 @@ pub struct Simulation {
     pub(crate) copies: Copies,
     /// The node whose disk was restored from an older copy since the last audit. The operator does not trust it.
     pub(crate) restored: Option<NodeId>,
+    /// Set by another thread to end the run.
+    pub(crate) is_cancelled: Arc<AtomicBool>,
     next_control: Time,
     hosts: u16,
     fingerprint: DefaultHasher,
@@ -64,6 +68,7 @@ impl Simulation {
             is_broken_for_good: false,
             copies: Copies::default(),
             restored: None,
+            is_cancelled: Arc::default(),
             next_control: Time::default(),
             hosts: 0,
             fingerprint: DefaultHasher::new(),
@@ -98,6 +103,9 @@ impl Simulation {
     pub fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {
         let end = self.now() + duration;
         loop {
+            if self.is_cancelled.load(Ordering::Relaxed) {
+                return Err(Violation::Cancelled);
+            }
             let now = self.now();
             set_time(now);
             self.step_everyone(now)?;

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use std::{fmt, thread};
 
@@ -19,8 +20,13 @@ pub struct Run {
 
 /// Plays a plan. If it `prints`, it tells all that happens.
 pub fn run(plan: Plan, prints: bool) -> Run {
+    run_unless(Arc::default(), plan, prints)
+}
+
+fn run_unless(is_cancelled: Arc<AtomicBool>, plan: Plan, prints: bool) -> Run {
     let play = || {
         let mut simulation = Simulation::start(plan)?;
+        simulation.is_cancelled = is_cancelled;
         simulation.play()?;
         Ok((simulation.fingerprint(), Duration::from_nanos(simulation.now().nanos)))
     };
@@ -56,29 +62,31 @@ pub struct Soak {
     pub reached: Reached,
 }
 
-/// Plays plans until they run out or `goes_on` says no. That is asked after each one.
+/// Plays plans until they run out or `goes_on` says no. That is asked after each one. Those still under way are then cancelled.
 pub fn soak(
     plans: impl Iterator<Item = Plan> + Send,
     threads: usize,
     goes_on: impl FnMut(&Soak) -> bool + Send,
 ) -> Soak {
-    let shared = Mutex::new((Some(plans), Soak::default(), goes_on));
+    let shared = Mutex::new((plans, Soak::default(), goes_on));
     let lock = || shared.lock().expect("a plan is played without the lock");
-    let next = || lock().0.as_mut()?.next();
+    let is_cancelled = Arc::<AtomicBool>::default();
+    let next = || lock().0.next().filter(|_| !is_cancelled.load(Ordering::Relaxed));
     let work = || {
         while let Some(plan) = next() {
-            let (seed, Run { result, reached }) = (plan.seed, run(plan, false));
-            let (plans, soak, goes_on) = &mut *lock();
+            let (seed, Run { result, reached }) = (plan.seed, run_unless(is_cancelled.clone(), plan, false));
+            let (_, soak, goes_on) = &mut *lock();
             reached.into_iter().for_each(|(what, times)| *soak.reached.entry(what).or_default() += times);
             match result {
                 Ok((fingerprint, simulated)) => {
                     soak.passed.insert(seed, fingerprint);
                     soak.simulated += simulated;
                 }
+                Err(Violation::Cancelled) => return,
                 Err(violation) => soak.failed.push(Failed(seed, violation)),
             }
             if !goes_on(soak) {
-                *plans = None;
+                is_cancelled.store(true, Ordering::Relaxed);
             }
         }
     };

@@ -38,6 +38,8 @@ pub enum Violation {
     Spinning(String),
     #[error("a process crashed: {0}")]
     Panic(String),
+    #[error("the run was cancelled, since its soak had ended")]
+    Cancelled,
 }
 
 impl Violation {
@@ -51,6 +53,7 @@ impl Violation {
                 | Self::Unstartable(..)
                 | Self::Spinning(_)
                 | Self::Panic(_)
+                | Self::Cancelled
         )
     }
 }

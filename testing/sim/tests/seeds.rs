@@ -109,7 +109,10 @@ fn mistakes_planted_in_the_protocol_are_caught() {
         AdmitWithoutRoom,
         LogOnlyServes,
     ] {
-        let plans = (0..1500).map(Plan::draw).map(|mut plan| {
+        let needs_full_disks = matches!(mistake, AdmitWithoutRoom | LogOnlyServes);
+        // Any failure counts, so the seeds that can stall on bug 270 are left out.
+        let is_wanted = |it: &Plan| !it.has_unnoticed_restore && it.is_short_of_space() == needs_full_disks;
+        let plans = (0..1500).map(Plan::draw).filter(is_wanted).map(|mut plan| {
             plan.node.group.planted = Some(mistake);
             plan
         });
