@@ -917,3 +917,12 @@ An independent review compared every test that changed between 73bd13a and e4e52
 |---|---|---|
 | The simulator's check of an old trust id | It needed the word of two peers. | Weaker. One peer's word fails the run again. |
 | Bug 89's expected failure | It became two passing tests. | Narrower, with no deletion. Bug 1062 added one. |
+
+## With the simulator's excuses removed
+
+| Test | The change | Verdict of an independent review |
+|---|---|---|
+| The simulator's fixed seeds, and its unnoticed restores | A run with rival branches used to end and pass. It is now audited, and 2 of 400, or 5 of 200, may stall on bug 270. | Stricter. |
+| The simulator's outage with no manager | Every chunk is asked before the manager stops, and the operator no longer restarts it, unless disks are full. | Stricter. It avoids the wait that C12 states, where it excused every wait beside an untrusted replica. |
+| The simulator's returns beside a dead node | A node that shares its machine with a gateway is killed, and does not lose power. | As strict, since no gateway shared a machine before. Storms cut that power. |
+| `mistakes_planted_in_the_protocol_are_caught` | Only the two mistakes about space get seeds that are short of it, and no seed can stall on bug 270. A soak cancels its other seeds at the first failure. It takes 45 s, and took over 6 minutes. | Not yet reviewed. |
