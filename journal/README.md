@@ -188,7 +188,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [53](bugs/53-clone-blocks-the-mark.md): A refused clone kept the real node from leaving its clean-shutdown mark.
 - [54](bugs/54-format-keeps-the-size.md): A forced format left a file at its old size.
 - [55](bugs/55-reflink-without-room.md): A reflinked store that could not be unshared started without its reserve.
-- [56](bugs/56-no-space-on-copy-on-write.md): A node stops when a file system that never overwrites in place is full. **Open.**
+- [56](bugs/56-no-space-on-copy-on-write.md): A node stops when a file system that never overwrites in place is full.
 - [57](bugs/57-dev-after-a-deletion.md): `parvol dev --attach` failed for good once its volume had been deleted.
 - [58](bugs/58-overflow-into-large-writes.md): Appends that overflowed into the queue of large writes were admitted without bound.
 - [59](bugs/59-drain-beside-a-recovered-node.md): A drain waited ten minutes for a node that had recovered.
@@ -501,10 +501,10 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [852](bugs/852-new-disk-joins-empty-metadata.md): A new disk that starts before a recovery is shut out after it. **Open.**
 - [853](bugs/853-unusable-renewal-stops-grants.md): A wrong new credential silently ends a gateway's renewal of its grant. **Open.**
 - [854](bugs/854-etcd-page-over-4-mib.md): On etcd 3.4.16, no manager starts beyond about 52,000 chunks. **Open.**
-- [855](bugs/855-etcd-3.5-with-tls.md): A manager cannot use etcd 3.5.7 over TLS. **Open.**
+- [855](bugs/855-etcd-3.5-with-tls.md): A manager cannot use etcd 3.5.7 over TLS.
 - [856](bugs/856-takeover-raises-no-alert.md): `ParvolRequestsFailing` does not fire for a takeover. **Open.**
-- [857](bugs/857-format-as-root-locks-out-the-node.md): `node format` as root locks a node out of its directory. **Open.**
-- [858](bugs/858-authority-with-wrong-key-issues.md): `tls issue` signs with a key that is not its authority's. **Open.**
+- [857](bugs/857-format-as-root-locks-out-the-node.md): `node format` as root locks a node out of its directory.
+- [858](bugs/858-authority-with-wrong-key-issues.md): `tls issue` signs with a key that is not its authority's.
 - [859](bugs/859-wrong-mtu-slows-every-read.md): A node with a wrong MTU makes a reader wait 4 s again and again.
 - [860](bugs/860-many-snapshots-rebuild-loops.md): With hundreds of snapshots, an interrupted rebuild barely moves. **Open.**
 - [861](bugs/861-resync-fills-follower.md): An interrupted rebuild of a volume with snapshots can fill the new node. **Open.**
@@ -582,3 +582,6 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1063](bugs/1063-unmade-replica-and-a-late-node.md): A chunk that one node never made waits if another misses the recovery. **Open.**
 - [1064](bugs/1064-twin-without-a-manager.md): A duplicate node on an empty disk is accepted if it starts while no manager answers. **Open.**
 - [1065](bugs/1065-returned-disk-and-a-long-timeout.md): With a long `peer_timeout`, a disk that returns after two were gone waits for an operator. **Open.**
+- [1300](bugs/1300-format-misses-foreign-data.md): `node format` overwrote data that it had not looked at.
+- [1301](bugs/1301-store-in-memory-behind-a-file-system.md): A store in memory went unnoticed behind FUSE, a network, btrfs or an overlay.
+- [1302](bugs/1302-etcd-in-the-clear.md): A manager sent its metadata across a network in the clear, unasked.

@@ -926,3 +926,9 @@ An independent review compared every test that changed between 73bd13a and e4e52
 | The simulator's outage with no manager | Every chunk is asked before the manager stops, and the operator no longer restarts it, unless disks are full. | Stricter. It avoids the wait that C12 states, where it excused every wait beside an untrusted replica. |
 | The simulator's returns beside a dead node | A node that shares its machine with a gateway is killed, and does not lose power. | As strict, since no gateway shared a machine before. Storms cut that power. |
 | `mistakes_planted_in_the_protocol_are_caught` | Only the two mistakes about space get seeds that are short of it, and no seed can stall on bug 270. A soak cancels its other seeds at the first failure. It takes 45 s, and took over 6 minutes. | Not yet reviewed. |
+## With the refusal of other file systems
+
+| Test | The change | Verdict of an independent review |
+|---|---|---|
+| `a_file_system_that_never_overwrites_in_place_is_pointed_out` | It demands a refusal, and then the warning once the file system is allowed. | Not reviewed yet. |
+| Bug 56's expected failure | Removed. It took the allocation from under a node on ext4, in place of btrfs, which is now refused. Another test keeps that fault. | Not reviewed yet. |

@@ -20,7 +20,9 @@ An independent reading of the manual and the journal found 25. Each needs a fix,
 | 18 | Two disks of a chunk are destroyed | Not yet argued |
 | 19 | Old metadata forgets what no node heard | Not tried |
 | 20 | A duplicate is taken for a move | A second one among a chunk's members waits: [703](bugs/703-copied-disks-give-two-owners.md) |
-| 21, 22, 24 | A hidden store in memory; traffic without TLS; foreign data that `node format` misses | Not tried |
+| 21 | A hidden store in memory | Fixed for file systems. No fix is possible for a device that hides it: [1301](bugs/1301-store-in-memory-behind-a-file-system.md) |
+| 22 | Traffic without TLS has only TCP's checksum | Fixed unless `--insecure` is given. No fix is possible then: [1302](bugs/1302-etcd-in-the-clear.md) |
+| 24 | `node format` misses foreign data | Fixed: [1300](bugs/1300-format-misses-foreign-data.md) |
 | 23 | A damaged entry passes for a torn one | Fixed for a payload and a journal page, and not for a batch header: [707](bugs/707-trust-covered-a-dropped-write.md) |
 | 25 | Four fixes that have no test | Not written |
 

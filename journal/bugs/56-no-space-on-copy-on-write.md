@@ -1,6 +1,6 @@
 # 56. A node stops when a file system that never overwrites in place is full
 
-**This bug is open.** It was stated as a limit of C11, which has no such exception.
+It was stated as a limit of C11, which has no such exception.
 
 ## How it showed
 When btrfs, ZFS or the pool of a thin volume is full, the node stops at its next write. It loses nothing, and starts again once there is room.
@@ -10,10 +10,9 @@ Until then it serves no reads, and takes part in no trim or election.
 The journal's reserve lies in space that the store has allocated. These systems need free space for every write, allocated or not.
 
 ## Fix
-There is none. Nothing reserves space on them reliably, since a snapshot can take any of it. A node warns when it starts on such a file system, but
-cannot recognise a thin volume. Use ext4, XFS or a fully provisioned device, or keep free space well above the node's `capacity`.
+Nothing reserves space there reliably, since a snapshot can take any of it. So a node refuses every file system but ext4 and XFS, unless `allow_any_file_system` is set. It used to warn, from a list of five others.
+The cost is an upgrade step for those who use one. With the setting a node stops as before. So it does on a thin volume, which looks like a disk until it fails a write.
 
-## Test
-`known_issue_a_node_stops_when_a_file_system_that_never_overwrites_in_place_is_full` in `parvol/tests/disks/space_and_failure.rs` is expected to fail.
-It takes the allocation from under a node on ext4, which unlike btrfs fails at a predictable write.
-`a_file_system_that_never_overwrites_in_place_is_pointed_out` checks the warning on btrfs, and failed without it.
+## Tests
+`a_file_system_that_never_overwrites_in_place_is_refused_unless_allowed` in `parvol/tests/disks/space_and_failure.rs`. Without the fix the node served.
+`a_write_that_finds_no_space_does_not_retire_the_disk` shows that a node which is stopped in this way loses nothing.

@@ -32,7 +32,7 @@ pub struct Global {
     /// Report in JSON
     #[arg(long, global = true)]
     pub json: bool,
-    /// Allow listening beyond loopback without TLS, although anyone who can connect can then read and write
+    /// Allow listening, or calling etcd, beyond loopback without TLS, although anyone who can connect can then read and write
     #[arg(long, global = true)]
     pub insecure: bool,
     /// How much to log: error, warn, info, debug or trace

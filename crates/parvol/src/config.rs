@@ -41,6 +41,9 @@ pub struct ServerConfig {
     /// Whether `data` may be in memory, where nothing is durable.
     #[serde(default)]
     pub allow_volatile_store: bool,
+    /// Whether a directory `data` may be on a file system other than ext4 or XFS. `allow_volatile_store` implies it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_any_file_system: bool,
     /// Also of each `[[disk]]` that gives none.
     pub capacity: Option<Size>,
     /// The size of a new store. As it grows, it keeps at least a quarter of this free.

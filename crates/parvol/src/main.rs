@@ -45,7 +45,7 @@ fn run(cli: &Cli) -> Result<()> {
     }
     let admin = || Admin::connect(global);
     match &cli.command {
-        Command::Dev(options) => dev::run(options),
+        Command::Dev(options) => dev::run(options, global.insecure),
         Command::Attach(options) => roles::gateway::run(global, options),
         Command::Mount(options) => mount::run(global, options),
         Command::MountEvict(options) => mount::evict(options),

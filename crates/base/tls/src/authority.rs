@@ -9,6 +9,7 @@ use rcgen::{
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PublicKeyData, SanType,
 };
 use rustls::pki_types::DnsName;
+use x509_parser::pem::parse_x509_pem;
 
 use crate::files::{self, AUTHORITY_CERTIFICATE, AUTHORITY_KEY, CERTIFICATE, FileError, KEY};
 use crate::identity::{NAME_ATTRIBUTE, id_of};
@@ -65,8 +66,14 @@ impl Authority {
     /// The one in a directory.
     pub fn open(dir: &Path) -> Result<Self, FileError> {
         let trusted = files::read(&dir.join(AUTHORITY_CERTIFICATE))?;
-        let issuer = KeyPair::from_pem(&files::read_key(&dir.join(AUTHORITY_KEY))?)
-            .and_then(|key| Issuer::from_ca_cert_pem(&trusted, key));
+        let key = files::read_key(&dir.join(AUTHORITY_KEY))?;
+        let key = KeyPair::from_pem(&key).map_err(FileError::unsound(dir))?;
+        let (_, first) = parse_x509_pem(trusted.as_bytes()).map_err(FileError::unsound(dir))?;
+        let first = first.parse_x509().map_err(FileError::unsound(dir))?;
+        if first.public_key().subject_public_key.data != key.der_bytes() {
+            return Err(FileError::WrongKey(dir.to_owned()));
+        }
+        let issuer = Issuer::from_ca_cert_pem(&trusted, key);
         Ok(Self { issuer: issuer.map_err(FileError::unsound(dir))?, trusted, dir: dir.into() })
     }
 

@@ -121,6 +121,11 @@ impl Credential {
         self.material.client.clone()
     }
 
+    /// The same for calling etcd, which may also use TLS 1.2.
+    pub fn etcd_client_config(&self) -> Arc<ClientConfig> {
+        self.material.etcd_client.clone()
+    }
+
     /// For answering those who show a certificate of a trusted authority.
     pub fn server_config(&self) -> Arc<ServerConfig> {
         self.material.server.clone()

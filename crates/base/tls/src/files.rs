@@ -24,6 +24,11 @@ pub enum FileError {
     /// The contents are wrong.
     #[error("cannot use {0}, since {1}; make it again with `parvol tls`")]
     Unsound(PathBuf, String),
+    /// Nobody would accept what this authority signed.
+    #[error(
+        "{AUTHORITY_KEY} in {0} is not the key of the first certificate in {AUTHORITY_CERTIFICATE}; put the key's own certificate first"
+    )]
+    WrongKey(PathBuf),
     /// Making an authority would destroy one.
     #[error("{0} holds an authority already; choose another directory")]
     Exists(PathBuf),

@@ -19,8 +19,8 @@ use crate::files::{self, AUTHORITY_CERTIFICATE, CERTIFICATE, FileError, KEY};
 use crate::revocation::{Revocations, Unrevoked};
 
 const CLUSTER_VERSIONS: &[&SupportedProtocolVersion] = &[&TLS13];
-/// The NBD specification requires a server to support TLS 1.2.
-const NBD_VERSIONS: &[&SupportedProtocolVersion] = &[&TLS13, &TLS12];
+/// For other programs. The NBD specification requires a server to support TLS 1.2, and some versions of etcd have no later one.
+const FOREIGN_VERSIONS: &[&SupportedProtocolVersion] = &[&TLS13, &TLS12];
 
 #[derive(Clone)]
 pub(crate) struct Material {
@@ -30,6 +30,7 @@ pub(crate) struct Material {
     issuers: Arc<dyn ClientCertVerifier>,
     pub verifier: Arc<dyn ClientCertVerifier>,
     pub client: Arc<ClientConfig>,
+    pub etcd_client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
     pub nbd_server: Arc<ServerConfig>,
 }
@@ -63,12 +64,16 @@ impl Material {
         let verifier = Arc::new(Unrevoked(issuers.clone(), revocations.clone()));
         let servers = WebPkiServerVerifier::builder_with_provider(roots, provider.clone()).build()?;
 
-        let mut client = ClientConfig::builder_with_provider(provider.clone())
-            .with_protocol_versions(CLUSTER_VERSIONS)?
-            .dangerous()
-            .with_custom_certificate_verifier(Arc::new(Unrevoked(servers, revocations.clone())))
-            .with_client_cert_resolver(resolver.clone());
-        client.resumption = Resumption::disabled();
+        let client_for = |versions| {
+            let mut client = ClientConfig::builder_with_provider(provider.clone())
+                .with_protocol_versions(versions)?
+                .dangerous()
+                .with_custom_certificate_verifier(Arc::new(Unrevoked(servers.clone(), revocations.clone())))
+                .with_client_cert_resolver(resolver.clone());
+            client.resumption = Resumption::disabled();
+            Ok::<_, rustls::Error>(Arc::new(client))
+        };
+        let (client, etcd_client) = (client_for(CLUSTER_VERSIONS)?, client_for(FOREIGN_VERSIONS)?);
         let server_for = |versions| {
             let mut server = ServerConfig::builder_with_provider(provider.clone())
                 .with_protocol_versions(versions)?
@@ -79,15 +84,19 @@ impl Material {
             server.send_tls13_tickets = 0;
             Ok::<_, rustls::Error>(Arc::new(server))
         };
-        let (server, nbd_server) = (server_for(CLUSTER_VERSIONS)?, server_for(NBD_VERSIONS)?);
-        Ok(Self { authorities, key, issuers, verifier, client: Arc::new(client), server, nbd_server })
+        let (server, nbd_server) = (server_for(CLUSTER_VERSIONS)?, server_for(FOREIGN_VERSIONS)?);
+        Ok(Self { authorities, key, issuers, verifier, client, etcd_client, server, nbd_server })
     }
 
     /// One that calls the servers which this one trusts, and shows them the other's certificate.
     pub fn calling_as(&self, other: &Self) -> Self {
-        let mut client = ClientConfig::clone(&self.client);
-        client.client_auth_cert_resolver = other.client.client_auth_cert_resolver.clone();
-        Self { key: other.key.clone(), client: Arc::new(client), ..self.clone() }
+        let as_other = |own: &ClientConfig| {
+            let mut client = own.clone();
+            client.client_auth_cert_resolver = other.client.client_auth_cert_resolver.clone();
+            Arc::new(client)
+        };
+        let (client, etcd_client) = (as_other(&self.client), as_other(&self.etcd_client));
+        Self { key: other.key.clone(), client, etcd_client, ..self.clone() }
     }
 
     pub fn certificate(&self) -> &CertificateDer<'static> {
@@ -115,6 +124,10 @@ fn provider() -> CryptoProvider {
         suite::TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256,
         suite::TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256,
         suite::TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384,
+        // etcd's authority may issue RSA keys.
+        suite::TLS_ECDHE_RSA_WITH_CHACHA20_POLY1305_SHA256,
+        suite::TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256,
+        suite::TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384,
     ];
     CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() }
 }

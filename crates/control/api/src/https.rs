@@ -19,7 +19,8 @@ use crate::names::Cached;
 const BUFFER_BYTES: usize = 16 << 10;
 pub(crate) const REVOKED: &str = "it says that this credential is revoked";
 
-/// With a credential it never speaks in the clear. The server must have `name`, or else its URL's host.
+/// With a credential it never speaks in the clear. A manager must have `name`. Without one the server is etcd, and must
+/// have its URL's host.
 pub fn agent(credential: Option<&Credential>, name: Option<ServerName<'static>>) -> Agent {
     let config = Agent::config_builder().proxy(None).http_status_as_error(false).max_redirects(0);
     let config = config.input_buffer_size(BUFFER_BYTES).output_buffer_size(BUFFER_BYTES).build();
@@ -30,14 +31,14 @@ pub fn agent(credential: Option<&Credential>, name: Option<ServerName<'static>>)
     Agent::with_parts(config, connector, Cached)
 }
 
-/// When the certificate of the server at this URL expires, if it shows one that is valid now.
+/// When the certificate of the member of etcd at this URL expires, if it shows one that is valid now.
 pub fn server_expiry(credential: &Credential, url: &str, timeout: Duration) -> Option<SystemTime> {
     let uri: Uri = url.parse().ok()?;
     let host = host_of(&uri)?;
     let mut addresses = (&*host.to_str(), uri.port_u16().unwrap_or(443)).to_socket_addrs().ok()?;
     let mut socket = addresses.find_map(|address| TcpStream::connect_timeout(&address, timeout).ok())?;
     socket.set_read_timeout(Some(timeout)).ok()?;
-    let mut tls = ClientConnection::new(credential.latest().client_config(), host).ok()?;
+    let mut tls = ClientConnection::new(credential.latest().etcd_client_config(), host).ok()?;
     tls.complete_io(&mut socket).ok()?;
     Some(parvol_tls::expiry(tls.peer_certificates()?.first()?))
 }
@@ -59,8 +60,9 @@ impl<Tcp: Transport> Connector<Tcp> for Mutual {
         let Some(tcp) = tcp else { return Ok(None) };
         let name = self.name.clone().or_else(|| host_of(details.uri)).ok_or(Error::HostNotFound)?;
         let credential = self.credential.latest();
-        let mut tls =
-            ClientConnection::new(credential.client_config(), name).map_err(std::io::Error::other)?;
+        let config =
+            if self.name.is_some() { credential.client_config() } else { credential.etcd_client_config() };
+        let mut tls = ClientConnection::new(config, name).map_err(std::io::Error::other)?;
         let mut socket = TransportAdapter::new(tcp, details.current_time.clone());
         // The short limit on connecting is for a machine that is down. This one is up, and a crowd may be ahead
         // of us in its queue, where a new attempt would start from the back.

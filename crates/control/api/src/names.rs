@@ -51,6 +51,13 @@ pub fn look_up_hosts(urls: &[String]) {
     urls.iter().filter_map(|url| address_of(&url.parse().ok()?)).for_each(|address| _ = is_pending(&address));
 }
 
+/// Whether a URL's host is known to have only loopback addresses. This waits for its first look-up.
+pub fn is_on_loopback(url: &str) -> bool {
+    let address = url.parse().ok().as_ref().and_then(address_of);
+    let found = address.and_then(|address| resolve(&address, Duration::MAX).ok());
+    found.is_some_and(|found| found.iter().all(|address| address.ip().to_canonical().is_loopback()))
+}
+
 /// Waits for the first look-up of a URL's host, which only the resolver's own limits end.
 pub fn await_host(url: &str) {
     if let Some(address) = url.parse().ok().as_ref().and_then(address_of) {

@@ -43,7 +43,7 @@ struct Launcher {
     stopping: bool,
 }
 
-pub fn run(options: &Dev) -> Result<()> {
+pub fn run(options: &Dev, insecure: bool) -> Result<()> {
     let dir = fs::create_dir_all(&options.dir).and_then(|()| options.dir.canonicalize());
     let dir = dir.with_context(|| format!("cannot make the directory {}", options.dir.display()))?;
     let _pid_file = PidFile::claim(&dir.join("dev.lock"))?;
@@ -58,7 +58,7 @@ pub fn run(options: &Dev) -> Result<()> {
     let managers = config::managers(layout.manager_addresses.clone(), credential)?;
     let processes = Processes::new(&dir);
     let mut launcher = Launcher { dir, layout, managers, processes, signals, stopping: false };
-    let started = launcher.start(options.attach.as_deref());
+    let started = launcher.start(options.attach.as_deref(), insecure);
     if started.is_ok() {
         launcher.idle();
     }
@@ -67,11 +67,13 @@ pub fn run(options: &Dev) -> Result<()> {
 }
 
 impl Launcher {
-    fn start(&mut self, volume: Option<&str>) -> Result<()> {
+    fn start(&mut self, volume: Option<&str>, insecure: bool) -> Result<()> {
+        let manager_run =
+            Vec::from_iter(["manager", "run"].into_iter().chain(insecure.then_some("--insecure")));
         // The manager comes first and goes last, so that it hears each node start and stop.
         self.until(MANAGER_START, |launcher| {
             for name in &launcher.layout.managers {
-                launcher.processes.ensure(name, &["manager", "run"])?;
+                launcher.processes.ensure(name, &manager_run)?;
                 launcher.processes.check(name)?;
             }
             Ok(launcher.managers.ping().err().map(|error| error.to_string()))

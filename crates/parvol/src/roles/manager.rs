@@ -58,7 +58,7 @@ impl Setup {
         let _pid_file = config.pid_file.as_ref().map(|path| PidFile::claim(&base.join(path))).transpose()?;
         let place = match (&config.metadata, config.etcd.as_slice()) {
             (Some(path), []) => Place::File(base.join(path)),
-            (None, [_, ..]) => Place::Etcd(etcd(&config, base, credential.as_ref())?),
+            (None, [_, ..]) => Place::Etcd(etcd(global, &config, base, credential.as_ref())?),
             _ => bail!("a manager keeps its metadata in one place; set either `metadata` or `etcd`"),
         };
         if !address::wait_for(config.listen, go_on) {
@@ -209,7 +209,7 @@ fn describe(found: &Findings, old_file: Option<&str>) -> String {
     lines.join("\n")
 }
 
-fn etcd(config: &ManagerConfig, base: &Path, own: Option<&Credential>) -> Result<Etcd> {
+fn etcd(global: &Global, config: &ManagerConfig, base: &Path, own: Option<&Credential>) -> Result<Etcd> {
     let credential = security::load(base, config.etcd_credential.as_deref())?;
     ensure!(
         credential.is_some() || !config.etcd.iter().any(|url| url.starts_with("https:")),
@@ -224,6 +224,15 @@ fn etcd(config: &ManagerConfig, base: &Path, own: Option<&Credential>) -> Result
     security::watch(credential.as_ref())?;
     let etcd =
         Etcd::new(&config.etcd, config.etcd_prefix.as_deref().unwrap_or("/parvol"), credential.as_ref());
+    if credential.is_none()
+        && !global.insecure
+        && let Some(member) = etcd.remote_member()
+    {
+        bail!(
+            "the metadata would cross the network to {member} unprotected; use https:// and set `etcd_credential`, \
+             or pass --insecure if the network is trusted"
+        );
+    }
     if let Some((own, etcds)) = own.cloned().zip(credential) {
         etcd.check_closed_to(move || etcds.latest().calling_as(&own.latest()))?;
     }

@@ -98,6 +98,32 @@ fn a_device_that_holds_anything_is_formatted_only_by_force_and_keeps_no_signatur
     }
 }
 
+/// Bug 1300.
+#[test]
+fn one_byte_anywhere_on_a_large_device_keeps_it_from_being_formatted() {
+    let cluster = without_node_3();
+    let device = Device::attach(&cluster, "spare", "image");
+    let (image, offset) = (cluster.path("image"), 301 * MIB);
+    device.run(&format!("truncate --size 4100M {}; losetup --set-capacity $0", image.display()));
+    device.run(&format!("printf x | dd of=$0 bs=1 seek={offset} conv=fsync"));
+    let complaint = cluster.refuses("format", "spare");
+    assert!(complaint.contains(&format!("unknown kind at byte {offset}")), "{complaint}");
+}
+
+/// Bug 1300.
+#[test]
+fn a_device_that_another_program_has_open_is_not_formatted() {
+    let cluster = without_node_3();
+    let device = Device::attach(&cluster, "spare", "image");
+    let opened = File::open(&device.path).unwrap();
+    for command in ["format", "format --force"] {
+        let complaint = cluster.refuses(command, "spare");
+        assert!(complaint.contains(&format!("process {} has it open", std::process::id())), "{complaint}");
+    }
+    drop(opened);
+    format(&cluster, "spare", "");
+}
+
 #[test]
 fn a_node_serves_from_a_device_once_it_is_formatted_and_a_forced_format_empties_it() {
     let mut cluster = Cluster::start_on_disk("");

@@ -117,13 +117,20 @@ fn a_reflinked_store_is_refused_without_room_and_with_room_outlasts_a_full_file_
 }
 
 #[test]
-fn a_file_system_that_never_overwrites_in_place_is_pointed_out() {
+fn a_file_system_that_never_overwrites_in_place_is_refused_unless_allowed() {
     let cluster = without_node_3();
     let small = FileSystem::make(&cluster, "300M", "btrfs");
     copy_sparsely(&cluster, &small);
+    cluster.reconfigure("node-3", "node-3", &[("allow_volatile_store", false.into())]);
+    let mut node = start_node_3(&cluster);
+    wait_until("it ends or serves", || !node.is_running() || node.log().matches("listens on").count() == 2);
+    assert!(!node.is_running() && node.log().contains("allow_any_file_system"), "{}", node.log());
+    assert!(cluster.refuses("format", "node-3").contains("allow_any_file_system"));
+
+    cluster.reconfigure("node-3", "node-3", &[("allow_any_file_system", true.into())]);
     let node = start_node_3(&cluster);
     wait_until("it serves", || node.log().matches("listens on").count() == 2);
-    assert_eq!(node.log().matches("does not overwrite in place").count(), 1, "{}", node.log());
+    assert_eq!(node.log().matches("small is not ext4 or XFS").count(), 1, "{}", node.log());
 }
 
 /// Takes the file's allocation from under the node, as a file system that never overwrites does, and then
@@ -134,18 +141,6 @@ fn write_without_allocation(small: &FileSystem, node: &mut Process, attachment: 
     small.fill();
     node.signal(Signal::CONT);
     qemu_io(&attachment.uri, &["write -P 2 0 20M"]);
-}
-
-#[test]
-#[should_panic(expected = "a full file system stopped the node")]
-fn known_issue_a_node_stops_when_a_file_system_that_never_overwrites_in_place_is_full() {
-    let cluster = without_node_3();
-    let small = FileSystem::mount(&cluster);
-    copy_sparsely(&cluster, &small);
-    let (mut node, attachment) = serve_from_node_3(&cluster);
-    write_without_allocation(&small, &mut node, &attachment);
-    wait_until("it ends or is full", || !node.is_running() || cluster.json("node list")[2]["full"] == true);
-    assert!(node.is_running() || !node.log().contains("out of space"), "a full file system stopped the node");
 }
 
 #[test]

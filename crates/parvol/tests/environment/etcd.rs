@@ -62,3 +62,20 @@ fn without_its_json_gateway_the_manager_names_the_setting() {
     let mut manager = Process::spawn(&mut command, cluster.path("other.log"));
     manager.await_that("it names the setting", |it| it.log().contains("enable-grpc-gateway")).unwrap();
 }
+
+/// Bug 1302. The unspecified address is not on loopback, yet leads to this machine.
+#[test]
+fn an_etcd_beyond_loopback_needs_tls_or_insecure() {
+    let (etcd, cluster) = (Etcd::start(1), Cluster::start(""));
+    let (config, port) = (cluster.path("other.toml"), crate::harness::free_port());
+    let url = etcd.urls().replace("127.0.0.1", "0.0.0.0");
+    fs::write(&config, format!("listen = '127.0.0.1:{port}'\netcd = ['{url}']")).unwrap();
+    let mut command = cluster.command(&format!("manager run --config {}", config.display()));
+    let mut manager = Process::spawn(&mut command, cluster.path("other.log"));
+    wait_until("it ends or listens", || {
+        !manager.is_running() || std::net::TcpStream::connect(("127.0.0.1", port)).is_ok()
+    });
+    assert!(!manager.is_running() && manager.log().contains("etcd_credential"), "{}", manager.log());
+
+    Cluster::start(&format!("--insecure --etcd {url}")).run("volume create db --size 64M");
+}

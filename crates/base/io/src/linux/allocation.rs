@@ -8,6 +8,7 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
 use parvol_types::limits::MIB;
 use rustix::fs::{FallocateFlags, fallocate};
@@ -15,9 +16,6 @@ use rustix::io::{Errno, retry_on_intr};
 
 /// XFS and ZFS want as much free space as a call names, even if most of that is allocated already.
 const STEP_BYTES: u64 = 16 * MIB;
-
-/// What `statfs` calls btrfs, ZFS, bcachefs, F2FS and NILFS.
-const NEVER_OVERWRITING: [u32; 5] = [0x9123_683e, 0x2fc1_2fc1, 0xca45_1a4e, 0xf2f5_2010, 0x3434];
 
 /// Why a file does not have all its space.
 #[derive(Debug, thiserror::Error)]
@@ -33,9 +31,13 @@ pub enum AllocationError {
     Io(#[from] io::Error),
 }
 
-/// False if the file system needs free space even to overwrite what is allocated.
-pub fn overwrites_in_place(file: &File) -> bool {
-    !rustix::fs::fstatfs(file).is_ok_and(|system| NEVER_OVERWRITING.contains(&(system.f_type as u32)))
+/// Whether `path` is on ext4 or XFS, or would be once made. They overwrite in place, and pass a sync on to their device.
+/// btrfs, ZFS and others need free space for every write, and nothing shows what lies behind FUSE or a network.
+pub fn is_on_supported_file_system(path: &Path) -> io::Result<bool> {
+    let path = std::path::absolute(path)?;
+    let existing = path.ancestors().find(|ancestor| ancestor.exists()).ok_or(io::ErrorKind::NotFound)?;
+    let kind = rustix::fs::statfs(existing)?.f_type as u32;
+    Ok([libc::EXT4_SUPER_MAGIC as u32, libc::XFS_SUPER_MAGIC as u32].contains(&kind))
 }
 
 /// Allocates all of a file, without changing its contents.

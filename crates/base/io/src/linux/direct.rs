@@ -57,11 +57,6 @@ impl DirectDisk {
         if self.is_device { Ok(()) } else { allocation::restore(self.ring.borrow().file()) }
     }
 
-    /// False on a file system that is known to need free space for every write, such as btrfs.
-    pub fn overwrites_in_place(&self) -> bool {
-        self.is_device || allocation::overwrites_in_place(self.ring.borrow().file())
-    }
-
     /// Keeps one descriptor, such as a lock, open until this disk is closed and none of its writes is in flight.
     /// That can be long after the process has exited or been killed.
     pub fn keep_open(&mut self, fd: OwnedFd) -> std::io::Result<()> {

@@ -25,7 +25,7 @@ mod tcp;
 mod volatile;
 mod watch;
 
-pub use allocation::AllocationError;
+pub use allocation::{AllocationError, is_on_supported_file_system};
 pub use boot::boot_id;
 pub use byte_count::ByteCount;
 pub use direct::DirectDisk;

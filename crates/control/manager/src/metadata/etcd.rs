@@ -69,6 +69,11 @@ impl Etcd {
         }
     }
 
+    /// A member that may be on another machine.
+    pub fn remote_member(&self) -> Option<&str> {
+        self.endpoints.iter().map(String::as_str).find(|url| !names::is_on_loopback(url))
+    }
+
     /// Fails if a member serves the credential that `outsider` gives. Members may be down or be changed, so they are
     /// asked again each minute, for [`MetadataStore::problem`].
     pub fn check_closed_to(

@@ -1,13 +1,15 @@
 //! A node's disk: where its store is, and whether it may be opened.
 
 use std::fs::{self, File};
-use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use parvol_io::{AllocationError, DirectDisk, Disk, Reactor, volatile_backing};
+use parvol_io::{AllocationError, DirectDisk, Disk, Reactor, is_on_supported_file_system, volatile_backing};
 use parvol_mount::signatures;
 use parvol_store::{Label, Options, Store, advice};
+use rustix::process::{Gid, Uid, geteuid};
+use rustix::thread::{set_thread_gid, set_thread_groups, set_thread_uid};
 use tracing::warn;
 
 use crate::config::{DiskConfig, ServerConfig};
@@ -29,7 +31,7 @@ impl NodeDisk {
         let data = &config.data;
         let cannot = || format!("cannot use {}", data.display());
         let is_device = is_device(data).with_context(cannot)?;
-        let is_volatile = check_volatility(data, server.allow_volatile_store).with_context(cannot)?;
+        let is_volatile = check_medium(server, data)?;
         let path = if is_device { data.clone() } else { store_file(data).with_context(cannot)? };
         let disk = reactor.open_disk(&path)?;
         let options = options(server, config, disk.is_device().then(|| disk.size_bytes()));
@@ -69,13 +71,6 @@ impl NodeDisk {
     /// Gives a store that was copied its reserve back, without which it could not work on a full file system (C11).
     /// That ends with a sync, and `failed` is told of any error of the disk.
     pub fn restore_allocation(&self, failed: impl FnOnce(&std::io::Error) -> anyhow::Error) -> Result<()> {
-        if !self.disk.overwrites_in_place() {
-            warn!(
-                "the file system of {} does not overwrite in place, so this node will stop if it fills up; use ext4, \
-                 XFS or a block device",
-                self.path.display()
-            );
-        }
         self.disk.restore_allocation().map_err(|error| match error {
             AllocationError::Io(error) => failed(&error),
             AllocationError::Shared | AllocationError::Sparse => anyhow!(
@@ -150,6 +145,18 @@ pub fn is_device(data: &Path) -> Result<bool> {
     Ok(false)
 }
 
+/// Fails unless the server may keep a store at `data`. Gives whether that is in memory.
+pub fn check_medium(server: &ServerConfig, data: &Path) -> Result<bool> {
+    let cannot = || format!("cannot use {}", data.display());
+    let is_device = is_device(data).with_context(cannot)?;
+    let is_volatile = check_volatility(data, server.allow_volatile_store).with_context(cannot)?;
+    if !is_device && !is_volatile {
+        let is_allowed = server.allow_any_file_system || server.allow_volatile_store;
+        check_file_system(data, is_allowed).with_context(cannot)?;
+    }
+    Ok(is_volatile)
+}
+
 /// Whether `data` is in memory. Fails if so, unless that is allowed: an acknowledged write must be durable (C1).
 fn check_volatility(data: &Path, is_allowed: bool) -> Result<bool> {
     let Some(backing) = volatile_backing(data) else { return Ok(false) };
@@ -159,6 +166,39 @@ fn check_volatility(data: &Path, is_allowed: bool) -> Result<bool> {
          disk, or set `allow_volatile_store = true` if the data does not matter"
     );
     Ok(true)
+}
+
+/// Fails on a file system that may lose a synced write (C1) or stop a full node (C11), unless that is allowed.
+fn check_file_system(data: &Path, is_allowed: bool) -> Result<()> {
+    const RISK: &str =
+        "is not ext4 or XFS, so the node may stop when it fills up, and cannot check that it is durable";
+    if !is_on_supported_file_system(data)? {
+        ensure!(
+            is_allowed,
+            "its file system {RISK}; move `data` to one of those or to a block device, or set \
+             `allow_any_file_system = true`"
+        );
+        warn!("the file system of {} {RISK}", data.display());
+    }
+    Ok(())
+}
+
+/// If root is to make a store in `data`, makes its empty file as the directory's owner, who is to run the node.
+/// Unlike a later `chown`, this cannot be led by a link to give away another file.
+pub fn make_file_as_directory_owner(data: &Path) -> Result<()> {
+    let data = std::path::absolute(data)?;
+    let directory = data.ancestors().find_map(|it| it.metadata().ok()).filter(fs::Metadata::is_dir);
+    let Some(directory) = directory.filter(|it| geteuid().is_root() && it.uid() != 0) else { return Ok(()) };
+    let make = move || {
+        set_thread_groups(&[])?;
+        set_thread_gid(Gid::from_raw(directory.gid()))?;
+        set_thread_uid(Uid::from_raw(directory.uid()))?;
+        File::options().write(true).create_new(true).mode(0o600).open(store_file(&data)?)?;
+        anyhow::Ok(())
+    };
+    // The file may exist, or be out of its owner's reach. Claiming the disk reports any error that matters.
+    std::thread::spawn(make).join().ok();
+    Ok(())
 }
 
 /// The store's file in the directory `data`, which is made if it is missing.

@@ -2,10 +2,12 @@
 //! store (C17).
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
 use parvol_io::{Buffer, Disk, DiskOp, Reactor};
 use parvol_mount::signatures;
 use parvol_store::{Label, OpenError};
@@ -13,15 +15,17 @@ use parvol_types::limits::MIB;
 use serde_json::json;
 
 use super::device_lock;
-use super::disk::NodeDisk;
+use super::disk::{self, NodeDisk};
 use crate::cli::Global;
 use crate::config::{DiskConfig, ServerConfig};
 use crate::output;
 
-/// The search for data reads a disk of up to this many MiB whole. Of a larger one it reads this many
-/// evenly spaced, and [`END_MIBS`] at each end, so that it takes seconds and not hours.
+/// The search for data first reads this many evenly spaced MiB, and [`END_MIBS`] at each end, so that it refuses most
+/// disks that hold any within seconds.
 const SAMPLED_MIBS: u64 = 4096;
 const END_MIBS: u64 = 256;
+/// udev opens a device for a moment whenever a writer has closed it.
+const PROBE_TIME: Duration = Duration::from_secs(5);
 
 /// Formats the disks of these nodes, or of all. None is changed unless every one may be.
 pub fn format(global: &Global, ids: &[u32], force: bool) -> Result<()> {
@@ -30,6 +34,8 @@ pub fn format(global: &Global, ids: &[u32], force: bool) -> Result<()> {
     let cannot = |path: &Path| format!("cannot format {}", path.display());
     let mut checked = Vec::new();
     for config in choose(server.disks(base)?, ids, force)? {
+        disk::check_medium(&server, &config.data)?;
+        disk::make_file_as_directory_owner(&config.data)?;
         let mut disk = NodeDisk::claim(&server, &config, &mut reactor)?;
         check(&mut disk, force).with_context(|| cannot(&disk.path))?;
         checked.push(disk);
@@ -73,7 +79,32 @@ fn check(disk: &mut NodeDisk, force: bool) -> Result<()> {
             "it holds {contents}; check that it is the right disk, and pass --force to destroy what it holds"
         );
     }
+    if disk.disk.is_device() { check_unopened(&disk.path) } else { Ok(()) }
+}
+
+/// Fails if another process keeps the device open. The kernel's exclusive open lets that pass, as with a virtual machine.
+fn check_unopened(device: &Path) -> Result<()> {
+    let (number, start) = (device.metadata()?.rdev(), Instant::now());
+    while let Some(pid) = other_opener(number)? {
+        ensure!(
+            start.elapsed() < PROBE_TIME,
+            "process {pid} has it open; check that it is the right disk, and stop that process"
+        );
+        std::thread::sleep(Duration::from_millis(50));
+    }
     Ok(())
+}
+
+fn other_opener(device: u64) -> Result<Option<u32>> {
+    let is_device = |fd: fs::DirEntry| {
+        // Asking about a file elsewhere could hang with its file system.
+        fs::read_link(fd.path()).is_ok_and(|target| target.starts_with("/dev"))
+            && fs::metadata(fd.path()).is_ok_and(|it| it.file_type().is_block_device() && it.rdev() == device)
+    };
+    let has_it =
+        |pid: &u32| fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten().any(is_device);
+    let pids = fs::read_dir("/proc")?.flatten().filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    Ok(pids.filter(|&pid| pid != std::process::id()).find(has_it))
 }
 
 fn overwrite(mut disk: NodeDisk, force: bool) -> Result<Label> {
@@ -107,13 +138,15 @@ fn contents(disk: &mut NodeDisk) -> Result<Option<String>> {
     })
 }
 
-/// The offset of the first byte that is read and is not zero.
+/// The offset of the first byte found that is not zero.
 fn first_data(disk: &mut impl Disk) -> Result<Option<u64>> {
     let size_bytes = disk.size_bytes() - disk.size_bytes() % disk.sector_bytes();
     let mibs = size_bytes.div_ceil(MIB);
     let stride = mibs.div_ceil(SAMPLED_MIBS);
-    let is_read = |&mib: &u64| mib < END_MIBS || mibs - mib <= END_MIBS || mib.is_multiple_of(stride);
-    for offset in (0..mibs).filter(is_read).map(|mib| mib * MIB) {
+    let is_sampled = |&mib: &u64| mib < END_MIBS || mibs - mib <= END_MIBS || mib.is_multiple_of(stride);
+    let order = (0..mibs).filter(is_sampled).chain((0..mibs).filter(|mib| !is_sampled(mib)));
+    let style = ProgressStyle::with_template("Checking that it is blank: {bar:40} {eta} left")?;
+    for offset in ProgressBar::new(mibs).with_style(style).wrap_iter(order).map(|mib| mib * MIB) {
         let buffer = Buffer::zeroed(MIB.min(size_bytes - offset) as usize);
         disk.submit(0, DiskOp::Read { offset, buffer });
         let read = disk.wait().expect("a read is in flight").result;
