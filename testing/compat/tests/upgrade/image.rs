@@ -28,6 +28,9 @@ pub struct Manifest {
     pub nodes: Vec<Value>,
     /// From `volume show`.
     volumes: Vec<Value>,
+    /// The name and size of each. 0.1.0 has none.
+    #[serde(default)]
+    snapshots: Vec<Value>,
     deleted: Vec<VolumeId>,
     pub histories: BTreeMap<String, History>,
     /// Requests that put the metadata into an etcd, if it was in one.
@@ -148,13 +151,18 @@ impl Image {
         Ok(())
     }
 
+    fn readable(&self) -> Vec<Value> {
+        [&self.manifest.volumes[..], &self.manifest.snapshots].concat()
+    }
+
+    /// Their snapshots too.
     pub fn check_volumes(&mut self) -> Result<()> {
-        self.manifest.volumes.clone().iter().try_for_each(|volume| self.check_volume(name_of(volume)))
+        self.readable().iter().try_for_each(|volume| self.check_volume(name_of(volume)))
     }
 
     /// Checks every byte, as the leaders serve it.
     pub fn check_volume(&mut self, name: &str) -> Result<()> {
-        let volume = self.manifest.volumes.iter().find(|volume| name_of(volume) == name);
+        let volume = self.readable().into_iter().find(|volume| name_of(volume) == name);
         let size_bytes = volume.and_then(|volume| volume["size"].as_u64()).context("no such volume")?;
         self.attached(name, |uri, history| {
             let (mut copy, _, bytes) =
@@ -198,7 +206,8 @@ impl Image {
         action: impl FnOnce(&str, &mut History) -> Result<()>,
     ) -> Result<()> {
         let socket = self.path("volume.sock");
-        let mut command = self.cluster.command(&format!("attach {volume} --force --socket"));
+        let force = if volume.contains('@') { "" } else { "--force" };
+        let mut command = self.cluster.command(&format!("attach {volume} {force} --socket"));
         let mut gateway = Process::spawn(command.arg(&socket), &self.path("gateway.log"))?;
         gateway.await_that("the volume is attached", |_| socket.exists())?;
         let uri = format!("nbd+unix:///{volume}?socket={}", socket.display());
