@@ -552,6 +552,11 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1074](bugs/1074-two-diverged-at-level-1.md): At level 1, two replicas that may have diverged wait for each other. **Open.**
 - [1075](bugs/1075-diverged-at-level-1-waits.md): At level 1, a replica that may have diverged waits for the third voter. **Open.**
 - [1076](bugs/1076-mend-loses-its-leader.md): A chunk waits if its leader dies in the middle of a mend. **Open.**
+- [1240](bugs/1240-copies-after-an-empty-start.md): Copies of disks were admitted after their machines had started on empty ones.
+- [1241](bugs/1241-trust-after-a-recovery-revives-a-disk.md): After a recovery, `node trust` revived a disk that had been written off.
+- [1242](bugs/1242-prune-counts-the-unread-twin.md): `backup prune` could delete the last backup that restores.
+- [1243](bugs/1243-reload-beside-an-old-manager.md): A mount could not reload while the active manager was 0.2.0.
+- [1244](bugs/1244-verify-advises-emptying-the-only-copy.md): `volume verify` advised emptying the only disk that had some writes.
 - [1030](bugs/1030-repeat-stalls-the-merge.md): No election ended once a restored leader had logged one write twice.
 - [1031](bugs/1031-hand-over-restarts-a-takeover.md): Hand-overs made a takeover's roll call start again and again.
 - [1032](bugs/1032-slow-voter-replaced-late.md): A voter that was too slow to catch up was replaced only after nine copies.

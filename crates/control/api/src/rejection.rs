@@ -192,6 +192,11 @@ pub enum Rejection {
     NodeDown(NodeId),
     #[error("node {0} reaches none of its peers; start one of them or repair the network, and try again")]
     NodeIsolated(NodeId),
+    #[error(
+        "this disk of node {node} has a replica of chunk {volume}/{chunk} that was written off, and trusting it could \
+         lose writes; start the chunk's other nodes, or this node's newer disk, and try again once the chunk serves"
+    )]
+    WrittenOff { node: NodeId, volume: String, chunk: u32 },
     #[error("node {0} changed while this request was on its way; check `parvol node list`, and try again")]
     NodeChanged(NodeId),
     #[error(

@@ -479,7 +479,12 @@ impl Managers {
 
     /// Fails if the managers could not record an attachment of this volume now. It changes nothing.
     pub fn check_attachable(&self, name: &str) -> Result<(), CallError> {
-        self.get::<VolumeIdentity>(&format!("{}/identity?to_attach=true", volume_path(name)?)).map(drop)
+        match self.get(&format!("{}/identity?to_attach=true", volume_path(name)?)) {
+            // A manager of 0.2.0 lacks that parameter.
+            Err(CallError::Rejected(why)) if why.contains("no parameter `to_attach`") => self.identify(name),
+            answer => answer,
+        }
+        .map(drop)
     }
 
     fn command_node(&self, node: NodeId, command: &str, body: &impl Serialize) -> Result<(), CallError> {

@@ -8,7 +8,7 @@ use tracing::warn;
 
 use crate::catalog::{Catalog, Entry};
 use crate::error::unless_lost;
-use crate::{Backup, Deleted, Description, Error, Name, Repository};
+use crate::{Backup, Deleted, Description, Error, Name, Objects, Repository};
 
 /// Which backups to keep.
 pub struct Retention<'a> {
@@ -63,8 +63,8 @@ impl<'a> Repository<'a> {
             if pruning.kept_after(candidate.position, candidate.taken_at) >= retention.keep.get() {
                 pruning.expired.insert(0, candidate.entry);
             } else if entry.has_manifest && pruning.kept().all(|name| *name != entry.name) {
-                match Backup::read(objects, entry).and_then(|backup| backup.check_stored()) {
-                    Ok(()) => pruning.kept.push(candidate),
+                match restores_from(objects, &catalog, entry) {
+                    Ok(is_read) => pruning.kept.extend(is_read.then_some(candidate)),
                     Err(loss) if loss.is_loss() => warn!("the backup {} does not count: {loss}", entry.name),
                     Err(error) => return Err(error),
                 }
@@ -72,6 +72,12 @@ impl<'a> Repository<'a> {
         }
         Ok(pruning)
     }
+}
+
+/// Whether a restore of the entry's name reads this entry, and not its twin. Fails unless it is then stored whole.
+fn restores_from(objects: &dyn Objects, catalog: &Catalog, entry: &Entry) -> Result<bool, Error> {
+    let backup = Backup::find(objects, catalog, &entry.name)?.filter(|it| it.entry.id == entry.id);
+    backup.map_or(Ok(false), |it| it.check_stored().map(|()| true))
 }
 
 impl Pruning<'_> {

@@ -170,3 +170,16 @@ fn a_dead_node_is_no_place_for_a_drain_and_can_be_removed_during_one() {
         set_admin_state(&mut world, spare, AdminState::Leave).unwrap();
     }
 }
+
+/// Bug 888.
+#[test]
+fn nor_is_it_a_place_for_a_new_manager() {
+    let mut world = with_volume(4, 1);
+    let holders = world.chunks("db").remove(0).replicas;
+    let spare = (1..=4).find(|&id| !holders.contains(&NodeId(id))).unwrap();
+    world.node(spare).up = false;
+    world.restart_manager();
+    world.pass(5 * SECOND);
+    let drain = set_admin_state(&mut world, holders[0].0, AdminState::Drain);
+    assert_eq!(drain, Err(Rejection::Indispensable(holders[0])));
+}

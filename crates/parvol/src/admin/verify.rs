@@ -69,12 +69,22 @@ impl Admin {
         })?;
         if findings.iter().any(differs) {
             bail!(
-                "the replicas of {name} differ; empty the disk of the node that is the odd one out, and it is rebuilt"
+                "the replicas of {name} differ; {}",
+                remedy(self.managers.status().ok().as_ref().map(|it| &it.problems[..]))
             );
         } else if !findings.is_empty() {
             bail!("not every replica of {name} could be compared; try again when `parvol status` says ok");
         }
         Ok(())
+    }
+}
+
+/// Emptying a disk is safe only if the status is known and has no `problems`. The replica that differs may keep writes
+/// that the other two have lost, and another chunk may depend on that disk.
+fn remedy(problems: Option<&[String]>) -> &'static str {
+    match problems {
+        Some([]) => "empty the disk of the node that is the odd one out, and it is rebuilt",
+        _ => "the odd one out may have the only copy of some writes, so first do what `parvol status` says",
     }
 }
 
@@ -180,5 +190,16 @@ fn detail(finding: &Finding) -> Value {
             json!({ "kind": "unreachable", "chunk": chunk, "node": node })
         }
         Finding::Unsettled { chunk, range } => json!({ "kind": "unsettled", "chunk": chunk, "range": range }),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    /// Bug 1244.
+    #[test]
+    fn emptying_a_disk_is_advised_only_if_the_status_has_no_problem() {
+        let lost = ["Writes to chunk db/0 were lost".to_owned()];
+        let advises = |problems| super::remedy(problems).contains("empty the disk");
+        assert_eq!([Some(&[][..]), Some(&lost), None].map(advises), [true, false, false]);
     }
 }

@@ -91,3 +91,15 @@ fn a_plan_is_void_once_a_backup_that_it_keeps_is_deleted() {
     assert!(matches!(pruning.run(), Err(Error::Unsettled(_))));
     assert_sound(&memory, &a);
 }
+
+/// Bug 1242. A restore reads only the full one of two twins.
+#[test]
+fn an_increment_does_not_count_for_its_broken_full_twin() {
+    let [a, b, _] = Image::three();
+    let (memory, full) = (with(&[&a, &b]), with(&[&b]));
+    for (path, bytes) in full.all().into_iter().filter(|(path, _)| !path.ends_with("pack")) {
+        memory.put(&path, bytes).unwrap();
+    }
+    assert_eq!(prune(&memory, 1, "").unwrap(), "");
+    assert_sound(&memory, &a);
+}

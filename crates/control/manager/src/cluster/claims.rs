@@ -75,7 +75,9 @@ impl Cluster {
             || node.heard.as_ref().is_some_and(|heard| heard.run() == beat.incarnation);
         // A recovery may have found no address at which to watch for it.
         if is_known || record.location.address.ip().is_unspecified() {
-            return None;
+            return self
+                .is_second_unproved_move(beat)
+                .then_some(HeartbeatReply::Wait(record.location.address));
         }
         let claim = claim_of(node, now, beat);
         let running = node.heard.as_ref().filter(|heard| !heard.stopped);

@@ -39,7 +39,7 @@ impl Cluster {
         // A new member waits for the removal of an old one on its disk, and must then be named again.
         let replaced = removals.iter().map(|it| it.0).filter(|chunk| node.chunks.contains_key(chunk));
         let mut chunks = node.chunks_changed_since(since);
-        chunks.extend(replaced);
+        chunks.extend(replaced.chain(self.chunks_with_waiver(id)));
         let mut assignments = Vec::with_capacity(chunks.len());
         for chunk in chunks {
             let record = self.chunk(chunk);
@@ -81,7 +81,7 @@ impl Cluster {
                     && node.heard.as_ref().is_none_or(|heard| self.holds_unknown_volume(heard)),
             is_first: self.has_first_replicas(node),
             contact: node.contact(),
-            trusted: node.record.trusted,
+            trusted: self.word_for(id),
             trusted_at: node.record.trusted_at,
             reserve_released: node.record.reserve == Reserve::Released,
             revoked: self.revocations.ids(),

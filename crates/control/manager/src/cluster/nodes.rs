@@ -257,11 +257,10 @@ impl Cluster {
         record.earlier = old.earlier_than(report.disk, report.trust);
         let is_same = (old.disk, old.trust) == (report.disk, report.trust);
         record.revision = if is_same { old.revision } else { self.revision + 1 };
-        if old.disk == report.disk {
-            record.trusted_at = old.trusted_at;
-            record.trusted = Some(old.trusted).filter(|word| word.is_about(report.trust)).unwrap_or_default();
-            record.unproved_move = node.unproved_move(&record, self.level);
-        } else if old.admin_state == AdminState::Leave {
+        record.unproved_move = self.unproved_move(id, &record);
+        record.trusted_at = old.trusted_at;
+        record.trusted = Some(old.trusted).filter(|word| word.is_about(report.trust)).unwrap_or_default();
+        if old.disk != report.disk && old.admin_state == AdminState::Leave {
             return Ok(self.enrol(id, record));
         }
         (record.cell, record.admin_state) = (old.cell, old.admin_state);
@@ -346,6 +345,10 @@ impl Cluster {
         }
         let last = node.heard.take();
         let first_at = last.as_ref().map_or(now, |last| last.first_at);
+        // The operator's word has waited for this report.
+        if last.is_none() && node.record.trusted != OperatorsWord::None {
+            self.news.insert(Topic::NodeSpec(id));
+        }
         if last.is_none() && now < self.warm_at {
             self.warm_at = self.warm_at.max(now + WARM_UP_GAP);
         }
@@ -390,7 +393,9 @@ impl Cluster {
             self.downtime(last_report, node)
                 .is_some_and(|down| down >= self.policy.repair_wait.max(DOWN_AFTER))
         };
-        let is_place = |other: &Node| is_dead(node) || !is_dead(other);
+        // One that this manager has never heard may have been dead for any time.
+        let may_be_dead = |other: &Node| is_dead(other) || other.heard.is_none() && node.heard.is_some();
+        let is_place = |other: &Node| is_dead(node) || !may_be_dead(other);
         let is_useless = is_dead(node) && node.chunks.is_empty();
         if admin_state != AdminState::Serve && is_needed && !is_useless && !self.can_spare(id, is_place) {
             return Err(Rejection::Indispensable(id));
@@ -412,6 +417,10 @@ impl Cluster {
         let node = self.node(id)?;
         if let Some(disputing) = self.disputing_nodes().next() {
             return Err(Rejection::Disputed(disputing));
+        }
+        if let Some(chunk) = node.live(now).and_then(|_| self.unannounced_write_off(id)) {
+            let volume = self.volumes[&chunk.volume].record.name.clone();
+            return Err(Rejection::WrittenOff { node: id, volume, chunk: chunk.index });
         }
         let trust = match node.live(now) {
             Some(heard) if heard.report.is_isolated => return Err(Rejection::NodeIsolated(id)),

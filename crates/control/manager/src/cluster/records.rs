@@ -288,12 +288,22 @@ impl ChunkRecord {
     /// Whether this was a member once and is none now. A replica that the record never knew is not:
     /// it would show a gap in the metadata, which must not destroy data.
     pub(super) fn has_retired(&self, replica: ReplicaId) -> bool {
+        !self.unverified && self.has_dropped(replica)
+    }
+
+    /// Whether the operator has written this member off, for its successor on the node's next disk.
+    pub(super) fn has_waived(&self, replica: ReplicaId) -> bool {
+        self.vouched_successor.is_some_and(|next| next.node == replica.node && next.serial > replica.serial)
+    }
+
+    /// [`Self::has_retired`], if the record is current.
+    pub(super) fn has_dropped(&self, replica: ReplicaId) -> bool {
         // Old metadata can give one serial to two nodes. Only a finished move shows which one joined.
         let is_settled = self.leaving.is_empty() && replica.serial > REPLICAS as u32;
         let may_be = |member: &Member| {
             member.replica == replica || member.replica.serial == replica.serial && !is_settled
         };
-        !self.unverified && replica.serial <= self.last_serial() && !self.members().any(may_be)
+        replica.serial <= self.last_serial() && !self.members().any(may_be)
     }
 
     /// Whether a group with these members, on its way to a target of this generation, has had no target

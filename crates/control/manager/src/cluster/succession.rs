@@ -7,6 +7,7 @@
 use parvol_api::Rejection;
 use parvol_types::control::Newest;
 use parvol_types::limits::TRANSACTION_OPS;
+use parvol_types::trust::OperatorsWord;
 use parvol_types::{ChunkId, NodeId, Time};
 
 use super::records::Member;
@@ -67,6 +68,33 @@ impl Cluster {
         };
         // The transaction also has the node's record and the audit log's.
         Ok(self.index.on(id).moving.iter().filter_map(waive).take(TRANSACTION_OPS - 2).chain(trust).collect())
+    }
+
+    /// The chunks in which a member on this node is waived.
+    pub(super) fn chunks_with_waiver(&self, id: NodeId) -> impl Iterator<Item = ChunkId> {
+        let has_waiver =
+            move |&chunk: &ChunkId| self.chunk(chunk).vouched_successor.is_some_and(|it| it.node == id);
+        self.index.on(id).moving.iter().copied().filter(has_waiver)
+    }
+
+    /// A chunk whose replica on this node is waived or dropped, which no node spec can say while the record is
+    /// unverified.
+    pub(super) fn unannounced_write_off(&self, id: NodeId) -> Option<ChunkId> {
+        let heard = self.nodes[&id].heard.as_ref()?;
+        let unverified = heard.replicas.keys().filter(|(chunk, _)| self.staleness.unverified.contains(chunk));
+        let mut records = unverified.map(|&(chunk, replica)| (chunk, self.chunk(chunk), replica));
+        records.find(|&(_, it, replica)| it.has_waived(replica) || it.has_dropped(replica)).map(|it| it.0)
+    }
+
+    /// The operator's word, as far as the node may be told it. A node gives it to every replica that the same node spec
+    /// neither removes nor shows to be waived, so it must not go out beside a write-off that the spec leaves out (C9).
+    pub(super) fn word_for(&self, id: NodeId) -> OperatorsWord {
+        let node = &self.nodes[&id];
+        let must_wait = node.record.trusted != OperatorsWord::None
+            && !self.staleness.unverified.is_empty()
+            && self.unannounced_write_off(id).is_some();
+        // Its removals are known only from its report.
+        if must_wait || node.heard.is_none() { OperatorsWord::None } else { node.record.trusted }
     }
 
     fn promotion_reports(

@@ -3,6 +3,8 @@
 //!
 //! One such copy is harmless, since the chunk's other voters readmit it only if they are current. Two could serve
 //! beside their originals, which are a majority too. So the second waits until the first votes again, or for the operator.
+//!
+//! Any change of address is a move, whichever disk makes it. Only votes prove one: those of all the node's members.
 
 use parvol_api::Heartbeat;
 use parvol_types::version::Level;
@@ -13,19 +15,18 @@ use super::records::Member;
 use super::status::name_some_nodes;
 use super::{Cluster, NodeRecord};
 
-/// Whether the node has changed its address, and has had an untrusted replica ever since. It needs level 2.
+/// Whether the node has changed its address, and has had a member that does not vote ever since. It needs level 2.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct UnprovedMove(pub bool);
 
 impl Node {
-    /// For its next record, which has the same disk.
-    pub(super) fn unproved_move(&self, new: &NodeRecord, level: Level) -> UnprovedMove {
-        let old = &self.record;
-        let moves = old.trust != new.trust
-            && old.location.address != new.location.address
-            && !old.location.address.ip().is_unspecified();
-        let votes_again = self.heard_as_recorded().is_some_and(|it| it.replicas.untrusted() == 0);
-        UnprovedMove(moves && level >= Level::SECOND || old.unproved_move.0 && !votes_again)
+    /// Whether this is the start of a disk at an address where it has not been seen to vote.
+    fn may_be_copy(&self, beat: &Heartbeat) -> bool {
+        let (record, start) = (&self.record, (beat.report.disk, beat.report.trust));
+        let is_admitted = (record.disk, record.trust) == start || record.earlier.contains(&start);
+        let is_elsewhere = record.location.address != beat.location.address
+            || record.unproved_move.0 && record.disk != beat.report.disk;
+        is_elsewhere && !is_admitted
     }
 
     /// The trust id of a process that waits for the operator's word.
@@ -42,20 +43,42 @@ impl Node {
 }
 
 impl Cluster {
-    /// Whether a process at a new address would be the second such among some chunk's members.
+    /// For a node's next record.
+    pub(super) fn unproved_move(&self, id: NodeId, new: &NodeRecord) -> UnprovedMove {
+        let node = &self.nodes[&id];
+        let old = &node.record;
+        let moves = old.trust != new.trust && old.location.address != new.location.address;
+        let is_proved = |&chunk: &ChunkId| {
+            self.chunk(chunk).members().all(|it| it.replica.node != id || self.is_heard_to_vote(chunk, it))
+        };
+        UnprovedMove(
+            moves && self.level >= Level::SECOND || old.unproved_move.0 && !node.chunks.keys().all(is_proved),
+        )
+    }
+
+    /// Whether a disk that may be a copy would be the second such among some chunk's members.
     pub(super) fn is_second_unproved_move(&self, beat: &Heartbeat) -> bool {
         let (report, node) = (&beat.report, &self.nodes[&beat.report.node]);
-        let is_unproved = |chunk: ChunkId, member: &Member| {
-            let other = &self.nodes[&member.replica.node];
-            let word =
-                || other.heard_as_recorded().and_then(|heard| heard.replicas.get(&(chunk, member.replica)));
-            member.replica.node != report.node
-                && other.record.unproved_move.0
-                && word().is_none_or(|word| word.untrusted)
+        let is_second = |&chunk: &ChunkId| {
+            // A recovery may not know a member's disk, so the node's present one counts too.
+            let is_held = |it: &Member| {
+                it.replica.node == report.node && [it.disk, node.record.disk].contains(&report.disk)
+            };
+            let is_first = |it: &Member| {
+                it.replica.node != report.node
+                    && self.nodes[&it.replica.node].record.unproved_move.0
+                    && !self.is_heard_to_vote(chunk, it)
+            };
+            self.chunk(chunk).members().any(is_held) && self.chunk(chunk).members().any(is_first)
         };
-        report.disk == node.record.disk
+        node.may_be_copy(beat)
             && !node.record.trusted.trusts(report.trust)
-            && node.chunks.keys().any(|&chunk| self.chunk(chunk).members().any(|it| is_unproved(chunk, it)))
+            && node.chunks.keys().any(is_second)
+    }
+
+    fn is_heard_to_vote(&self, chunk: ChunkId, member: &Member) -> bool {
+        let heard = self.nodes[&member.replica.node].heard_as_recorded();
+        heard.and_then(|it| it.replicas.get(&(chunk, member.replica))).is_some_and(|it| !it.untrusted)
     }
 
     /// Follows each heartbeat that is told to wait.

@@ -118,3 +118,27 @@ fn a_proxy_whose_manager_is_down_is_not_taken_for_another_version() {
     let error = parvol_api::remote::Managers::new(vec![proxy]).status().unwrap_err();
     assert!(matches!(&error, CallError::Unreachable(why) if why.contains("502")), "{error}");
 }
+
+/// Bug 1243.
+#[test]
+fn a_manager_that_lacks_a_parameter_is_asked_without_it() {
+    let (rig, (listener, address)) = (Rig::new(), listen());
+    create(&rig.direct, "db", 1).unwrap();
+    let manager = rig.address.clone();
+    thread::spawn(move || {
+        for mut caller in listener.incoming().flatten().map(BufReader::new) {
+            while let Some(request) = read_message(&mut caller) {
+                let mut answer = send(&manager, &request);
+                if String::from_utf8_lossy(&request).contains("to_attach") {
+                    let body = r#"{"error":"this call has no parameter `to_attach`"}"#;
+                    let head = "HTTP/1.1 400 Bad Request\r\nparvol-version: 0.2.0 1-1";
+                    answer = format!("{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len()).into();
+                }
+                caller.get_mut().write_all(&answer).ok();
+            }
+        }
+    });
+    let managers = reach(&[&address]);
+    managers.check_attachable("db").unwrap();
+    assert!(matches!(managers.check_attachable("other"), Err(CallError::NotFound(_))));
+}

@@ -264,3 +264,38 @@ fn a_recovery_keeps_a_waiver_that_one_node_has_missed() {
         assert_eq!(node_spec.assignments[0].vouched_successor, Some(successor));
     }
 }
+
+/// Bug 1241.
+#[test]
+fn a_disk_that_was_written_off_takes_no_trust_after_a_recovery() {
+    for is_retired in [false, true] {
+        let (mut world, rebuilt) = (with_volume(3, 1), NodeId(2));
+        world.copying = false;
+        let old_disk = world.wipe(2);
+        world.settle();
+        world.node(3).up = false;
+        world.pass(A_WHILE);
+        let mut beat = world.heartbeat(NodeId(1));
+        let newest = &mut beat.report.replicas[0].newest;
+        (newest.voter_serial, newest.is_replacing) = (4, true);
+        ask(&mut world, &beat);
+        world.decide(|cluster, now| cluster.trust_new_disk(now, rebuilt)).unwrap();
+        world.copying = is_retired;
+        world.pass(A_WHILE);
+
+        (world.node(1).up, world.node(3).up, world.node(3).untrusted) = (false, true, true);
+        world.recover_from(rebuilt, 1, target(&world, rebuilt));
+        world.decide(|cluster, now| cluster.trust(now, rebuilt)).unwrap();
+        // The trust id stays, as if the word had been given while the old disk waited to be admitted.
+        (world.node(2).disk, world.node(2).untrusted) = (old_disk, true);
+        let beat = world.heartbeat(rebuilt);
+        world.decide(|cluster, now| cluster.admit(now, &beat)).unwrap();
+        let is_told =
+            |world: &World| world.cluster.node_spec(rebuilt, 0).unwrap().trusted.trusts(beat.report.trust);
+        assert!(!is_told(&world));
+        world.cluster.hear_inventory(world.now, &world.inventory(rebuilt));
+        ask(&mut world, &beat);
+        let refusal = world.cluster.trust(world.now, rebuilt).expect_err("the old disk was trusted");
+        assert!(refusal.to_string().contains("db/0 that was written off") && !is_told(&world), "{refusal}");
+    }
+}

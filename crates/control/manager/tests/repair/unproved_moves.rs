@@ -71,6 +71,34 @@ fn the_originals_last_report_does_not_speak_for_the_first_copy() {
     assert!(!accepts_copy(&mut world, 2), "a second copy was accepted");
 }
 
+/// Bug 1240.
+#[test]
+fn an_empty_disk_does_not_clear_the_way_for_a_copy() {
+    let mut world = without_any_node();
+    for id in 1..=3 {
+        let mut empty = heartbeat_of_copy(&world, id);
+        (empty.report.disk.0, empty.report.trust) = (900 + u64::from(id), TrustId(998));
+        (empty.incarnation, empty.report.replicas) = (Incarnation(998), Vec::new());
+        assert!(accepts(&mut world, &empty) && accepts(&mut world, &empty));
+    }
+    assert!(!accepts_copy(&mut world, 1) && !accepts_copy(&mut world, 2), "a copy was accepted");
+    assert_says(&world, "run `parvol node trust 2` if nothing runs at the old address");
+    world.decide(|cluster, now| cluster.trust(now, NodeId(2))).unwrap();
+    assert!(accepts_copy(&mut world, 2));
+    let original = world.heartbeat(NodeId(3));
+    assert!(accepts(&mut world, &original));
+}
+
+/// Bug 1240. The copy is older than the volume, and is about to make its replica again, empty.
+#[test]
+fn a_copy_without_the_replica_does_not_count_as_voting() {
+    let mut world = without_any_node();
+    let mut early = heartbeat_of_copy(&world, 1);
+    early.report.replicas.clear();
+    assert!(accepts(&mut world, &early) && accepts(&mut world, &early));
+    assert!(!accepts_copy(&mut world, 2), "a second copy was accepted");
+}
+
 #[test]
 fn a_new_manager_remembers_the_first_copy() {
     let mut world = without_any_node();
