@@ -56,6 +56,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [commit-path.md](commit-path.md): one commit traced through the kernel and the disk, the roofline, and seven options.
 - [outliving-the-gateway.md](outliving-the-gateway.md): a mount restarts its gateway, and unanswered requests wait in shared memory.
 - [losing-a-mount.md](losing-a-mount.md): a fenced mount shuts its file system down and kills its writers; a takeover begins with a trial mount.
+- [impossible-at-the-edges.md](impossible-at-the-edges.md): the wrong answers that no mount or NBD gateway can prevent, with proofs.
 
 ## Copies of a volume
 - [backup-format.md](backup-format.md): packs and an index for each GiB, and how deleting is safe beside a running backup without locks or clocks.
@@ -570,7 +571,8 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [980](bugs/980-repeated-trim-at-the-same-nanosecond.md): A fenced gateway that was resumed from memory had a trim acknowledged.
 - [1010](bugs/1010-restart-beside-a-hung-path.md): A dead server's write landed over its successor's journal.
 - [788](bugs/788-killed-mount-cannot-die.md): A mount that was stopped in a stall, and then killed, could never end.
-- [789](bugs/789-cut-off-host-answers-from-its-cache.md): A host that reaches nobody answers from its cache after a takeover. **Open.**
+- [789](bugs/789-cut-off-host-answers-from-its-cache.md): A host that reached nobody answered from its cache after a takeover.
+- [1150](bugs/1150-sentinel-not-replaced.md): Nothing replaced a mount's sentinel.
 - [1011](bugs/1011-successor-stops-waiting.md): A successor stopped waiting for a close that was on its way.
 - [1012](bugs/1012-half-closed-reader-stalls.md): A reader that half-closed stopped every client for a second.
 - [1013](bugs/1013-reload-with-a-bad-credential.md): A reload restarted a node on a credential that it had just refused.

@@ -12,7 +12,7 @@ An independent reading of the manual and the journal found 25. Each needs a fix,
 | 10 | A reader beside the original of a copied disk | Fixed: [981](bugs/981-reader-beside-the-original-of-a-clone.md) |
 | 11 | A mistaken trust erases the evidence | Fixed for writes that the returning replica had applied: [706](bugs/706-lost-writes-erased-in-silence.md) |
 | 12 | A trusted disk has forgotten a whole move | Not tried |
-| 13 | A host that is cut off answers from its cache | Open, with a design: [789](bugs/789-cut-off-host-answers-from-its-cache.md) |
+| 13 | An old host answers from its cache | Fixed for a host that is cut off and a mount that is paused: [789](bugs/789-cut-off-host-answers-from-its-cache.md). [Impossible](impossible-at-the-edges.md) just after a whole host's pause. Not tried for writers that the mount does not kill |
 | 14 | With `--shared`, a hung client's write lands late | Not tried |
 | 15 | A replaced client reconnects and wins | Fixed on a Unix socket. Over TCP, refusing by address or credential is left to try: [1015](bugs/1015-replaced-client-reconnects.md) |
 | 16 | A trim across a chunk border lands in part | Not tried |
@@ -31,6 +31,5 @@ An independent reading of the manual and the journal found 25. Each needs a fix,
 - Seed 2997159000043 stalled on 9611da3a with unmerged changes to the store. A full replica was mended again and again while its resync failed. It resembles [705](bugs/705-diverged-replica-waits-for-the-third.md), and passes on other commits.
 - With one node paused and a small one nearly full, a write waited 13 s while `status` named no full node. It was seen once.
 - A late `note_backup` may credit a later snapshot of the same name.
-- Nothing replaces a mount's sentinel if it alone dies.
 - By reading, `manager recover` drops the note of an unproved move, so a recovery between two copies of disks may admit both.
 - By reading, a gateway that is resumed from memory could freeze different chunks of one snapshot in its two lives, against C21.

@@ -15,7 +15,7 @@ Except where a figure or a test is given, the options below were judged by reaso
 | Shut the file system down, and kill the writers | **Chosen.** After the ioctl no file opens, so a new backend fails |
 
 The signal is SIGKILL. PostgreSQL takes SIGTERM as a request to go on until its sessions end, and nothing can be saved anyway.
-A lease, with the host stopping itself when it is cut off, would turn every stall into a crash and rest on clocks (C7, C8).
+A lease, with the host stopping itself when it is cut off, would turn every stall into a crash and rest on clocks (C7, C8). One that only suspends came later, with [bug 789](bugs/789-cut-off-host-answers-from-its-cache.md).
 
 ## Finding the writers
 

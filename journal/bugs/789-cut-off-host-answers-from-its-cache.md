@@ -1,21 +1,37 @@
-# 789. A host that reaches nobody answers from its cache after a takeover
-
-**This bug is open.**
+# 789. A host that reached nobody answered from its cache after a takeover
 
 ## How it showed
-The manual has stated it as a limit since [bug 168](168-fenced-database-answers-from-its-cache.md), and an independent reading counted it as a wrong answer. A mount that is cut off, or whose credential has expired, cannot learn of a takeover. Its page cache and its database answer with old data for as long as that lasts.
+The manual had stated it as a limit since [bug 168](168-fenced-database-answers-from-its-cache.md), and an independent reading counted it as a wrong answer. A mount that is cut off, or whose credential has expired, cannot learn of a takeover. Its page cache and its database answered with old data for as long as that lasted.
 An independent test of the fix of [786](786-revocation-missed-or-overrated.md) showed the same for a mount that reaches the nodes, but whose grant a revocation has ended, and that reaches no manager for another.
 
 ## Cause
-Nothing stops a host that has not been told to stop.
+Nothing stopped a host that had not been told to stop.
 
 ## Fix
-None has been built. A lease would close it, except for a mount whose own process is paused:
+A mount holds a lease of 5 s. It counts from the sending of the latest request that a chunk answered, or that a manager confirmed. Each such request was sent before the takeover had fenced every chunk, and a takeover waits 7 s from then.
+Either one chunk or a manager is enough, so neither a stall (C7) nor the managers' absence (C12) ends the lease.
 
-- The mount keeps the time at which it sent the latest request that a chunk answered, or that a manager confirmed. After 5 s without one, it freezes its writers until the next. Killing them would turn a short outage into a dead database, against C7.
-- A takeover then waits 6 s before it serves. That is the cost. `attach --force` and `volume detach` must wait too if the old owner was a mount, which the metadata does not record.
+The time is in shared memory. The gateway renews it, or the mount if the gateway is silent. The sentinel enforces it, so a paused mount neither loses its lease nor outlives it.
+While it has expired, the sentinel suspends every process that has a file open or mapped, and holds up opens with fanotify, since PostgreSQL's postmaster has no file open.
 
-Two traps are known from reading. `sudo` and `runuser` stop themselves when their child gets SIGSTOP, so the freeze needs `ptrace` or a freezer. And PostgreSQL's postmaster has no file open, so its new backends would answer unless opens are held too, as fanotify can.
+| How to stop the users | Verdict, by reasoning |
+|---|---|
+| Kill them | A short outage would leave a dead database |
+| SIGSTOP | `sudo` and `runuser` then stop themselves, and anybody's SIGCONT ends it. It is kept for a writer that something else traces, such as a second mount |
+| The cgroup freezer | A user's cgroup may hold the operator's shell or the mount, so users would have to be moved, behind systemd's back. It needs a writable cgroup v2, and a crash would leave them frozen for ever |
+| `ptrace` | **Chosen.** The mount needs that capability anyway. If the sentinel dies, the kernel kills the suspended writers and frees the rest |
 
-## Test
-`known_issue_a_mount_that_reaches_nobody_answers_from_its_cache_after_a_takeover` in `parvol/tests/mount/takeover.rs`.
+| How a takeover knows to wait | Verdict, by reasoning |
+|---|---|
+| It always waits | Every failover of an NBD client would take 7 s longer, for nothing |
+| A field in the metadata | It would not work until the level is raised |
+| The manager's memory | A new manager would have to assume the worst |
+| The owner's name ends with "(a mount)" | **Chosen.** A successor that is no mount adds "(after a mount)", since it may be replaced while it waits. An owner that the metadata has lost counts as a mount |
+
+A pause of the whole host [cannot be covered](../impossible-at-the-edges.md#row-13-a-whole-host-is-paused).
+
+## Cost
+A takeover, resume or detach of a mounted volume takes 7 s longer. A host that reaches nobody for 5 s answers nothing, although nobody may have taken its volume.
+
+## Tests
+`parvol/tests/mount/lease.rs`.

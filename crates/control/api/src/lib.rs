@@ -10,6 +10,7 @@ mod fill;
 mod health;
 pub mod https;
 pub mod layout_follower;
+pub mod lease;
 pub mod names;
 mod overview;
 mod preconditions;

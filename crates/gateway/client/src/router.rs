@@ -77,6 +77,8 @@ pub(crate) struct Router {
     pub held_reads: HeldReads,
     pub record: Option<CommandRecord>,
     pub machine: Option<BootId>,
+    /// When the latest call that has succeeded was made.
+    pub confirmed_at: Time,
     #[cfg(feature = "planted-faults")]
     pub planted: Option<crate::Fault>,
     /// What leaves with the next `advance`: for which chunk, and to whom.
@@ -109,6 +111,7 @@ impl Router {
             held_reads: HeldReads::default(),
             record: None,
             machine: None,
+            confirmed_at: Time::default(),
             #[cfg(feature = "planted-faults")]
             planted: None,
             vouches: Vec::new(),
@@ -434,6 +437,7 @@ impl Router {
                 let call = self.calls.remove(&CallId(tag)).expect("it was just found");
                 let (request, chunk) = (call.request, call.chunk());
                 self.vouching.answered(chunk, &call.message.ask, result.as_ref().ok());
+                result.iter().for_each(|_| self.confirmed_at = self.confirmed_at.max(call.made));
                 // A reader knows of no acknowledged write, but never goes back to an earlier leader.
                 if self.view == View::Live && result.is_ok() {
                     self.vouching.raise_floor(chunk, term);

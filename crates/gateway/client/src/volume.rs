@@ -281,6 +281,11 @@ impl Volume {
         }
     }
 
+    /// The latest time at which some chunk is known not to have had a later owner.
+    pub fn confirmed_at(&self) -> Time {
+        self.sessions.router.confirmed_at
+    }
+
     /// The layout in use.
     pub fn layout(&self) -> &Layout {
         &self.layout

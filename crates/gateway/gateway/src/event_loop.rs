@@ -3,6 +3,7 @@
 use std::sync::mpsc::{Receiver, Sender, SyncSender};
 use std::time::Duration;
 
+use parvol_api::lease::LEASE_WAIT;
 use parvol_api::{Attachment, GatewayReport};
 use parvol_client::State;
 use parvol_io::{Reactor, now};
@@ -12,11 +13,11 @@ use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::version::Program;
 use parvol_types::{Epoch, Time};
 use parvol_workers::ThreadedTransport;
-use tracing::warn;
+use tracing::{info, warn};
 
 use crate::blank_check::BlankCheck;
 use crate::stall_log::StallLog;
-use crate::{Config, DataPath, Error, Event, FrontEnd, Loss};
+use crate::{Config, DataPath, Error, Event, FrontEnd, Lease, Loss};
 
 /// How long requests in progress have to end after a stop. The next owner decides any that are left.
 const DRAIN: Duration = Duration::from_secs(5);
@@ -52,6 +53,13 @@ pub(crate) struct EventLoop<F> {
     data_path: DataPath<F>,
     /// While there is one, the front end stays closed.
     blank_check: Option<BlankCheck>,
+    is_blank: bool,
+    /// How long the front end stays closed once every chunk is fenced.
+    opening_delay: Duration,
+    opens_at: Option<Time>,
+    lease: Option<Lease>,
+    /// When the unanswered query to the managers was made, if its reply will renew the lease.
+    confirmation_asked_at: Option<Time>,
     began: Time,
     state: State,
     stall_log: StallLog,
@@ -79,6 +87,11 @@ impl<F: FrontEnd> EventLoop<F> {
             transport,
             data_path,
             blank_check: config.checks_blank.then(BlankCheck::default),
+            is_blank: false,
+            opening_delay: Duration::ZERO,
+            opens_at: None,
+            lease: config.lease.clone(),
+            confirmation_asked_at: None,
             began: now(),
             state: State::Attaching,
             stall_log: StallLog::new(now()),
@@ -89,7 +102,12 @@ impl<F: FrontEnd> EventLoop<F> {
         }
     }
 
-    /// Whether every earlier owner has been fenced.
+    /// Makes it serve only when an earlier owner's lease has expired.
+    pub fn outlast_lease(&mut self) {
+        self.opening_delay = LEASE_WAIT;
+    }
+
+    /// Whether every earlier owner has been fenced, and has no lease left.
     pub fn was_ready(&self) -> bool {
         self.was_ready
     }
@@ -109,7 +127,9 @@ impl<F: FrontEnd> EventLoop<F> {
             self.check_next_chunk_if_due(now, tell);
             let had_clients = self.data_path.front_end.clients() > 0;
             self.step(now, tell)?;
-            if let Some(query) = self.data_path.volume.poll_manager_query(now) {
+            if let Some(mut query) = self.data_path.volume.poll_manager_query(now) {
+                query.wants_confirmation |= self.lease.as_ref().is_some_and(Lease::is_overdue);
+                self.confirmation_asked_at = query.wants_confirmation.then_some(now);
                 queries.send(query).expect("the thread that carries queries outlives the event loop");
             }
             if self.data_path.front_end.poll_size_query() {
@@ -133,6 +153,7 @@ impl<F: FrontEnd> EventLoop<F> {
                 self.data_path.volume.manager_deadline(),
                 self.stall_log.deadline(due.is_some()),
                 self.stop_by,
+                self.opens_at,
                 Some(self.next_check),
             ];
             self.transport.wait(&mut self.reactor, deadlines.into_iter().flatten().min());
@@ -150,11 +171,15 @@ impl<F: FrontEnd> EventLoop<F> {
             }
         };
         if self.data_path.volume.state() != self.state {
-            self.change_state(tell)?;
+            self.change_state(tell);
+        }
+        if self.opens_at.take_if(|at| parvol_io::now() >= *at).is_some() {
+            self.was_ready = true;
+            self.open_if_ready(tell)?;
         }
         if let Some(is_blank) = is_blank {
-            self.blank_check = None;
-            self.open_if_ready(is_blank, tell)?;
+            (self.blank_check, self.is_blank) = (None, is_blank);
+            self.open_if_ready(tell)?;
         }
         Ok(())
     }
@@ -194,7 +219,14 @@ impl<F: FrontEnd> EventLoop<F> {
                 self.data_path.front_end.set_suspended(is_revoked);
             }
             Message::Deleted => return Err(Error::Deleted(self.name.clone())),
-            Message::ManagerReply(reply) => volume.handle_manager_reply(now, reply),
+            Message::ManagerReply(reply) => {
+                if let Some((lease, asked_at)) = self.lease.as_ref().zip(self.confirmation_asked_at)
+                    && reply.as_ref().is_some_and(|reply| reply.epoch == self.epoch)
+                {
+                    lease.renew(asked_at);
+                }
+                volume.handle_manager_reply(now, reply);
+            }
             Message::Size(size_bytes) => self.data_path.front_end.handle_size_reply(size_bytes),
             Message::Measure(reply) => {
                 let (uptime, broken) =
@@ -221,6 +253,7 @@ impl<F: FrontEnd> EventLoop<F> {
             let volume = &mut self.data_path.volume;
             self.checked_chunk = (self.checked_chunk + 1) % volume.layout().chunks.len() as u32;
             volume.check_health(self.checked_chunk);
+            self.lease.iter().for_each(|lease| lease.renew(volume.confirmed_at()));
             self.next_check = now + CHECK_EVERY;
             if self.state == State::Ready && volume.stalled_chunks(now, CHECK_EVERY / 2).is_empty() {
                 tell(Event::Checking);
@@ -228,23 +261,33 @@ impl<F: FrontEnd> EventLoop<F> {
         }
     }
 
-    fn change_state(&mut self, tell: &dyn Fn(Event)) -> Result<(), Error> {
+    fn change_state(&mut self, tell: &dyn Fn(Event)) {
         self.state = self.data_path.volume.state();
-        self.was_ready |= self.state == State::Ready;
+        self.opens_at = (self.state == State::Ready).then(|| now() + self.opening_delay);
+        if self.opens_at.is_some() && !self.opening_delay.is_zero() {
+            info!(
+                "waiting {:?}, until the mount that had {} has stopped its users",
+                self.opening_delay, self.name
+            );
+        }
         if let Some(loss) = self.loss() {
             self.reactor.net().stop_listening();
             if self.data_path.front_end.clients() > 0 {
                 tell(Event::Lost(loss));
             }
         }
-        self.open_if_ready(false, tell)
     }
 
-    fn open_if_ready(&mut self, is_blank: bool, tell: &dyn Fn(Event)) -> Result<(), Error> {
+    fn open_if_ready(&mut self, tell: &dyn Fn(Event)) -> Result<(), Error> {
         if self.state == State::Ready && self.blank_check.is_none() && self.stop_by.is_none() {
             let uri = self.data_path.front_end.open(&mut self.reactor).map_err(Error::FrontEnd)?;
             let size_bytes = self.data_path.volume.layout().size_bytes;
-            tell(Event::Ready { uri, size_bytes, reserve_bytes: self.reserve_bytes, is_blank });
+            tell(Event::Ready {
+                uri,
+                size_bytes,
+                reserve_bytes: self.reserve_bytes,
+                is_blank: self.is_blank,
+            });
         }
         Ok(())
     }

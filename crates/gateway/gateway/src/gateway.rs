@@ -21,7 +21,8 @@ use crate::layout_watcher::LayoutWatcher;
 use crate::ownership::{self, TAKEOVER_TIMEOUT, Taken};
 use crate::reporter::Reporter;
 use crate::{
-    AttachmentId, DataPath, Error, FrontEnd, Loss, manager_session, reader, reporter, size_queries, wait_log,
+    AttachmentId, DataPath, Error, FrontEnd, Lease, Loss, manager_session, reader, reporter, size_queries,
+    wait_log,
 };
 
 /// Which volume to attach, and how.
@@ -48,6 +49,8 @@ pub struct Config {
     /// The attachment whose clients this one goes on serving. It needs no `force`, and is fenced from the start if the
     /// volume has had another owner since.
     pub succeeds: Option<AttachmentId>,
+    /// The lease of the mount that it serves, which it renews.
+    pub lease: Option<Lease>,
     /// Whether to find out if the volume is blank.
     pub checks_blank: bool,
     /// How long a request may take before it fails. `None` waits for ever (C7).
@@ -144,6 +147,8 @@ impl Gateway {
         let Some(Taken {
             attachment: Attachment { epoch, layout, limits, grant, reserve_bytes, revoked, .. },
             is_takeover,
+            is_leased,
+            owner,
         }) = ownership::take(&managers, &config, &owner, is_stopped, TAKEOVER_TIMEOUT)?
         else {
             return Ok(());
@@ -172,6 +177,9 @@ impl Gateway {
                 let data_path = DataPath { volume, front_end };
                 let mut event_loop =
                     EventLoop::new(&config, epoch, reserve_bytes, reactor, transport, data_path);
+                if is_leased {
+                    event_loop.outlast_lease();
+                }
                 let served = event_loop.run(&messages, queries, size_queries, tell);
                 may_release |= event_loop.was_ready();
                 served

@@ -16,6 +16,7 @@
 //! | `manager_session` | the thread that has the managers confirm the epoch, for the takeover and for vouching |
 //! | `reporter` | the thread that reports to the managers |
 //! | `takeover_watch` | [`TakeoverWatch`]: how a mount learns of a later owner when its gateway cannot |
+//! | `lease` | [`Lease`]: when a mount was last known to own its volume |
 //! | `stall_log` | names the chunks that keep the gateway waiting |
 //! | `wait_log` | the thread that asks a manager why the attachment waits |
 
@@ -29,6 +30,7 @@ mod gateway;
 mod identity;
 pub mod kernel;
 mod layout_watcher;
+mod lease;
 mod manager_session;
 mod ownership;
 mod reader;
@@ -45,6 +47,7 @@ pub use error::{Error, Loss};
 pub use front_end::FrontEnd;
 pub use gateway::{Config, Event, Gateway, Handle};
 pub use identity::this_process;
+pub use lease::Lease;
 pub use ownership::{AttachmentId, release_abandoned};
 pub use resume::ResumeError;
 pub use takeover_watch::{Observation, TakeoverWatch};

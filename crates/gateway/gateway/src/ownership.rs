@@ -1,9 +1,11 @@
 //! Taking a volume's next epoch from the managers, and giving it back.
 
+use std::cell::Cell;
 use std::mem::discriminant;
 use std::thread;
 use std::time::Duration;
 
+use parvol_api::lease::{may_be_leased, successor_name};
 use parvol_api::remote::{CallError, Managers};
 use parvol_api::{Attach, Attachment, Owner, VolumeIdentity, WatchCursor};
 use parvol_io::now;
@@ -41,6 +43,10 @@ pub(crate) struct Taken {
     pub attachment: Attachment,
     /// Whether the volume may have had an owner.
     pub is_takeover: bool,
+    /// Whether a mount's lease may still be running.
+    pub is_leased: bool,
+    /// As the managers have it.
+    pub owner: Owner,
 }
 
 /// Waits for a manager, and for as long as that waits for the volume's nodes. Gives `None` if told to stop first.
@@ -51,7 +57,7 @@ pub(crate) fn take(
     is_stopped: impl Fn() -> bool,
     takeover_timeout: Duration,
 ) -> Result<Option<Taken>, Error> {
-    let mut request = Attach { owner: owner.clone(), force: config.force || config.succeeds.is_some() };
+    let (mut force, is_leased) = (config.force || config.succeeds.is_some(), Cell::new(false));
     let (mut replaces, mut watch) = (None, OwnerWatch::default());
     let (mut warned_of, mut last_heard) = (None, now());
     let mut takeover = Takeover { began: now(), timeout: takeover_timeout, seen: None };
@@ -59,11 +65,15 @@ pub(crate) fn take(
         if config.force && now() - last_heard >= takeover_timeout {
             return Err(Error::TakeoverExpired(takeover_timeout));
         }
+        let request = || {
+            let name = successor_name(&owner.name, is_leased.get());
+            Attach { owner: Owner { name, ..owner.clone() }, force }
+        };
         let answer = match (config.succeeds, replaces) {
-            (Some(last), _) => succeed(managers, &config.name, last, &request)?,
-            (None, Some(seen)) => managers.attach_exactly(&config.name, seen, &request),
+            (Some(last), _) => succeed(managers, &config.name, last, &request())?,
+            (None, Some(seen)) => managers.attach_exactly(&config.name, seen, &request()),
             (None, None) if config.resume => match look_at_owner(managers, config, &mut watch)? {
-                Ok(Verdict::Free(seen)) => match managers.attach_exactly(&config.name, seen, &request) {
+                Ok(Verdict::Free(seen)) => match managers.attach_exactly(&config.name, seen, &request()) {
                     Err(CallError::Changed(_)) => continue,
                     answer => answer,
                 },
@@ -71,18 +81,27 @@ pub(crate) fn take(
                     thread::sleep(OWNER_POLL);
                     continue;
                 }
-                Ok(Verdict::Dead(seen)) => {
+                Ok(Verdict::Dead(seen, owner)) => {
+                    is_leased.set(may_be_leased(&owner));
                     info!("resuming {}, whose owner was a process of this host and is dead", config.name);
-                    (replaces, request.force) = (Some(seen), true);
+                    (replaces, force) = (Some(seen), true);
                     continue;
                 }
                 Err(error) => Err(error),
             },
             (None, None) if config.force => takeover.ask(
-                || managers.identify(&config.name),
-                |seen| managers.attach_exactly(&config.name, seen, &request),
+                || {
+                    let (latest, volume) =
+                        (managers.identify(&config.name)?, managers.volume(&config.name)?.summary);
+                    // The second answer may be from a manager that is no longer active.
+                    let is_outdated = volume.epoch.number < latest.epoch;
+                    is_leased
+                        .update(|it| it || is_outdated || volume.owner.as_deref().is_some_and(may_be_leased));
+                    Ok(latest)
+                },
+                |seen| managers.attach_exactly(&config.name, seen, &request()),
             )?,
-            (None, None) => managers.attach(&config.name, &request),
+            (None, None) => managers.attach(&config.name, &request()),
         };
         if let Err(CallError::TooEarly(_)) = answer {
             last_heard = now();
@@ -93,7 +112,10 @@ pub(crate) fn take(
                     warn!("the attachment waits: {reason}");
                 }
             }
-            attachment => return Ok(Some(Taken { attachment: attachment?, is_takeover: request.force })),
+            attachment => {
+                let (attachment, owner) = (attachment?, request().owner);
+                return Ok(Some(Taken { attachment, is_takeover: force, is_leased: is_leased.get(), owner }));
+            }
         }
     }
     Ok(None)

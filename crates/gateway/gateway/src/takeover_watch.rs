@@ -1,7 +1,7 @@
 //! Looks for a later owner of a mounted volume, from outside the gateway, which may be paused, dead or waiting.
 //!
-//! One thread follows the managers. Another asks the nodes, but only while no gateway says that they answer it.
-//! Neither changes anything, and both end once the [`TakeoverWatch`] has been dropped.
+//! One thread follows the managers. Another asks the nodes, but only while no gateway says that they answer it, or the
+//! lease is overdue, which their answers renew. Neither changes anything in the cluster, and both end once the [`TakeoverWatch`] has been dropped.
 
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
@@ -21,8 +21,8 @@ use parvol_types::{ChunkId, Epoch, Range, Time};
 use parvol_wire::{Request, RequestBody};
 use tracing::debug;
 
-use crate::AttachmentId;
 use crate::event_loop::CHECK_EVERY;
+use crate::{AttachmentId, Lease};
 
 /// How long after a gateway's last [`Event::Checking`](crate::Event::Checking) the nodes are asked.
 const GATEWAY_SILENCE: Duration = CHECK_EVERY.saturating_mul(2);
@@ -50,6 +50,7 @@ struct State {
     layout: Option<Arc<Layout>>,
     access: Option<Arc<Access>>,
     gateway_heard_at: Time,
+    lease: Lease,
 }
 
 /// What the nodes are asked with. That of an earlier attachment serves too, since a refusal names the chunk's epoch.
@@ -66,11 +67,17 @@ impl TakeoverWatch {
     pub fn start(
         id: AttachmentId,
         owner: Owner,
+        lease: Lease,
         connect: impl Fn() -> Option<Managers> + Send + 'static,
         tell: impl Fn(Observation) + Send + Sync + 'static,
     ) -> io::Result<Self> {
-        let state =
-            State { attachment: (id.epoch, owner), layout: None, access: None, gateway_heard_at: now() };
+        let state = State {
+            attachment: (id.epoch, owner),
+            layout: None,
+            access: None,
+            gateway_heard_at: now(),
+            lease,
+        };
         let state = Arc::new(Mutex::new(state));
         let of_nodes = Watcher { id, state: Arc::downgrade(&state), tell: Arc::new(tell) };
         let of_managers = of_nodes.clone();
@@ -196,20 +203,27 @@ impl Watcher {
             let means = self.with_state(|state| state.means_if_needed()).flatten();
             means.is_some_and(|latest| Arc::ptr_eq(&latest.0, layout) && Arc::ptr_eq(&latest.1, access))
         };
+        let mut confirming = None;
         for index in turns.take_while(is_needed).map_while(|turn| turn.checked_rem(layout.chunks.len())) {
-            let chunk = ChunkId { volume: layout.volume, index: index as u32 };
             let ask = RequestBody::Extents { epoch: access.epoch, range: Range::new(0, SECTOR_BYTES) };
-            for &node in &layout.chunks[index] {
-                calls.submit((), node, Request::new(0, chunk, ask.clone()), now() + STUCK);
+            // The chunk that answered last is asked again, so that one is enough to keep the lease.
+            for index in confirming.take().filter(|&it| it != index).into_iter().chain([index]) {
+                let chunk = ChunkId { volume: layout.volume, index: index as u32 };
+                for &node in &layout.chunks[index] {
+                    calls.submit((index, now()), node, Request::new(0, chunk, ask.clone()), now() + STUCK);
+                }
             }
             let next_turn = now() + CHECK_EVERY;
             while now() < next_turn {
                 calls.step(now(), &mut transport.over(reactor.net()));
-                while let Some(((), result)) = calls.poll() {
-                    if let Some(Err(RequestError::Fenced { by, .. })) =
-                        result.map(|(response, _)| response.answer)
-                    {
-                        (self.tell)(Observation::Fenced(by));
+                while let Some(((index, asked_at), result)) = calls.poll() {
+                    match result.map(|(response, _)| response.answer) {
+                        Some(Err(RequestError::Fenced { by, .. })) => (self.tell)(Observation::Fenced(by)),
+                        Some(Ok(_)) => {
+                            confirming = Some(index);
+                            self.with_state(|state| state.lease.renew(asked_at));
+                        }
+                        _ => {}
                     }
                 }
                 transport
@@ -231,6 +245,6 @@ impl State {
         self.layout
             .clone()
             .zip(self.access.clone())
-            .filter(|_| now() - self.gateway_heard_at >= GATEWAY_SILENCE)
+            .filter(|_| now() - self.gateway_heard_at >= GATEWAY_SILENCE || self.lease.is_overdue())
     }
 }

@@ -31,7 +31,7 @@ struct State {
     target: Option<FileSystemId>,
     /// It may not end before the device has failed.
     child: Option<Child>,
-    sentinel: Option<Child>,
+    sentinel: Option<Box<dyn FnOnce() + Send>>,
 }
 
 impl Fence {
@@ -44,9 +44,9 @@ impl Fence {
         }
     }
 
-    /// Takes a process that keeps the device from failing, and ends it once the file system has been shut down or has gone.
-    pub fn set_sentinel(&self, sentinel: Child) {
-        self.state().sentinel = Some(sentinel);
+    /// `end` ends a process that keeps the device from failing. It is called once the file system is shut down or has gone.
+    pub fn set_sentinel(&self, end: impl FnOnce() + Send + 'static) {
+        self.state().sentinel = Some(Box::new(end));
     }
 
     /// The device may fail once this has returned. Only the first call acts, and the others wait for it.
@@ -68,8 +68,8 @@ impl Fence {
 
 impl State {
     fn end_sentinel(&mut self) {
-        if let Some(mut sentinel) = self.sentinel.take() {
-            sentinel.kill().and_then(|()| sentinel.wait()).ok();
+        if let Some(end) = self.sentinel.take() {
+            end();
         }
     }
 }

@@ -10,12 +10,15 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use rustix::fs::{AtFlags, CWD, Dev, FileType, StatxFlags, inotify, makedev};
+use rustix::fs::{AtFlags, CWD, Dev, FileType, Mode, OFlags, StatxFlags, inotify, makedev};
 use rustix::io::Errno;
 
 use crate::device::is_claimed;
 use crate::processes::{Descriptor, Process};
 use crate::table::{self, Entry};
+
+/// How many of one process's files are tried as ways into the file system.
+const WAYS_IN: usize = 4;
 
 /// What tells a file system from all others, for as long as it exists.
 #[derive(Clone)]
@@ -99,7 +102,43 @@ impl Mounts {
 
     pub fn is_writer(&self, process: &Process) -> bool {
         process.files().any(|file| file.is_writable && self.confirm(|mounts| mounts.holds_file(&file)))
-            || process.writable_mappings().into_iter().any(|number| self.is_target(number))
+            || process.mappings().into_iter().any(|it| it.is_writable && self.is_target(it.file_system))
+    }
+
+    /// For each of the target's files that it has open or mapped, whether it can write to it.
+    pub fn uses_of(&self, process: &Process) -> impl Iterator<Item = bool> {
+        // A directory does not count, and whoever shuts the file system down has one open.
+        let is_regular = |file: &Descriptor| {
+            rustix::fs::statx(CWD, &file.link, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE)
+                .is_ok_and(|it| FileType::from_raw_mode(it.stx_mode.into()).is_file())
+        };
+        let files =
+            process.files().filter(|file| self.holds_file(file) && (file.is_writable || is_regular(file)));
+        // The mappings may have to wait, so they are not read if the files have shown a writer.
+        let of_files = files.map(|file| file.is_writable).max();
+        let mappings = if of_files == Some(true) { Vec::new() } else { process.mappings() };
+        mappings
+            .into_iter()
+            .filter(|it| self.is_target(it.file_system))
+            .map(|it| it.is_writable)
+            .chain(of_files)
+    }
+
+    /// Gives `act` a path to the file, if that proves to be the target's once it is held.
+    pub fn enter(&self, path: &Path, act: impl Fn(&Path) -> Option<()>) -> Option<()> {
+        let held = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
+        let file = Descriptor::read(format!("/proc/self/fdinfo/{}", held.as_raw_fd()).as_ref())?;
+        // Opening a device or a pipe could have effects of its own.
+        let is_plain = || fs::metadata(&file.link).is_ok_and(|it| it.is_file() || it.is_dir());
+        (self.confirm(|mounts| mounts.holds_file(&file)) && is_plain()).then_some(())?;
+        act(&file.link)
+    }
+
+    /// After `umount --lazy`, or under another mount, only a working directory or an open file still leads to the target.
+    pub fn enter_as(&self, process: &Process, act: impl Fn(&Path) -> Option<()>) -> Option<()> {
+        let directory = Some(process.directory().join("cwd")).filter(|it| self.holds_link(it));
+        let files = process.files().filter(|file| self.holds_file(file)).map(|file| file.link);
+        directory.into_iter().chain(files).take(WAYS_IN).find_map(|path| self.enter(&path, &act))
     }
 
     pub fn holds_file(&self, file: &Descriptor) -> bool {

@@ -6,6 +6,7 @@
 mod device;
 mod dirty;
 mod eviction;
+mod expiry;
 mod fence;
 mod filesystem;
 mod fuse;
@@ -22,12 +23,14 @@ mod reclaim;
 pub mod signatures;
 mod supervisor;
 mod table;
+mod tasks;
 mod tool;
 mod trial;
 
 pub use crate::device::{Device, Driver, Export};
 pub use crate::dirty::DirtyLimit;
 pub use crate::eviction::check_privileges;
+pub use crate::expiry::enforce_lease;
 pub use crate::fence::{Fence, evict};
 pub use crate::filesystem::{Mount, check_formatter, check_readable, flush, format, is_read_only, probe};
 pub use crate::growth::Growth;

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{Dev, OFlags};
@@ -24,6 +25,13 @@ pub struct Descriptor {
     pub link: PathBuf,
     /// The [`table::Entry::id`] of the mount through which it was opened.
     pub mount: u64,
+    pub is_writable: bool,
+}
+
+/// A mapped file.
+pub struct Mapping {
+    pub file_system: Dev,
+    /// Whether it is shared and writable.
     pub is_writable: bool,
 }
 
@@ -72,16 +80,35 @@ impl Process {
         entries(&self.thread.join("fdinfo")).filter_map(|info| Descriptor::read(&info))
     }
 
-    /// The file system of each mapping that is shared and writable. This can wait for as long as one of the process's
-    /// page faults does.
-    pub fn writable_mappings(&self) -> Vec<Dev> {
-        let file_system = |line: &str| {
+    /// This can wait for as long as one of the process's page faults does.
+    pub fn mappings(&self) -> Vec<Mapping> {
+        let parse = |line: &str| {
             let mut fields = line.split(' ');
-            fields.nth(1).filter(|access| access.contains('w') && access.contains('s'))?;
-            table::parse_device_number(fields.nth(1)?, 16)
+            let access = fields.nth(1)?;
+            let file_system = table::parse_device_number(fields.nth(1)?, 16)?;
+            Some(Mapping { file_system, is_writable: access.contains('w') && access.contains('s') })
         };
         let maps = fs::read(self.thread.join("maps")).unwrap_or_default();
-        String::from_utf8_lossy(&maps).lines().filter_map(file_system).collect()
+        String::from_utf8_lossy(&maps).lines().filter_map(parse).collect()
+    }
+
+    pub fn id(&self) -> u32 {
+        self.id
+    }
+
+    /// Their ids. There are none once it has ended, even if another process has its id.
+    pub fn threads(&self) -> Vec<i32> {
+        let tasks = PathBuf::from(format!("/proc/self/fd/{}/task", self.handle.as_raw_fd()));
+        entries(&tasks).filter_map(|task| task.file_name()?.to_str()?.parse().ok()).collect()
+    }
+
+    /// Whether this thread of it has yet to end.
+    pub fn runs(&self, thread: i32) -> bool {
+        fs::read_link(format!("/proc/{}/task/{thread}/exe", self.id)).is_ok()
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        pidfd_send_signal(&self.handle, signal).ok();
     }
 
     /// Gives its id and name, unless it had ended.

@@ -32,6 +32,8 @@ pub enum Command {
     Start(Start),
     /// End the requests in progress, release the volume and exit. A second one does not wait for the requests.
     Stop,
+    /// Comes just before `Start`, with the descriptor of the mount's [`parvol_gateway::Lease`].
+    Lease,
 }
 
 /// How to attach. The fields are those of [`parvol_gateway::Config`].

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use parvol_api::split_snapshot_name;
 use parvol_client::COMMAND_RECORD_BYTES;
 use parvol_gateway::kernel::{Connection, Overlay, Server};
-use parvol_gateway::{Config, Error, Event};
+use parvol_gateway::{Config, Error, Event, Lease};
 use parvol_io::SharedMemory;
 use parvol_mount::Driver;
 
@@ -46,7 +46,14 @@ fn serve(global: &Global, options: &MountGateway) -> Result<()> {
         }
     }
     report(&Report::Prepared);
-    let Some((Command::Start(start), descriptors)) = control::receive(stdin()) else { return Ok(()) };
+    let mut lease = None;
+    let (start, descriptors) = loop {
+        match control::receive(stdin()) {
+            Some((Command::Lease, mut sent)) => lease = sent.pop().map(Lease::from_descriptor).transpose()?,
+            Some((Command::Start(start), descriptors)) => break (start, descriptors),
+            Some((Command::Stop, _)) | None => return Ok(()),
+        }
+    };
     let Start { owner, token, process, force, resume, succeeds, checks_blank, driver, withholds_refusals } =
         start;
     let name = options.name.clone();
@@ -59,6 +66,7 @@ fn serve(global: &Global, options: &MountGateway) -> Result<()> {
         resume,
         succeeds,
         checks_blank,
+        lease,
         ..Config::default()
     };
     let stops = std::iter::repeat_with(|| {

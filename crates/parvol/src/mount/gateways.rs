@@ -15,9 +15,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
 use parvol_api::Owner;
+use parvol_api::lease::mount_name;
 use parvol_client::COMMAND_RECORD_BYTES;
 use parvol_gateway::kernel::{Connection, Overlay};
-use parvol_gateway::{AttachmentId, Loss, Observation, TakeoverWatch};
+use parvol_gateway::{AttachmentId, Lease, Loss, Observation, TakeoverWatch};
 use parvol_mount::{Driver, Fence, Message};
 use parvol_types::Epoch;
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -78,6 +79,7 @@ pub struct Gateways<'a> {
     kernel_end: Option<Connection>,
     /// What each gateway leaves to the next: its record of commands, or a snapshot's overlay.
     memory: File,
+    lease: Lease,
     /// What the next gateway is told.
     start: Start,
     /// The one that has been told to start.
@@ -105,9 +107,10 @@ impl<'a> Gateways<'a> {
         kernel_end: Connection,
         overlay: Option<&Overlay>,
         fence: &'a Fence,
+        lease: Lease,
     ) -> Result<Self> {
         let start = Start {
-            owner: gateway::owner_name(),
+            owner: mount_name(&gateway::owner_name()),
             token: rand::random(),
             process: parvol_gateway::this_process(),
             force: options.force,
@@ -129,6 +132,7 @@ impl<'a> Gateways<'a> {
             inputs,
             kernel_end: Some(kernel_end),
             memory,
+            lease,
             start,
             active: None,
             successor: None,
@@ -212,6 +216,7 @@ impl<'a> Gateways<'a> {
         }
         let Connection { device, requests } =
             self.kernel_end.as_ref().expect("closing it ends the successor");
+        successor.send(&Command::Lease, &[self.lease.as_fd()]);
         successor.send(
             &Command::Start(self.start.clone()),
             &[self.memory.as_fd(), device.as_fd(), requests.as_fd()],
@@ -299,7 +304,7 @@ impl<'a> Gateways<'a> {
             let (global, Handle(inputs)) = (self.global.clone(), self.handle());
             let connect = move || Some(Admin::connect(&global).ok()?.managers.with_retry_for(Duration::ZERO));
             let tell = move |observation| _ = inputs.send(Input::Observed(observation));
-            self.watch = Some(TakeoverWatch::start(attachment, owner, connect, tell)?);
+            self.watch = Some(TakeoverWatch::start(attachment, owner, self.lease.clone(), connect, tell)?);
         }
         Ok(())
     }

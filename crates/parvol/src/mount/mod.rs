@@ -17,6 +17,7 @@ use std::sync::mpsc;
 use std::thread;
 
 use anyhow::{Context, Error, Result, anyhow, ensure};
+use parvol_gateway::Lease;
 use parvol_mount::{
     Device, DirtyLimit, Driver, Fence, FileSystemId, Growth, Message, Mount, MountPoint, PrivateDirectory,
     Supervisor,
@@ -57,8 +58,10 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
     let _pid_file = options.pid_file.as_deref().map(PidFile::claim).transpose()?;
     let (connection, export) = driver.open(&directory.path().join("volume"))?;
     let fence = &Fence::default();
-    let sentinel = Sentinel::start(&connection, fence)?;
-    let gateways = Gateways::new(global, options, driver, connection, overlay.as_ref(), fence)?;
+    let lease = Lease::new()?;
+    // A snapshot never changes.
+    let sentinel = Sentinel::start(&connection, overlay.is_none().then_some(&lease), fence)?;
+    let gateways = Gateways::new(global, options, driver, connection, overlay.as_ref(), fence, lease)?;
     let handle = gateways.handle();
 
     let (supervisor, messages) = mpsc::channel();
@@ -98,7 +101,7 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
             drop(directory);
             let may_grow = !options.no_grow && !is_read_only;
             fence.set_target(Some(mount.id()));
-            sentinel.watch(mount.id(), device, kills_writers);
+            sentinel.watch(mount.id(), device, kills_writers)?;
             let growth = Growth::begin(driver, device, point.path(), may_grow.then_some(kind));
             announce(global, options, device, point.path());
             let (point, limit) = (&point, limit.as_ref());

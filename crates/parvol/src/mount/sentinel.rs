@@ -1,23 +1,41 @@
-//! `parvol mount-sentinel`: a child process that stops a file system whose mount has been killed.
+//! `parvol mount-sentinel`: a child process that stops a file system's users when its mount cannot.
 //!
-//! It keeps the device from failing until it has shut the file system down, for the reason that [`Fence`] gives. It also
-//! ends the writers, since nobody is left to notice a takeover.
+//! It suspends them while the lease has expired. If the mount is killed, it keeps the device from failing until it has
+//! shut the file system down, for the reason that [`Fence`] gives, and ends the writers.
 
 use std::ffi::OsString;
-use std::io::stdin;
-use std::os::fd::{AsFd, OwnedFd};
+use std::io::{self, stdin};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::process::CommandExt;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
+use parvol_gateway::Lease;
 use parvol_gateway::kernel::Connection;
+use parvol_io::mailbox;
 use parvol_mount::{Device, DeviceNode, Fence, FileSystemId};
+use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
 use super::control;
 
-/// The mount sends each with descriptors to keep open, and none before it has mounted.
+/// How often the mount looks whether its sentinel runs.
+const POLL: Duration = Duration::from_millis(100);
+
+/// From the mount. Each comes with descriptors.
+#[derive(Serialize, Deserialize)]
+enum Message {
+    /// The kernel's connection, to keep open.
+    Connection,
+    Lease,
+    /// With the device's lifeline, to keep open.
+    Mounted(Target),
+}
+
 #[derive(Serialize, Deserialize)]
 struct Target {
     point: OsString,
@@ -26,33 +44,101 @@ struct Target {
     kills_writers: bool,
 }
 
-/// The mount's end of the sentinel's standard input.
-pub struct Sentinel(OwnedFd);
+/// The mount's side. It keeps a sentinel running until the fence ends that.
+#[derive(Clone)]
+pub struct Sentinel(Arc<Mutex<Option<Running>>>);
+
+struct Running {
+    child: Child,
+    /// The other end is its standard input.
+    socket: OwnedFd,
+    /// For its successor.
+    sent: Vec<(Message, Vec<OwnedFd>)>,
+}
 
 impl Sentinel {
-    /// `fence` ends it.
-    pub fn start(connection: &Connection, fence: &Fence) -> Result<Self> {
-        let (socket, theirs) = control::pair()?;
-        let mut command = Command::new("/proc/self/exe");
-        command.arg0("parvol").arg("mount-sentinel").stdin(theirs).stdout(Stdio::null());
-        parvol_io::block_stop_signals(&mut command);
-        fence.set_sentinel(command.spawn().context("cannot start the mount's sentinel")?);
-        control::send(&socket, &None::<Target>, &[connection.device.as_fd(), connection.requests.as_fd()]);
-        Ok(Self(socket))
+    pub fn start(connection: &Connection, lease: Option<&Lease>, fence: &Fence) -> Result<Self> {
+        let (child, socket) = spawn().context("cannot start the mount's sentinel")?;
+        let sentinel = Self(Arc::new(Mutex::new(Some(Running { child, socket, sent: Vec::new() }))));
+        let (ended, kept) = (sentinel.clone(), sentinel.clone());
+        fence.set_sentinel(move || *ended.running() = None);
+        sentinel.send(Message::Connection, &[connection.device.as_fd(), connection.requests.as_fd()])?;
+        lease.map(|lease| sentinel.send(Message::Lease, &[lease.as_fd()])).transpose()?;
+        mailbox::spawn("keep sentinel", move || {
+            while kept.running().as_mut().map(Running::revive).is_some() {
+                thread::sleep(POLL);
+            }
+        })?;
+        Ok(sentinel)
     }
 
-    pub fn watch(&self, target: &FileSystemId, device: &dyn Device, kills_writers: bool) {
+    pub fn watch(&self, target: &FileSystemId, device: &dyn Device, kills_writers: bool) -> io::Result<()> {
         let (point, number) = (target.point.clone().into(), target.number);
         let target = Target { point, device: device.node().clone(), number, kills_writers };
-        control::send(&self.0, &Some(target), Vec::from_iter(device.lifeline()).as_slice());
+        self.send(Message::Mounted(target), device.lifeline().as_slice())
     }
+
+    fn send(&self, message: Message, descriptors: &[BorrowedFd]) -> io::Result<()> {
+        if let Some(running) = self.running().as_mut() {
+            control::send(&running.socket, &message, descriptors);
+            let copies = descriptors.iter().map(BorrowedFd::try_clone_to_owned);
+            running.sent.push((message, copies.collect::<io::Result<_>>()?));
+        }
+        Ok(())
+    }
+
+    fn running(&self) -> MutexGuard<'_, Option<Running>> {
+        self.0.lock().expect("a panic ends the process")
+    }
+}
+
+impl Running {
+    /// Continues the process if it has been stopped, and replaces it if it has ended.
+    fn revive(&mut self) {
+        let Ok(Some(status)) = self.child.try_wait() else {
+            kill_process(Pid::from_child(&self.child), Signal::CONT).ok();
+            return;
+        };
+        if let Ok(successor) = spawn() {
+            (self.child, self.socket) = successor;
+            for (message, descriptors) in &self.sent {
+                control::send(&self.socket, message, &Vec::from_iter(descriptors.iter().map(AsFd::as_fd)));
+            }
+            warn!("the sentinel ended with {status}, and process {} replaces it", self.child.id());
+        }
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.child.kill().and_then(|()| self.child.wait()).ok();
+    }
+}
+
+fn spawn() -> io::Result<(Child, OwnedFd)> {
+    let (socket, theirs) = control::pair()?;
+    let mut command = Command::new("/proc/self/exe");
+    // In the mount's process group, a terminal's Ctrl-Z would stop it too.
+    command.arg0("parvol").arg("mount-sentinel").stdin(theirs).stdout(Stdio::null()).process_group(0);
+    parvol_io::block_stop_signals(&mut command);
+    Ok((command.spawn()?, socket))
 }
 
 pub fn run() -> Result<()> {
     rustix::thread::set_name(c"parvol-sentinel")?;
-    let (mut target, mut held) = (None, Vec::new());
-    while let Some((latest, descriptors)) = control::receive(stdin()) {
-        target = latest;
+    let (mut target, mut lease, mut held) = (None, None, Vec::new());
+    while let Some((message, mut descriptors)) = control::receive(stdin()) {
+        match message {
+            Message::Connection => {}
+            Message::Lease => lease = descriptors.pop().map(Lease::from_descriptor).transpose()?,
+            Message::Mounted(mounted) => {
+                let &mut Target { ref point, ref device, number, kills_writers } = target.insert(mounted);
+                if let Some(lease) = lease.take() {
+                    let id = FileSystemId::new(point.as_ref(), device.path(), number)?;
+                    mailbox::spawn("lease", move || parvol_mount::enforce_lease(&id, lease, kills_writers))?;
+                }
+            }
+        }
         held.extend(descriptors);
     }
     let Some(Target { point, device, number, kills_writers }) = target else { return Ok(()) };

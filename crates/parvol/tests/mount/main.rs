@@ -6,6 +6,7 @@ mod exerciser;
 mod growth;
 #[path = "../harness/mod.rs"]
 mod harness;
+mod lease;
 mod limits;
 mod loss;
 mod memory;

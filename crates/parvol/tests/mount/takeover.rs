@@ -2,7 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::process::Command;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{fs, thread};
@@ -33,6 +33,16 @@ fn relay(manager: String, hung: Arc<AtomicBool>) -> SocketAddr {
         }
     });
     address
+}
+
+/// Copies a configuration so that it leads through a [`relay`]. Gives the option that uses the copy, and `hung`.
+pub fn relayed(direct: &Path) -> (String, Arc<AtomicBool>) {
+    let (hung, copy) = (Arc::<AtomicBool>::default(), direct.with_file_name("relayed.toml"));
+    let mut config: toml::Table = fs::read_to_string(direct).unwrap().parse().unwrap();
+    let relay = relay(config["managers"][0].as_str().unwrap().into(), hung.clone());
+    config["managers"] = vec![relay.to_string()].into();
+    fs::write(&copy, config.to_string()).unwrap();
+    (format!("--config {}", copy.display()), hung)
 }
 
 /// The mount has so many managers that one call to them all outlasts this test. Only the nodes can tell it.
@@ -134,25 +144,4 @@ fn a_mount_that_reaches_no_manager_hears_of_its_revocation_from_the_nodes() {
     cluster.run(&format!("tls revoke {id}"));
     assert_killed(&mut writer);
     mount.ends(false, "revoked");
-}
-
-/// Bug 789. The nodes refuse its old credential, and its new one needs a manager's grant.
-#[test]
-#[should_panic(expected = "the old host still answers")]
-fn known_issue_a_mount_that_reaches_nobody_answers_from_its_cache_after_a_takeover() {
-    let (cluster, hung) = (cluster_with("--tls"), Arc::<AtomicBool>::default());
-    let ((id, _), relayed) = (issue(&cluster, ""), cluster.path("tls/relayed.toml"));
-    let mut config: toml::Table = fs::read_to_string(cluster.path("tls/host.toml")).unwrap().parse().unwrap();
-    let relay = relay(config["managers"][0].as_str().unwrap().into(), hung.clone());
-    config["managers"] = vec![relay.to_string()].into();
-    fs::write(&relayed, config.to_string()).unwrap();
-    let old = Mount::start(&cluster, &format!("--format -o noatime --config {}", relayed.display()));
-    old.save("balance", b"100").unwrap();
-    hung.store(true, Ordering::SeqCst);
-    issue(&cluster, "");
-    cluster.run(&format!("tls revoke {id}"));
-    let new = Mount::start(&cluster, "--force");
-    new.save("balance", b"0").unwrap();
-    let answer = Command::new("timeout").args(["-sKILL", "5", "cat"]).arg(old.point.join("balance")).output();
-    assert_ne!(answer.unwrap().stdout, b"100", "the old host still answers");
 }

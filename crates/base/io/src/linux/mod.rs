@@ -1,5 +1,6 @@
 //! The seam's Linux side: sockets under epoll, disks under io_uring, one thread waiting for both.
 
+mod access_gate;
 mod allocation;
 mod boot;
 mod byte_count;
@@ -21,10 +22,12 @@ mod shared_memory;
 mod shutdown;
 mod signals;
 mod sockets;
+mod suspension;
 mod tcp;
 mod volatile;
 mod watch;
 
+pub use access_gate::AccessGate;
 pub use allocation::{AllocationError, is_on_supported_file_system};
 pub use boot::boot_id;
 pub use byte_count::ByteCount;
@@ -36,9 +39,10 @@ pub use outbox::Outbox;
 pub use polling::Polling;
 pub use reactor::{Reactor, Waker, now};
 pub use seed::fresh_seed;
-pub use shared_memory::SharedMemory;
+pub use shared_memory::{SharedMemory, SharedWord};
 pub use shutdown::shut_down_file_system;
 pub use signals::block_stop_signals;
 pub use sockets::{DetachedSocket, Sockets};
+pub use suspension::Suspension;
 pub use volatile::volatile_backing;
 pub use watch::Watched;

@@ -3,9 +3,11 @@
 
 use std::io;
 use std::ops::{Deref, DerefMut, Range};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::ptr::{self, NonNull};
+use std::sync::atomic::AtomicU64;
 
+use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
 use rustix::mm::{MapFlags, ProtFlags, mlock, mmap, munmap};
 
 const SMALLEST_PAGE_BYTES: usize = 4096;
@@ -61,5 +63,46 @@ impl Drop for SharedMemory {
     fn drop(&mut self) {
         // SAFETY: no reference to it is left.
         let _ = unsafe { munmap(self.0.as_ptr().cast(), self.0.len()) };
+    }
+}
+
+/// A number that several processes use at once. They share it by passing its descriptor.
+#[derive(Debug)]
+pub struct SharedWord {
+    file: OwnedFd,
+    memory: SharedMemory,
+}
+
+// SAFETY: the mapping belongs to no thread, and is used only as an atomic.
+unsafe impl Send for SharedWord {}
+// SAFETY: as above.
+unsafe impl Sync for SharedWord {}
+
+impl SharedWord {
+    /// It begins as zero.
+    pub fn new() -> io::Result<Self> {
+        let file = memfd_create("parvol-word", MemfdFlags::CLOEXEC)?;
+        ftruncate(&file, size_of::<u64>() as u64)?;
+        Self::map(file)
+    }
+
+    /// Takes the descriptor of another process's.
+    pub fn map(file: OwnedFd) -> io::Result<Self> {
+        Ok(Self { memory: SharedMemory::map(&file, size_of::<u64>())?, file })
+    }
+}
+
+impl Deref for SharedWord {
+    type Target = AtomicU64;
+
+    fn deref(&self) -> &AtomicU64 {
+        // SAFETY: a mapping is aligned to a page, this one has the size of the number, and it lasts as long as `self`.
+        unsafe { self.memory.0.cast().as_ref() }
+    }
+}
+
+impl AsFd for SharedWord {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.file.as_fd()
     }
 }

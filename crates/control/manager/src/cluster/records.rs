@@ -1,5 +1,6 @@
 //! What a manager remembers. The metadata store holds exactly the latest [`Change`] to each thing.
 
+use parvol_api::lease::UNRECORDED_OWNER;
 use parvol_api::{AdminState, AuditEvent, Location, Owner, Reserve};
 use parvol_types::control::{InitialConfig, IoLimits, NodeReport, Target};
 use parvol_types::limits::{EARLIER_TRUST_IDS, MAX_CHUNK_BYTES, MAX_COUNTER, MIN_CHUNK_BYTES, REPLICAS};
@@ -13,9 +14,6 @@ use super::snapshots::SnapshotList;
 use super::timelines::Timeline;
 use super::unproved_moves::UnprovedMove;
 use super::{RevocationList, format};
-
-/// The name of an owner that only the replicas' logs know of.
-const UNRECORDED_OWNER: &str = "a gateway that the metadata has no record of";
 
 /// One step of a decision. A decision's changes are stored together or not at all.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use axum::Extension;
 use axum::extract::{Path, Query, State};
+use parvol_api::lease::{LEASE_WAIT, may_be_leased, successor_name};
 use parvol_api::{Attach, Attachment, Detach, GATEWAY_SILENCE, Owner, Rejection, VolumeSeen, VolumeView};
 use parvol_client::Volume;
 use parvol_types::{Epoch, Time, VolumeId};
@@ -114,14 +115,15 @@ impl Job {
         cluster.check_same_volume(name, VolumeSeen { epoch: None, ..self.seen })?;
         cluster.check_confirmed(volume)?;
         let Some((epoch, owner)) = cluster.owner(volume) else { return Ok(Vec::new()) };
+        let is_repeat = owner.starts_with(OWNER);
         let mut detaches = lock(&self.active.0.detaches.0);
         let stage = detaches.get(&volume).filter(|(of, _)| *of == epoch).map(|&(_, stage)| stage);
         if stage == Some(Stage::Fencing) {
             return Ok(Vec::new());
-        } else if owner != OWNER {
+        } else if !is_repeat {
             cluster.check_same_volume(name, self.seen)?;
         }
-        if owner != OWNER && !self.force {
+        if !is_repeat && !self.force {
             let silence = cluster.gateway_silence(now, volume);
             let silence =
                 silence.ok_or(Rejection::OwnerRuns { volume: name.clone(), owner: owner.clone() })?;
@@ -134,10 +136,14 @@ impl Job {
                 return Err(Rejection::OwnerWatched);
             }
         }
-        let successor = Owner { name: OWNER.into(), token: rand::random(), process: None };
+        let successor = Owner {
+            name: successor_name(OWNER, may_be_leased(&owner)),
+            token: rand::random(),
+            process: None,
+        };
         let changes = cluster.attach(name, &Attach { owner: successor, force: true })?;
         let event = self.caller.did("detach", name, &format!("from {owner}"));
-        Ok(if owner == OWNER { changes } else { cluster.audited(changes, event) })
+        Ok(if is_repeat { changes } else { cluster.audited(changes, event) })
     }
 
     fn start_fencing(&self, attachment: Attachment) {
@@ -161,7 +167,12 @@ impl Job {
     /// Returns once the volume is released, or is no longer this manager's to release.
     fn fence(&self, attachment: Attachment, runtime: &Handle) -> Result<(), Box<dyn Error>> {
         let (id, epoch) = (attachment.layout.volume, attachment.epoch);
-        let is_fenced = |volume: &mut Volume| volume.state() == parvol_client::State::Ready;
+        let is_leased = attachment.owner.as_deref().is_some_and(may_be_leased);
+        let mut fenced_at = None;
+        let is_fenced = |volume: &mut Volume| {
+            volume.state() == parvol_client::State::Ready
+                && (!is_leased || fenced_at.get_or_insert_with(Instant::now).elapsed() >= LEASE_WAIT)
+        };
         if own_attachment::run(&self.active, &self.manager, attachment, runtime, is_fenced)? {
             self.active.0.decide(|cluster, _| Ok(cluster.release(id, epoch)), |_, _| Ok(()))?;
         }
