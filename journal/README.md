@@ -573,6 +573,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [788](bugs/788-killed-mount-cannot-die.md): A mount that was stopped in a stall, and then killed, could never end.
 - [789](bugs/789-cut-off-host-answers-from-its-cache.md): A host that reached nobody answered from its cache after a takeover.
 - [1150](bugs/1150-sentinel-not-replaced.md): Nothing replaced a mount's sentinel.
+- [1151](bugs/1151-sentinel-keeps-the-mount-busy.md): `umount` could find a killed mount busy, with no user left.
 - [1011](bugs/1011-successor-stops-waiting.md): A successor stopped waiting for a close that was on its way.
 - [1012](bugs/1012-half-closed-reader-stalls.md): A reader that half-closed stopped every client for a second.
 - [1013](bugs/1013-reload-with-a-bad-credential.md): A reload restarted a node on a credential that it had just refused.

@@ -77,6 +77,11 @@ impl Eviction {
         }
         self.tasks.end_round(ROUND_WAIT);
     }
+
+    /// Gives the tasks that are still running more time.
+    pub fn finish(mut self) {
+        self.tasks.await_unfinished(10 * ROUND_WAIT);
+    }
 }
 
 fn shut_down(file: &Path) -> Option<()> {

@@ -101,5 +101,8 @@ pub fn evict(target: &FileSystemId, kills_writers: bool) -> Result<()> {
     eviction.run_round(target, kills_writers);
     // A writer may have forked meanwhile.
     eviction.run_round(target, kills_writers);
-    Ok(writeln!(io::stdout())?)
+    let told = writeln!(io::stdout());
+    // The shutdown may be waiting for the device, which fails next, before it can thaw a frozen file system.
+    eviction.finish();
+    Ok(told?)
 }

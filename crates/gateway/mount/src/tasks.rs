@@ -47,6 +47,12 @@ impl Tasks {
         self.unfinished.append(&mut self.of_this_round);
         self.unfinished.retain(|_, task| is_running(task));
     }
+
+    /// The same for those of all rounds.
+    pub fn await_unfinished(&mut self, wait: Duration) {
+        self.of_this_round.append(&mut self.unfinished);
+        self.end_round(wait);
+    }
 }
 
 fn is_running(task: &Receiver<()>) -> bool {

@@ -150,6 +150,5 @@ pub fn run() -> Result<()> {
     fence.shut_down(kills_writers);
     // The device's last close waits for I/O, which only this fails.
     drop(held);
-    // So may the shutdown have waited, before it could thaw a frozen file system.
-    parvol_mount::evict(&target, kills_writers)
+    Ok(())
 }
