@@ -558,6 +558,11 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1242](bugs/1242-prune-counts-the-unread-twin.md): `backup prune` could delete the last backup that restores.
 - [1243](bugs/1243-reload-beside-an-old-manager.md): A mount could not reload while the active manager was 0.2.0.
 - [1244](bugs/1244-verify-advises-emptying-the-only-copy.md): `volume verify` advised emptying the only disk that had some writes.
+- [1270](bugs/1270-new-volume-after-old-peers.md): With a host down, a new volume on emptied nodes waited for an operator.
+- [1271](bugs/1271-wrong-mtu-towards-a-node.md): A wrong MTU on the way to a node made each chunk wait 4 s.
+- [1272](bugs/1272-advice-destroys-the-last-copy.md): Beside a replica that kept lost writes, the only advice destroyed them.
+- [1273](bugs/1273-keeper-of-lost-writes-removed.md): A node that kept lost writes was removed without a warning, and then named for ever.
+- [1274](bugs/1274-election-awaits-a-reset-connection.md): A candidate waited 40 s for entries on a connection that had been reset.
 - [1030](bugs/1030-repeat-stalls-the-merge.md): No election ended once a restored leader had logged one write twice.
 - [1031](bugs/1031-hand-over-restarts-a-takeover.md): Hand-overs made a takeover's roll call start again and again.
 - [1032](bugs/1032-slow-voter-replaced-late.md): A voter that was too slow to catch up was replaced only after nine copies.

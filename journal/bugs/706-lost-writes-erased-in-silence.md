@@ -16,6 +16,7 @@ Keeping every replica that diverges after a trust was rejected. A plain crash le
 
 ## Cost
 The chunk has two replicas until the operator acts, or another node takes that one's place. A takeover waits up to 5 s for the kept replica meanwhile.
+Another node's restart then needs an owner's vouch or `node trust`, as beside a node that is down ([bug 1272](1272-advice-destroys-the-last-copy.md)).
 
 ## What it cannot see
 - A follower that stored the writes, and was never told that they were committed, has the same disk as one whose leader died before its own sync.

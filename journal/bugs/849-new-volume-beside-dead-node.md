@@ -11,7 +11,7 @@ A node whose last replica goes has no peers, and becomes isolated. Its next repl
 The deletion itself marks each node that it empties as unused, as of that node's last report. That is what a report which was still on its way would have done.
 
 That alone left the script failing. Probably a peer that got both changes at once remembered the node's earlier call, which rules out that it is new.
-So an emptied node that may get replicas again also keeps its last peers, and is not isolated at all. The mark is still needed if its next peers are others.
+So an emptied node that may get replicas again also keeps its last peers, and is not isolated at all. [Bug 1270](1270-new-volume-after-old-peers.md) moved that rule from the manager to the node.
 
 ## Tests
 `a_node_is_new_again_as_soon_as_its_last_volume_is_deleted` in `manager/tests/set_backs.rs`, and `testing/cases/protocol/new-volume-beside-dead-node.py`.

@@ -83,8 +83,7 @@ pub struct NodeSpec {
     pub removals: Vec<(ChunkId, ReplicaId)>,
     /// Every node that shares a group with this one.
     pub peers: Vec<NodeAddress>,
-    /// Whether the node also keeps the peers that it has, because it would have none, or may hold a volume that the
-    /// metadata lacks.
+    /// Whether the node also keeps the peers that it has, because it may hold a volume that the metadata lacks.
     pub keep_peers: bool,
     /// Whether the disk had no replica to hold a moment ago. A node that holds none then has forgotten none.
     pub is_first: bool,

@@ -203,6 +203,11 @@ pub enum Rejection {
         "the other nodes could not hold three copies on distinct hosts without node {0}; start or add a node first"
     )]
     Indispensable(NodeId),
+    #[error(
+        "node {node} has the last copy of lost writes to {chunks}; copy its disk if you want to keep them, and run \
+         `parvol node discard-lost-writes {node}` first"
+    )]
+    KeepsLostWrites { node: NodeId, chunks: String },
     #[error("node {0}'s disk belongs to another cluster; point it at that cluster's managers, or empty it")]
     ForeignDisk(NodeId),
     #[error("a node needs a capacity, and names of 1 to {MAX_NAME_BYTES} bytes for its host and rack")]

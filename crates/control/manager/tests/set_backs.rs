@@ -171,7 +171,6 @@ fn a_node_is_new_again_as_soon_as_its_last_volume_is_deleted() {
     assert!(!world.cluster.node_spec(NODE, 0).unwrap().is_first);
     let deleted = parvol_manager::cluster::Change::Deleted(world.cluster.lookup("db").unwrap(), 0);
     world.decide(|_, _| Ok(vec![deleted])).unwrap();
-    assert!(world.cluster.node_spec(NODE, 0).unwrap().keep_peers);
     world.create("db", 1).unwrap();
     assert!(world.cluster.node_spec(NODE, 0).unwrap().is_first);
 }

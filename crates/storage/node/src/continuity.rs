@@ -272,6 +272,11 @@ impl Continuity {
     pub fn forget(&mut self, node: NodeId) {
         self.on_hang_up(node);
         self.links.remove(&node);
+        self.forget_calls(node);
+    }
+
+    /// The node shares no group with this one any more, so it may be new when it next does.
+    pub fn forget_calls(&mut self, node: NodeId) {
         self.first_calls.remove(&node);
     }
 

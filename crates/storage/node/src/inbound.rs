@@ -109,6 +109,7 @@ impl Inbound {
         conn: Conn,
     ) {
         let Some(inbound_state) = self.connections.get_mut(&conn) else { return };
+        turn.context.peers.supplies.on_bytes(conn, turn.context.now);
         match inbound_state.listen(turn, replicas, cluster, conn) {
             Ok(Flow::Drained) => drop(self.held.remove(&conn)),
             Ok(Flow::Held { had_turn: true }) => drop(self.held.insert(conn, turn.context.now)),
@@ -286,6 +287,14 @@ impl InboundState {
                         *held = Some(Box::new(frame));
                         return Ok(Flow::Held { had_turn });
                     }
+                    if frame.header.is_fetch_reply() {
+                        turn.context.peers.supplies.on_entry(
+                            conn,
+                            caller.0,
+                            frame.payload.len() as u64,
+                            turn.context.now,
+                        );
+                    }
                     from_peer(turn, replicas, conn, caller, frame)?;
                 }
                 Self::Client(volume, held, checked) => {
@@ -382,8 +391,7 @@ fn from_peer(
             } else {
                 CreditGrant::default()
             };
-            let has_called_before = context.peers.table.knows(node)
-                && context.peers.continuity.has_called_before(node, trust, conn);
+            let has_called_before = context.peers.has_called_before(node, trust, conn);
             let cookie = cookie.filter(|_| !is_old_copy);
             let shown = context
                 .peers

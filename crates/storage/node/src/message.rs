@@ -136,6 +136,17 @@ pub enum Measurement {
 }
 
 impl PeerMessage {
+    /// Whether it is an entry that follows a vote.
+    pub(crate) fn is_fetch_reply(&self) -> bool {
+        matches!(
+            self,
+            Self::Group {
+                group_message: GroupMessage::Consensus(Message { body: Body::FetchReply(_), .. }),
+                ..
+            }
+        )
+    }
+
     /// A comparison of logs or a confirmation does not, so a roll call need not wait for a journal.
     pub(crate) fn may_change_a_replica(&self) -> bool {
         let Self::Group { group_message, .. } = self else { return false };

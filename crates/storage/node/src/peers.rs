@@ -9,6 +9,7 @@ mod peer;
 mod pings;
 mod probes;
 mod spare_route;
+mod supplies;
 mod table;
 mod turns;
 
@@ -29,6 +30,7 @@ use self::dialer::Dialer;
 use self::peer::Peer;
 use self::pings::hang_up_after;
 use self::probes::Probes;
+use self::supplies::Supplies;
 pub(crate) use self::table::PeerTable;
 use crate::continuity::{Continuity, Cookies};
 use crate::health::{PeerChange, RoundTrips};
@@ -42,7 +44,11 @@ pub(crate) struct Peers {
     host: Option<HostId>,
     timeout: Duration,
     pub table: PeerTable,
+    /// Those in the table that the managers no longer name. They stay for as long as they alone prove that this node
+    /// has run without a break. Otherwise a change of all its peers would leave its next replicas untrusted.
+    former: BTreeSet<NodeId>,
     dialer: Dialer,
+    pub supplies: Supplies,
     pub continuity: Continuity,
     pub cookies: Cookies,
     /// The connections of the path checks, as of the last [`Self::advance`].
@@ -70,7 +76,9 @@ impl Peers {
             continuity,
             cookies: Cookies::new(config, trust, now),
             table: PeerTable::new(config.id),
+            former: BTreeSet::new(),
             dialer: Dialer::default(),
+            supplies: Supplies::default(),
             checked: Vec::new(),
             probing: Vec::new(),
             unwanted: Vec::new(),
@@ -147,8 +155,21 @@ impl Peers {
     /// A connection that a peer had dialled is closed.
     pub fn on_call_ended(&mut self, conn: Conn, node: NodeId) {
         self.continuity.end_lease(conn, node);
+        self.supplies.on_closed(conn);
         self.table.get_mut(node).and_then(|peer| peer.pinged_on.take_if(|it| *it == conn));
         self.table.note_lost_messages(node);
+    }
+
+    /// Whether this run of a node has pinged on an earlier connection too, since it last became a peer.
+    pub fn has_called_before(&mut self, node: NodeId, trust: TrustId, conn: Conn) -> bool {
+        self.table.knows(node)
+            && !self.former.contains(&node)
+            && self.continuity.has_called_before(node, trust, conn)
+    }
+
+    /// Whether entries that follow a peer's votes keep arriving, for any chunk.
+    pub fn is_supplying(&self, node: NodeId, now: Time) -> bool {
+        self.table.is_up(node) && self.supplies.are_arriving(node, now)
     }
 
     /// Whether a roll call may end without a peer's answer.
@@ -168,6 +189,34 @@ impl Peers {
 
     pub fn configure(&mut self, hello: Hello, addresses: &[NodeAddress], now: Time) {
         self.dialer.set_hello(hello);
+        self.former = self.table.ids().collect();
+        for named in addresses {
+            self.former.remove(&named.node);
+        }
+        self.former.iter().for_each(|&node| self.continuity.forget_calls(node));
+        let former = self.table.addresses().filter(|it| self.former.contains(&it.node));
+        self.set_table(&Vec::from_iter(addresses.iter().copied().chain(former)), now);
+        self.drop_former_peers(now);
+    }
+
+    fn drop_former_peers(&mut self, now: Time) {
+        if self.former.is_empty() {
+            return;
+        }
+        let is_prover = |node| self.continuity.is_prover(node);
+        let has_other_prover = self.table.ids().any(|node| !self.former.contains(&node) && is_prover(node));
+        let (needed, dropped): (BTreeSet<_>, _) =
+            self.former.iter().partition(|&&node| !has_other_prover && is_prover(node));
+        if !dropped.is_empty() {
+            self.former = needed;
+            self.set_table(
+                &Vec::from_iter(self.table.addresses().filter(|it| !dropped.contains(&it.node))),
+                now,
+            );
+        }
+    }
+
+    fn set_table(&mut self, addresses: &[NodeAddress], now: Time) {
         for peer in self.table.configure(addresses, now) {
             self.continuity.forget(peer.id);
             self.unwanted.extend(peer.channels.conns().chain(peer.health.path_check.conn()));
@@ -311,6 +360,8 @@ impl Peers {
                 && let Ok(Some(echo)) = parvol_wire::receive::<PeerMessage>(net, conn)
             {
                 peer.health.path_check.on_echo(now, net, &echo.payload);
+                let node = peer.id;
+                self.probes.note_path(node, self.table.health(node), now);
             }
             return;
         };
@@ -351,7 +402,7 @@ impl Peers {
         }
         self.refusing.remove(&from);
         peer.time_round_trip(self.round_trips.get_or_insert_default(), now);
-        self.probes.on_pong(from, peer.health.is_path_down(), now);
+        self.probes.on_pong(from, now);
         self.cookies.on_pong(now, from, pong.shown);
         pong.testimony.take().into_iter().for_each(|it| self.cookies.relay(from, *it));
         if pong.has_called_before {
@@ -360,9 +411,13 @@ impl Peers {
         self.continuity.on_pong(net, from, pong.host, pong.server);
         let was_path_down = peer.health.is_path_down();
         let change = peer.on_pong(net, &pong, self.host, own_wait, now);
+        self.probes.note_path(from, &peer.health, now);
         // TCP may have backed off for minutes on the connections that the fault held up.
         if was_path_down && !peer.health.is_path_down() {
             self.close_data_channels(net, from);
+        }
+        if self.probes.is_mute(from) {
+            self.table.check_path(from, now);
         }
         self.table.changed.extend(change.map(|change| (from, change)));
         self.table.mark_due(now);
@@ -400,6 +455,7 @@ impl Peers {
     ) {
         self.ping_for_proof(now);
         let Some(due) = self.table.next_due().filter(|&due| due <= now) else { return };
+        self.drop_former_peers(now);
         for conn in std::mem::take(&mut self.unwanted) {
             self.close(net, conn);
         }

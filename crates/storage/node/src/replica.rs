@@ -186,7 +186,7 @@ impl Replica {
         if self.timer.has_run_out(turn.context.now, self.group.term())
             && !self.leader_choice.has_head_start(turn.context, &self.group)
             // A new term would have the same entries sent again, behind those that it makes useless.
-            && !self.group.awaited_suppliers().any(|it| turn.context.peers.table.is_supplying(it.node, turn.context.now))
+            && !self.group.awaited_suppliers().any(|it| turn.context.peers.is_supplying(it.node, turn.context.now))
         {
             self.timer.note_timeout(&self.group);
             self.group.handle_timeout(&turn.links(self.chunk));

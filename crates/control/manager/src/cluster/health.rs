@@ -258,18 +258,20 @@ impl<'a> Assessment<'a> {
         let isolated = nodes_of(voters().filter(|m| !cluster.is_lost(m) && is_isolated(m)));
         let untrusted = nodes_of(voters().filter(|member| word(member).is_some_and(|word| word.untrusted)));
         let forgetful = nodes_of(voters().filter(|m| word(m).is_some_and(|it| it.marks.may_have_forgotten)));
+        let keepers = nodes_of(voters().filter(|m| word(m).is_some_and(|it| it.marks.has_lost_writes)));
         let full = nodes_of(voters().filter(|member| node(member).is_full(now)));
         let is_led = voters().filter_map(word).any(|word| word.is_leading);
         let (absent, spare) = (lost.len() + down.len(), voters().count().saturating_sub(MAJORITY));
         let wait_for = |node: Option<&NodeId>, absence| Wait::new(*node?, absence, &untrusted, &forgetful);
         let wait = wait_for(lost.first().map(|(node, _)| node), Absence::OtherDisk)
             .or_else(|| wait_for(down.first(), Absence::Down))
-            .or_else(|| wait_for(isolated.first(), Absence::Isolated));
+            .or_else(|| wait_for(isolated.first(), Absence::Isolated))
+            .or_else(|| wait_for(keepers.first(), Absence::KeepsLostWrites));
         if lost.len() > spare {
             Fault::Lost(lost)
         } else if absent > spare && down.len() <= spare {
             Fault::LostAndDown { lost, down }
-        } else if absent > spare {
+        } else if absent + keepers.len() > spare && !down.is_empty() {
             Fault::Down(down)
         } else if absent + isolated.len() > spare {
             Fault::Isolated(isolated)

@@ -25,9 +25,19 @@ impl Cluster {
         Ok(if self.level >= Level::SECOND { changes } else { Vec::new() })
     }
 
-    /// Each node that last reported such writes, with the words that name their chunks.
+    /// Each node that last reported such writes and is not removed, with the words that name their chunks.
     pub(super) fn holders_of_lost_writes(&self) -> impl Iterator<Item = (NodeId, String)> {
-        self.nodes.iter().filter_map(|(&id, node)| Some((id, self.name_lost_writes(node)?)))
+        self.nodes
+            .iter()
+            .filter(|(_, node)| !node.is_removed())
+            .filter_map(|(&id, node)| Some((id, self.name_lost_writes(node)?)))
+    }
+
+    /// A node that is down cannot discard them, and may be gone for good. So it can be removed.
+    pub(super) fn check_no_lost_writes(&self, now: Time, id: NodeId) -> Result<(), Rejection> {
+        let node = self.node(id)?;
+        let chunks = node.live(now).and_then(|_| self.name_lost_writes(node));
+        chunks.map_or(Ok(()), |chunks| Err(Rejection::KeepsLostWrites { node: id, chunks }))
     }
 
     fn name_lost_writes(&self, node: &Node) -> Option<String> {
@@ -46,6 +56,6 @@ pub(super) fn explain((id, chunks): (NodeId, String)) -> String {
     format!(
         "Writes to {chunks} were lost, because `parvol node trust` covered a disk that lacked them. Node {id} still has \
          them, and does not take part in those chunks. Check or restore the database, and then run `parvol node \
-         discard-lost-writes {id}`."
+         discard-lost-writes {id}`, which destroys their last copy."
     )
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use parvol_api::{AdminState, Attachment, Rejection, Reserve};
+use parvol_api::{Attachment, Rejection, Reserve};
 use parvol_types::control::{Assignment, Layout, NodeAddress, NodeSpec};
 use parvol_types::{ChunkId, MetadataVersion, NodeId, Term, Time, VolumeId};
 
@@ -75,10 +75,8 @@ impl Cluster {
             assignments,
             removals,
             peers: self.addresses(node.peers.keys().copied()),
-            // A node that had no peers would be isolated, and might not be trusted with its next replicas.
-            keep_peers: node.peers.is_empty() && node.record.admin_state == AdminState::Serve
-                || self.timelines.recovered_at().is_some()
-                    && node.heard.as_ref().is_none_or(|heard| self.holds_unknown_volume(heard)),
+            keep_peers: self.timelines.recovered_at().is_some()
+                && node.heard.as_ref().is_none_or(|heard| self.holds_unknown_volume(heard)),
             is_first: self.has_first_replicas(node),
             contact: node.contact(),
             trusted: self.word_for(id),

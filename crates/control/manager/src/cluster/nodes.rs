@@ -400,6 +400,9 @@ impl Cluster {
         if admin_state != AdminState::Serve && is_needed && !is_useless && !self.can_spare(id, is_place) {
             return Err(Rejection::Indispensable(id));
         }
+        if admin_state == AdminState::Leave {
+            self.check_no_lost_writes(last_report, id)?;
+        }
         Ok(vec![Change::Node(id, NodeRecord { admin_state, ..node.record.clone() })])
     }
 

@@ -17,16 +17,20 @@ pub(super) enum Absence {
     Isolated,
     Full,
     OtherDisk,
+    /// It keeps writes that the chunk has lost, and so does not join.
+    KeepsLostWrites,
 }
 
 impl Absence {
     /// What brings such nodes back. Their names follow.
-    fn remedy(self) -> &'static str {
+    fn remedy(self) -> Option<&'static str> {
         match self {
-            Self::Down => "start",
-            Self::Isolated => "repair the network of",
-            Self::Full => "make room on",
-            Self::OtherDisk => "bring back the old disk of",
+            Self::Down => Some("start"),
+            Self::Isolated => Some("repair the network of"),
+            Self::Full => Some("make room on"),
+            Self::OtherDisk => Some("bring back the old disk of"),
+            // Discarding them would, but nobody should destroy a last copy to end a wait.
+            Self::KeepsLostWrites => None,
         }
     }
 }
@@ -86,18 +90,23 @@ fn explain_some(findings: &Findings, may_lose: bool) -> Option<(Affected, String
     }
     let remedies: Vec<_> = absent
         .iter()
-        .map(|(absence, nodes)| format!("{} {}", absence.remedy(), name_some_nodes(nodes)))
+        .filter_map(|(absence, nodes)| Some(format!("{} {}", absence.remedy()?, name_some_nodes(nodes))))
         .collect();
     let ids: Vec<_> =
         BTreeSet::from_iter(absent.values().flatten()).into_iter().map(NodeId::to_string).collect();
     let (nodes, remedies, ids) = (name_some_nodes(&untrusted), remedies.join(" and "), ids.join(" "));
+    let or_else = match may_lose {
+        _ if remedies.is_empty() => "",
+        true => ". If you cannot, ",
+        false => ", or ",
+    };
     let clause = match may_lose {
         true => format!(
-            "{nodes} dropped torn, damaged or outdated data, and cannot tell whether it was acknowledged; {remedies}. If \
-             you cannot, `parvol node trust --without {ids} --accept-loss` goes on, and may lose acknowledged writes"
+            "{nodes} dropped torn, damaged or outdated data, and cannot tell whether it was acknowledged; \
+             {remedies}{or_else}`parvol node trust --without {ids} --accept-loss` goes on, and may lose acknowledged writes"
         ),
         false => format!(
-            "{nodes} cannot prove that nothing was forgotten while down or cut off; {remedies}, or run `parvol node trust \
+            "{nodes} cannot prove that nothing was forgotten while down or cut off; {remedies}{or_else}run `parvol node trust \
              --without {ids}` if no disk was restored from an older copy"
         ),
     };

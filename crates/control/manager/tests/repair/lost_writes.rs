@@ -1,5 +1,6 @@
 //! What the manager does about replicas that know of lost writes (bugs 706 and 707).
 
+use parvol_api::{AdminState, Rejection};
 use parvol_types::NodeId;
 use parvol_types::trust::OperatorsWord;
 
@@ -41,4 +42,41 @@ fn status_does_not_call_trust_safe_for_a_replica_that_dropped_a_write() {
     ask(&mut world, &beat);
     assert_says(&world, "`parvol node trust --without 1 --accept-loss` goes on, and may lose");
     assert!(world.status().problems.iter().all(|it| !it.contains("if no disk was restored")));
+}
+
+/// Bug 1272.
+#[test]
+fn status_advises_trust_for_a_chunk_that_waits_for_the_keeper_of_lost_writes() {
+    let mut world = with_volume(3, 1);
+    world.node(2).untrusted = true;
+    for _ in 0..A_WHILE.as_secs() {
+        world.now = world.now + std::time::Duration::from_secs(1);
+        for id in 1..=3 {
+            let mut beat = world.heartbeat(NodeId(id));
+            (beat.report.replicas[0].marks.has_lost_writes, beat.report.replicas[0].leading) =
+                (id == 1, None);
+            ask(&mut world, &beat);
+        }
+    }
+    assert_says(&world, "cut off; run `parvol node trust --without 1` if no disk was restored");
+}
+
+/// Bug 1273.
+#[test]
+fn the_keeper_of_lost_writes_is_removed_only_while_it_is_down_and_is_then_not_named() {
+    let mut world = with_volume(4, 1);
+    let mut beat =
+        (1..=4).map(|id| world.heartbeat(NodeId(id))).find(|it| !it.report.replicas.is_empty()).unwrap();
+    let id = beat.report.node;
+    world.node(id.0).up = false;
+    world.pass(2 * REPAIR_WAIT);
+    world.settle();
+    (beat.report.replicas[0].marks.has_lost_writes, beat.report.replicas[0].leading) = (true, None);
+    ask(&mut world, &beat);
+    let refusal = world.cluster.set_admin_state(id, AdminState::Leave);
+    assert!(matches!(refusal, Err(Rejection::KeepsLostWrites { .. })), "{refusal:?}");
+
+    world.pass(A_WHILE);
+    world.decide(|cluster, _| cluster.set_admin_state(id, AdminState::Leave)).unwrap();
+    assert!(world.status().problems.iter().all(|it| !it.contains("discard-lost-writes")));
 }

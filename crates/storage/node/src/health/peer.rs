@@ -114,6 +114,11 @@ impl PeerHealth {
         self.is_path_down
     }
 
+    /// Whether this node's check of the path has just passed, and the peer has not said that its own failed.
+    pub fn has_working_path(&self, now: Time) -> bool {
+        self.path_check.has_passed(now) && !self.condition.has_failed_path_check
+    }
+
     /// `own_wait` is how long this node's disk keeps it waiting, and `has_moving_queue` says that a connection
     /// to the peer is backed up but has got further since the last pong.
     pub fn on_pong(

@@ -38,8 +38,6 @@ pub(super) struct Peer {
     next_keep_alives: Time,
     /// The connection on which it last pinged this node, while that seems to be open.
     pub pinged_on: Option<Conn>,
-    /// Until then, more of the entries that follow its votes are taken to be on their way.
-    pub supplies_until: Time,
 }
 
 impl Peer {
@@ -60,7 +58,6 @@ impl Peer {
             may_reconnect_at: now,
             next_keep_alives: now,
             pinged_on: None,
-            supplies_until: now,
         }
     }
 

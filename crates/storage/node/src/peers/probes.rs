@@ -32,8 +32,8 @@ struct PeerProbes {
     last_pong: Option<Time>,
     /// Whether a roll call has done without it since it last answered anything.
     was_lost: bool,
-    /// Whether a roll call has waited for it in vain, and the path to it has not worked since. Pongs and probes are small,
-    /// and pass where its other answers do not.
+    /// Whether a roll call has waited for it in vain, and no check of the path to it has passed since. Pongs and probes
+    /// are small, and pass where its other answers do not. A check that is cut short by a hang-up never fails.
     is_mute: bool,
 }
 
@@ -58,15 +58,24 @@ impl Probes {
         }
     }
 
-    pub fn on_pong(&mut self, node: NodeId, is_path_down: bool, now: Time) {
+    /// Whether it counts as lost until a check of the path to it passes.
+    pub fn is_mute(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.is_mute)
+    }
+
+    /// Follows each pong and each echo of a path check.
+    pub fn note_path(&mut self, node: NodeId, health: &PeerHealth, now: Time) {
+        self.peers.entry(node).or_default().is_mute &= !health.has_working_path(now);
+    }
+
+    pub fn on_pong(&mut self, node: NodeId, now: Time) {
         let peer = self.peers.entry(node).or_default();
-        peer.is_mute &= is_path_down;
         (peer.due, peer.last_pong, peer.was_lost) = (None, Some(now), false);
     }
 
     /// It asks for a probe if it has none that is recent enough, and the peer is silent.
     pub fn is_lost(&mut self, node: NodeId, call: RollCall, health: &PeerHealth, now: Time) -> bool {
-        let (is_suspected, is_path_down) = (!health.is_reachable(), health.is_path_down());
+        let is_suspected = !health.is_reachable();
         let (called, lease, election_wait) =
             (Time { nanos: call.began }, self.lease, self.peer_timeout * 3 / 4);
         let is_for_fence = call.occasion == Occasion::Fence;
@@ -74,7 +83,7 @@ impl Probes {
         let has_waited =
             now >= called + if is_for_fence { lease } else { IDLE_PING + hang_up_after(self.peer_timeout) };
         let peer = self.peers.entry(node).or_default();
-        peer.is_mute |= has_waited && is_path_down;
+        peer.is_mute |= has_waited && !health.has_working_path(now);
         if has_waited || call.occasion == Occasion::Request && (peer.was_lost || peer.is_mute) {
             return true;
         }
@@ -155,30 +164,40 @@ impl PeerProbes {
 
 #[cfg(test)]
 mod tests {
+    use parvol_types::limits::ECHO_BYTES;
+    use parvol_wire::Payload;
+
     use super::*;
     use crate::Condition;
 
-    /// Bug 859.
+    /// Bugs 859 and 1271. Its path checks never end, since each hang-up cancels them.
     #[test]
     fn a_peer_that_answers_only_pings_is_waited_for_once_until_its_path_works() {
         let (node, at) = (NodeId(1), |seconds| Time::default() + OVERDUE * seconds);
-        let (mut probes, mut health) = (Probes::new(HICCUP, 5 * OVERDUE), PeerHealth::new(node));
-        for (began, now, has_failed_path_check, is_lost) in [
-            (0, 1, true, false),
-            (0, 4, true, true),
-            (5, 5, true, true),
-            (6, 6, false, false),
-            (7, 7, true, false),
-        ] {
-            health.on_pong(
-                Condition { has_failed_path_check, ..Condition::default() },
-                false,
-                Duration::ZERO,
-                at(now),
-            );
-            probes.on_pong(node, health.is_path_down(), at(now));
-            let call = RollCall { began: at(began).nanos, occasion: Occasion::Request };
-            assert_eq!(probes.is_lost(node, call, &health, at(now)), is_lost, "after {now} s");
+        let mut net = parvol_io::virt::World::new(1).host([10, 0, 0, 1]).start();
+        for has_failed_path_check in [true, false] {
+            let (mut probes, mut health) = (Probes::new(HICCUP, 5 * OVERDUE), PeerHealth::new(node));
+            for (began, now, does_path_work, is_lost) in [
+                (0, 1, false, false),
+                (0, 4, false, true),
+                (5, 5, false, true),
+                (6, 6, true, false),
+                (7, 7, false, false),
+            ] {
+                if does_path_work {
+                    health.path_check.request(at(now));
+                    health.path_check.on_echo(at(now), &mut net, &Payload::new(vec![0; ECHO_BYTES].into()));
+                }
+                let condition = Condition {
+                    has_failed_path_check: has_failed_path_check && !does_path_work,
+                    ..Condition::default()
+                };
+                health.on_pong(condition, false, Duration::ZERO, at(now));
+                probes.on_pong(node, at(now));
+                probes.note_path(node, &health, at(now));
+                let call = RollCall { began: at(began).nanos, occasion: Occasion::Request };
+                assert_eq!(probes.is_lost(node, call, &health, at(now)), is_lost, "after {now} s");
+            }
         }
     }
 }

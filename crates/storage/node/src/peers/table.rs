@@ -5,8 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use parvol_types::control::NodeAddress;
-use parvol_types::limits::MIB;
-use parvol_types::timing::{HANG_UP, OVERDUE, STUCK};
+use parvol_types::timing::HANG_UP;
 use parvol_types::{BootId, NodeId, Time};
 
 use super::peer::Peer;
@@ -88,6 +87,10 @@ impl PeerTable {
 
     pub(super) fn ids(&self) -> impl Iterator<Item = NodeId> {
         self.peers.keys().copied()
+    }
+
+    pub(super) fn addresses(&self) -> impl Iterator<Item = NodeAddress> {
+        self.iter().map(|peer| NodeAddress { node: peer.id, address: peer.address })
     }
 
     pub(super) fn next_due(&self) -> Option<Time> {
@@ -214,19 +217,6 @@ impl PeerTable {
     /// Whether the managers have given the peer another address than this one.
     pub fn is_elsewhere(&self, node: NodeId, address: SocketAddr) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.address != address)
-    }
-
-    /// An entry that follows one of the peer's votes has arrived. The next may be as long, and its link slow.
-    pub fn note_supply(&mut self, node: NodeId, payload_bytes: u64, now: Time) {
-        if let Some(peer) = self.peers.get_mut(&node) {
-            let next_by = now + STUCK + OVERDUE * (payload_bytes / MIB) as u32;
-            peer.supplies_until = peer.supplies_until.max(next_by);
-        }
-    }
-
-    /// Whether such entries keep arriving, for any chunk. Those of all chunks share one queue.
-    pub fn is_supplying(&self, node: NodeId, now: Time) -> bool {
-        self.peers.get(&node).is_some_and(|peer| peer.health.is_up() && now < peer.supplies_until)
     }
 
     /// Whether the peer is silent, and another answers at its address.

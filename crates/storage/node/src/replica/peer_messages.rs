@@ -157,9 +157,6 @@ impl Replica {
                 return;
             }
             context.scheduler.background.note_foreground(context.now);
-            if matches!(message.body, Body::FetchReply(_)) {
-                context.peers.table.note_supply(from.node, bytes, context.now);
-            }
             if Channel::for_payload(payload) == Channel::Urgent && self.group.has_stored(entry.id) {
                 context.peers.divert_acks(from.node, context.now);
             }

@@ -209,3 +209,23 @@ fn a_silent_peer_is_not_reported_as_reached_for_the_whole_of_a_long_timeout() {
     cluster.machines[1].is_paused = true;
     assert!(cluster.run_within(6 * crate::SECOND, is_missed));
 }
+
+/// Bugs 849 and 1270. An isolated node would draw a new trust id, and the replicas made for the old one be untrusted.
+#[test]
+fn a_node_whose_peers_all_change_keeps_its_trust_id() {
+    let mut cluster = Cluster::start(1, |_| {});
+    cluster.settle();
+    let trust = cluster.report(0).trust;
+    for peers in [&[1][..], &[], &[2], &[1]] {
+        let ids = Vec::from_iter(peers.iter().map(|&at| cluster.report(at).node));
+        let mut node_spec = cluster.node_spec(0, &cluster.layout()).unwrap();
+        node_spec.peers.retain(|it| ids.contains(&it.node));
+        cluster.reconcile(0, node_spec);
+        crate::full_and_failed::idle(&mut cluster, 3);
+        assert_eq!(cluster.report(0).trust, trust);
+        assert!(
+            ids.is_empty() || cluster.report(0).reachable_peers.iter().eq(&ids),
+            "it keeps a former peer"
+        );
+    }
+}
