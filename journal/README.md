@@ -598,3 +598,8 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1300](bugs/1300-format-misses-foreign-data.md): `node format` overwrote data that it had not looked at.
 - [1301](bugs/1301-store-in-memory-behind-a-file-system.md): A store in memory went unnoticed behind FUSE, a network, btrfs or an overlay.
 - [1302](bugs/1302-etcd-in-the-clear.md): A manager sent its metadata across a network in the clear, unasked.
+- [1320](bugs/1320-read-outage-leaves-no-leader.md): Read errors that had passed left a chunk without a leader.
+- [1321](bugs/1321-reload-ends-server-or-empties-node.md): A reload could still end a server, or start a node empty.
+- [1322](bugs/1322-restart-forgets-hidden-leaves.md): After a restart, a trim could take room that it had not paid for.
+- [1323](bugs/1323-format-stops-at-small-device.md): `node format` formatted some disks and then failed on a small one.
+- [1324](bugs/1324-repair-by-checksums-without-cache.md): A repair by checksums mostly failed if the index had no cache.

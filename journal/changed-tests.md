@@ -934,3 +934,9 @@ An independent review compared every test that changed between 73bd13a and e4e52
 | Bug 56's expected failure | Removed. It took the allocation from under a node on ext4, in place of btrfs, which is now refused. Another test keeps that fault. | Not reviewed yet. |
 | `a_node_is_new_again_as_soon_as_its_last_volume_is_deleted` | It no longer expects `keep_peers`. The node decides that now, and `a_node_whose_peers_all_change_keeps_its_trust_id` tests it. | Not reviewed yet. |
 | `a_peer_that_answers_only_pings_is_waited_for_once_until_its_path_works` | It also runs with checks that never end, and the path works only once a check has passed. | Not reviewed yet. |
+
+## With the reloads that never end a server
+
+| Test | The change | Verdict of an independent review |
+|---|---|---|
+| `a_reload_notices_a_new_disk_in_the_old_place` | It makes the empty directory before the reload, since a missing one is now refused ([1321](bugs/1321-reload-ends-server-or-empties-node.md)). | Not reviewed yet. |

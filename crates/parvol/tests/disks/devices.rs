@@ -98,6 +98,20 @@ fn a_device_that_holds_anything_is_formatted_only_by_force_and_keeps_no_signatur
     }
 }
 
+/// Bug 1323.
+#[test]
+fn no_disk_is_formatted_if_one_is_too_small_for_the_margins() {
+    let cluster = without_node_3();
+    let device = Device::attach(&cluster, "spare", "image");
+    device
+        .run(&format!("truncate --size 30M {}; losetup --set-capacity $0", cluster.path("image").display()));
+    let small: toml::Table =
+        format!("id = 4\nlisten = '127.0.0.1:9'\ndata = '{}'", device.path).parse().unwrap();
+    cluster.reconfigure("node-3", "spare", &[("data", "first".into()), ("disk", vec![small].into())]);
+    assert!(cluster.refuses("format", "spare").contains(&device.path));
+    assert_eq!(cluster.path("first/store").metadata().unwrap().len(), 0);
+}
+
 /// Bug 1300.
 #[test]
 fn one_byte_anywhere_on_a_large_device_keeps_it_from_being_formatted() {

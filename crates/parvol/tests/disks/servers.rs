@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use crate::clients::Load;
 use crate::devices::{Device, format, without_node_3};
-use crate::harness::{Attachment, Cluster, Signal, free_port, wait_until};
+use crate::harness::{Attachment, Cluster, Process, Signal, free_port, wait_until};
 use crate::space_and_failure::{FileSystem, start_node_3};
 
 const TWO_DISKS: &str = "--disks 2 --node-capacity 200M";
@@ -33,6 +33,12 @@ impl Cluster {
         let log = &self.log("node-3")[old_bytes..];
         assert!(log.contains("nothing was reloaded") && log.contains(reason), "{key}: {log}");
         fs::write(self.path("node-3.toml"), before).unwrap();
+    }
+
+    /// Makes the path `link` lead to `target`.
+    fn point_link_at(&self, target: &str) {
+        fs::remove_file(self.path("link")).ok();
+        symlink(target, self.path("link")).unwrap();
     }
 
     fn node(&self, id: u64) -> Value {
@@ -278,11 +284,99 @@ fn a_reload_leaves_a_node_running_whose_link_now_leads_to_a_blank_device() {
     cluster.reload("node 3 listens");
 }
 
+/// Bug 1321, as are the next five.
+#[test]
+fn a_reload_leaves_a_node_running_whose_directory_has_been_renamed() {
+    let cluster = Cluster::start(TWO_DISKS);
+    fs::rename(cluster.path("node-3"), cluster.path("moved")).unwrap();
+    cluster.reload("node 3 stays on its old disk");
+    cluster.refuses_reload("capacity", "300M", "does not exist");
+    assert!(!cluster.path("node-3").exists() && !cluster.log("node-3").contains("has stopped"));
+}
+
+#[test]
+fn a_reload_does_not_move_a_node_to_a_read_only_device() {
+    let cluster = Cluster::start(TWO_DISKS);
+    let device = Device::attach(&cluster, "spare", "image");
+    format(&cluster, "spare", "3");
+    device.run("blockdev --setro $0");
+    cluster.reconfigure("spare", "node-3", &[]);
+    cluster.reload("reloaded: ");
+    device.run("blockdev --setrw $0");
+    assert!(cluster.log("node-3").split_once("nothing was reloaded").unwrap().1.contains("read-only"));
+}
+
+#[test]
+fn a_reload_does_not_move_a_node_to_a_sparse_copy_that_does_not_fit() {
+    let cluster = Cluster::start(TWO_DISKS);
+    let small = FileSystem::make(&cluster, "40M", "ext4");
+    cluster.reconfigure("node-3", "spare", &[("data", "spare".into()), ("initial_size", "100M".into())]);
+    format(&cluster, "spare", "3");
+    small.run(&format!("cp --sparse=always {} $0", cluster.path("spare/store").display()));
+    cluster.refuses_reload("data", "small", "no room");
+}
+
+/// Only the start finds that another process has that disk under another name.
+#[test]
+fn a_server_of_one_disk_outlives_a_reload_whose_node_cannot_start() {
+    let cluster = Cluster::start("--node-capacity 200M");
+    let device = Device::attach(&cluster, "spare", "image");
+    format(&cluster, "spare", "3");
+    device.run(&format!("cp --sparse=always $0 {}", cluster.path("alias").display()));
+    let address = || format!("127.0.0.1:{}", free_port());
+    let alone = [("listen", address().into()), ("managers", vec![address()].into())];
+    cluster.reconfigure("spare", "spare", &alone);
+    let mut run = cluster.command(&format!("node run --config {}", cluster.path("spare.toml").display()));
+    let holder = Process::spawn(&mut run, cluster.path("spare.log"));
+    wait_until("it has the disk", || holder.log().contains("node 3 listens"));
+
+    let _alias = Device::attach(&cluster, "node-3", "alias");
+    cluster.reload("node 3 has ended, and stays down");
+    cluster.reconfigure("node-3", "node-3", &[("data", "node-3".into())]);
+    cluster.reload("node 3 listens");
+}
+
+#[test]
+fn a_second_reload_leaves_a_disk_to_the_check_that_is_under_way() {
+    let cluster = Cluster::start(TWO_DISKS);
+    cluster.point_link_at("node-3");
+    cluster.reconfigure("node-3", "node-3", &[("data", "link".into())]);
+    cluster.reload("node 3 listens");
+    let small = FileSystem::make(&cluster, "400M", "ext4");
+    small.run("fsfreeze --freeze $0");
+    cluster.point_link_at("small");
+    cluster.reload("reloaded: ");
+    cluster.reload("an earlier reload is still checking");
+    small.run("fsfreeze --unfreeze $0");
+    wait_until("it has moved", || cluster.log("node-3").matches("node 3 listens").count() == 3);
+}
+
+#[test]
+fn a_reload_notices_a_link_that_changed_while_its_node_was_opening() {
+    let mut cluster = Cluster::start(TWO_DISKS);
+    let small = FileSystem::make(&cluster, "400M", "ext4");
+    cluster.point_link_at("small");
+    cluster.reconfigure("node-3", "node-3", &[("data", "link".into())]);
+    cluster.reload("node 3 listens");
+    cluster.signal("node-3", Signal::TERM);
+    small.run("fsfreeze --freeze $0");
+    cluster.restart("node-3");
+    let starts = |id| cluster.log("node-3").matches(&format!("node {id} listens")).count();
+    wait_until("the other node runs", || starts(10003) == 2);
+    fs::create_dir(cluster.path("new")).unwrap();
+    cluster.point_link_at("new");
+    small.run("fsfreeze --unfreeze $0");
+    wait_until("it runs on the old disk", || starts(3) == 3);
+    cluster.reload("reloaded: ");
+    wait_until("it moves", || cluster.path("new/store").exists());
+}
+
 #[test]
 fn a_reload_notices_a_new_disk_in_the_old_place() {
     let cluster = Cluster::start(TWO_DISKS);
     let load = cluster.start_load();
     fs::remove_dir_all(cluster.path("node-3")).unwrap();
+    fs::create_dir(cluster.path("node-3")).unwrap();
     cluster.reload("holds 0 replicas");
     cluster.finish(load);
 }

@@ -137,6 +137,12 @@ impl Log {
             .map_or(Index(0), |id| id.index)
     }
 
+    /// The damaged entries after one, in order.
+    pub fn damaged_after(&self, id: EntryId) -> impl Iterator<Item = &Entry> {
+        let later = self.damaged.range(id..).filter(move |&&other| other != id);
+        later.filter_map(|id| self.entries.get(id)).map(|(entry, _)| entry)
+    }
+
     /// The damaged entries of a term history that have yet to be applied.
     pub fn damaged_in<'a>(&'a self, term_history: &'a TermHistory) -> impl Iterator<Item = EntryId> + 'a {
         self.damaged.iter().copied().filter(|id| term_history.keeps(*id) && !self.applied.contains(id.index))
@@ -181,6 +187,15 @@ impl Log {
         let Some((_, health @ Health::Stored)) = self.entries.get_mut(&id) else { return false };
         *health = Health::Damaged;
         self.damaged.insert(id);
+        true
+    }
+
+    /// Notes that a damaged entry's payload has been read after all. Returns whether it was damaged.
+    pub fn clear_damage(&mut self, id: EntryId) -> bool {
+        let Some((_, health @ Health::Damaged)) = self.entries.get_mut(&id) else { return false };
+        *health = Health::Stored;
+        self.damaged.remove(&id);
+        self.mark(id, Health::Stored);
         true
     }
 

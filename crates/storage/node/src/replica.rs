@@ -8,6 +8,7 @@ mod block_repair;
 mod client;
 mod digest;
 mod effects;
+mod entry_recheck;
 mod info;
 mod invariants;
 mod live_reads;
@@ -68,6 +69,7 @@ pub(crate) struct Replica {
     resync_sender: ResyncSender,
     resync_receiver: ResyncReceiver,
     repair: BlockRepair,
+    recheck: entry_recheck::EntryRecheck,
     quorum: QuorumWatch,
     watchdog: Watchdog,
     leader_choice: LeaderChoice,
@@ -113,6 +115,7 @@ impl Replica {
             resync_sender: ResyncSender::new(info),
             resync_receiver: ResyncReceiver::new(info),
             repair: BlockRepair::new(info),
+            recheck: Default::default(),
             quorum: QuorumWatch::default(),
             watchdog: Watchdog::default(),
             leader_choice: LeaderChoice::new(context.now),
@@ -183,11 +186,11 @@ impl Replica {
         let is_stuck = self.watchdog.advance(turn, self.chunk, &self.group, &self.resync_sender);
         let grade = if is_stuck { Grade::Stuck } else { turn.context.health.grade() };
         self.leader_choice.advance(turn, self.chunk, &mut self.group, grade, self.resync_sender.is_active());
-        if self.timer.has_run_out(turn.context.now, self.group.term())
+        let has_timed_out = self.timer.has_run_out(turn.context.now, self.group.term())
             && !self.leader_choice.has_head_start(turn.context, &self.group)
             // A new term would have the same entries sent again, behind those that it makes useless.
-            && !self.group.awaited_suppliers().any(|it| turn.context.peers.is_supplying(it.node, turn.context.now))
-        {
+            && !self.group.awaited_suppliers().any(|it| turn.context.peers.is_supplying(it.node, turn.context.now));
+        if has_timed_out {
             self.timer.note_timeout(&self.group);
             self.group.handle_timeout(&turn.links(self.chunk));
         }
@@ -207,6 +210,9 @@ impl Replica {
             }
         }
         self.fresh.clear();
+        if has_timed_out {
+            self.recheck.start(turn.context, self.info(), &self.group);
+        }
         if self.group.leader().is_some_and(|leader| leader != self.group.id()) {
             self.resync_sender.forget_interrupted();
         }
@@ -260,7 +266,9 @@ impl Replica {
         result: Result<Bytes, Damage>,
         crc: Option<u32>,
     ) {
-        if let Err(Damage(ranges)) = &result {
+        if let Err(Damage(ranges)) = &result
+            && !matches!(purpose, ReadPurpose::Recheck(_))
+        {
             tracing::warn!(chunk = %self.chunk, ?ranges, "found damage");
             turn.context.meters.counters.damage_found += 1;
             match &purpose {
@@ -296,6 +304,10 @@ impl Replica {
             (ReadPurpose::Intent { pass, .. }, bytes) => self.resync_sender.on_intent_read(pass, bytes),
             (ReadPurpose::Repair { to, request, stamp }, bytes) => {
                 self.repair.reply(turn, &self.group, to, request, bytes.map(|bytes| (stamp, bytes)))
+            }
+            (ReadPurpose::Recheck(entry), bytes) => {
+                bytes.inspect(|_| self.group.handle_readable(entry));
+                self.recheck.read_after(turn.context, self.info(), &self.group, entry);
             }
             (ReadPurpose::Entry { .. }, None)
             | (ReadPurpose::Scrub(_) | ReadPurpose::DiskCheck | ReadPurpose::Salvage(_), _) => {}

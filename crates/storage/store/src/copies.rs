@@ -3,6 +3,7 @@
 use parvol_io::Disk;
 use parvol_types::Range;
 
+use crate::index::LeafKey;
 use crate::layout::{Extent, byte_range, sector_bytes, sectors};
 use crate::{Store, View};
 
@@ -29,6 +30,11 @@ impl<D: Disk> Store<D> {
     /// The extents of a range, if each of its sectors is in a piece.
     fn covering_extents(&mut self, view: View, range: Range) -> Option<Vec<Extent>> {
         let (layers, mut extents) = (Vec::from_iter(self.layers(view)), Vec::new());
+        // A repair comes back only after a pause, or with a peer's answer.
+        for &layer in &layers {
+            let firsts = self.state.index.layer(layer).overlapping(&sectors(range)).map(|(first, _)| first);
+            Vec::from_iter(firsts).into_iter().for_each(|first| self.load_and_keep(LeafKey { layer, first }));
+        }
         self.walk_extents(&layers, sectors(range), |extent| extents.push(extent));
         let stored = extents.iter().filter(|extent| extent.piece.is_stored());
         (stored.map(|extent| extent.span().len()).sum::<usize>() == sectors(range).len()).then_some(extents)

@@ -11,7 +11,7 @@ use std::io;
 use parvol_io::Disk;
 
 use crate::Store;
-use crate::index::{Leaf, LeafKey, MOST_INLINE_CHANGES};
+use crate::index::MOST_INLINE_CHANGES;
 use crate::layout::{Run, blocks_for};
 use crate::record::encode;
 use crate::sweep::Cursor;
@@ -40,13 +40,7 @@ impl<D: Disk> Store<D> {
 
     /// Frees the pages of the leaves that the journal can describe in less space.
     fn drop_small_pages(&mut self) -> io::Result<()> {
-        let index = &self.state.index;
-        let next = |(key, _): &(LeafKey, _)| index.leaf_from(LeafKey { first: key.span().end, ..*key });
-        let is_small = |leaf: &Leaf| {
-            leaf.saved.page.as_ref().is_some_and(|page| usize::from(page.extents) <= MOST_INLINE_CHANGES)
-        };
-        let leaves = std::iter::successors(index.leaf_from(LeafKey::default()), next);
-        let keys: Vec<_> = leaves.filter(|(_, leaf)| is_small(leaf)).map(|(key, _)| key).collect();
+        let keys = self.state.index.leaves_with_page(|page| usize::from(page.extents) <= MOST_INLINE_CHANGES);
         for keys in keys.chunks(LEAVES_PER_COMMIT) {
             for &key in keys {
                 if self.settle_leaf(key).is_none() {

@@ -501,11 +501,7 @@ impl<D: Disk> Store<D> {
             let inline = inline_changes(leaf);
             let extents = &mut leaf.cached.as_mut().expect("it was just settled").extents;
             let (added, dropped) = extents.mark(inline.is_none());
-            leaf.page_hides_all = inline.is_none()
-                && extents
-                    .within(key.span())
-                    .next()
-                    .is_some_and(|it| it.is_zero() && it.span() == key.span());
+            leaf.page_hides_all = inline.is_none() && extents.hides_all();
             if let Some(changes) = inline {
                 return (added, dropped, leaf.restate(None, changes));
             }

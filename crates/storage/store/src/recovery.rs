@@ -55,11 +55,16 @@ impl<D: Disk> Store<D> {
         replay(&superblock, &Key::new(superblock.secret), &mut device).map(drop)
     }
 
+    /// Fails on a device that is too small for any store.
+    pub fn check_size(disk: &D) -> Result<(), OpenError> {
+        if disk.is_device() { margins::check_fit(LEAST_BLOCKS, disk) } else { Ok(()) }
+    }
+
     fn start(disk: D, options: Options, overwrite: bool) -> Result<(Self, Recovered), OpenError> {
         options.check()?;
         let mut capacity = options.capacity_bytes / BLOCK_BYTES;
+        Self::check_size(&disk)?;
         if disk.is_device() {
-            margins::check_fit(LEAST_BLOCKS, &disk)?;
             capacity = capacity.min(margins::blocks_between(&disk).into());
         }
         let initial = (options.initial_bytes / BLOCK_BYTES).clamp(LEAST_BLOCKS.into(), capacity);
@@ -115,6 +120,7 @@ impl<D: Disk> Store<D> {
             salvage,
             if superblock.level >= Level::SECOND { options.loss_mark } else { &[] },
         )?;
+        store.recall_hidden_leaves()?;
         let chunks = store.recovered_chunks(&key)?;
         let node_state = store.state.node.clone();
         Ok((store, Recovered { disk: superblock.disk, trust, node_state, chunks }))

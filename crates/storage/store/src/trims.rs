@@ -5,16 +5,19 @@
 //! for each leaf that the snapshot has in its range, and for those it pays when it is accepted.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 
 use parvol_io::Disk;
 use parvol_types::limits::RESERVED_ENTRIES;
 use parvol_types::{ChunkId, Range};
 
 use crate::checkpoint::{reserve_blocks_for, trim_floor_blocks};
-use crate::index::{CHANGE_BYTES, LEAF_SECTORS, LayerId, Leaf, LeafKey};
+use crate::index::{CHANGE_BYTES, LEAF_SECTORS, LayerId, Leaf, LeafKey, LeafPage};
 use crate::layout::{BLOCK_BYTES, Extent, Span, byte_range, sectors};
 use crate::state::HIDDEN_LEAF_BYTES;
 use crate::{Store, View};
+
+const PAGES_READ_AT_ONCE: usize = 64;
 
 impl<D: Disk> Store<D> {
     /// Whether a long trim may be taken on. While a third of the journal's reserve is gone, only one that adds no
@@ -54,6 +57,24 @@ impl<D: Disk> Store<D> {
             }
         }
         leaves
+    }
+
+    /// A trim pays nothing for a leaf that is known to be hidden, and may be applied only after a restart. So a store that
+    /// opens without room to hide such leaves again reads their pages.
+    pub(crate) fn recall_hidden_leaves(&mut self) -> io::Result<()> {
+        let may_hide_all = |page: &LeafPage| page.extents == 1 && page.occupancy.data_bytes == 0;
+        let keys = self.state.index.leaves_with_page(may_hide_all);
+        if self.room_blocks() > reserve_blocks_for(keys.len() as u64 * HIDDEN_LEAF_BYTES) {
+            return Ok(());
+        }
+        keys.chunks(PAGES_READ_AT_ONCE).try_for_each(|keys| {
+            for &key in keys {
+                if self.state.index.leaf(key).is_some_and(|leaf| !leaf.is_loaded()) {
+                    self.load(key);
+                }
+            }
+            self.settle()
+        })
     }
 
     fn may_grow_state(&self, bytes: u64) -> bool {

@@ -52,6 +52,11 @@ impl DirectDisk {
         Ok(Self { ring: Rc::new(RefCell::new(ring)), sector_bytes, is_device })
     }
 
+    /// Describes the open file or device, wherever its path leads by now.
+    pub fn metadata(&self) -> std::io::Result<std::fs::Metadata> {
+        self.ring.borrow().file().metadata()
+    }
+
     /// Blocks to allocate whatever a copy has left out of the file or shares with another.
     pub fn restore_allocation(&self) -> Result<(), AllocationError> {
         if self.is_device { Ok(()) } else { allocation::restore(self.ring.borrow().file()) }

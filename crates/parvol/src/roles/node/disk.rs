@@ -39,6 +39,12 @@ impl NodeDisk {
         Ok(Self { path, is_volatile, disk, options })
     }
 
+    /// Fails on a device that is read-only or too small.
+    pub fn check_can_hold_store(&self) -> Result<()> {
+        ensure!(!(self.disk.is_device() && is_read_only(&self.path)), "it is read-only; make it writable");
+        Ok(Store::check_size(&self.disk)?)
+    }
+
     /// The label of this node's store. A blank file is formatted first, and a device never is (C17).
     pub fn identify(&mut self) -> Result<Label> {
         let label = match Label::read(&mut self.disk)? {
@@ -124,11 +130,16 @@ impl Backing {
 
     /// The device, directory or file that a path itself leads to.
     pub fn place_of(path: &Path) -> Option<Self> {
-        let found = fs::metadata(path).ok()?;
-        Some(match found.file_type().is_block_device() {
+        fs::metadata(path).ok().map(Self::from)
+    }
+}
+
+impl From<fs::Metadata> for Backing {
+    fn from(found: fs::Metadata) -> Self {
+        match found.file_type().is_block_device() {
             true => Self::Device(found.rdev()),
             false => Self::File { device: found.dev(), inode: found.ino() },
-        })
+        }
     }
 }
 
@@ -211,4 +222,14 @@ fn store_file(data: &Path) -> Result<PathBuf> {
         File::open(parent)?.sync_all()?;
     }
     Ok(data.join(STORE_FILE))
+}
+
+pub fn sysfs_directory(device: &Path) -> Option<PathBuf> {
+    let number = device.metadata().ok()?.rdev();
+    Some(format!("/sys/dev/block/{}:{}", rustix::fs::major(number), rustix::fs::minor(number)).into())
+}
+
+/// The kernel lets such a device be opened for writing, and fails only the writes.
+fn is_read_only(device: &Path) -> bool {
+    sysfs_directory(device).is_some_and(|it| fs::read(it.join("ro")).is_ok_and(|flag| flag.starts_with(b"1")))
 }

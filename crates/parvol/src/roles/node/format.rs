@@ -3,7 +3,7 @@
 
 use std::fs;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -68,7 +68,7 @@ fn choose(mut disks: Vec<DiskConfig>, ids: &[u32], force: bool) -> Result<Vec<Di
 }
 
 fn check(disk: &mut NodeDisk, force: bool) -> Result<()> {
-    ensure!(!(disk.disk.is_device() && is_read_only(&disk.path)), "it is read-only; make it writable");
+    disk.check_can_hold_store()?;
     if disk.disk.is_device()
         && let Ok(Some(old)) = Label::read(&mut disk.disk)
     {
@@ -160,18 +160,8 @@ fn first_data(disk: &mut impl Disk) -> Result<Option<u64>> {
     Ok(None)
 }
 
-fn sysfs_directory(device: &Path) -> Option<PathBuf> {
-    let number = device.metadata().ok()?.rdev();
-    Some(format!("/sys/dev/block/{}:{}", rustix::fs::major(number), rustix::fs::minor(number)).into())
-}
-
-/// The kernel lets such a device be opened for writing, and fails only the writes.
-fn is_read_only(device: &Path) -> bool {
-    sysfs_directory(device).is_some_and(|it| fs::read(it.join("ro")).is_ok_and(|flag| flag.starts_with(b"1")))
-}
-
 fn has_partitions(device: &Path) -> bool {
-    let Some(directory) = sysfs_directory(device) else { return false };
+    let Some(directory) = disk::sysfs_directory(device) else { return false };
     fs::read_dir(directory)
         .into_iter()
         .flatten()

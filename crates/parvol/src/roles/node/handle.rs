@@ -27,7 +27,8 @@ pub struct NodeHandle {
     waker: Waker,
     /// What `data` led to when the node began to open it, and the store that it then opened.
     place: OnceLock<Option<Backing>>,
-    backing: OnceLock<Option<Backing>>,
+    backing: OnceLock<Backing>,
+    has_served: OnceLock<()>,
     stop_by: OnceLock<Instant>,
 }
 
@@ -35,8 +36,8 @@ impl NodeHandle {
     pub fn new(plan: NodePlan) -> Result<(Arc<Self>, Receiver<Request>)> {
         let waker = Waker::new()?;
         let (mailbox, requests) = Mailbox::with_waker(waker.clone());
-        let (place, backing, stop_by) = Default::default();
-        Ok((Arc::new(Self { plan, mailbox, waker, place, backing, stop_by }), requests))
+        let (place, backing, has_served, stop_by) = Default::default();
+        Ok((Arc::new(Self { plan, mailbox, waker, place, backing, has_served, stop_by }), requests))
     }
 
     pub fn mailbox(&self) -> Mailbox<Request> {
@@ -51,12 +52,25 @@ impl NodeHandle {
         self.place.set(Backing::place_of(&self.plan.disk.data)).ok();
     }
 
-    pub fn note_opened(&self) {
-        self.backing.set(Backing::of(&self.plan.disk.data)).ok();
+    pub fn note_opened(&self, backing: Backing) {
+        self.backing.set(backing).ok();
+    }
+
+    pub fn note_serving(&self) {
+        self.has_served.set(()).ok();
+    }
+
+    pub fn has_served(&self) -> bool {
+        self.has_served.get().is_some()
+    }
+
+    /// Whether its `data` has been seen to exist.
+    pub fn has_found_data(&self) -> bool {
+        self.backing.get().is_some() || self.place.get().is_some_and(Option::is_some)
     }
 
     pub fn has_open(&self, backing: Backing) -> bool {
-        self.backing.get() == Some(&Some(backing))
+        self.backing.get() == Some(&backing)
     }
 
     /// Whether `data` no longer leads to the store that the node has open, or is opening. On a hung disk this may never
@@ -67,7 +81,7 @@ impl NodeHandle {
             std::thread::sleep(STOP_TIMEOUT);
         }
         match (self.backing.get(), self.place.get()) {
-            (Some(opened), _) => *opened != Backing::of(&self.plan.disk.data),
+            (Some(opened), _) => Some(*opened) != Backing::of(&self.plan.disk.data),
             (None, Some(opening)) => opening.is_some() && *opening != place,
             // The node hangs in a lookup that has just worked here.
             (None, None) => true,

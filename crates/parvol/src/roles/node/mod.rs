@@ -52,10 +52,10 @@ fn run_node(handle: &NodeHandle, requests: Receiver<Request>) -> Result<()> {
         return Ok(());
     }
     let mut reactor = Reactor::with_waker(handle.waker()).context("cannot start the event loop")?;
-    let (mut node, label) = start::open(plan, &mut reactor)?;
+    let (mut node, label, backing) = start::open(plan, &mut reactor)?;
     // However this ends, the sockets close before the node is dropped, which waits for its disk.
     let (mut reactor, requests) = (reactor, requests);
-    handle.note_opened();
+    handle.note_opened(backing);
     plan.shared.revocations.extend(node.revoked());
     security::watch(plan.credential.as_ref())?;
     if handle.is_stopping() {
@@ -81,6 +81,7 @@ fn run_node(handle: &NodeHandle, requests: Receiver<Request>) -> Result<()> {
         config.id, config.listen
     );
     let control = Control::start(link.clone(), reporter, handle.mailbox())?;
+    handle.note_serving();
 
     let failed = |error| plan.shared.retired.note(&label, &error);
     let tls = TlsTransport::new(plan.credential.as_ref().map(Credential::latest), None, Callers::Cluster);

@@ -10,6 +10,7 @@ use parvol_api::server_link::ServerLink;
 use parvol_tls::{Credential, Revocations, Role};
 use parvol_types::ServerId;
 
+use super::preflight::Checks;
 use super::retirement::RetiredDisks;
 use crate::cli::Global;
 use crate::config::{self, DiskConfig, ServerConfig};
@@ -20,6 +21,7 @@ pub struct Shared {
     pub id: ServerId,
     pub config: ServerConfig,
     pub retired: RetiredDisks,
+    pub checks: Checks,
     pub revocations: Revocations,
     pub link: Arc<ServerLink>,
     host: String,
@@ -31,6 +33,7 @@ impl Shared {
             id: ServerId(rand::random()),
             config: config.fixed_keys(),
             retired: RetiredDisks::new(retired_dir),
+            checks: Checks::default(),
             revocations: Revocations::default(),
             link: ServerLink::new(),
             host: config.host.clone().unwrap_or_else(process::host_name),

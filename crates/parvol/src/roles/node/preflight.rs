@@ -3,18 +3,39 @@
 use std::fs::{self, File};
 use std::io::{Seek, SeekFrom};
 use std::net::{SocketAddr, TcpListener};
-use std::sync::{Arc, mpsc};
+use std::path::Path;
+use std::sync::{Arc, Mutex, Weak, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use parvol_io::{Reactor, mailbox};
-use parvol_store::Store;
+use parvol_store::{Store, advice};
 
 use super::disk::{self, Backing, NodeDisk};
 use super::handle::NodeHandle;
 use super::plan::NodePlan;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The disks that are being checked. A check locks its store, so a second one could keep the node from starting there.
+#[derive(Default)]
+pub struct Checks(Mutex<Vec<Weak<Backing>>>);
+
+/// Keeps other checks away from a disk until it is dropped.
+pub type CheckGuard = Option<Arc<Backing>>;
+
+impl Checks {
+    /// On a hung disk this may never return.
+    pub fn begin(&self, data: &Path) -> Result<CheckGuard> {
+        let Some(place) = Backing::place_of(data).map(Arc::new) else { return Ok(None) };
+        let mut places = self.0.lock().expect("no holder panics");
+        places.retain(|other| other.strong_count() > 0);
+        let is_free = places.iter().filter_map(Weak::upgrade).all(|other| other != place);
+        ensure!(is_free, "an earlier reload is still checking {}", data.display());
+        places.push(Arc::downgrade(&place));
+        Ok(Some(place))
+    }
+}
 
 /// Fails if a plan would stop a running node and could not start in its place. One that stops none is left to fail
 /// by itself, so that a broken disk does not hold up the others.
@@ -31,7 +52,8 @@ pub fn check(plans: &[NodePlan], running: &[Arc<NodeHandle>]) -> Result<()> {
         let (sender, verdict) = mpsc::channel();
         // The disk may hang.
         mailbox::spawn("check reload", move || {
-            sender.send(check_one(&plan, &running)).ok();
+            let guard = plan.shared.checks.begin(&plan.disk.data);
+            sender.send(guard.and_then(|_guard| check_one(&plan, &running))).ok();
         })?;
         let verdict = verdict.recv_timeout(TIMEOUT).context("its `data` does not answer").flatten();
         verdict.with_context(|| format!("node {id} could not start"))?;
@@ -39,13 +61,27 @@ pub fn check(plans: &[NodePlan], running: &[Arc<NodeHandle>]) -> Result<()> {
     Ok(())
 }
 
-/// Fails if the node could not start once those in its way have stopped. On a hung disk this may never return.
-pub fn check_one(plan: &NodePlan, running: &[Arc<NodeHandle>]) -> Result<()> {
-    for old in running.iter().map(|node| &node.plan).filter(|old| old.disk.conflict(&plan.disk).is_some()) {
-        check_credential(plan, old)?;
+/// Checks the disk that a node's unchanged `data` now leads to, if that is another. The guard must be kept until the node
+/// has been told to stop. On a hung disk this may never return.
+pub fn check_swapped(
+    node: &NodeHandle,
+    plan: &NodePlan,
+    running: &[Arc<NodeHandle>],
+) -> Result<Option<CheckGuard>> {
+    if !node.is_swapped() {
+        return Ok(None);
+    }
+    let guard = plan.shared.checks.begin(&plan.disk.data)?;
+    (!node.is_stopping()).then(|| check_one(plan, running).map(|()| guard)).transpose()
+}
+
+/// Fails if the node could not start once those in its way have stopped.
+fn check_one(plan: &NodePlan, running: &[Arc<NodeHandle>]) -> Result<()> {
+    for old in running.iter().filter(|old| old.plan.disk.conflict(&plan.disk).is_some()) {
+        check_credential(plan, &old.plan)?;
         let data = &plan.disk.data;
         ensure!(
-            *data == old.disk.data || disk::is_device(data)? || data.exists(),
+            *data == old.plan.disk.data && !old.has_found_data() || disk::is_device(data)? || data.exists(),
             "{} does not exist; correct `data`, or make that directory to start the node empty there",
             data.display()
         );
@@ -103,6 +139,8 @@ fn check_disk(plan: &NodePlan, running: &[Arc<NodeHandle>]) -> Result<()> {
         let mut reactor = Reactor::new()?;
         let mut disk = NodeDisk::claim(&plan.shared.config, config, &mut reactor)?;
         disk.identify().and_then(|label| plan.shared.retired.check(&label)).with_context(cannot)?;
+        disk.check_can_hold_store().with_context(cannot)?;
+        disk.restore_allocation(|error| anyhow!(advice(error))).with_context(cannot)?;
         return Store::check(disk.disk).with_context(cannot);
     };
     let owner = holder.plan.disk.id;

@@ -1,7 +1,8 @@
 //! A server's main thread, which starts and stops a thread for each disk and never touches a disk itself.
 //!
 //! A node that fails stays down until a reload. The process ends with its last node, and in the same way, so a
-//! server of one disk leaves every decision to its service manager.
+//! server of one disk leaves every decision to its service manager. But a reload never ends the process: if a node that it starts
+//! fails before it has served, the server waits for the next reload.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -19,7 +20,7 @@ use tracing::{error, error_span, info, warn};
 use super::control::Request;
 use super::handle::{self, NodeHandle, STOP_TIMEOUT};
 use super::plan::{NodePlan, Shared};
-use super::preflight;
+use super::preflight::{self, CheckGuard};
 use crate::cli::Global;
 use crate::config::ServerConfig;
 use crate::process::{self, PidFile};
@@ -36,7 +37,7 @@ enum Event {
     Reload,
     Measure(SyncSender<BTreeMap<NodeId, Option<Arc<NodeHandle>>>>),
     /// The node's `data` now leads to another disk.
-    Swapped(Arc<NodeHandle>),
+    Swapped(Arc<NodeHandle>, CheckGuard),
     Ended(Arc<NodeHandle>, Outcome),
 }
 
@@ -105,6 +106,8 @@ struct Server {
     due: BTreeSet<NodeId>,
     running: BTreeMap<NodeId, Arc<NodeHandle>>,
     crashed_at: BTreeMap<NodeId, Instant>,
+    /// The nodes that a reload has started or will start, until they end after having served.
+    reloaded: BTreeSet<NodeId>,
     /// How the process will end.
     outcome: Outcome,
     sender: Sender<Event>,
@@ -113,11 +116,22 @@ struct Server {
 
 impl Server {
     fn new(run_node: RunNode) -> Self {
-        let ((sender, events), (wanted, due, running, crashed_at)) = (mpsc::channel(), Default::default());
-        Self { run_node, wanted, due, running, crashed_at, outcome: Outcome::Stopped, sender, events }
+        let ((sender, events), (wanted, due, running, crashed_at, reloaded)) =
+            (mpsc::channel(), Default::default());
+        Self {
+            run_node,
+            wanted,
+            due,
+            running,
+            crashed_at,
+            reloaded,
+            outcome: Outcome::Stopped,
+            sender,
+            events,
+        }
     }
 
-    /// Returns once no node runs.
+    /// Returns once no node runs or waits for another reload.
     fn supervise(mut self, reload: impl Fn() -> Result<Vec<NodePlan>>) -> Outcome {
         while self.step(&reload) {}
         self.outcome
@@ -127,7 +141,7 @@ impl Server {
     fn step(&mut self, reload: impl Fn() -> Result<Vec<NodePlan>>) -> bool {
         self.abandon_overdue();
         self.start_due();
-        if self.running.is_empty() {
+        if self.running.is_empty() && self.reloaded.is_empty() {
             return false;
         }
         let timeout = self.running.values().filter_map(|node| node.time_left()).min();
@@ -135,20 +149,28 @@ impl Server {
             Ok(Event::Stop) => self.reconcile(Vec::new()),
             Ok(Event::Reload) if !self.wanted.is_empty() => {
                 match reload().and_then(|plans| self.check(plans)) {
-                    Ok(plans) => self.reconcile(plans),
+                    Ok(plans) => {
+                        self.reconcile(plans);
+                        self.reloaded.extend(&self.due);
+                    }
                     Err(error) => error!("nothing was reloaded: {error:#}"),
                 }
             }
             Ok(Event::Measure(reply)) => {
                 reply.send(self.wanted.keys().map(|id| (*id, self.running.get(id).cloned())).collect()).ok();
             }
-            Ok(Event::Swapped(node)) if self.is_current(&node) => {
+            Ok(Event::Swapped(node, _guard)) if self.is_current(&node) && !node.is_stopping() => {
                 node.stop();
                 self.due.insert(node.plan.disk.id);
+                self.reloaded.insert(node.plan.disk.id);
             }
             Ok(Event::Ended(node, outcome)) if self.is_current(&node) => {
-                self.running.remove(&node.plan.disk.id);
-                self.on_ended(node.plan.disk.id, outcome);
+                let id = node.plan.disk.id;
+                self.running.remove(&id);
+                if node.has_served() && !self.due.contains(&id) {
+                    self.reloaded.remove(&id);
+                }
+                self.on_ended(id, outcome);
             }
             _ => {}
         }
@@ -165,6 +187,7 @@ impl Server {
     fn reconcile(&mut self, plans: Vec<NodePlan>) {
         self.wanted = plans.into_iter().map(|plan| (plan.disk.id, plan)).collect();
         self.due = self.wanted.keys().copied().collect();
+        self.reloaded.retain(|id| self.wanted.contains_key(id));
         for (id, node) in &self.running {
             if self.wanted.get(id).is_none_or(|plan| plan.disk != node.plan.disk) {
                 node.stop();
@@ -173,10 +196,10 @@ impl Server {
                 let (node, events) = (node.clone(), self.sender.clone());
                 let (plan, running) =
                     (self.wanted[id].clone(), Vec::from_iter(self.running.values().cloned()));
-                let check = move || match node.is_swapped().then(|| preflight::check_one(&plan, &running)) {
-                    Some(Ok(())) => _ = events.send(Event::Swapped(node)),
-                    Some(Err(error)) => error!("node {} stays on its old disk: {error:#}", plan.disk.id),
-                    None => {}
+                let check = move || match preflight::check_swapped(&node, &plan, &running) {
+                    Ok(Some(guard)) => _ = events.send(Event::Swapped(node, guard)),
+                    Ok(None) => {}
+                    Err(error) => error!("node {} stays on its old disk: {error:#}", plan.disk.id),
                 };
                 mailbox::spawn("check disk", check)
                     .unwrap_or_else(|error| warn!("cannot check whether node {id} has a new disk: {error}"));
@@ -234,7 +257,7 @@ impl Server {
     }
 
     fn on_ended(&mut self, id: NodeId, outcome: Outcome) {
-        let is_last = self.running.is_empty() && self.due.is_empty();
+        let is_last = self.running.is_empty() && self.due.is_empty() && self.reloaded.is_empty();
         match outcome {
             Outcome::Stopped => {}
             _ if (is_last || self.wanted.is_empty()) && matches!(self.outcome, Outcome::Stopped) => {

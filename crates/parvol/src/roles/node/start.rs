@@ -12,7 +12,7 @@ use parvol_node::{Config, HostId, Node, OpenError};
 use parvol_store::{Label, OpenError as StoreError};
 use tracing::warn;
 
-use super::disk::NodeDisk;
+use super::disk::{Backing, NodeDisk};
 use super::plan::NodePlan;
 use super::{control, device_lock};
 use crate::config::Ordering;
@@ -27,7 +27,7 @@ const IF_REFUSED: &str = "to use this disk, make sure that the other process has
      with --replace; otherwise keep its data until `parvol status` is ok without it";
 
 /// Opens the node's store, trying again for a while if its disk fails to read.
-pub fn open(plan: &NodePlan, reactor: &mut Reactor) -> Result<(Node, Label)> {
+pub fn open(plan: &NodePlan, reactor: &mut Reactor) -> Result<(Node, Label, Backing)> {
     for _ in 1..OPEN_ATTEMPTS {
         match try_open(plan, reactor, false) {
             Err(error) if is_read_error(&error) => warn!("trying again: {error:#}"),
@@ -43,7 +43,7 @@ fn is_read_error(error: &anyhow::Error) -> bool {
         || matches!(error.downcast_ref(), Some(OpenError::Store(StoreError::Unreadable { .. })))
 }
 
-fn try_open(plan: &NodePlan, reactor: &mut Reactor, is_last_attempt: bool) -> Result<(Node, Label)> {
+fn try_open(plan: &NodePlan, reactor: &mut Reactor, is_last_attempt: bool) -> Result<(Node, Label, Backing)> {
     let config = &plan.disk;
     let mut disk = NodeDisk::claim(&plan.shared.config, config, reactor)?;
     let settings = Config { is_volatile: disk.is_volatile, ..settings(plan) };
@@ -55,6 +55,7 @@ fn try_open(plan: &NodePlan, reactor: &mut Reactor, is_last_attempt: bool) -> Re
     plan.shared.retired.check(&label).context(cannot.clone())?;
     let failed = |error: &std::io::Error| plan.shared.retired.note(&label, error);
     disk.restore_allocation(failed).context(cannot.clone())?;
+    let backing = disk.disk.metadata().context(cannot.clone())?.into();
     disk.options.skips_bad_sectors = is_last_attempt;
     let opened = Node::open(settings, disk.disk, disk.options, now()).map_err(|error| match error {
         OpenError::Store(StoreError::Io(error)) => failed(&error),
@@ -72,7 +73,7 @@ fn try_open(plan: &NodePlan, reactor: &mut Reactor, is_last_attempt: bool) -> Re
     if settings.is_volatile {
         warn!("{} is in memory: NOTHING WRITTEN THERE IS DURABLE", disk.path.display());
     }
-    Ok((node, label))
+    Ok((node, label, backing))
 }
 
 /// Sends the first heartbeat before the node serves, because only a manager can know that another copy

@@ -4,7 +4,7 @@ use parvol_types::{EntryId, ReplicaId};
 
 use super::divergence::successor;
 use super::{Group, Role, send};
-use crate::Body;
+use crate::{Body, Entry};
 
 impl Group {
     /// Whether an entry's payload is known to be bad.
@@ -22,6 +22,24 @@ impl Group {
         if self.wants(id) {
             let others = self.chunk_state.members.all().filter(|&member| member != self.me);
             self.effects.extend(others.map(|to| send(self.term, to, Body::Fetch(id))));
+        }
+    }
+
+    /// The first damaged entry after `id` that can hold the group up, because the blocks do not show it.
+    pub fn next_needed_damage(&self, id: EntryId) -> Option<&Entry> {
+        self.log.damaged_after(id).find(|it| !self.log.applied.contains(it.id.index) || self.wants(it.id))
+    }
+
+    /// The payload of an entry that was taken for damaged has been read back, and matches its checksum.
+    pub fn handle_readable(&mut self, id: EntryId) {
+        if self.log.clear_damage(id)
+            && let Role::Follower(follower) = &mut self.role
+        {
+            follower.owes_ack = true;
+            if self.next_needed_damage(EntryId::default()).is_none() {
+                // It may be the only one that can win.
+                self.withdrawn = 0;
+            }
         }
     }
 

@@ -41,6 +41,8 @@ pub(crate) enum ReadPurpose {
         to: ReplicaId,
         message: Message,
     },
+    /// The payload of an entry that could not be read before.
+    Recheck(EntryId),
     /// Blocks that a pass of a resync will send.
     Piece {
         pass: u64,

@@ -1,6 +1,7 @@
 //! Damage to one part of a node holds up nothing else (C10).
 
 use parvol_client::{Reply, Request};
+use parvol_io::virt::Failure;
 use parvol_store::{Options, Store};
 use parvol_types::limits::MIN_CHUNK_BYTES;
 use parvol_types::{ChunkId, NodeId, Range, VolumeId};
@@ -33,6 +34,29 @@ fn serves_after_damage_beside_a_trim(is_page_cut: bool) -> bool {
 #[test]
 fn a_follower_that_is_behind_repairs_a_page_that_has_not_changed() {
     assert!(serves_after_damage_beside_a_trim(false));
+}
+
+/// Bug 1324.
+#[test]
+fn a_follower_that_is_behind_repairs_a_leader_whose_index_has_no_cache() {
+    let mut cluster = Cluster::start(1, |config| config.group.retain_entries = 16);
+    cluster.kill(0);
+    cluster.machines[0].index_memory_bytes = 0;
+    cluster.boot(0);
+    cluster.settle();
+    let damaged = || (0..10).map(|leaf| leaf * 256);
+    cluster.write(damaged().flat_map(|page| [page, page + 8]));
+    cluster.run_within(5 * SECOND, |_| false);
+    cluster.kill(1);
+    damaged().for_each(|page| cluster.trim(page + 8..page + 9));
+    cluster.write(3000..3200);
+    cluster.run_within(20 * SECOND, |_| false);
+    damaged().for_each(|page| cluster.damage(0, page));
+    cluster.kill(2);
+    cluster.boot_trusted(1);
+    cluster.submit(Request::Write { offset: 4000 * PAGE, data: vec![1; 512].into() });
+    assert_eq!(cluster.reply_within(30 * SECOND), Some(Reply::Done));
+    cluster.read_back();
 }
 
 /// Bug 732.
@@ -85,4 +109,22 @@ fn a_node_runs_without_a_replica_whose_state_makes_no_sense_and_keeps_its_data()
 
     let store = stop_and_open(&mut cluster);
     assert!(store.contents(BAD).unwrap().state == "\x04nonsense" && store.data_bytes(BAD) == PAGE);
+}
+
+/// Bug 1320. Only machine 1 is left with the last entries, and it cannot read them when the election asks.
+#[test]
+fn a_chunk_elects_a_leader_once_a_disk_reads_its_entries_again() {
+    let mut cluster = Cluster::start(1, |_| {});
+    cluster.write(0..1);
+    cluster.machines[0].host.cut_to(&cluster.machines[2].host);
+    cluster.write(1..20);
+    cluster.run_within(SECOND / 10, |_| false);
+    cluster.machines[1].drive.fail(Failure::Reads);
+    cluster.cut_power(0);
+    cluster.submit(Request::Read(Range::new(3 * PAGE, PAGE)));
+    assert!(cluster.reply_within(5 * SECOND).is_none() && cluster.counters(1).damage_found > 0);
+    cluster.machines[1].drive.heal();
+    assert!(cluster.reply_within(10 * SECOND) == Some(Reply::Data(cluster.page(3))));
+    cluster.write(20..21);
+    cluster.read_back();
 }

@@ -152,6 +152,11 @@ impl LeafExtents {
         self.base_stamp
     }
 
+    /// Whether one zero extent covers the whole leaf.
+    pub fn hides_all(&self) -> bool {
+        self.within(self.span()).next().is_some_and(|it| it.is_zero() && it.span() == self.span())
+    }
+
     pub fn occupancy(&self) -> Occupancy {
         self.occupancy
     }

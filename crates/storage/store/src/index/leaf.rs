@@ -134,7 +134,7 @@ pub struct Leaf {
     pub must_write: bool,
     /// Whether to write it if that takes no more space than it frees.
     pub should_condense: bool,
-    /// Whether its page is known to be one zero extent over all of it. A restart forgets that.
+    /// Whether its page is known to be one zero extent over all of it. It is learnt when the page is written or read.
     pub page_hides_all: bool,
     /// Zero unless the last read of its page failed. It then counts the retries at which the disk read other blocks.
     pub failed_reads: u16,
@@ -230,6 +230,7 @@ impl Leaf {
 
     /// Takes the extents of its page.
     pub fn load(&mut self, extents: LeafExtents, is_stand_in: bool) {
+        self.page_hides_all |= extents.hides_all();
         self.cached = Some(Box::new(Cached {
             extents,
             applied: 0,

@@ -178,6 +178,16 @@ impl BlockIndex {
         })
     }
 
+    /// The leaves of all layers that have a wanted page.
+    pub fn leaves_with_page(&self, is_wanted: impl Fn(&LeafPage) -> bool) -> Vec<LeafKey> {
+        let next = |(key, _): &(LeafKey, _)| self.leaf_from(LeafKey { first: key.span().end, ..*key });
+        let leaves = std::iter::successors(self.leaf_from(LeafKey::default()), next);
+        leaves
+            .filter(|(_, leaf)| leaf.saved.page.as_ref().is_some_and(&is_wanted))
+            .map(|(key, _)| key)
+            .collect()
+    }
+
     /// Changes a leaf, making it if need be, and keeps the totals and the queues in step.
     pub fn edit<T>(&mut self, key: LeafKey, change: impl FnOnce(&mut Leaf) -> T) -> T {
         let layer = self.layers.entry(key.layer).or_default();

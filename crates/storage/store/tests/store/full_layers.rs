@@ -103,6 +103,26 @@ fn trims_between_snapshots_hide_a_leaf_only_once() {
     assert!(read(&mut rig, Some(FIRST), 7 * LEAF, BLOCK) == vec![1; BLOCK as usize]);
 }
 
+/// Bug 1322. The trim is accepted for nothing before a restart, and applied after it.
+#[test]
+fn a_full_store_knows_after_a_restart_which_leaves_are_hidden() {
+    let mut rig = thin(32 * MIB, 1000);
+    // Without memory for changes, each leaf gets a page.
+    rig.options.index_memory_bytes = 0;
+    rig.reopen();
+    rig.store().zero(CHUNK, Range::ALL, Index(2));
+    rig.store().freeze(CHUNK, &[LayerName(2)]);
+    settle(&mut rig);
+    fill(&mut rig);
+    settle(&mut rig);
+    assert!(rig.store().has_room_for_trim(CHUNK, Range::ALL));
+    rig.reopen();
+    rig.store().zero(CHUNK, Range::ALL, Index(3));
+    let added = rig.store().layer_extents(CHUNK.into(), Range::ALL).found;
+    settle(&mut rig);
+    assert!(added.is_empty());
+}
+
 /// Bug 724.
 #[test]
 fn a_merge_of_leaves_with_cut_pieces_needs_no_page() {
