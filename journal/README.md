@@ -264,7 +264,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [130](bugs/130-copy-over-a-slow-link.md): A copy over a slow link may never end.
 - [131](bugs/131-simulator-waits-for-a-volume.md): The simulator could wait for ever to create a volume.
 - [132](bugs/132-split-vote-after-a-pause.md): A split vote left a paused leader's chunk without a leader for up to two seconds.
-- [133](bugs/133-last-twentieth-of-a-node.md): A replica stays behind on a full node although another node has room for it. **Open.**
+- [133](bugs/133-last-twentieth-of-a-node.md): A replica stays behind on a full node although another node has room for it.
 - [140](bugs/140-restored-gateway.md): A gateway that was restored with its memory had writes acknowledged that were never stored.
 - [141](bugs/141-parked-request-starts-an-election.md): A parked request could start an election whose effects were not carried out.
 - [142](bugs/142-vouched-full-follower.md): A full follower that the owner had vouched for could never join.
@@ -563,6 +563,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1272](bugs/1272-advice-destroys-the-last-copy.md): Beside a replica that kept lost writes, the only advice destroyed them.
 - [1273](bugs/1273-keeper-of-lost-writes-removed.md): A node that kept lost writes was removed without a warning, and then named for ever.
 - [1274](bugs/1274-election-awaits-a-reset-connection.md): A candidate waited 40 s for entries on a connection that had been reset.
+- [1245](bugs/1245-unmade-replica-and-a-new-manager.md): A chunk that one node never made waits if the manager changes before a late node returns. **Open.**
 - [1030](bugs/1030-repeat-stalls-the-merge.md): No election ended once a restored leader had logged one write twice.
 - [1031](bugs/1031-hand-over-restarts-a-takeover.md): Hand-overs made a takeover's roll call start again and again.
 - [1032](bugs/1032-slow-voter-replaced-late.md): A voter that was too slow to catch up was replaced only after nine copies.
@@ -592,9 +593,9 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1061](bugs/1061-increment-on-the-damaged-twin.md): An increment could build on the damaged one of two twins.
 - [790](bugs/790-restart-refused-needlessly.md): A service's restart can be refused although the volume has had no other owner. **Open.**
 - [1062](bugs/1062-delete-during-a-dispute.md): An attached volume could be deleted while a node disputed the metadata.
-- [1063](bugs/1063-unmade-replica-and-a-late-node.md): A chunk that one node never made waits if another misses the recovery. **Open.**
-- [1064](bugs/1064-twin-without-a-manager.md): A duplicate node on an empty disk is accepted if it starts while no manager answers. **Open.**
-- [1065](bugs/1065-returned-disk-and-a-long-timeout.md): With a long `peer_timeout`, a disk that returns after two were gone waits for an operator. **Open.**
+- [1063](bugs/1063-unmade-replica-and-a-late-node.md): A chunk that one node never made waits if another misses the recovery.
+- [1064](bugs/1064-twin-without-a-manager.md): A duplicate node on an empty disk is accepted if it starts while no manager answers.
+- [1065](bugs/1065-returned-disk-and-a-long-timeout.md): With a long `peer_timeout`, a disk that returns after two were gone waits for an operator.
 - [1300](bugs/1300-format-misses-foreign-data.md): `node format` overwrote data that it had not looked at.
 - [1301](bugs/1301-store-in-memory-behind-a-file-system.md): A store in memory went unnoticed behind FUSE, a network, btrfs or an overlay.
 - [1302](bugs/1302-etcd-in-the-clear.md): A manager sent its metadata across a network in the clear, unasked.

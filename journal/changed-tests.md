@@ -940,3 +940,10 @@ An independent review compared every test that changed between 73bd13a and e4e52
 | Test | The change | Verdict of an independent review |
 |---|---|---|
 | `a_reload_notices_a_new_disk_in_the_old_place` | It makes the empty directory before the reload, since a missing one is now refused ([1321](bugs/1321-reload-ends-server-or-empties-node.md)). | Not reviewed yet. |
+
+## With the fixes of bugs 133 and 1063 to 1065
+
+| Test | The change | Verdict of an independent review |
+|---|---|---|
+| The expected failures of these four | They must now pass. Their steps are the same. | Not reviewed yet. |
+| `a_replica_that_is_behind_on_a_full_node_moves_to_a_slightly_larger_node_or_with_a_drain` | The drain begins before the manager has planned, since the replica would now have moved without it. | Not reviewed yet. |

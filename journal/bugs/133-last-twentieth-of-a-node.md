@@ -1,7 +1,5 @@
 # 133. A replica stays behind on a full node although another node has room for it
 
-**This bug is open.**
-
 ## How it showed
 The last recipe for full disks in operate.md adds one node to three full ones. With small nodes of 256 MiB, it stayed degraded in 8 runs of 37 on a busy machine.
 One node stayed full, one chunk kept only two current copies, and `status` said that repair was blocked for lack of room.
@@ -15,11 +13,13 @@ must end five percentage points emptier than the source was before the move (`be
 a third copy, although repair and drains may use all of a node's room.
 
 ## Fix
-Not fixed. A replica that is behind should be allowed the room that repair has. That needs an argument that replicas then do not move between nearly full nodes for ever.
-Add a node or free some space. Draining the full node moves the replicas that fit elsewhere, too.
+If a full node has no ordinary move, a replica that is behind on it may fill another node to 99% (`restore_copy` in `balance/bytes.rs`). The last hundredth is room for writes.
+Without it the replica would fall behind again at once, and so would the others on its new node.
 
-The recipe now has nodes of 272 MiB, so it does not meet this bug.
+Such moves end. A replica that has moved is in sync, so it moves again only after further writes have filled its new node. A copy that does not fit, because of the store's overhead, is called off,
+and needs an eighth more room on that node each time, as in a drain.
 
-## Test
-`known_issue_a_replica_that_is_behind_on_a_full_node_does_not_move_to_a_node_that_it_would_nearly_fill` in `manager/tests/space.rs`, where the destination would end 97% full.
-In `a_replica_that_is_behind_on_a_full_node_moves_to_a_slightly_larger_node_or_with_a_drain`, the replica moves if that figure is 94%, and a drain moves it at 97%.
+It stays a part of balancing. Repair would give up the spread over racks for it, and would not first look for a better move.
+
+## Tests
+`a_replica_that_is_behind_on_a_full_node_moves_to_a_node_that_it_nearly_fills` and `such_a_move_is_not_repeated_if_the_stores_overhead_does_not_fit` in `manager/tests/space.rs`.

@@ -18,9 +18,14 @@ Since bugs [19a](19a-what-nodes-and-fenced-owners-may-do.md) and [16](16-writes-
 hold its chunk, and takes only writes that it knows to lie within the volume. Only a manager or another member can tell it more.
 
 ## Fix
-Not fixed. The new member and the gateway would have to carry a proof from the manager, such as a signed assignment and a signed size.
+The second form is nearly gone. A gateway hears of a growth only once a majority of the former last chunk has stored the size, as well as one of chunk 0 (`confirming_chunks` in `cluster/staleness.rs`).
+The cost is that a growth waits while that chunk has no majority, and the volume cannot be attached meanwhile. Its confirmation can also take a second longer.
+It remains if the growth adds no chunk and the manager changes before it is confirmed, since the records do not show such a growth. Asking that chunk at every change of manager would withhold more layouts in an outage.
+
+The first form is not fixed. The new member and the gateway would have to carry a proof from the manager, such as a signed assignment and a signed size.
 Believing them whenever nobody else can be asked would let any node read, during an outage, chunks that it does not hold.
 
 ## Test
 In `node/tests/scenarios/hostile`: `known_issue_a_replica_that_has_missed_a_move_needs_a_manager_or_a_third_member_to_hear_the_new_one` and
 `known_issue_a_majority_that_has_missed_a_resize_needs_a_manager_to_write_the_added_space`.
+The fix has `a_gateway_hears_of_growth_only_after_the_chunk_at_the_old_end` in `manager/tests/volumes.rs`.

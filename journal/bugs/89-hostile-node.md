@@ -16,15 +16,17 @@ Old metadata and old copies of a disk are found from what single nodes report, a
   and a revocation ends it at once. The word of a second server stops the managers as before. Without TLS anyone can speak as any node, so there one word is enough.
   The cost: while only one server knows that the metadata is old, the manager goes on deciding about other things, as it would if that server were down.
 - A manager refuses a heartbeat that would leave it with reports of more than 16,384 replicas on one node, which is eight times what a node is given, or that has overlong lists of members or peers.
+- **Each credential has a budget of 128 MiB for reports of over 32 KiB** (`server/report_budget.rs`), also during a recovery. Before, it could make a manager hold 64 MiB on each of 1,024 connections.
+  A report that does not fit waits unread. One that takes over 30 s to arrive is dropped, so that a dead connection keeps no share.
 
 Having managers sign each version was rejected. It needs a new stored format, and proves nothing that a node has learnt from its peers.
 
 The rest is not fixed, so guard the nodes' keys.
-- Heartbeats that are still arriving are bounded only by 64 MiB for each of a credential's 1,024 connections.
 - A claim of space has no useful bound. An honest one covers all the entries that the peer lacks, in every chunk that the node leads, and can exceed
   the peer's free space. A peer that set aside less would promise the same room twice.
 
 ## Test
-`known_issue_a_peer_can_claim_all_of_a_nodes_free_space` in `node/tests/scenarios/hostile/peer.rs` shows the last of these.
-The fixes have `under_tls_it_takes_the_word_of_two_servers_to_stop_a_manager` in `parvol/tests/returning_nodes`, `node/tests/scenarios/old_copies.rs`, and in `manager/tests/volumes.rs`
+`known_issue_a_peer_can_claim_all_of_a_nodes_free_space` in `node/tests/scenarios/hostile/peer.rs` shows that.
+The budget has `a_manager_reads_only_two_of_a_credentials_longest_reports_at_once` in `parvol/tests/security/crowds.rs`.
+The other fixes have `under_tls_it_takes_the_word_of_two_servers_to_stop_a_manager` in `parvol/tests/returning_nodes`, `node/tests/scenarios/old_copies.rs`, and in `manager/tests/volumes.rs`
 `a_dispute_holds_up_only_that_node_and_its_volumes_until_its_credential_is_revoked` and `a_node_cannot_make_the_manager_keep_ever_more_of_its_reports`.

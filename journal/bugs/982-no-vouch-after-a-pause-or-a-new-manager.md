@@ -16,7 +16,21 @@ Each looks like a restore. A gateway that is resumed from its memory, with its c
 A new manager cannot tell that its metadata is not old, so it may confirm an owner that has been fenced.
 
 ## Fix
-None. Serving would trade this stall for a wrong answer after a restore. Telling them apart needs a sign from outside the image, such as a hypervisor's generation id.
+None. Each way to serve trades this stall for a wrong answer. Below, A is dead, B is untrusted, and C has run throughout.
+
+| Tried | Result |
+|---|---|
+| The session outlasts a pause of the gateway, if both clocks agree (`hides_no_restore` without its test of `resumed_at`) | The chunk serves. But `a_restore_ends_it_if_a_new_query_was_answered_or_five_seconds_have_passed` fails: a restored gateway whose clock was set right keeps its session, which is bug 150 again. |
+| A chunk stays armed under a new manager that names the same owner (the model's planted mistake `VouchUnarmed`) | The model finds two writers, in `nor_can_it_with_a_manager_that_has_forgotten_the_takeover`. |
+
+No rule that uses only what these processes know can do better:
+
+- **A pause.** In one run, the gateway and B are paused. In another, they are imaged, A and B acknowledge a write that C misses, and they are resumed with their clocks set right. The gateway, B, C and the manager end in the same state.
+- **A new manager.** In one run, the manager is down for a while. In another, the owner and C are cut off from it for that time. A second owner takes over and writes to A and B, and then B's disk and the metadata are restored.
+  All that is left is again in the same state, and C9 forbids a vouch. A takeover cannot wait to leave a trace on C, since it must work with one node down.
+
+The first needs a sign from outside the image, such as a hypervisor's generation id. C8 excepts a restore that looks like a pause, so serving would break no promise, but it would give old data where the chunk waits today.
+The second could be narrowed for a standby that has watched etcd without a break, if each owner also kept a session with it. That was not tried.
 
 ## Tests
 `known_issue_a_gateway_that_was_paused_with_a_second_node_does_not_vouch` in `node/tests/scenarios/vouches.rs`.

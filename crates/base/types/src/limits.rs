@@ -336,6 +336,8 @@ pub const REPORTED_REPLICAS: usize = 8 * NODE_REPLICAS;
 pub const REPORTED_MEMBERS: usize = 16;
 /// The largest body that a manager or one of its clients reads.
 pub const MAX_CONTROL_BYTES: usize = 64 * MIB as usize;
+/// The most that a manager holds at once of one credential's long reports, while they arrive or wait for an answer.
+pub const CREDENTIAL_REPORT_BYTES: usize = 2 * MAX_CONTROL_BYTES;
 
 // Measurements
 

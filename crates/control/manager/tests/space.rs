@@ -272,9 +272,9 @@ fn with_a_replica_behind_on_a_full_node(percent: u64) -> World {
     world
 }
 
+/// Bug 133.
 #[test]
-#[should_panic(expected = "with fewer than three replicas in sync")]
-fn known_issue_a_replica_that_is_behind_on_a_full_node_does_not_move_to_a_node_that_it_would_nearly_fill() {
+fn a_replica_that_is_behind_on_a_full_node_moves_to_a_node_that_it_nearly_fills() {
     let status = with_a_replica_behind_on_a_full_node(97).status();
     assert_eq!(status.chunks.degraded, 0, "{:?}", status.problems);
 }
@@ -283,11 +283,28 @@ fn known_issue_a_replica_that_is_behind_on_a_full_node_does_not_move_to_a_node_t
 fn a_replica_that_is_behind_on_a_full_node_moves_to_a_slightly_larger_node_or_with_a_drain() {
     assert_eq!(with_a_replica_behind_on_a_full_node(94).status().health, Health::Ok);
 
-    let mut world = with_a_replica_behind_on_a_full_node(97);
+    let mut world = with_nodes(&[5, 200, 200], 1);
+    write_each(&mut world, &[0], 8 * GIB);
+    world.add(4, location(4, None), 8 * GIB * 100 / 97 / 24 * 25);
     world.decide(|cluster, _| cluster.set_admin_state(NodeId(1), AdminState::Drain)).unwrap();
     world.settle();
     assert_eq!(chunks_on(&world, 4), [0]);
     assert_at_rest(&world);
+}
+
+#[test]
+fn such_a_move_is_not_repeated_if_the_stores_overhead_does_not_fit() {
+    let mut world = with_nodes(&[5, 200, 200], 1);
+    write_each(&mut world, &[0], 8 * GIB);
+    for id in [4, 5] {
+        world.add(id, location(id, None), 8 * GIB * 100 / 97 / 24 * 25);
+        world.node(id).overhead_percent = 8;
+    }
+    world.pass_slowly(REPAIR_WAIT);
+    let moves = world.moves;
+    world.pass_slowly(10 * REPAIR_WAIT);
+    assert!(moves > 0 && world.moves == moves, "{moves} moves, and then {}", world.moves);
+    assert_eq!((world.node(4).used_bytes(), world.node(5).used_bytes()), (0, 0));
 }
 
 #[test]

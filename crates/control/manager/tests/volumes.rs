@@ -331,3 +331,20 @@ fn only_a_new_nodes_first_contact_is_confirmed_and_only_at_once() {
         assert_eq!((node_spec.contact, node_spec.is_first), (Some(7), is_first), "after {earlier:?}");
     }
 }
+
+/// Bug 61.
+#[test]
+fn a_gateway_hears_of_growth_only_after_the_chunk_at_the_old_end() {
+    let mut world = World::new(6);
+    world.create("db", 2).unwrap();
+    world.settle();
+    let (chunks, volume) = (world.chunks("db"), world.cluster.lookup("db").unwrap());
+    let deaf = Vec::from_iter(chunks[1].replicas.iter().filter(|it| !chunks[0].replicas.contains(it)));
+    assert!(deaf.len() >= 2);
+    world.decide(|cluster, now| cluster.resize(now, "db", 30 * GIB)).unwrap();
+    for (is_cut_off, size) in [(true, 20 * GIB), (false, 30 * GIB)] {
+        deaf.iter().for_each(|id| world.node(id.0).cut_off = is_cut_off);
+        world.settle();
+        assert_eq!(world.cluster.confirmed_attachment(world.now, volume).unwrap().layout.size_bytes, size);
+    }
+}

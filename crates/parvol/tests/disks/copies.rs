@@ -156,6 +156,25 @@ fn a_duplicate_that_advertises_the_running_nodes_address_is_refused() {
     }
 }
 
+/// Bug 1064.
+#[test]
+fn so_is_one_on_an_empty_disk_that_starts_while_no_manager_runs() {
+    let mut cluster = Cluster::start_on_disk("");
+    let config: toml::Table = fs::read_to_string(cluster.path("node-2.toml")).unwrap().parse().unwrap();
+    let advertise = ("advertise", config["listen"].clone());
+    cluster.reconfigure(
+        "node-2",
+        "node-2-copy",
+        &[("data", "blank".into()), another_address(&cluster), advertise],
+    );
+    cluster.signal("manager", Signal::KILL);
+    let mut copy = start_the_copy(&cluster, "");
+    wait_until("it waits or serves", || ["waiting", "listens on"].iter().any(|it| copy.log().contains(it)));
+    assert!(!copy.log().contains("listens on"), "the duplicate serves");
+    cluster.restart("manager");
+    assert!(!copy.wait().success() && copy.log().contains("this node is already running at"));
+}
+
 #[test]
 fn a_clone_that_starts_while_no_manager_runs_does_not_replace_the_node() {
     let (mut cluster, _attachment) = with_data();

@@ -12,8 +12,8 @@ use parvol_api::remote::Managers;
 use parvol_api::{Attachment, Release};
 use parvol_tls::manager_name;
 use parvol_types::limits::{
-    CALLER_CONNECTIONS, CLIENT_UNSENT_BYTES, CREDENTIAL_CONNECTIONS, MAX_PAYLOAD_BYTES, MAX_REQUEST_BYTES,
-    NBD_UNAUTHENTICATED_CONNECTIONS, READER_CONNECTIONS, UNAUTHENTICATED_CALLERS,
+    CALLER_CONNECTIONS, CLIENT_UNSENT_BYTES, CREDENTIAL_CONNECTIONS, MAX_CONTROL_BYTES, MAX_PAYLOAD_BYTES,
+    MAX_REQUEST_BYTES, NBD_UNAUTHENTICATED_CONNECTIONS, READER_CONNECTIONS, UNAUTHENTICATED_CALLERS,
 };
 use parvol_types::{ChunkId, Range};
 use parvol_wire::{Caller, Hello, Payload, Request, RequestBody, Response};
@@ -173,6 +173,35 @@ fn a_greedy_credential_crowds_out_only_itself() {
     });
     assert!(is_open(&first));
     qemu_io(&cluster.attach("disk", "--force").uri, &["write -P 1 0 32M", "read -P 1 0 32M"]);
+}
+
+/// Bug 89. A manager answers "100 Continue" when it begins to read a body.
+#[test]
+fn a_manager_reads_only_two_of_a_credentials_longest_reports_at_once() {
+    let cluster = Cluster::start("--tls");
+    let [greedy, other] = ["greedy", "other"].map(|name| load(&cluster.issue(name, "node 9")));
+    let announce = |credential: &parvol_tls::Credential, bytes: usize| {
+        let socket = TcpStream::connect(cluster.address("manager")).unwrap();
+        let tls = ClientConnection::new(credential.client_config(), manager_name()).unwrap();
+        let mut stream = StreamOwned::new(tls, socket);
+        let head = format!(
+            "POST /v1/heartbeats HTTP/1.1\r\nexpect: 100-continue\r\ncontent-length: {bytes}\r\n\r\n"
+        );
+        stream.write_all(head.as_bytes()).unwrap();
+        stream
+    };
+    let is_read = |stream: &mut StreamOwned<ClientConnection, TcpStream>, seconds| {
+        let mut answer = [0; 12];
+        stream.sock.set_read_timeout(Some(Duration::from_secs(seconds))).unwrap();
+        stream.read_exact(&mut answer).is_ok() && answer == *b"HTTP/1.1 100"
+    };
+    let mut first = [(); 2].map(|()| announce(&greedy, MAX_CONTROL_BYTES));
+    assert!(first.iter_mut().all(|stream| is_read(stream, 60)));
+    let mut third = announce(&greedy, MAX_CONTROL_BYTES);
+    assert!(is_read(&mut announce(&other, MAX_CONTROL_BYTES), 60) && is_read(&mut announce(&greedy, 99), 60));
+    assert!(!is_read(&mut third, 1), "a third report is read");
+    drop(first);
+    assert!(is_read(&mut third, 60));
 }
 
 /// Bug 841.

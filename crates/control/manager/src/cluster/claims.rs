@@ -24,7 +24,7 @@ use super::recovery::NO_TRUST;
 const WATCH: Duration = Duration::from_secs(5);
 /// How long a peer must go on reaching the node to disprove a claim. A report names a peer for 4 s after its last
 /// answer, whatever `peer_timeout` is, and may be 3 s late.
-const SIGHTING: Duration = Duration::from_secs(8);
+pub(super) const SIGHTING: Duration = Duration::from_secs(8);
 /// A newcomer asks five times a second. After a gap this long the manager may have been deaf, so it starts again.
 const GAP: Duration = Duration::from_millis(1500);
 const CLAIMS_PER_NODE: usize = 8;

@@ -6,10 +6,11 @@
 
 use parvol_api::Rejection;
 use parvol_types::control::{Inventory, NodeReport};
-use parvol_types::{Time, VolumeId};
+use parvol_types::{ChunkId, Time, VolumeId};
 
 use super::records::ChunkCopy;
-use super::{Change, Cluster};
+use super::recovery::lacks_only_an_unmade_replica;
+use super::{Change, ChunkRecord, Cluster};
 
 impl Cluster {
     /// What an inventory changes in the records. [`Self::hear_inventory`] follows.
@@ -44,6 +45,16 @@ impl Cluster {
             || self.timelines.precedes_recovery(report.version)
                 && (self.revocations.lacks_any_of(revoked)
                     || copies.any(|(replica, held)| self.is_behind_copy(replica.chunk.volume, &held.record)))
+    }
+
+    /// [`lacks_only_an_unmade_replica`], also by the inventories of the nodes that missed the recovery.
+    pub(super) fn awaits_an_unmade_replica(&self, now: Time, chunk: ChunkId, record: &ChunkRecord) -> bool {
+        lacks_only_an_unmade_replica(record, |member| {
+            self.nodes[&member.replica.node].live(now)?;
+            let &(disk, version) = self.staleness.compared.get(&member.replica.node)?;
+            (disk == member.disk && self.timelines.precedes_recovery(version))
+                .then(|| (self.word_of(now, chunk, member).is_some(), version))
+        })
     }
 
     fn is_behind_copy(&self, volume: VolumeId, copy: &[u8]) -> bool {

@@ -353,7 +353,7 @@ impl Cluster {
         volume.recent.changed_chunks.insert(id.index, self.revision);
         volume.recent.note_chunk(id.index, &old, &record);
         self.moved += usize::from(!old.leaving.is_empty() && record.leaving.is_empty());
-        if id.index == 0 && old.unverified && !record.unverified {
+        if old.unverified && !record.unverified && self.confirming_chunks(id.volume).any(|it| it == id) {
             // Only from now on are its replicas sent the volume's record.
             self.staleness.unconfirmed.entry(id.volume).and_modify(|revision| *revision = self.revision);
         }

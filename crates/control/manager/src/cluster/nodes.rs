@@ -55,7 +55,7 @@ pub(super) struct Node {
     /// The trust id of a process that must wait at a new address, and when it last asked.
     pub waiting_move: Option<(TrustId, Time)>,
     pub stuck: StuckMembers,
-    /// How often a drain's copy of each chunk has been called off while this node's disk was full.
+    /// How often a copy of each chunk has been called off while this node's disk was full.
     pub misfits: BTreeMap<ChunkId, u64>,
 }
 

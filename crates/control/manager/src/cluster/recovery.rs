@@ -79,8 +79,6 @@ pub struct SplitChunk {
 /// One replica, with its copy of the records.
 struct Found<'a> {
     disk: DiskId,
-    /// Of its node's last orders.
-    version: MetadataVersion,
     report: &'a ReplicaReport,
     inventory: &'a ReplicaInventory,
     copy: ChunkCopy,
@@ -217,15 +215,12 @@ impl Survey {
         Some(Rebuilt { cluster, revision, changes, findings })
     }
 
-    /// Whether two founders were found, and the third's node has had no orders as late as theirs. It would destroy its
-    /// replica only after a move, and they know of none. So it has yet to make it, and the record is current.
     fn lacks_only_an_unmade_replica(&self, record: &ChunkRecord, found: &[Found]) -> bool {
-        let is_missing = |member: &&Member| found.iter().all(|it| it.report.replica != member.replica);
-        let [missing] = Vec::from_iter(record.target.iter().filter(is_missing))[..] else { return false };
-        let Some((_, Inventory { report, .. })) = self.0.get(&missing.replica.node) else { return false };
-        record.generation == 0
-            && report.disk == missing.disk
-            && found.iter().all(|it| report.version != it.version && report.version.is_within(it.version))
+        lacks_only_an_unmade_replica(record, |member| {
+            let (_, Inventory { report, .. }) = self.0.get(&member.replica.node)?;
+            let is_held = found.iter().any(|it| it.report.replica == member.replica);
+            (report.disk == member.disk).then_some((is_held, report.version))
+        })
     }
 
     /// The cluster with the most replicas. A disk that is new may have joined a manager on empty metadata.
@@ -252,7 +247,6 @@ impl Survey {
                 let chunks = volumes.entry(report.chunk.volume).or_default();
                 chunks.entry(report.chunk.index).or_default().push(Found {
                     disk: node.disk,
-                    version: node.version,
                     report,
                     inventory,
                     copy,
@@ -326,6 +320,19 @@ impl Cluster {
         let chunks: BTreeSet<_> = with_lost.chain(self.index.moving()).collect();
         chunks.into_iter().filter_map(correct).take(TRANSACTION_OPS).collect()
     }
+}
+
+/// Whether two founders are held, and the third's node had no orders as late as theirs. It would destroy its replica
+/// only after a move, and they know of none. So it has yet to make it, and the record is current.
+///
+/// `examine` gives whether a member's own disk holds it, and the version of that disk's last orders before the recovery.
+pub(super) fn lacks_only_an_unmade_replica(
+    record: &ChunkRecord,
+    examine: impl Fn(&Member) -> Option<(bool, MetadataVersion)>,
+) -> bool {
+    let (held, missing): (Vec<_>, Vec<_>) = record.target.iter().filter_map(examine).partition(|it| it.0);
+    let ([_, _], [(_, earlier)]) = (&held[..], &missing[..]) else { return false };
+    record.generation == 0 && held.iter().all(|&(_, later)| *earlier != later && earlier.is_within(later))
 }
 
 /// The latest that any replica knows of the volume.

@@ -10,7 +10,8 @@ use parvol_api::AdminState;
 use parvol_types::limits::{REPLICAS, TRANSACTION_OPS};
 use parvol_types::{ChunkId, Time};
 
-use super::groups::Serving;
+use super::claims::SIGHTING;
+use super::groups::{Serving, is_majority};
 use super::nodes::Node;
 use super::placement::Placer;
 use super::records::Member;
@@ -162,10 +163,16 @@ impl Cluster {
         serving: Serving,
         lost: &Member,
     ) -> bool {
-        let found_at = self.nodes[&lost.replica.node].heard.as_ref().map(|heard| heard.first_at);
-        let mut hearings =
-            self.in_sync(record, serving.report).filter_map(|it| self.nodes[&it.replica.node].live(now));
-        hearings.all(|heard| Some(heard.at) >= found_at)
+        let found_at = self.nodes[&lost.replica.node].heard.as_ref().map_or(self.started, |it| it.first_at);
+        // A leader lists a silent member as in sync for a whole `peer_timeout`, but not as reachable.
+        let leader = self.nodes[&serving.leader].live(now).filter(|heard| heard.at >= found_at + SIGHTING);
+        let has_run_since = |member: &Member| match self.nodes[&member.replica.node].live(now) {
+            Some(heard) => heard.at >= found_at && !self.is_lost(member),
+            None => leader.is_some_and(|heard| heard.report.reachable_peers.contains(&member.replica.node)),
+        };
+        is_majority(&serving.report.voters, |voter| {
+            record.members().any(|it| it.replica == *voter && has_run_since(it))
+        })
     }
 
     /// Whether a new member's node filled up, failed or was drained before the copy ended. The chunk can

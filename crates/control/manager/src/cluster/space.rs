@@ -17,11 +17,13 @@ pub(super) const LOW_FILL: f64 = 0.5;
 pub(super) const HIGH_FILL: f64 = 0.6;
 /// Above this, it gives them to other cells if its own cannot take any.
 pub(super) const NEARLY_FULL: f64 = 0.85;
-/// Only repair and drains take a node past this.
+/// No move of a sound replica takes a node past this, but for a drain's.
 pub(super) const MOST_FILL: f64 = 0.95;
+/// The same for a replica that is behind on a full node. It leaves room for writes, or the move would gain nothing.
+pub(super) const MOST_FILL_FOR_A_COPY: f64 = 0.99;
 /// A difference in fill that is smaller than this is not worth a move.
 pub(super) const FILL_MARGIN: f64 = 0.05;
-/// Each time that a drain's copy has not fitted on a node, it needs this fraction of its size more there.
+/// Each time that a copy has not fitted on a node, it needs this fraction of its size more there.
 const MISFIT_DIVISOR: u64 = 8;
 
 /// One node's space, for the length of one decision.
@@ -115,10 +117,12 @@ impl Cluster {
         })
     }
 
-    /// Notes the full nodes that a move had tried, if it has gone back to a drained node.
+    /// Notes the full nodes that a move had tried, if it has gone back to a node that is drained or full.
     pub(super) fn note_misfit(&mut self, chunk: ChunkId, old: &ChunkRecord, new: &ChunkRecord) {
+        let origin = &self.nodes[&new.newest().replica.node];
         let is_back = old.leaving.contains(new.newest())
-            && self.nodes[&new.newest().replica.node].record.admin_state != AdminState::Serve;
+            && (origin.record.admin_state != AdminState::Serve
+                || origin.heard.as_ref().is_some_and(|it| it.report.full));
         for member in new.leaving.iter().filter(|_| is_back) {
             let node = self.nodes.get_mut(&member.replica.node).expect("nodes are never forgotten");
             if node.heard.as_ref().is_some_and(|heard| heard.report.full) {
@@ -131,10 +135,14 @@ impl Cluster {
     /// out the store's overhead, so without a margin a drain would repeat a copy that nearly fits for ever.
     /// A replica that is down or lost cannot wait, and has no margin.
     pub(super) fn room_needed(&self, now: Time, chunk: ChunkId, old: &Member, on: NodeId, bytes: u64) -> u64 {
-        let misfits = self.nodes[&on].misfits.get(&chunk).filter(|_| {
-            self.nodes[&old.replica.node].record.admin_state != AdminState::Serve
-                && self.word_of(now, chunk, old).is_some()
-        });
+        let is_drained = self.nodes[&old.replica.node].record.admin_state != AdminState::Serve
+            && self.word_of(now, chunk, old).is_some();
+        if is_drained { self.with_margin(chunk, on, bytes) } else { bytes }
+    }
+
+    /// `bytes`, and more for each copy of the chunk that has not fitted on this node.
+    pub(super) fn with_margin(&self, chunk: ChunkId, on: NodeId, bytes: u64) -> u64 {
+        let misfits = self.nodes[&on].misfits.get(&chunk);
         bytes.saturating_add(misfits.map_or(0, |&count| count.saturating_mul(bytes / MISFIT_DIVISOR)))
     }
 

@@ -153,17 +153,7 @@ impl Cluster {
     /// Confirms the volumes that this node's report has made ready for it, and gives whether there were any.
     pub(super) fn confirm_volumes(&mut self, now: Time, node: NodeId) -> bool {
         let is_confirmed = |&(volume, &revision): &(&VolumeId, &u64)| {
-            let (chunk, record) = (ChunkId { volume: *volume, index: 0 }, &self.volumes[volume].chunks[0]);
-            let has_majority = |replicas: &[ReplicaId]| self.has_majority_stored(chunk, replicas, revision);
-            if record.leaving.is_empty() {
-                return has_majority(&record.target().voters);
-            }
-            // A group ends a move without a manager, so both the voters and the target count. Until it has
-            // committed the present generation, it could also end up at an earlier target.
-            let leader =
-                self.serving(now, chunk, record).filter(|it| it.report.generation == record.generation);
-            leader.and_then(|it| it.report.voters.get(..REPLICAS)).is_some_and(has_majority)
-                && has_majority(&record.target().voters)
+            self.confirming_chunks(*volume).all(|it| self.knows_size(now, it, revision))
         };
         let firsts = self.index.on(node).first.iter();
         let waiting = firsts.filter_map(|chunk| self.staleness.unconfirmed.get_key_value(&chunk.volume));
@@ -175,7 +165,31 @@ impl Cluster {
         !confirmed.is_empty()
     }
 
-    /// Whether a majority of these replicas of a chunk 0 have stored the volume's size, as of `revision`.
+    /// Chunk 0 and, while the volume grows, the chunk at its old end. That refuses writes past the end until it knows
+    /// the new size, which no manager may be there to tell it later (C12).
+    pub(super) fn confirming_chunks(&self, id: VolumeId) -> impl Iterator<Item = ChunkId> + use<> {
+        let volume = &self.volumes[&id];
+        let is_growing = volume.recent.confirmed_bytes.is_some()
+            || (volume.record.assigned_chunks as usize) < volume.chunks.len();
+        let last = volume.record.assigned_chunks.checked_sub(1).filter(|&last| is_growing && last > 0);
+        [0].into_iter().chain(last).map(move |index| ChunkId { volume: id, index })
+    }
+
+    /// Whether every majority that the chunk can come to have includes a replica that has stored the volume's size.
+    fn knows_size(&self, now: Time, chunk: ChunkId, revision: u64) -> bool {
+        let record = self.chunk(chunk);
+        let has_majority = |replicas: &[ReplicaId]| self.has_majority_stored(chunk, replicas, revision);
+        if record.leaving.is_empty() {
+            return has_majority(&record.target().voters);
+        }
+        // A group ends a move without a manager, so both the voters and the target count. Until it has
+        // committed the present generation, it could also end up at an earlier target.
+        let leader = self.serving(now, chunk, record).filter(|it| it.report.generation == record.generation);
+        leader.and_then(|it| it.report.voters.get(..REPLICAS)).is_some_and(has_majority)
+            && has_majority(&record.target().voters)
+    }
+
+    /// Whether a majority of these replicas of a chunk have stored the volume's size, as of `revision`.
     ///
     /// A node's version says so only if it holds the replica, and if the chunk is not withheld from its node specs.
     pub(super) fn has_majority_stored(&self, chunk: ChunkId, replicas: &[ReplicaId], revision: u64) -> bool {
@@ -195,13 +209,13 @@ impl Cluster {
         !self.chunk(chunk).unverified && members.filter(has_stored).count() > REPLICAS / 2
     }
 
-    /// Calls off each move of a chunk 0 that alone keeps its volume unconfirmed: a majority of the voters has
+    /// Calls off each move of a chunk that alone keeps its volume unconfirmed: a majority of the voters has
     /// stored the size, but the new node is down and so the target has no such majority. The chunk goes back to
     /// the voters that it has, so old metadata cannot choose nodes that know no better.
     pub(super) fn call_off_blocking_moves(&self, now: Time) -> Vec<Change> {
         let mut placer = None;
-        let call_off = |(&volume, &revision): (&VolumeId, &u64)| {
-            let chunk = ChunkId { volume, index: 0 };
+        let call_off = |chunk: ChunkId| {
+            let revision = self.staleness.unconfirmed[&chunk.volume];
             let record = Some(self.chunk(chunk)).filter(|record| !record.leaving.is_empty())?;
             let (newcomer, serving) = (record.newest(), self.serving(now, chunk, record)?);
             let voters = &serving.report.voters;
@@ -221,7 +235,8 @@ impl Cluster {
                 Change::Chunk(chunk, next)
             })
         };
-        self.staleness.unconfirmed.iter().filter_map(call_off).take(TRANSACTION_OPS).collect()
+        let chunks = self.staleness.unconfirmed.keys().flat_map(|&volume| self.confirming_chunks(volume));
+        chunks.filter_map(call_off).take(TRANSACTION_OPS).collect()
     }
 
     /// The chunk that confirms a volume stays where it is until it has. Otherwise old metadata could move it
@@ -239,7 +254,10 @@ impl Cluster {
                 Some(leader) => {
                     record.explains(leader.generation, leader.voters.iter().chain(&leader.learners))
                 }
-                None => self.awaits_news_of_a_move(now, chunk, record),
+                None => {
+                    self.awaits_news_of_a_move(now, chunk, record)
+                        || self.awaits_an_unmade_replica(now, chunk, record)
+                }
             };
             agrees.then(|| Change::Chunk(chunk, ChunkRecord { unverified: false, ..record.clone() }))
         };

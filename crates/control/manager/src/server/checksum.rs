@@ -8,6 +8,7 @@ use axum::response::{IntoResponse, Response};
 use parvol_api::checksum::{HEADER, is_damaged, of_answer, of_request};
 use parvol_types::limits::{MAX_API_REQUEST_BYTES, MAX_CONTROL_BYTES};
 
+use super::report_budget::takes_reports;
 use super::routes::failure;
 
 /// Answers a damaged request with 503, so that it is sent again.
@@ -15,7 +16,7 @@ pub async fn check_and_add(route: MatchedPath, request: Request, next: Next) -> 
     if !request.headers().contains_key(HEADER) {
         return next.run(request).await;
     }
-    let is_report = matches!(route.as_str(), "/v1/heartbeats" | "/v1/batch/heartbeats" | "/v1/inventories");
+    let is_report = takes_reports(&route);
     let (head, body) = request.into_parts();
     let Ok(body) = to_bytes(body, if is_report { MAX_CONTROL_BYTES } else { MAX_API_REQUEST_BYTES }).await
     else {

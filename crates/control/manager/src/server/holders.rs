@@ -15,8 +15,9 @@ use axum::extract::Request;
 use axum::middleware::Next;
 use axum::response::Response;
 use parvol_tls::{Identity, Revocations, Role};
+use parvol_types::limits::CREDENTIAL_REPORT_BYTES;
 use rustls::pki_types::CertificateDer;
-use tokio::sync::{Mutex as Queue, OwnedMutexGuard};
+use tokio::sync::{Mutex as Queue, OwnedMutexGuard, Semaphore};
 
 use super::access::Caller;
 use super::active_manager::lock;
@@ -28,6 +29,8 @@ const REMEMBERED: Duration = Duration::from_secs(5);
 pub(super) struct Holder {
     pub identity: Identity,
     pub certificate: CertificateDer<'static>,
+    /// What is left of its [budget](super::report_budget).
+    pub report_bytes: Semaphore,
     revocations: Revocations,
     running: Queue<()>,
     blocking: Arc<Queue<()>>,
@@ -65,6 +68,7 @@ impl Holders {
             identity: Identity::of(certificate)?,
             certificate: certificate.clone(),
             revocations: revocations.clone(),
+            report_bytes: Semaphore::new(CREDENTIAL_REPORT_BYTES),
             running: Queue::default(),
             blocking: Arc::default(),
         });

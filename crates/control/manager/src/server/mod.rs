@@ -12,6 +12,7 @@ mod listener;
 mod manager_lock;
 mod packed;
 mod recovery;
+mod report_budget;
 mod routes;
 mod strictness;
 mod version;

@@ -28,6 +28,7 @@ use super::active_manager::{Denial, lock};
 use super::checksum;
 use super::manager_lock::{ManagerLock, random_timeline};
 use super::packed::Packed;
+use super::report_budget::await_room;
 use super::routes::{Answer, failure, garbled, pack};
 use super::version::refuse_other_versions;
 use super::{listener, runtime};
@@ -181,6 +182,7 @@ fn survey(
         .route("/v1/batch/heartbeats", post(async || failure(StatusCode::CONFLICT, "send each alone")))
         .route("/v1/inventories", post(inventory))
         .route_layer(middleware::from_fn(checksum::check_and_add))
+        .route_layer(middleware::from_fn(await_room))
         .route_layer(middleware::from_fn(keep_to_roles))
         .fallback(async || Denial::Unavailable("the metadata is being recovered".into()))
         .layer(DefaultBodyLimit::max(MAX_CONTROL_BYTES))

@@ -41,6 +41,7 @@ use super::active_manager::{ActiveManager, Denial, deposed, lock};
 use super::checksum;
 use super::holders::{Holder, take_turns};
 use super::json_errors::as_json;
+use super::report_budget::await_room;
 use super::strictness::refuse_undeclared;
 use super::version::{refuse_other_versions, unknown_call};
 use crate::cluster::{Change, Cluster, Topic};
@@ -98,6 +99,7 @@ pub(super) fn router(manager: Arc<Manager>, on_loopback: bool) -> Router {
     );
     let around_routes = (
         middleware::from_fn(keep_to_roles),
+        middleware::from_fn(await_room),
         middleware::from_fn(checksum::check_and_add),
         // The listener does this too, but the checksum must cover the final body.
         middleware::map_response(as_json),

@@ -299,3 +299,48 @@ fn a_disk_that_was_written_off_takes_no_trust_after_a_recovery() {
         assert!(refusal.to_string().contains("db/0 that was written off") && !is_told(&world), "{refusal}");
     }
 }
+
+/// Whether node 3 is told to make its missing replica, if the `late` node reports only after the recovery.
+fn is_made_after_a_recovery(was_down: bool, late: u32, manager_restarts: bool) -> bool {
+    let mut world = World::new(3);
+    world.settle();
+    world.node(3).up = !was_down;
+    world.create("db", 1).unwrap();
+    world.settle();
+    world.node(3).disk.replicas.clear();
+    world.nodes.values_mut().for_each(|node| node.untrusted = true);
+    let (mut survey, now) = (Survey::default(), world.now);
+    let early = Vec::from_iter((1..=3).filter(|&id| id != late).map(NodeId));
+    early.iter().for_each(|&id| survey.insert(world.nodes[&id].location.clone(), world.inventory(id)));
+    let rebuilt = survey.rebuild(TimelineId(9), None, false).unwrap();
+    let mut cluster = Cluster::new(rebuilt.cluster, Policy::default(), now);
+    cluster.apply(rebuilt.revision, rebuilt.changes);
+    for id in [1, 2, 3].map(NodeId) {
+        let mut beat = world.heartbeat(id);
+        if manager_restarts && early.contains(&id) {
+            beat.report.version = cluster.version();
+        }
+        cluster.apply(cluster.version().revision + 1, cluster.admit(now, &beat).unwrap());
+        if cluster.hear(now, beat.clone()) == HeartbeatReply::SendInventory {
+            cluster.hear_inventory(now, &world.inventory(id));
+            cluster.hear(now, beat);
+        }
+    }
+    cluster.apply(cluster.version().revision + 1, cluster.repair(now));
+    !cluster.node_spec(NodeId(3), 0).unwrap().assignments.is_empty()
+}
+
+/// Bug 1063.
+#[test]
+fn an_unmade_replica_is_made_although_a_node_missed_the_recovery() {
+    for late in 1..=3 {
+        assert!(is_made_after_a_recovery(true, late, false) && !is_made_after_a_recovery(false, late, false));
+    }
+}
+
+/// Bug 1245. The nodes that were in time have had a node spec from the manager before.
+#[test]
+#[should_panic(expected = "the replica is not made")]
+fn known_issue_an_unmade_replica_waits_if_the_manager_changes_before_a_late_node_returns() {
+    assert!(is_made_after_a_recovery(true, 2, true), "the replica is not made");
+}

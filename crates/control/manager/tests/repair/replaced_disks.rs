@@ -115,3 +115,26 @@ fn no_member_is_written_off_on_the_last_report_of_a_node_that_failed_with_it() {
     world.pass(A_WHILE);
     assert_eq!(world.moves, moves);
 }
+
+/// Bug 1065.
+#[test]
+fn a_silent_member_that_its_leader_lists_as_in_sync_counts_only_if_it_is_reached() {
+    for is_reached in [false, true] {
+        let mut world = with_volume(3, 1);
+        let leader = world.chunks("db")[0].leader.unwrap();
+        let mut beat = world.heartbeat(leader);
+        let [wiped, silent] = [0, 1].map(|next| (leader.0 + next) % 3 + 1);
+        beat.report.reachable_peers.retain(|peer| is_reached || peer.0 != silent);
+        world.wipe(wiped);
+        let empty = world.heartbeat(parvol_types::NodeId(wiped));
+        for second in 0..10 {
+            world.now = world.now + std::time::Duration::from_secs(1);
+            [&empty, &beat].into_iter().for_each(|beat| _ = crate::ask(&mut world, beat));
+            assert_eq!(
+                !world.cluster.repair(world.now).is_empty(),
+                is_reached && second >= 8,
+                "at {second} s"
+            );
+        }
+    }
+}

@@ -63,7 +63,7 @@ fn run_node(handle: &NodeHandle, requests: Receiver<Request>) -> Result<()> {
     }
     let incarnation = Incarnation(rand::random());
     start::check_not_refused(&mut node, plan.replace)?;
-    if own_address::is_taken(plan, &node)? {
+    if own_address::is_taken(plan, &node, go_on)? {
         return start::stop_duplicate(node, location.address);
     }
     let listening = reactor.net().listen_tcp(config.listen);

@@ -19,7 +19,7 @@ use crate::config::Ordering;
 
 /// How long each manager may hold up a start. A node must start without them too (C12).
 const REGISTER_TIMEOUT: Duration = Duration::from_secs(1);
-const RETRY: Duration = Duration::from_millis(200);
+pub const RETRY: Duration = Duration::from_millis(200);
 /// Enough for a path to a disk to fail over.
 const OPEN_ATTEMPTS: u32 = 6;
 const OPEN_PAUSE: Duration = Duration::from_secs(1);

@@ -11,7 +11,7 @@ use crate::cluster::placement::crowding;
 use crate::cluster::records::Member;
 use crate::cluster::replicas::ReplicaKey;
 use crate::cluster::sites::Site;
-use crate::cluster::space::{FILL_MARGIN, HIGH_FILL, NEARLY_FULL};
+use crate::cluster::space::{FILL_MARGIN, HIGH_FILL, MOST_FILL_FOR_A_COPY, NEARLY_FULL};
 
 /// How many of a node's largest movable replicas are compared.
 const CANDIDATES: usize = 16;
@@ -22,6 +22,8 @@ enum Chunks {
     /// Those of chunks that lie wholly in one cell.
     InOneCell,
     Any,
+    /// Those that have fallen behind. Their move restores a third copy, so it may nearly fill the taker.
+    Behind,
 }
 
 impl Balancer<'_> {
@@ -34,7 +36,10 @@ impl Balancer<'_> {
         for giver in givers.into_iter().map(|site| site.id).collect::<Vec<_>>() {
             if !self.is_full()
                 && let giver = &self.placer[giver]
-                && let Some(step) = self.move_from(giver).or_else(|| self.try_avoided_node(giver))
+                && let Some(step) = self
+                    .move_from(giver)
+                    .or_else(|| self.try_avoided_node(giver))
+                    .or_else(|| self.restore_copy(giver))
             {
                 self.start(&step);
             }
@@ -65,15 +70,25 @@ impl Balancer<'_> {
         best_to(Site::accepts_moves).is_none().then_some(trial)
     }
 
-    /// The move that leaves the fuller of its two nodes emptiest. The taker must end clearly emptier
-    /// than the giver began, so no move can be undone by the next.
+    /// The last resort of a full node. The replica catches up, and so moves again only after further writes.
+    fn restore_copy(&self, giver: &Site) -> Option<Move> {
+        let takers = || self.placer.sites().filter(|site| site.accepts_moves());
+        let step = giver
+            .full
+            .then(|| self.best_move(giver, Chunks::Behind, takers().filter(|it| self.can_take(it))))??;
+        self.best_move(giver, Chunks::Any, takers()).is_none().then_some(step)
+    }
+
+    /// The move that leaves the fuller of its two nodes emptiest. Unless the replica is behind, the taker must end
+    /// clearly emptier than the giver began, so no move can be undone by the next.
     fn best_move<'s>(
         &self,
         giver: &Site,
         which: Chunks,
         takers: impl Iterator<Item = &'s Site>,
     ) -> Option<Move> {
-        let most_fill = giver.space.fill() - FILL_MARGIN;
+        let most_fill =
+            if which == Chunks::Behind { MOST_FILL_FOR_A_COPY } else { giver.space.fill() - FILL_MARGIN };
         let takers: Vec<_> = takers.filter(|site| site.space.fill() < most_fill).collect();
         if takers.is_empty() {
             return None;
@@ -91,8 +106,19 @@ impl Balancer<'_> {
                 return None;
             }
             let from = self.source_for(giver, chunk, record, old)?;
-            let fits = |site: &&&Site| {
-                site.space.fill_with(bytes) < most_fill && self.may_replace(giver, site, &company, bytes)
+            if which == Chunks::Behind
+                && self.serving_at_rest(chunk, record)?.report.in_sync.contains(&old.replica)
+            {
+                return None;
+            }
+            let fits = |site: &&&Site| match which {
+                Chunks::Behind => {
+                    site.space.has_room(self.cluster.with_margin(chunk, site.id, bytes), most_fill)
+                        && self.is_as_well_placed(giver, site, &company)
+                }
+                _ => {
+                    site.space.fill_with(bytes) < most_fill && self.may_replace(giver, site, &company, bytes)
+                }
             };
             let to = takers.iter().filter(fits).min_by_key(|site| site.space.fill_with(bytes).to_bits())?;
             let fuller = to.space.fill_with(bytes).max(giver.space.fill_without(bytes));

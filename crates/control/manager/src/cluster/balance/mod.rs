@@ -294,8 +294,11 @@ impl<'a> Balancer<'a> {
 
     /// Whether the taker has room for the giver's replica, and would be no more crowded beside the others.
     fn may_replace(&self, giver: &Site, taker: &Site, company: &[&Site], bytes: u64) -> bool {
-        taker.space.has_room(bytes, MOST_FILL)
-            && self.placer.may_join(taker, company)
+        taker.space.has_room(bytes, MOST_FILL) && self.is_as_well_placed(giver, taker, company)
+    }
+
+    fn is_as_well_placed(&self, giver: &Site, taker: &Site, company: &[&Site]) -> bool {
+        self.placer.may_join(taker, company)
             && crowding(taker, company) <= crowding(giver, company)
             && self.is_within_reach(giver, taker, company)
     }
