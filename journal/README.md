@@ -118,6 +118,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [separate-machines.md](separate-machines.md): the cluster on thirty machines, and through power cuts.
 - [checks-after-0.2.md](checks-after-0.2.md): the checks and the cost of the first fixes to 0.2.0.
 - [limits-of-0.2.md](limits-of-0.2.md): what became of each limit of 0.2.0 that admits a loss or a wrong answer.
+- [impossible.md](impossible.md): the limits that no fix can close, each with its proof.
 - [changed-tests.md](changed-tests.md): each test that was changed after it failed, and whether rightly.
 - [audit.md](audit.md): every promise checked from outside, on one machine and on six.
 
@@ -564,6 +565,13 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1273](bugs/1273-keeper-of-lost-writes-removed.md): A node that kept lost writes was removed without a warning, and then named for ever.
 - [1274](bugs/1274-election-awaits-a-reset-connection.md): A candidate waited 40 s for entries on a connection that had been reset.
 - [1245](bugs/1245-unmade-replica-and-a-new-manager.md): A chunk that one node never made waits if the manager changes before a late node returns. **Open.**
+- [1120](bugs/1120-recovery-admits-copies.md): A recovery of the metadata admitted copies of disks.
+- [1121](bugs/1121-snapshot-from-two-lives.md): A snapshot that a resumed gateway froze in two lives was called ready.
+- [1122](bugs/1122-late-note-of-a-backup.md): The note of a backup could credit a later snapshot of the same name.
+- [1123](bugs/1123-trusted-disk-forgot-a-move.md): A trusted disk that had forgotten a move gave its chunk two leaders.
+- [1124](bugs/1124-metadata-forgot-a-vouch.md): Old metadata forgot a vouch of which the owner could have told it.
+- [1125](bugs/1125-remade-replica-lost-its-mark.md): `node trust` covered a replica that a cut journal had lost whole.
+- [1126](bugs/1126-mistaken-trust-goes-unreported.md): After a mistaken trust, the replica that has the lost writes can go unreported. **Open.**
 - [1030](bugs/1030-repeat-stalls-the-merge.md): No election ended once a restored leader had logged one write twice.
 - [1031](bugs/1031-hand-over-restarts-a-takeover.md): Hand-overs made a takeover's roll call start again and again.
 - [1032](bugs/1032-slow-voter-replaced-late.md): A voter that was too slow to catch up was replaced only after nine copies.

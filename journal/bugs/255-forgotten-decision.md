@@ -12,7 +12,7 @@ If the answer shows that the `Prepare` took effect after all, the gateway sends 
 if the `Prepare` had been answered a moment sooner. If the `Cancel` took effect, no life can send a `Decide`.
 
 The answer to a `Decide` or an `Abort` also always carries the sum of fingerprints. So a gateway does not take for its own a decision that its other life made under another number.
-That part has no test of its own.
 
 ## Test
 `a_forgotten_decision_does_not_tear_a_write_whose_prepare_was_cancelled_too_late` in `client/tests/volume/full.rs`.
+`a_gateway_does_not_take_the_decision_of_its_other_life_for_its_own` in `node/tests/scenarios/restored_gateway.rs` fails without the sum.

@@ -15,6 +15,7 @@ votes with are not readmitted. Running out of room now costs time, and takes at 
 More room alone would not do: once an id was displaced, each peer went on to the one before it.
 
 ## Test
-`nor_does_one_that_had_run_before` in `node/tests/scenarios/clones.rs`, with two earlier runs and with nine. No test fills all six places.
+`nor_does_one_that_had_run_before` in `node/tests/scenarios/clones.rs`, with two earlier runs and with nine.
+`an_original_is_not_readmitted_while_it_has_no_room_to_disown_a_run_of_its_clone` fills all six places, and fails if the seventh id is dropped in silence.
 
 The same review found nothing wrong with the fix of [240](240-repeated-vouch-elects-two-pairs.md).

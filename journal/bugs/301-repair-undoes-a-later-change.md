@@ -11,4 +11,4 @@ A repair asked for blocks no newer than the layer's freeze, even if the layer ha
 It asks for all that the layer has shown. No replica can give that, so the damage waits for the deletion, which is already in the log.
 
 ## Test
-`a_second_repair_does_not_bring_back_what_a_trim_found_gone` in `model/src/snapshots/layers.rs`, and `make prove ARGS=snapshots`. Both are of the model. No test of the node holds the rule.
+`a_second_repair_does_not_bring_back_what_a_trim_found_gone` in `model/src/snapshots/layers.rs`, and `make prove ARGS=snapshots`. Both are of the model. The test in `node/src/replica/block_repair.rs` holds the node's rule on a real store, and fails if a repair asks for no more than the freeze.

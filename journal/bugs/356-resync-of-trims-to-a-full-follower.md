@@ -24,7 +24,7 @@ In `node/tests/scenarios/compared_pieces.rs` a follower misses more trims than t
 - `a_full_follower_whose_bytes_are_equal_ends_its_resync_without_room` fails if no hash is taken to match.
 - `a_full_follower_whose_bytes_differ_stays_behind_until_it_has_room` also misses a short trim. If every hash is taken to match, its resync ends, and the replicas differ afterwards.
 
-Neither checks the stamps that the follower gives to its zeroes.
+The test in `node/src/resync/sink.rs` checks the stamps that the follower gives to its zeroes, and fails if it stores none. A scenario could not, since its zeroes had been stamped by the resync's trims already.
 
 The first test was `followers_without_any_spare_room_keep_up_with_a_leader_that_has_room`. An independent review found that a longer saved state had shifted its timing, so that it never reached the comparison.
 A follower that misses only trims of unwritten space does not reach it either, since those leave no stamp.

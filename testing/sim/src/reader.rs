@@ -68,7 +68,7 @@ impl Reader {
         &mut self,
         now: Time,
         history: &mut History,
-        manager: Option<&Cluster>,
+        manager: Option<&mut Cluster>,
     ) -> Result<(), Violation> {
         act_as("reader", 0);
         let clock = self.process.clock(now);

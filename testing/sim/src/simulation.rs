@@ -162,7 +162,7 @@ impl Simulation {
         for reader in &mut self.readers {
             if reader.next_step().is_some_and(|due| due <= now) {
                 let history = self.histories.get_mut(&reader.id).expect("a volume has a history");
-                reader.step(now, history, self.control.cluster.as_ref())?;
+                reader.step(now, history, self.control.cluster.as_mut())?;
             }
         }
         self.verification.as_mut().map_or(Ok(()), |verification| verification.step_if_due(now))

@@ -299,10 +299,15 @@ impl Managers {
 
     /// Says that a snapshot has been backed up.
     pub fn note_backup(&self, snapshot: &SnapshotView) -> Result<(), CallError> {
-        self.post(
-            &format!("{}/backup?id={}", snapshot_path(&snapshot.volume, &snapshot.name)?, snapshot.volume_id),
-            &(),
-        )
+        let SnapshotView { volume, volume_id, name, id, .. } = snapshot;
+        let path = format!("{}/backup?id={volume_id}", snapshot_path(volume, name)?);
+        match self.post(&format!("{path}&snapshot_id={id}"), &()) {
+            // A manager of 0.2.0 knows a snapshot here by its name alone.
+            Err(CallError::Rejected(why)) if why.contains("no parameter `snapshot_id`") => {
+                self.post(&path, &())
+            }
+            result => result,
+        }
     }
 
     /// Reports as a reader.

@@ -32,7 +32,7 @@ pub struct CreateSnapshot {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct SnapshotSeen {
-    /// Its `id`. With this, deleting one that is already gone succeeds.
+    /// Its `id`. With this, a later snapshot of that name is left alone, and deleting one that is already gone succeeds.
     pub snapshot_id: Option<u64>,
 }
 

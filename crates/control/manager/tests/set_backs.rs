@@ -4,12 +4,13 @@ mod world;
 
 use std::time::Duration;
 
-use parvol_api::{Attach, HeartbeatReply, Owner};
-use parvol_types::control::Newness;
+use parvol_api::{Attach, HeartbeatReply, Owner, Rejection};
+use parvol_types::control::{Newest, Newness};
+use parvol_types::limits::GIB;
 use parvol_types::ownership::{OwnerQuery, SessionToken};
 use parvol_types::set_back::{Holder, SetBack, Testimony};
 use parvol_types::vouch::period_after;
-use parvol_types::{BootId, NodeId, Term, TimelineId};
+use parvol_types::{BootId, Epoch, NodeId, Term, TimelineId};
 use world::World;
 
 const NODE: NodeId = NodeId(1);
@@ -173,4 +174,38 @@ fn a_node_is_new_again_as_soon_as_its_last_volume_is_deleted() {
     world.decide(|_, _| Ok(vec![deleted])).unwrap();
     world.create("db", 1).unwrap();
     assert!(world.cluster.node_spec(NODE, 0).unwrap().is_first);
+}
+
+/// Bug 983. An idle owner would otherwise never show the leader a write that only the lost voter holds.
+#[test]
+fn the_owner_is_told_once_to_check_a_chunk_that_a_reader_has_read_without_a_voter() {
+    let (Rig { mut world, .. }, _) = Rig::new();
+    let volume = world.cluster.lookup("db").unwrap();
+    let query = OwnerQuery { epoch: world.cluster.latest_epoch(volume).unwrap(), ..OwnerQuery::default() };
+    let to_check =
+        |world: &mut World| world.cluster.answer_owner(world.now, volume, &query).unwrap().leaderless;
+    assert!(to_check(&mut world).is_empty());
+    world.cluster.floors(world.now, volume, &[0, 7]).unwrap();
+    assert_eq!(to_check(&mut world), [0]);
+    assert!(to_check(&mut world).is_empty());
+}
+
+/// An attachment has fenced a majority of chunk 0, and a new manager hears a majority of it before it attaches.
+#[test]
+fn metadata_that_has_forgotten_an_attachment_allows_no_takeover_without_force() {
+    let mut world = World::new(3);
+    world.create("db", 1).unwrap();
+    world.settle();
+    world.restart_manager();
+    world.decide(|cluster, _| Ok(cluster.begin_timeline(TimelineId(9)))).unwrap();
+    let request = Attach { owner: Owner { name: "bob".into(), token: 2, process: None }, force: false };
+    let mut attach_after_report = |node, epoch| {
+        let mut beat = world.heartbeat(NodeId(node));
+        beat.report.replicas[0].newest = Newest { epoch, volume_bytes: 10 * GIB, ..Newest::default() };
+        world.cluster.hear(world.now, beat);
+        world.cluster.attach("db", &request)
+    };
+    // Node 1 has missed the fence, and no node has had a later node spec than the metadata knows.
+    assert_eq!(attach_after_report(1, Epoch::default()), Err(Rejection::Unconfirmed));
+    assert!(matches!(attach_after_report(2, Epoch::new(1)), Err(Rejection::Owned { .. })));
 }

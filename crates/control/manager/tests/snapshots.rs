@@ -5,8 +5,9 @@ mod world;
 use std::time::Duration;
 
 use parvol_api::{Attach, CreateSnapshot, GATEWAY_SILENCE, GatewayReport, Owner, Rejection};
-use parvol_types::Epoch;
 use parvol_types::limits::{MAX_SNAPSHOTS, TRANSACTION_BYTES};
+use parvol_types::ownership::SnapshotFailure;
+use parvol_types::{Epoch, NodeId};
 use world::World;
 
 fn request() -> CreateSnapshot {
@@ -80,4 +81,24 @@ fn the_snapshots_of_many_volumes_are_settled_in_transactions_that_fit() {
             world.decide(|_, _| Ok(changes)).unwrap();
         }
     }
+}
+
+/// Bug 1121. An owner that is restored with its memory may freeze some chunks in each of its lives, and then stops.
+#[test]
+fn a_snapshot_that_no_owner_has_reported_is_given_up_although_every_chunk_has_it() {
+    let mut world = with_an_owner();
+    let (volume, epoch) = (world.cluster.lookup("db").unwrap(), Epoch::new(1));
+    assert!(world.cluster.hear_gateway(world.now, volume, &GatewayReport { epoch, ..Default::default() }));
+    world.decide(|cluster, now| cluster.create_snapshot(now, "db", &request(), 0)).unwrap();
+    let snapshot = world.cluster.wanted_snapshot(volume, epoch).unwrap();
+    world.now = world.now + 2 * GATEWAY_SILENCE;
+    for node in (1..=3).map(NodeId) {
+        let mut beat = world.heartbeat(node);
+        beat.report.replicas[0].leading.iter_mut().for_each(|leader| leader.snapshots.push((snapshot, 0)));
+        world.cluster.hear(world.now, beat);
+    }
+    world.plan(&mut Default::default());
+    world.settle();
+    let state = world.cluster.created_snapshot("db", &request()).map(|it| it.state);
+    assert_eq!(state, Err(Rejection::SnapshotFailed(SnapshotFailure::OwnerLost)));
 }

@@ -81,6 +81,9 @@ pub(crate) struct Vouching {
     /// The chunks with an unanswered check, and the session in which it was made.
     checks: BTreeMap<usize, Option<u64>>,
     attempts: BTreeMap<usize, Attempt>,
+    /// The term of each chunk's last vouch, and the session in which a manager last said that it has stored that.
+    /// The next session's manager may have older metadata.
+    stored_floors: BTreeMap<u32, (Term, Option<u64>)>,
 }
 
 impl Vouching {
@@ -93,6 +96,7 @@ impl Vouching {
             wanted_checks: BTreeSet::new(),
             checks: BTreeMap::new(),
             attempts: BTreeMap::new(),
+            stored_floors: BTreeMap::new(),
         }
     }
 
@@ -242,6 +246,11 @@ impl Vouching {
                 stage => stage,
             };
         }
+        // A vouch that waits for its own floor goes first.
+        if floors.is_empty() {
+            let in_doubt = self.stored_floors.iter().filter(|(_, (_, stored_in))| *stored_in != self.session);
+            floors.extend(in_doubt.map(|(&chunk, &(floor, _))| (chunk, floor)).take(TRANSACTION_OPS));
+        }
     }
 
     /// Takes the manager's reply if it names this owner. The session has been updated from it. Returns what
@@ -255,6 +264,13 @@ impl Vouching {
             .flat_map(|it| &it.earlier_targets)
             .map(|(chunk, targets)| (*chunk, &targets[..]))
             .collect();
+        for (chunk, stored) in &floors {
+            if let Some((_, stored_in)) =
+                self.stored_floors.get_mut(chunk).filter(|(floor, _)| floor <= stored)
+            {
+                *stored_in = self.session;
+            }
+        }
         let mut vouches = Vec::new();
         for (&chunk, attempt) in &mut self.attempts {
             let (state, index) = (&mut self.chunks[chunk], chunk as u32);
@@ -274,6 +290,7 @@ impl Vouching {
                     if floors.get(&index) >= Some(&vouch.term) && targets.get(&index) == Some(&&vouch.target)
                     {
                         debug!(chunk, term = %vouch.term, "vouching for the replicas that answer");
+                        self.stored_floors.insert(index, (vouch.term, self.session));
                         vouches.extend(
                             attempt.identities.iter().map(|it| (chunk, it.replica.node, (*vouch).clone())),
                         );

@@ -190,6 +190,21 @@ fn a_clone_that_starts_while_no_manager_runs_does_not_replace_the_node() {
     assert!(cluster.pid("node-2").is_some());
 }
 
+/// Bug 1120.
+#[test]
+fn nor_does_one_that_starts_during_a_recovery_of_the_metadata() {
+    let (mut cluster, _attachment) = with_data();
+    copy_node_2(&cluster, &[another_address(&cluster)]);
+    cluster.signal("manager", Signal::KILL);
+    let mut copy = start_the_copy(&cluster, "");
+    wait_until("the clone waits", || copy.log().contains("waiting"));
+    succeed(cluster.command("manager recover --config").arg(cluster.path("manager.toml")));
+    assert!(!copy.log().contains("listens on"), "the clone serves");
+    cluster.restart("manager");
+    assert!(!copy.wait().success() && copy.log().contains("this node is already running at"));
+    assert!(cluster.pid("node-2").is_some());
+}
+
 #[test]
 fn a_refused_copy_replaces_the_original_only_if_told_to_and_the_original_then_stops() {
     let (mut cluster, attachment) = with_data();

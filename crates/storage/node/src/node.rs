@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use parvol_consensus::Group;
+use parvol_consensus::{Group, V4};
 use parvol_io::{Disk, NetEvent};
 use parvol_store::{Event, RecoveredChunk, Ticket};
 use parvol_types::control::Assignment;
+use parvol_types::format::decode_all;
 use parvol_types::limits::NODE_RETAIN_BYTES;
 use parvol_types::timing::BEAT;
 use parvol_types::trust::LossMarks;
@@ -62,6 +63,8 @@ pub struct Node {
     pub(crate) saving: Option<Ticket>,
     /// Whether orders since the last step have given a replica a greater volume size.
     pub(crate) has_grown: bool,
+    /// [`SavedNode::marks`], also before its first node spec.
+    pub(crate) marks: LossMarks,
     pub(crate) report_version: u64,
     /// Assignments that wait for room, to make their replica or to store their record.
     pub(crate) deferred: BTreeMap<ChunkId, Assignment>,
@@ -100,8 +103,10 @@ impl Node {
         if saved::is_later(own_state) || found.chunks.iter().any(|chunk| saved::is_later(&chunk.state)) {
             return Err(OpenError::LaterVersion);
         }
+        // A node that has saved nothing yet has at most the store's mark.
+        let only_marks = decode_all::<V4, LossMarks>(own_state);
         let saved = Some(own_state)
-            .filter(|bytes| !bytes.is_empty())
+            .filter(|_| only_marks.is_none())
             .map(|bytes| saved::decode::<SavedNode>(bytes).ok_or(OpenError::Unreadable))
             .transpose()?;
         if let Some(other) = saved.as_ref().filter(|saved| saved.id != config.id) {
@@ -133,6 +138,7 @@ impl Node {
             durable_version: saved.as_ref().map(|saved| saved.version).unwrap_or_default(),
             saving: None,
             has_grown: false,
+            marks: saved.as_ref().map(|saved| saved.marks).or(only_marks).unwrap_or_default(),
             saved,
             is_refused: state.starts_with(saved::REFUSED),
             report_version: 0,

@@ -62,6 +62,7 @@ impl Node {
             registered_as,
             scrub: self.saved.as_ref().map(|saved| saved.scrub).unwrap_or_default(),
             revoked: node_spec.revoked.into_iter().take(MAX_REVOCATIONS).collect(),
+            marks: self.marks,
         };
         if self.saved.as_ref() != Some(&saved) {
             // The store keeps changes in order, so the version is durable before anything below is.
@@ -171,7 +172,9 @@ impl Node {
             return tracing::error!(%chunk, "ignoring a malformed assignment");
         }
         if self.replicas.get(chunk).is_none() {
-            let state = HardState::initial_config(&initial_config);
+            let mut state = HardState::initial_config(&initial_config);
+            // An earlier run may have made it already.
+            state.marks.may_have_forgotten = self.marks.may_have_forgotten && trust != self.context.trust;
             let saved = SavedReplica { id, chunk_bytes, trust, state, metadata: metadata.clone() };
             if id.node != self.context.config.id
                 || chunk_bytes > MAX_CHUNK_BYTES

@@ -11,6 +11,7 @@ use parvol_types::access::CredentialId;
 use parvol_types::control::NodeAddress;
 use parvol_types::format::{Codec, decode_all, encode_after};
 use parvol_types::limits::MAX_CHUNK_BYTES;
+use parvol_types::trust::LossMarks;
 use parvol_types::{ClusterId, MetadataVersion, NodeId, ReplicaId, TrustId};
 
 use crate::disk_history::DiskHistory;
@@ -35,6 +36,8 @@ pub(crate) struct SavedNode {
     pub registered_as: (Option<SocketAddr>, TrustId),
     pub scrub: ScrubProgress,
     pub revoked: Vec<CredentialId>,
+    /// Set for good if damage has cut the store's journal, which may have lost whole replicas.
+    pub marks: LossMarks,
 }
 
 /// What a replica keeps of its last assignment, to serve without a manager and so that the metadata can be

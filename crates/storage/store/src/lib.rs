@@ -94,7 +94,8 @@ pub struct Options {
     /// Recorded in a new store, as [`Label::node`].
     pub node: NodeId,
     /// From level 2 on, a recovery appends this to the state of each chunk from which it drops something that may
-    /// have been durable. That is in the commit which makes the drop final.
+    /// have been durable. That is in the commit which makes the drop final. If the journal was cut, the node's own
+    /// state gets it too.
     pub loss_mark: &'static [u8],
     /// Whether recovery may take a block that fails a few reads in a row for a bad sector, and go on without it.
     /// Whoever can wait for the errors to pass should first try without.

@@ -143,6 +143,11 @@ impl<D: Disk> Store<D> {
         for (chunk, layer, state) in Vec::from_iter(marked) {
             self.issue(Record::Save { chunk: Some((chunk, layer)), state: state.into() });
         }
+        // The part that is lost may have made chunks, which now have no state to mark.
+        if salvage.journal_cut && !loss_mark.is_empty() {
+            let state = [self.state.node.as_deref().unwrap_or_default(), loss_mark].concat();
+            self.issue(Record::Save { chunk: None, state: state.into() });
+        }
         // A crash before that commit is durable must find the same batches again.
         let blocks = if planted!(RecoveryOverwritesHeaders) { &[][..] } else { &salvage.header_blocks };
         let headers = || blocks.iter().map(|&block| Run::block(block));

@@ -88,6 +88,8 @@ impl Cluster {
                 unled.filter(|&(nth, chunk)| nth >= ASSESSED_CHUNKS || self.seems_leaderless(now, chunk));
             reply.leaderless = leaderless.map(|(_, chunk)| chunk.index).collect();
         }
+        let recent = &mut self.volumes.get_mut(&volume).expect("it has an epoch").recent;
+        reply.leaderless.extend(std::mem::take(&mut recent.read_without_a_voter));
         Ok(reply)
     }
 

@@ -7,8 +7,9 @@ use parvol_api::{GATEWAY_SILENCE, ReaderReport, Rejection};
 use parvol_types::limits::{MAX_NAME_BYTES, SHOWN_READERS};
 use parvol_types::text::printable;
 use parvol_types::version::Program;
-use parvol_types::{Term, Time, VolumeId};
+use parvol_types::{SnapshotId, Term, Time, VolumeId};
 
+use super::snapshots::no_such_snapshot;
 use super::{Change, Cluster, VolumeRecord};
 
 /// Each volume's readers by their tokens. None of it is stored.
@@ -58,10 +59,20 @@ impl Cluster {
     }
 
     /// The floors of these chunks. The caller has proved, since it was asked, that this manager is still active.
-    pub fn floors(&self, now: Time, volume: VolumeId, chunks: &[u32]) -> Result<Vec<(u32, Term)>, Rejection> {
+    ///
+    /// The reader has done without a voter of each, which may alone hold a write. So the owner is told to check them.
+    pub fn floors(
+        &mut self,
+        now: Time,
+        volume: VolumeId,
+        chunks: &[u32],
+    ) -> Result<Vec<(u32, Term)>, Rejection> {
         self.check_metadata(now)?;
-        let records = &self.volumes.get(&volume).ok_or(Rejection::VolumeGone)?.chunks;
-        Ok(chunks.iter().filter_map(|&index| Some((index, records.get(index as usize)?.floor))).collect())
+        let volume = self.volumes.get_mut(&volume).ok_or(Rejection::VolumeGone)?;
+        let floor = |&index: &u32| Some((index, volume.chunks.get(index as usize)?.floor));
+        let floors = Vec::from_iter(chunks.iter().filter_map(floor));
+        volume.recent.read_without_a_voter.extend(floors.iter().map(|&(index, _)| index));
+        Ok(floors)
     }
 
     /// Fails unless the volume may be read.
@@ -70,8 +81,17 @@ impl Cluster {
     }
 
     /// Notes that a snapshot has been backed up, unless a later one has.
-    pub fn note_backup(&self, volume: &str, snapshot: &str) -> Result<Vec<Change>, Rejection> {
-        let (id, last_backup) = (self.lookup(volume)?, Some(self.snapshot(volume, snapshot)?.created));
+    pub fn note_backup(
+        &self,
+        volume: &str,
+        name: &str,
+        seen: Option<SnapshotId>,
+    ) -> Result<Vec<Change>, Rejection> {
+        let snapshot = self.snapshot(volume, name)?;
+        if seen.is_some_and(|seen| seen != snapshot.id) {
+            return Err(no_such_snapshot(volume, name));
+        }
+        let (id, last_backup) = (snapshot.volume_id, Some(snapshot.created));
         let record = &self.volumes[&id].record;
         let is_newer = last_backup > record.last_backup;
         Ok(Vec::from_iter(

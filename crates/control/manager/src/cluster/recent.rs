@@ -3,7 +3,7 @@
 //! It is not stored. An owner vouches only for a chunk that has served under this manager, and so has left the
 //! decisions of earlier ones behind.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use parvol_types::control::Target;
 use parvol_types::vouch::MAX_EARLIER_TARGETS;
@@ -19,6 +19,8 @@ pub(super) struct Recent {
     pub earlier_targets: BTreeMap<u32, Vec<Target>>,
     /// The revision at which each chunk last changed, if it has under this manager.
     pub changed_chunks: BTreeMap<u32, u64>,
+    /// The chunks that readers have read without some voter since the owner's last query.
+    pub read_without_a_voter: BTreeSet<u32>,
     pub takeovers: WaitingTakeovers,
 }
 

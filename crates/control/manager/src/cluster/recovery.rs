@@ -19,6 +19,7 @@ use serde::Serialize;
 use super::fills::Fill;
 use super::records::{ChunkCopy, Member, NodeCopy, split_copy};
 use super::timelines::Timeline;
+use super::unproved_moves::UnprovedMove;
 use super::{Change, ChunkRecord, Cluster, NodeRecord, VolumeRecord, format};
 
 /// How far the first revision is above the highest that a node reported. No silent node is further ahead.
@@ -161,7 +162,8 @@ impl Survey {
         let deleted = old.map(|old| old.deleted.clone()).unwrap_or_default();
         let mut volumes = self.volumes();
         volumes.retain(|id, _| !deleted.contains_key(id));
-        let nodes = self.nodes(&volumes);
+        let level = old.map_or(Level::OLDEST, Cluster::level).max(self.level());
+        let nodes = self.nodes(&volumes, level);
         let highest = self.members().map(|(_, inventory)| inventory.report.version.revision).max()?;
         let revision = highest.saturating_add(REVISION_GAP);
 
@@ -169,7 +171,7 @@ impl Survey {
             vec![Change::Timeline(Timeline { id: timeline, first_revision: revision, is_recovery: true })];
         changes.extend(deleted.into_iter().map(|(id, token)| Change::Deleted(id, token)));
         changes.extend(old.iter().flat_map(|old| old.audit_log.records()));
-        changes.push(Change::Level(old.map_or(Level::OLDEST, Cluster::level).max(self.level())));
+        changes.push(Change::Level(level));
         let revoked = self.members().flat_map(|(_, inventory)| inventory.revoked.iter().copied());
         changes.extend(
             old.map(|old| old.revocations.clone()).unwrap_or_default().merged_with(revision, revoked),
@@ -257,17 +259,26 @@ impl Survey {
     }
 
     /// A silent node's record is made from what its peers know, until its first heartbeat corrects it.
-    fn nodes(&self, volumes: &BTreeMap<VolumeId, Chunks>) -> BTreeMap<NodeId, NodeRecord> {
-        let mut nodes = BTreeMap::new();
-        for (location, Inventory { report, record, .. }) in self.members() {
-            let NodeCopy { cell, admin_state } =
-                NodeCopy::decode(record).unwrap_or(NodeCopy { cell: 0, admin_state: AdminState::Serve });
-            nodes.insert(report.node, NodeRecord { cell, admin_state, ..NodeRecord::new(location, report) });
-        }
+    ///
+    /// A recovery admits no move, since it cannot tell one from a copy. A node that reports from another address than
+    /// its peers know is recorded where they know it, and must ask the next manager.
+    fn nodes(&self, volumes: &BTreeMap<VolumeId, Chunks>, level: Level) -> BTreeMap<NodeId, NodeRecord> {
         let mut by_age: Vec<_> = self.members().map(|(_, inventory)| inventory).collect();
         by_age.sort_by_key(|inventory| Reverse(inventory.report.version.revision));
         let addresses: BTreeMap<_, _> =
             by_age.iter().rev().flat_map(|it| &it.peers).map(|peer| (peer.node, peer.address)).collect();
+        let mut nodes = BTreeMap::new();
+        for (location, Inventory { report, record, .. }) in self.members() {
+            let NodeCopy { cell, admin_state } =
+                NodeCopy::decode(record).unwrap_or(NodeCopy { cell: 0, admin_state: AdminState::Serve });
+            let unproved_move = UnprovedMove::after_recovery(level);
+            let mut record =
+                NodeRecord { cell, admin_state, unproved_move, ..NodeRecord::new(location, report) };
+            if let Some(&known) = addresses.get(&report.node).filter(|&&known| known != location.address) {
+                (record.location.address, record.trust) = (known, NO_TRUST);
+            }
+            nodes.insert(report.node, record);
+        }
         let mut found: Vec<_> = volumes.values().flat_map(Chunks::values).flatten().collect();
         found.sort_by_key(|found| {
             Reverse(self.0.get(&found.report.replica.node).map(|it| it.1.report.version.revision))

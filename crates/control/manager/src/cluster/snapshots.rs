@@ -226,7 +226,7 @@ impl Cluster {
         Ok(self.snapshot_view(volume, record))
     }
 
-    /// Ends each snapshot whose owner has gone, and forgets the deletions that are over.
+    /// Gives up each snapshot whose owner has gone, and forgets the deletions that are over.
     pub(super) fn settle_snapshots(&self, now: Time) -> Vec<Change> {
         // Until a volume is confirmed, its snapshots may have come further than this metadata says.
         let confirmed =
@@ -242,13 +242,8 @@ impl Cluster {
                 });
                 for record in records.iter_mut().filter(|record| self.has_lost_its_owner(now, volume, record))
                 {
-                    // If every chunk has it, the owner had finished, and may have said so to metadata that is lost.
-                    let has_grown = record.size_bytes != self.volumes[&volume].record.size_bytes;
-                    if has_grown || leaders().flatten().any(|leader| !record.is_held_by(leader)) {
-                        record.stage = Stage::Deleting(Some(SnapshotFailure::OwnerLost));
-                    } else if leaders().all(|leader| leader.is_some()) {
-                        record.stage = Stage::Ready;
-                    }
+                    // Even if every chunk has it. A restored owner may have frozen some of them in each of its lives.
+                    record.stage = Stage::Deleting(Some(SnapshotFailure::OwnerLost));
                 }
             })
         };
@@ -341,6 +336,6 @@ impl Cluster {
     }
 }
 
-fn no_such_snapshot(volume: &str, snapshot: &str) -> Rejection {
+pub(super) fn no_such_snapshot(volume: &str, snapshot: &str) -> Rejection {
     Rejection::NoSuchSnapshot(format!("{volume}@{}", printable(snapshot, MAX_NAME_BYTES)))
 }

@@ -19,6 +19,13 @@ use super::{Cluster, NodeRecord};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct UnprovedMove(pub bool);
 
+impl UnprovedMove {
+    /// A recovery cannot know which nodes have moved, so each counts as one until it is heard to vote.
+    pub fn after_recovery(level: Level) -> Self {
+        Self(level >= Level::SECOND)
+    }
+}
+
 impl Node {
     /// Whether this is the start of a disk at an address where it has not been seen to vote.
     fn may_be_copy(&self, beat: &Heartbeat) -> bool {

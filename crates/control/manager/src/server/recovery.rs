@@ -184,7 +184,7 @@ fn survey(
         .route_layer(middleware::from_fn(checksum::check_and_add))
         .route_layer(middleware::from_fn(await_room))
         .route_layer(middleware::from_fn(keep_to_roles))
-        .fallback(async || Denial::Unavailable("the metadata is being recovered".into()))
+        .fallback(async || being_recovered())
         .layer(DefaultBodyLimit::max(MAX_CONTROL_BYTES))
         .layer(middleware::from_fn_with_state(on_loopback, keep_out_web_pages))
         .layer(middleware::from_fn_with_state(None, refuse_other_versions))
@@ -211,11 +211,15 @@ async fn heartbeat(
     caller.check_node(beat.report.node)?;
     let (mut gathered, edition) = (lock(&gathered), (beat.incarnation, beat.version));
     let is_same = gathered.asked.insert(beat.report.node, edition) == Some(edition);
-    pack(if is_same && gathered.arrivals.contains_key(&beat.report.node) {
-        HeartbeatReply::Current(None)
-    } else {
-        HeartbeatReply::SendInventory
-    })
+    if is_same && gathered.arrivals.contains_key(&beat.report.node) {
+        // A copy of a disk would take any other answer for a manager's permission to serve.
+        return Err(being_recovered());
+    }
+    pack(HeartbeatReply::SendInventory)
+}
+
+fn being_recovered() -> Denial {
+    Denial::Unavailable("the metadata is being recovered".into())
 }
 
 async fn inventory(

@@ -7,7 +7,10 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parvol_api::remote::Managers;
-use parvol_api::{AdminState, Create, Heartbeat, HeartbeatReply, NodeState, Reserve, WatchCursor};
+use parvol_api::{
+    AdminState, Create, CreateSnapshot, GatewayReport, Heartbeat, HeartbeatReply, NodeState, Reserve,
+    WatchCursor,
+};
 use parvol_manager::metadata::Embedded;
 use parvol_manager::server::Server;
 use parvol_types::control::NodeSpec;
@@ -79,6 +82,30 @@ fn late_limits_do_not_replace_later_ones() {
     rig.deliver_late();
     let limits = rig.direct.volume("db").unwrap().summary.limits;
     assert_eq!((limits.iops, limits.bandwidth), (0, GIB));
+}
+
+/// Bug 1122.
+#[test]
+fn a_late_note_of_a_backup_does_not_credit_the_next_snapshot_of_that_name() {
+    let rig = Rig::new();
+    create(&rig.direct, "db", 1).unwrap();
+    let attachment = rig.direct.attach("db", &takeover(1)).unwrap();
+    let (volume, epoch) = (attachment.layout.volume, attachment.epoch);
+    let begin = |token| {
+        hear_from_nodes(&rig.direct);
+        rig.direct.report(volume, &GatewayReport { epoch, ..Default::default() }).unwrap();
+        let request = CreateSnapshot { name: "nightly".into(), token };
+        // No gateway takes it, so it stays under way.
+        rig.direct.with_retry_for(Duration::ZERO).create_snapshot("db", volume, &request).unwrap_err();
+        rig.direct.snapshot("db", "nightly").unwrap()
+    };
+    let first = begin(1);
+    rig.direct.delete_snapshot(&first).unwrap();
+    let second = begin(2);
+    let last_backup = || rig.direct.volume("db").unwrap().summary.last_backup;
+    assert!(rig.direct.note_backup(&first).is_err() && last_backup().is_none());
+    rig.direct.note_backup(&second).unwrap();
+    assert_eq!(last_backup(), Some(second.created));
 }
 
 #[test]

@@ -31,6 +31,22 @@ fn a_replica_with_lost_writes_is_named_and_not_destroyed_although_it_was_replace
     assert_eq!(world.cluster.node_spec(id, 0).unwrap().removals.len(), 1);
 }
 
+/// Bug 1126. No leader offers it a term history any more, so it cannot find out whether it has lost writes.
+#[test]
+#[should_panic(expected = "is destroyed unexamined")]
+fn known_issue_a_replica_that_was_replaced_after_a_trust_is_destroyed_when_it_returns() {
+    let mut world = with_volume(4, 1);
+    let [absent, trusted, _] = world.chunks("db")[0].replicas[..] else {
+        panic!("a chunk has three replicas")
+    };
+    let beat = world.heartbeat(absent);
+    world.node(absent.0).up = false;
+    world.decide(|cluster, now| cluster.trust(now, trusted)).unwrap();
+    world.pass(2 * REPAIR_WAIT);
+    ask(&mut world, &beat);
+    assert_eq!(world.cluster.node_spec(absent, 0).unwrap().removals, [], "it is destroyed unexamined");
+}
+
 #[test]
 fn status_does_not_call_trust_safe_for_a_replica_that_dropped_a_write() {
     let mut world = with_volume(3, 1);

@@ -3,6 +3,9 @@
 use std::time::Duration;
 
 use parvol_api::{Heartbeat, HeartbeatReply};
+use parvol_manager::cluster::Survey;
+use parvol_types::control::{Inventory, NodeAddress, NodeReport};
+use parvol_types::version::Level;
 use parvol_types::{Incarnation, NodeId, TrustId};
 
 use crate::world::{self, World};
@@ -117,4 +120,41 @@ fn the_second_may_move_once_the_first_votes_again() {
     (0..2).for_each(|_| _ = ask(&mut world, &beat));
     world.restart_manager();
     assert!(accepts_copy(&mut world, 2));
+}
+
+/// Rebuilds the metadata from these copies, which know their peers by the originals' addresses.
+fn recover_from_copies(world: &mut World, copies: &[u32]) {
+    let mut survey = Survey::default();
+    for &id in copies {
+        let Heartbeat { location, report, .. } = heartbeat_of_copy(world, id);
+        let report = NodeReport { cluster: Some(world.cluster.id()), level: Level::NEWEST, ..report };
+        let peers = world.nodes.iter().filter(|(node, _)| node.0 != id);
+        let peers = peers.map(|(&node, it)| NodeAddress { node, address: it.location.address }).collect();
+        survey.insert(location, Inventory { report, peers, ..world.inventory(NodeId(id)) });
+    }
+    world.recover(&survey);
+}
+
+/// Bug 1120.
+#[test]
+fn a_recovery_between_two_copies_does_not_admit_the_second() {
+    let mut world = without_any_node();
+    assert!(accepts_copy(&mut world, 1));
+    recover_from_copies(&mut world, &[1]);
+    assert!(!accepts_copy(&mut world, 2), "a second copy was accepted");
+    world.decide(|cluster, now| cluster.trust(now, NodeId(2))).unwrap();
+    assert!(accepts_copy(&mut world, 2));
+}
+
+/// Bug 1120.
+#[test]
+fn nor_does_it_admit_the_copies_that_report_to_it() {
+    let mut world = without_any_node();
+    recover_from_copies(&mut world, &[1, 2, 3]);
+    for id in 1..=3 {
+        assert!(!accepts_copy(&mut world, id), "the recovery accepted a copy");
+        assert_says(&world, &format!("run `parvol node trust {id}` if nothing runs at the old address"));
+        world.decide(|cluster, now| cluster.trust(now, NodeId(id))).unwrap();
+        assert!(accepts_copy(&mut world, id));
+    }
 }

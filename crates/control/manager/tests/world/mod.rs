@@ -241,6 +241,10 @@ impl World {
         inventory.report.replicas[0].leading = None;
         (inventory.replicas[0].generation, inventory.replicas[0].members) = (generation, members);
         survey.insert(self.nodes[&id].location.clone(), inventory);
+        self.recover(&survey);
+    }
+
+    pub fn recover(&mut self, survey: &Survey) {
         let rebuilt = survey.rebuild(TimelineId(9), None, false).unwrap();
         self.cluster = Cluster::new(rebuilt.cluster, self.policy, self.now);
         self.cluster.apply(rebuilt.revision, rebuilt.changes);

@@ -91,6 +91,11 @@ pub fn register(
     loop {
         let reason = match control::send(|beat| managers.heartbeat(beat), reporter, node.report()) {
             Ok(HeartbeatReply::Wait(address)) => control::may_be_running(address),
+            Ok(HeartbeatReply::SendInventory) if is_waiting || needs_answer => {
+                // If this fails, it is asked for again.
+                managers.send_inventory(reporter.location(), &node.inventory()).ok();
+                "this disk has been moved or copied, and the metadata is being recovered".into()
+            }
             Err(error) if is_waiting || needs_answer => {
                 format!("this disk has been moved or copied, and {error}")
             }

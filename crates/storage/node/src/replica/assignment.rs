@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use parvol_consensus::Group;
+use parvol_consensus::{Body, Group, Message};
 use parvol_types::request::{Command, Op, RequestError};
 use parvol_types::{NodeId, ReplicaId, Time};
 use parvol_wire::Payload;
@@ -67,10 +67,16 @@ impl AssignmentCheck {
         turn: &mut Turn,
         spec: &ReplicaSpec,
         group: &Group,
-        node: NodeId,
+        sender: ReplicaId,
         group_message: &GroupMessage,
     ) -> bool {
-        let now = turn.context.now;
+        // A node answers a roll call even for a replica that it no longer has.
+        let is_answer =
+            matches!(group_message, GroupMessage::Consensus(Message { body: Body::CompareReply { .. }, .. }));
+        if is_retired(spec, sender) && !is_answer {
+            return false;
+        }
+        let (now, node) = (turn.context.now, sender.node);
         let is_holder = members(spec, group).any(|member| member.node == node)
             || self.holders.iter().any(|&(holder, until)| holder == node && now < until);
         // Asking about the sender of a question could go round in a circle.
@@ -129,6 +135,13 @@ impl AssignmentCheck {
 fn members(spec: &ReplicaSpec, group: &Group) -> impl Iterator<Item = ReplicaId> {
     let assigned = spec.metadata().members.iter().copied().filter(|&member| member != group.id());
     assigned.chain(group.peers())
+}
+
+/// Whether a later member has taken this one's place, and a manager has seen that move end. A log that has forgotten
+/// the move still names it, and the two would be a majority beside the present members (C9).
+fn is_retired(spec: &ReplicaSpec, replica: ReplicaId) -> bool {
+    let serials = spec.metadata().members.iter().map(|member| member.serial);
+    serials.filter(|&serial| serial >= replica.serial).min().is_some_and(|next| next > replica.serial)
 }
 
 /// False if the group is sure to refuse the command, and has a better reason to give.

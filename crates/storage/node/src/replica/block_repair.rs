@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parvol_consensus::Group;
+use parvol_store::View;
 use parvol_types::limits::{MAX_COUNTER, NODE_HELD_BYTES, REPAIR_PIECE_BYTES, REPAIR_RANGES, SECTOR_BYTES};
 use parvol_types::timing::{OVERDUE, RETRANSMIT};
 use parvol_types::{Index, Range, ReplicaId, Time};
@@ -183,13 +184,10 @@ impl BlockRepair {
 
         let id = context.rng.random();
         (queue.asked, queue.due) = (Some(id), context.now + OVERDUE);
-        // What the blocks show beyond the applied entries will be applied again, unless a resync brought it.
         let view = self.replica.view(&context.store, layer);
         queue.layer_end = layers::end_of(view);
-        // A stamp beyond the layer's end came from a replica that has deleted the layer. No repair may undo that
-        // change, so the damage waits until this replica has deleted it too.
-        let stamp = context.store.max_stamp(view, range);
-        let through = if group.is_receiving_resync() { stamp } else { stamp.min(group.applied().last()) };
+        let replayed_after = (!group.is_receiving_resync()).then(|| group.applied().last());
+        let through = must_show_through(&context.store, view, range, replayed_after);
         let after = layers::end_before(&context.store, chunk, layer);
         queue.checksummed = (queue.attempts > ATTEMPTS_BY_STAMP)
             .then(|| context.store.checksummed_range(view, range).filter(|it| it.len <= REPAIR_PIECE_BYTES))
@@ -260,7 +258,7 @@ impl BlockRepair {
         let layer = Index(after.0.saturating_add(1));
         let view = self.replica.view(&context.store, layer);
         if !is_fair
-            || group.blocks_through().min(layers::end_of(view)) < through
+            || !can_show(view, group.blocks_through(), through)
             || context.scheduler.memory.bytes() >= 2 * NODE_HELD_BYTES
         {
             return self.reply(turn, group, from, id, None);
@@ -296,5 +294,47 @@ impl BlockRepair {
             // A range that is split in two may add one.
             assert!(queue.ranges.len() <= REPAIR_RANGES + 1, "too many ranges wait for repair");
         }
+    }
+}
+
+/// The slot through which another replica's blocks must show a range. What the damaged ones show after
+/// `replayed_after` will be applied again, which is not so of what a resync has brought.
+///
+/// A stamp beyond the layer's end came from a replica that has deleted the layer. No repair may undo that change, so
+/// the damage waits until this replica has deleted it too.
+fn must_show_through(store: &Store, view: View, range: Range, replayed_after: Option<Index>) -> Index {
+    replayed_after.into_iter().fold(store.max_stamp(view, range), Index::min)
+}
+
+/// Whether a layer shows every entry through a slot, on a replica whose blocks do through `blocks_through`.
+fn can_show(view: View, blocks_through: Index, through: Index) -> bool {
+    through <= blocks_through.min(layers::end_of(view))
+}
+
+#[cfg(test)]
+mod tests {
+    use parvol_io::virt::World;
+    use parvol_types::limits::MIB;
+    use parvol_types::{ChunkId, VolumeId};
+
+    use super::*;
+
+    /// Bug 301. The log has a write, a freeze, a trim and the snapshot's deletion.
+    #[test]
+    fn a_frozen_layer_that_a_repair_has_trimmed_is_not_repaired_from_one_that_has_the_old_data() {
+        let (chunk, range) = (ChunkId { volume: VolumeId(1), index: 0 }, Range::new(0, BLOCK_BYTES));
+        let [write, freeze, trim] = [1, 2, 3].map(Index);
+        let disk = Box::new(World::new(1).drive(Default::default()).open());
+        let (mut store, _) = Store::open(disk, crate::StoreOptions::new(32 * MIB, 1)).unwrap();
+        store.save(chunk, Bytes::from_static(b"state"), false);
+        store.install(chunk, 0, vec![1; BLOCK_BYTES as usize].into(), write);
+        layers::freeze(&mut store, chunk, &[freeze]);
+        let frozen = layers::view(&store, chunk, write);
+        let is_repaired =
+            |store: &Store| can_show(frozen, trim, must_show_through(store, frozen, range, Some(trim)));
+        assert!(is_repaired(&store));
+        // A first repair, from a replica that had deleted the snapshot, left this.
+        store.zero(frozen, range, trim);
+        assert!(!is_repaired(&store), "the trimmed data would come back");
     }
 }

@@ -20,7 +20,7 @@ impl Replica {
         group_message: GroupMessage,
         payload: Payload,
     ) {
-        if !self.assignment.check_sender(turn, &self.spec, &self.group, from.node, &group_message) {
+        if !self.assignment.check_sender(turn, &self.spec, &self.group, from, &group_message) {
             return;
         }
         match group_message {

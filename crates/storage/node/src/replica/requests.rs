@@ -13,7 +13,7 @@ use parvol_types::limits::{
 use parvol_types::request::{Command, Op, Outcome, RequestError};
 use parvol_types::timing::{Backoff, OVERDUE, RETRANSMIT, SILENCE, STUCK};
 use parvol_types::vouch::{Identity, era};
-use parvol_types::{Epoch, Incarnation, NodeId, Time};
+use parvol_types::{Epoch, Incarnation, IndexSet, NodeId, Seq, Time};
 use parvol_wire::{Payload, RequestBody, ResponseBody};
 
 use super::Replica;
@@ -44,6 +44,9 @@ pub(super) struct Requests {
     /// The epoch of the last new fence that was asked for, and until when it has priority if it has no slot yet.
     waiting_fence: (Epoch, Time),
     may_request_lead_at: Time,
+    /// The answered commands that an owner last named in a request which this replica could not serve. A reader
+    /// knows of none, and must not be served without them either (C22).
+    acked_to_owner: Option<Box<(Epoch, IndexSet<Seq>)>>,
 }
 
 impl Replica {
@@ -173,6 +176,9 @@ impl Replica {
 
     fn refuse_as_follower(&mut self, turn: &mut Turn, request: Request, leader: Option<NodeId>) {
         let refusal = RequestError::NotLeader { leader };
+        if let Some(epoch) = request.ask.epoch().filter(|&epoch| epoch == self.group.chunk_state().epoch) {
+            self.requests.acked_to_owner = Some(Box::new((epoch, request.expected.acked.clone())));
+        }
         // A gateway comes to a follower when it has lost the leader. So may the group have. But a resync
         // shows that the leader lives, and would be given up if its answer took a long round trip.
         if !self.leader_choice.has_head_start(turn.context, &self.group) && !self.group.is_receiving_resync()
@@ -218,6 +224,10 @@ impl Replica {
         expected: &Expected,
     ) -> Result<(), RequestError> {
         let bytes = ask.data_range().map_or(0, |range| range.len.min(MAX_REQUEST_BYTES));
+        let state = self.group.chunk_state();
+        let acked = self.requests.acked_to_owner.as_deref();
+        let lacks_a_write =
+            acked.is_some_and(|(epoch, acked)| *epoch == state.epoch && !state.done.includes(acked));
         if self.requests.reads.count() + self.requests.parked.count() >= READER_REQUESTS
             || !context
                 .scheduler
@@ -225,7 +235,7 @@ impl Replica {
                 .has_room(Tenant::Readers(self.chunk.volume), READER_HELD_BYTES - bytes)
         {
             Err(RequestError::Busy)
-        } else if self.group.is_serving() && self.group.term() < expected.floor {
+        } else if self.group.is_serving() && (self.group.term() < expected.floor || lacks_a_write) {
             Err(RequestError::NotLeader { leader: None })
         } else {
             Ok(())

@@ -111,3 +111,37 @@ pub(super) fn install(store: &mut Store, view: View, piece: &Piece, payload: &Pa
     assert!(rest.is_empty(), "a piece describes all of its payload");
     true
 }
+
+#[cfg(test)]
+mod tests {
+    use parvol_io::virt::World;
+    use parvol_types::limits::{KIB, MIB};
+    use parvol_types::{ChunkId, VolumeId};
+
+    use super::*;
+
+    /// Bug 356. A replica that this one resyncs later is sent only what has a later stamp than it has applied.
+    #[test]
+    fn the_zeroes_of_an_equal_piece_get_its_stamp_unless_that_would_split_written_data() {
+        let chunk = ChunkId { volume: VolumeId(1), index: 0 };
+        let disk = Box::new(World::new(1).drive(Default::default()).open());
+        let (mut store, _) = Store::open(disk, crate::StoreOptions::new(32 * MIB, 1)).unwrap();
+        store.save(chunk, "state".into(), false);
+        let (view, page) = (layers::view(&store, chunk, layers::TOP), Range::new(0, 16 * KIB));
+        let mut bytes = vec![1; page.len as usize];
+        bytes[512..1024].fill(0);
+        store.install(view, 0, bytes.into(), Index(1));
+        let piece = Piece {
+            layer: layers::TOP,
+            range: Range::new(0, MIB),
+            written: vec![Range::new(0, 512), Range::new(KIB, 15 * KIB)],
+            inherited: Vec::new(),
+            stamp: Index(9),
+            may_use_headroom: false,
+            is_catching_up: false,
+        };
+        stamp_zeroes(&mut store, view, &piece);
+        assert_eq!(store.max_stamp(view, Range::new(MIB / 2, KIB)), piece.stamp);
+        assert_eq!(store.extents(view, piece.range).found, [page]);
+    }
+}

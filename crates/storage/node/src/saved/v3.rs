@@ -10,6 +10,7 @@ use parvol_consensus::{HardState, V3, V4};
 use parvol_types::access::CredentialId;
 use parvol_types::control::NodeAddress;
 use parvol_types::format::Codec;
+use parvol_types::trust::LossMarks;
 use parvol_types::{ChunkId, ClusterId, DiskId, MetadataVersion, NodeId, ReplicaId, TrustId, layout};
 
 use super::{MetadataCopy, SavedNode, SavedReplica};
@@ -25,7 +26,7 @@ layout!([V3] {
         record: Vec<u8>,
         disks: DiskHistory,
         registered_as: (Option<SocketAddr>, TrustId),
-    } without { scrub: ScrubProgress::default(), revoked: Vec::new() };
+    } without { scrub: ScrubProgress::default(), revoked: Vec::new(), marks: LossMarks::default() };
 });
 
 layout!([V4] {
@@ -39,6 +40,7 @@ layout!([V4] {
         registered_as: (Option<SocketAddr>, TrustId),
         scrub: ScrubProgress,
         revoked: Vec<CredentialId>,
+        marks: LossMarks,
     };
     enum ScrubProgress { 0 => Pausing { seconds: u64 }, 1 => Reading { chunk: ChunkId, offset: u64 } };
 });

@@ -98,6 +98,19 @@ fn the_next_owner_reads_nothing_from_the_original_of_a_clone_that_was_vouched_fo
     cluster.check();
 }
 
+/// Bug 1124. The manager hears no node that knows of the vouch.
+#[test]
+fn nor_does_it_if_the_metadata_has_forgotten_the_vouch_and_the_last_owner_has_reached_the_manager() {
+    let mut cluster = write_on_a_clone(written());
+    (1..3).for_each(|at| cluster.kill(at));
+    cluster.restart_manager_without_floors();
+    cluster.run_within(3 * SECOND, |_| false);
+    cluster.erase_clone(1);
+    cluster.take_over();
+    cluster.submit(Request::Read(Range::new(0, PAGE)));
+    assert!(cluster.reply_within(20 * SECOND).is_none(), "the read missed a write");
+}
+
 /// Bug 241. Machine 0 meets the clone only after it has helped to readmit a later run of the original.
 #[test]
 fn a_clone_that_was_vouched_for_does_not_vote_once_its_original_has_been_readmitted() {
@@ -108,6 +121,40 @@ fn a_clone_that_was_vouched_for_does_not_vote_once_its_original_has_been_readmit
 #[test]
 fn nor_does_one_that_had_run_before() {
     [2, 9].into_iter().for_each(readmit_the_original_of_a_vouched_clone);
+}
+
+/// Bug 283. Three bystanders each name two runs of the clone, and the one that a voter names does not fit.
+#[test]
+fn an_original_is_not_readmitted_while_it_has_no_room_to_disown_a_run_of_its_clone() {
+    let mut cluster = written();
+    let (voters, bystanders) = ([0, 2], [3, 4, 5]);
+    bystanders.iter().for_each(|_| cluster.add_bystander());
+    cluster.kill(1);
+    let aside = cluster.start_clone(1);
+    for witness in [3, 3, 4, 4, 5, 5, 2] {
+        cluster.kill(1);
+        cluster.world.heal_net();
+        cut(&cluster, &[1], &Vec::from_iter([0, 2, 3, 4, 5].into_iter().filter(|&at| at != witness)));
+        cluster.boot(1);
+        cluster.run_within(SECOND, |_| false);
+    }
+    cluster.kill(1);
+    cluster.switch_copies(1, aside);
+    cluster.machines[1].gets_node_spec = true;
+    cut(&cluster, &[1], &voters);
+    cluster.boot(1);
+    cluster.run_within(3 * SECOND, |_| false);
+    cluster.world.heal_net();
+    let is_readmitted = |cluster: &mut Cluster| !group(cluster, 1).is_untrusted();
+    assert!(
+        !cluster.run_within(20 * SECOND, is_readmitted),
+        "machine 0 would take the clone for the latest copy"
+    );
+
+    [1, 3, 4, 5].into_iter().for_each(|at| cluster.kill(at));
+    cluster.boot(1);
+    cluster.run_until(is_readmitted);
+    cluster.check();
 }
 
 fn readmit_the_original_of_a_vouched_clone(earlier_runs: usize) {

@@ -4,12 +4,14 @@
 use parvol_client::{Reply, Request};
 use parvol_node::Config;
 use parvol_types::Range;
+use parvol_types::limits::MIN_CHUNK_BYTES;
 use parvol_types::trust::OperatorsWord;
 use parvol_types::vouch::period;
 
 use crate::SECOND;
 use crate::cluster::{Cluster, PAGE};
 use crate::full_and_failed::{answers, group, idle};
+use crate::restored_machines::cut_apart;
 
 const A: usize = 0;
 const B: usize = 1;
@@ -21,6 +23,8 @@ enum Forgotten {
     Nothing,
     Elections,
     AnEarlierTrust,
+    /// The same, and no manager stores the period that it began.
+    AnUnheardTrust,
 }
 
 /// Pages 0 to 7 are written before B's backup, and pages 0 to 3 again after the mistake.
@@ -39,7 +43,7 @@ fn trust_an_old_disk(forgotten: Forgotten, later_writes: u64, tune: fn(&mut Conf
                 cluster.run_until(|cluster| group(cluster, at, 0).is_serving());
             }
         }
-        Forgotten::AnEarlierTrust => {
+        Forgotten::AnEarlierTrust | Forgotten::AnUnheardTrust => {
             cluster.kill(B);
             cluster.boot_trusted(B);
             idle(&mut cluster, 1);
@@ -51,7 +55,9 @@ fn trust_an_old_disk(forgotten: Forgotten, later_writes: u64, tune: fn(&mut Conf
         answers(&mut cluster, Request::Write { offset: page * PAGE, data }, "a write that will be lost");
     }
     idle(&mut cluster, 5);
-    cluster.store_floors(&[(0, period(group(&cluster, A, 0).term()))]);
+    if !matches!(forgotten, Forgotten::AnUnheardTrust) {
+        cluster.store_floors(&[(0, period(group(&cluster, A, 0).term()))]);
+    }
 
     [A, B].into_iter().for_each(|at| cluster.kill(at));
     cluster.machines[B].drive.restore(&backup);
@@ -86,6 +92,13 @@ fn without_a_new_period_it_keeps_other_blocks() {
     trust_an_old_disk(Forgotten::Nothing, 200, |config| {
         config.group.planted = Some(parvol_consensus::Fault::TrustInSamePeriod);
     });
+}
+
+/// Bug 1126.
+#[test]
+#[should_panic(expected = "Difference")]
+fn known_issue_replicas_differ_if_the_disk_has_forgotten_a_trust_whose_leader_no_manager_heard() {
+    trust_an_old_disk(Forgotten::AnUnheardTrust, 4, |_| {});
 }
 
 #[test]
@@ -165,6 +178,72 @@ fn plain_trust_does_not_cover_a_replica_that_dropped_a_damaged_write() {
         }
         assert_eq!(group(&cluster, B, 0).marks(), Default::default());
     }
+}
+
+/// Bug 1125. The damage takes all that B wrote while it made its replica of chunk 1.
+#[test]
+fn nor_does_it_cover_a_replica_that_is_made_again_because_the_journal_has_lost_it() {
+    let mut cluster = upgraded_with_eight_pages();
+    idle(&mut cluster, 5);
+    let before = cluster.machines[B].drive.snapshot();
+    cluster.grow();
+    cluster.take_over();
+    cluster.settle();
+    let after = cluster.machines[B].drive.snapshot();
+    cluster.kill(C);
+    cluster.write([MIN_CHUNK_BYTES / PAGE]);
+    [A, B].into_iter().for_each(|at| cluster.cut_power(at));
+    for offset in (0..before.size_bytes()).step_by(512) {
+        let [mut old, mut new] = [[0; 512]; 2];
+        before.read(offset, &mut old);
+        after.read(offset, &mut new);
+        if old != new {
+            cluster.machines[B].drive.flip_bit(offset, 3);
+        }
+    }
+    // The next start finds no damage.
+    cluster.has_manager = false;
+    cluster.boot(B);
+    assert_eq!(cluster.report(B).replicas.len(), 1);
+    assert!(group(&cluster, B, 0).marks().may_have_forgotten);
+    cluster.cut_power(B);
+
+    cluster.has_manager = true;
+    [B, C].into_iter().for_each(|at| cluster.boot_trusted(at));
+    let serves = |cluster: &mut Cluster| [B, C].into_iter().any(|at| group(cluster, at, 1).is_serving());
+    assert!(!cluster.run_within(20 * SECOND, serves), "the chunk serves without an acknowledged write");
+    cluster.boot(A);
+    cluster.check();
+}
+
+/// Bug 1123. C is cut off while it is replaced, and stays trusted. B's backup is from before that move.
+#[test]
+fn a_disk_that_has_forgotten_a_move_is_no_majority_with_the_voter_that_was_removed() {
+    let mut cluster = upgraded_with_eight_pages();
+    cluster.add_bystander();
+    let (backup, newcomer) = (cluster.machines[B].drive.snapshot(), cluster.machines.len());
+    cluster.machines[C].gets_node_spec = false;
+    cluster.start_move(C);
+    [A, B, newcomer].into_iter().for_each(|at| cut_apart(&cluster, C, at));
+    cluster.await_removal(C);
+    cluster.retire(C);
+    cluster.write(0..4);
+
+    cluster.kill(B);
+    cluster.machines[B].drive.restore(&backup);
+    cluster.world.heal_net();
+    for (old, new) in [(B, A), (B, newcomer), (C, A), (C, newcomer)] {
+        cut_apart(&cluster, old, new);
+    }
+    cluster.boot_trusted(B);
+    let serves = |cluster: &mut Cluster| [B, C].into_iter().any(|at| group(cluster, at, 0).is_serving());
+    assert!(!cluster.run_within(20 * SECOND, serves), "the old members serve beside the new");
+    cluster.write(2..6);
+    cluster.world.heal_net();
+    cluster.write(4..8);
+    cluster.read_back();
+    let member = group(&cluster, newcomer, 0).id();
+    cluster.run_until(|cluster| group(cluster, B, 0).chunk_state().members.has_voter(member));
 }
 
 fn upgraded_with_eight_pages() -> Cluster {

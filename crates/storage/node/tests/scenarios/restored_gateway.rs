@@ -9,7 +9,7 @@ use parvol_types::limits::{MIB, MIN_CHUNK_BYTES};
 
 use crate::SECOND;
 use crate::cluster::{Cluster, PAGE};
-use crate::full_and_failed::{answers, idle};
+use crate::full_and_failed::{answers, group, idle};
 
 /// Small, so that a leak would fill it.
 const RECORD_BYTES: usize = 4096;
@@ -144,6 +144,24 @@ fn a_gateway_that_has_forgotten_only_an_answer_goes_on() {
     assert_eq!(next_result(&mut cluster), Ok(Reply::Done));
     cluster.submit(Request::Read(Range::new(0, PAGE)));
     assert!(next_result(&mut cluster) == Ok(Reply::Data(vec![2; PAGE as usize].into())));
+}
+
+/// Bug 255. A long write takes the number of the forgotten `Decide` and is lost, so the second `Decide` is no duplicate.
+#[test]
+fn a_gateway_does_not_take_the_decision_of_its_other_life_for_its_own() {
+    let with_a_prepare_in_flight = || {
+        let mut cluster = in_use();
+        cluster.submit(Request::Write { offset: MIN_CHUNK_BYTES - 512, data: vec![2; 1024].into() });
+        cluster
+    };
+    let mut cluster = restored(with_a_prepare_in_flight, |cluster| {
+        let earlier = group(cluster, 0, 1).chunk_state().decision;
+        cluster.run_until(|cluster| group(cluster, 0, 1).chunk_state().decision != earlier);
+    });
+    cluster.gateway().cut_large_packets_to(&cluster.machines[0].host);
+    cluster.submit(Request::Write { offset: MIN_CHUNK_BYTES + MIB, data: vec![3; MIB as usize].into() });
+    assert_eq!(next_result(&mut cluster).map(drop), Err(Failure::Refused));
+    assert_eq!(cluster.volume.state(), State::Restored { chunk: 1 });
 }
 
 /// Bug 281. A write is lost, and the next waits for it at the leader. The restored gateway sends the first one again.

@@ -248,3 +248,19 @@ fn a_gateway_whose_machine_was_frozen_vouches_again_once_the_chunk_has_answered(
     cluster.submit(Request::Read(Range::new(0, PAGE)));
     assert!(cluster.reply_within(5 * SECOND) == Some(Reply::Data(cluster.page(0))));
 }
+
+/// Bug 983. Only C's memory held the cookie that shows the restore.
+#[test]
+fn known_issue_an_owner_vouches_after_a_restore_if_the_only_witness_has_restarted() {
+    let restart_c = |cluster: &mut Cluster| {
+        cluster.kill(C);
+        cluster.boot(C);
+    };
+    let start = || {
+        let mut cluster = Cluster::with_snapshots(|_| {});
+        cluster.kill(C + 1);
+        cluster
+    };
+    assert!(!is_read_without_a(BETWEEN_TWO_QUERIES, start));
+    assert!(is_read_without_a(Case { after: restart_c, ..BETWEEN_TWO_QUERIES }, start));
+}

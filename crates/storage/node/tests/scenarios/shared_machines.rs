@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use parvol_client::{Reply, Request, State, Volume};
+use parvol_io::virt::VirtNet;
 use parvol_node::{Config, HostId};
 use parvol_types::limits::MIN_CHUNK_BYTES;
 use parvol_types::{BootId, Range};
@@ -112,6 +113,34 @@ fn assert_is_not_served(mut cluster: Cluster, request: Request) {
     assert_recovers(cluster);
 }
 
+/// A read-only attachment beside the cluster's owner, with one read.
+struct Reader {
+    volume: Volume,
+    net: VirtNet,
+}
+
+impl Reader {
+    fn start(cluster: &Cluster) -> Self {
+        let mut volume = Volume::open_read_only(cluster.layout(), Default::default()).unwrap();
+        volume.submit(cluster.world.now(), read()).unwrap();
+        Self { volume, net: cluster.world.host([10, 0, 1, 3]).start() }
+    }
+
+    fn is_answered_within(&mut self, cluster: &mut Cluster, limit: Duration) -> bool {
+        let mut completion = None;
+        cluster.run_within(limit, |cluster| {
+            let now = cluster.world.now();
+            self.volume.step(now, &mut self.net);
+            if let Some(query) = self.volume.poll_manager_query(now) {
+                self.volume.handle_manager_reply(now, Some(cluster.answer_reader(&query)));
+            }
+            completion = completion.take().or_else(|| self.volume.poll());
+            completion.is_some()
+        });
+        completion.is_some_and(|completion| completion.result.is_ok())
+    }
+}
+
 fn read() -> Request {
     Request::Read(Range::new(0, PAGE))
 }
@@ -137,6 +166,39 @@ fn known_issue_an_owner_that_is_restored_with_a_voter_on_another_machine_reads_o
     let mut cluster = restored_with_the_leader(|_| {});
     cluster.volume.set_machine(Some(BootId(0)));
     assert_is_not_served(cluster, read());
+}
+
+/// The only holder of a write is dead, and the owner, which was not restored, has read or has been idle since.
+fn read_beside_a_living_owner(has_owner_read: bool) {
+    let mut cluster = Cluster::with_snapshots(|_| {});
+    cluster.write([0]);
+    idle(&mut cluster, 2);
+    let snapshot = Snapshot::of(&mut cluster, A);
+    cut_apart(&cluster, A, C);
+    cluster.write([0]);
+    restore(&mut cluster, A, &snapshot);
+    cluster.kill(B);
+    if has_owner_read {
+        // Its old connections to A are merely silent.
+        cluster.gateway().reset_all();
+        cluster.submit(read());
+        assert!(cluster.reply_within(SECOND / 2).is_none());
+    }
+    let mut reader = Reader::start(&cluster);
+    assert!(!reader.is_answered_within(&mut cluster, 5 * SECOND), "a stale page was read");
+}
+
+/// Bug 983.
+#[test]
+fn a_leader_that_the_owner_has_shown_to_lack_a_write_serves_no_reader() {
+    read_beside_a_living_owner(true);
+}
+
+/// Bug 983.
+#[test]
+#[should_panic(expected = "a stale page was read")]
+fn known_issue_a_reader_reads_old_data_before_an_idle_owner_has_checked_the_chunk() {
+    read_beside_a_living_owner(false);
 }
 
 /// Bug 983. Nothing that runs knows of the write, so all is as if the holder had died before it.
@@ -192,25 +254,11 @@ fn a_reader_reads_no_old_data_wherever_it_runs() {
 fn a_reader_that_waits_for_the_third_voter_holds_up_no_request_of_the_owner() {
     let mut cluster = Cluster::new(1, |_| {});
     time_of_requests(&mut cluster, 0);
-    let mut reader = Volume::open_read_only(cluster.layout(), Default::default()).unwrap();
-    let mut net = cluster.world.host([10, 0, 1, 3]).start();
     cluster.machines[C].is_paused = true;
-    reader.submit(cluster.world.now(), read()).unwrap();
-    let mut is_answered_within = |cluster: &mut Cluster, limit| {
-        let mut completion = None;
-        cluster.run_within(limit, |cluster| {
-            reader.step(cluster.world.now(), &mut net);
-            if let Some(query) = reader.poll_manager_query(cluster.world.now()) {
-                reader.handle_manager_reply(cluster.world.now(), Some(cluster.answer_reader(&query)));
-            }
-            completion = completion.take().or_else(|| reader.poll());
-            completion.is_some()
-        });
-        completion.is_some_and(|completion| completion.result.is_ok())
-    };
-    assert!(!is_answered_within(&mut cluster, SECOND / 20));
+    let mut reader = Reader::start(&cluster);
+    assert!(!reader.is_answered_within(&mut cluster, SECOND / 20));
     assert!(time_of_requests(&mut cluster, 0) < SECOND / 50);
-    assert!(is_answered_within(&mut cluster, SECOND * 3 / 4));
+    assert!(reader.is_answered_within(&mut cluster, SECOND * 3 / 4));
 }
 
 /// How long it takes to write a page of a chunk and to read it.

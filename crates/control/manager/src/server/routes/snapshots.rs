@@ -185,18 +185,19 @@ async fn report_reader(
 
 /// Say that a snapshot has been backed up
 #[utoipa::path(post, path = "/v1/volumes/{name}/snapshots/{snapshot}/backup", tag = "snapshots",
-    params(VolumeSeen), responses((status = OK, description = "Done.")))]
+    params(SnapshotSeen, VolumeSeen), responses((status = OK, description = "Done.")))]
 async fn note_backup(
     active: Active,
     Extension(caller): Extension<Caller>,
     Path((name, snapshot)): Path<(String, String)>,
+    Query(SnapshotSeen { snapshot_id }): Query<SnapshotSeen>,
     Query(seen): Query<VolumeSeen>,
 ) -> Answer {
     let note = move |cluster: &Cluster, _| {
         caller.check_name(cluster, &name)?;
         cluster.check_same_volume(&name, seen)?;
         let event = caller.did("backup", &format!("{name}@{snapshot}"), "complete");
-        Ok(cluster.audited(cluster.note_backup(&name, &snapshot)?, event))
+        Ok(cluster.audited(cluster.note_backup(&name, &snapshot, snapshot_id.map(SnapshotId))?, event))
     };
     active.informed()?.decide(note).await
 }

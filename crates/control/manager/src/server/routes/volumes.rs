@@ -377,7 +377,7 @@ async fn floors(
     caller.check_volume(active.0.manager_lock.cluster, volume)?;
     let Some(chunks) = body.unpack::<Vec<u32>>() else { return Ok(garbled()) };
     active.block(ActiveManager::confirm).await?;
-    pack(active.0.read(|cluster, now| cluster.floors(now, volume, &chunks))?)
+    pack(active.0.update(|cluster, now| cluster.floors(now, volume, &chunks))?)
 }
 
 /// Continue an owner's session, in postcard

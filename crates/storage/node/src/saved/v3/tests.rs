@@ -10,6 +10,7 @@ use super::*;
 fn a_node() {
     let peer = |node, address: &str| NodeAddress { node: NodeId(node), address: address.parse().unwrap() };
     let node = SavedNode {
+        marks: Default::default(),
         id: NodeId(300),
         cluster: ClusterId(u64::MAX),
         peers: vec![peer(301, "127.0.0.2:7001"), peer(302, "[::1]:7002")],

@@ -25,6 +25,12 @@ impl Cluster {
 
     /// Waits until machine 0 has removed a leaving machine from every group, and stops that one for good.
     pub fn finish_move(&mut self, from: usize) {
+        self.await_removal(from);
+        self.kill(from);
+        self.retire(from);
+    }
+
+    pub fn await_removal(&mut self, from: usize) {
         let member = self.machines[from].member;
         self.run_until(|cluster| {
             let is_out = |voters: &[ReplicaId]| !voters.contains(&member);
@@ -34,7 +40,10 @@ impl Cluster {
                 .iter()
                 .all(|it| it.leading.as_ref().is_some_and(|it| is_out(&it.voters)))
         });
-        self.kill(from);
+    }
+
+    /// Leaves a removed machine out of the assignments.
+    pub fn retire(&mut self, from: usize) {
         self.machines[from].admin_state = AdminState::Retired;
         self.give_node_spec();
     }
@@ -82,6 +91,11 @@ impl Cluster {
             self.floors.extend(floors.iter().copied());
             self.give_node_spec();
         }
+    }
+
+    /// Does what a restore of the metadata to before every vouch does.
+    pub fn restart_manager_without_floors(&mut self) {
+        (self.sessions, self.floors) = Default::default();
     }
 
     pub fn give_node_spec(&mut self) {
