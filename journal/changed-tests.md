@@ -947,3 +947,8 @@ An independent review compared every test that changed between 73bd13a and e4e52
 |---|---|---|
 | The expected failures of these four | They must now pass. Their steps are the same. | Not reviewed yet. |
 | `a_replica_that_is_behind_on_a_full_node_moves_to_a_slightly_larger_node_or_with_a_drain` | The drain begins before the manager has planned, since the replica would now have moved without it. | Not reviewed yet. |
+## With the fixes of bugs 1120 to 1125
+
+| Test | The change | Verdict of an independent review |
+|---|---|---|
+| `a_reader_that_waits_for_the_third_voter_holds_up_no_request_of_the_owner` | Its reader became a helper that a new test shares. Its bounds are the same. | Not yet reviewed. |
