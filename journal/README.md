@@ -508,9 +508,9 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [857](bugs/857-format-as-root-locks-out-the-node.md): `node format` as root locks a node out of its directory.
 - [858](bugs/858-authority-with-wrong-key-issues.md): `tls issue` signs with a key that is not its authority's.
 - [859](bugs/859-wrong-mtu-slows-every-read.md): A node with a wrong MTU makes a reader wait 4 s again and again.
-- [860](bugs/860-many-snapshots-rebuild-loops.md): With hundreds of snapshots, an interrupted rebuild barely moves. **Open.**
-- [861](bugs/861-resync-fills-follower.md): An interrupted rebuild of a volume with snapshots can fill the new node. **Open.**
-- [862](bugs/862-rotation-restarts-rebuild.md): A rebuild never ends while snapshots are rotated quickly. **Open.**
+- [860](bugs/860-many-snapshots-rebuild-loops.md): With hundreds of snapshots, an interrupted rebuild barely moves.
+- [861](bugs/861-resync-fills-follower.md): An interrupted rebuild of a volume with snapshots can fill the new node.
+- [862](bugs/862-rotation-restarts-rebuild.md): A rebuild never ends while snapshots are rotated quickly.
 - [863](bugs/863-scrub-never-leaves-chunk.md): Frequent snapshots can keep the scrub in one chunk.
 - [864](bugs/864-repair-refused-for-a-neighbours-stamp.md): One bad block on a leader can stall its chunk while a node is down.
 - [865](bugs/865-unreadable-index-stalls-leader.md): A leader whose disk fails only reads can stall writes for ten minutes.

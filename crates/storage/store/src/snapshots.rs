@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use parvol_io::Disk;
-use parvol_types::{ChunkId, Range};
+use parvol_types::{ChunkId, Index, Range};
 
-use crate::index::{LEAF_SECTORS, LayerId, Parent};
+use crate::index::{LEAF_SECTORS, LayerId, Parent, Releases};
 use crate::layout::{Extent, byte_range, push_joined, sectors};
 use crate::record::Record;
 use crate::{LayerExtent, LayerName, Snapshot, Store, View, Walk};
@@ -73,6 +73,34 @@ impl<D: Disk> Store<D> {
             push_joined(&mut found, byte_range(extent.span()))
         });
         Walk { found, resume }
+    }
+
+    /// Ranges in no order, which may overlap, and cover all that an operation with a stamp above `since` has written or
+    /// zeroed in the layers after a snapshot, or in all. It reads nothing.
+    pub fn all_changes(&mut self, chunk: ChunkId, after: Option<LayerName>, since: Index) -> Vec<Range> {
+        let base = after.and_then(|name| self.frozen_layer(chunk, name));
+        let layers: Vec<_> = self.layers(chunk.into()).take_while(|&layer| Some(layer) != base).collect();
+        let releases = &mut Releases { space: &mut self.space, position: self.journal.issued() };
+        self.state.index.all_changes(&layers, since, releases).into_iter().map(byte_range).collect()
+    }
+
+    /// Like [`Store::zero`] for a range above a snapshot that is known to read as zeroes already, but it stores only the
+    /// stamp, and so needs no room. Returns whether the range is such.
+    pub fn stamp_hole(&mut self, view: View, range: Range, stamp: Index) -> bool {
+        let (layers, mut has_data) = (Vec::from_iter(self.layers(view)), false);
+        let is_hole = layers.len() > 1
+            && self.walk_extents(&layers, sectors(range), |extent| has_data |= !extent.is_zero()).is_none()
+            && !has_data;
+        if is_hole {
+            self.merge.note_trim(layers[0]);
+            self.issue(Record::Hide {
+                layer: layers[0],
+                span: sectors(range),
+                stamp,
+                leaves: Default::default(),
+            });
+        }
+        is_hole
     }
 
     /// The first parts of `range` that a view's own layer maps. Only there can it differ from the snapshot before it,

@@ -3,33 +3,18 @@
 //! It may have applied writes of a branch that the leader does not have. The leader's stamps show nothing there, so the
 //! follower lists those ranges, and is sent the leader's blocks for them. Listing too much costs only time.
 
-use parvol_types::limits::{MIB, RESUME_RANGES};
+use parvol_types::limits::RESUME_RANGES;
 use parvol_types::{Index, Range};
 
 use crate::context::Store;
 use crate::replica::ReplicaInfo;
 
-/// The store knows the highest stamp in this much without reading its index.
-const COARSE_BYTES: u64 = 4 * MIB;
-/// After this many steps of the store's walk the rest is coarse, which bounds the work of one turn.
-const FINE_STEPS: usize = 256;
-
-/// Ranges in order, which cover all that has a stamp above `since`. It never waits for the disk.
-pub(super) fn list(store: &mut Store, replica: &ReplicaInfo, since: Index) -> Vec<Range> {
-    let (mut ranges, mut offset, mut steps) = (Vec::new(), 0, 0);
-    while offset < replica.chunk_bytes {
-        if steps < FINE_STEPS {
-            let walk = store.changed_since(replica.chunk, since, offset);
-            if walk.resume != Some(offset) {
-                ranges.extend(walk.found.iter().map(|change| change.range));
-                (offset, steps) = (walk.resume.unwrap_or(u64::MAX), steps + 1);
-                continue;
-            }
-        }
-        let part = Range::new(offset, COARSE_BYTES - offset % COARSE_BYTES);
-        ranges.extend((store.max_stamp(replica.chunk, part) > since).then_some(part));
-        offset = part.end();
-    }
+/// Ranges in order, which cover all that has a stamp above `since` in the layers that end after the slot `after`. It
+/// never waits for the disk.
+pub(super) fn list(store: &mut Store, replica: &ReplicaInfo, since: Index, after: Index) -> Vec<Range> {
+    let base = store.layer_names(replica.chunk).find(|name| name.0 <= after.0);
+    let mut ranges = store.all_changes(replica.chunk, base, since);
+    ranges.sort_unstable_by_key(|range| range.offset);
     ranges.retain(|range| range.offset < replica.chunk_bytes);
     joined(ranges.into_iter().map(|range| replica.clip(range)).collect(), RESUME_RANGES)
 }
@@ -41,7 +26,7 @@ fn joined(mut ranges: Vec<Range>, most: usize) -> Vec<Range> {
         ranges.dedup_by(|next, kept| {
             let is_near = next.offset <= kept.end() + gap;
             if is_near {
-                kept.len = next.end() - kept.offset;
+                kept.len = next.end().max(kept.end()) - kept.offset;
             }
             is_near
         });

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parvol_consensus::{Checkpoint, Group, planted};
-use parvol_types::limits::{COPY_WINDOW_PIECES, EXTENT_BYTES, MIN_CHUNK_BYTES, REPAIR_PIECE_BYTES};
+use parvol_types::limits::{COPY_WINDOW_PIECES, EXTENT_BYTES, GIB, MIN_CHUNK_BYTES, REPAIR_PIECE_BYTES};
 use parvol_types::timing::{BEAT, OVERDUE, TICK};
+use parvol_types::version::Level;
 use parvol_types::{Index, Range, ReplicaId, Time};
 use parvol_wire::Payload;
 use rand::Rng;
@@ -30,6 +31,8 @@ use crate::{GroupMessage, Piece, ResumePoint, ResyncMessage};
 /// A part of the follower's index that a refused piece made it read is still cached after this long.
 const FIRST_PROBE_AFTER: Duration = TICK.saturating_mul(10);
 const PROBE_AFTER: Duration = BEAT.saturating_mul(10);
+/// How much of the follower's changes a pass goes over in all later layers together, rather than ask again.
+const MOST_REPEATED_BYTES: u64 = GIB;
 
 /// What all passes of one leader share. It outlives each of them.
 #[derive(Default)]
@@ -65,8 +68,10 @@ pub(super) struct Pass {
     /// The slot through which the follower's blocks are current.
     since: Index,
     plan: LayerPlan,
-    /// What the follower has changed after `since`. It is sent in every layer that is left.
+    /// What the follower has changed after `since`. It is sent in every layer that the pass begins.
     followers_changes: BlockSet,
+    /// Whether it ends after its first layer, to be resumed. The follower then lists only the changes in later layers.
+    asks_again: bool,
     /// The blocks of the present layer for which the follower needs the inherited parts as data.
     shadowed: BlockSet,
     /// What is left of the present layer.
@@ -143,6 +148,7 @@ impl Pass {
             plan: LayerPlan::new(&checkpoint, Index(0)),
             since: Index(0),
             followers_changes: BlockSet::default(),
+            asks_again: false,
             shadowed: BlockSet::default(),
             later_bytes: 0,
             checkpoint,
@@ -242,6 +248,9 @@ impl Pass {
         }
         if self.pieces_in_flight == 0 && self.pause.is_none() {
             while self.phase == Phase::Sending && self.todo.bytes() == 0 && !self.plan.is_at_top() {
+                if self.asks_again {
+                    return self.fail();
+                }
                 self.plan.advance();
                 self.begin_layer(turn.context, &mut shared.throttle);
             }
@@ -262,7 +271,7 @@ impl Pass {
     ) -> Time {
         if context.now < self.waits_until {
             self.waits_until
-        } else if matches!(self.phase, Phase::Planning { .. }) || self.may_trim() {
+        } else if matches!(self.phase, Phase::Planning { .. } | Phase::Failed) || self.may_trim() {
             context.now
         } else {
             let next = self.next_piece_at(context, shared, is_repairing).or(self.probe_at());
@@ -640,7 +649,16 @@ impl Pass {
             } else if self.plan.layer() == record.layer {
                 self.todo = record.left.clone();
                 return self.start_sending(context, &mut shared.throttle);
+            } else {
+                // Its layer has been deleted. On both sides it is now part of the next.
+                let left = record.left.clone();
+                self.plan.search_after(record.layer);
+                self.begin_layer(context, &mut shared.throttle);
+                return self.todo.insert_all(&left);
             }
+        } else if overwritten.is_some() {
+            // The follower has listed only the changes that a resumed pass needs. The next one offers no resumption.
+            return self.fail();
         } else if let Some(earlier) = earlier {
             // The last pass left only this leader's blocks there.
             if applied <= since {
@@ -648,6 +666,11 @@ impl Pass {
             }
             self.plan.set_known(earlier.blocks);
             self.is_first = false;
+        } else {
+            // A follower that has applied nothing after `since` has its changes from a resync that was not resumed.
+            self.asks_again = applied <= since
+                && context.store.level() >= Level::SECOND
+                && self.followers_changes.bytes() * self.plan.later_layers() > MOST_REPEATED_BYTES;
         }
         self.begin_layer(context, &mut shared.throttle);
     }

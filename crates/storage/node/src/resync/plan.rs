@@ -36,6 +36,10 @@ impl LayerPlan {
         self.left.len() == 1
     }
 
+    pub fn later_layers(&self) -> u64 {
+        self.left.len() as u64 - 1
+    }
+
     pub fn set_known(&mut self, blocks: BlockSet) {
         self.known = Some(blocks);
     }
@@ -48,6 +52,11 @@ impl LayerPlan {
     pub fn advance(&mut self) {
         assert!(!self.is_at_top(), "the top layer is the last");
         self.since = self.left.pop_front().expect("it has two");
+    }
+
+    /// The present layer has taken in a deleted one that ended at `slot`, whose blocks need no search.
+    pub fn search_after(&mut self, slot: Index) {
+        self.since = self.since.max(slot);
     }
 
     /// Leaves out the layers that end before a slot.

@@ -2,6 +2,7 @@
 
 use parvol_consensus::{Checkpoint, Group};
 use parvol_types::limits::{MAX_CHUNK_SNAPSHOTS, MAX_COUNTER, MAX_PAYLOAD_BYTES, REPAIR_PIECE_BYTES};
+use parvol_types::version::Level;
 use parvol_types::{Index, NodeId, Range, ReplicaId, Term, Time};
 use parvol_wire::Payload;
 
@@ -86,8 +87,11 @@ impl ResyncReceiver {
         if overwritten.is_none() {
             self.record = Some(ReceivedRecord::new(pass.from, pass.id));
         }
+        // What it was sent counts among its changes. An older leader needs those too, if it has deleted that layer.
+        let record = self.record.as_ref().filter(|_| context.store.level() >= Level::SECOND);
+        let sent_layer = record.map_or(Index(0), |record| record.layer);
         let changed = match group.resyncs_own_changes() {
-            true => own_changes::list(&mut context.store, &self.replica, since),
+            true => own_changes::list(&mut context.store, &self.replica, since, sent_layer),
             false => Vec::new(),
         };
         ResyncMessage::Ready { since, changed, applied, overwritten }
@@ -182,19 +186,19 @@ impl ResyncReceiver {
         } else if is_equal {
             let view = self.replica.view(&turn.context.store, piece.layer);
             sink::stamp_zeroes(&mut turn.context.store, view, piece);
-            self.acknowledge(piece.range, 0)
+            self.acknowledge(piece, 0)
         } else {
             ResyncMessage::NoRoom(Range::default(), 0)
         };
         self.reply(turn, group, pass, reply);
     }
 
-    fn acknowledge(&mut self, range: Range, bytes: u64) -> ResyncMessage {
+    fn acknowledge(&mut self, piece: &Piece, bytes: u64) -> ResyncMessage {
         // Without its record it cannot count, and no earlier state of that record may resume.
         ResyncMessage::Got(
-            range,
+            piece.range,
             bytes,
-            self.record.as_mut().map_or(u64::MAX, ReceivedRecord::note_installed),
+            self.record.as_mut().map_or(u64::MAX, |record| record.note_installed(piece.layer)),
         )
     }
 
@@ -226,7 +230,7 @@ impl ResyncReceiver {
         if is_shadowed.is_some() && sink::has_room_for(context, view, piece) {
             on_change(piece.layer, piece.range);
             if sink::install(&mut context.store, view, piece, payload) {
-                return self.acknowledge(piece.range, bytes);
+                return self.acknowledge(piece, bytes);
             }
         }
         ResyncMessage::NoRoom(piece.range, bytes)

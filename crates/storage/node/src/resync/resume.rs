@@ -77,17 +77,26 @@ pub(super) struct ReceivedRecord {
     /// Where the latest pass went on from. The leader names that again if it gets no acknowledgement in this one.
     resumed: Option<ResumePoint>,
     installed: ResumePoint,
+    /// A slot of the layer of the last piece, or zero. The leader's record has all that is left up to that layer.
+    pub layer: Index,
     /// The offset and length of each change to its blocks that the leader did not send.
     overwritten: BTreeSet<(u64, u64)>,
 }
 
 impl ReceivedRecord {
     pub fn new(from: ReplicaId, pass: u64) -> Self {
-        Self { from, resumed: None, installed: ResumePoint { pass, pieces: 0 }, overwritten: BTreeSet::new() }
+        Self {
+            from,
+            resumed: None,
+            layer: Index(0),
+            installed: ResumePoint { pass, pieces: 0 },
+            overwritten: BTreeSet::new(),
+        }
     }
 
     /// Returns how many pieces of the latest pass are now installed.
-    pub fn note_installed(&mut self) -> u64 {
+    pub fn note_installed(&mut self, layer: Index) -> u64 {
+        self.layer = layer;
         self.installed.pieces += 1;
         self.installed.pieces
     }

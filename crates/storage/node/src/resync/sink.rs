@@ -20,16 +20,22 @@ pub(super) fn is_well_formed(piece: &Piece, chunk_bytes: u64) -> bool {
         && piece.data().is_sorted_by(|a, b| a.end() <= b.offset)
 }
 
-/// Zeroes a range if it may hold data, and says whether it did. Trims only free space early, so one that needs
+/// Zeroes a range if the view's own layer may hold data there, and says whether it did. Trims only free space early, so one that needs
 /// room and finds none is left to its piece.
 pub(super) fn trim(context: &mut NodeContext, view: View, range: Range, stamp: Index) -> bool {
     let is_worthwhile = context.store.may_hold_data(view, range)
+        && may_free_space(&mut context.store, view, range)
         && context.space.has_room_for_resync(&context.store, space_for_trim(range), true, context.now)
         && context.store.reserve_for_hiding(view, range);
     if is_worthwhile {
         context.store.zero(view, range, stamp);
     }
     is_worthwhile
+}
+
+fn may_free_space(store: &mut Store, view: View, range: Range) -> bool {
+    let own = store.layer_extents(view, range);
+    own.resume.is_some() || own.found.iter().any(|extent| !extent.is_zero)
 }
 
 pub(super) fn has_room_for(context: &mut NodeContext, view: View, piece: &Piece) -> bool {
@@ -81,6 +87,9 @@ pub(super) fn stamp_zeroes(store: &mut Store, view: View, piece: &Piece) {
     let has_parent =
         layers::end_before(store, view.chunk, piece.layer) > Index(0) || store.is_merging(view.chunk);
     for gap in piece.range.gaps(&piece.data()) {
+        if store.stamp_hole(view, gap, piece.stamp) {
+            continue;
+        }
         if space_for_trim(gap) == 0 && store.reserve_for_hiding(view, gap)
             || !has_parent && !store.may_hold_data(view, gap)
         {
@@ -95,7 +104,9 @@ pub(super) fn stamp_zeroes(store: &mut Store, view: View, piece: &Piece) {
 /// let a crash leave zeroes where no entry will ever put the data back.
 pub(super) fn install(store: &mut Store, view: View, piece: &Piece, payload: &Payload) -> bool {
     for gap in piece.range.gaps(&piece.data()) {
-        if !store.reserve_for_hiding(view, gap) {
+        if store.stamp_hole(view, gap, piece.stamp) {
+            continue;
+        } else if !store.reserve_for_hiding(view, gap) {
             return false;
         }
         store.zero(view, gap, piece.stamp);

@@ -451,3 +451,83 @@ fn a_repair_that_is_answered_after_its_snapshots_deletion_undoes_no_write() {
         cluster.check();
     }
 }
+
+/// Empties machine 2, and lets it be sent so many bytes over a slow link.
+fn begin_rebuild(cluster: &mut Cluster, bytes: u64) {
+    cluster.world.set_connection_bytes_per_second(Some(4 * MIB));
+    cluster.kill(2);
+    cluster.wipe(2);
+    cluster.boot(2);
+    copy_more(cluster, bytes);
+}
+
+fn is_rebuilt(cluster: &Cluster) -> bool {
+    cluster.node(2).group(CHUNK).is_some_and(|group| group.applied().prefix().0 > 0)
+}
+
+fn copy_more(cluster: &mut Cluster, bytes: u64) {
+    let enough = cluster.counters(0).copy_bytes + bytes;
+    cluster.run_until(|cluster| cluster.counters(0).copy_bytes >= enough || is_rebuilt(cluster));
+}
+
+/// Bug 862. After a restart the follower asks again for all that it has, but only once.
+#[test]
+fn a_rebuild_keeps_its_progress_while_snapshots_are_rotated() {
+    for is_restarted in [false, true] {
+        let mut cluster = with_short_log(1 << 30);
+        cluster.upgrade();
+        cluster.write(0..1024);
+        let mut kept = vec![take(&mut cluster, 1), take(&mut cluster, 2)];
+        begin_rebuild(&mut cluster, 8 * MIB);
+        if is_restarted {
+            cluster.kill(2);
+            cluster.boot(2);
+        }
+        for number in 3..12 {
+            copy_more(&mut cluster, 3 * MIB);
+            cluster.write([number, 1024 - number]);
+            cluster.trim(20 + number..21 + number);
+            kept.push(take(&mut cluster, number));
+            delete(&mut cluster, kept.remove(0).id);
+        }
+        assert!(is_rebuilt(&cluster), "no pass has ended; restarted: {is_restarted}");
+        cluster.world.set_connection_bytes_per_second(None);
+        check_on_the_third(&mut cluster, &kept);
+    }
+}
+
+/// Bug 861.
+#[test]
+fn a_follower_that_restarts_in_a_rebuild_stores_no_zeroes_over_holes() {
+    let mut cluster = with_short_log(1 << 30);
+    cluster.upgrade();
+    cluster.write((0..4096).step_by(8));
+    let snapshots = Vec::from_iter((1..=40).map(|number| take(&mut cluster, number)));
+    begin_rebuild(&mut cluster, 6 * MIB);
+    cluster.kill(2);
+    cluster.boot(2);
+    cluster.world.set_connection_bytes_per_second(None);
+    check_on_the_third(&mut cluster, &snapshots[39..]);
+    let mut reader = Reader::open(&cluster, SnapshotId(40));
+    let since = |id| move |range| Request::Changes { since: SnapshotId(id), range };
+    assert_eq!(reader.list(&mut cluster, since(1)), [0; 0]);
+}
+
+/// Bug 860.
+#[test]
+fn a_resumed_rebuild_does_not_go_over_its_first_layer_again_in_every_other() {
+    let mut cluster = with_short_log(1 << 30);
+    cluster.upgrade();
+    cluster.write((0..4096).step_by(8));
+    let snapshots = Vec::from_iter((1..=200).map(|number| take(&mut cluster, number)));
+    begin_rebuild(&mut cluster, 6 * MIB);
+    cluster.machines[2].is_paused = true;
+    cluster.run_within(3 * SECOND, |_| false);
+    cluster.machines[2].is_paused = false;
+    // A layer in which anything is sent then takes a tenth of a second.
+    cluster.machines[2].host.delay(SECOND / 20);
+    assert!(cluster.run_within(10 * SECOND, |cluster| is_rebuilt(cluster)));
+    cluster.world.heal_net();
+    cluster.world.set_connection_bytes_per_second(None);
+    check_on_the_third(&mut cluster, &snapshots[199..]);
+}

@@ -1,5 +1,7 @@
 //! Walks over a chain of layers. Each step does bounded work, and stops at a leaf that must be read first.
 
+use std::collections::BTreeSet;
+
 use parvol_types::Index;
 
 use super::{BlockIndex, LEAF_SECTORS, LayerId, LeafKey, Releases, overlay};
@@ -12,6 +14,8 @@ const GRAIN_SECTORS: u32 = 128;
 const WALK_EXTENTS: usize = 4096;
 /// What settling a leaf counts as.
 const LEAF_WORK: usize = 256;
+/// How many leaves a list of all changes describes by their grains.
+const FINE_LEAVES: usize = 2048;
 
 fn offset(sector: u32) -> u64 {
     byte_range(sector..sector).offset
@@ -63,6 +67,31 @@ impl BlockIndex {
 
     pub fn max_stamp(&self, layers: impl Iterator<Item = LayerId>, span: Span) -> Index {
         layers.map(|layer| self.layer(layer).max_stamp(span.clone())).max().unwrap_or_default()
+    }
+
+    /// Spans in no order, which cover all that has a stamp above `since` in these layers. It visits each of their leaves
+    /// once, and gives the whole of one that must be read first.
+    pub fn all_changes(&mut self, layers: &[LayerId], since: Index, releases: &mut Releases) -> Vec<Span> {
+        let (mut spans, mut whole, mut fine) = (Vec::new(), BTreeSet::new(), Vec::new());
+        for &layer in layers {
+            let zeroed = self.layer(layer).zeroed.within(0..CHUNK_SECTORS);
+            spans.extend(zeroed.filter(|&(_, stamp)| stamp > since).map(|(span, _)| span));
+            for (&first, leaf) in self.layer(layer).leaves.iter().filter(|(_, it)| it.saved.top_stamp > since)
+            {
+                if leaf.is_loaded() && fine.len() < FINE_LEAVES {
+                    fine.push(LeafKey { layer, first });
+                } else {
+                    whole.insert(first);
+                }
+            }
+        }
+        for key in fine {
+            self.settle(key, releases);
+            let grains = key.span().step_by(GRAIN_SECTORS as usize).map(|start| start..start + GRAIN_SECTORS);
+            spans.extend(grains.filter(|grain| self.layer(key.layer).max_stamp(grain.clone()) > since));
+        }
+        spans.extend(whole.into_iter().map(|first| first..first + LEAF_SECTORS));
+        spans
     }
 
     pub fn changed_since(
