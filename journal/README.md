@@ -612,3 +612,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1322](bugs/1322-restart-forgets-hidden-leaves.md): After a restart, a trim could take room that it had not paid for.
 - [1323](bugs/1323-format-stops-at-small-device.md): `node format` formatted some disks and then failed on a small one.
 - [1324](bugs/1324-repair-by-checksums-without-cache.md): A repair by checksums mostly failed if the index had no cache.
+- [1325](bugs/1325-killed-beside-a-hung-disk.md): A server that is killed while a disk hangs cannot start its sound disks. **Open.**

@@ -10,6 +10,7 @@ A follower that is behind is believed only if its bytes match the checksum of th
 
 ## Fix
 None yet. What could be tried: let a resync send a range as damaged, so that only reads of that range wait. That needs a new message.
+Without one, the leader could check the follower's bytes together with its own unchecked copy of the overwritten sectors. That would not help if those are the damaged ones, or cannot be read.
 
 ## Tests
 `known_issue_a_follower_that_is_behind_cannot_repair_a_partly_overwritten_page` in `node/tests/scenarios/damage.rs`.
