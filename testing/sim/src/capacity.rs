@@ -122,7 +122,7 @@ impl Simulation {
         let longest_bytes = waiting.map(|range| range.len).max().unwrap_or(0);
         let mut needs = BTreeMap::new();
         for (&volume, history) in &self.histories {
-            for range in history.occupied() {
+            for range in history.occupied_with(self.snapshots.taking_space(volume)) {
                 let chunk = ChunkId { volume, index: (range.offset / self.plan.workload.chunk_bytes) as u32 };
                 for &node in holders.get(&chunk).into_iter().flatten() {
                     *needs.entry(node).or_insert(0) += range.len;

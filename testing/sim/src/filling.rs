@@ -20,6 +20,13 @@ impl Simulation {
     pub(crate) fn fill_volumes(&mut self) -> Result<(), Violation> {
         let mut arenas = self.all_arenas();
         arenas.shuffle(&mut self.rng);
+        if self.plan.takes_snapshots {
+            // A full cluster refuses snapshots, so one is taken on the way there.
+            let first = arenas.split_off(self.rng.random_range(0..arenas.len()));
+            first.into_iter().for_each(|(volume, arena)| self.queue_writes(volume, arena));
+            self.demand_answers()?;
+            self.try_snapshots()?;
+        }
         arenas.into_iter().for_each(|(volume, arena)| self.queue_writes(volume, arena));
         self.demand_answers()
     }
@@ -59,6 +66,9 @@ impl Simulation {
         while self.plan.is_short_of_space() {
             let (occupancy, chunk_bytes) = (self.occupancy_after_repair(), self.plan.workload.chunk_bytes);
             let Some((node, &excess_bytes)) = occupancy.excess_bytes.first_key_value() else { break };
+            if self.free_a_snapshot()? {
+                continue;
+            }
             let mut pieces = Vec::new();
             for volume in self.volumes() {
                 let is_held = |piece: &Range| {

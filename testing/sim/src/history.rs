@@ -8,6 +8,7 @@
 
 mod live_reads;
 mod repeats;
+mod snapshots;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -176,36 +177,6 @@ impl History {
         turn
     }
 
-    /// An owner takes a snapshot, or takes one again that it has forgotten before the manager heard of it.
-    pub(crate) fn cut(&mut self, epoch: Epoch, snapshot: SnapshotId) {
-        let turn = self.issue(epoch, &Request::Read(Range::default()));
-        let cuts = self.cuts.entry(snapshot).or_default();
-        if cuts.first().is_none_or(|first| first.epoch == epoch) {
-            cuts.push(turn);
-        }
-    }
-
-    /// A read of a snapshot has its answer.
-    pub(crate) fn answer_in_snapshot(
-        &mut self,
-        snapshot: SnapshotId,
-        range: Range,
-        answer: &Result<Reply, Failure>,
-    ) -> Result<(), Violation> {
-        let mut cuts = self.cuts.get(&snapshot).expect("an owner has taken it").clone();
-        crate::recorder::count("reads of snapshots checked", 1);
-        let first = cuts[0];
-        if cuts.len() > 1 {
-            cuts.retain(|&cut| self.clone().answer(Turn { range, ..cut }, answer).is_ok());
-            self.cuts.insert(snapshot, cuts.clone());
-        }
-        match cuts[..] {
-            [] => self.answer(Turn { range, ..first }, answer),
-            [cut] => self.answer(Turn { range, ..cut }, answer),
-            _ => Ok(()),
-        }
-    }
-
     /// A request has its answer.
     pub fn answer(&mut self, turn: Turn, answer: &Result<Reply, Failure>) -> Result<(), Violation> {
         match answer {
@@ -240,30 +211,7 @@ impl History {
 
     /// The whole blocks that may hold data, now or when the writes in flight end. No range crosses a border.
     pub(crate) fn occupied(&self) -> Vec<Range> {
-        let mut blocks = BTreeSet::new();
-        for Change { range, content, outcome, .. } in &self.changes {
-            match (content, outcome.map(Outcome::is_in)) {
-                (Content::Written(_), None | Some(true)) => {
-                    blocks.extend(range.offset / BLOCK_BYTES..range.end().div_ceil(BLOCK_BYTES));
-                }
-                (Content::Zeroes, Some(true)) => {
-                    let (first, end) = (range.offset.div_ceil(BLOCK_BYTES), range.end() / BLOCK_BYTES);
-                    let freed: Vec<u64> = blocks.range(first..end.max(first)).copied().collect();
-                    freed.iter().for_each(|block| _ = blocks.remove(block));
-                }
-                _ => {}
-            }
-        }
-        let mut ranges = Vec::<Range>::new();
-        for offset in blocks.into_iter().map(|block| block * BLOCK_BYTES) {
-            match ranges.last_mut() {
-                Some(last) if last.end() == offset && offset % self.chunk_bytes != 0 => {
-                    last.len += BLOCK_BYTES
-                }
-                _ => ranges.push(Range::new(offset, BLOCK_BYTES)),
-            }
-        }
-        ranges
+        occupied_by(&self.changes, self.chunk_bytes)
     }
 
     fn place_of(&self, turn: Turn) -> usize {
@@ -342,6 +290,31 @@ impl History {
             }
         }
     }
+}
+
+fn occupied_by(changes: &[Change], chunk_bytes: u64) -> Vec<Range> {
+    let mut blocks = BTreeSet::new();
+    for Change { range, content, outcome, .. } in changes {
+        match (content, outcome.map(Outcome::is_in)) {
+            (Content::Written(_), None | Some(true)) => {
+                blocks.extend(range.offset / BLOCK_BYTES..range.end().div_ceil(BLOCK_BYTES));
+            }
+            (Content::Zeroes, Some(true)) => {
+                let (first, end) = (range.offset.div_ceil(BLOCK_BYTES), range.end() / BLOCK_BYTES);
+                let freed: Vec<u64> = blocks.range(first..end.max(first)).copied().collect();
+                freed.iter().for_each(|block| _ = blocks.remove(block));
+            }
+            _ => {}
+        }
+    }
+    let mut ranges = Vec::<Range>::new();
+    for offset in blocks.into_iter().map(|block| block * BLOCK_BYTES) {
+        match ranges.last_mut() {
+            Some(last) if last.end() == offset && offset % chunk_bytes != 0 => last.len += BLOCK_BYTES,
+            _ => ranges.push(Range::new(offset, BLOCK_BYTES)),
+        }
+    }
+    ranges
 }
 
 fn offsets(range: Range) -> impl Iterator<Item = u64> {

@@ -34,6 +34,7 @@ mod rollback;
 mod sectors;
 mod simulation;
 mod snapshot;
+mod snapshot_chains;
 mod soak;
 mod storm;
 mod trust;

@@ -8,7 +8,8 @@ use parvol_manager::cluster::Policy;
 use parvol_node::{Config, Ordering};
 use parvol_types::NodeId;
 use parvol_types::limits::{
-    DEFAULT_CHUNK_BYTES, KIB, MAX_CHUNK_BYTES, MAX_REQUEST_BYTES, MIB, MIN_CHUNK_BYTES, REPLICAS,
+    DEFAULT_CHUNK_BYTES, KIB, MAX_CHUNK_BYTES, MAX_REQUEST_BYTES, MAX_SNAPSHOTS, MIB, MIN_CHUNK_BYTES,
+    REPLICAS,
 };
 use rand::{Rng as _, SeedableRng};
 
@@ -65,6 +66,8 @@ pub struct Plan {
     pub sets_metadata_back: bool,
     /// Whether snapshots of volumes are taken, read and deleted among the faults.
     pub takes_snapshots: bool,
+    /// How many snapshots one volume is given before each storm, on top of those that the storms take.
+    pub chain_length: usize,
     /// Whether each volume has a read-only attachment too.
     pub has_readers: bool,
     /// Whether the run ends with a damaged disk that `status` tells the operator to trust.
@@ -81,8 +84,7 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// This seed and as many again take snapshots of volumes. None of them is short of space, since the simulator's
-    /// account of who may stall does not know what snapshots hold.
+    /// This seed and as many again take snapshots of volumes.
     pub const FIRST_WITH_SNAPSHOTS: u64 = 1_000_000_000_000;
     /// Tests rely on what the seeds below this one reach.
     pub const FIRST_WITH_READERS: u64 = 10_000;
@@ -142,6 +144,7 @@ impl Plan {
             fault_gap: Duration::from_millis(one_of(rng, [10, 100, 400, 1500])),
             sets_metadata_back: seed % 4 == 3,
             takes_snapshots: seed % Self::FIRST_WITH_CROWDING >= Self::FIRST_WITH_SNAPSHOTS,
+            chain_length: 0,
             has_readers: seed >= Self::FIRST_WITH_READERS && seed.is_multiple_of(3),
             trusts_damage: seed % 7 == 1,
             has_shared_machines: seed % 5 == 2,
@@ -150,13 +153,21 @@ impl Plan {
             owner_mistake: None,
             witnessed_settings: None,
         };
+        let plan = if plan.takes_snapshots && seed % 11 < 2 { plan.with_long_chain(rng) } else { plan };
         match rng.random_range(0..3) {
-            0 if !plan.takes_snapshots => plan.short_of_space(rng),
+            0 => plan.short_of_space(rng),
             1 if rng.random() => plan.with_partial_failure(one_of(rng, partial_failures)),
             2 if rng.random() => Self { rollback: Some(one_of(rng, Rollback::ALL)), ..plan },
             _ if rng.random() => Self { fails_over: true, ..plan },
             _ => Self { has_unnoticed_restore: rng.random_ratio(1, 3), ..plan },
         }
+    }
+
+    /// Every audit reads every snapshot, so the volumes are small.
+    fn with_long_chain(mut self, rng: &mut Rng) -> Self {
+        self.volumes.iter_mut().for_each(|chunks| *chunks = (*chunks).min(2));
+        self.workload.reach_bytes = 64 * KIB;
+        Self { chain_length: one_of(rng, [20, 70, MAX_SNAPSHOTS]), ..self }
     }
 
     /// Makes the run begin with this failure.
@@ -191,6 +202,7 @@ impl Plan {
         // The larger a chunk, the more metadata its trims can add.
         self.workload.chunk_bytes = one_of(rng, [MIN_CHUNK_BYTES, DEFAULT_CHUNK_BYTES, MAX_CHUNK_BYTES]);
         self.rounds = self.rounds.min(2);
+        self.chain_length = self.chain_length.min(20);
         self
     }
 
@@ -253,6 +265,7 @@ impl Plan {
             has_shared_machines: false,
             sets_metadata_back: false,
             takes_snapshots: false,
+            chain_length: 0,
             metadata_mistake: None,
             #[cfg(feature = "planted-faults")]
             owner_mistake: None,

@@ -58,6 +58,7 @@ impl Simulation {
         }
         for _ in 0..self.plan.rounds {
             self.create_a_volume_if_none()?;
+            self.lengthen_chain()?;
             // No audit finds all damage, so only one disk ever has any.
             let damaged = self.machines.iter().find(|machine| machine.is_damaged).map(|machine| machine.id);
             let victim = damaged.unwrap_or_else(|| self.any_node());

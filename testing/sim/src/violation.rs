@@ -1,6 +1,6 @@
 //! The ways in which a run can fail.
 
-use parvol_types::{ChunkId, Index, NodeId, Seq};
+use parvol_types::{ChunkId, Index, NodeId, Seq, SnapshotId};
 
 use crate::{Turn, WriteId};
 
@@ -31,7 +31,9 @@ pub enum Violation {
     #[error("C5: the replicas differ: {0}")]
     Diverged(String),
     #[error("C21: snapshot {0} cannot be read: {1}")]
-    SnapshotLost(parvol_types::SnapshotId, String),
+    SnapshotLost(SnapshotId, String),
+    #[error("C21: snapshot {snapshot} differs from {since} at {offset}, and does not list that as a change")]
+    UnlistedChange { snapshot: SnapshotId, since: SnapshotId, offset: u64 },
     #[error("node {0} does not start: {1}")]
     Unstartable(NodeId, String),
     #[error("{0} keeps asking for a step, and no time passes")]

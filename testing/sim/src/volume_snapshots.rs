@@ -3,11 +3,12 @@
 //! A cut has a turn among its owner's requests, so a read of the snapshot is judged as if that owner had made it
 //! then. That is more than C21 promises.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use parvol_api::{CreateSnapshot, Rejection};
-use parvol_client::{Failure, Request, RequestId, Volume};
+use parvol_client::{Failure, Reply, Request, RequestId, Volume};
 use parvol_io::virt::VirtNet;
+use parvol_manager::cluster::Cluster;
 use parvol_types::{Range, SnapshotId, Time, VolumeId};
 use parvol_wire::{RequestBody, SnapshotQuery};
 use rand::Rng as _;
@@ -29,6 +30,12 @@ pub(crate) struct Snapshots {
     asked: Vec<(VolumeId, CreateSnapshot)>,
     /// Those that were reported as made and have not been deleted, with their names and sizes.
     ready: BTreeMap<(VolumeId, SnapshotId), (String, u64)>,
+    /// Every one that was ever reported as made.
+    made: BTreeSet<(VolumeId, SnapshotId)>,
+    /// Those that the manager last listed, in any state, if space is short.
+    stored: BTreeSet<(VolumeId, SnapshotId)>,
+    /// Why the last one was refused or given up.
+    pub last_rejection: Option<Rejection>,
     readers: Vec<Reader>,
 }
 
@@ -37,8 +44,8 @@ struct Reader {
     volume: Volume,
     net: VirtNet,
     process: Process,
-    unread: VecDeque<Range>,
-    in_flight: BTreeMap<RequestId, Range>,
+    unread: VecDeque<Request>,
+    in_flight: BTreeMap<RequestId, Request>,
 }
 
 impl Reader {
@@ -47,18 +54,25 @@ impl Reader {
         let clock = self.process.clock(now);
         loop {
             while self.in_flight.len() < READS_IN_FLIGHT
-                && let Some(range) = self.unread.pop_front()
+                && let Some(request) = self.unread.pop_front()
             {
                 self.in_flight
-                    .extend(self.volume.submit(clock, Request::Read(range)).ok().map(|id| (id, range)));
+                    .extend(self.volume.submit(clock, request.clone()).ok().map(|id| (id, request)));
             }
             self.volume.step(clock, &mut self.net);
             let Some(completion) = self.volume.poll() else { break };
-            let range = self.in_flight.remove(&completion.id).expect("a read ends once");
+            let request = self.in_flight.remove(&completion.id).expect("a read ends once");
             match completion.result {
                 Err(Failure::SnapshotDeleted) if may_be_gone => count("reads of a deleted snapshot", 1),
                 Err(failure) => return Err(Violation::SnapshotLost(self.of.1, failure.to_string())),
-                answer => history.answer_in_snapshot(self.of.1, range, &answer)?,
+                Ok(Reply::Extents { written, through }) => {
+                    let Request::Changes { since, range } = request else { panic!("a read got no data") };
+                    let span = Range::new(range.offset, through - range.offset);
+                    history.check_changes([since, self.of.1], span, &written)?;
+                    let range = Range::new(through, range.end() - through);
+                    self.unread.extend((range.len > 0).then_some(Request::Changes { since, range }));
+                }
+                answer => history.answer_in_snapshot(self.of.1, request.range(), &answer)?,
             }
         }
         self.process.stepped(now, self.volume.deadline());
@@ -67,6 +81,19 @@ impl Reader {
 }
 
 impl Snapshots {
+    /// Those of a volume that were made and have not been deleted.
+    pub fn kept(&self, volume: VolumeId) -> Vec<SnapshotId> {
+        self.ready.keys().filter(|key| key.0 == volume).map(|key| key.1).collect()
+    }
+
+    pub fn taking_space(&self, volume: VolumeId) -> impl Iterator<Item = SnapshotId> {
+        self.stored.iter().filter(move |key| key.0 == volume).map(|key| key.1)
+    }
+
+    pub fn is_any_under_way(&self) -> bool {
+        !self.asked.is_empty()
+    }
+
     pub fn next_step(&mut self) -> Option<Time> {
         self.readers.iter_mut().filter_map(|reader| reader.process.next_step(reader.net.has_news())).min()
     }
@@ -93,11 +120,11 @@ impl Simulation {
     pub fn ask_for_snapshot(&mut self, volume: VolumeId) {
         let (now, token) = (self.now(), self.rng.random::<u64>());
         let request = CreateSnapshot { name: format!("{token:x}"), token };
-        if self
-            .control
-            .decide(|cluster| cluster.create_snapshot(now, &volume.to_string(), &request, 0))
-            .is_some()
-        {
+        let create = |cluster: &Cluster| {
+            let changes = cluster.create_snapshot(now, &volume.to_string(), &request, 0);
+            changes.inspect_err(|rejection| self.snapshots.last_rejection = Some(rejection.clone()))
+        };
+        if self.control.decide(create).is_some() {
             self.snapshots.asked.push((volume, request));
         }
     }
@@ -108,7 +135,7 @@ impl Simulation {
         keys.into_iter().for_each(|key| self.delete_snapshot(key));
     }
 
-    fn delete_snapshot(&mut self, key: (VolumeId, SnapshotId)) {
+    pub(crate) fn delete_snapshot(&mut self, key: (VolumeId, SnapshotId)) {
         let (name, _) = &self.snapshots.ready[&key];
         if self.control.decide(|cluster| cluster.delete_snapshot(&key.0.to_string(), name, None)).is_some() {
             count("snapshots deleted", 1);
@@ -120,9 +147,11 @@ impl Simulation {
     pub(crate) fn use_snapshots(&mut self) {
         let Some(volume) = self.volumes().into_iter().choose(&mut self.rng) else { return };
         let kept = self.snapshots.ready.iter().filter(|(key, _)| key.0 == volume);
-        let (is_crowded, any) = (kept.clone().count() >= MOST_KEPT, kept.choose(&mut self.rng));
+        let (is_crowded, any) =
+            (kept.clone().count() >= MOST_KEPT + self.plan.chain_length, kept.choose(&mut self.rng));
         match (any.map(|(&key, _)| key), self.rng.random_range(0..5)) {
             (Some(key), 0) if self.snapshots.readers.len() < MOST_READERS => self.start_reader(key),
+            (Some(_), 2) if self.plan.chain_length > 0 => self.prune_chain(volume),
             (Some(key), draw) if draw == 1 || is_crowded => self.delete_snapshot(key),
             _ => self.ask_for_snapshot(volume),
         }
@@ -130,7 +159,7 @@ impl Simulation {
 
     /// Hears what has come of the requests, and gives the readers their layouts.
     pub(crate) fn follow_snapshots(&mut self, now: Time) {
-        let (Snapshots { asked, ready, readers }, Some(cluster)) =
+        let (Snapshots { asked, ready, made, stored, last_rejection, readers }, Some(cluster)) =
             (&mut self.snapshots, &self.control.cluster)
         else {
             return;
@@ -139,12 +168,19 @@ impl Simulation {
             return;
         }
         ready.retain(|key, _| self.histories.contains_key(&key.0));
+        if self.plan.is_short_of_space() {
+            *stored = cluster.all_snapshots().iter().map(|view| (view.volume_id, view.id)).collect();
+        }
         asked.retain(|(volume, request)| {
             match cluster.created_snapshot(&volume.to_string(), request) {
                 Err(Rejection::SnapshotUnderWay(_)) => return true,
-                Err(_) => count("snapshots given up", 1),
+                Err(rejection) => {
+                    count("snapshots given up", 1);
+                    *last_rejection = Some(rejection);
+                }
                 Ok(view) => {
                     count("snapshots made", 1);
+                    made.insert((*volume, view.id));
                     ready.insert((*volume, view.id), (view.name, view.size));
                 }
             }
@@ -167,7 +203,13 @@ impl Simulation {
             return;
         };
         let (net, process) = (self.new_host().start(), Process::start(&self.plan, &mut self.rng));
-        let unread = self.plan.workload.arenas(size_bytes).collect();
+        let arenas = || self.plan.workload.arenas(size_bytes);
+        // As in an incremental backup, whose base may have been deleted since.
+        let earlier = self.snapshots.made.range((of.0, SnapshotId(0))..of).rev().take(MOST_KEPT);
+        let base = earlier.choose(&mut self.rng).into_iter();
+        let changes =
+            base.flat_map(|&(_, since)| arenas().map(move |range| Request::Changes { since, range }));
+        let unread = arenas().map(Request::Read).chain(changes).collect();
         self.snapshots.readers.push(Reader { of, volume, net, process, unread, in_flight: BTreeMap::new() });
     }
 
@@ -176,7 +218,10 @@ impl Simulation {
         if !self.plan.takes_snapshots {
             return Ok(());
         }
-        self.demand("snapshots to be made or given up", |simulation| simulation.snapshots.asked.is_empty())?;
+        self.await_snapshots()?;
+        if let Some(volume) = self.volumes().into_iter().choose(&mut self.rng) {
+            self.demand_snapshot(volume)?;
+        }
         self.snapshots
             .ready
             .keys()
@@ -203,7 +248,7 @@ impl Simulation {
         Ok(())
     }
 
-    fn holds_only_listed_snapshots(&self) -> bool {
+    pub(crate) fn holds_only_listed_snapshots(&self) -> bool {
         let Some(cluster) = &self.control.cluster else { return false };
         let listed = cluster.all_snapshots();
         let is_listed = |id| listed.iter().any(|view| view.id == id);
