@@ -92,6 +92,7 @@ impl Simulation {
 
     pub(crate) fn heal_all_but(&mut self, spared: Option<NodeId>) -> Result<(), Violation> {
         self.world.heal_net();
+        self.heal_readers();
         self.cure(Fault::StopManager, NodeId(1));
         self.cure(Fault::TakeOverFromPaused, NodeId(1));
         for node in (1..=self.plan.nodes as u32).map(NodeId) {
@@ -140,7 +141,9 @@ impl Simulation {
             count("moves to a node without room", 1);
             self.free_space()?;
         }
+        self.demand_answers_to_readers()?;
         self.compare_replicas()?;
+        self.demand_verification()?;
         self.audit_snapshots()?;
         self.expect_owners_to_vouch();
         self.copies.note_audit();

@@ -9,13 +9,14 @@ use parvol_types::NodeId;
 use rand::Rng as _;
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use crate::partial_failure::ANSWER_WITHIN;
 use crate::plan::one_of;
 use crate::recorder::count;
 use crate::rollback::ABSENCES;
 use crate::storm::OUTAGES;
 use crate::{Fault, Simulation, Violation};
 
+/// From a node's death until every chunk serves, by a process's own clock.
+const FAIL_OVER_WITHIN: Duration = Duration::from_secs(4);
 /// From a second node's return until every chunk serves, by a process's own clock.
 const RESUME_WITHIN: Duration = Duration::from_secs(5);
 
@@ -34,13 +35,23 @@ impl Simulation {
             1 => self.replace_owners()?,
             _ => {}
         }
-        self.demand_every_chunk_within(ANSWER_WITHIN, "answers after one failure")?;
+        // A takeover waits for a silent node (C6).
+        let is_plain = matches!(outage, Fault::Kill | Fault::Pause | Fault::PowerLoss | Fault::Isolate)
+            && !self.gateways.iter().any(|gateway| gateway.is_attaching());
+        let most = if is_plain {
+            self.plan.by_the_slowest_clock(FAIL_OVER_WITHIN)
+        } else {
+            self.plan.answer_within()
+        };
+        self.demand_every_chunk_within(most, "answers after one failure")?;
 
         // From here on it is dead, since a node that fails in part may cost more time.
         self.inflict(Fault::Kill, first);
         self.cure(Fault::StopManager, first);
+        // The plan may make an exchange with the manager far slower than HTTP is.
+        let resume_within = self.plan.by_the_slowest_clock(RESUME_WITHIN) + 2 * self.plan.control_pause;
         for _ in 0..self.rng.random_range(1..4) {
-            self.run_for(self.by_the_slowest_clock(RESUME_WITHIN))?;
+            self.run_for(resume_within)?;
             let second = *nodes[1..].choose(&mut self.rng).expect("there are three nodes");
             // An owner that loses power with the second node cannot vouch for it (C9).
             let has_gateway = self.gateways.iter().any(|gateway| gateway.server() == Some(second));
@@ -52,10 +63,7 @@ impl Simulation {
             let away = Duration::from_millis(one_of(&mut self.rng, [10, 500, 3000, 10_000]));
             self.run_for(away)?;
             self.cure(absence, second);
-            self.demand_every_chunk_within(
-                self.by_the_slowest_clock(RESUME_WITHIN),
-                "answers once a second node had returned",
-            )?;
+            self.demand_every_chunk_within(resume_within, "answers once a second node had returned")?;
             count(&format!("returns beside a dead node: {absence:?}"), 1);
         }
         self.heal()?;
@@ -74,10 +82,5 @@ impl Simulation {
     fn demand_every_chunk_within(&mut self, most: Duration, awaited: &'static str) -> Result<(), Violation> {
         self.volumes().into_iter().for_each(|volume| self.ask_every_chunk(volume, true));
         self.demand_within(most, awaited, |simulation| simulation.is_idle())
-    }
-
-    /// Also allows for an exchange with the manager, which the plan may make far slower than HTTP is.
-    fn by_the_slowest_clock(&self, time: Duration) -> Duration {
-        time * 1000 / (1000 - self.plan.drift as u32) + 2 * self.plan.control_pause
     }
 }

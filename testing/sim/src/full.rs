@@ -25,9 +25,7 @@ impl Simulation {
     /// and their clients give up the work that they had yet to submit.
     pub(crate) fn demand_answers_to(&mut self, awaited: &'static str) -> Result<(), Violation> {
         if !self.plan.is_short_of_space() {
-            let end = self.now() + TIMEOUT;
-            self.run_with_operator(self.broken, |simulation| simulation.is_idle())?;
-            return self.demand_with_operator(end - self.now(), awaited, |simulation| simulation.is_idle());
+            return self.with_operator(|simulation| simulation.demand_answers_in_time(awaited));
         }
         act_as("audit", 0);
         tracing::trace!(awaited, "waits");

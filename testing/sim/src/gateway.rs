@@ -3,7 +3,7 @@
 mod server;
 mod snapshot;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use parvol_api::Attachment;
@@ -42,6 +42,8 @@ pub(crate) struct Gateway {
     /// How many of its chunks have answered since its session with the manager last broke, as far as the
     /// simulator is sure. It must be able to vouch for their replicas (C9).
     pub vouches_for_chunks: usize,
+    /// When it began or was resumed. Absent while its machine is off.
+    pub running_since: Option<Time>,
     volume: Recorded<Volume>,
     attached_with: (Attachment, Options),
     server: Option<Server>,
@@ -72,6 +74,8 @@ pub(crate) struct Gateway {
     submitted: u64,
     /// The trims that have timed out and go on, since the volume was last idle.
     overdue_trims: Vec<Range>,
+    /// The chunks that have had part of a cross-chunk write since then, or in which a takeover may abort one.
+    crossed_chunks: BTreeSet<u32>,
 }
 
 #[derive(Clone)]
@@ -113,9 +117,11 @@ impl Gateway {
             writes: VecDeque::new(),
             submitted: 0,
             overdue_trims: Vec::new(),
+            crossed_chunks: BTreeSet::new(),
             has_io_timeout: io_timeout.is_some(),
             is_isolated: false,
             vouches_for_chunks: 0,
+            running_since: None,
             volume,
             attached_with,
             server: None,
@@ -352,6 +358,10 @@ impl Gateway {
         if self.resume_at.take().is_some() {
             self.resume(now, history);
         }
+        self.running_since.get_or_insert(now);
+        if self.is_attaching() {
+            self.crossed_chunks.extend(0..self.layout().chunks.len() as u32);
+        }
         let clock = self.process.clock(now);
         while self.may_submit() {
             let planned = self.script.pop_front().or_else(|| {
@@ -383,6 +393,10 @@ impl Gateway {
                 is_write: matches!(request, Request::Write { .. }),
                 is_read: matches!(request, Request::Read(_) | Request::Extents(_)),
             };
+            let ends = [in_flight.range.offset, in_flight.range.end() - 1].map(|it| self.chunk_at(it).index);
+            if in_flight.is_write && ends[0] != ends[1] {
+                self.crossed_chunks.extend(ends);
+            }
             self.submitted += 1;
             match self.volume.call(move |volume, _| volume.submit(clock, request)) {
                 Ok(id) => drop(self.in_flight.insert(id, in_flight)),
@@ -398,10 +412,12 @@ impl Gateway {
         self.volume.call(move |volume, net| volume.step(clock, net));
         match self.volume.state() {
             State::Ready => history.owned(self.epoch),
-            // A decision that reuses the number of a forgotten write is invalid.
-            State::Restored { .. } | State::Broken { .. } if self.is_restored => {
+            State::Restored { .. } if self.is_restored => _ = self.noticed_restore_at.get_or_insert(now),
+            // A decision that reuses the number of a forgotten command is invalid.
+            State::Broken { chunk } if self.is_restored && self.crossed_chunks.contains(&chunk) => {
                 _ = self.noticed_restore_at.get_or_insert(now)
             }
+            State::Broken { .. } if self.noticed_restore_at.is_some() => {}
             State::Restored { chunk } => panic!("chunk {chunk} has commands that its owner did not send"),
             State::Broken { chunk } => panic!("a node refused a command for chunk {chunk} as invalid"),
             State::Attaching | State::Fenced { .. } | State::SnapshotDeleted => {}
@@ -419,6 +435,7 @@ impl Gateway {
         }
         if self.volume.is_idle() {
             self.overdue_trims.clear();
+            self.crossed_chunks.clear();
         }
         self.has_exited |=
             self.noticed_restore_at.is_some_and(|at| self.volume.is_idle() || now - at >= DRAIN);

@@ -17,7 +17,7 @@ use parvol_client::{Failure, Reply, Request};
 use parvol_types::limits::SECTOR_BYTES;
 use parvol_types::{Epoch, Range, SnapshotId, VolumeId};
 
-pub(crate) use self::live_reads::LiveRead;
+pub use self::live_reads::LiveRead;
 use crate::sectors::{self, Content};
 use crate::{Violation, WriteId};
 
@@ -52,6 +52,7 @@ impl fmt::Display for Turn {
 enum Outcome {
     Acknowledged,
     SeenBy(Turn),
+    SeenByReader,
     Refused,
     Late,
     MissedBy(Turn),
@@ -59,7 +60,7 @@ enum Outcome {
 
 impl Outcome {
     fn is_in(self) -> bool {
-        matches!(self, Self::Acknowledged | Self::SeenBy(_))
+        matches!(self, Self::Acknowledged | Self::SeenBy(_) | Self::SeenByReader)
     }
 }
 
@@ -68,6 +69,7 @@ impl fmt::Display for Outcome {
         match self {
             Self::Acknowledged => write!(f, "it was acknowledged"),
             Self::SeenBy(read) => write!(f, "{read} saw it"),
+            Self::SeenByReader => write!(f, "a reader saw it"),
             Self::Refused => write!(f, "it was said to have changed nothing"),
             Self::Late => write!(f, "it was issued after a takeover had returned"),
             Self::MissedBy(read) => write!(f, "{read} saw that it was absent"),

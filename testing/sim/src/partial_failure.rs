@@ -17,8 +17,6 @@ use crate::plan::one_of;
 use crate::recorder::count;
 use crate::{Fault, Simulation, Violation};
 
-/// The promise is about 10 s by a process's own clock, which may run 40% slow.
-pub(crate) const ANSWER_WITHIN: Duration = Duration::from_secs(17);
 /// Long enough for a node that has lost the lead to be offered it again.
 const LASTS_AT_LEAST: Duration = Duration::from_secs(12);
 const PAGE_BYTES: u64 = 16 * KIB;
@@ -225,7 +223,7 @@ impl Simulation {
             self.owner(volume).appetite = if writes && outage.loads.is_empty() { 10 } else { 0 };
         }
         let is_answered = |simulation: &mut Self| probed.iter().all(|&it| simulation.owner(it).is_idle());
-        let is_prompt = self.run_under_load(outage, ANSWER_WITHIN, is_answered)?;
+        let is_prompt = self.run_under_load(outage, self.plan.answer_within(), is_answered)?;
         if is_prompt { Ok(()) } else { Err(self.stuck("answers while a node fails in part")) }
     }
 
@@ -264,7 +262,7 @@ impl Simulation {
         if std::mem::replace(&mut load.answers, owner.requests_ended()) != load.answers {
             load.answered_at = now;
         }
-        now - load.answered_at < ANSWER_WITHIN
+        now - load.answered_at < self.plan.answer_within()
     }
 
     fn has_three_copies_without(&self, useless: Option<NodeId>) -> bool {

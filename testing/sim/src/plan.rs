@@ -72,6 +72,8 @@ pub struct Plan {
     pub has_readers: bool,
     /// Whether the run ends with a damaged disk that `status` tells the operator to trust.
     pub trusts_damage: bool,
+    /// Whether another disk may fail once a damaged one has been repaired.
+    pub damages_several_disks: bool,
     /// Whether most gateways run on storage servers.
     pub has_shared_machines: bool,
     /// Planted by a test.
@@ -147,13 +149,14 @@ impl Plan {
             chain_length: 0,
             has_readers: seed >= Self::FIRST_WITH_READERS && seed.is_multiple_of(3),
             trusts_damage: seed % 7 == 1,
+            damages_several_disks: seed % 13 < 9,
             has_shared_machines: seed % 5 == 2,
             metadata_mistake: None,
             #[cfg(feature = "planted-faults")]
             owner_mistake: None,
             witnessed_settings: None,
         };
-        let plan = if plan.takes_snapshots && seed % 11 < 2 { plan.with_long_chain(rng) } else { plan };
+        let plan = if plan.takes_snapshots && seed % 11 == 1 { plan.with_long_chain(rng) } else { plan };
         match rng.random_range(0..3) {
             0 => plan.short_of_space(rng),
             1 if rng.random() => plan.with_partial_failure(one_of(rng, partial_failures)),
@@ -262,6 +265,7 @@ impl Plan {
             fault_gap: Duration::ZERO,
             has_readers: false,
             trusts_damage: false,
+            damages_several_disks: false,
             has_shared_machines: false,
             sets_metadata_back: false,
             takes_snapshots: false,

@@ -8,18 +8,22 @@ use parvol_manager::cluster::Cluster;
 use parvol_types::control::Layout;
 use parvol_types::ownership::OwnerReply;
 use parvol_types::{Time, VolumeId};
-use rand::SeedableRng;
+use rand::seq::IndexedMutRandom;
+use rand::{Rng as _, SeedableRng};
 
 use crate::history::LiveRead;
 use crate::process::Process;
 use crate::recorder::{act_as, count};
 use crate::workload::cost;
-use crate::{History, Plan, Rng, Simulation, Violation, Workload, WriteId};
+use crate::{Fault, History, Plan, Rng, Simulation, Violation, Workload, WriteId};
 
 pub(crate) struct Reader {
     pub id: VolumeId,
     /// How much more it wants to read, in units of [`cost`].
     pub appetite: u64,
+    host: Host,
+    /// Cut off from the nodes and the manager.
+    is_isolated: bool,
     volume: Volume,
     net: VirtNet,
     process: Process,
@@ -40,6 +44,8 @@ impl Reader {
         Self {
             id,
             appetite: 0,
+            host: host.clone(),
+            is_isolated: false,
             volume,
             net: host.start(),
             process,
@@ -50,10 +56,15 @@ impl Reader {
     }
 
     pub fn follow(&mut self, layout: Layout) {
-        if layout != *self.volume.layout() {
+        if !self.is_isolated && !self.process.is_paused && layout != *self.volume.layout() {
             self.volume.set_layout(layout).expect("a volume only grows");
             self.process.wake();
         }
+    }
+
+    fn set_faults(&mut self, (is_paused, is_isolated): (bool, bool)) {
+        (self.process.is_paused, self.is_isolated) = (is_paused, is_isolated);
+        self.host.isolate(is_isolated);
     }
 
     pub fn next_step(&mut self) -> Option<Time> {
@@ -85,7 +96,9 @@ impl Reader {
         }
         self.volume.step(clock, &mut self.net);
         if let Some(query) = self.volume.poll_manager_query(clock) {
-            let floors = manager.and_then(|it| it.floors(now, self.id, &query.chunks).ok());
+            let floors = manager
+                .filter(|_| !self.is_isolated)
+                .and_then(|it| it.floors(now, self.id, &query.chunks).ok());
             count("floors confirmed to readers", floors.is_some().into());
             self.volume.handle_manager_reply(
                 clock,
@@ -118,9 +131,34 @@ impl Simulation {
         self.readers.iter_mut().for_each(|reader| reader.appetite = reader.appetite.max(requests));
     }
 
+    /// Pauses one reader, cuts it off, or ends that.
+    pub(crate) fn disturb_a_reader(&mut self) {
+        if let Some(reader) = self.readers.choose_mut(&mut self.rng) {
+            reader.set_faults((self.rng.random_ratio(1, 4), self.rng.random_ratio(1, 4)));
+            count("readers paused or cut off", (reader.process.is_paused || reader.is_isolated).into());
+        }
+    }
+
+    pub(crate) fn heal_readers(&mut self) {
+        self.readers.iter_mut().for_each(|reader| reader.set_faults((false, false)));
+    }
+
+    /// With a manager, readers are served beside a broken node, once the owners have vouched where that is needed.
+    /// But a leader that turns away only new connections may go on serving the owner alone (C22).
+    pub(crate) fn demand_answers_to_readers_beside(&mut self, outage: Fault) -> Result<(), Violation> {
+        if self.readers.is_empty() || matches!(outage, Fault::BlockPort | Fault::ExhaustDescriptors) {
+            return Ok(());
+        }
+        self.burst_readers(20);
+        count("outages that readers outlasted", 1);
+        self.demand_answers_to_readers()
+    }
+
     /// Every reader must get all its answers.
     pub fn demand_answers_to_readers(&mut self) -> Result<(), Violation> {
         let is_idle = |reader: &Reader| reader.appetite == 0 && reader.in_flight.is_empty();
-        self.demand("the answers to readers", |simulation| simulation.readers.iter().all(is_idle))
+        self.demand_with_operator(self.plan.answer_within(), "the answers to readers", |simulation| {
+            simulation.readers.iter().all(is_idle)
+        })
     }
 }

@@ -59,7 +59,7 @@ impl Simulation {
         for _ in 0..self.plan.rounds {
             self.create_a_volume_if_none()?;
             self.lengthen_chain()?;
-            // No audit finds all damage, so only one disk ever has any.
+            // Damage may lie unnoticed, so until it is searched for, no other disk may lose data.
             let damaged = self.machines.iter().find(|machine| machine.is_damaged).map(|machine| machine.id);
             let victim = damaged.unwrap_or_else(|| self.any_node());
             let mut storm = Storm {
@@ -94,6 +94,9 @@ impl Simulation {
                 self.heal()?;
                 self.audit()?;
             }
+            if self.plan.damages_several_disks && self.machine(victim).is_damaged {
+                self.search_for_damage(victim)?;
+            }
             if self.plan.sets_metadata_back {
                 self.set_metadata_back(metadata)?;
             }
@@ -101,10 +104,18 @@ impl Simulation {
         if self.plan.trusts_damage && !self.plan.is_short_of_space() {
             self.trust_a_damaged_disk()?;
         }
-        if self.plan.has_readers {
-            self.demand_answers_to_readers()?;
-        }
         self.demand_space_back()
+    }
+
+    /// A start reads a node's journal, and an audit its blocks. After that, another disk may fail.
+    fn search_for_damage(&mut self, node: NodeId) -> Result<(), Violation> {
+        self.inflict(Fault::Kill, node);
+        self.heal()?;
+        self.recover(Some(node))?;
+        self.audit()?;
+        self.machine(node).is_damaged = false;
+        count("damaged disks that count as sound again", 1);
+        Ok(())
     }
 
     fn rage(&mut self, storm: &mut Storm) -> Result<(), Violation> {
@@ -117,6 +128,9 @@ impl Simulation {
             // What is late on one connection and not on another is what leaves holes.
             if self.rng.random_bool(self.plan.hold_up_chance) {
                 self.inflict(Fault::HoldUp, node);
+            }
+            if self.plan.has_readers && self.rng.random_ratio(1, 3) {
+                self.disturb_a_reader();
             }
             if self.plan.takes_snapshots {
                 self.use_snapshots_in_traffic(storm)?;
@@ -203,9 +217,9 @@ impl Simulation {
     /// With one node broken all must work, manager or no manager, once the others may vote (C7, C9, C12).
     fn outlast(&mut self, storm: &Storm) -> Result<(), Violation> {
         let victim = storm.victim;
+        let outage = if storm.is_lost { Fault::Lose } else { one_of(&mut self.rng, OUTAGES) };
         if !storm.is_lost {
             self.heal_machine(victim);
-            let outage = one_of(&mut self.rng, OUTAGES);
             self.run_for(Duration::ZERO)?;
             // Replicas that the storm has made untrusted may first regain their votes, though not catch up.
             let most = one_of(&mut self.rng, [Duration::ZERO, Duration::from_secs(5)]);
@@ -219,6 +233,7 @@ impl Simulation {
                 self.demand_node_spec_reconciled(victim)?;
                 self.volumes().into_iter().for_each(|volume| self.ask_every_chunk(volume, false));
                 self.demand_answers_to("answers with one node broken")?;
+                self.demand_answers_to_readers_beside(outage)?;
             }
             self.demand_node_spec_reconciled(victim)?;
             // A restored gateway may have been replaced meanwhile, and a takeover needs the manager.

@@ -32,17 +32,8 @@ impl Simulation {
 
     /// Gives the cluster time to become whole without the replicas that `victim` has lost for good.
     pub(crate) fn recover(&mut self, victim: Option<NodeId>) -> Result<(), Violation> {
-        self.run_with_operator(victim, |simulation| simulation.is_whole())
-    }
-
-    /// Runs until a condition holds, or until the operator has looked at the chunks that lack a voter on `missing`.
-    pub(crate) fn run_with_operator(
-        &mut self,
-        missing: Option<NodeId>,
-        holds: impl FnMut(&mut Self) -> bool,
-    ) -> Result<(), Violation> {
-        if missing.is_some() && !self.run_until(TRUST_AFTER, holds)? {
-            self.end_permitted_waits(missing)?;
+        if victim.is_some() && !self.run_until(TRUST_AFTER, |simulation| simulation.is_whole())? {
+            self.end_permitted_waits(victim)?;
         }
         Ok(())
     }
@@ -54,13 +45,21 @@ impl Simulation {
         awaited: &'static str,
         mut holds: impl FnMut(&mut Self) -> bool,
     ) -> Result<(), Violation> {
+        self.with_operator(|simulation| simulation.demand_within(timeout, awaited, &mut holds))
+    }
+
+    /// Makes a demand again whenever it ends in a wait that C9 permits.
+    pub(crate) fn with_operator(
+        &mut self,
+        mut demand: impl FnMut(&mut Self) -> Result<(), Violation>,
+    ) -> Result<(), Violation> {
         for _ in 0..MOST_VISITS {
-            match self.demand_within(timeout, awaited, &mut holds) {
+            match demand(self) {
                 Err(Violation::Stuck { .. }) if self.end_permitted_waits(self.broken)? => {}
                 outcome => return outcome,
             }
         }
-        self.demand_within(timeout, awaited, holds)
+        demand(self)
     }
 
     /// Returns whether there were any. While requests wait, only their chunks count.

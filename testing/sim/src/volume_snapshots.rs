@@ -21,6 +21,8 @@ use crate::{History, Simulation, Violation};
 
 /// A volume with this many loses one before it gets another.
 const MOST_KEPT: usize = 5;
+/// An audit reads a sample of a longer chain.
+const MOST_AUDITED: usize = 32;
 const MOST_READERS: usize = 2;
 const READS_IN_FLIGHT: usize = 2;
 
@@ -222,19 +224,17 @@ impl Simulation {
         if let Some(volume) = self.volumes().into_iter().choose(&mut self.rng) {
             self.demand_snapshot(volume)?;
         }
-        self.snapshots
-            .ready
-            .keys()
-            .copied()
-            .collect::<Vec<_>>()
-            .into_iter()
-            .for_each(|of| self.start_reader(of));
+        let audited = self.snapshots.ready.keys().copied().choose_multiple(&mut self.rng, MOST_AUDITED);
+        audited.iter().for_each(|&of| self.start_reader(of));
         self.demand("the reads of snapshots", |simulation| simulation.snapshots.readers.is_empty())?;
         self.demand("deleted snapshots to go", |simulation| simulation.holds_only_listed_snapshots())?;
         for (chunk, group) in self.groups() {
             let start = u64::from(chunk.index) * self.plan.workload.chunk_bytes;
-            let held =
-                self.snapshots.ready.iter().filter(|(of, (_, size))| of.0 == chunk.volume && start < *size);
+            let held = self
+                .snapshots
+                .ready
+                .iter()
+                .filter(|(of, (_, size))| audited.contains(of) && of.0 == chunk.volume && start < *size);
             let (held, mut probe) =
                 (held.map(|(of, _)| of.1).collect::<Vec<_>>(), Probe::new(self, chunk.volume));
             for (snapshot, range) in held.into_iter().flat_map({

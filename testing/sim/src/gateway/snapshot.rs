@@ -1,6 +1,6 @@
 //! A hypervisor's snapshot of a gateway's machine.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use parvol_api::Attachment;
 use parvol_client::{Options, RequestId, Volume};
@@ -21,6 +21,7 @@ pub(super) struct Snapshot {
     process: Process,
     in_flight: BTreeMap<RequestId, InFlight>,
     overdue_trims: Vec<Range>,
+    crossed_chunks: BTreeSet<u32>,
     last_cut: Option<SnapshotId>,
     late_reply: Option<Option<OwnerReply>>,
     /// Whether the manager has answered the gateway since.
@@ -38,6 +39,7 @@ impl Gateway {
                 process: self.process.clone(),
                 in_flight: self.in_flight.clone(),
                 overdue_trims: self.overdue_trims.clone(),
+                crossed_chunks: self.crossed_chunks.clone(),
                 last_cut: self.last_cut,
                 late_reply: self.late_reply.clone(),
                 is_token_used: false,
@@ -60,7 +62,7 @@ impl Gateway {
 
     pub(super) fn lose_power(&mut self) {
         self.host.lose_power();
-        self.resume_at = None;
+        (self.resume_at, self.running_since) = (None, None);
         (self.noticed_restore_at, self.has_exited) = (None, false);
         self.in_flight.clear();
         self.overdue_trims.clear();
@@ -88,6 +90,7 @@ impl Gateway {
         (self.in_flight, self.overdue_trims) = (snapshot.in_flight.clone(), snapshot.overdue_trims.clone());
         (self.last_cut, self.late_reply) = (snapshot.last_cut, snapshot.late_reply.clone());
         self.in_flight.values_mut().for_each(|request| request.repeat = Some(history.repeat(request.turn)));
+        self.crossed_chunks = snapshot.crossed_chunks.clone();
         self.is_restored = true;
     }
 }

@@ -1,25 +1,26 @@
 //! Judges what a reader beside the owner is told (C22).
 //!
 //! Its reads have no turn. Each sector must show the last change that was known to be in when the read began, or a
-//! later one that was not known to be out, and no write may be shown in part. What it sees settles nothing.
+//! later one that was not known to be out, and no write may be shown in part. A write that it has seen is in for good.
 
 use parvol_client::Reply;
 use parvol_types::Range;
 use parvol_types::limits::SECTOR_BYTES;
 
-use super::{History, Turn, offsets, places};
+use super::{History, Outcome, Turn, offsets, places};
 use crate::Violation;
 use crate::sectors::{self, Content};
 
 /// A read, and what was known when it began.
-pub(crate) struct LiveRead {
+pub struct LiveRead {
     range: Range,
     /// The changes to its range whose outcome was known, in order, and whether each was in.
     known: Vec<(Turn, Range, bool)>,
 }
 
 impl History {
-    pub(crate) fn begin_live_read(&self, range: Range) -> LiveRead {
+    /// A reader issues a read.
+    pub fn begin_live_read(&self, range: Range) -> LiveRead {
         let touching = self.changes.iter().filter(|change| change.range.overlaps(range));
         LiveRead {
             range,
@@ -27,7 +28,8 @@ impl History {
         }
     }
 
-    pub(crate) fn end_live_read(&self, read: LiveRead, reply: &Reply) -> Result<(), Violation> {
+    /// That read has its answer.
+    pub fn end_live_read(&mut self, read: LiveRead, reply: &Reply) -> Result<(), Violation> {
         let (span, shown) = self.shown_by(read.range, reply);
         let wrong = |place: usize, why: String| Violation::Reader {
             offset: span.offset + place as u64 * SECTOR_BYTES,
@@ -53,8 +55,18 @@ impl History {
         }
         let unexplained =
             (0..shown.len()).find(|&place| !is_explained[place] && shown[place] != Some(Content::Zeroes));
-        unexplained
-            .map_or(Ok(()), |place| Err(wrong(place, format!("{:?}, which cannot be there", shown[place]))))
+        if let Some(place) = unexplained {
+            return Err(wrong(place, format!("{:?}, which cannot be there", shown[place])));
+        }
+        // If a write has a repeat, nobody can tell which of the two was seen.
+        let repeated = Vec::from_iter(self.changes.iter().filter_map(|it| it.original.map(|_| it.content)));
+        let mut seen = self.changes.iter_mut().filter(|it| {
+            it.range.overlaps(span)
+                && it.content != Content::Zeroes
+                && !repeated.contains(&it.content)
+                && shown[places(span, it.range)].contains(&Some(it.content))
+        });
+        seen.try_for_each(|write| write.settle(Outcome::SeenByReader))
     }
 
     /// `None` for a sector that is only said to be written.
