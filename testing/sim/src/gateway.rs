@@ -42,7 +42,7 @@ pub(crate) struct Gateway {
     /// How many of its chunks have answered since its session with the manager last broke, as far as the
     /// simulator is sure. It must be able to vouch for their replicas (C9).
     pub vouches_for_chunks: usize,
-    /// When it began or was resumed. Absent while its machine is off.
+    /// When it began, took over or was resumed. Absent while its machine is off.
     pub running_since: Option<Time>,
     volume: Recorded<Volume>,
     attached_with: (Attachment, Options),
@@ -359,7 +359,8 @@ impl Gateway {
             self.resume(now, history);
         }
         self.running_since.get_or_insert(now);
-        if self.is_attaching() {
+        let was_attaching = self.is_attaching();
+        if was_attaching {
             self.crossed_chunks.extend(0..self.layout().chunks.len() as u32);
         }
         let clock = self.process.clock(now);
@@ -410,6 +411,9 @@ impl Gateway {
             self.volume.call(move |volume, _| volume.take_snapshot(snapshot));
         }
         self.volume.call(move |volume, net| volume.step(clock, net));
+        if was_attaching && !self.is_attaching() {
+            self.running_since = Some(now);
+        }
         match self.volume.state() {
             State::Ready => history.owned(self.epoch),
             State::Restored { .. } if self.is_restored => _ = self.noticed_restore_at.get_or_insert(now),

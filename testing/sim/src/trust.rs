@@ -17,10 +17,10 @@ use crate::{Fault, Simulation, Violation};
 
 /// How long the operator waits before trusting a disk.
 const TRUST_AFTER: Duration = Duration::from_secs(15);
-/// A manager that returns may make further replicas, which are untrusted too.
-const MOST_VISITS: usize = 2;
+/// A manager that returns may make further replicas, which are untrusted too, and a takeover reaches further chunks.
+const MOST_VISITS: usize = 3;
 /// How `status` advises a trust if it cannot tell which voter is missing.
-const FOR_EACH_CHUNK: &str = "`parvol node trust ID...`";
+const ANY_NODE: &str = "ID...";
 
 impl Simulation {
     /// Every chunk has been serving for some seconds, with the manager up.
@@ -92,13 +92,12 @@ impl Simulation {
 
     fn is_trust_advised(&self, node: NodeId) -> bool {
         let Some(cluster) = &self.control.cluster else { return false };
-        let (status, command) =
-            (cluster.status(self.now(), String::new()), format!("`parvol node trust {node} "));
+        let status = cluster.status(self.now(), String::new());
+        let quoted = status.problems.iter().flat_map(|problem| problem.split('`'));
+        let arguments = quoted.filter_map(|it| it.strip_prefix("parvol node trust "));
+        let mut named = arguments.filter(|it| !it.starts_with("--without")).flat_map(|it| it.split(' '));
         status.waiting.iter().any(|awaited| awaited.untrusted.contains(&node))
-            || status
-                .problems
-                .iter()
-                .any(|problem| problem.contains(&command) || problem.contains(FOR_EACH_CHUNK))
+            || named.any(|id| id == ANY_NODE || id == node.to_string())
     }
 
     /// Runs `parvol node trust` on the nodes of these replicas, which needs a manager.

@@ -1,6 +1,8 @@
 //! `volume verify` in the midst of writes and faults. It may give up on a replica, but never accuse one.
 //! It must end, and in a healthy cluster it must pass.
 
+use std::time::Duration;
+
 use parvol_client::{Finding, Verifier};
 use parvol_io::virt::{Host, VirtNet};
 use parvol_types::control::Layout;
@@ -9,6 +11,9 @@ use parvol_types::{Time, VolumeId};
 use crate::process::Process;
 use crate::recorder::{act_as, count};
 use crate::{Plan, Rng, Simulation, Violation};
+
+/// It waits a minute for a replica that has moved or been deleted.
+const ENDS_WITHIN: Duration = Duration::from_secs(150);
 
 pub(crate) struct Verification {
     volume: VolumeId,
@@ -58,7 +63,9 @@ impl Simulation {
     }
 
     fn await_findings(&mut self) -> Result<Option<(VolumeId, Vec<Finding>)>, Violation> {
-        self.demand("a verification to end", |it| it.verification.iter().all(|it| it.verifier.is_done()))?;
+        self.demand_within(ENDS_WITHIN, "a verification to end", |it| {
+            it.verification.iter().all(|it| it.verifier.is_done())
+        })?;
         let failed = self.verification.as_ref().filter(|it| !it.verifier.findings().is_empty());
         Ok(failed.map(|it| (it.volume, it.verifier.findings().to_vec())))
     }

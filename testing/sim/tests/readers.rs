@@ -50,6 +50,9 @@ fn storms_with_readers_keep_every_promise() {
     let soak = soak(plans, 4, |soak| soak.failed.is_empty());
     soak.failed.first().inspect(|failed| panic!("{failed}"));
     assert!(soak.reached["answers to readers"] > 10_000);
+    assert!(
+        soak.reached["outages that readers outlasted"] > 0 && soak.reached["readers paused or cut off"] > 0
+    );
 }
 
 #[cfg(feature = "planted-faults")]

@@ -19,6 +19,8 @@ const MUST_REACH: &[&str] = &[
     "entries sent again from the log",
     "passes of copies",
     "damage repaired",
+    "damaged disks that count as sound again",
+    "verifications that had to pass",
     "steps of repair",
     "steps of balancing",
     "clean shutdowns",

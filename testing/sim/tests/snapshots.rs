@@ -15,7 +15,16 @@ fn the_fixed_seeds_with_snapshots_keep_every_promise() {
     if let Some(failed) = soak.failed.first() {
         panic!("{failed}");
     }
-    for what in ["snapshots made", "snapshots given up", "snapshots deleted", "reads of snapshots checked"] {
+    for what in [
+        "snapshots made",
+        "snapshots given up",
+        "snapshots deleted",
+        "reads of snapshots checked",
+        "lists of changes checked",
+        "snapshots that had to be made",
+        "chains of the greatest length",
+        "deletions of snapshots with a full majority",
+    ] {
         assert!(soak.reached.get(what).is_some_and(|&times| times > 0), "never reached: {what}");
     }
 }

@@ -295,6 +295,24 @@ fn all_the_chunks_that_wait_for_trust_get_one_command() {
     }
 }
 
+/// Bug 1200. `--without 1` trusts only node 2, which may be the one that fails in part.
+#[test]
+fn a_full_node_that_is_untrusted_too_is_not_taken_for_the_only_cause() {
+    for is_untrusted in [false, true] {
+        let mut world = with_volume(3, 1);
+        world.now = world.now + 5 * SECOND;
+        for id in 1..=3 {
+            let mut beat = world.heartbeat(NodeId(id));
+            beat.report.full = id == 1;
+            let replica = &mut beat.report.replicas[0];
+            (replica.leading, replica.untrusted) = (None, id == 2 || id == 1 && is_untrusted);
+            world.cluster.hear(world.now, beat);
+        }
+        assert_health(&world, Health::Unavailable, "make room on node 1");
+        assert_eq!(world.status().problems[0].contains("`parvol node trust 1`"), is_untrusted);
+    }
+}
+
 #[test]
 fn a_wait_for_a_node_that_reports_is_named_too() {
     for (isolated, full, words) in [

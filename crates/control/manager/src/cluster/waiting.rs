@@ -43,14 +43,17 @@ pub(super) struct Wait {
     untrusted: Vec<NodeId>,
     /// Those of them that have dropped something which they may have acknowledged.
     forgetful: Vec<NodeId>,
+    /// The node is full and untrusted itself. The voter that is missing may then be another, which fails in part.
+    may_need_trust: bool,
 }
 
 impl Wait {
     /// `None` if no voter on another node is untrusted, so that the chunk does not need this one.
     pub fn new(node: NodeId, absence: Absence, untrusted: &[NodeId], forgetful: &[NodeId]) -> Option<Self> {
+        let may_need_trust = absence == Absence::Full && untrusted.contains(&node);
         let others = |nodes: &[NodeId]| Vec::from_iter(nodes.iter().copied().filter(|&other| other != node));
         let (untrusted, forgetful) = (others(untrusted), others(forgetful));
-        (!untrusted.is_empty()).then_some(Self { node, absence, untrusted, forgetful })
+        (!untrusted.is_empty()).then_some(Self { node, absence, untrusted, forgetful, may_need_trust })
     }
 }
 
@@ -100,7 +103,7 @@ fn explain_some(findings: &Findings, may_lose: bool) -> Option<(Affected, String
         true => ". If you cannot, ",
         false => ", or ",
     };
-    let clause = match may_lose {
+    let mut clause = match may_lose {
         true => format!(
             "{nodes} dropped torn, damaged or outdated data, and cannot tell whether it was acknowledged; \
              {remedies}{or_else}`parvol node trust --without {ids} --accept-loss` goes on, and may lose acknowledged writes"
@@ -110,5 +113,14 @@ fn explain_some(findings: &Findings, may_lose: bool) -> Option<(Affected, String
              --without {ids}` if no disk was restored from an older copy"
         ),
     };
+    let full =
+        BTreeSet::from_iter(waits().filter(|(wait, _)| wait.may_need_trust).map(|(wait, _)| wait.node));
+    if !full.is_empty() {
+        let ids = Vec::from_iter(full.iter().map(NodeId::to_string)).join(" ");
+        clause += &format!(
+            ". If another of these nodes has a faulty disk or network, repair that, or run `parvol node trust {ids}` if no \
+             disk was restored"
+        );
+    }
     Some((all, clause))
 }
