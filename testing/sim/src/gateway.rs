@@ -44,6 +44,8 @@ pub(crate) struct Gateway {
     pub vouches_for_chunks: usize,
     /// When it began, took over or was resumed. Absent while its machine is off.
     pub running_since: Option<Time>,
+    /// Whether its takeover was still under way after its last step.
+    pub is_taking_over: bool,
     volume: Recorded<Volume>,
     attached_with: (Attachment, Options),
     server: Option<Server>,
@@ -122,6 +124,7 @@ impl Gateway {
             is_isolated: false,
             vouches_for_chunks: 0,
             running_since: None,
+            is_taking_over: true,
             volume,
             attached_with,
             server: None,
@@ -359,8 +362,7 @@ impl Gateway {
             self.resume(now, history);
         }
         self.running_since.get_or_insert(now);
-        let was_attaching = self.is_attaching();
-        if was_attaching {
+        if self.is_attaching() {
             self.crossed_chunks.extend(0..self.layout().chunks.len() as u32);
         }
         let clock = self.process.clock(now);
@@ -411,7 +413,7 @@ impl Gateway {
             self.volume.call(move |volume, _| volume.take_snapshot(snapshot));
         }
         self.volume.call(move |volume, net| volume.step(clock, net));
-        if was_attaching && !self.is_attaching() {
+        if !self.is_attaching() && std::mem::take(&mut self.is_taking_over) {
             self.running_since = Some(now);
         }
         match self.volume.state() {

@@ -33,7 +33,7 @@ impl Simulation {
         let (start, most) = (self.now(), self.plan.answer_within());
         let most_for_takeover = self.plan.by_the_slowest_clock(ANSWER_WITHIN + ROLL_CALL);
         let is_late = |gateway: &Gateway, now: Time| {
-            let most = if gateway.is_attaching() { most_for_takeover } else { most };
+            let most = if gateway.is_taking_over { most_for_takeover } else { most };
             !gateway.is_idle() && gateway.running_since.is_some_and(|since| now - since.max(start) >= most)
         };
         self.run_until(TIMEOUT, |simulation| {

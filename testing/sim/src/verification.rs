@@ -12,8 +12,8 @@ use crate::process::Process;
 use crate::recorder::{act_as, count};
 use crate::{Plan, Rng, Simulation, Violation};
 
-/// It waits a minute for a replica that has moved or been deleted.
-const ENDS_WITHIN: Duration = Duration::from_secs(150);
+/// It waits a minute for each replica that has moved or been deleted.
+const ENDS_WITHIN: Duration = Duration::from_secs(190);
 
 pub(crate) struct Verification {
     volume: VolumeId,
@@ -63,7 +63,7 @@ impl Simulation {
     }
 
     fn await_findings(&mut self) -> Result<Option<(VolumeId, Vec<Finding>)>, Violation> {
-        self.demand_within(ENDS_WITHIN, "a verification to end", |it| {
+        self.demand_within(self.plan.by_the_slowest_clock(ENDS_WITHIN), "a verification to end", |it| {
             it.verification.iter().all(|it| it.verifier.is_done())
         })?;
         let failed = self.verification.as_ref().filter(|it| !it.verifier.findings().is_empty());

@@ -3,7 +3,7 @@
 use parvol_client::{Failure, Reply, Request};
 use parvol_sim::{History, Turn, Violation, WriteId, fill};
 use parvol_types::limits::SECTOR_BYTES;
-use parvol_types::{Epoch, Range, VolumeId};
+use parvol_types::{Epoch, Range, SnapshotId, VolumeId};
 
 const VOLUME: VolumeId = VolumeId(1);
 /// The last sector of one chunk and the first of the next.
@@ -182,4 +182,37 @@ fn a_restored_write_that_is_acknowledged_must_be_there_and_whole() {
             assert_eq!(owner.read([0, 1].map(|at| restored.filter(|_| at < sectors))).is_ok(), sectors == 2);
         }
     }
+}
+
+#[test]
+fn a_write_that_a_reader_has_seen_never_vanishes() {
+    for was_seen in [false, true] {
+        let mut owner = Owner::new();
+        let (_, unanswered) = owner.issue(owner.epoch);
+        let mut read_beside = |shown| {
+            let read = owner.history.begin_live_read(BOTH);
+            owner.history.end_live_read(read, &data([shown; 2]))
+        };
+        read_beside(unanswered.filter(|_| was_seen)).unwrap();
+        assert_eq!(read_beside(ZEROES).is_err(), was_seen);
+        owner.take_over();
+        assert_eq!(owner.read([ZEROES; 2]).is_err(), was_seen);
+    }
+}
+
+#[test]
+fn a_list_of_changes_that_leaves_out_a_write_or_a_trim() {
+    let (mut owner, ids) = (Owner::new(), [1, 2, 3].map(SnapshotId));
+    owner.history.cut(owner.epoch, ids[0]);
+    owner.write();
+    owner.history.cut(owner.epoch, ids[1]);
+    let trim = owner.history.issue(owner.epoch, &Request::Zero(BOTH));
+    owner.history.answer(trim, &Ok(Reply::Done)).unwrap();
+    owner.history.cut(owner.epoch, ids[2]);
+    for pair in [[ids[0], ids[1]], [ids[1], ids[2]]] {
+        assert_eq!(owner.history.check_changes(pair, BOTH, &[BOTH]), Ok(()));
+        let in_part = owner.history.check_changes(pair, BOTH, &[Range::new(BOTH.offset, SECTOR_BYTES)]);
+        assert!(matches!(in_part, Err(Violation::UnlistedChange { .. })));
+    }
+    assert_eq!(owner.history.check_changes([ids[0], ids[2]], BOTH, &[]), Ok(()));
 }

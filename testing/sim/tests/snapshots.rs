@@ -1,6 +1,7 @@
 //! Snapshots of volumes among the faults (C21).
 
 use parvol_sim::{Plan, soak};
+use parvol_types::limits::MAX_SNAPSHOTS;
 
 const SEEDS: u64 = 60;
 const THREADS: usize = 4;
@@ -11,7 +12,8 @@ fn plans() -> impl Iterator<Item = Plan> + Send {
 
 #[test]
 fn the_fixed_seeds_with_snapshots_keep_every_promise() {
-    let soak = soak(plans(), THREADS, |soak| soak.failed.is_empty());
+    let longest = (Plan::FIRST_WITH_SNAPSHOTS..).map(Plan::draw).find(|it| it.chain_length == MAX_SNAPSHOTS);
+    let soak = soak(longest.into_iter().chain(plans()), THREADS, |soak| soak.failed.is_empty());
     if let Some(failed) = soak.failed.first() {
         panic!("{failed}");
     }

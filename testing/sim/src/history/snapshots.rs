@@ -11,7 +11,7 @@ use crate::sectors::Content;
 
 impl History {
     /// An owner takes a snapshot, or takes one again that it has forgotten before the manager heard of it.
-    pub(crate) fn cut(&mut self, epoch: Epoch, snapshot: SnapshotId) {
+    pub fn cut(&mut self, epoch: Epoch, snapshot: SnapshotId) {
         let turn = self.issue(epoch, &Request::Read(Range::default()));
         let cuts = self.cuts.entry(snapshot).or_default();
         if cuts.first().is_none_or(|first| first.epoch == epoch) {
@@ -42,7 +42,7 @@ impl History {
 
     /// A snapshot has said that within `span` only `listed` differs from an earlier one. An incremental backup
     /// copies nothing else.
-    pub(crate) fn check_changes(
+    pub fn check_changes(
         &self,
         [since, snapshot]: [SnapshotId; 2],
         span: Range,
