@@ -191,8 +191,10 @@ impl Links {
 
     /// Whether nothing has moved on a connection for this long, although its node is not busy and a new
     /// connection may work.
-    pub fn is_dead(&mut self, now: Time, net: &impl Transport, conn: Conn, timeout: Duration) -> bool {
+    pub fn is_dead(&mut self, now: Time, net: &mut impl Transport, conn: Conn, timeout: Duration) -> bool {
         let Some(connection) = self.nodes.get_mut(&conn) else { return false };
+        // What the socket has yet to be offered would count as progress once it is taken.
+        net.flush();
         let (link, unsent_bytes) = (&self.links[&connection.node], net.unsent_bytes(conn));
         // A socket takes a short queue whole, whether or not anything gets through.
         let is_draining =

@@ -5,6 +5,7 @@ use std::time::Duration;
 use parvol_client::Request;
 use parvol_sim::{Capacity, Fault, Plan, Simulation};
 use parvol_types::limits::{MIB, MIN_STORE_BYTES};
+use parvol_types::timing::{GIVE_UP, OVERDUE};
 use parvol_types::{NodeId, Range};
 
 use crate::common::{self, CHUNK, LONG, Outcome, PAGE, VOLUME, cut, write};
@@ -271,4 +272,22 @@ fn status_tells_how_to_end_an_election_that_untrusted_replicas_cannot_finish() -
     );
     [one, other].into_iter().try_for_each(|node| cluster.trust_node(node))?;
     cluster.demand_answers()
+}
+
+/// Bug 1201. With some of these numbers of writes, it is their second repeat that fills the socket.
+#[test]
+fn repeats_that_fill_the_socket_do_not_prolong_a_dead_connection() -> Outcome {
+    const PAGE_BYTES: u64 = 16 << 10;
+    for writes in 1..=8 {
+        let mut plan = Plan::plain(1);
+        plan.net.socket_bytes = 256 << 10;
+        let (mut cluster, _) = start(plan)?;
+        let page = |number: u64| Range::new(2 * number * PAGE_BYTES, PAGE_BYTES);
+        cluster.write(VOLUME, page(7))?;
+        cluster.demand_answers()?;
+        cluster.owner_host(VOLUME).cut_large_packets_on_open_connections();
+        (0..writes).try_for_each(|number| cluster.write(VOLUME, page(number)))?;
+        assert!(cluster.run_until(GIVE_UP + OVERDUE, |cluster| cluster.is_idle())?, "{writes} writes");
+    }
+    Ok(())
 }
