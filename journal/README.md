@@ -578,6 +578,8 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1033](bugs/1033-vouch-changes-before-the-election-ends.md): During a move, the owner changed its vouch before the election could end.
 - [1034](bugs/1034-diverged-beside-log-only.md): A replica that has diverged and a log-only one do not serve without the third. **Open.**
 - [1035](bugs/1035-no-advice-beside-a-partial-failure.md): `status` gave no advice when untrusted replicas waited for a node that failed in part.
+- [1200](bugs/1200-status-blames-only-the-full-node.md): Beside a full node, `status` gave a command that did not end the stall.
+- [1201](bugs/1201-repeats-prolong-a-dead-connection.md): A gateway's own repeats put off the end of a dead connection.
 - [784](bugs/784-restart-of-a-cut-off-service.md): A restart of a cut-off service overwrote its successor's data.
 - [785](bugs/785-paused-mount-stalls-its-gateway.md): Pausing a mount's own process stopped its I/O after two minutes.
 - [786](bugs/786-revocation-missed-or-overrated.md): A mount missed one revocation, and stopped needlessly for another.

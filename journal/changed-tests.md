@@ -952,3 +952,5 @@ An independent review compared every test that changed between 73bd13a and e4e52
 | Test | The change | Verdict of an independent review |
 |---|---|---|
 | `a_reader_that_waits_for_the_third_voter_holds_up_no_request_of_the_owner` | Its reader became a helper that a new test shares. Its bounds are the same. | Not yet reviewed. |
+| The simulator's waits | 60 s and 17 s became 10 s by the slowest clock, 15 s for a takeover, and 4 s after a node's death in a healthy cluster. The operator may trust three times in any demand, where only demands for answers had a third time. | Not yet reviewed. |
+| The simulator's seeds with snapshots | A third of the same 60 are now short of space, and one with 256 snapshots is added. An audit reads at most 32 snapshots, and there used to be at most about 15. | Not yet reviewed. |

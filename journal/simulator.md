@@ -24,7 +24,7 @@ A seed is about 95 virtual seconds and a second of one core. One that records me
 HTTP. A scripted one would have been quicker, and would have missed bugs 5 and 6.
 
 **The fault model is the contract's.** Any faults may combine, but between two audits only one node loses
-data (wiped, rolled back, lost), and only one is ever damaged. After each storm one node stays broken and,
+data (wiped, rolled back, lost), and a damaged one stays that node until a restart and an audit have read its disk. After each storm one node stays broken and,
 if the others can vote, every request must be answered, half of the time without a manager. 
 
 **The operator ends only the waits of C9.** It runs `node trust` if one voter is missing, another is untrusted, and the owner cannot vouch,
@@ -44,8 +44,17 @@ A snapshot that a restored gateway takes is judged like any other. A fork is aud
 
 **A sixth of the seeds begin with a partial failure** that lasts: a disk whose reads hang, a disk that hangs while its node reports, a link that
 drops large packets, a blocked port, a one-way cut during a move, or one dead node among saturated disks. While it lasts, every chunk is asked
-again and again and must answer within 17 s, which is 10 s on the slowest clock. Each must also return to three copies if a node can take the third.
+again and again and must answer within 10 s by the slowest clock. Each must also return to three copies if a node can take the third.
 The same faults, but for the load, also strike at random in the storms. [36b](bugs/36b-stalls-in-the-simulator.md) has how they failed at first.
+
+**A wait of seconds fails a run.** A gateway has 10 s by the slowest clock, and a takeover 5 s more. After a node's death in a healthy cluster it has 4 s.
+A general bound of 4 s was not possible: in 300 seeds, 41 waits were longer. Those that were traced came from the product's own timers of 4 to 7 s, or from a restored machine that was kept off.
+
+**Seeds with snapshots** fill their disks as often as others. A snapshot counts towards a node's data until the manager no longer lists it. One seed in eleven builds a chain of 20, 70 or 256 before each storm, which prunes it.
+Each audit must be able to take a snapshot. It reads snapshots, and checks their lists of changes against the history, also where the earlier one has been deleted.
+
+**Readers** are paused and cut off, and must be answered at each audit, and beside the broken node if disks have room. A write that one has seen may never vanish.
+**A verification** must end, and one that gave up in a storm must pass afterwards.
 
 **Every log line counts as reached**, so a branch needs no counter for the fixed seeds to prove it taken.
 
@@ -148,6 +157,6 @@ Only the model catches the removal of these: the fence beyond a hole, shared ter
 ## Not simulated
 
 The NBD server, TLS, HTTP, etcd and the Linux side of `io`. The network has latency and no bandwidth, and
-so has a disk unless a fault limits it. Outside a partial failure, a stall is found only if it lasts a minute. Opening a store takes no virtual time.
+so has a disk unless a fault limits it. Where disks are full, a stall is found only if it lasts a minute. No snapshot is taken of a detached volume, and no reader is restored from memory. Opening a store takes no virtual time.
 
 A soak of 3,500 seeds at 65bd300 found no stall, apart from those of bug 270, which it then excused.

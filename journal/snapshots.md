@@ -55,7 +55,6 @@ So the goals for the log are not shown on a disk. A volume without snapshots was
 - **The mark of deleted ids was to rise with each freeze, and to be reset by a fence.** A late freeze could then land after its deletion, and stay for ever. Only deletions raise it now.
 
 ## What is still missed
-- The simulator's seeds with snapshots never run short of space. Two of the node's scenarios do.
 - Snapshots that the metadata does not list are neither shown nor deleted. A misbehaving owner can make them too, up to a chunk's limit.
 - Damage that a read of the volume finds in a frozen layer is repaired in the top layer. The snapshot is repaired when it is read or scrubbed.
 - Mounts of snapshots are tested with ext4 and the `fuse` driver only. XFS worked once by hand.
