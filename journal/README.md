@@ -580,6 +580,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1035](bugs/1035-no-advice-beside-a-partial-failure.md): `status` gave no advice when untrusted replicas waited for a node that failed in part.
 - [1200](bugs/1200-status-blames-only-the-full-node.md): Beside a full node, `status` gave a command that did not end the stall.
 - [1201](bugs/1201-repeats-prolong-a-dead-connection.md): A gateway's own repeats put off the end of a dead connection.
+- [1202](bugs/1202-candidacy-shorter-than-its-roll-call.md): A candidate gave up before its roll call could end.
 - [784](bugs/784-restart-of-a-cut-off-service.md): A restart of a cut-off service overwrote its successor's data.
 - [785](bugs/785-paused-mount-stalls-its-gateway.md): Pausing a mount's own process stopped its I/O after two minutes.
 - [786](bugs/786-revocation-missed-or-overrated.md): A mount missed one revocation, and stopped needlessly for another.

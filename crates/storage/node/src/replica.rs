@@ -28,6 +28,7 @@ use bytes::Bytes;
 use parvol_consensus::{Checkpoint, Group, Links, Recovered, Settings, planted};
 use parvol_store::{Damage, ReadId, Ticket};
 use parvol_types::control::{ReplicaInventory, ReplicaReport, Target};
+use parvol_types::timing::HANG_UP;
 use parvol_types::trust::OperatorsWord;
 use parvol_types::version::Level;
 use parvol_types::vouch::era;
@@ -186,10 +187,12 @@ impl Replica {
         let is_stuck = self.watchdog.advance(turn, self.chunk, &self.group, &self.resync_sender);
         let grade = if is_stuck { Grade::Stuck } else { turn.context.health.grade() };
         self.leader_choice.advance(turn, self.chunk, &mut self.group, grade, self.resync_sender.is_active());
+        let long_ago = turn.context.now.nanos.saturating_sub(HANG_UP.as_nanos() as u64);
         let has_timed_out = self.timer.has_run_out(turn.context.now, self.group.term())
             && !self.leader_choice.has_head_start(turn.context, &self.group)
             // A new term would have the same entries sent again, behind those that it makes useless.
-            && !self.group.awaited_suppliers().any(|it| turn.context.peers.is_supplying(it.node, turn.context.now));
+            && !self.group.awaited_suppliers().any(|it| turn.context.peers.is_supplying(it.node, turn.context.now))
+            && !self.group.ask_silent_voters_again(long_ago, &mut turn.links(self.chunk));
         if has_timed_out {
             self.timer.note_timeout(&self.group);
             self.group.handle_timeout(&turn.links(self.chunk));

@@ -291,3 +291,26 @@ fn repeats_that_fill_the_socket_do_not_prolong_a_dead_connection() -> Outcome {
     }
     Ok(())
 }
+
+/// Bug 1202. The third node keeps its connections, and reads none until its hung disk has stored its peers' restarts.
+#[test]
+fn one_candidacy_outlasts_the_roll_call_of_a_silent_voter() -> Outcome {
+    for seed in 0..4 {
+        let (mut cluster, [one, other, silent]) = start(Plan::plain(seed))?;
+        cluster.detach(VOLUME);
+        cluster.inflict(Fault::StallDisk, silent);
+        [one, other].into_iter().for_each(|node| cluster.inflict(Fault::Kill, node));
+        [one, other].into_iter().for_each(|node| cluster.cure(Fault::Kill, node));
+        cluster.run_for(GIVE_UP)?;
+        [one, other].into_iter().try_for_each(|node| cluster.trust_node(node))?;
+        cluster.run_for(OVERDUE)?;
+        let term = |cluster: &Simulation| cluster.group(one, CHUNK).map(|it| it.term());
+        let serves = |cluster: &mut Simulation| {
+            NODES.iter().any(|&node| cluster.group(node, CHUNK).is_some_and(|it| it.is_serving()))
+        };
+        let first_term = term(&cluster);
+        assert!(!serves(&mut cluster) && cluster.run_until(4 * OVERDUE, serves)?, "seed {seed}");
+        assert_eq!(term(&cluster), first_term, "seed {seed}");
+    }
+    Ok(())
+}

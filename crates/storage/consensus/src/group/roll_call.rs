@@ -170,6 +170,22 @@ impl Group {
         self.roll.is_settled(is_needed, links)
     }
 
+    /// If this is a candidate that has its votes, and waits for a voter that is silent and not yet lost, it asks again
+    /// and returns true. Its host must then let the candidacy go on, since a rival's roll call would start from nothing.
+    /// That holds only for a roll call that had `begun_by` then. Early on a rival gets its turn, since it may hear that voter.
+    pub fn ask_silent_voters_again(&mut self, begun_by: u64, links: &mut impl Links) -> bool {
+        let Role::Candidate(candidate) = &self.role else { return false };
+        let is_silent = |open: &Open| open.ahead.is_none() && candidate.voters().all(|id| id != open.peer);
+        let waits = self.has_votes(candidate)
+            && self.roll.call.is_some_and(|(_, began)| began <= begun_by)
+            && !self.roll.open.iter().any(|open| open.has_forked)
+            && !self.roll.is_settled(is_silent, links);
+        if waits {
+            self.roll.repeat(None);
+        }
+        waits
+    }
+
     /// Whether a voter has an entry that may have been answered, and that this replica lacks.
     fn is_behind(&self, theirs: &LogSummary) -> bool {
         let view = &self.log.accepted;
