@@ -313,6 +313,22 @@ fn a_full_node_that_is_untrusted_too_is_not_taken_for_the_only_cause() {
     }
 }
 
+/// Bug 1200.
+#[test]
+fn a_lack_of_room_does_not_hide_that_both_followers_are_untrusted() {
+    let mut world = with_volume(3, 1);
+    world.now = world.now + 5 * SECOND;
+    for id in 1..=3 {
+        let mut beat = world.heartbeat(NodeId(id));
+        beat.report.full = true;
+        let replica = &mut beat.report.replicas[0];
+        replica.untrusted = replica.leading.is_none();
+        replica.leading.iter_mut().for_each(|it| it.in_sync.retain(|it| it.node == NodeId(id)));
+        world.cluster.hear(world.now, beat);
+    }
+    assert_health(&world, Health::Unavailable, "`parvol node trust --without");
+}
+
 #[test]
 fn a_wait_for_a_node_that_reports_is_named_too() {
     for (isolated, full, words) in [

@@ -303,13 +303,14 @@ fn one_candidacy_outlasts_the_roll_call_of_a_silent_voter() -> Outcome {
         [one, other].into_iter().for_each(|node| cluster.cure(Fault::Kill, node));
         cluster.run_for(GIVE_UP)?;
         [one, other].into_iter().try_for_each(|node| cluster.trust_node(node))?;
-        cluster.run_for(OVERDUE)?;
+        // Until then rivals may take turns.
+        cluster.run_for(5 * OVERDUE / 2)?;
         let term = |cluster: &Simulation| cluster.group(one, CHUNK).map(|it| it.term());
         let serves = |cluster: &mut Simulation| {
             NODES.iter().any(|&node| cluster.group(node, CHUNK).is_some_and(|it| it.is_serving()))
         };
         let first_term = term(&cluster);
-        assert!(!serves(&mut cluster) && cluster.run_until(4 * OVERDUE, serves)?, "seed {seed}");
+        assert!(!serves(&mut cluster) && cluster.run_until(5 * OVERDUE / 2, serves)?, "seed {seed}");
         assert_eq!(term(&cluster), first_term, "seed {seed}");
     }
     Ok(())

@@ -277,7 +277,7 @@ impl<'a> Assessment<'a> {
             Fault::Isolated(isolated)
         } else if let Some(wait) = wait {
             Fault::Untrusted(wait)
-        } else if is_led && absent + full.len() > spare {
+        } else if is_led && absent + full.len() > spare && untrusted.len() <= spare {
             Fault::NoRoom(full)
         } else if let Some(wait) = full.iter().find_map(|node| wait_for(Some(node), Absence::Full)) {
             Fault::Untrusted(wait)
