@@ -45,6 +45,11 @@ enum Task {
         /// A program with a further level, from `scripts/build-version next`
         next: PathBuf,
     },
+    /// The same from the last release to this program
+    RollFrom {
+        /// That release's program, from `scripts/build-version 0.2.0`
+        last: PathBuf,
+    },
     /// Upgrade from 0.1.0 as the changelog says, with everything stopped
     UpgradeFrom {
         /// That release's program, from `scripts/build-version 0.1.0`
@@ -124,7 +129,10 @@ fn run(Cli { task, options }: &Cli) -> Result<()> {
         Task::Faults(task) => with_each_engine(&|site, engine| faults::run(site, engine, task)),
         Task::Snapshot => with_each_engine(&faults::start_from_snapshot),
         Task::UpgradeTo { next } => {
-            with_each_engine(&|site, engine| upgrade::rolling::run(site, engine, next))
+            with_each_engine(&|site, engine| upgrade::rolling::to_next(site, engine, next))
+        }
+        Task::RollFrom { last } => {
+            with_each_engine(&|site, engine| upgrade::rolling::from_last(site, engine, last))
         }
         Task::UpgradeFrom { first } => [false, true].into_iter().try_for_each(|forgets_a_node| {
             with_each_engine(&|site, engine| upgrade::stopped::run(site, engine, first, forgets_a_node))

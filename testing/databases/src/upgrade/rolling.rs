@@ -1,4 +1,4 @@
-//! Today's program is upgraded under load to one with `testing/compat/next-level.patch` (C20).
+//! Rolling upgrades under load (C20): from the last release, and to a program with `testing/compat/next-level.patch`.
 
 use std::fs;
 use std::os::unix::fs::symlink;
@@ -17,11 +17,8 @@ use crate::engine::{Commits, Engine};
 use crate::loaded::{Loaded, check_receipts};
 use crate::site::Site;
 
-/// What the older program says of what the newer one has stored.
-const UPGRADED: &str = "the cluster has been upgraded to level 3";
-/// What a manager says to it.
-const TOO_OLD: &str = "the cluster is at level 3";
-/// The newer program logs this when it opens a store that holds what only its new message brings.
+const OWN_LEVEL: u64 = 2;
+/// The patched program logs this when it opens a store that holds what only its new message brings.
 const HAS_NEW_STATE: &str = "the fullest peer used";
 
 struct Upgrade<'a> {
@@ -30,17 +27,27 @@ struct Upgrade<'a> {
     machines: Machines<'a>,
     /// The path by which the mount was started.
     installed: PathBuf,
+    /// The one that the newer program adds.
+    level: u64,
 }
 
-pub fn run(site: &Site, engine: &dyn Engine, next: &Path) -> Result<()> {
-    let machines = Machines::start(site, &site.options.binary()?, next)?;
+pub fn from_last(site: &Site, engine: &dyn Engine, last: &Path) -> Result<()> {
+    run(Machines::start(site, last, &site.options.binary()?)?, engine, OWN_LEVEL)
+}
+
+pub fn to_next(site: &Site, engine: &dyn Engine, next: &Path) -> Result<()> {
+    run(Machines::start(site, &site.options.binary()?, next)?, engine, OWN_LEVEL + 1)
+}
+
+fn run(machines: Machines, engine: &dyn Engine, level: u64) -> Result<()> {
+    let site = machines.site;
     let installed = site.fresh("parvol");
     symlink(machines.binary(Older), &installed)?;
     let host = Host::mount(site, &DevDir::new(&installed, machines.path("")), "db", "--format")?;
     Database::create(site, engine, host.path())?;
     let database = Database::start(site, engine, host.path(), Commits::Durable)?;
     let (loaded, raw) = (Loaded::start(site, host, database, 0)?, RawVolume::start(&machines)?);
-    let mut upgrade = Upgrade { loaded, raw, machines, installed };
+    let mut upgrade = Upgrade { loaded, raw, machines, installed, level };
 
     upgrade.goes_on("all is of the older version")?;
     upgrade.go_there_and_back()?;
@@ -68,24 +75,44 @@ pub fn run(site: &Site, engine: &dyn Engine, next: &Path) -> Result<()> {
 }
 
 impl Upgrade<'_> {
+    /// Whether the newer program has the patch's command, record and message.
+    fn has_patch(&self) -> bool {
+        self.level > OWN_LEVEL
+    }
+
+    /// What the older program says of what the newer one has stored.
+    fn upgraded(&self) -> String {
+        format!("the cluster has been upgraded to level {}", self.level)
+    }
+
+    /// What a manager says to the older program.
+    fn too_old(&self) -> String {
+        format!("the cluster is at level {}", self.level)
+    }
+
     /// Each role runs the newer version under an older manager and the reverse, and then goes back.
     fn go_there_and_back(&mut self) -> Result<()> {
         self.restart_node("node-1", Newer)?;
         self.reload_mount(Newer, "is the gateway now")?;
         self.use_commands()?;
-        self.machines.refuses(Newer, "cluster note early", "does not have this call")?;
+        if self.has_patch() {
+            self.machines.refuses(Newer, "cluster note early", "does not have this call")?;
+        }
         self.machines.refuses(Older, "cluster upgrade", "the active manager")?;
 
         MANAGERS.into_iter().try_for_each(|manager| self.restart_manager(manager, Newer))?;
         self.use_commands()?;
-        self.machines.refuses(Newer, "cluster note early", "that needs level 3")?;
+        if self.has_patch() {
+            self.machines.refuses(Newer, "cluster note early", "that needs level 3")?;
+        }
 
         self.restart_node("node-1", Older)?;
         self.reload_mount(Older, "is the gateway now")?;
         MANAGERS.into_iter().try_for_each(|manager| self.restart_manager(manager, Older))?;
         wait_until("one version is left", || {
             let status = self.machines.ask(Older, "status")?;
-            Ok(status["level"] == 2 && status["programs"].as_array().is_some_and(|it| it.len() == 1))
+            Ok(status["level"] == self.level - 1
+                && status["programs"].as_array().is_some_and(|it| it.len() == 1))
         })
     }
 
@@ -138,19 +165,22 @@ impl Upgrade<'_> {
             let raised = self.machines.ask(Newer, "cluster upgrade")?;
             let is_pending =
                 raised["pending_nodes"].as_array().is_some_and(|nodes| nodes.contains(&2.into()));
-            ensure!(raised["level"] == 3 && is_pending, "the level was not raised: {raised}");
+            ensure!(raised["level"] == self.level && is_pending, "the level was not raised: {raised}");
         }
         self.goes_on("the level was raised")
     }
 
     /// Neither has seen the new level, so nothing on its own machine stops the older program.
     fn bring_back_the_absent(&mut self) -> Result<()> {
+        let (old, new) = (self.level - 1, self.level);
         self.machines.signal("manager-2", Signal::CONT)?;
-        self.machines.await_log("manager-2", UPGRADED)?;
+        self.machines.await_log("manager-2", &self.upgraded())?;
         self.machines.run("node-2", Older)?;
-        self.machines.await_log("node-2", TOO_OLD)?;
-        self.machines.await_log("node-2", "it works at level 3, and this node at level 2")?;
-        self.machines.await_log("node-1", "it works at level 2, and this node at level 3")?;
+        self.machines.await_log("node-2", &self.too_old())?;
+        self.machines
+            .await_log("node-2", &format!("it works at level {new}, and this node at level {old}"))?;
+        self.machines
+            .await_log("node-1", &format!("it works at level {old}, and this node at level {new}"))?;
         self.goes_on("an older node and standby were refused")?;
 
         self.restart_manager("manager-2", Newer)?;
@@ -160,29 +190,38 @@ impl Upgrade<'_> {
             Ok(self.machines.ask(Newer, "cluster versions")?["pending_nodes"][0].is_null())
         })?;
         let events = self.machines.ask(Newer, "events --kind upgrade")?;
-        ensure!(events[0]["detail"] == "from level 2 to 3" && events[1].is_null(), "wrong events: {events}");
-        parvol_testbed::run(&mut self.machines.command(Newer, "cluster note upgraded"))?;
+        ensure!(
+            events[0]["detail"] == format!("from level {old} to {new}") && events[1].is_null(),
+            "wrong events: {events}"
+        );
+        if self.has_patch() {
+            parvol_testbed::run(&mut self.machines.command(Newer, "cluster note upgraded"))?;
+        }
         self.goes_on("the new record was stored")
     }
 
     /// With no manager running, so that each refusal comes from what was stored.
     fn try_to_go_back(&mut self) -> Result<()> {
-        self.machines.refuses(Older, "volume delete db --force --yes", TOO_OLD)?;
-        self.machines.refuses(Older, "attach db --force --socket old.sock", TOO_OLD)?;
-        self.reload_mount(Older, TOO_OLD)?;
+        self.machines.refuses(Older, "volume delete db --force --yes", &self.too_old())?;
+        self.machines.refuses(Older, "attach db --force --socket old.sock", &self.too_old())?;
+        self.reload_mount(Older, &self.too_old())?;
 
         self.stop_node("node-1")?;
         MANAGERS.into_iter().try_for_each(|manager| self.machines.stop(manager))?;
-        self.machines.check_store_is_refused("node-1", UPGRADED)?;
-        self.machines.refuses(Older, "manager run --config manager.toml", UPGRADED)?;
-        self.machines.refuses(Older, "manager recover --config manager.toml", UPGRADED)?;
+        self.machines.check_store_is_refused("node-1", &self.upgraded())?;
+        self.machines.refuses(Older, "manager run --config manager.toml", &self.upgraded())?;
+        self.machines.refuses(Older, "manager recover --config manager.toml", &self.upgraded())?;
         self.machines.run("node-1", Newer)?;
-        self.machines.await_log("node-1", HAS_NEW_STATE)?;
+        if self.has_patch() {
+            self.machines.await_log("node-1", HAS_NEW_STATE)?;
+        }
         self.goes_on("the older program was refused")?;
 
         MANAGERS.into_iter().try_for_each(|manager| self.machines.run(manager, Newer))?;
         self.machines.settle(Newer)?;
-        ensure!(self.machines.ask(Newer, "status")?["note"] == "upgraded", "the new record is lost");
+        if self.has_patch() {
+            ensure!(self.machines.ask(Newer, "status")?["note"] == "upgraded", "the new record is lost");
+        }
         Ok(())
     }
 
@@ -196,11 +235,14 @@ impl Upgrade<'_> {
                 fs::read_to_string(&path)?.replace("etcd_prefix = \"", "etcd_prefix = \"/empty"),
             )?;
         }
-        self.machines.refuses(Older, "manager recover --config manager.toml", UPGRADED)?;
+        self.machines.refuses(Older, "manager recover --config manager.toml", &self.upgraded())?;
         ensure!(self.machines.ask(Newer, "manager recover --config manager.toml")?["rebuilt"] == true);
         MANAGERS.into_iter().try_for_each(|manager| self.machines.run(manager, Newer))?;
         self.machines.settle(Newer)?;
-        ensure!(self.machines.ask(Newer, "status")?["level"] == 3, "the recovery has lost the level");
+        ensure!(
+            self.machines.ask(Newer, "status")?["level"] == self.level,
+            "the recovery has lost the level"
+        );
         self.goes_on("the metadata was recovered")
     }
 
