@@ -954,3 +954,10 @@ An independent review compared every test that changed between 73bd13a and e4e52
 | `a_reader_that_waits_for_the_third_voter_holds_up_no_request_of_the_owner` | Its reader became a helper that a new test shares. Its bounds are the same. | Not yet reviewed. |
 | The simulator's waits | 60 s and 17 s became 10 s by the slowest clock, 15 s for a takeover, and 4 s after a node's death in a healthy cluster. The operator may trust three times in any demand, where only demands for answers had a third time. | Not yet reviewed. |
 | The simulator's seeds with snapshots | A third of the same 60 are now short of space, and one with 256 snapshots is added. An audit reads at most 32 snapshots, and there used to be at most about 15. | Not yet reviewed. |
+## With stricter limits in the fault runner and the audit
+
+| Test | The change | Verdict of an independent review |
+|---|---|---|
+| The fault runner's waits | A wait for service fails after 4 s and not 90, and beside a partial fault after 10 s and not 40. A takeover beside a second fault gets the 5 s more that C6 states; the first run had left those out, and failed at 5.0 s. | Not reviewed yet. |
+| Its errors | `ENOSPC` is no longer excused. An owner's error needs a takeover that has begun, or a timeout that has passed. That replaces a count in each episode. Service is demanded beside one full disk. | Not reviewed yet. |
+| The audit | A request may wait 10 s and not 25, and the planted twins moved with that. `hot-rebuilds` no longer slows the other disks. | Not reviewed yet. |

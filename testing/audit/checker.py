@@ -12,7 +12,7 @@ import views
 from order import READER, REFUSED, Request, first_impossible
 from recorder import CHUNK, GARBAGE, SECTOR
 
-LONGEST_WAIT = 25  # Seconds, beside a sound majority. The promise is "within seconds", and the aim is ten.
+LONGEST_WAIT = 10  # Seconds, beside a sound majority.
 HEALTH_LAG = 10  # Seconds. The promise is about five.
 BURST = 0.2  # Seconds' worth of a volume's limit that may pass at once.
 LEAST_SHARE = 1 / 4  # Of what a greedy neighbour gets. The promise is "equal shares" where a volume is led.

@@ -151,8 +151,8 @@ CASES = {
     "a stall beside a sound majority": (
         [dict(note="serving", since=10, at=50, owner=1, promises="P16", what="", machine="")],
         [],
-        write(1, (0, 4), (20, 46)),
-        write(1, (0, 4), (0, 34)),
+        write(1, (0, 4), (20, 31)),
+        write(1, (0, 4), (0, 19)),
     ),
     "health is ok during a stall": (health("ok"), [], write(1, (0, 4), (9, 22)), write(1, (0, 4), (15, 22))),
     "health is unavailable while all is served": (

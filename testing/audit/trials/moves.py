@@ -111,19 +111,17 @@ def flood(t, chunk):
 
 
 async def hot_rebuilds(t):
-    """A new replica's disk that does under an eighth of the writes is left out, since that is a known issue."""
     c = t.cluster
     for whom, rate in ("leader", 0), ("follower", 0), ("follower", 30), ("leader", 15):
         chunk = (await t.placement())[0]
         lost = chunk["leader"] if whom == "leader" else t.dice.choice([n for n in chunk["in_sync"] if n != chunk["leader"]])
         (spare,) = set(c.ids) - set(chunk["in_sync"])
-        for node, disk in c.disks.items():
-            disk.limit(writes=rate * MB * (1 if node == spare else 3))
+        c.disks[spare].limit(writes=rate * MB)
         writer = flood(t, 0)
         await t.serving("P57", "while chunk 0 is flooded", 2)
         await c.nodes[lost].stop()
         rebuilding = asyncio.create_task(t.rebuilt_without("P36 P57", lost))
-        what = f"while flooded chunk 0 is rebuilt without its {whom}" + f", on a disk that does {rate} MiB a second, a third of the others' rate" * bool(rate)
+        what = f"while flooded chunk 0 is rebuilt without its {whom}" + f", on a disk that does {rate} MiB a second" * bool(rate)
         while await t.serving("P57", what, 5) and not rebuilding.done():
             pass
         await rebuilding

@@ -24,6 +24,7 @@ const REPLY_MAGIC: u32 = 0x6744_6698;
 pub const EPERM: u32 = 1;
 pub const EINVAL: u32 = 22;
 pub const ENOSPC: u32 = 28;
+pub const EIO: u32 = 5;
 
 /// Where an export is: `nbd://HOST:PORT/NAME` or `nbd+unix:///NAME?socket=PATH`.
 #[derive(Clone, Debug)]

@@ -10,14 +10,17 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::Tally;
 use crate::fault::Fault::{self, *};
 use crate::lab::cluster::Plan;
 use crate::lab::{admin, pass};
 use crate::load::Workload;
 use crate::rig::{CRUISE, Rig, Shape};
+use crate::{Tally, partial};
 
-const SLOW: Duration = Duration::from_secs(4);
+/// How long service may take to resume beside a sound majority, unless a node fails only in part.
+const LONGEST_WAIT: Duration = Duration::from_secs(4);
+/// A takeover waits this long for a node that has just fallen silent (C6).
+const ROLL_CALL: Duration = Duration::from_secs(5);
 
 /// They take a node's service away, and nothing that it knows.
 const OUTAGES: &[Fault] = &[
@@ -43,6 +46,8 @@ const LOSSES: &[Fault] = &[FailedDisk, PowerLoss, WipedDisk, OldDisk, FlippedBit
 const NEW_OWNERS: &[Fault] =
     &[KillGateway, KillGatewayTwice, Takeover, TakeoverFromPaused, TakeoverFromCutOff];
 const OTHERS: &[Fault] = &[FullDisk, Drain, Resize, KillEveryNode, PowerLossEverywhere, KillManager];
+/// The victim goes on answering some calls, so it takes longer to find out.
+const PARTIAL: &[Fault] = &[PacketLoss, BadPath, GarbledPackets, Flapping, HungDisk, Stutter];
 const CROWDING: &[Fault] = &[Stutter, GreedyNeighbour];
 /// The short run and some scenarios rely on the faults that the seeds below this one deal.
 const FIRST_WITH_CROWDING: u64 = 100;
@@ -137,7 +142,7 @@ fn endure(
     let mut nodes = rig.cluster.ids();
     nodes.shuffle(rng);
     let aimed = Vec::from_iter(episode.iter().copied().zip(nodes.iter().copied()));
-    let (before, failed) = (admin::nodes()?, rig.load.totals().failed);
+    let before = admin::nodes()?;
 
     let mut cures = Vec::new();
     for (position, &fault) in episode.iter().enumerate() {
@@ -170,9 +175,6 @@ fn endure(
         cure(rig)?;
     }
     expect_service(rig, episode, "after")?;
-    let may_fail = rig.shape.io_timeout.is_some()
-        || episode.iter().any(|fault| NEW_OWNERS.contains(fault) || *fault == FullDisk);
-    ensure!(may_fail || rig.load.totals().failed == failed, "C7: requests failed instead of waiting");
     let hurried = episode.iter().all(is_light) && rng.random_bool(0.4);
     unsettled.extend(aimed);
     if !hurried {
@@ -195,18 +197,18 @@ fn may_lack_a_vouch(episode: &[(Fault, u32)], unsettled: &[(Fault, u32)]) -> boo
     is_second_failure && (loses_owner || loses_session)
 }
 
-/// A slow recovery breaks no promise, but deserves a look.
 fn expect_service(rig: &mut Rig, episode: &[Fault], when: &str) -> Result<()> {
+    let has = |kinds: &[Fault]| episode.iter().any(|fault| kinds.contains(fault));
+    let longest = if has(PARTIAL) {
+        partial::LONGEST_WAIT
+    } else if has(NEW_OWNERS) && episode.len() > 1 {
+        LONGEST_WAIT + ROLL_CALL
+    } else {
+        LONGEST_WAIT
+    };
     let began = Instant::now();
     rig.expect_service()?;
-    if began.elapsed() > SLOW {
-        eprintln!(
-            "slow    round {}: {:.1?} until service {when} {episode:?}",
-            rig.shape.workload.seed,
-            began.elapsed()
-        );
-        rig.tally.add(&format!("waits for service of over {SLOW:?}"), 1);
-    }
+    ensure!(began.elapsed() <= longest, "C7: service {when} the faults took {:.1?}", began.elapsed());
     Ok(())
 }
 
@@ -214,8 +216,7 @@ fn nodes_struck(fault: Fault) -> u32 {
     match fault {
         KillManager | Drain | Resize | GreedyNeighbour => 0,
         _ if NEW_OWNERS.contains(&fault) => 0,
-        // A full disk may stall new writes (C11).
-        KillEveryNode | PowerLossEverywhere | FullDisk => 2,
+        KillEveryNode | PowerLossEverywhere => 2,
         _ => 1,
     }
 }

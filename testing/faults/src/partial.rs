@@ -22,8 +22,8 @@ use crate::lab::{admin, pass, wait_for};
 use crate::load::Workload;
 use crate::rig::{CRUISE, Rig, Shape, VOLUME};
 
-/// How long a request may wait. The aim is ten seconds, and the rest allows for a busy machine.
-const LONGEST_WAIT: Duration = Duration::from_secs(40);
+/// How long a request may wait beside a node that fails in part (C7).
+pub const LONGEST_WAIT: Duration = Duration::from_secs(10);
 /// How long every chunk must go on serving. A node that gave up the lead has time to be handed it again.
 const SERVICE: Duration = Duration::from_secs(12);
 const MEBIBYTE: u64 = 1 << 20;

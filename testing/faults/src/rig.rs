@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 
-use crate::history::{History, Request, Verb};
+use crate::history::{History, Moment, Request, Verb};
 use crate::lab::cluster::{Cluster, Plan};
 use crate::lab::network::Host;
 use crate::lab::process::{Process, binary, spawn, start_on};
@@ -48,6 +48,8 @@ pub struct Rig {
     pub tally: Tally,
     /// How many gateways have been started.
     owners: u64,
+    /// When each was started.
+    takeovers: Vec<Moment>,
     diary: File,
 }
 
@@ -70,6 +72,7 @@ impl Rig {
             shape,
             tally: Tally::default(),
             owners: 0,
+            takeovers: Vec::new(),
             diary,
         };
 
@@ -85,16 +88,15 @@ impl Rig {
         }
         let crash = rig.cluster.ensure_running();
         rig.load.stop()?;
-        let (mut tally, may_time_out) = (rig.tally.clone(), rig.shape.io_timeout.is_some());
+        let (mut tally, takeovers, io_timeout) =
+            (rig.tally.clone(), rig.takeovers.clone(), rig.shape.io_timeout);
         drop(rig);
 
         // Wrong data is the worst news, and a crash explains whatever else went wrong.
         let history = History::read(Path::new(HISTORY))?;
         tally.absorb(&check::judge(&history)?);
         crash.and(outcome)?;
-        if !may_time_out {
-            check::judge_errors(&history)?;
-        }
+        check::judge_errors_amid(&history, &takeovers, io_timeout)?;
         Ok(tally)
     }
 
@@ -116,6 +118,7 @@ impl Rig {
     /// Begins a takeover from the other gateway host, and hands over the old owner's process.
     pub fn attach(&mut self) -> Result<Option<Process>> {
         self.owners += 1;
+        self.takeovers.push(self.load.now());
         let host = self.gateway_host();
         let timeout = self.shape.io_timeout.map(|time| format!("--io-timeout {}ms", time.as_millis()));
         let options = format!(

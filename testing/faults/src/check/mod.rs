@@ -31,10 +31,12 @@ mod snapshots;
 mod steps;
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use self::open_trims::Part;
 use crate::Tally;
-use crate::history::{Answer, Exchange, History, READER, Verb};
+use crate::history::{Answer, Exchange, History, Moment, READER, Verb};
+use crate::nbd::{EIO, ENOSPC};
 
 /// Which promise a history breaks. One wrong read may break several; this is the likeliest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -122,15 +124,31 @@ fn judge_without(history: &History, vanished: &BTreeSet<Part>) -> Result<Tally, 
     Ok(count(history, &steps))
 }
 
-/// Without `--io-timeout`, only an owner that is being replaced may give errors, unless for a full disk.
+/// For a history whose takeovers began at unknown times: without `--io-timeout`, its last owner gives no errors.
 pub fn judge_errors(history: &History) -> Result<(), Violation> {
     let last = history.owners.iter().max();
-    let failed = |exchange: &&Exchange| match exchange.answer {
-        Answer::Error(crate::nbd::ENOSPC) => exchange.request.0 != Verb::Write,
-        Answer::Error(_) | Answer::Refused => true,
-        _ => false,
-    };
-    let first = history.exchanges.iter().filter(failed).find(|exchange| Some(&exchange.owner) == last);
+    first_error(history, |exchange| Some(&exchange.owner) != last)
+}
+
+/// An owner gives errors only once a later one has begun to attach, or to a request that has waited for `io_timeout`.
+/// A reader gives none.
+pub fn judge_errors_amid(
+    history: &History,
+    takeovers: &[Moment],
+    io_timeout: Option<Duration>,
+) -> Result<(), Violation> {
+    first_error(history, |exchange| {
+        let waited = Duration::from_nanos(exchange.ended.0 - exchange.sent.0);
+        let has_timed_out = matches!(exchange.answer, Answer::Error(EIO | ENOSPC))
+            && io_timeout.is_some_and(|it| waited >= it);
+        has_timed_out || takeovers.iter().any(|&began| exchange.owner < began && began < exchange.ended)
+    })
+}
+
+fn first_error(history: &History, is_excused: impl Fn(&Exchange) -> bool) -> Result<(), Violation> {
+    let mut errors =
+        history.exchanges.iter().filter(|it| matches!(it.answer, Answer::Error(_) | Answer::Refused));
+    let first = errors.find(|exchange| !is_excused(exchange));
     first.map_or(Ok(()), |exchange| Err(Breach::Failed.shown_by("the first is", [exchange])))
 }
 

@@ -6,7 +6,7 @@ mod snapshots;
 
 use std::ops::Range;
 
-use parvol_faults::check::{Breach, judge, judge_errors};
+use parvol_faults::check::{Breach, judge, judge_errors, judge_errors_amid};
 use parvol_faults::history::Content::{self, Garbage, Of, Zeroes};
 use parvol_faults::history::{Answer, Exchange, History, Moment, Request, Verb};
 
@@ -212,6 +212,17 @@ fn an_error_in_place_of_a_wait() {
     let story = || Story::new().add(10..11, Verb::Write, 0..1, Answer::Error(5));
     assert_eq!(judge_errors(&story().0).unwrap_err().breach, Breach::Failed);
     assert!(judge_errors(&story().takeover(20).0).is_ok());
+}
+
+#[test]
+fn an_error_is_excused_only_by_a_takeover_that_has_begun_or_a_timeout_that_has_passed() {
+    let passes = |error, began: u64, timeout: Option<u64>| {
+        let story = Story::new().add(10..15, Verb::Write, 0..1, Answer::Error(error)).takeover(20);
+        judge_errors_amid(&story.0, &[Moment(began)], timeout.map(std::time::Duration::from_nanos)).is_ok()
+    };
+    let (eio, einval, enospc) = (5, 22, 28);
+    assert!(passes(eio, 14, None) && !passes(eio, 16, None) && !passes(enospc, 16, None));
+    assert!(passes(eio, 16, Some(5)) && !passes(eio, 16, Some(6)) && !passes(einval, 16, Some(5)));
 }
 
 #[test]
