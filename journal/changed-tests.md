@@ -961,3 +961,13 @@ An independent review compared every test that changed between 73bd13a and e4e52
 | The fault runner's waits | A wait for service fails after 4 s and not 90, and beside a partial fault after 10 s and not 40. A takeover beside a second fault gets the 5 s more that C6 states; the first run had left those out, and failed at 5.0 s. | Not reviewed yet. |
 | Its errors | `ENOSPC` is no longer excused. An owner's error needs a takeover that has begun, or a timeout that has passed. That replaces a count in each episode. Service is demanded beside one full disk. | Not reviewed yet. |
 | The audit | A request may wait 10 s and not 25, and the planted twins moved with that. `hot-rebuilds` no longer slows the other disks. | Not reviewed yet. |
+| The audit's `readers`, and the first of `parvol/tests/readers.rs` | With a node and the managers down, a read must wait, and end once a manager returns. The audit had demanded an answer, and failed since bug 981's fix. | Not reviewed yet. |
+
+## Four changes that were reviewed late
+
+| Test | The change | Verdict of an independent review |
+|---|---|---|
+| `a_clean_stop_does_not_prove_a_move` | It reverses its predecessor, with bug 1070. | As strict. |
+| `every_role_waits_for_its_address_and_can_be_stopped_meanwhile` | Its nodes get their address before they hold replicas. | It keeps every assertion. No test of real processes now moves nodes together. |
+| `a_disk_is_replaced_while_it_still_hangs` | It makes the new directory. | As strict. |
+| Bug 844's scenario (798f954e) | Its deadline went from 40 to 70 s. | Looser. It accepts that the entries are sent twice. |

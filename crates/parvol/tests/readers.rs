@@ -46,9 +46,12 @@ fn a_reader_follows_every_owner_and_needs_none() {
     cluster.signal("manager", Signal::STOP);
     succeed(&mut read(&reader, "read -P 1 63M 2M"));
     // Beside a lost voter, only a manager can tell that the other two have not been left behind (bug 981).
-    cluster.signal("manager", Signal::CONT);
     cluster.signal(&format!("node-{leader}"), Signal::KILL);
-    succeed(&mut read(&reader, "read -P 1 63M 2M"));
+    let mut waiting = Process::spawn(&mut read(&reader, "read -P 1 63M 2M"), cluster.path("waiting.log"));
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert!(waiting.is_running(), "a reader did without both a voter and a manager");
+    cluster.signal("manager", Signal::CONT);
+    waiting.assert_succeeds();
     reader.process.stop();
 }
 

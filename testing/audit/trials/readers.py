@@ -66,9 +66,14 @@ async def beside_faults(t):
     await settle()
 
     node = await t.busiest_leader()
-    await asyncio.gather(c.kill_control(), c.nodes[node].stop())
+    await c.kill_control()
     await t.sweep("P67 P21", gateway=reader)
+    await c.nodes[node].stop()
+    sweep = asyncio.create_task(t.sweep("P67", gateway=reader))
+    await asyncio.sleep(6)
+    t.judge("P67", "beside a lost node, the reader waits for a manager", not sweep.done(), "answers")
     c.start_control()
+    await sweep
     c.start_node(node)
     await settle()
     for _ in range(3):
