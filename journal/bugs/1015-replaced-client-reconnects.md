@@ -11,21 +11,18 @@ On a Unix socket the kernel names the peer's process. When one process replaces 
 
 The cost is that a stray write beside a running virtual machine now gives that machine write errors until it or the gateway is restarted. Before, it went on over a disk that had changed under it.
 
-## What remains
-Take two runs in which the gateway cannot see the peer's process. In both, A connects and writes, and then B does. A third connection then comes from A's host, with A's credential, and sends a write.
-
-1. It is A, repeating an old write. That should be refused.
-2. It is a new process, to which the operator has failed back. That must be served, or no client could be started again on that host.
-
-NBD's handshake carries flags and an export's name, and nothing that names a client or an earlier session. The source port is new in both runs, and a client need not resume its TLS session. A new process may send the same write with the same cookie.
-So the gateway receives the same bytes in both runs, and must answer alike. Refusing by address or credential fails run 2, and cannot tell A from B if they share those. The same holds behind a proxy, whose process is all that the gateway sees.
-
-A gateway that has been restarted is a new attachment, and cannot know whom the operator means it for. The missing identity has to come from outside: a new address for the successor, as [nbd.md](../../docs/nbd.md#fencing-a-client) says.
-
 A process is named by the inode of its `SO_PEERPIDFD`. Before Linux 6.9 its id and start time serve, and the kernel shows neither for one outside the gateway's PID namespace.
 
-An independent review found that this argument holds only where both clients share an address and a credential. Otherwise the gateway could refuse the replaced one's, which has not been tried.
-It also showed that a proxy of one process is fenced with all its clients, once a local writer has replaced one of them.
+## Over TCP
+A first argument said that nothing could be done there. An independent review found that it holds only where both clients share an address and a credential.
+The gateway now refuses the replaced client's address and credential, each if the successor has another. An outage can close a TCP connection, so that holds unless the client has sent `NBD_CMD_DISC`.
+
+Refusing for good would break a live migration back to the first host. So a replaced connection with no request in progress stays open, and if it disconnects before any change of it has been refused, its host may write again.
+The cost is that a host whose client died and was replaced cannot write until the gateway is restarted.
+
+## What remains
+Clients that share an address and a credential, or a proxy, [cannot be told apart](../impossible-at-the-edges.md#row-15-a-replaced-client-that-looks-like-its-successor).
+A proxy is fenced with all its clients, once another writer has replaced one of them.
 
 ## Tests
-`a_replaced_process_that_reconnects_to_a_unix_socket_cannot_write` in `parvol/tests/real_clients.rs`.
+`a_replaced_process_that_reconnects_to_a_unix_socket_cannot_write` and `a_replaced_host_that_reconnects_over_tcp_cannot_write` in `parvol/tests/real_clients.rs`; `a_replaced_client_is_recognised_by_its_credential` in `parvol/tests/security/roles.rs`.

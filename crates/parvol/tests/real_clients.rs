@@ -129,6 +129,13 @@ fn a_replaced_process_that_reconnects_to_a_unix_socket_cannot_write() {
     succeed(script("replaced_process.py").arg(&disk.socket));
 }
 
+/// Bug 1015.
+#[test]
+fn a_replaced_host_that_reconnects_over_tcp_cannot_write() {
+    let (_cluster, _gateway, port) = three_chunks_over_tcp("");
+    succeed(script("replaced_host.py").arg(port));
+}
+
 #[test]
 fn qemu_migrates_and_reconnects() {
     let (_cluster, disk) = three_chunks("");

@@ -19,5 +19,5 @@ pub use linux::{
     Reactor, SharedMemory, SharedWord, Sockets, Suspension, Waker, Watched, block_stop_signals, boot_id,
     fresh_seed, is_disk_worker, is_on_supported_file_system, now, shut_down_file_system, volatile_backing,
 };
-pub use net::{Conn, Digest, Digester, Framing, Net, NetEvent, PeerProcess, Remote, Scan};
+pub use net::{Conn, Digest, Digester, Framing, Net, NetEvent, PeerIdentity, Remote, Scan};
 pub use slots::release_idle_buffers;

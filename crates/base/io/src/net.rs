@@ -1,10 +1,11 @@
 //! Byte streams that never block.
 
-use std::net::SocketAddr;
+use std::fmt;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
-use parvol_types::access::Principal;
+use parvol_types::access::{CredentialId, Principal};
 use parvol_types::{NodeId, TrafficClass};
 use smallvec::SmallVec;
 
@@ -47,13 +48,30 @@ pub enum Remote {
     Gone,
 }
 
-/// A process on this machine.
+/// Something that the other end of a connection will show again if it reconnects.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct PeerProcess {
-    /// Its id, which is used again after it has ended. It is 0 outside our PID namespace.
-    pub pid: i32,
-    /// What tells it from others with that id.
-    pub instance: u64,
+pub enum PeerIdentity {
+    /// On a Unix socket.
+    Process {
+        /// It is used again after the process has ended, and is 0 outside our PID namespace.
+        pid: i32,
+        /// What tells it from others with that id.
+        instance: u64,
+    },
+    /// Over TCP.
+    Address(IpAddr),
+    /// Under TLS.
+    Credential(CredentialId),
+}
+
+impl fmt::Display for PeerIdentity {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Process { pid, .. } => write!(f, "process {pid}"),
+            Self::Address(address) => write!(f, "address {address}"),
+            Self::Credential(id) => write!(f, "credential {id}"),
+        }
+    }
 }
 
 /// What the front of a stream of messages holds.
@@ -90,9 +108,9 @@ pub trait Net {
         Principal::Unchecked
     }
 
-    /// The process at the other end of a Unix socket, if that can be told. This takes several system calls.
-    fn peer_process(&self, _conn: Conn) -> Option<PeerProcess> {
-        None
+    /// All that can be told. This takes several system calls, and must come before [`Self::set_framing`].
+    fn peer_identities(&self, _conn: Conn) -> Vec<PeerIdentity> {
+        Vec::new()
     }
 
     /// Answers a [`Principal::Unauthenticated`] that has asked in the clear for TLS. What is queued still

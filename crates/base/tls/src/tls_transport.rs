@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use parvol_io::{
-    Blocks, Conn, DetachedSocket, Framing, Net, NetEvent, PeerProcess, Reactor, Remote, Sockets,
+    Blocks, Conn, DetachedSocket, Framing, Net, NetEvent, PeerIdentity, Reactor, Remote, Sockets,
 };
 use parvol_types::access::Principal;
 use parvol_types::limits::{HANDSHAKES_PER_TURN, SEAL_BYTES, SHORT_TRANSFER_BYTES, SOCKET_TURN_BYTES};
@@ -153,6 +153,12 @@ impl TlsTransport {
             None if self.callers == Callers::Anyone => Principal::Unchecked,
             None => Principal::Unauthenticated,
         }
+    }
+
+    /// See [`Net::peer_identities`].
+    pub fn peer_identities(&self, net: &impl Net, conn: Conn) -> Vec<PeerIdentity> {
+        let credential = self.sessions.get(&conn).and_then(|it| crate::identity::id_of(it.certificate()?));
+        net.peer_identities(conn).into_iter().chain(credential.map(PeerIdentity::Credential)).collect()
     }
 
     /// See [`Net::unsent_bytes`].
@@ -398,8 +404,8 @@ impl<N: Net> Net for TlsNet<'_, N> {
         self.tls_transport.remote(self.net, conn)
     }
 
-    fn peer_process(&self, conn: Conn) -> Option<PeerProcess> {
-        self.net.peer_process(conn)
+    fn peer_identities(&self, conn: Conn) -> Vec<PeerIdentity> {
+        self.tls_transport.peer_identities(self.net, conn)
     }
 
     fn refresh_remotes(&mut self) {

@@ -248,7 +248,7 @@ pub const PAGE_CHANNEL_BYTES: u64 = 128 * KIB;
 /// The most NBD connections to one attachment.
 pub const NBD_CONNECTIONS: usize = 64;
 /// The most replaced writers that an attachment remembers.
-pub const NBD_FENCED_PROCESSES: usize = 4096;
+pub const NBD_FENCED_CLIENTS: usize = 4096;
 /// The most requests in progress for one of them, so that it leaves room for the others.
 pub const NBD_REQUESTS: usize = 1024;
 /// The most reply data that one of them may be owed or have left unread, but for the last reply.

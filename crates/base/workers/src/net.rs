@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use bytes::{Bytes, BytesMut};
-use parvol_io::{Conn, Digest, Framing, Net, NetEvent, PeerProcess, Remote, Sockets};
+use parvol_io::{Conn, Digest, Framing, Net, NetEvent, PeerIdentity, Remote, Sockets};
 use parvol_tls::TlsNet;
 use parvol_types::access::Principal;
 use parvol_types::{NodeId, TrafficClass};
@@ -131,8 +131,8 @@ impl Net for ThreadedNet<'_> {
         self.transport.offloaded.get(&conn).map_or(seen, |it| it.remote(seen))
     }
 
-    fn peer_process(&self, conn: Conn) -> Option<PeerProcess> {
-        self.sockets.peer_process(conn)
+    fn peer_identities(&self, conn: Conn) -> Vec<PeerIdentity> {
+        self.transport.tls.peer_identities(self.sockets, conn)
     }
 
     fn refresh_remotes(&mut self) {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use parvol_client::{Failure, Reply, Request, RequestId, Volume, write_digest};
-use parvol_io::{Conn, Digest, Net, PeerProcess, Remote, Scan};
+use parvol_io::{Conn, Digest, Net, PeerIdentity, Remote, Scan};
 use parvol_types::Time;
 use parvol_types::access::Principal;
 use parvol_types::limits::{MAX_EXTENTS, MAX_REQUEST_BYTES, NBD_OPTION_BYTES, NBD_REPLY_BYTES, NBD_REQUESTS};
@@ -74,7 +74,7 @@ pub(crate) enum Pause {
 #[derive(Debug)]
 pub(crate) struct Connection {
     conn: Conn,
-    pub process: Option<PeerProcess>,
+    identities: Vec<PeerIdentity>,
     phase: Phase,
     terms: Terms,
     /// Present until the transmission phase.
@@ -95,7 +95,7 @@ impl Connection {
         net.send_copy(conn, &handshake::greeting());
         Self {
             conn,
-            process: net.peer_process(conn),
+            identities: Vec::new(),
             phase: Phase::Flags,
             terms: Terms::default(),
             handshake_by: Some(now + HANDSHAKE_TIME),
@@ -283,6 +283,7 @@ impl Connection {
             Next::Close => Phase::Closing,
             Next::Transmission => {
                 self.handshake_by = None;
+                self.identities = net.peer_identities(self.conn);
                 net.allow_half_close(self.conn);
                 net.set_framing(self.conn, Some(framing));
                 Phase::Commands
@@ -343,7 +344,7 @@ impl Connection {
         service: &mut Service,
     ) -> Option<Error> {
         if command.is_change() && volume.check(&Request::Zero(command.range())).is_ok() {
-            service.access.admit(self.conn, self.process, net.remote(self.conn), self.overtaken).err()
+            service.access.admit(self.conn, &self.identities, net.remote(self.conn), self.overtaken).err()
         } else {
             None
         }
@@ -372,6 +373,7 @@ impl Connection {
         let range = command.range();
         let request = match command.verb {
             Some(Verb::Disconnect) => {
+                service.access.note_departure(self.conn);
                 self.phase = Phase::Closing;
                 return;
             }

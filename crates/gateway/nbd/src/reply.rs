@@ -34,8 +34,10 @@ pub(crate) enum Error {
     Unknown,
     #[error("a newer connection has written to this volume; reconnect to write, or attach it with --shared")]
     NewerWriter,
-    #[error("another process has replaced this one as the writer; restart this one to write")]
-    ReplacedProcess,
+    #[error(
+        "another client has replaced this one as the writer; restart this one, or over TCP the gateway, to write"
+    )]
+    ReplacedClient,
     #[error(
         "another connection wrote while this change waited; repeat it, or attach the volume with --shared"
     )]
@@ -56,7 +58,7 @@ impl Error {
             Self::Volume(Failure::BeyondEnd | Failure::Malformed) | Self::Unknown => EINVAL,
             Self::Volume(Failure::Fenced { certain: true } | Failure::ReadOnly)
             | Self::NewerWriter
-            | Self::ReplacedProcess
+            | Self::ReplacedClient
             | Self::Overtaken => EPERM,
             Self::Volume(_) => EIO,
             Self::HungUp => ESHUTDOWN,

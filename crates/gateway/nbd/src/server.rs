@@ -5,7 +5,7 @@ use std::io;
 
 use parvol_client::{Completion, Volume};
 use parvol_gateway::FrontEnd;
-use parvol_io::{Conn, Digest, Net, NetEvent, PeerProcess, Reactor, Remote};
+use parvol_io::{Conn, Digest, Net, NetEvent, Reactor, Remote};
 use parvol_types::Time;
 use parvol_types::access::Principal;
 use parvol_types::limits::{MAX_REQUEST_BYTES, NBD_CONNECTIONS, NBD_UNAUTHENTICATED_CONNECTIONS};
@@ -157,6 +157,10 @@ impl Server {
         }
     }
 
+    fn is_tcp(&self) -> bool {
+        matches!(self.endpoint, Endpoint::Tcp { .. })
+    }
+
     /// How many clients have finished their handshakes.
     fn users(&self) -> usize {
         self.connections.values().filter(|connection| connection.handshake_by.is_none()).count()
@@ -213,8 +217,7 @@ impl Server {
         if !connection.takes_commands() {
             self.predecessors.remove(&conn);
         }
-        let process = connection.process;
-        let has_replaced = self.close_replaced_writer(net, volume, process);
+        let has_replaced = self.close_replaced_writer(net, volume);
         match pause {
             Pause::Input => {}
             Pause::Turn => {
@@ -244,7 +247,7 @@ impl Server {
     fn must_yield(&mut self, now: Time, net: &mut impl Net, conn: Conn) -> bool {
         let (connections, access) = (&self.connections, &self.service.access);
         // A Unix socket shows its close at once, whatever is still to be read from it.
-        let is_tcp = matches!(self.endpoint, Endpoint::Tcp { .. });
+        let is_tcp = self.is_tcp();
         let older = connections.range(..conn).map(|(&older, _)| older).filter(|_| is_tcp);
         let predecessors =
             self.predecessors.entry(conn).or_insert_with(|| Predecessors::new(now, older.collect()));
@@ -264,26 +267,25 @@ impl Server {
         connections.values().any(|other| other.is_finishing(net) && other.turn(net) < turn)
     }
 
-    /// Nothing more is taken from it and nothing more is answered, so each change that it saw acknowledged comes
-    /// before all of the new writer's. Returns whether there was one.
-    fn close_replaced_writer(
-        &mut self,
-        net: &mut impl Net,
-        volume: &mut Volume,
-        successor: Option<PeerProcess>,
-    ) -> bool {
+    /// No further change is taken from it or answered, so each that it saw acknowledged comes before all of the new
+    /// writer's. Returns whether there was one.
+    fn close_replaced_writer(&mut self, net: &mut impl Net, volume: &mut Volume) -> bool {
         let replaced = self.service.access.take_replaced();
         let Some(conn) = replaced.filter(|conn| self.connections.contains_key(conn)) else { return false };
+        // The source of a live migration is left to disconnect, so that its host can be the target of the next.
+        if self.is_tcp()
+            && self.service.access.awaits_departure(conn)
+            && !self.connections[&conn].has_requests()
+        {
+            return true;
+        }
         if net.remote(conn) == Remote::Open {
             warn!(
                 "closing an NBD client's connection: a newer connection has begun to write; if both are meant to, \
                  attach with --shared"
             );
-            // It may reconnect by itself, and repeat over its successor's data what was not answered.
-            if let Some(process) = self.connections[&conn].process.filter(|&it| Some(it) != successor) {
-                warn!("process {} may not write through this attachment again; restart it", process.pid);
-                self.service.access.fence(process);
-            }
+        } else if !self.is_tcp() {
+            self.service.access.note_departure(conn);
         }
         self.close(net, volume, conn);
         true
@@ -323,6 +325,10 @@ impl Server {
             let callers = &mut self.service.callers;
             callers.iter().filter(|(_, caller)| caller.0 == conn).for_each(|(&id, _)| volume.abandon(id));
             callers.retain(|_, caller| caller.0 != conn);
+        }
+        // No outage closes a Unix socket.
+        if !self.is_tcp() && !self.service.access.is_superseded(conn) {
+            self.service.access.note_departure(conn);
         }
         self.half_closed.remove(&conn);
         self.predecessors.remove(&conn);

@@ -5,8 +5,9 @@
 
 use std::collections::VecDeque;
 
-use parvol_io::{Conn, PeerProcess, Remote};
-use parvol_types::limits::NBD_FENCED_PROCESSES;
+use parvol_io::{Conn, PeerIdentity, Remote};
+use parvol_types::limits::NBD_FENCED_CLIENTS;
+use tracing::warn;
 
 use crate::reply::Error;
 
@@ -51,7 +52,18 @@ pub(crate) struct WriteAccess {
     /// It stays the writer after it has closed, so that an older connection's late change is still refused.
     writer: Option<Conn>,
     replaced: Option<Conn>,
-    fenced: VecDeque<PeerProcess>,
+    /// The writer's, unless it has left on purpose.
+    identities: Vec<PeerIdentity>,
+    fenced: VecDeque<Fenced>,
+}
+
+/// What tells a replaced client from its successor. It may reconnect by itself, and repeat over that one's data what
+/// was not answered.
+#[derive(Debug)]
+struct Fenced {
+    identity: PeerIdentity,
+    /// The replaced connection, while its departure would still show that it has nothing to repeat.
+    conn: Option<Conn>,
 }
 
 impl WriteAccess {
@@ -61,6 +73,7 @@ impl WriteAccess {
             submitted: Submitted::default(),
             writer: None,
             replaced: None,
+            identities: Vec::new(),
             fenced: VecDeque::new(),
         }
     }
@@ -70,7 +83,7 @@ impl WriteAccess {
     pub fn admit(
         &mut self,
         conn: Conn,
-        process: Option<PeerProcess>,
+        identities: &[PeerIdentity],
         remote: Remote,
         overtaken: Overtaken,
     ) -> Result<(), Error> {
@@ -80,14 +93,15 @@ impl WriteAccess {
         }
         if self.writers == Writers::All || self.writer == Some(conn) {
             Ok(())
-        } else if process.is_some_and(|it| self.fenced.contains(&it)) {
-            Err(Error::ReplacedProcess)
+        } else if self.fenced.iter().any(|it| identities.contains(&it.identity)) {
+            self.fenced.iter_mut().for_each(|it| _ = it.conn.take_if(|it| *it == conn));
+            Err(Error::ReplacedClient)
         } else if self.is_superseded(conn) {
             Err(Error::NewerWriter)
         } else if overtaken.by_change {
             Err(Error::Overtaken)
         } else {
-            self.replaced = self.writer.replace(conn);
+            self.replace_writer(conn, identities);
             Ok(())
         }
     }
@@ -97,10 +111,30 @@ impl WriteAccess {
         self.writer > Some(conn)
     }
 
-    /// Refuses the changes of all later connections of a process.
-    pub fn fence(&mut self, process: PeerProcess) {
-        self.fenced.truncate(NBD_FENCED_PROCESSES - 1);
-        self.fenced.push_front(process);
+    fn replace_writer(&mut self, conn: Conn, identities: &[PeerIdentity]) {
+        self.replaced = self.writer.replace(conn);
+        for identity in std::mem::replace(&mut self.identities, identities.into()) {
+            if !identities.contains(&identity) {
+                warn!(
+                    "{identity} has been replaced as the writer, and may not write through this attachment again"
+                );
+                self.fenced.truncate(NBD_FENCED_CLIENTS - 1);
+                self.fenced.push_front(Fenced { identity, conn: self.replaced });
+            }
+        }
+    }
+
+    /// Its client has ended the connection on purpose, and so will repeat nothing.
+    pub fn note_departure(&mut self, conn: Conn) {
+        self.fenced.retain(|it| it.conn != Some(conn));
+        if self.writer == Some(conn) {
+            self.identities.clear();
+        }
+    }
+
+    /// Whether its [departure](Self::note_departure) would lift a fence.
+    pub fn awaits_departure(&self, conn: Conn) -> bool {
+        self.fenced.iter().any(|it| it.conn == Some(conn))
     }
 
     pub fn take_replaced(&mut self) -> Option<Conn> {

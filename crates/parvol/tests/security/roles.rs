@@ -306,6 +306,20 @@ fn the_write_of_a_client_that_hangs_or_dies_under_tls_does_not_undo_its_successo
     }
 }
 
+/// Bug 1015. Both clients have one address.
+#[test]
+fn a_replaced_client_is_recognised_by_its_credential() {
+    let cluster = two_volumes();
+    let (_gateway, address) = cluster.serve(&cluster.issue("gateway", "client mine"), "mine");
+    let [old, new] = ["old", "new"].map(|name| nbds(address, &cluster.issue(name, "client mine")));
+    let write_and_die = |uri: &str| {
+        let script = "import nbd, sys; h = nbd.NBD(); h.set_uri_allow_local_file(True); \
+                      h.connect_uri(sys.argv[1]); h.pwrite(bytes(512), 0)";
+        program("/usr/bin/python3").args(["-c", script, uri]).status().unwrap().success()
+    };
+    assert_eq!([&old, &new, &old, &new].map(|uri| write_and_die(uri)), [true, true, false, true]);
+}
+
 #[test]
 fn nbd_on_a_port_needs_tls_and_a_credential_for_that_volume() {
     let cluster = two_volumes();

@@ -3,7 +3,7 @@
 
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 
-use crate::PeerProcess;
+use crate::PeerIdentity;
 
 /// The place of `starttime` in `/proc/PID/stat`, counted from the field after the program's name.
 const START_FIELD: usize = 19;
@@ -12,10 +12,10 @@ const START_FIELD: usize = 19;
 const PIDFS_MAGIC: rustix::fs::FsWord = 0x5049_4446;
 
 /// The process that connected. `None` over TCP, or if an older kernel hides it from this one.
-pub fn process(socket: &OwnedFd) -> Option<PeerProcess> {
+pub fn process(socket: &OwnedFd) -> Option<PeerIdentity> {
     // The id comes first in `ucred`. rustix's type for that cannot hold the 0 of a process in another namespace.
     let pid = option(socket, libc::SO_PEERCRED)?;
-    Some(PeerProcess { pid, instance: inode(socket).or_else(|| start_ticks(pid))? })
+    Some(PeerIdentity::Process { pid, instance: inode(socket).or_else(|| start_ticks(pid))? })
 }
 
 fn inode(socket: &OwnedFd) -> Option<u64> {

@@ -27,7 +27,7 @@ use super::listener::Listener;
 use super::outbox::Outbox;
 use super::tcp::{self, Delivery, Peer};
 use super::watch::{Watched, Watches};
-use crate::{Conn, Framing, Net, NetEvent, PeerProcess, Remote};
+use crate::{Conn, Framing, Net, NetEvent, PeerIdentity, Remote};
 
 /// A `Conn` is a serial number above the slot in the table. Serial 0 names what is not a connection.
 const SLOT_BITS: u32 = 20;
@@ -355,8 +355,9 @@ impl Net for Sockets {
         self.table.get(conn).map_or(Remote::Gone, Connection::remote)
     }
 
-    fn peer_process(&self, conn: Conn) -> Option<PeerProcess> {
-        super::peer::process(self.table.get(conn)?.socket.as_ref()?)
+    fn peer_identities(&self, conn: Conn) -> Vec<PeerIdentity> {
+        let address = self.peer_address(conn).map(|it| PeerIdentity::Address(it.ip().to_canonical()));
+        Vec::from_iter(address.or_else(|| super::peer::process(self.table.get(conn)?.socket.as_ref()?)))
     }
 
     fn refresh_remotes(&mut self) {
