@@ -10,7 +10,6 @@ use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::sync::{Mutex, MutexGuard};
 
-use anyhow::Result;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use tracing::warn;
@@ -96,13 +95,13 @@ fn run_child(target: &FileSystemId, kills_writers: bool) -> io::Result<Child> {
 }
 
 /// Shuts the file system down, kills its writers if asked to, and then prints an empty line.
-pub fn evict(target: &FileSystemId, kills_writers: bool) -> Result<()> {
+pub fn evict(target: &FileSystemId, kills_writers: bool) {
     let mut eviction = Eviction::default();
     eviction.run_round(target, kills_writers);
     // A writer may have forked meanwhile.
     eviction.run_round(target, kills_writers);
-    let told = writeln!(io::stdout());
+    // The mount may have stopped waiting, and ended.
+    writeln!(io::stdout()).ok();
     // The shutdown may be waiting for the device, which fails next, before it can thaw a frozen file system.
     eviction.finish();
-    Ok(told?)
 }

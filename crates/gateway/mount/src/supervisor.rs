@@ -132,7 +132,7 @@ impl Supervisor<'_> {
     }
 
     fn cut_off(&mut self, eviction: &mut Eviction) -> Error {
-        self.evict(eviction, false);
+        self.evict(eviction, self.kills_writers);
         anyhow!(
             "{} was cut off, and kept only what had been synced; the next mount replays its journal",
             self.point.path().display()

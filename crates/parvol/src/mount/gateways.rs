@@ -241,7 +241,7 @@ impl<'a> Gateways<'a> {
     }
 
     fn abort(&mut self) {
-        self.fence.shut_down(false);
+        self.fence.shut_down(self.kills_writers);
         self.stop();
         self.active.iter().for_each(|active| active.send(&Command::Stop, &[]));
         self.deadline.get_or_insert(Instant::now() + ABORT_GRACE);

@@ -123,7 +123,8 @@ pub fn evict(options: &cli::MountEvict) -> Result<()> {
         Some((device, number)) => Some(FileSystemId::new(&options.mountpoint, device, number)?),
         None => FileSystemId::at(&options.mountpoint)?,
     };
-    target.map_or(Ok(()), |target| parvol_mount::evict(&target, options.on_fence == OnFence::Stop))
+    target.iter().for_each(|target| parvol_mount::evict(target, options.on_fence == OnFence::Stop));
+    Ok(())
 }
 
 /// A takeover stops the owner's database and cannot be undone, so it is not begun if the mount is known to fail.

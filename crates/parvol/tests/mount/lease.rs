@@ -189,3 +189,18 @@ fn a_sentinel_that_dies_is_replaced() {
     drop(mount);
     device.await_release();
 }
+
+/// Bug 1154.
+#[test]
+#[should_panic(expected = "the old host still answers")]
+fn known_issue_a_writer_behind_overlayfs_outlives_a_takeover() {
+    let cluster = cluster();
+    let mut mount = mount_with_data(&cluster, "");
+    let opening = "os.chdir(at); [os.mkdir(name) for name in ('low', 'up', 'work', 'all')]; \
+        assert not os.system('mount -t overlay -o lowerdir=low,upperdir=up,workdir=work none all'); \
+        file = open('all/data', 'w')";
+    let mut writer = user(&cluster, crate::loss::python_in_container(), &mount.point, opening);
+    let _successor = cluster.attach("db", "--force");
+    mount.await_words("was fenced");
+    assert!(!writer.is_running(), "the old host still answers");
+}

@@ -324,3 +324,17 @@ fn a_killed_mount_frees_its_device_although_it_is_frozen_and_its_gateway_is_paus
     drop(mount);
     device.await_release();
 }
+
+/// Bug 1153. The volume is released, so its next owner waits for nothing.
+#[test]
+fn a_second_signal_kills_the_writers() {
+    let cluster = cluster();
+    let mut mount = Mount::start(&cluster, "--format");
+    mount.save("data", b"100").unwrap();
+    let mut writer = user(&cluster, python(), &mount.point, WRITE);
+    mount.signal("TERM");
+    mount.await_words("is busy");
+    mount.signal("TERM");
+    assert_killed(&mut writer);
+    mount.ends(false, "was cut off");
+}

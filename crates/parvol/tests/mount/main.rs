@@ -271,7 +271,8 @@ fn a_busy_mount_is_served_until_it_is_free_and_through_a_stall() {
 #[test]
 fn a_second_signal_ends_a_mount_that_is_busy_and_stalled() {
     let cluster = cluster();
-    let mut mount = Mount::start(&cluster, "--format");
+    // The writer is this process.
+    let mut mount = Mount::start(&cluster, "--format --on-fence wait");
     let (mut open, gateway, device) = (mount.save("open", b"").unwrap(), mount.gateway(), mount.device());
     for node in ["node-1", "node-2"] {
         cluster.signal(node, Signal::KILL);
