@@ -183,11 +183,33 @@ fn a_service_that_was_restarted_politely_resumes_no_volume_that_has_had_another_
 
 /// Bug 790.
 #[test]
-#[should_panic(expected = "lost it before it was restarted")]
-fn known_issue_a_snapshot_during_a_restart_passes_for_another_owner() {
+fn snapshots_during_a_restart_neither_pass_for_another_owner_nor_hide_one() {
     let (cluster, directory) = (cluster(), tempfile::tempdir_in("/dev/shm").unwrap());
     start_service(&cluster, directory.path()).stop();
     cluster.run("snapshot create db@meanwhile");
+    cluster.run("snapshot create db@again");
+    let mut service = start_service(&cluster, directory.path());
+    assert!(service.log().contains("is ready at"), "{}", service.log());
+
+    service.stop();
+    cluster.run("snapshot create db@before");
+    cluster.attach("db", "").process.stop();
+    cluster.run("snapshot create db@after");
+    let service = start_service(&cluster, directory.path());
+    assert!(service.log().contains("lost it before it was restarted"), "{}", service.log());
+}
+
+/// Bug 790.
+#[test]
+fn a_service_restarts_although_it_died_before_it_could_record_its_attachment() {
+    let (cluster, directory) = (cluster(), tempfile::tempdir_in("/dev/shm").unwrap());
+    start_service(&cluster, directory.path()).stop();
+    let record = directory.path().join("db.attachment");
+    let first = std::fs::read(&record).unwrap();
+    let mut second = start_service(&cluster, directory.path());
+    second.signal(Signal::KILL);
+    second.wait();
+    std::fs::write(record, first).unwrap();
     let service = start_service(&cluster, directory.path());
     assert!(service.log().contains("is ready at"), "{}", service.log());
 }

@@ -522,6 +522,9 @@ pub struct VolumeView {
     pub summary: VolumeSummary,
     /// The process that carries its I/O, on the owner's host, once that has reported.
     pub gateway_pid: Option<u32>,
+    /// The latest epoch that may have had an owner. Any later one was taken only for a snapshot.
+    #[serde(default)]
+    pub last_owned_epoch: Option<Epoch>,
     /// What its owner said of itself when it attached.
     pub owner_process: Option<OwnerProcess>,
     /// For how many seconds this manager has not heard from its owner, if no node hears from it either.

@@ -137,7 +137,7 @@ const GATEWAY: &[Metric<VolumeMeters>] = &[
     ("gateway_write_bytes", "Data written", Counter(|g| g.write_bytes)),
     ("gateway_urgent_write_bytes", "Data of urgent writes", Counter(|g| g.urgent_write_bytes)),
     ("gateway_read_bytes", "Data read", Counter(|g| g.read_bytes)),
-    ("gateway_failures", "Requests that were taken and then failed or timed out", Counter(|g| g.failures)),
+    ("gateway_failures", "Requests that failed or timed out, also after a takeover", Counter(|g| g.failures)),
     ("gateway_requests_in_flight", "Requests in progress", Gauge(|g| g.in_flight as f64)),
     ("gateway_oldest_wait_seconds", "How long the oldest request, fence or health check has waited", Gauge(|g| g.oldest_wait.as_secs_f64())),
 ];

@@ -394,6 +394,7 @@ impl Volume {
         request: Request,
         digest: Digest,
     ) -> Result<RequestId, Failure> {
+        self.meters.failures += u64::from(self.stopped.is_some());
         self.check(&request)?;
         let id = self.next_id;
         self.next_id.0 += 1;

@@ -46,6 +46,8 @@ pub struct Config {
     pub resume: bool,
     /// With `resume`, this must be the volume's latest attachment, whether it was released or not.
     pub resumes_only: Option<AttachmentId>,
+    /// Those that have tried to resume that. One may have become the owner, and ended before it was told.
+    pub earlier_processes: Vec<OwnerProcess>,
     /// The attachment whose clients this one goes on serving. It needs no `force`, and is fenced from the start if the
     /// volume has had another owner since.
     pub succeeds: Option<AttachmentId>,

@@ -165,8 +165,10 @@ fn look_at_owner(
         Err(error) => return Ok(Err(error)),
     };
     // The answer to an earlier request of this process may have been lost.
-    let is_ours = config.process.is_some() && volume.owner_process == config.process;
-    let latest = (volume.summary.id, volume.summary.epoch);
+    let is_ours = volume
+        .owner_process
+        .is_some_and(|it| Some(it) == config.process || config.earlier_processes.contains(&it));
+    let latest = (volume.summary.id, volume.last_owned_epoch.unwrap_or(volume.summary.epoch));
     if !is_ours && config.resumes_only.is_some_and(|last| latest != (last.volume, last.epoch)) {
         return Err(Error::LostBeforeRestart(config.name.clone()));
     }

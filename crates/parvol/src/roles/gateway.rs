@@ -64,6 +64,7 @@ fn serve(
         force: options.force,
         resume: options.resume,
         resumes_only: last.as_ref().map_or(Ok(None), LastAttachment::read)?,
+        earlier_processes: last.as_ref().map(LastAttachment::note_start).unwrap_or_default(),
         is_read_only: options.read_only,
         io_timeout: options.io_timeout,
         ..Config::default()

@@ -8,8 +8,11 @@ use std::path::PathBuf;
 use std::{env, fs};
 
 use anyhow::{Context, Result};
-use parvol_gateway::AttachmentId;
+use parvol_api::OwnerProcess;
+use parvol_gateway::{AttachmentId, this_process};
 use tracing::warn;
+
+const PROCESSES_KEPT: usize = 64;
 
 pub struct LastAttachment(PathBuf);
 
@@ -27,6 +30,16 @@ impl LastAttachment {
                 format!("cannot read {}; stop this service, and start it again", self.0.display())
             }),
         }
+    }
+
+    /// Records this process, and gives the service's latest ones. A failure can only make a restart be refused.
+    pub fn note_start(&self) -> Vec<OwnerProcess> {
+        let path = self.0.with_extension("processes");
+        let earlier: Vec<_> =
+            serde_json::from_slice(&fs::read(&path).unwrap_or_default()).unwrap_or_default();
+        let latest: Vec<_> = this_process().into_iter().chain(earlier).take(PROCESSES_KEPT).collect();
+        fs::write(path, serde_json::to_vec(&latest).expect("it is plain data")).ok();
+        latest
     }
 
     pub fn write(&self, attachment: AttachmentId) {

@@ -325,6 +325,9 @@ impl Cluster {
             self.staleness.unconfirmed.insert(id, self.revision);
         }
         let is_progress = record.is_progress_of(&old.record);
+        if old.record.epoch != record.epoch {
+            old.recent.earlier_epoch = Some(old.record.epoch);
+        }
         old.record = record;
         // Every replica keeps a copy of the record.
         for (index, chunk) in (0..).zip(&old.chunks).filter(|_| !is_progress) {

@@ -267,6 +267,12 @@ impl Cluster {
         }
         self.unsettled_snapshots.remove(&id);
         self.unsettled_snapshots.extend((list.ready_count() < list.records.len()).then_some(id));
+        let epoch = volume.record.epoch;
+        let is_next = volume.recent.earlier_epoch.is_some_and(|it| it.next().number == epoch.number);
+        if is_next && list.records.iter().any(|it| it.stage == Stage::Creating { epoch, is_by_manager: true })
+        {
+            volume.recent.note_snapshot_epoch(epoch);
+        }
         volume.snapshots = list;
         self.news.insert(Topic::Layout(id));
     }

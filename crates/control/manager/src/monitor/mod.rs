@@ -37,12 +37,15 @@ struct Gateway {
     report: GatewayReport,
     /// Writes, urgent writes and reads.
     gauge: Gauge<3>,
+    /// The most that any earlier owner has reported since this one came.
+    fenced_failures: u64,
 }
 
 impl Monitor {
     /// Takes in the report of a volume's owner.
     pub fn hear(&mut self, now: Time, volume: VolumeId, report: GatewayReport) {
         let same = self.gateways.remove(&volume).filter(|known| known.report.epoch == report.epoch);
+        let fenced_failures = same.as_ref().map_or(0, |known| known.fenced_failures);
         let (mut gauge, meters) = (same.map(|known| known.gauge).unwrap_or_default(), &report.meters);
         let flows = [
             Flow::new(&meters.writes, meters.write_bytes),
@@ -50,7 +53,14 @@ impl Monitor {
             Flow::new(&meters.reads, meters.read_bytes),
         ];
         gauge.read(report.uptime, flows);
-        self.gateways.insert(volume, Gateway { heard: now, report, gauge });
+        self.gateways.insert(volume, Gateway { heard: now, report, gauge, fenced_failures });
+    }
+
+    /// Takes in the report of an earlier owner, whose clients may still be getting errors.
+    pub fn hear_fenced(&mut self, volume: VolumeId, report: &GatewayReport) {
+        if let Some(owner) = self.gateways.get_mut(&volume).filter(|it| it.report.epoch != report.epoch) {
+            owner.fenced_failures = owner.fenced_failures.max(report.meters.failures);
+        }
     }
 
     /// Takes in a glance, about once a second. The status need only be as new as the last change.
@@ -96,10 +106,13 @@ impl Monitor {
         status.repair = self.forecast.repair(now, backlog, status.copy_bytes_left);
     }
 
-    /// Each gateway's last report, by the name of its volume.
-    pub fn gateway_meters(&self) -> impl Iterator<Item = (&str, &VolumeMeters)> {
+    /// Each gateway's last report, by the name of its volume. The failures include those of earlier owners.
+    pub fn gateway_meters(&self) -> impl Iterator<Item = (&str, VolumeMeters)> {
         let gateways = self.gateways.iter();
-        gateways.filter_map(|(id, gateway)| Some((&*self.last.volumes.get(id)?.name, &gateway.report.meters)))
+        gateways.filter_map(|(id, Gateway { report, fenced_failures, .. })| {
+            let failures = report.meters.failures.saturating_add(*fenced_failures);
+            Some((&*self.last.volumes.get(id)?.name, VolumeMeters { failures, ..report.meters.clone() }))
+        })
     }
 
     /// Puts the rates beside the nodes and volumes.

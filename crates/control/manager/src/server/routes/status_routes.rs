@@ -118,7 +118,7 @@ async fn metrics(
         if scope.relay != Some(false) {
             page.nodes = active_manager.read(Cluster::node_figures);
             let monitor = lock(&active_manager.watch.monitor);
-            page.gateways = monitor.gateway_meters().map(|(name, it)| (name.into(), it.clone())).collect();
+            page.gateways = monitor.gateway_meters().map(|(name, it)| (name.into(), it)).collect();
         }
         Ok(exposition(page))
     };

@@ -358,6 +358,8 @@ fn hear_report(active: &Active, volume: VolumeId, report: GatewayReport) -> Opti
     });
     if is_owner {
         lock(&active.0.watch.monitor).hear(now, volume, report);
+    } else {
+        lock(&active.0.watch.monitor).hear_fenced(volume, &report);
     }
     unseen_chunk
 }
