@@ -504,7 +504,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [853](bugs/853-unusable-renewal-stops-grants.md): A wrong new credential silently ends a gateway's renewal of its grant. **Open.**
 - [854](bugs/854-etcd-page-over-4-mib.md): On etcd 3.4.16, no manager starts beyond about 52,000 chunks. **Open.**
 - [855](bugs/855-etcd-3.5-with-tls.md): A manager cannot use etcd 3.5.7 over TLS.
-- [856](bugs/856-takeover-raises-no-alert.md): `ParvolRequestsFailing` does not fire for a takeover. **Open.**
+- [856](bugs/856-takeover-raises-no-alert.md): `ParvolRequestsFailing` did not fire for a takeover.
 - [857](bugs/857-format-as-root-locks-out-the-node.md): `node format` as root locks a node out of its directory.
 - [858](bugs/858-authority-with-wrong-key-issues.md): `tls issue` signs with a key that is not its authority's.
 - [859](bugs/859-wrong-mtu-slows-every-read.md): A node with a wrong MTU makes a reader wait 4 s again and again.
@@ -591,6 +591,9 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [789](bugs/789-cut-off-host-answers-from-its-cache.md): A host that reached nobody answered from its cache after a takeover.
 - [1150](bugs/1150-sentinel-not-replaced.md): Nothing replaced a mount's sentinel.
 - [1151](bugs/1151-sentinel-keeps-the-mount-busy.md): `umount` could find a killed mount busy, with no user left.
+- [1152](bugs/1152-trim-lands-in-part.md): A trim across a chunk border can land in part. **Open.**
+- [1153](bugs/1153-cut-off-leaves-writers.md): A second signal left the database answering.
+- [1154](bugs/1154-users-that-outlive-a-takeover.md): A database that its mount does not kill answers from its cache. **Open.**
 - [1011](bugs/1011-successor-stops-waiting.md): A successor stopped waiting for a close that was on its way.
 - [1012](bugs/1012-half-closed-reader-stalls.md): A reader that half-closed stopped every client for a second.
 - [1013](bugs/1013-reload-with-a-bad-credential.md): A reload restarted a node on a credential that it had just refused.
@@ -602,7 +605,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [984](bugs/984-doubt-beside-a-log-only-voter.md): A replica that is in doubt waits beside a log-only voter. **Open.**
 - [1060](bugs/1060-bad-inode-blocks-backups.md): One damaged inode blocked all new backups of a volume.
 - [1061](bugs/1061-increment-on-the-damaged-twin.md): An increment could build on the damaged one of two twins.
-- [790](bugs/790-restart-refused-needlessly.md): A service's restart can be refused although the volume has had no other owner. **Open.**
+- [790](bugs/790-restart-refused-needlessly.md): A service's restart was refused although the volume had had no other owner.
 - [1062](bugs/1062-delete-during-a-dispute.md): An attached volume could be deleted while a node disputed the metadata.
 - [1063](bugs/1063-unmade-replica-and-a-late-node.md): A chunk that one node never made waits if another misses the recovery.
 - [1064](bugs/1064-twin-without-a-manager.md): A duplicate node on an empty disk is accepted if it starts while no manager answers.

@@ -971,3 +971,9 @@ An independent review compared every test that changed between 73bd13a and e4e52
 | `every_role_waits_for_its_address_and_can_be_stopped_meanwhile` | Its nodes get their address before they hold replicas. | It keeps every assertion. No test of real processes now moves nodes together. |
 | `a_disk_is_replaced_while_it_still_hangs` | It makes the new directory. | As strict. |
 | Bug 844's scenario (798f954e) | Its deadline went from 40 to 70 s. | Looser. It accepts that the entries are sent twice. |
+## With the lease of a mount
+
+| Test | The change | Verdict of an independent review |
+|---|---|---|
+| Bug 789's expected failure | It has become `a_mount_that_reaches_nobody_answers_nothing_after_a_takeover`, with the same fault. | Not reviewed yet. |
+| `a_second_signal_ends_a_mount_that_is_busy_and_stalled` | It mounts with `--on-fence wait`, since the test's own process is the writer, which would now be killed. | Not reviewed yet. |

@@ -15,3 +15,47 @@ Until that next message, the host's memory, clocks and input are the same in bot
 
 This covers only the time until the host can know: its next exchange with the cluster, or the rest of its lease if it reaches nobody.
 If its clock does count the pause, the scheduler may still run the database before the sentinel, or the answer may already be in a socket's buffer. That lasts until the sentinel's next look.
+
+## Row 13: a process that parvol may not stop
+
+A process has read some data. It has closed the file, or it is an NBD client on a machine where parvol does not run. The volume is then taken over.
+
+1. It never uses that data again. It may be `sshd`, which must go on running.
+2. It gives that data to a client as the current value.
+
+It makes no further call to the volume in either run, so parvol sees the same in both.
+
+This does not cover a process that keeps a file open, which a mount can find. That is [bug 1154](bugs/1154-users-that-outlive-a-takeover.md), and so is `--on-fence wait`.
+
+## Row 14: a late write on a shared export
+
+Connections A and B are open. B's write of a block is answered. A's write of the same block arrives later.
+
+1. A sent it before B sent its own, and the network or a hung proxy held it up. It must not land last.
+2. B's client told A's client of its answer, and A then sent it. It must land last, since overlapping writes take effect in the order issued.
+
+An NBD request has flags, a type, a cookie, an offset and a length. None gives a time, or an order among connections. The delay of run 1 can lie before A's TCP stack, so the gateway receives the same segments at the same times.
+Refusing both is what the gateway does without `--shared`. The option exists to serve run 2, as a client with several connections needs, and so it must serve run 1.
+
+This covers only a connection whose close has not arrived. A's write was unanswered all the while, so no acknowledged write is put out of order.
+
+## Row 15: a replaced client that looks like its successor
+
+A connects and writes, and then B does, with the same address and credential, or through the same proxy. A third such connection then sends a write, while B's is silent.
+
+1. It is A, repeating an old write. That should be refused.
+2. It is B, whose connection has broken without the gateway's knowledge. That must be served, since B is the one writer.
+
+NBD's handshake carries flags and an export's name, and nothing that names a client or an earlier session. The source port is new in both runs, and a client need not resume its TLS session. B may send the same write with the same cookie.
+So the gateway receives the same bytes in both runs.
+
+A gateway that has been restarted is a new attachment. A connection to it from A's host may be A, or the client for which the operator has restarted it, and the same argument applies.
+
+## Row 16: a write that is split above the gateway
+
+The gateway receives a write of 4 KiB, and no more, because the client's host then dies.
+
+1. A database wrote 4 KiB, and waits for the answer. It must be stored and answered.
+2. A database wrote 16 KiB, and the block layer split that.
+
+Neither NBD nor a loop device marks a request as part of a larger one, so the request is the same, and run 2 leaves a torn page.

@@ -15,10 +15,10 @@ An independent reading of the manual and the journal found 25. Each needs a fix,
 | 10 | A reader beside the original of a copied disk | Fixed: [981](bugs/981-reader-beside-the-original-of-a-clone.md) |
 | 11 | A mistaken trust erases the evidence | [No fix is possible](impossible.md#5-trust-in-a-disk-that-has-forgotten) for the loss. The evidence is kept if the returning replica had applied the writes: [706](bugs/706-lost-writes-erased-in-silence.md). Open if it was replaced first: [1126](bugs/1126-mistaken-trust-goes-unreported.md) |
 | 12 | A trusted disk has forgotten a whole move, or a trust | Fixed for a move that a manager saw end: [1123](bugs/1123-trusted-disk-forgot-a-move.md). [No fix is possible](impossible.md#5-trust-in-a-disk-that-has-forgotten) for another. Open for a trust: [1126](bugs/1126-mistaken-trust-goes-unreported.md) |
-| 13 | An old host answers from its cache | Fixed for a host that is cut off and a mount that is paused: [789](bugs/789-cut-off-host-answers-from-its-cache.md). [Impossible](impossible-at-the-edges.md) just after a whole host's pause. Not tried for writers that the mount does not kill |
-| 14 | With `--shared`, a hung client's write lands late | Not tried |
-| 15 | A replaced client reconnects and wins | Fixed on a Unix socket. Over TCP, refusing by address or credential is left to try: [1015](bugs/1015-replaced-client-reconnects.md) |
-| 16 | A trim across a chunk border lands in part | Not tried |
+| 13 | An old host answers from its cache | Fixed for a host that is cut off and a mount that is paused: [789](bugs/789-cut-off-host-answers-from-its-cache.md). [Impossible](impossible-at-the-edges.md) just after a whole host's pause. Open, and not tried, for users that the mount does not kill: [1154](bugs/1154-users-that-outlive-a-takeover.md) |
+| 14 | With `--shared`, a hung client's write lands late | [Impossible](impossible-at-the-edges.md) while several connections may write |
+| 15 | A replaced client reconnects and wins | Fixed if its process, address or credential differs from its successor's: [1015](bugs/1015-replaced-client-reconnects.md). Otherwise [impossible](impossible-at-the-edges.md) |
+| 16 | A trim across a chunk border lands in part | Open. A fix for trims of up to 32 MiB was built, and not kept, since a seed then stalled: [1152](bugs/1152-trim-lands-in-part.md). [Impossible](impossible-at-the-edges.md) for a write that is split above the gateway |
 | 17 | A vouched disk becomes log-only | Tried, and not kept, since waiting adds no copy: [142](bugs/142-vouched-full-follower.md) |
 | 18 | Two disks of a chunk are destroyed | [No fix is possible](impossible.md#7-two-destroyed-disks) |
 | 19 | Old metadata forgets what no node heard | The takeover without `--force` cannot happen, which `manager/tests/set_backs.rs` now holds. The rest touches no volume's data. A command could wait until a node has stored it, which was not tried |
@@ -33,4 +33,5 @@ An independent reading of the manual and the journal found 25. Each needs a fix,
 
 - Seed 2997159000043 stalled on 9611da3a with unmerged changes to the store. A full replica was mended again and again while its resync failed. It resembles [705](bugs/705-diverged-replica-waits-for-the-third.md), and passes on other commits. It was not traced, since it could not be made to fail again.
 - With one node paused and a small one nearly full, a write waited 13 s while `status` named no full node. It was seen once.
+- Seed 2621076000021 stalls, with and without the fix of bug 1152. A chunk that a resize added never elects a leader: one of its nodes is down, and another is untrusted.
 - Seed 3616774000062 stalls after a node is resumed from memory. That node is broken, and the two other replicas of two chunks stay untrusted after a vouch.

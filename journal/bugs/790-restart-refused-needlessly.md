@@ -1,6 +1,4 @@
-# 790. A service's restart can be refused although the volume has had no other owner
-
-**This bug is open.**
+# 790. A service's restart was refused although the volume had had no other owner
 
 ## How it showed
 An independent test of the fixes of [770](770-fenced-service-is-restarted.md) and [784](784-restart-of-a-cut-off-service.md) found it, and 0.2.0 does not have it. `parvol-attach@` does not restart if a snapshot falls between its stop and its start, or if it ended before it got the answer to its own attachment.
@@ -9,8 +7,11 @@ An independent test of the fixes of [770](770-fenced-service-is-restarted.md) an
 Both take an epoch, and the service takes any later epoch for another owner's. The fixes stay, since the bug that they ended lost data.
 
 ## Fix
-None yet. The manager would have to record the latest epoch that had an owner, and that owner's process.
+The manager remembers which epochs it took only for snapshots, and tells the last that may have had an owner. The service records each of its processes before that asks, and counts their attachments as its own.
 A fresh `--resume` that a snapshot overtook failed too. It now looks again.
 
-## Test
-`known_issue_a_snapshot_during_a_restart_passes_for_another_owner` in `parvol/tests/resume.rs`.
+## What remains
+The manager keeps that in memory. If it is replaced after such a snapshot, and both fall within one restart, the restart is still refused. Storing it would need a new version of the volume's record.
+
+## Tests
+`snapshots_during_a_restart_neither_pass_for_another_owner_nor_hide_one` and `a_service_restarts_although_it_died_before_it_could_record_its_attachment` in `parvol/tests/resume.rs`.

@@ -115,3 +115,24 @@ fn a_fenced_owner_follows_moved_replicas_to_learn_its_requests_fates() {
     rig.owner.volume.set_layout(on(&rig, 1)).unwrap();
     ids.into_iter().for_each(|id| assert_eq!(rig.ending(id), Err(Failure::Fenced { certain: true })));
 }
+
+/// The owner dies while its trim can reach only the lower chunk.
+fn assert_trim_is_atomic(len: u64) {
+    let mut rig = Rig::new(1, 2, None);
+    assert_eq!(rig.ask(write(CHUNK - 512, 1024, 7)), DONE);
+    rig.script.leaders[1] = None;
+    rig.submit(parvol_client::Request::Zero(parvol_types::Range::new(CHUNK - len / 2, len)));
+    rig.pass(millis(1000));
+    rig.take_over(2);
+    rig.old = None;
+    rig.script.leaders[1] = Some(NODES[1]);
+    rig.until_ready();
+    assert!(rig.ask(read(CHUNK - 512, 512)) == rig.ask(read(CHUNK, 512)), "the trim has landed in part");
+}
+
+/// Bug 1152.
+#[test]
+#[should_panic(expected = "the trim has landed in part")]
+fn known_issue_a_trim_across_a_border_lands_in_part() {
+    assert_trim_is_atomic(1024);
+}
