@@ -551,9 +551,9 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1071](bugs/1071-copies-that-ask-together.md): Copies of disks that asked at the same moment were all admitted.
 - [1072](bugs/1072-lost-metadata-beside-old-nodes.md): Lost metadata went unnoticed beside nodes of 0.2.0.
 - [1073](bugs/1073-recovery-drops-a-waiver.md): A recovery could forget that a disk had been written off.
-- [1074](bugs/1074-two-diverged-at-level-1.md): At level 1, two replicas that may have diverged wait for each other. **Open.**
-- [1075](bugs/1075-diverged-at-level-1-waits.md): At level 1, a replica that may have diverged waits for the third voter. **Open.**
-- [1076](bugs/1076-mend-loses-its-leader.md): A chunk waits if its leader dies in the middle of a mend. **Open.**
+- [1074](bugs/1074-two-diverged-at-level-1.md): At level 1, two replicas that may have diverged wait for each other.
+- [1075](bugs/1075-diverged-at-level-1-waits.md): At level 1, a replica that may have diverged waits for the third voter.
+- [1076](bugs/1076-mend-loses-its-leader.md): A chunk waits if its leader dies in the middle of a mend.
 - [1240](bugs/1240-copies-after-an-empty-start.md): Copies of disks were admitted after their machines had started on empty ones.
 - [1241](bugs/1241-trust-after-a-recovery-revives-a-disk.md): After a recovery, `node trust` revived a disk that had been written off.
 - [1242](bugs/1242-prune-counts-the-unread-twin.md): `backup prune` could delete the last backup that restores.
@@ -572,6 +572,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1124](bugs/1124-metadata-forgot-a-vouch.md): Old metadata forgot a vouch of which the owner could have told it.
 - [1125](bugs/1125-remade-replica-lost-its-mark.md): `node trust` covered a replica that a cut journal had lost whole.
 - [1126](bugs/1126-mistaken-trust-goes-unreported.md): After a mistaken trust, the replica that has the lost writes can go unreported. **Open.**
+- [1275](bugs/1275-candidates-depose-each-other.md): Two candidates can depose each other for as long as their messages stay in step. **Open.**
 - [1030](bugs/1030-repeat-stalls-the-merge.md): No election ended once a restored leader had logged one write twice.
 - [1031](bugs/1031-hand-over-restarts-a-takeover.md): Hand-overs made a takeover's roll call start again and again.
 - [1032](bugs/1032-slow-voter-replaced-late.md): A voter that was too slow to catch up was replaced only after nine copies.

@@ -977,3 +977,6 @@ An independent review compared every test that changed between 73bd13a and e4e52
 |---|---|---|
 | Bug 789's expected failure | It has become `a_mount_that_reaches_nobody_answers_nothing_after_a_takeover`, with the same fault. | Not reviewed yet. |
 | `a_second_signal_ends_a_mount_that_is_busy_and_stalled` | It mounts with `--on-fence wait`, since the test's own process is the writer, which would now be killed. | Not reviewed yet. |
+| The expected failures of bugs 984, 1074, 1075 and 1076 | They demand service. That of 984 has exact stamps. | Not reviewed yet. |
+| `at_level_1_it_is_kept_unmended_until_the_third_voter_has_caught_up` | As `at_level_1_it_is_mended_without_any_new_message`, it demands a mend and no reset. | Not reviewed yet. |
+| The model's walks | From seed 4,000,000,000, one in three has exact stamps. The trial of a lost disk raises the level, which changes no earlier walk. | Not reviewed yet. |

@@ -10,8 +10,11 @@ If B's disk is lost for good, the model's chunk never serves again, which breaks
 ## Cause
 A cannot tell whether it has applied the dropped entry, so it joins only after a mend. That takes a leader's blocks, and C has none. A cannot lead, since its term history is older.
 
-## Fix
-None yet. What could be tried: A's stamps in that entry's own range may show that it was never applied. Today it goes by the highest stamp of the whole chunk.
+## What was done
+A replica that waits for a mend looks at the stamps in each dropped write's own range (`check_stamps` in `group/mending.rs`). If all are lower than that write's slot, it joins without a mend.
+
+The doubt remains if the store tells only a neighbour's stamp, as for merged trims, or if the dropped entry is no write or trim.
 
 ## Tests
-`known_issue_one_that_is_in_doubt_waits_beside_a_log_only_voter` in `model/tests/scenarios/mending.rs`.
+`one_whose_stamps_end_its_doubt_serves_beside_a_log_only_voter` in `model/tests/scenarios/mending.rs`.
+Walk 6,000,001,607 has the rest, in `known_issue_no_walk_at_level_1_or_with_many_mends_stalls` in `model/tests/proof.rs`.

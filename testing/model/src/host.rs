@@ -63,6 +63,8 @@ pub struct Beliefs {
     pub clock: Option<u64>,
     /// One bit for each node that is gone for good. A probe finds that out, whatever else the host believes.
     pub gone: u64,
+    /// Whether its disk tells each sector's own stamp. A real one may tell a neighbour's.
+    pub has_exact_stamps: bool,
 }
 
 /// How many payloads this much reserved space stands for. A trim takes no space here.
@@ -72,7 +74,7 @@ pub fn payloads_in(bytes: u64) -> usize {
 
 impl Beliefs {
     pub fn reset(&mut self) {
-        *self = Self { clock: self.clock, ..Self::default() };
+        *self = Self { clock: self.clock, has_exact_stamps: self.has_exact_stamps, ..Self::default() };
     }
 
     pub fn set(&mut self, node: NodeId, link: Link) {
@@ -462,6 +464,10 @@ impl Process {
         let before = self.group.applied().clone();
         let (serving, untrusted) = (self.group.is_serving(), self.group.is_untrusted());
         let mut effects = Vec::new();
+        if self.links.has_exact_stamps {
+            let stamps = |range| disk.live.blocks[crate::disk::span(range)].iter().map(|block| block.stamp);
+            self.group.check_stamps(|range| stamps(range).max().unwrap_or_default());
+        }
         self.group.poll(&mut self.links, &mut effects);
         out.sights.note(Sight::UntrustedElected, untrusted && !self.group.is_untrusted());
 

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use parvol_consensus::{Ordering, Settings};
 use parvol_types::Epoch;
 use parvol_types::limits::SECTOR_BYTES;
+use parvol_types::version::Level;
 use rand::distr::weighted::WeightedIndex;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
@@ -30,6 +31,11 @@ pub const ONE_SMALL_DISK: u64 = 2_000_000_000;
 pub const VOUCHING: u64 = 3_000_000_000;
 /// From this seed on, replicas also compare their logs. No peer misses a restore, so they must never find a fork.
 pub const ROLL_CALLS: u64 = 4_000_000_000;
+/// From this seed until the next of these, the cluster is still at level 1.
+pub const LEVEL_1: u64 = 5_000_000_000;
+/// From this seed on, no disk is restored or damaged, and leaders often crash so that they must be mended. Every other
+/// four seeds are at level 1.
+pub const MENDING: u64 = 6_000_000_000;
 /// Such a walk tries the death of one host and the restart of others after this many turns.
 const TURNS_BETWEEN_TWO_FAULTS: u32 = 2_000;
 /// While a replica is log-only, such a walk tries the loss of each disk after this many turns.
@@ -198,10 +204,16 @@ impl Walk {
             }
             setup.capacities[small] = capacity;
         }
+        if seed >= LEVEL_1 && (seed < MENDING || seed % 8 < 4) {
+            setup.settings.level = Level::OLDEST;
+        }
         adjust(&mut setup);
         let mut world = World::new(setup);
         if seed >= VOUCHING {
             world.distrust_every_start();
+        }
+        if seed >= ROLL_CALLS && seed.is_multiple_of(3) {
+            world.make_stamps_exact();
         }
         if seed >= ROLL_CALLS {
             world.call_rolls();
@@ -249,7 +261,12 @@ impl Walk {
         acts.extend(RELIEF.iter().map(|&(weight, act)| (weight * pace.div_ceil(4), act)));
         let is_vouching = self.seed >= VOUCHING;
         acts.extend(VOUCHING_WORK.iter().filter(|_| is_vouching));
-        for &(weight, act) in TROUBLE.iter().chain(RESTORES.iter().filter(|_| is_vouching)) {
+        if self.seed >= MENDING {
+            acts.push((400, Walk::die_past_an_orphan));
+        }
+        for &(weight, act) in
+            TROUBLE.iter().chain(RESTORES.iter().filter(|_| is_vouching && self.seed < MENDING))
+        {
             acts.push((weight * pace * [0, 0, 1, 1, 1, 8][self.random.random_range(0..6)], act));
         }
         if self.world.setup.is_short_of_space() && self.random.random() {
@@ -491,6 +508,9 @@ impl Walk {
     }
 
     fn roll_back(&mut self, at: HostId) -> Result<(), Violation> {
+        if self.seed >= MENDING {
+            return Ok(());
+        }
         match self.world.hosts[at].backup {
             None => self.step(Step::Backup(at)),
             Some(_) if self.world.may_lose_data(at) => self.step(Step::Restore(at)),
@@ -566,6 +586,41 @@ impl Walk {
         self.vouch_among(self.peers(leader))
     }
 
+    /// What leaves a replica in doubt: a leader applies entries past one that nobody else gets, and dies. Another host
+    /// restarts, and the owner vouches.
+    fn die_past_an_orphan(&mut self, at: HostId) -> Result<(), Violation> {
+        let chunk = self.world.hosts[at].chunk;
+        let Some(leader) = self.world.leaders(chunk).find(|&leader| leader != at) else { return Ok(()) };
+        self.step(Step::Check(self.world.owners.latest(), leader))?;
+        self.world.drain()?;
+        let orphan = self.world.group(leader).map(|group| group.held_slots().end);
+        let chunk_sectors = self.world.setup.settings.chunk_bytes / SECTOR_BYTES;
+        let in_flight = self.world.owners.unanswered().len();
+        for _ in (in_flight..IN_FLIGHT).take(3) {
+            let sector = chunk as u64 * chunk_sectors + self.random.random_range(0..chunk_sectors);
+            self.issue(Job::Write(sectors(sector, 1)))?;
+        }
+        for _ in 0..self.random.random_range(10..60) {
+            self.world.network.retain(|it| it.from != leader || it.slot() != orphan);
+            self.deliver(at)?;
+            self.world.hosts_of(chunk).into_iter().try_for_each(|at| self.sync(at))?;
+        }
+        self.world.flush(leader)?;
+        self.world.network.retain(|it| it.from != leader);
+        [Step::Crash(leader), Step::Crash(at), Step::Start(at)]
+            .into_iter()
+            .try_for_each(|step| self.step(step))?;
+        self.peers(leader)
+            .into_iter()
+            .try_for_each(|peer| self.step(Step::Link(peer, leader, Link::Down)))?;
+        self.vouch_among(self.peers(leader))?;
+        // The election may get any part of the way.
+        (0..self.random.random_range(0..60)).try_for_each(|_| {
+            self.deliver(at)?;
+            self.world.hosts_of(chunk).into_iter().try_for_each(|at| self.sync(at))
+        })
+    }
+
     fn check(&mut self, at: HostId) -> Result<(), Violation> {
         let owner = self.any_owner();
         self.step(Step::Check(owner, at))
@@ -607,6 +662,9 @@ impl Walk {
     }
 
     fn rot(&mut self, at: HostId) -> Result<(), Violation> {
+        if self.seed >= MENDING {
+            return Ok(());
+        }
         let id = self.world.hosts[at].disk.resting().choose(&mut self.random);
         let Some(id) = id.filter(|_| self.world.may_destroy_data(at)) else { return Ok(()) };
         self.step(Step::Rot(at, id))?;

@@ -190,6 +190,7 @@ pub struct World {
     pub(crate) batching: bool,
     /// Whether replicas compare their logs.
     calls_rolls: bool,
+    has_exact_stamps: bool,
     pub(crate) sights: Sights,
 }
 
@@ -227,6 +228,7 @@ impl World {
             cloned: None,
             batching: false,
             calls_rolls: false,
+            has_exact_stamps: false,
             sights: Sights::default(),
         };
         (0..chunks * REPLICAS).for_each(|host| world.add_host(host / REPLICAS));
@@ -237,6 +239,11 @@ impl World {
     /// every roll call ends at once, as if all who have not answered were lost.
     pub fn call_rolls(&mut self) {
         self.calls_rolls = true;
+    }
+
+    /// From now on a replica can tell by its stamps that it has not applied a write. Until then it must be mended.
+    pub fn make_stamps_exact(&mut self) {
+        self.has_exact_stamps = true;
     }
 
     /// Takes a step. A panic in a group is a violation too.
@@ -483,6 +490,9 @@ impl World {
         let mut out = Outbox::default();
         self.tell_rooms(at);
         self.prepare_for_roll_calls(at);
+        if self.has_exact_stamps {
+            self.hosts[at].process.iter_mut().for_each(|process| process.links.has_exact_stamps = true);
+        }
         act(&mut self.hosts[at], &mut out);
         if self.batching { self.take_outbox(at, out) } else { self.poll(at, out) }
     }

@@ -1,7 +1,9 @@
 //! The model check and the random walks, at the size that every change can afford.
 
 use parvol_model::search::quick;
-use parvol_model::walk::{ONE_SMALL_DISK, ROLL_CALLS, SHORT_OF_SPACE, VOUCHING, Walk, walk_all};
+use parvol_model::walk::{
+    LEVEL_1, MENDING, ONE_SMALL_DISK, ROLL_CALLS, SHORT_OF_SPACE, VOUCHING, Walk, walk_all,
+};
 use parvol_model::{Sight, threads};
 
 #[test]
@@ -41,4 +43,20 @@ fn the_walks_that_once_failed_pass() {
     for seed in [58_227, 78_924, 88_734, 84_976, VOUCHING + 1_705, VOUCHING + 8_397, VOUCHING + 27_577] {
         assert_eq!(Walk::new(seed, |_| {}).run().violation, None, "seed {seed}");
     }
+}
+
+/// A few of these walks stall, by bugs 705, 984 and 1275. None may break another promise.
+#[test]
+#[should_panic(expected = "these walks stall")]
+fn known_issue_no_walk_at_level_1_or_with_many_mends_stalls() {
+    let seeds = [LEVEL_1..LEVEL_1 + 1_000, MENDING..MENDING + 2_000];
+    let mut stalled = Vec::new();
+    for walk in seeds.map(|seeds| walk_all(seeds, threads(), |_| {}, |_| false)).concat() {
+        let Some(violation) = walk.violation else { continue };
+        let is_stall = violation.promise == parvol_model::Promise::Live
+            || violation.what.ends_with("does not have one leader");
+        assert!(is_stall, "seed {}: {violation}", walk.seed);
+        stalled.push(walk.seed);
+    }
+    assert!(stalled.is_empty(), "these walks stall: {stalled:?}");
 }

@@ -73,7 +73,7 @@ pub enum Body {
     CompareReply(Question, Option<Box<Comparison>>),
     /// Our logs have forked, and mine has all your commands. Drop yours.
     Supersede(Box<Supersede>),
-    /// Since level 2, in place of `Diverged`. After an ack that says `Joining`, a resync would remove the doubt.
+    /// Since level 2, in place of `Diverged`. If either follows an ack that says `Joining`, a resync would remove the doubt.
     DivergedHolding(Voter, Holding),
 }
 

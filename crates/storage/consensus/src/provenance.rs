@@ -4,6 +4,9 @@ use parvol_types::limits::MAX_COUNTER;
 use parvol_types::{EntryId, Index, Term};
 use serde::{Deserialize, Serialize};
 
+/// Set in `term_history` if the blocks are mixed. No term is that high, so 0.2.0 takes such blocks to have diverged too.
+const MIXED: u64 = MAX_COUNTER << 1;
+
 /// The entries that some blocks may show: those of one term history, through one slot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Provenance {
@@ -16,13 +19,13 @@ pub struct Provenance {
 impl Provenance {
     /// The same term history's entries through another slot.
     pub(crate) fn through(self, index: Index) -> Self {
-        Self { last: EntryId { index, term: Term(0) }, ..self }
+        Self { last: EntryId { index, term: Term(0) }, term_history: Term(self.term_history.0 & !MIXED) }
     }
 
     /// For blocks whose applied prefix is of this term history, and which may show anything after it. No term history
     /// continues that.
     pub(crate) fn mixed(self) -> Self {
-        self.through(Index(MAX_COUNTER))
+        Self { term_history: Term(self.term_history.0 | MIXED), ..self.through(Index(MAX_COUNTER)) }
     }
 
     pub(crate) fn is_mixed(self) -> bool {

@@ -117,6 +117,16 @@ impl TermHistory {
                 && !self.skipped.iter().chain(&other.skipped).any(differs)
     }
 
+    /// Whether `other` is known to keep every entry that this one keeps through a slot.
+    pub(crate) fn is_within(&self, other: &Self, slot: Index) -> bool {
+        self.term_at(slot).is_some_and(|term| other.term_at(slot) == Some(term))
+            && other
+                .skipped
+                .iter()
+                .take_while(|&&it| it <= slot)
+                .all(|&it| it <= self.base() || self.skips(it))
+    }
+
     /// Whether the slots through `index` are as the leader of the `at`th term had them.
     fn is_unchanged_since(&self, at: usize, index: Index) -> bool {
         let first_skipped = self.skipped.get(self.skipped.partition_point(|&slot| slot <= self.terms[at].1));

@@ -201,6 +201,11 @@ impl Replica {
             self.group.request_save();
         }
         self.repair.advance(turn, &mut self.group);
+        self.group.check_stamps(|range| {
+            // The stamp is a neighbour's until that part of the index has been read, which this starts.
+            turn.context.store.extents(self.chunk, range);
+            turn.context.store.max_stamp(self.chunk, range)
+        });
         loop {
             self.poll(turn);
             self.resync_sender.advance_throttle(turn.context, &mut self.group);

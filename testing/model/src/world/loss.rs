@@ -2,6 +2,8 @@
 //!
 //! `copies` counts the disks that hold an entry. This checks that the survivors can also use what they hold.
 
+use parvol_types::version::Level;
+
 use super::{HostId, Step, World, replica};
 use crate::{Link, Promise, Sight, Violation};
 
@@ -68,10 +70,13 @@ impl World {
         Ok(())
     }
 
-    /// The operator does all that can be done: every other host runs, has room, and is vouched for if it may be.
+    /// The operator does all that can be done: every other host runs at the newest level, has room, and is vouched for if it may be.
     fn recover_without(&mut self, lost: HostId) -> Result<(), Violation> {
         self.go_on_without(lost)?;
         self.give_room_and_trust()?;
+        self.setup.settings.level = Level::NEWEST;
+        (0..self.hosts.len())
+            .try_for_each(|at| self.on_process(at, |it| it.group.set_level(Level::NEWEST)))?;
         self.take_over_and_read()
     }
 

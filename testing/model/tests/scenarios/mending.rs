@@ -60,7 +60,7 @@ guards!(ResetAnyDiverged, Durable, fn the_only_second_copy_is_mended_and_seals_t
 
 /// 0.2.0 may then be a peer, or open the disk.
 #[test]
-fn at_level_1_it_is_kept_unmended_until_the_third_voter_has_caught_up() -> Run {
+fn at_level_1_it_is_mended_without_any_new_message() -> Run {
     let mut world = attached(|setup| setup.settings.level = Level::OLDEST)?;
     write(&mut world, A, P, &[A, B])?;
     apply_past_an_orphan(&mut world, 2)?;
@@ -69,10 +69,8 @@ fn at_level_1_it_is_kept_unmended_until_the_third_voter_has_caught_up() -> Run {
         assert!(!matches!(it.body(), Some(Body::DivergedHolding(..))));
         it.to != C
     })?;
-    assert!(world.group(A).unwrap().awaits_reset());
-    world.heal()?;
-    assert!(world.sights().contains(Sight::Reset) && !world.sights().contains(Sight::Mended));
-    Ok(())
+    assert!(world.sights().contains(Sight::Mended) && !world.sights().contains(Sight::Reset));
+    world.heal()
 }
 
 /// A has checkpointed a write that B has forgotten. Both have an acknowledged one that C lacks, and C is down.
@@ -128,8 +126,9 @@ guards!(ForgetUnfinishedMend, Final, fn a_mend_that_a_crash_interrupts_starts_ag
 
 /// Bug 984. Only C can win, since it has the later term history, and it has no blocks to mend A with.
 #[test]
-fn known_issue_one_that_is_in_doubt_waits_beside_a_log_only_voter() -> Run {
+fn one_whose_stamps_end_its_doubt_serves_beside_a_log_only_voter() -> Run {
     let mut world = attached(|setup| setup.capacities[C] = Some(9))?;
+    world.make_stamps_exact();
     write(&mut world, A, P, &[A, B])?;
     world.step(Step::Compact(A))?;
     world.write(A, Q)?;
@@ -157,11 +156,8 @@ fn known_issue_one_that_is_in_doubt_waits_beside_a_log_only_voter() -> Run {
 
     then(&mut world, &[Step::Crash(B), Step::Start(A)], &[])?;
     vouch(&mut world, FIRST, &[A, C])?;
-    assert!(!comes_to_serve(&mut world, &[A, C])? && world.group(C).unwrap().is_leader());
-    // Nor does anything end the wait if B's disk is gone for good.
-    let violation = world.heal().unwrap_err();
-    assert_eq!(violation.what, "with the disk of host 1 lost: chunk 0 does not have one leader");
-    Ok(())
+    assert!(comes_to_serve(&mut world, &[A, C])?);
+    world.heal()
 }
 
 /// The leader applies a write with this follower, past one that nobody else got, and dies.
@@ -198,8 +194,7 @@ fn serves_after_two_leaders_died_in_turn(level: Level) -> Result<bool, Violation
 
 /// Bug 1074.
 #[test]
-#[should_panic(expected = "no leader serves with all three voters up")]
-fn known_issue_at_level_1_two_that_may_have_diverged_wait_for_each_other() {
+fn two_that_may_have_diverged_are_mended_at_either_level() {
     assert!(serves_after_two_leaders_died_in_turn(Level::SECOND).unwrap());
     let serves = serves_after_two_leaders_died_in_turn(Level::OLDEST).unwrap();
     assert!(serves, "no leader serves with all three voters up");
@@ -207,8 +202,7 @@ fn known_issue_at_level_1_two_that_may_have_diverged_wait_for_each_other() {
 
 /// Bug 1075.
 #[test]
-#[should_panic(expected = "no leader serves without the third voter")]
-fn known_issue_at_level_1_one_that_may_have_diverged_waits_for_the_third_voter() {
+fn at_level_1_one_that_may_have_diverged_serves_without_the_third_voter() {
     let mut world = attached(|setup| setup.settings.level = Level::OLDEST).unwrap();
     write(&mut world, A, P, &[A, B]).unwrap();
     apply_past_an_orphan(&mut world, 2).unwrap();
@@ -220,8 +214,7 @@ fn known_issue_at_level_1_one_that_may_have_diverged_waits_for_the_third_voter()
 
 /// Bug 1076.
 #[test]
-#[should_panic(expected = "no leader serves without the one that began the mend")]
-fn known_issue_a_mend_that_loses_its_leader_stalls_beside_a_voter_that_is_behind() {
+fn one_whose_mend_loses_its_leader_is_elected_beside_a_voter_that_is_behind() {
     let mut world = attached(|_| {}).unwrap();
     write(&mut world, A, P, &[A, B]).unwrap();
     apply_past_an_orphan(&mut world, 2).unwrap();

@@ -85,7 +85,7 @@ impl Group {
         source.is_well_formed().then_some(source)
     }
 
-    fn note_foreign(&mut self, source: Provenance) {
+    pub(super) fn note_foreign(&mut self, source: Provenance) {
         let noted = self.foreign.map_or(Index(0), |foreign| foreign.last.index);
         if source.last.index > noted.max(self.log.applied.prefix()) {
             self.foreign = Some(source);
@@ -136,7 +136,12 @@ impl Group {
 
     /// Whether `term_history` may drop something that this replica shows. It is known to agree with the accepted
     /// term history through `agreed`.
-    fn diverges_after(&self, mut agreed: Index, term_history: &TermHistory) -> bool {
+    pub(super) fn diverges_after(
+        &self,
+        mut agreed: Index,
+        maybe_applied: IndexSet<Index>,
+        term_history: &TermHistory,
+    ) -> bool {
         if period(term_history.term()) == Term(0) || planted!(self.settings, JoinDespiteDivergence) {
             return false;
         }
@@ -145,7 +150,7 @@ impl Group {
         let keeps_the_rest = accepted
             .term_at(prefix.next())
             .is_some_and(|oldest| term_history.has_election_after(accepted.term(), oldest));
-        let mut shown = if keeps_the_rest { IndexSet::through(prefix) } else { self.maybe_applied() };
+        let mut shown = if keeps_the_rest { IndexSet::through(prefix) } else { maybe_applied };
         match self.foreign {
             Some(foreign) if accepted.continues(foreign) => {
                 shown.extend(&IndexSet::through(foreign.last.index))
@@ -160,12 +165,12 @@ impl Group {
     }
 
     pub(super) fn diverges_from(&self, offered: &TermHistory) -> bool {
-        self.diverges_after(Index(0), offered)
+        self.diverges_after(Index(0), self.maybe_applied(), offered)
     }
 
     /// The same for a candidate's own term history, which succeeds the accepted one.
     pub(super) fn has_merged_away_its_own(&self, merged: &TermHistory) -> bool {
-        self.diverges_after(self.log.accepted.term_history.sealed(), merged)
+        self.diverges_after(self.log.accepted.term_history.sealed(), self.maybe_applied(), merged)
     }
 
     /// Whether it must compare its past with the leader's term history before it takes any of the leader's blocks.

@@ -3,13 +3,14 @@
 //! It takes the offered term history, and says both `Joining` and `Diverged`. It applies nothing and does not join
 //! until a resync has replaced all that it changed after that prefix. Meanwhile it keeps its blocks, its entries
 //! and its accepted term history, so it is still a copy of everything that it has acknowledged.
+//! A leader of 0.2.0 resets it instead. The mend is called off if the stamps of its blocks remove the doubt.
 
-use parvol_types::Index;
-use parvol_types::version::Level;
+use parvol_types::limits::MAX_INDEX_SET_SPAN;
+use parvol_types::{Index, Range};
 
 use super::leadership::Progress;
 use super::{Group, Role};
-use crate::{IndexSet, Provenance, Stage, TermHistory};
+use crate::{Action, Entry, IndexSet, Provenance, Stage, TermHistory};
 
 impl Progress {
     /// Whether it has diverged, and has taken the offer all the same.
@@ -31,11 +32,11 @@ impl Group {
         !self.is_mending() || self.mended_through > Some(Index(0))
     }
 
-    /// Whether `offered` keeps all of its applied prefix. 0.2.0 would misread the state that a mend saves.
+    /// Whether `offered` keeps all of its applied prefix.
     pub(super) fn can_be_mended(&self, offered: &TermHistory) -> bool {
         let (prefix, accepted) = (self.log.applied.prefix(), &self.log.accepted.term_history);
         match self.foreign.filter(|&foreign| !accepted.continues(foreign)) {
-            _ if self.settings.level < Level::SECOND || planted!(self.settings, ResetAnyDiverged) => false,
+            _ if planted!(self.settings, ResetAnyDiverged) => false,
             // The prefix may have come with a resync. Two term histories that share a term agree on all before it.
             Some(foreign) if foreign.last.index >= prefix => {
                 offered.continues(foreign.through(prefix))
@@ -49,10 +50,52 @@ impl Group {
         }
     }
 
-    /// A mend is about to bring something of this slot. If it is abandoned, the blocks are of two term histories.
+    /// Calls a mend off if the stamps show that no dropped write is in the blocks. `highest_stamp_in` gives at least the
+    /// highest stamp in a range. Only this ends the doubt under a log-only leader, which has no blocks to send.
+    pub fn check_stamps(&mut self, mut highest_stamp_in: impl FnMut(Range) -> Index) {
+        let is_waiting = self.mended_through == Some(Index(0)) && !self.is_receiving_resync();
+        let Some(offered) = self.log.offered.as_ref().filter(|_| is_waiting).map(|it| &it.term_history)
+        else {
+            return;
+        };
+        let mut has_left_no_trace = |entry: &Entry| {
+            matches!(entry.action, Action::Command(seq, ..) if !self.chunk_state.done.contains(seq))
+                && entry.action.may_pass_holes()
+                && highest_stamp_in(entry.action.footprint()) < entry.id.index
+        };
+        let (mut shown, maybe_applied) = (self.log.applied.clone(), self.maybe_applied());
+        if !shown.reaches(maybe_applied.last(), MAX_INDEX_SET_SPAN) {
+            return;
+        }
+        for slot in (shown.prefix().0 + 1..=maybe_applied.last().0).map(Index) {
+            let dropped = self.log.at(slot).filter(|entry| !offered.keeps(entry.id));
+            if maybe_applied.contains(slot) && !dropped.is_some_and(&mut has_left_no_trace) {
+                shown.insert(slot);
+            }
+        }
+        if !self.diverges_after(Index(0), shown, offered)
+            && let Role::Follower(follower) = &mut self.role
+        {
+            (self.mended_through, follower.has_diverged, follower.owes_ack) = (None, false, true);
+        }
+    }
+
+    /// Whether every entry that the offered term history keeps through this slot is one of the accepted term history's.
+    fn is_offer_within_accepted(&self, slot: Index) -> bool {
+        let accepted = &self.log.accepted.term_history;
+        self.foreign.is_none_or(|foreign| accepted.continues(foreign))
+            && self.log.offered.as_ref().is_some_and(|offered| offered.term_history.is_within(accepted, slot))
+    }
+
+    /// A mend is about to bring something of this slot. If it is abandoned, the blocks may be of two term histories.
     pub(super) fn note_mended(&mut self, stamp: Index) {
         self.mended_through = self.mended_through.max(Some(stamp));
-        if !self.foreign.is_some_and(Provenance::is_mixed) {
+        if stamp <= self.log.applied.prefix() && self.foreign.is_none()
+            || self.is_offer_within_accepted(stamp)
+        {
+            // The blocks still show only its own log, which it would apply again. So it can still be elected.
+            self.note_foreign(self.log.accepted.term_history.provenance(stamp));
+        } else if !self.foreign.is_some_and(Provenance::is_mixed) {
             self.foreign =
                 Some(self.leaders_provenance(self.log.applied.prefix()).unwrap_or_default().mixed());
             self.save(false);
