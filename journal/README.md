@@ -12,6 +12,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 ## The protocol
 - [recovery.md](recovery.md): a new leader chooses a lineage, not a value for each hole.
 - [space-in-the-protocol.md](space-in-the-protocol.md): a write gets a slot only when a majority has room, and what a full replica can still do.
+- [standby-room.md](standby-room.md): what a full node keeps so that it can stand in, and why no bound on writes ends every such stall.
 - [restored-disks.md](restored-disks.md): only a process that has run without a break counts, unless the owner vouches for it.
 - [evidence-of-a-restore.md](evidence-of-a-restore.md): how nodes show a gateway or a manager that it was restored, where a partition shows nothing.
 - [roll-calls.md](roll-calls.md): why elections and fences ask all three replicas, and how forked logs are repaired.
