@@ -16,6 +16,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [restored-disks.md](restored-disks.md): only a process that has run without a break counts, unless the owner vouches for it.
 - [evidence-of-a-restore.md](evidence-of-a-restore.md): how nodes show a gateway or a manager that it was restored, where a partition shows nothing.
 - [roll-calls.md](roll-calls.md): why elections and fences ask all three replicas, and how forked logs are repaired.
+- [ending-a-fork.md](ending-a-fork.md): why the branches of a fork are joined, and not [prevented](two-echoes.patch).
 - [full-rounds.md](full-rounds.md): why a gateway on a voter's machine waits for all three replicas, and what that costs.
 - [restore-review.md](restore-review.md): an independent review of the rule for restored disks, and why a manager stores each vouch's term.
 - [look-behind.md](look-behind.md): how an entry says which earlier ones it must wait for.
@@ -420,7 +421,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [410](bugs/410-giving-way-to-a-stalled-voter.md): Candidates gave way to a leader whose disk had hung.
 - [475](bugs/475-giving-way-to-a-withdrawn-leader.md): Two sound replicas kept giving way to a leader that could not read.
 - [505](bugs/505-slower-follower-under-a-flood.md): A slower follower is in sync only for moments under a flood.
-- [550](bugs/550-log-waits-for-resent-entries.md): A log waits while its leader rereads the backlog of a failed follower. **Open.**
+- [550](bugs/550-log-waits-for-resent-entries.md): A log waits while its leader rereads the backlog of a failed follower.
 - [570](bugs/570-each-candidate-waits-for-a-stalled-voter.md): Candidates took turns at waiting for a stalled voter's entries.
 - [571](bugs/571-leader-deposed-before-it-was-redialled.md): A gateway had a leader replaced that it had not yet called again.
 - [572](bugs/572-slow-among-equally-slow-disks.md): A node took its disk for slow when all disks had slowed together.
@@ -449,7 +450,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [701](bugs/701-trust-waived-a-disk-that-served.md): `node trust --without` wrote off an old disk that had served.
 - [702](bugs/702-trust-revived-a-waived-disk.md): `status` advised trusting a disk that had been written off.
 - [703](bugs/703-copied-disks-give-two-owners.md): Copies of a chunk's disks served beside their originals.
-- [704](bugs/704-fork-erased-without-a-guard.md): A replica whose log has forked is erased although only one other holds its data. **Open.**
+- [704](bugs/704-fork-erased-without-a-guard.md): A replica whose log has forked is erased although only one other holds its data.
 - [705](bugs/705-diverged-replica-waits-for-the-third.md): A replica that cannot be mended waits for the third voter. **Open.**
 - [706](bugs/706-lost-writes-erased-in-silence.md): A replica that returned with lost writes was erased in silence.
 - [707](bugs/707-trust-covered-a-dropped-write.md): `node trust` covered a replica that had dropped a damaged write.
@@ -612,6 +613,14 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1063](bugs/1063-unmade-replica-and-a-late-node.md): A chunk that one node never made waits if another misses the recovery.
 - [1064](bugs/1064-twin-without-a-manager.md): A duplicate node on an empty disk is accepted if it starts while no manager answers.
 - [1065](bugs/1065-returned-disk-and-a-long-timeout.md): With a long `peer_timeout`, a disk that returns after two were gone waits for an operator.
+- [1063](bugs/1063-unmade-replica-and-a-late-node.md): A chunk that one node never made waits if another misses the recovery. **Open.**
+- [1064](bugs/1064-twin-without-a-manager.md): A duplicate node on an empty disk is accepted if it starts while no manager answers. **Open.**
+- [1065](bugs/1065-returned-disk-and-a-long-timeout.md): With a long `peer_timeout`, a disk that returns after two were gone waits for an operator. **Open.**
+- [1100](bugs/1100-fork-of-released-entries.md): A chunk waits if each branch of a fork has released a command of its own. **Open.**
+- [1101](bugs/1101-write-and-cancellation-on-two-branches.md): A write on one branch of a fork passes for its cancellation on the other. **Open.**
+- [1102](bugs/1102-forks-that-a-resync-hid.md): Forks that went unseen, or that a resync left in place.
+- [1103](bugs/1103-snapshot-in-another-slot.md): A replica that has a snapshot in another slot is erased without a guard. **Open.**
+- [1104](bugs/1104-walks-through-a-fork-that-fail.md): Four walks through a fork fail. **Open.**
 - [1300](bugs/1300-format-misses-foreign-data.md): `node format` overwrote data that it had not looked at.
 - [1301](bugs/1301-store-in-memory-behind-a-file-system.md): A store in memory went unnoticed behind FUSE, a network, btrfs or an overlay.
 - [1302](bugs/1302-etcd-in-the-clear.md): A manager sent its metadata across a network in the clear, unasked.

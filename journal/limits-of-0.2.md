@@ -4,7 +4,7 @@ An independent reading of the manual and the journal found 25. Each needs a fix,
 
 | # | The limit | Outcome |
 |---|---|---|
-| 1, 8 | Both branches of a fork have writes, and the repair of forks is not proved | Open: [270](bugs/270-fork-with-commands-on-both-sides.md), [704](bugs/704-fork-erased-without-a-guard.md). Neither option has been built |
+| 1, 8 | Both branches of a fork have writes, and the repair of forks is not proved | Fixed while one branch retains its entries, and now searched. [Both options were built](ending-a-fork.md). Open: [1100](bugs/1100-fork-of-released-entries.md), [1101](bugs/1101-write-and-cancellation-on-two-branches.md), [1103](bugs/1103-snapshot-in-another-slot.md), [1104](bugs/1104-walks-through-a-fork-that-fail.md) |
 | 2 | A resume of memory looks like a pause | [No fix is possible](impossible.md#1-a-resume-that-looks-like-a-pause) |
 | 6 | A resumed gateway vouches | [No fix is possible](impossible.md#3-a-vouch-by-a-resumed-gateway) if nothing of it was answered. Open, and not tried, if the witness has restarted: [983](bugs/983-old-data-after-an-unnoticed-restore.md) |
 | 3 | The only holder of a write is replaced | Fixed while that holder answers: [708](bugs/708-only-holder-removed-unasked.md) |

@@ -37,6 +37,6 @@ A node that could be called, and could not call, first held each election up for
 A candidate first asked for votes only after its roll call. On saturated disks that made a failover 0.5 s longer, so now only the merge waits.
 
 ## What remains
-- Bug [270](bugs/270-fork-with-commands-on-both-sides.md). An owner that is restored too needs [full rounds](full-rounds.md).
+- Forks are now [ended in another way](ending-a-fork.md). An owner that is restored too needs [full rounds](full-rounds.md).
 - A holder that is lost at an election drops the entries that it had not applied. The owner then waits, and its successor does not see them.
-- Forks are tested by hand. Bugs [380](bugs/380-follower-joins-two-lives.md) to 384 were found when four doubts from reading were played in the model. All four were real, and the simulator had shown none.
+- Forks were first tested by hand. Bugs [380](bugs/380-follower-joins-two-lives.md) to 384 were found when four doubts from reading were played in the model. All four were real, and the simulator had shown none.

@@ -7,7 +7,7 @@ The pages of bugs 282 and [706](706-lost-writes-erased-in-silence.md) listed bot
 [Nothing can prevent](../impossible.md#5-trust-in-a-disk-that-has-forgotten) that loss. But A should keep the writes when it returns, and `status` should say so.
 
 1. A was replaced meanwhile. Its replica is destroyed.
-2. B has also forgotten an earlier trust, whose period the metadata lacks. A joins with other blocks than B and C, or the chunk stalls. `volume verify` shows the difference.
+2. B has also forgotten an earlier trust, whose period the metadata lacks. A's log passes for a [fork](../ending-a-fork.md), and is resynced without a word. If no comparison shows that, A keeps other blocks than B and C, or the chunk stalls.
 
 ## Cause
 A finds out from the term history that a leader offers it. In case 1 no leader does. In case 2 both trusts began the same period, within which A takes it for granted that nothing was dropped.

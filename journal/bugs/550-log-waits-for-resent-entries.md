@@ -1,7 +1,5 @@
 # 550. A log waits while its leader rereads the backlog of a failed follower
 
-**This bug is open.**
-
 ## How it showed
 `a_log_does_not_wait_for_a_slower_follower_that_fails_and_the_flood_only_briefly` allows the log 200 ms, and saw 203 when [pages began to share challenges](../cost-of-peers.md).
 It passed again after unrelated changes. Without shared challenges, and with its warm-up longer by up to 5 s, three of six runs saw 203 to 218 ms. So any change of timing can make it fail.
@@ -14,8 +12,8 @@ The scenario's disks take 20 MiB a second, and the log now needs the leader's ow
 `GroupLinks::reserve` bounds such reads to 1 MiB only once the disk has kept an operation waiting for 100 ms.
 
 ## Fix
-Not fixed. The bound should also hold while a log is being written. But `reserve` cannot tell an entry that must be read from a new one whose payload is at hand,
-and refusing a new one would make it a read.
+After a timeout the leader sends only the first missing entry, and the others once that is stored. Every fifth time it sends them all, since a full follower may have room only for later ones.
+That costs a follower which has lost several entries one more round trip.
 
 ## Test
-`known_issue_a_log_waits_while_the_leader_rereads_the_backlog_of_a_follower_that_has_failed` in `node/tests/scenarios/slower_followers.rs`.
+`a_log_does_not_wait_for_reads_of_the_backlog_of_a_follower_that_has_failed` in `node/tests/scenarios/slower_followers.rs`, which was the expected failure.

@@ -3,11 +3,11 @@
 mod copy;
 
 use parvol_consensus::{
-    Admission, Asked, Body, ChunkStatus, Demand, Effect, Expected, Group, HardState, IndexSet, Links,
-    Message, Recovered, RollCall, Room, Round, Settings,
+    Action, Admission, Asked, Body, ChunkStatus, Demand, Effect, Expected, FORK_GAP_SLOTS, Group, HardState,
+    IndexSet, Links, Message, Recovered, RollCall, Room, Round, Settings,
 };
 use parvol_types::limits::{SECTOR_BYTES, space_for_entry};
-use parvol_types::request::{Outcome, RequestError};
+use parvol_types::request::{Op, Outcome, RequestError};
 use parvol_types::vouch::era;
 use parvol_types::{EntryId, Incarnation, Index, NodeId, Range, ReplicaId, Term};
 
@@ -65,6 +65,7 @@ pub struct Beliefs {
     pub gone: u64,
     /// Whether its disk tells each sector's own stamp. A real one may tell a neighbour's.
     pub has_exact_stamps: bool,
+    pub loses_the_silent: bool,
 }
 
 /// How many payloads this much reserved space stands for. A trim takes no space here.
@@ -97,7 +98,7 @@ impl Links for Beliefs {
     fn is_lost(&mut self, node: NodeId, call: RollCall) -> bool {
         !self.is_up(node)
             || self.gone >> node.0 & 1 == 1
-            || self.clock >= Some(call.began + LOST_AFTER_TIMEOUTS)
+            || self.loses_the_silent && self.clock >= Some(call.began + LOST_AFTER_TIMEOUTS)
     }
 
     fn is_up(&self, node: NodeId) -> bool {
@@ -343,22 +344,19 @@ impl Host {
                 if message.entry().is_some_and(|entry| entry.payload_bytes() > 0)
                     && !self.disk.has_room_for(payload, 0) => {}
             Packet::Message(message, payload) => {
-                process.arrived.extend(message.entry().map(|entry| (entry.id, payload)));
+                // The group gives an adopted entry another id, and two branches have different payloads under one id.
+                let is_adoption = matches!(message.body, Body::Adopt(..));
+                let id = message.entry().map(|entry| if is_adoption { EntryId::default() } else { entry.id });
+                if process.arrived.iter().any(|&(other, its)| Some(other) == id && its != payload) {
+                    process.carry_out_effects(&mut self.disk, out);
+                }
+                process.arrived.extend(id.map(|id| (id, payload)));
                 let was_untrusted = process.group.is_untrusted();
-                let (is_reset, before) =
-                    (matches!(message.body, Body::Reset(_) | Body::Supersede(_)), process.group.identity());
-                let is_fork = matches!(message.body, Body::Supersede(_));
-                out.sights.note(Sight::Fork, is_fork);
+                let (is_reset, before) = (matches!(message.body, Body::Reset(_)), process.group.identity());
                 process.group.handle_message(from, message, &process.links);
                 out.sights.note(Sight::Readmitted, was_untrusted && !process.group.is_untrusted());
                 if is_reset && process.group.identity().incarnation != before.incarnation {
                     out.sights.note(Sight::Reset, true);
-                    // Bug 704: this erasure has no guard, so it counts as a part of the restore that caused the fork.
-                    if is_fork {
-                        self.forgotten.extend(self.disk.live.records.keys());
-                        self.forgotten_through =
-                            self.forgotten_through.max(self.disk.live.complete_through());
-                    }
                     (self.forgetful, self.lost_its_blocks) = (true, true);
                 }
             }
@@ -510,6 +508,7 @@ impl Process {
                 }
                 Effect::Deposed => (self.waiting, self.reads, self.outgoing) = Default::default(),
                 Effect::SetBack => {}
+                Effect::Overtook => out.sights.note(Sight::Overtook, true),
                 effect => match self.change_for(disk, effect, serving, out) {
                     Ok(change) => disk.write(change),
                     Err(id) => out.events.push(Event::Missing(id)),
@@ -539,13 +538,24 @@ impl Process {
             Effect::Store { entry, range, stamp } => put(records.get(&entry).ok_or(entry)?, range, stamp),
             Effect::Erase => Change::Put(crate::sectors(0, blocks.len() as u64), Block::default()),
             Effect::Zero { range, stamp } => {
-                let in_slot = records.values().find(|record| record.entry.id.index == stamp);
+                // An adopted entry may share its slot with another, and the repair of a fork moves its stamp into the gap.
+                let is_it = |it: &&Shared<Record>| matches!(it.entry.action, Action::Command(_, Op::Zero(its), _) if its == range);
+                let in_slot = records
+                    .values()
+                    .filter(is_it)
+                    .find(|record| record.entry.id.index.0 % FORK_GAP_SLOTS == stamp.0 % FORK_GAP_SLOTS);
                 put(in_slot.ok_or(EntryId { index: stamp, term: Term(0) })?, range, stamp)
             }
             Effect::Append(entry) => {
                 let id = entry.id;
                 out.sights.note(Sight::Repaired, records.get(&id).is_some_and(|record| record.damaged));
-                let in_slot = self.arrived.iter().filter(|(other, _)| other.index == id.index);
+                let is_adopted = id.term == Term(0);
+                out.sights.note(Sight::Adopted, is_adopted);
+                let is_it = |other: &EntryId| {
+                    other.index == id.index && (!is_adopted || *other == id)
+                        || is_adopted && *other == EntryId::default()
+                };
+                let in_slot = self.arrived.iter().filter(|(other, _)| is_it(other));
                 let payload = in_slot.max_by_key(|(other, _)| *other == id).map(|arrived| arrived.1);
                 let payload = payload.or((entry.payload_bytes() == 0).then(WriteId::default)).ok_or(id)?;
                 Change::Append(Record { entry, payload, damaged: false })
@@ -569,6 +579,9 @@ impl Process {
 
     fn note_applied(&self, disk: &Disk, before: &IndexSet<Index>, out: &mut Outbox) {
         let (applied, term_history) = (self.group.applied(), &disk.live.state.term_history);
+        if applied.prefix().0 >= before.prefix().0 + FORK_GAP_SLOTS {
+            return;
+        }
         let mut after = term_history.base();
         while let Some(index) = applied.next_not_in(before, after) {
             out.sights.note(Sight::OutOfOrderApply, index > applied.prefix());

@@ -69,6 +69,8 @@ sights! {
     Mended: "a replica that may have diverged is mended, and keeps its data",
     NeedlessReset: "a replica is reset although no vouch has followed a rollback",
     Fork: "two replicas find that their logs have forked",
+    Adopted: "one branch of a fork adopts a command of another",
+    Overtook: "one branch of a fork overtakes the other",
     OutlastedTwoFaults: "a group serves with one host dead and another restarted",
 }
 

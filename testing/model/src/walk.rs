@@ -4,12 +4,14 @@
 //! bug that needs a long calm hides from a walk in which everything always goes wrong. Some seeds
 //! are storms, with more trouble than work, because other bugs need three failed elections in a row.
 
+mod forks;
+
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parvol_consensus::{Ordering, Settings};
 use parvol_types::Epoch;
-use parvol_types::limits::SECTOR_BYTES;
+use parvol_types::limits::{RETAIN_BYTES, RETAIN_ENTRIES, SECTOR_BYTES};
 use parvol_types::version::Level;
 use rand::distr::weighted::WeightedIndex;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -36,6 +38,10 @@ pub const LEVEL_1: u64 = 5_000_000_000;
 /// From this seed on, no disk is restored or damaged, and leaders often crash so that they must be mended. Every other
 /// four seeds are at level 1.
 pub const MENDING: u64 = 6_000_000_000;
+/// From this seed on, a peer misses a restore, and the log may fork. Replicas retain as many entries as those that ship.
+pub const FORKS: u64 = 7_000_000_000;
+/// From this seed on, they retain few. A fork may then never end (bug 1100).
+pub const FORKS_OF_SHORT_LOGS: u64 = 8_000_000_000;
 /// Such a walk tries the death of one host and the restart of others after this many turns.
 const TURNS_BETWEEN_TWO_FAULTS: u32 = 2_000;
 /// While a replica is log-only, such a walk tries the loss of each disk after this many turns.
@@ -112,7 +118,11 @@ const RESTORES: &[(u32, Act)] = &[
 
 /// A seed below [`VOUCHING`] with the same kind of space.
 fn kind_of_space(seed: u64) -> u64 {
-    if seed < VOUCHING { seed } else { [0, 0, SHORT_OF_SPACE, ONE_SMALL_DISK][seed as usize % 4] }
+    match seed {
+        ..VOUCHING => seed,
+        VOUCHING..FORKS => [0, 0, SHORT_OF_SPACE, ONE_SMALL_DISK][seed as usize % 4],
+        FORKS.. => 0,
+    }
 }
 
 /// How a walk ended.
@@ -204,8 +214,14 @@ impl Walk {
             }
             setup.capacities[small] = capacity;
         }
-        if seed >= LEVEL_1 && (seed < MENDING || seed % 8 < 4) {
+        if (LEVEL_1..FORKS).contains(&seed) && (seed < MENDING || seed % 8 < 4) {
             setup.settings.level = Level::OLDEST;
+        }
+
+        // A slot of a forked log names no single entry, so only answers, copies of writes and final disks are judged.
+        setup.black_box = seed >= FORKS;
+        if (FORKS..FORKS_OF_SHORT_LOGS).contains(&seed) {
+            (setup.settings.retain_entries, setup.settings.retain_bytes) = (RETAIN_ENTRIES, RETAIN_BYTES);
         }
         adjust(&mut setup);
         let mut world = World::new(setup);
@@ -218,6 +234,7 @@ impl Walk {
         if seed >= ROLL_CALLS {
             world.call_rolls();
         }
+        world.may_fork = seed >= FORKS;
         Self {
             seed,
             random,
@@ -235,7 +252,7 @@ impl Walk {
     /// Walks, then heals.
     pub fn run(mut self) -> Walked {
         let violation = self.wander().and_then(|()| self.world.heal());
-        let has_forked = self.world.sights.contains(Sight::Fork);
+        let has_forked = self.seed < FORKS && self.world.sights.contains(Sight::Fork);
         let violation =
             Promise::Invariant.require(!has_forked, || "a false fork".into()).and(violation).err();
         if self.verbose {
@@ -253,6 +270,9 @@ impl Walk {
 
     /// Takes the walk's steps and leaves its faults unhealed.
     pub fn wander(&mut self) -> Result<(), Violation> {
+        if self.seed >= FORKS {
+            return self.wander_through_a_fork();
+        }
         let pace: u32 = [1, 1, 4, 16, 40][self.random.random_range(0..5)];
         if pace > 1 {
             self.load = [2, 8, IN_FLIGHT][self.random.random_range(0..3)];
@@ -377,6 +397,11 @@ impl Walk {
         if in_flight >= self.load {
             return Ok(());
         }
+        let job = self.any_write();
+        self.issue(job)
+    }
+
+    fn any_write(&mut self) -> Job {
         let chunk = self.world.setup.settings.chunk_bytes / SECTOR_BYTES;
         let volume = chunk * self.world.setup.chunks as u64;
         // The end of the first chunk is hot, which makes both overlaps and cross-chunk writes.
@@ -384,7 +409,7 @@ impl Walk {
         let first = if self.random.random_bool(0.2) { chunk - 1 - first % 3 } else { first };
         let count = self.random.random_range(1..=3).min(volume - first);
         let zeroes = self.random.random_bool(0.1) && (first >= chunk || first + count <= chunk);
-        self.issue(if zeroes { Job::Zero } else { Job::Write }(sectors(first, count)))
+        (if zeroes { Job::Zero } else { Job::Write })(sectors(first, count))
     }
 
     /// A trim of any length in the first chunk, which stalled writes do not hold back.

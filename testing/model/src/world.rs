@@ -191,6 +191,9 @@ pub struct World {
     /// Whether replicas compare their logs.
     calls_rolls: bool,
     has_exact_stamps: bool,
+    /// Whether a peer may miss a restore. A silent host is then never lost, and an unheard request names what its owner
+    /// has been answered, as each does that a gateway sends.
+    pub(crate) may_fork: bool,
     pub(crate) sights: Sights,
 }
 
@@ -229,6 +232,7 @@ impl World {
             batching: false,
             calls_rolls: false,
             has_exact_stamps: false,
+            may_fork: false,
             sights: Sights::default(),
         };
         (0..chunks * REPLICAS).for_each(|host| world.add_host(host / REPLICAS));
@@ -366,16 +370,7 @@ impl World {
                 let host = &mut *self.hosts[at];
                 host.snapshot = host.process.clone().map(|process| Shared::new((host.disk.clone(), process)));
             }
-            Step::Resume(at) | Step::ResumeUnnoticed(at) => {
-                let writes_at_once = planted!(self.setup, WriteUnconfirmed);
-                let is_noticed = step == Step::Resume(at) && !planted!(self.setup, UntrustedVotes);
-                return self.on_host(at, |host, out| {
-                    host.crash(out);
-                    host.resume(out);
-                    host.is_unproved &= is_noticed;
-                    host.made_before_setback.take_if(|_| !is_noticed || writes_at_once);
-                });
-            }
+            Step::Resume(at) | Step::ResumeUnnoticed(at) => return self.resume(at, step == Step::Resume(at)),
             Step::StartClone(at, known_to) => return self.start_clone(at, known_to),
             Step::SwitchCopies => self.switch_copies(),
             Step::TellFloor(_)
@@ -401,7 +396,7 @@ impl World {
             Step::Submit(id, at) | Step::SubmitLate(id, at) | Step::SubmitUnheard(id, at) => {
                 let (request, heard) =
                     (self.owners.requests[id].clone(), step != Step::SubmitUnheard(id, at));
-                let is_fresh = step == Step::Submit(id, at);
+                let is_fresh = step == Step::Submit(id, at) || self.may_fork && !heard;
                 let expected =
                     if is_fresh { self.expected(request.epoch, request.chunk) } else { Expected::default() };
                 return self.on_host(at, |host, out| host.submit(&request, &expected, heard, out));
@@ -419,6 +414,21 @@ impl World {
             _ => return self.prompt(step),
         }
         Ok(())
+    }
+
+    fn resume(&mut self, at: HostId, is_noticed: bool) -> Result<(), Violation> {
+        let writes_at_once = planted!(self.setup, WriteUnconfirmed);
+        let is_noticed = is_noticed && !planted!(self.setup, UntrustedVotes);
+        // Some connection is out of step, and breaks in the end.
+        if self.may_fork {
+            self.hosts.iter_mut().for_each(|host| host.unannounced = true);
+        }
+        self.on_host(at, |host, out| {
+            host.crash(out);
+            host.resume(out);
+            host.is_unproved &= is_noticed;
+            host.made_before_setback.take_if(|_| !is_noticed || writes_at_once);
+        })
     }
 
     fn read(
@@ -518,7 +528,7 @@ impl World {
         let gone = present.fold(u64::MAX, |gone, host| gone & !(1 << host.id.node.0));
         if let Some(process) = &mut self.hosts[at].process {
             process.links.clock.get_or_insert(0);
-            process.links.gone = gone;
+            (process.links.gone, process.links.loses_the_silent) = (gone, !self.may_fork);
         }
     }
 

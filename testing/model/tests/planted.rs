@@ -9,6 +9,10 @@ use parvol_model::{Promise, Setup, Violation, threads};
 fn plant(setup: &mut Setup, fault: Fault, promise: Promise) {
     setup.settings.planted = Some(fault);
     // Only these two checks look inside replicas. Without them, harm must reach an owner to count.
+    // A merge's check of preconditions stands behind these two rules.
+    if matches!(fault, Fault::NoSeal | Fault::RetryOverSuccessor) {
+        setup.settings.also_planted = &[Fault::MergeAnyBranches];
+    }
     setup.black_box = !matches!(promise, Promise::Durable | Promise::Ordered);
 }
 

@@ -2,9 +2,13 @@
 
 use parvol_model::search::quick;
 use parvol_model::walk::{
-    LEVEL_1, MENDING, ONE_SMALL_DISK, ROLL_CALLS, SHORT_OF_SPACE, VOUCHING, Walk, walk_all,
+    FORKS, FORKS_OF_SHORT_LOGS, LEVEL_1, MENDING, ONE_SMALL_DISK, ROLL_CALLS, SHORT_OF_SPACE, VOUCHING, Walk,
+    walk_all,
 };
-use parvol_model::{Sight, threads};
+use parvol_model::{Promise, Sight, threads};
+
+/// Bug 1104.
+const FAILING_FORKS: [u64; 4] = [FORKS + 4_237, FORKS + 4_617, FORKS + 5_103, FORKS + 8_212];
 
 #[test]
 fn no_run_within_the_bounds_breaks_a_promise() {
@@ -25,14 +29,15 @@ fn no_random_walk_breaks_a_promise() {
         VOUCHING..VOUCHING + 1_000,
         ROLL_CALLS..ROLL_CALLS + 1_000,
     ];
-    let walks = seeds.map(walk).concat();
+    let mut walks = seeds.map(walk).concat();
+    let forks = walk_all(FORKS..FORKS + 10_000, threads(), |_| {}, |_| false);
+    walks.extend(forks.into_iter().filter(|walk| !FAILING_FORKS.contains(&walk.seed)));
     for walk in &walks {
         let replay = format!("cargo run --package parvol-model --example walk {}", walk.seed);
         assert_eq!(walk.violation, None, "`{replay}` prints every step");
     }
     // A needless reset takes a mend that fails, which few walks have.
-    // No walk may have a fork.
-    for &sight in Sight::ALL.iter().filter(|sight| ![Sight::NeedlessReset, Sight::Fork].contains(sight)) {
+    for &sight in Sight::ALL.iter().filter(|sight| **sight != Sight::NeedlessReset) {
         assert!(walks.iter().any(|walk| walk.sights.contains(sight)), "never reached: {}", sight.text());
     }
 }
@@ -59,4 +64,21 @@ fn known_issue_no_walk_at_level_1_or_with_many_mends_stalls() {
         stalled.push(walk.seed);
     }
     assert!(stalled.is_empty(), "these walks stall: {stalled:?}");
+}
+
+#[test]
+fn a_fork_of_short_logs_loses_nothing_and_seldom_stalls() {
+    let walks = walk_all(FORKS_OF_SHORT_LOGS..FORKS_OF_SHORT_LOGS + 10_000, threads(), |_| {}, |_| false);
+    let failed: Vec<_> =
+        walks.iter().filter_map(|walk| Some((walk.seed, walk.violation.as_ref()?))).collect();
+    assert!(failed.iter().all(|it| it.1.promise == Promise::Live), "{failed:?}");
+    assert!(failed.len() <= 15, "bug 1100 has become common: {failed:?}");
+}
+
+#[test]
+#[should_panic(expected = "4 walks fail")]
+fn known_issue_some_walks_through_a_fork_fail() {
+    let walks = FAILING_FORKS.map(|seed| Walk::new(seed, |_| {}).run());
+    let failed = walks.iter().filter(|walk| walk.violation.is_some()).count();
+    assert!(failed == 0, "{failed} walks fail");
 }

@@ -13,14 +13,6 @@ use crate::{Fault, Simulation, Violation};
 
 /// Long enough for dead connections to be replaced, and for an election after that.
 const A_WHILE: Duration = Duration::from_secs(10);
-const RIVALS: &str = "one of two rival branches to give way (bug 270)";
-
-impl Violation {
-    /// Whether the audit after such a restore has stalled on open bug 270. About one in 200 does.
-    pub fn is_stall_of_rival_branches(&self) -> bool {
-        matches!(self, Self::Stuck { awaited: RIVALS, .. })
-    }
-}
 
 impl Simulation {
     /// Plays one in a healthy cluster, then heals it and audits.
@@ -58,19 +50,7 @@ impl Simulation {
         count("restores that a peer did not notice", 1);
         self.heal()?;
         self.run_for(A_WHILE)?;
-        self.audit().map_err(|violation| match violation {
-            Violation::Stuck { state, .. } if self.has_rival_branches() => {
-                Violation::Stuck { awaited: RIVALS, state }
-            }
-            other => other,
-        })
-    }
-
-    fn has_rival_branches(&self) -> bool {
-        self.groups().into_iter().any(|(chunk, replicas)| {
-            let groups = || replicas.iter().filter_map(|it| self.group(it.replica.node, chunk));
-            groups().any(|one| groups().any(|other| one.is_on_a_rival_branch_to(other)))
-        })
+        self.audit()
     }
 
     fn work_for_a_moment(&mut self, most: Duration) -> Result<(), Violation> {

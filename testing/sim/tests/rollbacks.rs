@@ -42,6 +42,7 @@ fn the_rule_that_trusts_a_witness_is_caught() {
 #[derive(Clone, Copy, Debug)]
 enum Mistake {
     Node(NodeFault),
+    NodeAlso(&'static [NodeFault]),
     Owner(OwnerFault),
     Manager(MetadataMistake),
 }
@@ -58,6 +59,7 @@ fn guards<const NODES: usize>(
         for &mistake in mistakes {
             match mistake {
                 Mistake::Node(fault) => plan.node.group.planted = Some(fault),
+                Mistake::NodeAlso(faults) => plan.node.group.also_planted = faults,
                 Mistake::Owner(fault) => plan.owner_mistake = Some(fault),
                 Mistake::Manager(mistake) => plan.metadata_mistake = Some(mistake),
             }
@@ -294,11 +296,14 @@ fn an_answer_that_comes_after_the_vouch_does_not_count() {
 
 #[test]
 fn a_replica_that_applied_a_dropped_write_is_reset() {
-    guards(&[Mistake::Node(NodeFault::JoinDespiteDivergence)], |cluster, nodes| {
-        drop_an_applied_write(cluster, nodes)?;
-        take_over(cluster)?;
-        heal_and_audit(cluster)
-    });
+    guards(
+        &[Mistake::Node(NodeFault::JoinDespiteDivergence), Mistake::NodeAlso(NodeFault::NO_FORK_REPAIR)],
+        |cluster, nodes| {
+            drop_an_applied_write(cluster, nodes)?;
+            take_over(cluster)?;
+            heal_and_audit(cluster)
+        },
+    );
 }
 
 /// The first owner reaches no node while a second one attaches and writes, and B forgets that.
@@ -600,8 +605,7 @@ fn restores_that_a_peer_does_not_notice_give_no_wrong_answer() {
         soak(plans, 4, |soak| planted.is_none() || soak.failed.iter().all(|it| !it.1.is_wrong_answer()))
     };
     let played = play(None, 200);
-    played.failed.iter().for_each(|failed| assert!(failed.1.is_stall_of_rival_branches(), "{failed}"));
-    assert!(played.failed.len() <= 5, "bug 270 has become common");
+    assert!(played.failed.is_empty(), "{}", played.failed[0]);
     for fault in [NodeFault::FenceWithoutRollCall, NodeFault::IgnoreForks] {
         assert!(
             play(Some(fault), 1000).failed.iter().any(|it| it.1.is_wrong_answer()),
@@ -648,10 +652,10 @@ fn a_resync_replaces_what_a_follower_applied_on_a_forgotten_branch() -> Outcome 
 
 /// Bug 284. A is resumed at once to before a takeover. The old owner's writes then take the slots of the fence and those
 /// after it, and reach the followers on connections that the first life did not use.
-fn write_behind_a_forgotten_fence(planted: Option<NodeFault>) -> Outcome {
+fn write_behind_a_forgotten_fence(planted: &'static [NodeFault]) -> Outcome {
     for (seed, is_c_slow, is_b_lost) in (0..16).map(|n| (n / 4, n % 2 == 1, n % 4 >= 2)) {
         let mut plan = Plan { faults: vec![Fault::RestoreMemory], ..Plan::plain(seed) };
-        (plan.workload.kinds, plan.node.group.planted) = ([100, 0, 0, 0], planted);
+        (plan.workload.kinds, plan.node.group.also_planted) = ([100, 0, 0, 0], planted);
         let (mut cluster, [a, b, c]) = start(plan)?;
         (0..4).try_for_each(|_| write(&mut cluster, PAGE))?;
         cluster.burst(40);
@@ -675,15 +679,20 @@ fn write_behind_a_forgotten_fence(planted: Option<NodeFault>) -> Outcome {
 
 #[test]
 fn an_ack_for_a_leaders_first_life_commits_nothing_in_its_second() -> Outcome {
-    let planted = write_behind_a_forgotten_fence(Some(NodeFault::CountAcksBySlot));
+    let planted = write_behind_a_forgotten_fence(&[NodeFault::CountAcksBySlot, NodeFault::ChainNoEntries]);
     assert!(planted.is_err_and(|it| it.is_wrong_answer()));
-    write_behind_a_forgotten_fence(None)
+    write_behind_a_forgotten_fence(&[])
 }
 
 #[test]
 #[should_panic(expected = "commands that its owner did not send")]
 fn a_follower_that_stored_those_writes_would_apply_them_as_the_next_owners() {
-    write_behind_a_forgotten_fence(Some(NodeFault::AppendPastForgottenFence)).ok();
+    write_behind_a_forgotten_fence(&[
+        NodeFault::AppendPastForgottenFence,
+        NodeFault::ChainNoEntries,
+        NodeFault::MergeAnyBranches,
+    ])
+    .ok();
 }
 
 /// Bug 641.

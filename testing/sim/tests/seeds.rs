@@ -3,7 +3,7 @@
 use std::num::NonZero;
 use std::thread::available_parallelism;
 
-use parvol_sim::{Failed, Fault, PartialFailure, Plan, run, soak};
+use parvol_sim::{Fault, PartialFailure, Plan, run, soak};
 
 const SEEDS: u64 = 400;
 
@@ -77,10 +77,8 @@ fn threads() -> usize {
 
 #[test]
 fn the_fixed_seeds_keep_every_promise() {
-    let is_known = |failed: &Failed| failed.1.is_stall_of_rival_branches();
-    let soak = soak((0..SEEDS).map(Plan::draw), threads(), |soak| soak.failed.iter().all(is_known));
-    soak.failed.iter().for_each(|failed| assert!(is_known(failed), "{failed}"));
-    assert!(soak.failed.len() <= 2, "bug 270 has become common");
+    let soak = soak((0..SEEDS).map(Plan::draw), threads(), |soak| soak.failed.is_empty());
+    assert!(soak.failed.is_empty(), "{}", soak.failed[0]);
     for &what in MUST_REACH {
         assert!(soak.reached.get(what).is_some_and(|&times| times > 0), "never reached: {what}");
     }
@@ -112,8 +110,7 @@ fn mistakes_planted_in_the_protocol_are_caught() {
         LogOnlyServes,
     ] {
         let needs_full_disks = matches!(mistake, AdmitWithoutRoom | LogOnlyServes);
-        // Any failure counts, so the seeds that can stall on bug 270 are left out.
-        let is_wanted = |it: &Plan| !it.has_unnoticed_restore && it.is_short_of_space() == needs_full_disks;
+        let is_wanted = |it: &Plan| it.is_short_of_space() == needs_full_disks;
         let plans = (0..1500).map(Plan::draw).filter(is_wanted).map(|mut plan| {
             plan.node.group.planted = Some(mistake);
             plan

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::TrustId;
 use crate::format::Codec;
+use crate::{NodeId, TrustId};
 
 /// What the operator last said of a disk, which then had this trust id. The first two have the bytes of an `Option`,
 /// and the others need level 2.
@@ -32,13 +32,15 @@ impl OperatorsWord {
     }
 }
 
-/// What a replica has found out about lost writes. Neither is set below level 2.
+/// What a replica has found out about lost writes. None is set below level 2.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LossMarks {
     /// Since it last voted, it has dropped entries that it may have acknowledged.
     pub may_have_forgotten: bool,
     /// It has applied writes that its chunk has lost to a mistaken trust, and keeps them.
     pub has_lost_writes: bool,
+    /// A node whose replica is on another branch of a fork of the log. This is only reported, and not stored.
+    pub forked_from: Option<NodeId>,
 }
 
 impl LossMarks {

@@ -28,6 +28,10 @@ impl AppliedAhead {
         self.0.binary_search(&(slot, seq)).is_ok()
     }
 
+    pub(crate) fn commands(&self) -> impl Iterator<Item = Seq> {
+        self.0.iter().map(|&(_, seq)| seq)
+    }
+
     /// Forgets the slots that the applied prefix has reached. An empty list holds no memory.
     pub(crate) fn drop_through(&mut self, prefix: Index) {
         if self.0.back().is_some_and(|last| last.0 <= prefix) {

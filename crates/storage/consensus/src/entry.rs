@@ -42,6 +42,16 @@ impl Entry {
         }
     }
 
+    /// The number of its command, if it is one.
+    pub(crate) fn seq(&self) -> Option<Seq> {
+        if let Action::Command(seq, ..) = self.action { Some(seq) } else { None }
+    }
+
+    /// False if it was made for another owner, whose fence a hole may hide.
+    pub(crate) fn may_be_of(&self, owner: Epoch) -> bool {
+        self.preconditions.as_ref().is_none_or(|needs| needs.epoch == owner.number)
+    }
+
     /// Whether a group may take it.
     pub fn is_well_formed(&self, chunk_bytes: u64) -> bool {
         let action = match &self.action {

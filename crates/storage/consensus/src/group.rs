@@ -12,6 +12,7 @@ mod divergence;
 mod election;
 mod following;
 mod forgotten_moves;
+mod fork_repair;
 mod forks;
 mod full_rounds;
 mod in_transit;
@@ -23,6 +24,7 @@ mod membership;
 mod mending;
 mod merge;
 mod old_terms;
+mod overtaking;
 mod readmission;
 mod reads;
 mod redundancy;
@@ -44,8 +46,10 @@ use parvol_types::version::Level;
 use parvol_types::{EntryId, Incarnation, Index, NodeId, ReplicaId, SnapshotId, Term};
 
 use self::following::Follower;
+use self::fork_repair::ForkRepair;
 use self::leadership::Leader;
 use self::merge::Candidate;
+pub use self::overtaking::FORK_GAP_SLOTS;
 use self::roll_call::Roll;
 use self::stalled_peers::FailedCandidacy;
 use self::succession::Waiver;
@@ -102,8 +106,11 @@ pub struct Group {
     waiver: Option<Box<Waiver>>,
     vouch: Option<Box<Vouch>>,
     roll: Roll,
+    fork_repair: Option<Box<ForkRepair>>,
     /// Every voter has had the same entries through this slot.
     unforked_through: Index,
+    /// The checkpoint of the last resync that it finished, and the term of that leader.
+    last_resync: EntryId,
     /// Urgent saves in flight. No vote, request for one, or ack leaves until they are done.
     unsaved: u32,
     /// The applied prefix in the last save, and the payload applied since.
@@ -149,7 +156,9 @@ impl Group {
             waiver: None,
             vouch: None,
             roll: Roll::default(),
+            fork_repair: None,
             unforked_through: state.unforked_through.unwrap_or(state.base),
+            last_resync: EntryId::default(),
             unsaved: 0,
             saved_index: state.checkpoint.index,
             unsaved_bytes: 0,
@@ -176,9 +185,10 @@ impl Group {
             Body::PreVoteReply(voter) => self.on_pre_vote_reply(from, term, voter),
             Body::Compare(question, theirs) => self.on_compare(from, question, &theirs),
             Body::CompareReply(question, theirs) => {
-                self.on_compare_reply(from, question, theirs.map(|it| *it))
+                self.on_compare_reply((from, term), question, theirs.map(|it| *it))
             }
-            Body::Supersede(supersede) => self.on_supersede(from, *supersede),
+            Body::Adopt(owner, entry) => self.on_adopt(owner, entry),
+            Body::Supersede(_) => {}
             Body::RequestVote(request_vote) if term > self.term => {
                 self.on_request_vote(from, term, request_vote)
             }
@@ -222,7 +232,7 @@ impl Group {
             Body::TimeoutNowReply => self.on_successor_standing(from),
             Body::PreVote(_) | Body::PreVoteReply(_) | Body::RequestVote(_) | Body::Stale | Body::Trusted => {
             }
-            Body::Compare(..) | Body::CompareReply(..) | Body::Supersede(_) => {}
+            Body::Compare(..) | Body::CompareReply(..) | Body::Adopt(..) | Body::Supersede(_) => {}
         }
     }
 
@@ -273,6 +283,7 @@ impl Group {
     pub fn handle_timeout(&mut self, links: &impl Links) {
         self.withdrawn = self.withdrawn.saturating_sub(1);
         self.roll.repeat(None);
+        self.fork_repair.iter_mut().for_each(|repair| repair.repeat());
         self.note_failed_candidacy(links);
         match &self.role {
             Role::Follower(follower) if follower.leader.is_some() && !follower.doubting => self.wake(),
@@ -291,6 +302,7 @@ impl Group {
         self.advance_follower(links);
         self.advance_comparisons(links);
         self.advance_candidate(links);
+        self.advance_fork_repair(links);
         self.advance_leader(links);
         self.take_effects(effects);
         if self.log.base == self.log.accepted.known.last() {

@@ -36,7 +36,7 @@ pub use chunk_state::{Checkpoint, ChunkState, Intent};
 pub use command_digest::CommandDigest;
 pub use effect::{Admission, Asked, Demand, Effect, HardState, Links, Occasion, RollCall, Room, Timer};
 pub use entry::{Action, Entry};
-pub use group::{Group, Recovered};
+pub use group::{FORK_GAP_SLOTS, Group, Recovered};
 pub use log_summary::{Commands, LogSummary, SharedEntries};
 pub use look_behind::LookBehind;
 pub use members::Members;

@@ -120,6 +120,12 @@ impl Log {
             .filter(|entry| self.accepted.term_history.keeps(entry.id))
     }
 
+    /// The entries that it has been sent from other branches of a fork. They have term 0, and so fill no slot.
+    pub fn adopted(&self) -> impl Iterator<Item = &Entry> {
+        let from = EntryId { index: self.base.next(), ..EntryId::default() };
+        self.entries.iter_from(from).filter(|(id, _)| id.term == Term(0)).map(|(_, (entry, _))| entry)
+    }
+
     /// The checksum of one term's entries in those of these slots that come after `after`.
     pub fn checksum(&self, term: Term, slots: &IndexSet<Index>, after: Index) -> u64 {
         let from = EntryId { index: Index(after.0.saturating_add(1)), ..EntryId::default() };
@@ -283,6 +289,13 @@ impl Log {
         let orphan =
             |id: &EntryId| id.index > self.base && !(term_history.keeps(*id) && known.contains(id.index));
         self.remove(self.entries.keys().copied().filter(orphan).collect(), effects);
+    }
+
+    /// Releases an entry of another branch of a fork, which would pass for this one because it has the same id.
+    pub fn release_rival_of(&mut self, entry: &Entry, effects: &mut Vec<Effect>) {
+        if self.entries.get(&entry.id).is_some_and(|(held, _)| held.action != entry.action) {
+            self.remove(vec![entry.id], effects);
+        }
     }
 
     /// Releases every entry.

@@ -15,7 +15,7 @@ pub struct LogSummary {
     pub position: LogPosition,
     /// False while a resync has filled some of its slots from another term history.
     pub is_comparable: bool,
-    /// Whether it has led that term, and has run since.
+    /// Whether it has led that term, and has run since. Only 0.2.0 reads this.
     pub has_led: bool,
     /// Whether it is letting others stand.
     pub has_withdrawn: bool,
@@ -75,15 +75,9 @@ impl SharedEntries {
 }
 
 impl LogSummary {
-    /// Whether it has a later owner, or a command of each number that the other replica has.
-    fn covers(&self, other: &Self) -> bool {
-        self.kept.epoch > other.held.epoch || self.kept.includes(&other.held)
-    }
-
-    /// Whether its branch is the one to keep. At most one of two replicas finds that.
-    pub(crate) fn outranks(&self, other: &Self, has_higher_id: bool) -> bool {
-        self.covers(other)
-            && (!other.covers(self) || (self.has_led, has_higher_id) > (other.has_led, !has_higher_id))
+    /// Whether the two should fill their slots alike.
+    pub(crate) fn is_comparable_with(&self, other: &Self) -> bool {
+        self.is_comparable && other.is_comparable && self.position.term_history == other.position.term_history
     }
 
     pub(crate) fn is_well_formed(&self, term: Term) -> bool {

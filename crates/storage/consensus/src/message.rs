@@ -71,10 +71,12 @@ pub enum Body {
     Compare(Question, Box<Comparison>),
     /// This is mine. A host that does not have the replica answers with none.
     CompareReply(Question, Option<Box<Comparison>>),
-    /// Our logs have forked, and mine has all your commands. Drop yours.
+    /// From 0.2.0: our logs have forked, so drop yours. It is ignored, since that could leave one copy.
     Supersede(Box<Supersede>),
     /// Since level 2, in place of `Diverged`. If either follows an ack that says `Joining`, a resync would remove the doubt.
     DivergedHolding(Voter, Holding),
+    /// Since level 2: the log has forked, and yours lacks this command of this owner. It changes nobody's term.
+    Adopt(Epoch, Entry),
 }
 
 /// What a follower that has diverged holds of its leader's term history.
@@ -105,7 +107,7 @@ pub struct Question {
 pub struct Comparison {
     /// The sender's.
     pub summary: LogSummary,
-    /// Whether the sender has seen that the two fill a slot differently.
+    /// Whether the sender has seen that the two fill a slot differently. In a question, the other may be a third replica.
     pub has_forked: bool,
     /// In a reply: the entries that both have.
     pub shared: Option<SharedEntries>,
@@ -113,7 +115,7 @@ pub struct Comparison {
     pub acknowledged: Option<(Incarnation, IndexSet<Index>)>,
 }
 
-/// What takes the place of a log that has forked.
+/// What 0.2.0 puts in the place of a log that has forked.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Supersede {
     /// Where the receiver starts again.
@@ -271,7 +273,7 @@ impl Message {
     /// The entry whose payload goes with this message.
     pub fn entry(&self) -> Option<&Entry> {
         match &self.body {
-            Body::Append(entry, _) | Body::FetchReply(entry) => Some(entry),
+            Body::Append(entry, _) | Body::FetchReply(entry) | Body::Adopt(_, entry) => Some(entry),
             _ => None,
         }
     }
@@ -287,7 +289,6 @@ impl Message {
                 }
                 Body::RequestVote(request_vote) => request_vote.log_position.term_history < self.term,
                 Body::Reset(reset) => reset.is_well_formed(chunk_bytes),
-                Body::Supersede(supersede) => supersede.reset.is_well_formed(chunk_bytes),
                 Body::Compare(_, it) | Body::CompareReply(_, Some(it)) => {
                     it.summary.is_well_formed(self.term)
                         && it.shared.as_ref().is_none_or(|it| it.base.0 <= MAX_COUNTER)

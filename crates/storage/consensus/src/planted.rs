@@ -127,8 +127,10 @@ pub enum Fault {
     ElectWithoutRollCall,
     /// Replicas do not notice that they fill a slot differently.
     IgnoreForks,
-    /// A replica gives up its branch of a fork for one that lacks some of its commands.
-    SupersedeAnyFork,
+    /// A replica overtakes the other branch of a fork with only its own commands.
+    OvertakeAnyFork,
+    /// A replica does not offer the other branch of a fork the commands that it lacks.
+    AdoptNothing,
     /// A merge keeps an entry whatever fills the slots before it.
     MergeAnyBranches,
     /// A resync leaves the blocks of applied entries as they are, although some voter never had those.
@@ -148,7 +150,8 @@ pub enum Fault {
 #[macro_export]
 macro_rules! planted {
     ($settings:expr, $fault:ident) => {
-        $settings.planted == Some($crate::Fault::$fault)
+        ($settings.planted == Some($crate::Fault::$fault)
+            || $settings.also_planted.contains(&$crate::Fault::$fault))
     };
 }
 
@@ -160,4 +163,11 @@ macro_rules! planted {
         let _ = &$settings;
         false
     }};
+}
+
+#[cfg(feature = "planted-faults")]
+impl Fault {
+    /// Together these remove every way to end a fork.
+    pub const NO_FORK_REPAIR: &[Self] =
+        &[Self::IgnoreForks, Self::ResyncAfterApplied, Self::ResyncOnlyLeadersChanges];
 }

@@ -42,6 +42,9 @@ pub struct Settings {
     /// The mistake to make.
     #[cfg(feature = "planted-faults")]
     pub planted: Option<crate::Fault>,
+    /// More mistakes, for a test whose first one does no harm while another rule stands behind it.
+    #[cfg(feature = "planted-faults")]
+    pub also_planted: &'static [crate::Fault],
 }
 
 impl Settings {
@@ -60,6 +63,8 @@ impl Settings {
             timeout: 3,
             #[cfg(feature = "planted-faults")]
             planted: None,
+            #[cfg(feature = "planted-faults")]
+            also_planted: &[],
         }
     }
 }

@@ -60,6 +60,7 @@ pub fn quick() -> Vec<Search> {
             Budget { cuts: 2, rollbacks: 1, metadata_rollbacks: 1, reads: 1, ..VOUCH },
         ),
         clone("clone", Budget { cuts: ANY, switches: 1, reads: 1, ..NONE }),
+        fork("fork", Budget { cuts: 2, elections: 1, ..NONE }),
         promotion("promotion", Budget { elections: 1, cuts: 1, losses: 1, delays: 1, ..NONE }),
         damage("damage", Budget { elections: 2, cuts: 2, damages: 1, ..NONE }),
         border("border", Budget { elections: 1, cuts: 2, ..NONE }),
@@ -232,6 +233,13 @@ fn setback(name: &'static str, script: &[Deed], budget: Budget) -> Search {
     }
 }
 
+/// Any writes reach each life of a leader, in any order, and no peer notices its restore.
+fn fork(name: &'static str, budget: Budget) -> Search {
+    let mut search = search(name, &[], budget, &[Sight::Fork, Sight::Adopted, Sight::Overtook]);
+    (search.opening, search.setup.black_box) = (image_the_leader, true);
+    search
+}
+
 /// A host and its clone both run, through a write and a takeover.
 fn clone(name: &'static str, budget: Budget) -> Search {
     Search {
@@ -308,6 +316,19 @@ fn arm_the_owner(world: &mut World) -> Result<(), Violation> {
     world.distrust_every_start();
     world.step(Step::Check(Epoch::new(1), 0))?;
     world.drain()
+}
+
+/// Three writes are on their way when the image is taken.
+fn image_the_leader(world: &mut World) -> Result<(), Violation> {
+    world.call_rolls();
+    world.may_fork = true;
+    world.elect(1, 2, &[0, 1, 2])?;
+    world.elect(0, 3, &[0, 1, 2])?;
+    arm_the_owner(world)?;
+    world.step(Step::Snapshot(0))?;
+    [0, 1, 0]
+        .into_iter()
+        .try_for_each(|at| world.step(Step::Issue(Epoch::new(1), Job::Write(sectors(at, 1)))))
 }
 
 /// Host 2 leads with a clone of host 1. Host 0 and the original have heard nothing of that.

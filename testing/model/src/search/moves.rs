@@ -242,9 +242,9 @@ impl Game {
             );
         }
         for (id, at) in world.owners.unanswered().flat_map(|id| world.leaders(0).map(move |at| (id, at))) {
-            let has_vouched = !world.vouches().is_empty();
+            let is_late = !world.vouches().is_empty() || world.may_fork;
             prods.push((
-                if has_vouched { Prod::SubmitLate(id, at) } else { Prod::SubmitUnheard(id, at) },
+                if is_late { Prod::SubmitLate(id, at) } else { Prod::SubmitUnheard(id, at) },
                 Some(0),
             ));
         }
@@ -379,6 +379,7 @@ impl Turn<'_> {
             Prod::Backup(at) => (Some(&mut left.rollbacks), vec![Step::Backup(at)]),
             Prod::Restore(at) => (None, vec![Step::Restore(at), Step::Start(at), Step::Announce(at)]),
             Prod::Snapshot(at) => (Some(&mut left.setbacks), vec![Step::Snapshot(at)]),
+            Prod::SetBack(at) if world.may_fork => (None, vec![Step::ResumeUnnoticed(at)]),
             Prod::SetBack(at) => (None, vec![Step::Resume(at)]),
             Prod::Reopen(at) => (None, vec![Step::Start(at), Step::Announce(at)]),
             Prod::SwitchCopies => (Some(&mut left.switches), vec![Step::SwitchCopies]),

@@ -1,7 +1,7 @@
 //! Ends the faults, and demands that everything comes right by itself.
 
 use parvol_consensus::Action;
-use parvol_types::{Range, ReplicaId};
+use parvol_types::{Index, Range, ReplicaId};
 
 use super::{HostId, Step, World};
 use crate::{Promise, Violation};
@@ -257,8 +257,16 @@ impl World {
     }
 
     fn compare_disks(&self, chunk: usize, leader: HostId) -> Result<(), Violation> {
-        let contents =
-            |at: HostId| (&self.hosts[at].disk.live.blocks, &self.hosts[at].disk.live.state.checkpoint);
+        let contents = |at: HostId| {
+            let image = &self.hosts[at].disk.live;
+            let (mut blocks, mut checkpoint) = (image.blocks.clone(), image.state.checkpoint.clone());
+            // Two branches that have released the same commands need no repair, but recall other slots for them.
+            if self.may_fork {
+                blocks.iter_mut().for_each(|block| block.stamp = Index(0));
+                checkpoint.chunk_state.last_write = Index(0);
+            }
+            (blocks, checkpoint)
+        };
         self.hosts_of(chunk).into_iter().try_for_each(|at| {
             Promise::Final.require(contents(at) == contents(leader), || {
                 format!("the disks of hosts {at} and {leader} differ at rest")

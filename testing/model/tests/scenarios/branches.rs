@@ -1,6 +1,7 @@
 //! A is resumed and dies. B has entries of its first life and C of its second, in different slots (bugs 361 and 384).
 
-use parvol_model::{Job, Link, Promise, Step, World};
+use parvol_consensus::Body;
+use parvol_model::{Job, Link, Step, World};
 use parvol_types::Index;
 
 use super::restores::{FIRST, Run, attached, guards, restart, then};
@@ -51,9 +52,9 @@ guards!(MergeAnyBranches, Fresh, fn an_election_keeps_no_write_whose_predecessor
     fork(&mut world, &[Q, P, P].map(Job::Write), &[0], &[1, 2])?;
     elect_without_a(&mut world)?;
     assert!(serves(&world, B));
+    then(&mut world, &[Step::Submit(1, B), Step::Submit(2, B)], &[B, C])?;
 });
 
-/// When A returns, B cannot show that it has all of A's commands, so A is set aside and not rebuilt (bug 270).
 #[test]
 fn nor_if_that_other_has_been_released() -> Run {
     let elect = |world: &mut World| -> Run {
@@ -72,9 +73,8 @@ fn nor_if_that_other_has_been_released() -> Run {
     elect(&mut world)?;
     assert!(serves(&world, B));
     assert_eq!(world.blocks(B), [0, 1]);
-    assert_eq!(world.heal().expect_err("A is rebuilt").promise, Promise::Final);
+    world.heal()?;
     assert_eq!(world.blocks(B), [3, 1]);
-    assert!(world.group(B).unwrap().is_on_a_rival_branch_to(world.group(A).unwrap()));
     Ok(())
 }
 
@@ -96,8 +96,10 @@ fn assert_repeat_is_not_applied(first: Job, prepare: fn(&mut World, Job) -> Run)
     assert_eq!(world.blocks(B)[0], 2);
     elect_without_a(&mut world)?;
     assert_eq!(world.blocks(B)[0], 2, "the write is undone");
-    assert!(!serves(&world, B));
-    Ok(())
+    [C, B, C].into_iter().try_for_each(|at| then(&mut world, &[Step::Timeout(at)], &[B, C]))?;
+    assert!(serves(&world, B) || serves(&world, C));
+    assert_eq!([B, C].map(|at| world.blocks(at)[0]), [2, 2], "the write is undone");
+    world.heal()
 }
 
 /// Makes two tests of each preparation. Trims and write-zeroes are the same command.
@@ -143,11 +145,13 @@ fn after_a_restart(world: &mut World, first: Job) -> Run {
     restart_b(world)
 }
 
-/// B fetches the repeat in an election that waits.
+/// B fetches the repeat in an election, and restarts before it has repaired that.
 fn after_a_restart_with_the_repeat_in_the_log(world: &mut World, first: Job) -> Run {
     after_its_release(world, first)?;
-    elect_without_a(world)?;
-    assert!(world.group(B).unwrap().holds(Index(3)));
+    then(world, &[Step::Crash(A), Step::Link(B, A, Link::Down), Step::Link(C, A, Link::Down)], &[])?;
+    world.step(Step::Stand(B, world.group(B).unwrap().term().next()))?;
+    world.run_if(|it| !matches!(it.body(), Some(Body::Compare(_, it)) if it.has_forked))?;
+    assert_eq!(world.group(B).unwrap().held_slots(), Index(3)..Index(4));
     restart_b(world)
 }
 
@@ -194,6 +198,7 @@ fn but_not_one_that_a_later_entry_overwrites() -> Run {
     world.step(Step::Submit(2, A))?;
     world.run_if(|it| it.to == C && carries(it, 3))?;
     elect_without_a(&mut world)?;
-    assert!(world.group(B).unwrap().holds(Index(3)) && !serves(&world, B));
-    Ok(())
+    assert!(world.sights().contains(parvol_model::Sight::Overtook));
+    assert_eq!([B, C].map(|at| world.blocks(at)), [[3, 0]; 2]);
+    world.heal()
 }

@@ -40,10 +40,13 @@ guards!(ChainNoEntries, Fresh, fn a_follower_with_entries_of_both_lives_does_not
     read(&mut world, FIRST, &ALL)?;
 });
 
-guards!(ChainNoEntries, Fresh, fn nor_are_the_others_rebuilt_from_it(world) {
+#[test]
+fn nor_are_the_others_rebuilt_from_it() -> Run {
+    let mut world = attached(|_| {})?;
     give_b_entries_of_both_lives(&mut world)?;
     then(&mut world, &[Step::Announce(B)], &ALL)?;
-});
+    world.heal()
+}
 
 /// B applies Q from slot 1, where A's second life has P. Then both release their entries.
 fn release_both_branches(world: &mut World) -> Run {
@@ -87,9 +90,7 @@ fn a_branch_is_not_given_up_for_other_commands_of_the_same_numbers() -> Run {
 /// Delivers the comparisons between A and B and what follows from them, while no disk syncs.
 fn compare_without_syncing(world: &mut World) -> Run {
     let is_due = |it: &Envelope| {
-        it.from != C
-            && it.to != C
-            && matches!(it.body(), Some(Body::Compare(..) | Body::CompareReply(..) | Body::Supersede(_)))
+        it.from != C && it.to != C && matches!(it.body(), Some(Body::Compare(..) | Body::CompareReply(..)))
     };
     world.step(Step::Announce(B))?;
     loop {
@@ -105,26 +106,26 @@ fn nor_for_commands_that_a_power_cut_can_take() -> Run {
     world.step(Step::SubmitLate(0, A))?;
     compare_without_syncing(&mut world)?;
     then(&mut world, &[Step::Crash(A)], &[])?;
-    world.step(Step::TakeOver)?;
-    assert_eq!(world.heal().err().map(|it| it.promise), Some(Promise::Live));
     assert!(world.group(B).is_some_and(|it| !it.is_log_only()));
+    world.step(Step::TakeOver)?;
+    world.heal()?;
+    assert_eq!(ALL.map(|at| world.blocks(at)), [[1, 2]; 3]);
     Ok(())
 }
 
 #[test]
-fn two_replicas_do_not_supersede_each_other() -> Run {
+fn two_replicas_that_overtake_each_other_end_alike() -> Run {
     let mut world = attached(|_| {})?;
     lead_again(&mut world)?;
-    fork(&mut world, &[Step::Submit(0, A), Step::Submit(1, A)], &[Step::SubmitLate(1, A)])?;
-    let is_supersede = |it: &Envelope| matches!(it.body(), Some(Body::Supersede(_)));
+    fork(&mut world, &[Step::Submit(0, A)], &[Step::SubmitLate(1, A)])?;
     world.step(Step::Announce(B))?;
-    let mut late = world.run_if(|it| !is_supersede(it))?;
-    then(&mut world, &[Step::SubmitLate(0, A)], &[A])?;
-    world.step(Step::Announce(B))?;
-    late.extend(world.run_if(|it| it.to != C && !is_supersede(it))?);
-    assert!([A, B].iter().all(|&to| late.iter().any(|it| it.to == to && is_supersede(it))));
-    late.into_iter().filter(is_supersede).for_each(|it| world.post(it));
-    world.run_among(&[A, B])?;
+    let is_adoption = |it: &Envelope| matches!(it.body(), Some(Body::Adopt(..)));
+    world.run_if(|it| !is_adoption(it))?;
+    world.step(Step::Stand(B, parvol_types::Term(20)))?;
+    let late = world.run_if(|it| !is_adoption(it))?;
+    late.into_iter().for_each(|it| world.post(it));
+    world.run_if(is_adoption)?;
+    assert_eq!([A, B].map(|at| world.blocks(at)), [[1, 2]; 2], "only one has overtaken");
     world.step(Step::TakeOver)?;
     world.heal()
 }
@@ -141,7 +142,7 @@ guards!(MergeAnyBranches, Fresh, fn an_election_does_not_join_branches_that_shar
     world.run_if(|it| it.to == C && carries(it, 2))?;
     then(&mut world, &[Step::Crash(A), Step::Link(B, A, Link::Down), Step::Link(C, A, Link::Down)], &[])?;
     world.elect(B, 4, &[B, C])?;
-    world.heal()?;
+    then(&mut world, &[Step::Submit(1, B), Step::Submit(2, B)], &[B, C])?;
 });
 
 // B is lost at a takeover, and returns once the log is released.
@@ -154,3 +155,36 @@ guards!(ResyncOnlyLeadersChanges, Final, fn a_resync_removes_a_write_that_only_t
     read(&mut world, SECOND, &[A, C])?;
     then(&mut world, &[Step::Compact(A), Step::Link(A, B, Link::Up), Step::Announce(B)], &ALL)?;
 });
+
+/// Bug 1102. B has an answered write after a hole. The second life releases both slots, and A stands again.
+#[test]
+fn a_resync_does_not_drop_a_write_that_lies_after_a_hole() -> Run {
+    let mut world = attached(|setup| setup.black_box = true)?;
+    snapshot(&mut world, A)?;
+    then(&mut world, &[P, Q, P].map(|page| Step::Issue(FIRST, Job::Write(page))), &[])?;
+    (0..2).try_for_each(|id| world.step(Step::Submit(id, A)))?;
+    world.run_if(|it| it.to != C && !carries(it, 1))?;
+    assert!(world.is_answered(1));
+    then(&mut world, &[Step::ResumeUnnoticed(A), Step::SubmitLate(0, A), Step::SubmitLate(2, A)], &[A, C])?;
+    then(&mut world, &[Step::Compact(A), Step::Withdraw(A)], &[])?;
+    world.elect(A, 3, &ALL)?;
+    world.step(Step::TakeOver)?;
+    world.heal()
+}
+
+/// Bug 1101. One life takes a write, and the other its cancellation. Both release it.
+#[test]
+#[should_panic(expected = "Final")]
+fn known_issue_a_write_and_its_cancellation_on_two_branches_leave_replicas_that_differ() {
+    let mut world = attached(|setup| setup.black_box = true).unwrap();
+    snapshot(&mut world, A).unwrap();
+    then(&mut world, &[Step::Issue(FIRST, Job::Write(P)), Step::Cancel(0)], &[]).unwrap();
+    for (first, id, follower) in [(Step::Poll(A), 0, B), (Step::ResumeUnnoticed(A), 1, C)] {
+        for step in
+            [first, Step::SubmitUnheard(id, A), Step::Timeout(A), Step::Timeout(A), Step::Compact(follower)]
+        {
+            then(&mut world, &[step], &[A, follower]).unwrap();
+        }
+    }
+    world.step(Step::Announce(B)).and_then(|()| world.heal()).unwrap();
+}

@@ -1,6 +1,7 @@
 //! Restores with memory that C does not notice, while the third replica knows better (bugs 265 and 266).
 
 use parvol_model::{Job, Link, Setup, Sight, Step, World};
+use parvol_types::version::Level;
 
 use super::restores::{FIRST, Run, attached, guards, take_over, then, write};
 use super::{A, B, C, D, P, Q, carries, voters};
@@ -110,12 +111,12 @@ pub(super) fn fork(world: &mut World, first_life: &[Step], second_life: &[Step])
     then(world, second_life, &[A, C])
 }
 
-guards!(IgnoreForks, Final, fn a_follower_whose_commands_the_leader_has_in_other_slots_is_reset(world) {
+guards!(IgnoreForks, Final, fn a_follower_whose_commands_the_leader_has_in_other_slots_is_resynced(world) {
     fork(&mut world, &[Step::SubmitUnheard(0, A)], &[Step::Submit(1, A), Step::Submit(0, A)])?;
     then(&mut world, &[Step::Announce(B)], &ALL)?;
 });
 
-guards!(IgnoreForks, Fresh, fn both_others_are_reset_if_the_follower_has_more(world) {
+guards!(IgnoreForks, Fresh, fn both_others_are_resynced_if_the_follower_has_more(world) {
     fork(&mut world, &[Step::Submit(0, A), Step::Submit(1, A)], &[Step::SubmitLate(1, A)])?;
     then(&mut world, &[Step::Announce(B)], &ALL)?;
     world.elect(B, 9, &ALL)?;
@@ -123,17 +124,18 @@ guards!(IgnoreForks, Fresh, fn both_others_are_reset_if_the_follower_has_more(wo
     take_over(&mut world, 2, &ALL)?;
 });
 
-/// Bug 704.
+/// Bug 704. B has every command, and no resync gets through.
 #[test]
-#[should_panic(expected = "one complete replica is left")]
-fn known_issue_a_forked_replica_is_erased_although_one_other_holds_its_data() {
-    let mut world = super::restores::attached(|_| {}).unwrap();
-    fork(&mut world, &[Step::Submit(0, A), Step::Submit(1, A)], &[Step::SubmitLate(1, A)]).unwrap();
+fn no_replica_gives_its_data_up_for_a_branch_that_only_one_other_has() -> Run {
+    let mut world = attached(|_| {})?;
+    fork(&mut world, &[Step::Submit(0, A), Step::Submit(1, A)], &[Step::SubmitLate(1, A)])?;
     for step in [Step::Announce(B), Step::Stand(B, parvol_types::Term(9))] {
-        world.step(step).unwrap();
-        world.run_if(|it| it.body().is_some()).unwrap();
+        world.step(step)?;
+        world.run_if(|it| it.body().is_some())?;
     }
-    assert!(world.groups().filter(|it| !it.is_log_only()).count() > 1, "one complete replica is left");
+    assert!(world.groups().all(|it| !it.is_log_only()), "a replica was erased");
+    assert_eq!(world.blocks(A)[1], 2);
+    world.heal()
 }
 
 /// A stores a write of the first owner in the slot that has the second one's fence elsewhere, and restarts.
@@ -151,7 +153,7 @@ fn miss_a_fence(world: &mut World, meanwhile: &[Step]) -> Run {
     then(world, &[Step::SubmitLate(0, A)], &ALL)
 }
 
-guards!(IgnoreForks, Live, fn a_follower_that_has_a_write_in_place_of_a_fence_is_reset(world) {
+guards!(IgnoreForks, Live, fn a_follower_that_has_a_write_in_place_of_a_fence_is_resynced(world) {
     miss_a_fence(&mut world, &[])?;
 });
 
@@ -159,16 +161,32 @@ guards!(IgnoreForks, Live, fn so_it_is_if_the_leader_has_released_the_fence(worl
     miss_a_fence(&mut world, &[Step::Compact(B)])?;
 });
 
-/// Each branch has an answered write that the other lacks.
+/// Each branch has an answered write that the other lacks, and has released its entry for lack of room.
+fn release_rival_branches(world: &mut World) -> Run {
+    let answer_and_release = |world: &mut World, request, follower| {
+        let steps = [Step::SubmitLate(request, A), Step::Timeout(A), Step::Timeout(A)];
+        let mut steps = steps.into_iter().chain([A, follower].map(Step::Compact));
+        steps.try_for_each(|step| then(world, &[step], &[A, follower]))
+    };
+    snapshot(world, A)?;
+    then(world, &[P, Q].map(|page| Step::Issue(FIRST, Job::Write(page))), &[])?;
+    answer_and_release(world, 0, B)?;
+    world.step(Step::ResumeUnnoticed(A))?;
+    answer_and_release(world, 1, C)
+}
+
 fn find_rival_branches(world: &mut World) -> Run {
-    fork(world, &[Step::Submit(0, A)], &[Step::SubmitLate(1, A)])?;
+    release_rival_branches(world)?;
     then(world, &[Step::Announce(B)], &ALL)?;
     assert!(world.sights().contains(Sight::Fork));
     Ok(())
 }
 
+/// Each branch has an answered write that the other lacks. Then the next owner attaches.
 fn fork_both_ways(world: &mut World) -> Run {
-    find_rival_branches(world)?;
+    fork(world, &[Step::Submit(0, A)], &[Step::SubmitLate(1, A)])?;
+    assert!(world.is_answered(0) && world.is_answered(1));
+    then(world, &[Step::Announce(B)], &ALL)?;
     take_over(world, 2, &ALL)
 }
 
@@ -193,7 +211,7 @@ fn a_voter_on_a_rival_branch_is_replaced_only_once_a_later_owner_has_done_withou
 #[test]
 fn nor_is_it_removed_if_the_fork_is_found_after_its_successors_promotion() -> Run {
     let mut world = attached(|_| {})?;
-    fork(&mut world, &[Step::Submit(0, A)], &[Step::SubmitLate(1, A)])?;
+    release_rival_branches(&mut world)?;
     world.step(Step::Replace(B))?;
     let held = world.run_if(|it| it.to != B && !carries(it, 3))?;
     then(&mut world, &[Step::Announce(B)], &[A, B])?;
@@ -203,28 +221,53 @@ fn nor_is_it_removed_if_the_fork_is_found_after_its_successors_promotion() -> Ru
     Ok(())
 }
 
-#[test]
-fn neither_branch_is_given_up_if_each_has_a_command_of_its_own() -> Run {
-    #[cfg(feature = "planted-faults")]
-    {
-        let fault = Some(parvol_consensus::Fault::SupersedeAnyFork);
-        let mut world = attached(|setup| (setup.settings.planted, setup.black_box) = (fault, true))?;
-        let violation =
-            fork_both_ways(&mut world).and_then(|()| world.heal()).expect_err("the fault escaped");
-        assert_eq!(violation.promise, parvol_model::Promise::Fresh, "{violation}");
-    }
-    let mut world = attached(|_| {})?;
+guards!(OvertakeAnyFork, Fresh, fn neither_branch_is_given_up_if_each_has_a_command_of_its_own(world) {
     fork_both_ways(&mut world)?;
-    assert_eq!(world.heal().err().map(|it| it.promise).filter(|&it| it != parvol_model::Promise::Live), None);
-    assert_eq!(ALL.map(|at| world.blocks(at)[1]), [2, 0, 2]);
+});
+
+// Bug 270.
+guards!(AdoptNothing, Live, fn one_branch_adopts_the_command_of_the_other(world) {
+    fork_both_ways(&mut world)?;
+    world.heal()?;
+    assert_eq!(ALL.map(|at| world.blocks(at)), [[1, 2]; 3]);
+});
+
+#[test]
+fn two_replicas_join_their_branches_without_the_third() -> Run {
+    let mut world = attached(|_| {})?;
+    fork(&mut world, &[Step::Submit(0, A)], &[Step::SubmitLate(1, A)])?;
+    then(&mut world, &[Step::Crash(A), Step::Link(B, A, Link::Down), Step::Link(C, A, Link::Down)], &[B, C])?;
+    [B, C, B, C].into_iter().try_for_each(|at| then(&mut world, &[Step::Timeout(at)], &[B, C]))?;
+    assert_eq!([B, C].map(|at| world.blocks(at)), [[1, 2]; 2]);
+    world.heal()
+}
+
+#[test]
+fn at_level_1_nothing_is_adopted_but_a_branch_with_every_command_prevails() -> Run {
+    let mut world = attached(|setup| setup.settings.level = Level::OLDEST)?;
+    fork(&mut world, &[Step::SubmitUnheard(0, A)], &[Step::SubmitLate(1, A)])?;
+    then(&mut world, &[Step::Announce(B)], &ALL)?;
+    world.heal()?;
+    assert!(world.sights().contains(Sight::Overtook) && !world.sights().contains(Sight::Adopted));
     Ok(())
 }
 
-/// Bug 270.
+#[test]
+fn branches_that_cannot_be_joined_are_both_kept() -> Run {
+    let mut world = attached(|_| {})?;
+    find_rival_branches(&mut world)?;
+    take_over(&mut world, 2, &ALL)?;
+    assert_eq!(world.heal().err().map(|it| it.promise).filter(|&it| it != parvol_model::Promise::Live), None);
+    assert_eq!(ALL.map(|at| world.blocks(at)), [[0, 2], [1, 0], [0, 2]]);
+    Ok(())
+}
+
+/// Bug 1100.
 #[test]
 #[should_panic(expected = "Live")]
-fn known_issue_a_chunk_waits_if_each_branch_has_a_command_of_its_own() {
+fn known_issue_a_chunk_waits_if_each_branch_has_released_a_command_of_its_own() {
     let mut world = attached(|_| {}).unwrap();
-    fork_both_ways(&mut world).unwrap();
+    find_rival_branches(&mut world).unwrap();
+    take_over(&mut world, 2, &ALL).unwrap();
     world.heal().unwrap();
 }

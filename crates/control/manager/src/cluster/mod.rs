@@ -11,6 +11,7 @@ mod claims;
 mod cluster_summary;
 mod disputes;
 mod fills;
+mod forks;
 pub(crate) mod format;
 mod founding;
 mod gateways;

@@ -5,7 +5,7 @@ use std::ops::Deref;
 
 use parvol_types::control::{LeaderReport, Newest, ReplicaReport};
 use parvol_types::trust::LossMarks;
-use parvol_types::{ChunkId, ReplicaId, Term};
+use parvol_types::{ChunkId, NodeId, ReplicaId, Term};
 use rustc_hash::FxHashMap;
 
 /// A member of a chunk.
@@ -52,6 +52,7 @@ pub(super) struct ReportedReplicas {
     leaderships: FxHashMap<ReplicaKey, Box<Leadership>>,
     untrusted: usize,
     with_lost_writes: BTreeSet<ReplicaKey>,
+    forked_from: BTreeMap<ReplicaKey, NodeId>,
 }
 
 impl Deref for ReportedReplicas {
@@ -71,7 +72,8 @@ impl ReportedReplicas {
         let leaderships = leaderships.filter(|(key, _)| all[key].is_leading).collect();
         let untrusted = all.values().filter(|it| it.untrusted).count();
         let with_lost_writes = all.iter().filter(|it| it.1.marks.has_lost_writes).map(|it| *it.0).collect();
-        Self { all, leaderships, untrusted, with_lost_writes }
+        let forked_from = all.iter().filter_map(|(&key, it)| Some((key, it.marks.forked_from?))).collect();
+        Self { all, leaderships, untrusted, forked_from, with_lost_writes }
     }
 
     /// Gives the chunk if more than the replica's size has changed.
@@ -83,6 +85,8 @@ impl ReportedReplicas {
         self.untrusted -= usize::from(old.is_some_and(|old| old.untrusted));
         self.with_lost_writes.remove(&key);
         self.with_lost_writes.extend(new.marks.has_lost_writes.then_some(key));
+        self.forked_from.remove(&key);
+        self.forked_from.extend(new.marks.forked_from.map(|node| (key, node)));
         let resized = old.map(|old| ReportedReplica { data_bytes: new.data_bytes, ..old });
         (resized != Some(new) || led.as_ref() != self.leaderships.get(&key)).then_some(key.0)
     }
@@ -90,6 +94,7 @@ impl ReportedReplicas {
     pub fn remove(&mut self, key: &ReplicaKey) {
         self.leaderships.remove(key);
         self.with_lost_writes.remove(key);
+        self.forked_from.remove(key);
         self.untrusted -= usize::from(self.all.remove(key).is_some_and(|old| old.untrusted));
     }
 
@@ -110,6 +115,11 @@ impl ReportedReplicas {
     /// How many say that they lead.
     pub fn leading(&self) -> usize {
         self.leaderships.len()
+    }
+
+    /// Each chunk whose log has forked, with a node that is on another branch.
+    pub fn forks(&self) -> impl Iterator<Item = (ChunkId, NodeId)> {
+        self.forked_from.iter().map(|(key, &node)| (key.0, node))
     }
 
     pub fn with_lost_writes(&self) -> &BTreeSet<ReplicaKey> {

@@ -96,3 +96,15 @@ fn the_keeper_of_lost_writes_is_removed_only_while_it_is_down_and_is_then_not_na
     world.decide(|cluster, _| cluster.set_admin_state(id, AdminState::Leave)).unwrap();
     assert!(world.status().problems.iter().all(|it| !it.contains("discard-lost-writes")));
 }
+
+/// Bug 1100.
+#[test]
+fn the_node_whose_log_has_forked_from_both_others_is_named() {
+    let mut world = with_volume(3, 1);
+    for (id, rival) in [(1, 2), (2, 3), (3, 2)] {
+        let mut beat = world.heartbeat(NodeId(id));
+        beat.report.replicas[0].marks.forked_from = Some(NodeId(rival));
+        ask(&mut world, &beat);
+    }
+    assert_says(&world, "If this lasts, stop node 2,");
+}

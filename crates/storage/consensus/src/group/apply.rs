@@ -15,6 +15,8 @@ impl Group {
             Role::Follower(follower) if self.stage() == Stage::Joined && follower.resync.is_none() => {
                 (&follower.committed, false)
             }
+            // The leader may have overtaken its branch, and left out some of these entries.
+            Role::Follower(_) if self.fork_repair.is_some() => return,
             // Entries that it could not apply until it had joined might take the room that it needs to join.
             Role::Follower(follower) if follower.resync.is_none() && !self.is_mending() => {
                 shared = IndexSet::through(self.log.shared_prefix(follower.committed.prefix()));

@@ -6,7 +6,7 @@
 //! | waits for a command or a fence that is not there | It was never applied, and is skipped. |
 //! | waits for all before it, and those are not what it was made for | The same. |
 //! | repeats a write or a trim that nothing has overlapped since | It changes nothing, and is kept. |
-//! | repeats any other command, follows a later fence, or overlaps an entry that it does not wait for | Both may have been answered. The election waits. |
+//! | repeats any other command, follows a later fence, or overlaps an entry that it does not wait for | Both may have been answered. The election waits for `fork_repair`. |
 
 use parvol_types::Index;
 
@@ -39,24 +39,14 @@ impl Group {
         kept
     }
 
-    /// Always, unless a fault is planted: `MergeAnyBranches`, or one of another rule, whose harm this would often prevent.
-    fn checks_preconditions(&self) -> bool {
-        #[cfg(feature = "planted-faults")]
-        if self.settings.planted.is_some() {
-            return false;
-        }
-        true
-    }
-
     /// The fate of an entry that a merge has no other reason to skip.
     pub(super) fn fate_behind(&self, kept: &Kept, entry: &Entry, skipped: &[Index]) -> Fate {
-        let is_checked = self.checks_preconditions();
+        let is_checked = !planted!(self.settings, MergeAnyBranches);
         let Some(needs) = entry.preconditions.as_ref().filter(|_| is_checked) else { return Fate::Keep };
         let Commands { epoch, numbers, .. } = &kept.commands;
         let lacks_predecessor = needs.epoch > epoch.number
             || needs.epoch == epoch.number && !needs.commands.iter().all(|&seq| numbers.contains(seq));
-        let is_repeat = matches!(entry.action, Action::Command(seq, ..)
-            if numbers.contains(seq) && !self.chunk_state.ahead.contains(entry.id.index, seq));
+        let is_repeat = self.is_repeat(entry, &kept.commands);
         let twin = is_repeat.then(|| self.harmless_twin(entry, skipped)).flatten();
         let conflicts = is_repeat && twin.is_none()
             || needs.epoch < epoch.number
@@ -68,6 +58,27 @@ impl Group {
             (false, false) => Fate::Keep,
             _ => Fate::Unknown,
         }
+    }
+
+    /// Whether a merge of just the entries that it holds would have to wait.
+    pub(super) fn has_conflicting_entries(&self) -> bool {
+        let settled = self.log.accepted.term_history.sealed().max(self.log.applied.prefix());
+        let (mut kept, mut skipped) = (self.kept_through(settled), Vec::new());
+        for slot in (settled.0 + 1..=self.log.accepted.known.last().0).map(Index) {
+            let is_ready = |it: &&Entry| !skipped.iter().any(|&hole| it.look_behind.waits_for(slot, hole));
+            match self.log.at(slot).filter(is_ready).map(|it| (self.fate_behind(&kept, it, &skipped), it)) {
+                Some((Fate::Keep, entry)) => kept.push(entry),
+                Some((Fate::Unknown, _)) => return true,
+                _ => skipped.push(slot),
+            }
+        }
+        false
+    }
+
+    /// Whether the entry's command is among these, and not because this very entry was applied past a hole.
+    pub(super) fn is_repeat(&self, entry: &Entry, commands: &Commands) -> bool {
+        let is_ahead = |seq| self.chunk_state.ahead.contains(entry.id.index, seq);
+        entry.seq().is_some_and(|seq| commands.numbers.contains(seq) && !is_ahead(seq))
     }
 
     /// The slot of a kept entry with the very same command, if the two may be applied in either order. They need not

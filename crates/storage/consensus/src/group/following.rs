@@ -177,6 +177,7 @@ impl Group {
         self.carry_over_to(&term_history);
         self.log.accept(term_history);
         self.forget_lost_writes();
+        self.fork_repair = None;
         self.save(true);
         self.release();
         self.log.sweep(&mut self.effects);

@@ -1,17 +1,15 @@
 //! Two logs have *forked* if they fill one slot of one term history differently.
 //!
 //! Only a leader that is restored with its memory can cause that, by filling its slots again with the help of a follower
-//! that has noticed nothing. Both branches hold real commands, and either may have been answered. So a replica gives
-//! its branch up only for one that has all its commands, or a later owner. It then starts again as one that has diverged.
-
-use std::collections::BTreeSet;
+//! that has noticed nothing. Both branches hold real commands, and either may have been answered. This file finds
+//! forks, and `fork_repair` ends them.
 
 use parvol_types::limits::{MAX_COUNTER, MAX_INDEX_SET_SPAN};
-use parvol_types::{Index, ReplicaId};
+use parvol_types::{Epoch, Fingerprint, Index, Seq};
 
 use super::{Group, Role};
 use crate::chain::Chain;
-use crate::{Action, Body, Commands, Entry, IndexSet, LogSummary, Reset, SharedEntries, Supersede};
+use crate::{Action, Commands, Entry, IndexSet, LogSummary, SharedEntries};
 
 impl Group {
     pub(super) fn summary(&self) -> LogSummary {
@@ -35,16 +33,19 @@ impl Group {
         }
     }
 
-    fn entries_before_any_hole(&self, after: Index) -> impl Iterator<Item = &Entry> {
+    pub(super) fn entries_before_any_hole(&self, after: Index) -> impl Iterator<Item = &Entry> {
         let prefix = self.log.accepted.known.prefix();
         self.log.after(after).take_while(move |entry| entry.id.index <= prefix)
     }
 
-    /// The retained ones of those that follow the last fence among them.
-    fn entries_of_last_owner(&self) -> impl Iterator<Item = &Entry> {
-        let fences =
-            self.entries_before_any_hole(self.log.base).filter(|it| matches!(it.action, Action::Fence(_)));
-        self.entries_before_any_hole(fences.last().map_or(self.log.base, |fence| fence.id.index))
+    /// The retained entries that hold commands of this owner, which must be its latest or the last before a hole.
+    pub(super) fn commands_of(&self, owner: Epoch) -> impl Iterator<Item = (Seq, &Entry)> {
+        let fence = self.log.after(self.log.base).find(|it| it.action == Action::Fence(owner));
+        self.log
+            .after(fence.map_or(self.log.base, |fence| fence.id.index))
+            .take_while(|it| !matches!(it.action, Action::Fence(_)))
+            .filter(move |it| it.may_be_of(owner))
+            .filter_map(|entry| Some((entry.seq()?, entry)))
     }
 
     /// Whether the two logs have forked, and each has a command that the other lacks.
@@ -55,28 +56,12 @@ impl Group {
             && !other.has_all_of(&theirs.kept, &mine.held)
     }
 
-    /// Starts a new leader's hash chain. Some planted faults are of other rules, whose harm it would often prevent.
+    /// Starts a new leader's hash chain.
     pub(super) fn begin_chain(&mut self) {
-        let is_planted = [
-            planted!(self.settings, ChainNoEntries),
-            planted!(self.settings, CountAcksBySlot),
-            planted!(self.settings, AppendPastForgottenFence),
-        ];
-        let is_wanted = self.roll.has_led(self.term) && self.repairs_forks() && !is_planted.contains(&true);
+        let is_wanted = self.roll.has_led(self.term) && !planted!(self.settings, ChainNoEntries);
         if let Role::Leader(leader) = &mut self.role {
             leader.chain = is_wanted.then(|| Chain::after(leader.last));
         }
-    }
-
-    /// Always, but for planted faults. Some of those are of other rules, whose harm this would often repair.
-    pub(super) fn repairs_forks(&self) -> bool {
-        ![
-            planted!(self.settings, IgnoreForks),
-            planted!(self.settings, WriteUnconfirmed),
-            planted!(self.settings, JoinDespiteDivergence),
-            planted!(self.settings, TrustInSamePeriod),
-        ]
-        .contains(&true)
     }
 
     /// Whether this side can see a fork. The side with the longer log usually is the one that can.
@@ -86,13 +71,13 @@ impl Group {
         theirs: &LogSummary,
         shared: Option<&SharedEntries>,
     ) -> bool {
-        mine.is_comparable
-            && theirs.is_comparable
-            && mine.position.term_history == theirs.position.term_history
-            && self.repairs_forks()
+        mine.is_comparable_with(theirs)
+            && !planted!(self.settings, IgnoreForks)
             && (shared.is_some_and(|shared| self.differs_in(shared))
                 || self.fills_their_slots_otherwise(mine, theirs)
+                || self.has_commands_in_other_slots(mine, theirs)
                 || self.lacks_their_commands(mine, theirs)
+                || self.has_released_what_they_lack(theirs)
                 || self.has_other_commands(mine, theirs))
     }
 
@@ -132,6 +117,20 @@ impl Group {
             || mine.kept.epoch == theirs.held.epoch && is_any_missing
     }
 
+    /// Whether they lack one of its commands although their log has passed that slot, even one after a hole here. Or whether
+    /// they have one without its slot, which no resync can have brought before this leader has applied it.
+    fn has_commands_in_other_slots(&self, mine: &LogSummary, theirs: &LogSummary) -> bool {
+        let differs = |(seq, Entry { id, .. }): (Seq, &Entry)| match theirs.held.numbers.contains(seq) {
+            false => id.index <= theirs.known.prefix(),
+            true => {
+                self.is_serving() && !self.log.applied.contains(id.index) && !theirs.known.contains(id.index)
+            }
+        };
+        mine.held.epoch == theirs.held.epoch
+            && theirs.held.epoch == theirs.kept.epoch
+            && self.commands_of(mine.held.epoch).any(differs)
+    }
+
     /// Whether it has all their slots, and not all their commands. After a resync, a chunk state may show commands from
     /// up to a window further on, which only a serving leader is sure to have.
     fn lacks_their_commands(&self, mine: &LogSummary, theirs: &LogSummary) -> bool {
@@ -139,6 +138,17 @@ impl Group {
         theirs.known.last().0 + margin <= mine.known.prefix().0
             && mine.kept.epoch == theirs.held.epoch
             && !mine.kept.includes(&theirs.held)
+    }
+
+    /// Whether they have all the slots that it has released, and not all the commands.
+    pub(super) fn has_released_what_they_lack(&self, theirs: &LogSummary) -> bool {
+        let done = Commands::of(&self.chunk_state, std::iter::empty());
+        if theirs.known.prefix() < self.log.base || done.epoch != theirs.kept.epoch {
+            return false;
+        }
+        let mut completed = self.complete(&theirs.kept, &done);
+        self.chunk_state.ahead.commands().for_each(|seq| completed.add(seq, Fingerprint::default()));
+        !completed.includes(&done)
     }
 
     /// Adds its own later commands to theirs. The result must be all of its own, with the same contents.
@@ -157,7 +167,7 @@ impl Group {
     /// Adds to their commands those of `mine` whose entries it retains.
     fn complete(&self, theirs: &Commands, mine: &Commands) -> Commands {
         let mut completed = theirs.clone();
-        for entry in self.entries_of_last_owner() {
+        for entry in self.commands_of(mine.epoch).map(|it| it.1).chain(self.adopted_from(mine.epoch)) {
             if let Action::Command(seq, _, fingerprint) = entry.action
                 && mine.numbers.contains(seq)
             {
@@ -167,10 +177,12 @@ impl Group {
         completed
     }
 
-    /// Whether `mine` are of a later owner, or are sure to include all of `theirs`. The numbers do not show that, since an
-    /// owner that was restored too uses them again.
-    fn has_all_of(&self, mine: &Commands, theirs: &Commands) -> bool {
-        mine.epoch > theirs.epoch || self.complete(theirs, mine) == *mine
+    /// Whether `mine` are of a later owner, or include all of `theirs`. An owner that was restored too uses numbers again,
+    /// so the fingerprints must agree, unless it has released an entry that it would need to tell.
+    pub(super) fn has_all_of(&self, mine: &Commands, theirs: &Commands) -> bool {
+        let completed = self.complete(theirs, mine);
+        mine.epoch > theirs.epoch
+            || mine.includes(theirs) && (completed.numbers != mine.numbers || completed.sum == mine.sum)
     }
 
     /// The commands that it would keep even after a power cut.
@@ -183,39 +195,5 @@ impl Group {
     /// Whether nothing would be lost with their branch.
     pub(super) fn covers(&self, theirs: &LogSummary) -> bool {
         self.has_all_of(&self.synced_commands(), &theirs.held)
-    }
-
-    /// Tells a replica that has forked from this one to give its branch up, if that loses nothing.
-    pub(super) fn supersede_if_covered(&mut self, peer: ReplicaId, mine: &LogSummary, theirs: &LogSummary) {
-        let is_better = mine.outranks(theirs, self.me > peer) && self.covers(theirs);
-        if (is_better || planted!(self.settings, SupersedeAnyFork))
-            && !self.is_log_only()
-            && !self.holds_a_command_twice()
-        {
-            let (checkpoint, source) = (self.checkpoint(), self.provenance());
-            let reset = Reset { incarnation: theirs.incarnation, checkpoint, source };
-            let supersede = Supersede { reset, summary: mine.clone(), covered: theirs.held.clone() };
-            self.send(peer, Body::Supersede(Box::new(supersede)));
-        }
-    }
-
-    /// It has then taken entries from both branches, and may apply them in the wrong order.
-    fn holds_a_command_twice(&self) -> bool {
-        let mut seen = BTreeSet::new();
-        self.entries_of_last_owner()
-            .any(|it| matches!(it.action, Action::Command(seq, ..) if !seen.insert(seq)))
-    }
-
-    /// It may have taken more commands since it was compared, and even have superseded the sender.
-    pub(super) fn on_supersede(&mut self, from: ReplicaId, Supersede { reset, summary, covered }: Supersede) {
-        let mine = self.summary();
-        let is_outranked = mine.held == covered && summary.outranks(&mine, from > self.me);
-        if reset.incarnation == self.incarnation
-            && summary.position.term_history == mine.position.term_history
-            && (is_outranked || planted!(self.settings, SupersedeAnyFork))
-        {
-            self.step_down();
-            self.start_again_from(reset);
-        }
     }
 }

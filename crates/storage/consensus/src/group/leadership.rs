@@ -31,6 +31,8 @@ pub(super) struct Leader {
     pub footprints: VecDeque<Range>,
     /// Absent where no log can fork.
     pub chain: Option<Chain>,
+    /// A follower had released the entries through this slot when it was compared. It may have had another order.
+    pub uncompared_through: Index,
     /// The owner as of `last`, and its commands that are applied or in the log.
     pub epoch: Epoch,
     pub admitted: IndexSet<Seq>,
@@ -70,6 +72,8 @@ pub(super) struct Progress {
     pub removal_call: Option<(Index, u64)>,
     /// How far the leader's own disk had come when it was last asked.
     pub told_stored: Index,
+    /// How far every voter had come then.
+    pub told_unforked: Index,
     /// It has room reserved for the entries that it lacks through this slot.
     pub reserved: Index,
     /// Whether its node has refused room for the next one.
@@ -82,6 +86,10 @@ pub(super) struct Progress {
     pub in_transit: InTransit,
     /// The first slot that was sent and not stored at the last timeout, and for how many it has been.
     pub stuck: Option<(Index, u8)>,
+    /// The slot that has been sent again by itself, and how often. The others follow once it is stored.
+    pub probe: Option<(Index, u8)>,
+    /// Where sending goes on after that slot.
+    pub sent_before_probe: Index,
     pub resyncing: bool,
     pub is_paced: bool,
     /// The last round that it confirmed, and the last that it confirmed while not untrusted.
@@ -122,6 +130,7 @@ impl Progress {
     pub fn start_over(&mut self) {
         (self.heard, self.asked, self.sent, self.stuck) = (false, false, Index(0), None);
         self.is_compared = false;
+        (self.probe, self.sent_before_probe) = (None, Index(0));
     }
 }
 
@@ -136,6 +145,7 @@ impl Leader {
             committed,
             footprints: VecDeque::new(),
             chain: None,
+            uncompared_through: Index(0),
             epoch: Epoch::new(0),
             admitted: IndexSet::default(),
             last_prepare: Index(0),
@@ -250,6 +260,7 @@ impl Group {
         peer.resyncing
             || peer.holds(leader.last)
                 && peer.applied >= self.log.applied.prefix()
+                && peer.told_unforked >= self.unforked_through
                 && peer.told_stored >= leader.stored_here(&self.log)
                 && (peer.base >= self.log.base || peer.log_only_after.is_some())
     }

@@ -15,7 +15,8 @@ use crate::vouch::{is_operators_period, period};
 impl Group {
     /// What it knows of lost writes.
     pub fn marks(&self) -> LossMarks {
-        self.marks
+        let rival = self.rivals().min().filter(|_| self.settings.level >= Level::SECOND);
+        LossMarks { forked_from: rival.map(|rival| rival.node), ..self.marks }
     }
 
     /// The operator gives up the writes that it keeps, if any.

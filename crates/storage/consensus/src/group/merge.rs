@@ -141,7 +141,12 @@ impl Group {
                 Some(verdict) => may_merge.then_some(verdict),
                 None => self.decide_without_stalled_voters(candidate, links),
             };
-            let Some((verdict, needs_vouch)) = verdict else { return };
+            let Some((verdict, needs_vouch)) = verdict else {
+                if self.has_votes(candidate) && self.has_conflicting_entries() {
+                    self.note_mixed_log();
+                }
+                return;
+            };
             if needs_vouch && !self.honours_vouch(&self.term_history_after(&verdict)) {
                 // Something was really forgotten, so the election needs the voter that remembers it.
                 self.vouch = None;

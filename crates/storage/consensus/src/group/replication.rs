@@ -8,6 +8,9 @@ use super::leadership::Progress;
 use super::{Group, Role, send};
 use crate::{Ack, Action, Body, CommitInfo, Effect, Entry, IndexSet, Links, Ordering, Stage};
 
+/// How often a follower is sent only the first entry that it lacks, before it is sent them all. It may have no room for that one.
+const MOST_PROBES: u8 = 4;
+
 impl Group {
     /// Sends each follower what it lacks. New entries and catch-up from the log are one thing.
     pub(super) fn replicate(&mut self, links: &mut impl Links) {
@@ -15,7 +18,13 @@ impl Group {
         let (log, term) = (&self.log, self.term);
         let is_complete = self.log_only_after.is_none();
         let seal_lacks_room = !leader.serving && !leader.can_finish(self.untrusted, log, links);
-        let stored_by_all = leader.voters().map(|peer| peer.stored.prefix()).min();
+        // Until a follower has been compared, or resynced, its entries may be of another branch.
+        let is_unforked = |peer: &Progress| {
+            peer.is_compared && !self.roll.awaits(peer.id) && peer.stored.prefix() >= log.base
+        };
+        let unforked = |peer: &Progress| if is_unforked(peer) { peer.stored.prefix() } else { Index(0) };
+        let stored_by_all =
+            leader.voters().map(unforked).min().filter(|&slot| slot >= leader.uncompared_through);
         let stored_by_all = links.clock().and(stored_by_all).unwrap_or_default();
         self.unforked_through = self.unforked_through.max(stored_by_all);
         let has_diverged_follower = leader.has_diverged_follower();
@@ -49,11 +58,12 @@ impl Group {
             }
             if !std::mem::replace(&mut peer.asked, true) {
                 let body = match peer.stage {
-                    Stage::Joined => {
-                        peer.told_stored = stored_here;
+                    // A follower on another branch would apply and release its own entries in the committed slots.
+                    Stage::Joined if !self.roll.ignores_acks_of(peer.id) => {
+                        (peer.told_stored, peer.told_unforked) = (stored_here, self.unforked_through);
                         Body::Commit(commit_info())
                     }
-                    Stage::Joining | Stage::Unaware => Body::NewTerm(log.accepted.term_history.clone()),
+                    _ => Body::NewTerm(log.accepted.term_history.clone()),
                 };
                 self.effects.push(send(term, peer.id, body));
             }
@@ -83,6 +93,9 @@ impl Group {
             if is_behind {
                 continue;
             }
+            if peer.probe.take_if(|probe| peer.stored.contains(probe.0)).is_some() {
+                (peer.sent, peer.sent_before_probe) = Default::default();
+            }
             while let Some(index) = log.accepted.known.next_not_in(&peer.stored, peer.sent)
                 && index <= peer.reserved
             {
@@ -98,7 +111,7 @@ impl Group {
                     let body = Body::Append(entry.clone(), CommitInfo { chain, ..commit_info() });
                     self.effects.push(send(term, peer.id, body));
                 }
-                peer.sent = index;
+                peer.sent = index.max(std::mem::take(&mut peer.sent_before_probe));
             }
         }
         // The entry is applied, or this replica would have stepped down. Its blocks can be repaired
@@ -253,12 +266,16 @@ impl Group {
 }
 
 impl Progress {
-    /// Starts over if the same entry has gone unacknowledged for more than `timeout` timeouts.
+    /// Sends an entry again if it has gone unacknowledged for more than `timeout` timeouts. Reading the whole backlog
+    /// for a follower that has failed would hold up the leader's own writes.
     pub(super) fn resend_if_stuck(&mut self, timeout: u8) {
         let hole = self.stored.prefix().next();
         let waited = self.stuck.filter(|&(stuck, _)| stuck == hole).map_or(0, |(_, waited)| waited + 1);
         self.stuck = (hole <= self.sent).then_some((hole, waited));
         if self.stuck.is_some() && waited >= timeout {
+            let probes = self.probe.map_or(0, |probe| probe.1);
+            self.probe = (probes < MOST_PROBES).then_some((hole, probes + 1));
+            self.sent_before_probe = self.probe.map_or(Index(0), |_| self.sent);
             // It may have lost the room that it reserved, for instance to its file system.
             (self.asked, self.reserved, self.sent, self.stuck) = (false, Index(0), Index(0), None);
         }

@@ -12,26 +12,29 @@ impl Group {
     /// The slot after which a resync must bring this replica every change. Entries that some voter lacks may be on
     /// a branch of a fork, and a leader that has released its own cannot compare them.
     pub fn resync_since(&self) -> Index {
-        if !self.repairs_forks() || planted!(self.settings, ResyncAfterApplied) {
+        if planted!(self.settings, ResyncAfterApplied) {
             return self.blocks_through();
         }
-        self.blocks_through().min(self.unforked_through)
+        // An earlier leader's branch may have been overtaken.
+        let resynced = if self.last_resync.term == self.term { self.last_resync.index } else { Index(0) };
+        self.blocks_through().min(self.unforked_through.max(resynced))
     }
 
     /// Whether a resync must also replace the blocks that *it* has changed after that slot. The leader's branch may
     /// never have touched them. False only for planted faults.
     pub fn resyncs_own_changes(&self) -> bool {
-        self.is_mending() || self.repairs_forks() && !planted!(self.settings, ResyncOnlyLeadersChanges)
+        self.is_mending() || !planted!(self.settings, ResyncOnlyLeadersChanges)
     }
 
     /// Keeps what the replica knew of that before it was reopened.
     pub fn recall_unforked_prefix(&mut self, earlier: &Self) {
-        self.unforked_through = earlier.unforked_through;
+        (self.unforked_through, self.last_resync) = (earlier.unforked_through, earlier.last_resync);
     }
 
     /// A leader's word holds only for a follower whose log it can compare with its own.
     pub(super) fn note_unforked_prefix(&mut self, commit_info: &CommitInfo) {
         if self.log.accepted.known.prefix() >= commit_info.base {
+            self.has_unsaved_copies |= self.unforked_through < self.log.base.min(commit_info.stored_by_all);
             self.unforked_through = self.unforked_through.max(commit_info.stored_by_all);
         }
     }
@@ -107,9 +110,10 @@ impl Group {
         (self.log.applied, self.log.base) = (IndexSet::through(checkpoint.index), checkpoint.index);
         self.log.review();
         if log_only_after.is_none() {
-            self.unforked_through = checkpoint.index;
+            self.last_resync = EntryId { index: checkpoint.index, term: self.term };
         }
         if let Some(intent) = self.chunk_state.intent.filter(|_| log_only_after.is_none()) {
+            self.log.release_rival_of(&intent.to_entry(), &mut self.effects);
             self.append(intent.to_entry());
         }
         self.save(true);

@@ -157,9 +157,12 @@ impl Group {
         };
         if self.roll.open.iter().any(is_better) && !self.roll.is_settled(is_better, links) {
             let none = LogPosition { term_history: Term(0), prefix: Index(0) };
-            let better = self.roll.open.iter().filter(|open| is_better(open));
-            self.effects.extend(better.map(|open| send(self.term, open.peer, Body::PreVote(none))));
-            self.withdraw_for(1);
+            // A voter whose vote is still on its way must hear of it too, or it would back nobody else.
+            let voters = self.log_position().1.voters.clone();
+            let others = voters.into_iter().filter(|&id| id != self.me);
+            self.effects.extend(others.map(|id| send(self.term, id, Body::PreVote(none))));
+            self.step_down();
+            self.withdrawn = 1;
         }
     }
 
@@ -248,17 +251,18 @@ impl Group {
     /// Asks those that are due.
     pub(super) fn ask_questions(&mut self) {
         while let Some(open) = self.roll.open.iter_mut().find(|open| !open.is_asked) {
-            (open.is_asked, self.roll.last_number) = (true, self.roll.last_number + 1);
-            let question = Question { incarnation: self.incarnation, number: self.roll.last_number };
+            open.is_asked = true;
             let (to, has_forked) = (open.peer, open.has_forked);
-            let comparison = Comparison {
-                summary: self.summary(),
-                has_forked,
-                shared: None,
-                acknowledged: self.acknowledged_by(to),
-            };
-            self.send(to, Body::Compare(question, Box::new(comparison)));
+            self.ask_for_comparison(to, has_forked);
         }
+    }
+
+    pub(super) fn ask_for_comparison(&mut self, to: ReplicaId, has_forked: bool) {
+        self.roll.last_number += 1;
+        let question = Question { incarnation: self.incarnation, number: self.roll.last_number };
+        let (summary, acknowledged) = (self.summary(), self.acknowledged_by(to));
+        let comparison = Comparison { summary, has_forked, shared: None, acknowledged };
+        self.send(to, Body::Compare(question, Box::new(comparison)));
     }
 
     fn acknowledged_by(&self, follower: ReplicaId) -> Option<(Incarnation, IndexSet<Index>)> {
@@ -289,40 +293,51 @@ impl Group {
         }
     }
 
-    /// Either side may be the one that sees a fork, and either the one whose branch is kept.
-    fn compare(&mut self, peer: ReplicaId, theirs: &Comparison) -> Comparison {
-        let mine = self.compared_with(theirs);
-        let is_same_history = mine.summary.position.term_history == theirs.summary.position.term_history;
-        if mine.has_forked || theirs.has_forked && is_same_history {
-            self.supersede_if_covered(peer, &mine.summary, &theirs.summary);
-        }
-        mine
-    }
-
+    /// Either side may be the one that sees a fork, and either the one that ends it.
     pub(super) fn on_compare(&mut self, from: ReplicaId, question: Question, theirs: &Comparison) {
         if self.has_forgotten_acks(theirs) {
             self.note_own_restore();
         }
-        let mine = self.compare(from, theirs);
+        let mut mine = self.compared_with(theirs);
+        let is_repaired = self.has_overtaken(from, &theirs.summary);
+        mine.has_forked &= !is_repaired;
+        let has_forked = mine.has_forked || theirs.has_forked && !is_repaired;
         self.send(from, Body::CompareReply(question, Some(Box::new(mine))));
+        if has_forked {
+            self.help_with_fork(from, &theirs.summary);
+        }
     }
 
     pub(super) fn on_compare_reply(
         &mut self,
-        from: ReplicaId,
+        (from, their_term): (ReplicaId, Term),
         question: Question,
         theirs: Option<Comparison>,
     ) {
-        let is_answer = |open: &Open| open.peer == from && open.first_number <= question.number;
-        let Some(at) = self.roll.open.iter().position(is_answer) else { return };
         if question.incarnation != self.incarnation {
             return;
         }
+        let has_forked = theirs.as_ref().is_some_and(|it| {
+            (it.has_forked || self.compared_with(it).has_forked) && !self.has_overtaken(from, &it.summary)
+        });
+        let summary = theirs.as_ref().map(|it| &it.summary);
+        let is_same_history =
+            summary.is_some_and(|it| it.position.term_history == self.log.accepted.term_history.term());
+        self.note_branch((from, their_term), summary, has_forked && is_same_history);
+        let is_answer = |open: &Open| open.peer == from && open.first_number <= question.number;
+        let Some(at) = self.roll.open.iter().position(is_answer) else { return };
         let Some(theirs) = theirs else { return self.close_comparison(at) };
-        if self.compare(from, &theirs).has_forked || theirs.has_forked {
-            return self.note_fork(at, &theirs.summary);
+        if has_forked {
+            self.note_fork(at, &theirs.summary);
+            if self.is_leader() && is_same_history {
+                self.step_down_for_repair(&theirs.summary);
+            }
+            return;
         }
         let (theirs, term) = (theirs.summary, self.term);
+        if let Role::Leader(leader) = &mut self.role {
+            leader.uncompared_through = leader.uncompared_through.max(theirs.base);
+        }
         match &self.role {
             _ if theirs.position.term_history > term => self.enter_term(theirs.position.term_history),
             Role::Leader(leader)

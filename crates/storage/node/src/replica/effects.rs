@@ -1,6 +1,6 @@
 //! Carries out what a group asks for: messages, and changes to the store.
 
-use parvol_consensus::{Body, Effect, Message};
+use parvol_consensus::{Effect, Message};
 use parvol_types::{Index, Range, ReplicaId};
 use parvol_wire::Payload;
 
@@ -116,6 +116,9 @@ impl Replica {
                 self.leader_choice.on_elected(turn.context);
             }
             Effect::SetBack => turn.context.peers.cookies.note_set_back(turn.context.now.nanos),
+            Effect::Overtook => {
+                tracing::warn!(%chunk, "another replica's log had forked; this one has all its writes, and it will be resynced");
+            }
             Effect::Deposed => {
                 self.requests.on_deposed(turn, self.group.leader().map(|leader| leader.node));
                 self.resync_sender.on_deposed(turn.context, &self.group);
@@ -124,9 +127,6 @@ impl Replica {
     }
 
     fn send_message(&mut self, turn: &mut Turn, to: ReplicaId, message: Message) {
-        if matches!(message.body, Body::Supersede(_)) {
-            tracing::warn!(chunk = %self.chunk, replica = %to, "a replica's log has forked, so it is rebuilt from this one");
-        }
         let Some((id, bytes)) =
             message.entry().map(|entry| (entry.id, entry.payload_bytes())).filter(|&(_, bytes)| bytes > 0)
         else {

@@ -30,6 +30,8 @@ enum Forgotten {
 /// Pages 0 to 7 are written before B's backup, and pages 0 to 3 again after the mistake.
 fn trust_an_old_disk(forgotten: Forgotten, later_writes: u64, tune: fn(&mut Config)) {
     let mut cluster = Cluster::start(1, tune);
+    let must_report = matches!(forgotten, Forgotten::AnUnheardTrust);
+    must_report.then(|| cluster.upgrade());
     cluster.gateway_has_manager = false;
     cluster.write(0..8);
     cluster.settle();
@@ -67,6 +69,7 @@ fn trust_an_old_disk(forgotten: Forgotten, later_writes: u64, tune: fn(&mut Conf
     cluster.read_back();
     cluster.boot(A);
     idle(&mut cluster, 10);
+    assert!(!must_report || group(&cluster, A, 0).marks().has_lost_writes, "the loss goes unreported");
     cluster.compare_replicas();
     cluster.check();
     cluster.submit(Request::Read(Range::new(9 * PAGE, PAGE)));
@@ -91,13 +94,14 @@ fn the_replica_that_returns_after_the_mistake_gives_up_what_was_lost() {
 fn without_a_new_period_it_keeps_other_blocks() {
     trust_an_old_disk(Forgotten::Nothing, 200, |config| {
         config.group.planted = Some(parvol_consensus::Fault::TrustInSamePeriod);
+        config.group.also_planted = parvol_consensus::Fault::NO_FORK_REPAIR;
     });
 }
 
 /// Bug 1126.
 #[test]
-#[should_panic(expected = "Difference")]
-fn known_issue_replicas_differ_if_the_disk_has_forgotten_a_trust_whose_leader_no_manager_heard() {
+#[should_panic(expected = "the loss goes unreported")]
+fn known_issue_a_loss_goes_unreported_if_the_disk_has_forgotten_a_trust_whose_leader_no_manager_heard() {
     trust_an_old_disk(Forgotten::AnUnheardTrust, 4, |_| {});
 }
 

@@ -320,7 +320,10 @@ fn a_restored_candidate_that_reaches_nobody_does_not_end_a_term() {
 #[cfg(feature = "planted-faults")]
 #[should_panic(expected = "Difference")]
 fn without_challenges_a_restored_leader_diverges() {
-    restore_a_leader(|config| config.group.planted = Some(parvol_consensus::Fault::WriteUnconfirmed));
+    restore_a_leader(|config| {
+        config.group.planted = Some(parvol_consensus::Fault::WriteUnconfirmed);
+        config.group.also_planted = parvol_consensus::Fault::NO_FORK_REPAIR;
+    });
 }
 
 #[test]

@@ -90,6 +90,45 @@ fn a_restored_leader_that_fills_its_slots_again_with_another_peer_loses_no_write
     }
 }
 
+/// A's first life takes a long write, whose answer is lost. Its second answers a short one, and then the owner goes.
+fn take_a_write_in_each_life(tune: Tune) {
+    let mut cluster = with_a_page(tune);
+    cluster.upgrade();
+    let writes = [Range::new(8 * MIB, 16 * PAGE), Range::new(9 * MIB, 512)];
+    let submit = |cluster: &mut Cluster, range: Range, byte: u8| {
+        cluster.submit(Request::Write { offset: range.offset, data: vec![byte; range.len as usize].into() });
+    };
+    for range in writes {
+        submit(&mut cluster, range, 1);
+        assert_eq!(cluster.reply_within(SECOND), Some(Reply::Done));
+    }
+    cluster.run_within(SECOND / 100, |_| false);
+    let snapshot = Snapshot::of(&mut cluster, A);
+    cut_apart(&cluster, A, C);
+    cluster.machines[A].host.cut_to(&cluster.gateway());
+    submit(&mut cluster, writes[0], 2);
+    cluster.run_within(SECOND / 500, |_| false);
+    restore(&mut cluster, A, &snapshot);
+    cut_apart(&cluster, A, B);
+    submit(&mut cluster, writes[1], 2);
+    assert_eq!(cluster.reply_within(SECOND), Some(Reply::Done));
+    assert!(group(&cluster, A, 0).is_on_a_rival_branch_to(group(&cluster, B, 0)), "the log did not fork");
+    cluster.world.heal_net();
+    cluster.take_over();
+    for range in writes {
+        cluster.submit(Request::Read(range));
+        let reply = cluster.reply_within(20 * SECOND).expect("the read got no answer");
+        assert!(reply == Reply::Data(vec![2; range.len as usize].into()));
+    }
+    assert_recovers(cluster);
+}
+
+/// Bug 270.
+#[test]
+fn the_next_owner_reads_the_writes_of_both_branches() {
+    take_a_write_in_each_life(|_| {});
+}
+
 /// A has just forgotten a write that only B holds. Every node runs, and reaches the others.
 fn with_a_forgetful_leader(tune: Tune) -> Cluster {
     let mut cluster = with_a_page(tune);
@@ -254,6 +293,12 @@ mod planted {
         let mut cluster = with_a_forgetful_leader(|it| it.group.planted = Some(Fault::FenceWithoutRollCall));
         cluster.take_over();
         assert_recovers(cluster);
+    }
+
+    #[test]
+    #[should_panic(expected = "the read got no answer")]
+    fn without_adoption_two_branches_with_writes_stall() {
+        take_a_write_in_each_life(|it| it.group.planted = Some(Fault::AdoptNothing));
     }
 
     #[test]

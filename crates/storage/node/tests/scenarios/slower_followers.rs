@@ -100,8 +100,7 @@ fn pages_go_on_when_a_log_alone_outruns_a_slower_follower() {
 
 /// Bug 550. The flood alone keeps the log waiting for about 100 ms.
 #[test]
-#[should_panic(expected = "the log waited for the reads of resent entries")]
-fn known_issue_a_log_waits_while_the_leader_rereads_the_backlog_of_a_follower_that_has_failed() {
+fn a_log_does_not_wait_for_reads_of_the_backlog_of_a_follower_that_has_failed() {
     for fault in &FOLLOWER_FAULTS[..3] {
         let (mut cluster, mut load) = flood_beside_a_follower_at(10, pages());
         load.add(Client::log(0));

@@ -393,9 +393,8 @@ fn a_chunk_without_a_majority_fails_the_snapshot_and_stalls_nothing_for_good() {
     check(&mut cluster, &[snapshot]);
 }
 
-/// Bug 300. The leader's two lives freeze in different slots, and the follower of the first is then away for long.
-#[test]
-fn a_replica_that_froze_on_a_lost_branch_keeps_later_writes_out_of_its_snapshot() {
+/// The leader's two lives freeze in different slots, and the follower of the first is then away for long.
+fn freeze_in_both_lives() -> (Cluster, Taken) {
     let mut cluster = Cluster::with_snapshots(|config| config.group.retain_entries = 16);
     cluster.write(0..4);
     idle(&mut cluster, 2);
@@ -423,8 +422,29 @@ fn a_replica_that_froze_on_a_lost_branch_keeps_later_writes_out_of_its_snapshot(
     assert_eq!(cluster.reply_within(20 * SECOND), Some(Reply::Done));
     cluster.write(10..400);
     idle(&mut cluster, 30);
+    (cluster, snapshot)
+}
+
+/// Bug 300.
+#[test]
+fn a_replica_that_froze_on_a_lost_branch_keeps_later_writes_out_of_its_snapshot() {
+    let (mut cluster, snapshot) = freeze_in_both_lives();
     cluster.world.heal_net();
     check_on_the_third(&mut cluster, &[snapshot]);
+}
+
+/// Bug 1103.
+#[test]
+#[should_panic(expected = "one disk is left")]
+fn known_issue_a_replica_with_a_snapshot_in_another_slot_is_erased() {
+    let (mut cluster, _) = freeze_in_both_lives();
+    cluster.kill(1);
+    cluster.wipe(1);
+    cluster.world.heal_net();
+    cluster.run_within(30 * SECOND, |cluster| {
+        assert!(!crate::full_and_failed::group(cluster, 2, 0).is_log_only(), "one disk is left");
+        false
+    });
 }
 
 /// Bug 302.
