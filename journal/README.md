@@ -597,6 +597,8 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1152](bugs/1152-trim-lands-in-part.md): A trim across a chunk border can land in part. **Open.**
 - [1153](bugs/1153-cut-off-leaves-writers.md): A second signal left the database answering.
 - [1154](bugs/1154-users-that-outlive-a-takeover.md): A database that its mount does not kill answers from its cache. **Open.**
+- [1160](bugs/1160-old-answers-despite-the-lease.md): A host that is cut off can give old answers despite its lease. **Open.**
+- [1161](bugs/1161-needless-stops-and-waits-of-the-lease.md): A mount's lease causes needless stops and waits. **Open.**
 - [1011](bugs/1011-successor-stops-waiting.md): A successor stopped waiting for a close that was on its way.
 - [1012](bugs/1012-half-closed-reader-stalls.md): A reader that half-closed stopped every client for a second.
 - [1013](bugs/1013-reload-with-a-bad-credential.md): A reload restarted a node on a credential that it had just refused.

@@ -28,7 +28,7 @@ While it has expired, the sentinel suspends every process that has a file open o
 | The manager's memory | A new manager would have to assume the worst |
 | The owner's name ends with "(a mount)" | **Chosen.** A successor that is no mount adds "(after a mount)", since it may be replaced while it waits. An owner that the metadata has lost counts as a mount |
 
-A pause of the whole host [cannot be covered](../impossible-at-the-edges.md#row-13-a-whole-host-is-paused).
+A pause of the whole host [cannot be covered](../impossible-at-the-edges.md#row-13-a-whole-host-is-paused). An independent test found more gaps: [1160](1160-old-answers-despite-the-lease.md) and [1161](1161-needless-stops-and-waits-of-the-lease.md).
 
 ## Cost
 A takeover, resume or detach of a mounted volume takes 7 s longer. A host that reaches nobody for 5 s answers nothing, although nobody may have taken its volume.
