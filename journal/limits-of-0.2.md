@@ -23,8 +23,8 @@ An independent reading of the manual and the journal found 25. Each needs a fix,
 | 18 | Two disks of a chunk are destroyed | [No fix is possible](impossible.md#7-two-destroyed-disks) |
 | 19 | Old metadata forgets what no node heard | The takeover without `--force` cannot happen, which `manager/tests/set_backs.rs` now holds. The rest touches no volume's data. A command could wait until a node has stored it, which was not tried |
 | 20 | A duplicate is taken for a move | Fixed at new addresses: [703](bugs/703-copied-disks-give-two-owners.md), [1120](bugs/1120-recovery-admits-copies.md). [No fix is possible](impossible.md#6-a-duplicate-of-a-node) at the old ones |
-| 21 | A hidden store in memory | Fixed for file systems. No fix is possible for a device that hides it: [1301](bugs/1301-store-in-memory-behind-a-file-system.md) |
-| 22 | Traffic without TLS has only TCP's checksum | Fixed unless `--insecure` is given. No fix is possible then: [1302](bugs/1302-etcd-in-the-clear.md) |
+| 21 | A hidden store in memory | Fixed for file systems. No fix is possible for a remote or virtual device. One for a loop device is left to try: [1301](bugs/1301-store-in-memory-behind-a-file-system.md) |
+| 22 | Traffic without TLS has only TCP's checksum | Fixed unless `--insecure` is given. No fix is then possible for NBD, and one for etcd is left to try: [1302](bugs/1302-etcd-in-the-clear.md) |
 | 24 | `node format` misses foreign data | Fixed: [1300](bugs/1300-format-misses-foreign-data.md) |
 | 23 | A damaged entry passes for a torn one | Fixed for a payload and a journal page: [707](bugs/707-trust-covered-a-dropped-write.md), [1125](bugs/1125-remade-replica-lost-its-mark.md). [No fix is possible](impossible.md#5-trust-in-a-disk-that-has-forgotten) for a batch header |
 | 25 | Four fixes that have no test | Each has one that fails without it: [255](bugs/255-forgotten-decision.md), [283](bugs/283-clone-that-had-run-before.md), [301](bugs/301-repair-undoes-a-later-change.md), [356](bugs/356-resync-of-trims-to-a-full-follower.md) |

@@ -7,7 +7,7 @@ An independent reading of the manual found it among the limits of C17. Without `
 It was sampled to save time, and the kernel's exclusive open ignores a plain one.
 
 ## Fix
-It reads every byte, the samples first, so that most refusals still take seconds. It then looks in `/proc` for another process that has the device open.
+It reads every byte, the samples first, so that most refusals still take seconds. It then looks in `/proc` for another process that has the device open, and for a loop device on it. An independent test showed that the first version missed those, and device files outside `/dev`.
 
 The cost falls on a blank device, which is read whole: by arithmetic, about 20 minutes for 4 TB at 3 GB/s. `--force` skips that.
 

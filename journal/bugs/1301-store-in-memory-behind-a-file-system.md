@@ -11,7 +11,9 @@ The rule of [56](56-no-space-on-copy-on-write.md): a directory must be on ext4 o
 
 ## What cannot be seen
 A block device that a hypervisor or a remote target serves from memory gives the same answers to every read, write and flush as one that it serves from a disk, until it loses power. The second must be served.
-The same holds for a loop device whose file a container hides.
+
+## What is left
+An independent test got a store accepted through a link, which is now followed, and on a loop device whose file lay on an overlay with a relative `upperdir`. Refusing a loop device whose file cannot be followed is left to try.
 
 ## Test
 That of bug 56, on btrfs. The rule names no other file system.

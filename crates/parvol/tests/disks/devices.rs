@@ -135,6 +135,10 @@ fn a_device_that_another_program_has_open_is_not_formatted() {
         assert!(complaint.contains(&format!("process {} has it open", std::process::id())), "{complaint}");
     }
     drop(opened);
+    let above = Device { path: device.run("losetup --find --show $0").trim().to_owned() };
+    assert!(cluster.refuses("format", "spare").contains("detach that loop device"));
+    drop(above);
+    wait_until("it is detached", || device.run("losetup --associated $0").is_empty());
     format(&cluster, "spare", "");
 }
 

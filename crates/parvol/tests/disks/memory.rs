@@ -18,7 +18,8 @@ const MOUNT: &str = "
     mkdir tmpfs/lower 'tmpfs/upper layer' tmpfs/work
     mount -t overlay -o \"lowerdir=$0/tmpfs/lower,upperdir=$0/tmpfs/upper layer,workdir=$0/tmpfs/work\" none overlay
     ln -s $(losetup --find --show tmpfs/device) device
-    chown $1 tmpfs ramfs ext4 overlay device";
+    mkdir linked; touch tmpfs/store; ln -s $0/tmpfs/store linked
+    chown $1 tmpfs/store tmpfs ramfs ext4 overlay device";
 
 impl Mounts {
     fn new(cluster: &Cluster) -> Self {
@@ -44,7 +45,7 @@ fn every_kind_of_store_in_memory_is_refused_by_default() {
     let mounts = Mounts::new(&cluster);
     let dev = std::fs::read_to_string(cluster.path("node-3.toml")).unwrap();
     std::fs::write(cluster.path("default.toml"), dev.replace("allow_volatile_store = true", "")).unwrap();
-    for data in ["tmpfs/new/data", "ramfs/data", "ext4/data", "overlay/data", "device"] {
+    for data in ["tmpfs/new/data", "ramfs/data", "ext4/data", "overlay/data", "linked", "device"] {
         cluster.reconfigure("default", "spare", &[("data", format!("mounts/{data}").into())]);
         let mut run = cluster.command("node run --config");
         let log = cluster.path(&format!("{}.log", data.replace('/', "-")));
@@ -52,7 +53,7 @@ fn every_kind_of_store_in_memory_is_refused_by_default() {
         wait_until("the node ends or serves", || !node.is_running() || node.log().contains("listens on"));
         assert!(!node.is_running() && node.log().contains("allow_volatile_store"), "{data}: {}", node.log());
         assert!(cluster.refuses("format", "spare").contains("allow_volatile_store"), "{data}");
-        assert_eq!(mounts.0.join(data).exists(), data == "device", "nothing is made");
+        assert_eq!(mounts.0.join(data).exists(), !data.contains('/'), "nothing is made");
     }
 }
 

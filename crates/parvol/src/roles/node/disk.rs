@@ -160,6 +160,14 @@ pub fn is_device(data: &Path) -> Result<bool> {
 pub fn check_medium(server: &ServerConfig, data: &Path) -> Result<bool> {
     let cannot = || format!("cannot use {}", data.display());
     let is_device = is_device(data).with_context(cannot)?;
+    // The file may be a link to another file system.
+    let file = data.join(STORE_FILE);
+    ensure!(
+        !file.is_symlink() || file.exists(),
+        "{} leads nowhere; correct or remove that link",
+        file.display()
+    );
+    let data = if file.is_symlink() { &file } else { data };
     let is_volatile = check_volatility(data, server.allow_volatile_store).with_context(cannot)?;
     if !is_device && !is_volatile {
         let is_allowed = server.allow_any_file_system || server.allow_volatile_store;

@@ -2,7 +2,7 @@
 //! store (C17).
 
 use std::fs;
-use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -12,6 +12,7 @@ use parvol_io::{Buffer, Disk, DiskOp, Reactor};
 use parvol_mount::signatures;
 use parvol_store::{Label, OpenError};
 use parvol_types::limits::MIB;
+use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, makedev, statx};
 use serde_json::json;
 
 use super::device_lock;
@@ -84,6 +85,15 @@ fn check(disk: &mut NodeDisk, force: bool) -> Result<()> {
 
 /// Fails if another process keeps the device open. The kernel's exclusive open lets that pass, as with a virtual machine.
 fn check_unopened(device: &Path) -> Result<()> {
+    let name = device.canonicalize()?;
+    for other in fs::read_dir("/sys/block").into_iter().flatten().flatten() {
+        let backing = fs::read_to_string(other.path().join("loop/backing_file")).unwrap_or_default();
+        ensure!(
+            Path::new(backing.trim_end()) != name,
+            "{} has it open; detach that loop device",
+            other.file_name().display()
+        );
+    }
     let (number, start) = (device.metadata()?.rdev(), Instant::now());
     while let Some(pid) = other_opener(number)? {
         ensure!(
@@ -97,9 +107,11 @@ fn check_unopened(device: &Path) -> Result<()> {
 
 fn other_opener(device: u64) -> Result<Option<u32>> {
     let is_device = |fd: fs::DirEntry| {
-        // Asking about a file elsewhere could hang with its file system.
-        fs::read_link(fd.path()).is_ok_and(|target| target.starts_with("/dev"))
-            && fs::metadata(fd.path()).is_ok_and(|it| it.file_type().is_block_device() && it.rdev() == device)
+        // Only what is cached, since another file's file system may hang.
+        statx(CWD, fd.path(), AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE).is_ok_and(|it| {
+            FileType::from_raw_mode(it.stx_mode.into()).is_block_device()
+                && makedev(it.stx_rdev_major, it.stx_rdev_minor) == device
+        })
     };
     let has_it =
         |pid: &u32| fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten().any(is_device);
