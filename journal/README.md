@@ -633,3 +633,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1324](bugs/1324-repair-by-checksums-without-cache.md): A repair by checksums mostly failed if the index had no cache.
 - [1325](bugs/1325-killed-beside-a-hung-disk.md): A server that is killed while a disk hangs cannot start its sound disks. **Open.**
 - [1303](bugs/1303-rebuild-beside-fast-disks.md): A flooded chunk is rebuilt very slowly onto a disk that is far slower than the others. **Open.**
+- [1304](bugs/1304-idle-chunk-beside-a-one-way-cut.md): A chunk can stay without a leader beside a one-way cut during a move. **Open.**
