@@ -121,6 +121,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [checks-after-0.2.md](checks-after-0.2.md): the checks and the cost of the first fixes to 0.2.0.
 - [limits-of-0.2.md](limits-of-0.2.md): what became of each limit of 0.2.0 that admits a loss or a wrong answer.
 - [impossible.md](impossible.md): the limits that no fix can close, each with its proof.
+- [review-of-proofs.md](review-of-proofs.md): an independent review of those proofs, and of changed tests.
 - [changed-tests.md](changed-tests.md): each test that was changed after it failed, and whether rightly.
 - [audit.md](audit.md): every promise checked from outside, on one machine and on six.
 
@@ -634,3 +635,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1325](bugs/1325-killed-beside-a-hung-disk.md): A server that is killed while a disk hangs cannot start its sound disks. **Open.**
 - [1303](bugs/1303-rebuild-beside-fast-disks.md): A flooded chunk is rebuilt very slowly onto a disk that is far slower than the others. **Open.**
 - [1304](bugs/1304-idle-chunk-beside-a-one-way-cut.md): A chunk can stay without a leader beside a one-way cut during a move. **Open.**
+- [1305](bugs/1305-mount-waits-for-anothers-device.md): A new mount waited for another volume's stalled device.

@@ -925,43 +925,43 @@ An independent review compared every test that changed between 73bd13a and e4e52
 | The simulator's fixed seeds, and its unnoticed restores | A run with rival branches used to end and pass. It is now audited, and 2 of 400, or 5 of 200, may stall on bug 270. | Stricter. |
 | The simulator's outage with no manager | Every chunk is asked before the manager stops, and the operator no longer restarts it, unless disks are full. | Stricter. It avoids the wait that C12 states, where it excused every wait beside an untrusted replica. |
 | The simulator's returns beside a dead node | A node that shares its machine with a gateway is killed, and does not lose power. | As strict, since no gateway shared a machine before. Storms cut that power. |
-| `mistakes_planted_in_the_protocol_are_caught` | Only the two mistakes about space get seeds that are short of it, and no seed can stall on bug 270. A soak cancels its other seeds at the first failure. It takes 45 s, and took over 6 minutes. | Not yet reviewed. |
+| `mistakes_planted_in_the_protocol_are_caught` | Only the two mistakes about space get seeds that are short of it, and no seed can stall on bug 270. A soak cancels its other seeds at the first failure. It takes 45 s, and took over 6 minutes. | See [the review](review-of-proofs.md). |
 ## With the refusal of other file systems
 
 | Test | The change | Verdict of an independent review |
 |---|---|---|
-| `a_file_system_that_never_overwrites_in_place_is_pointed_out` | It demands a refusal, and then the warning once the file system is allowed. | Not reviewed yet. |
-| Bug 56's expected failure | Removed. It took the allocation from under a node on ext4, in place of btrfs, which is now refused. Another test keeps that fault. | Not reviewed yet. |
-| `a_node_is_new_again_as_soon_as_its_last_volume_is_deleted` | It no longer expects `keep_peers`. The node decides that now, and `a_node_whose_peers_all_change_keeps_its_trust_id` tests it. | Not reviewed yet. |
-| `a_peer_that_answers_only_pings_is_waited_for_once_until_its_path_works` | It also runs with checks that never end, and the path works only once a check has passed. | Not reviewed yet. |
+| `a_file_system_that_never_overwrites_in_place_is_pointed_out` | It demands a refusal, and then the warning once the file system is allowed. | Stricter. |
+| Bug 56's expected failure | Removed. It took the allocation from under a node on ext4, in place of btrfs, which is now refused. Another test keeps that fault. | No fault is lost, but nothing now marks the stop on a thin volume as open. |
+| `a_node_is_new_again_as_soon_as_its_last_volume_is_deleted` | It no longer expects `keep_peers`. The node decides that now, and `a_node_whose_peers_all_change_keeps_its_trust_id` tests it. | See [the review](review-of-proofs.md). |
+| `a_peer_that_answers_only_pings_is_waited_for_once_until_its_path_works` | It also runs with checks that never end, and the path works only once a check has passed. | See [the review](review-of-proofs.md). |
 
 ## With the reloads that never end a server
 
 | Test | The change | Verdict of an independent review |
 |---|---|---|
-| `a_reload_notices_a_new_disk_in_the_old_place` | It makes the empty directory before the reload, since a missing one is now refused ([1321](bugs/1321-reload-ends-server-or-empties-node.md)). | Not reviewed yet. |
+| `a_reload_notices_a_new_disk_in_the_old_place` | It makes the empty directory before the reload, since a missing one is now refused ([1321](bugs/1321-reload-ends-server-or-empties-node.md)). | See [the review](review-of-proofs.md). |
 
 ## With the fixes of bugs 133 and 1063 to 1065
 
 | Test | The change | Verdict of an independent review |
 |---|---|---|
-| The expected failures of these four | They must now pass. Their steps are the same. | Not reviewed yet. |
-| `a_replica_that_is_behind_on_a_full_node_moves_to_a_slightly_larger_node_or_with_a_drain` | The drain begins before the manager has planned, since the replica would now have moved without it. | Not reviewed yet. |
+| The expected failures of these four | They must now pass. Their steps are the same. | See [the review](review-of-proofs.md). |
+| `a_replica_that_is_behind_on_a_full_node_moves_to_a_slightly_larger_node_or_with_a_drain` | The drain begins before the manager has planned, since the replica would now have moved without it. | See [the review](review-of-proofs.md). |
 ## With the fixes of bugs 1120 to 1125
 
 | Test | The change | Verdict of an independent review |
 |---|---|---|
-| `a_reader_that_waits_for_the_third_voter_holds_up_no_request_of_the_owner` | Its reader became a helper that a new test shares. Its bounds are the same. | Not yet reviewed. |
-| The simulator's waits | 60 s and 17 s became 10 s by the slowest clock, 15 s for a takeover, and 4 s after a node's death in a healthy cluster. The operator may trust three times in any demand, where only demands for answers had a third time. | Not yet reviewed. |
-| The simulator's seeds with snapshots | A third of the same 60 are now short of space, and one with 256 snapshots is added. An audit reads at most 32 snapshots, and there used to be at most about 15. | Not yet reviewed. |
+| `a_reader_that_waits_for_the_third_voter_holds_up_no_request_of_the_owner` | Its reader became a helper that a new test shares. Its bounds are the same. | See [the review](review-of-proofs.md). |
+| The simulator's waits | 60 s and 17 s became 10 s by the slowest clock, 15 s for a takeover, and 4 s after a node's death in a healthy cluster. The operator may trust three times in any demand, where only demands for answers had a third time. | See [the review](review-of-proofs.md). |
+| The simulator's seeds with snapshots | A third of the same 60 are now short of space, and one with 256 snapshots is added. An audit reads at most 32 snapshots, and there used to be at most about 15. | See [the review](review-of-proofs.md). |
 ## With stricter limits in the fault runner and the audit
 
 | Test | The change | Verdict of an independent review |
 |---|---|---|
-| The fault runner's waits | A wait for service fails after 4 s and not 90, and beside a partial fault after 10 s and not 40. A takeover beside a second fault gets the 5 s more that C6 states; the first run had left those out, and failed at 5.0 s. | Not reviewed yet. |
-| Its errors | `ENOSPC` is no longer excused. An owner's error needs a takeover that has begun, or a timeout that has passed. That replaces a count in each episode. Service is demanded beside one full disk. | Not reviewed yet. |
-| The audit | A request may wait 10 s and not 25, and the planted twins moved with that. `hot-rebuilds` no longer slows the other disks. | Not reviewed yet. |
-| The audit's `readers`, and the first of `parvol/tests/readers.rs` | With a node and the managers down, a read must wait, and end once a manager returns. The audit had demanded an answer, and failed since bug 981's fix. | Not reviewed yet. |
+| The fault runner's waits | A wait for service fails after 4 s and not 90, and beside a partial fault after 10 s and not 40. A takeover beside a second fault gets the 5 s more that C6 states; the first run had left those out, and failed at 5.0 s. | See [the review](review-of-proofs.md). |
+| Its errors | `ENOSPC` is no longer excused. An owner's error needs a takeover that has begun, or a timeout that has passed. Service is demanded beside one full disk. | See [the review](review-of-proofs.md). |
+| The audit | A request may wait 10 s and not 25, and the planted twins moved with that. `hot-rebuilds` no longer slows the other disks. | See [the review](review-of-proofs.md). |
+| The audit's `readers`, and the first of `parvol/tests/readers.rs` | With a node and the managers down, a read must wait, and end once a manager returns. The audit had demanded an answer, and failed since bug 981's fix. | See [the review](review-of-proofs.md). |
 
 ## Four changes that were reviewed late
 
@@ -975,22 +975,22 @@ An independent review compared every test that changed between 73bd13a and e4e52
 
 | Test | The change | Verdict of an independent review |
 |---|---|---|
-| Bug 789's expected failure | It has become `a_mount_that_reaches_nobody_answers_nothing_after_a_takeover`, with the same fault. | Not reviewed yet. |
-| `a_second_signal_ends_a_mount_that_is_busy_and_stalled` | It mounts with `--on-fence wait`, since the test's own process is the writer, which would now be killed. | Not reviewed yet. |
-| The expected failures of bugs 984, 1074, 1075 and 1076 | They demand service. That of 984 has exact stamps. | Not reviewed yet. |
-| `at_level_1_it_is_kept_unmended_until_the_third_voter_has_caught_up` | As `at_level_1_it_is_mended_without_any_new_message`, it demands a mend and no reset. | Not reviewed yet. |
-| The model's walks | From seed 4,000,000,000, one in three has exact stamps. The trial of a lost disk raises the level, which changes no earlier walk. | Not reviewed yet. |
+| Bug 789's expected failure | It has become `a_mount_that_reaches_nobody_answers_nothing_after_a_takeover`, with the same fault. | See [the review](review-of-proofs.md). |
+| `a_second_signal_ends_a_mount_that_is_busy_and_stalled` | It mounts with `--on-fence wait`, since the test's own process is the writer, which would now be killed. | See [the review](review-of-proofs.md). |
+| The expected failures of bugs 984, 1074, 1075 and 1076 | They demand service. That of 984 has exact stamps. | See [the review](review-of-proofs.md). |
+| `at_level_1_it_is_kept_unmended_until_the_third_voter_has_caught_up` | As `at_level_1_it_is_mended_without_any_new_message`, it demands a mend and no reset. | See [the review](review-of-proofs.md). |
+| The model's walks | From seed 4,000,000,000, one in three has exact stamps. The trial of a lost disk raises the level, which changes no earlier walk. | See [the review](review-of-proofs.md). |
 ## With the joining of forks
 
 | Test | The change | Verdict of an independent review |
 |---|---|---|
-| The expected failures of bugs 270 and 704; `neither_branch_is_given_up_…`, `nor_for_commands_that_a_power_cut_can_take`; in `branches.rs`, those that demanded a wait | They demand service with the right blocks. `branches_that_cannot_be_joined_are_both_kept` keeps the wait. | Not reviewed yet. |
-| The two tests of bug 640 | Both branches release their entries, or the fork would end. | Not reviewed yet. |
-| `two_replicas_do_not_supersede_each_other` | Replaced by `two_replicas_that_overtake_each_other_end_alike`. | Not reviewed yet. |
-| `nor_are_the_others_rebuilt_from_it` | It plants no fault, since the repair now orders those entries. Its neighbour still does. | Not reviewed yet. |
-| Two tests of `MergeAnyBranches` | The owner repeats its writes before the third replica returns, whose repair would undo the harm. | Not reviewed yet. |
-| Every test of a planted fault | A fault no longer switches off the rules for forks. Seven tests need that, and name those rules in `also_planted`. | Not reviewed yet. |
-| Bug 1126's expected failure in the node | Its replicas now converge. It runs at level 2, and fails since the loss is not reported. | Not reviewed yet. |
-| Bug 550's expected failure | It must pass. | Not reviewed yet. |
-| The model's checks of slots | They leave out the slots before a repair's checkpoint. The excuse for an erasure is gone. | Not reviewed yet. |
-| The simulator's seeds and unnoticed restores | No stall is excused. | Not reviewed yet. |
+| The expected failures of bugs 270 and 704; `neither_branch_is_given_up_…`, `nor_for_commands_that_a_power_cut_can_take`; in `branches.rs`, those that demanded a wait | They demand service with the right blocks. `branches_that_cannot_be_joined_are_both_kept` keeps the wait. | See [the review](review-of-proofs.md). |
+| The two tests of bug 640 | Both branches release their entries, or the fork would end. | See [the review](review-of-proofs.md). |
+| `two_replicas_do_not_supersede_each_other` | Replaced by `two_replicas_that_overtake_each_other_end_alike`. | See [the review](review-of-proofs.md). |
+| `nor_are_the_others_rebuilt_from_it` | It plants no fault, since the repair now orders those entries. Its neighbour still does. | See [the review](review-of-proofs.md). |
+| Two tests of `MergeAnyBranches` | The owner repeats its writes before the third replica returns, whose repair would undo the harm. | See [the review](review-of-proofs.md). |
+| Every test of a planted fault | A fault no longer switches off the rules for forks. Seven tests need that, and name those rules in `also_planted`. | See [the review](review-of-proofs.md). |
+| Bug 1126's expected failure in the node | Its replicas now converge. It runs at level 2, and fails since the loss is not reported. | See [the review](review-of-proofs.md). |
+| Bug 550's expected failure | It must pass. | See [the review](review-of-proofs.md). |
+| The model's checks of slots | They leave out the slots before a repair's checkpoint. The excuse for an erasure is gone. | See [the review](review-of-proofs.md). |
+| The simulator's seeds and unnoticed restores | No stall is excused. | See [the review](review-of-proofs.md). |

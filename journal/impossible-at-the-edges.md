@@ -1,6 +1,8 @@
 # What a mount and an NBD gateway cannot prevent
 
-Each argument gives two runs that parvol cannot tell apart, of which it must serve one. None has been checked independently yet.
+[An independent review](review-of-proofs.md) found that several of the proofs hold only in part. It lists the fixes that are left to try.
+
+Each argument gives two runs that parvol cannot tell apart, of which it must serve one.
 The rows are those of [limits-of-0.2.md](limits-of-0.2.md).
 
 ## Row 13: a whole host is paused

@@ -1,9 +1,10 @@
 # Limits that no fix can close
 
+[An independent review](review-of-proofs.md) found that several of the proofs hold only in part. It lists the fixes that are left to try.
+
 Each proof gives two runs. In the *bad* run, serving gives a wrong answer. In its *twin*, the cluster must serve. All that can still be reached has the same
 state in both, and gets the same messages at the same times by its own clock, so it does the same in both. Each section ends with what its proof does not cover.
 
-**None of these has been checked independently yet.**
 
 A, B and C are a chunk's replicas, and *w* is a write. The twins rest on what parvol is for:
 

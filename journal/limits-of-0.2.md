@@ -1,6 +1,8 @@
 # The limits of 0.2.0 that admit a loss or a wrong answer
 
-An independent reading of the manual and the journal found 25. Each needs a fix, a proof that none is possible, or an attempt that has failed. The argument of row 17 has not been checked independently.
+[An independent review](review-of-proofs.md) found that several of the proofs hold only in part. It lists the fixes that are left to try.
+
+An independent reading of the manual and the journal found 25. Each needs a fix, a proof that none is possible, or an attempt that has failed.
 
 | # | The limit | Outcome |
 |---|---|---|

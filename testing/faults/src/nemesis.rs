@@ -142,7 +142,7 @@ fn endure(
     let mut nodes = rig.cluster.ids();
     nodes.shuffle(rng);
     let aimed = Vec::from_iter(episode.iter().copied().zip(nodes.iter().copied()));
-    let before = admin::nodes()?;
+    let (before, failed) = (admin::nodes()?, rig.load.totals().failed);
 
     let mut cures = Vec::new();
     for (position, &fault) in episode.iter().enumerate() {
@@ -175,6 +175,9 @@ fn endure(
         cure(rig)?;
     }
     expect_service(rig, episode, "after")?;
+    // Unlike the history's check of errors, this also counts requests whose connection was dropped.
+    let may_fail = rig.shape.io_timeout.is_some() || episode.iter().any(|fault| NEW_OWNERS.contains(fault));
+    ensure!(may_fail || rig.load.totals().failed == failed, "C7: requests failed instead of waiting");
     let hurried = episode.iter().all(is_light) && rng.random_bool(0.4);
     unsettled.extend(aimed);
     if !hurried {

@@ -87,6 +87,8 @@ fn free_if_abandoned(path: &Path) -> Result<()> {
     let (device, file) = (DeviceNode::new(path), read("loop/backing_file"));
     // A mounted file is named `/` once it has been detached.
     ensure!(read("loop/autoclear") == "0" && (is_write_through() || file == "/"));
+    // A dead device fails requests at once. A stalled one cannot even be opened while a `sync` waits for it.
+    ensure!(read("inflight").split_whitespace().all(|count| count == "0"));
     let inode = device.run(LOSETUP.command()?.args(["--noheadings", "--output", "BACK-INO"]).arg(path))?;
     ensure!(inode.parse() == Ok(parvol_fuse::INODE) && device.open()?.try_lock().is_ok());
     // A missing lock proves nothing: the guard may be about to start, or may have locked another container's node.

@@ -81,8 +81,9 @@ fn a_device_that_holds_anything_is_formatted_only_by_force_and_keeps_no_signatur
         ("ext4", "mkfs.ext4 -q $0"),
         ("xfs", "mkfs.xfs -q $0"),
         ("swap", "mkswap $0"),
-        ("gpt", "echo , | sfdisk --quiet --label gpt $0"),
-        ("dos", "echo , | sfdisk --quiet --label dos $0"),
+        // If sfdisk told the kernel, it would first sync every device, and so wait for those that other tests have stalled.
+        ("gpt", "echo , | sfdisk --quiet --no-tell-kernel --label gpt $0; blockdev --rereadpt $0"),
+        ("dos", "echo , | sfdisk --quiet --no-tell-kernel --label dos $0; blockdev --rereadpt $0"),
         ("unknown kind at byte 1048576", "yes | dd of=$0 bs=1M seek=1 count=8 iflag=fullblock conv=fsync"),
         ("unknown kind at byte 200000000", "printf x | dd of=$0 bs=1 seek=200000000 conv=fsync"),
     ];
@@ -232,7 +233,7 @@ fn a_device_that_a_node_uses_is_refused_even_by_force_and_under_another_name() {
 fn a_former_store_that_now_holds_something_else_is_not_repaired() {
     let cluster = without_node_3();
     let device = Device::attach(&cluster, "spare", "image");
-    for script in ["mkswap $0", "echo , | sfdisk --quiet $0"] {
+    for script in ["mkswap $0", "echo , | sfdisk --quiet --no-tell-kernel $0; blockdev --rereadpt $0"] {
         format(&cluster, "spare", "--force");
         device.run(script);
         device.assert_refused(&cluster, "spare");

@@ -1,0 +1,13 @@
+# 1305. A new mount waited for another volume's stalled device
+
+## How it showed
+`make test` deadlocked. One test had cut a mount off, another ran `sfdisk`, which syncs every device, and from then on no `parvol mount` on that machine started.
+
+## Cause
+The kernel keeps a device from being opened while `sync` waits for it. A mount opened every loop device of parvol's, to find those that killed mounts had left.
+
+## Fix
+It leaves alone a device that has requests in flight, since a dead one has none for long. The tests' `sfdisk` no longer syncs, since that held up `mkfs` in other tests too.
+
+## Test
+None. It would need a `sync` of the whole machine beside a stalled device, so it belongs in the guest. The fix was not tried against the fault.
