@@ -122,6 +122,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [limits-of-0.2.md](limits-of-0.2.md): what became of each limit of 0.2.0 that admits a loss or a wrong answer.
 - [impossible.md](impossible.md): the limits that no fix can close, each with its proof.
 - [review-of-proofs.md](review-of-proofs.md): an independent review of those proofs, and of changed tests.
+- [checks-with-stricter-limits.md](checks-with-stricter-limits.md): what the fault runner and the audit found once they failed on waits of seconds.
 - [changed-tests.md](changed-tests.md): each test that was changed after it failed, and whether rightly.
 - [audit.md](audit.md): every promise checked from outside, on one machine and on six.
 
@@ -636,3 +637,5 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1303](bugs/1303-rebuild-beside-fast-disks.md): A flooded chunk is rebuilt very slowly onto a disk that is far slower than the others. **Open.**
 - [1304](bugs/1304-idle-chunk-beside-a-one-way-cut.md): A chunk can stay without a leader beside a one-way cut during a move. **Open.**
 - [1305](bugs/1305-mount-waits-for-anothers-device.md): A new mount waited for another volume's stalled device.
+- [1306](bugs/1306-rebuild-of-a-later-layer-loops.md): An interrupted rebuild can loop if most of the data is newer than the oldest snapshot. **Open.**
+- [1307](bugs/1307-seeds-that-stall-beside-a-broken-node.md): In the simulator, a chunk can stall beside one untrusted replica and a node that fails in part. **Open.**

@@ -225,3 +225,12 @@ fn storms_with_stutters_and_floods_keep_every_promise() {
     }
     assert!(soak.reached["stutters"] > 0 && soak.reached["floods"] > 0);
 }
+
+/// Bug 1307.
+#[test]
+#[should_panic(expected = "C7: waited in vain")]
+fn known_issue_a_seed_stalls_beside_a_broken_node() {
+    for seed in [2_667_892_000_107, 2_667_892_000_165] {
+        run(Plan::draw(seed), false).result.unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+}
