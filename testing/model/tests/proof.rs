@@ -8,7 +8,7 @@ use parvol_model::walk::{
 use parvol_model::{Promise, Sight, threads};
 
 /// Bug 1104.
-const FAILING_FORKS: [u64; 4] = [FORKS + 4_237, FORKS + 4_617, FORKS + 5_103, FORKS + 8_212];
+const FAILING_FORKS: [u64; 2] = [FORKS + 5_103, FORKS + 8_212];
 
 #[test]
 fn no_run_within_the_bounds_breaks_a_promise() {
@@ -76,9 +76,10 @@ fn a_fork_of_short_logs_loses_nothing_and_seldom_stalls() {
 }
 
 #[test]
-#[should_panic(expected = "4 walks fail")]
+#[should_panic(expected = "2 walks fail")]
 fn known_issue_some_walks_through_a_fork_fail() {
     let walks = FAILING_FORKS.map(|seed| Walk::new(seed, |_| {}).run());
-    let failed = walks.iter().filter(|walk| walk.violation.is_some()).count();
-    assert!(failed == 0, "{failed} walks fail");
+    let failed: Vec<_> = walks.iter().filter_map(|walk| walk.violation.as_ref()).collect();
+    assert!(failed.iter().all(|it| it.promise == Promise::Live), "{failed:?}");
+    assert!(failed.is_empty(), "{} walks fail", failed.len());
 }

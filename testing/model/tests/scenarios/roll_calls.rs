@@ -1,6 +1,8 @@
 //! Restores with memory that C does not notice, while the third replica knows better (bugs 265 and 266).
 
+use parvol_consensus::Body;
 use parvol_model::{Job, Link, Setup, Sight, Step, World};
+use parvol_types::Term;
 use parvol_types::version::Level;
 
 use super::restores::{FIRST, Run, attached, guards, take_over, then, write};
@@ -85,6 +87,37 @@ fn nor_does_a_restored_follower() -> Run {
     Ok(())
 }
 
+/// A answers a write with B's help, and suffers a mishap. B wins a term, but cannot apply the write before A stands.
+fn depose_the_holder(mishap: &[Step]) -> Run {
+    let mut world = attached(|_| {})?;
+    snapshot(&mut world, A)?;
+    let request = world.write(A, P)?;
+    world.run_if(|it| it.to != C && !matches!(it.body(), Some(Body::Commit(_))))?;
+    assert!(world.is_answered(request));
+    then(&mut world, mishap, &[])?;
+
+    world.step(Step::Stand(B, Term(2)))?;
+    let unheard = world.run_if(|it| !matches!(it.body(), Some(Body::NewTerm(_))))?;
+    assert!(unheard.iter().any(|it| it.from == B), "B has won");
+    assert_eq!(world.blocks(B), [0, 0]);
+
+    world.elect(A, 3, &ALL)?;
+    world.heal()?;
+    assert_eq!(ALL.map(|at| world.blocks(at)), [[1, 0]; 3]);
+    Ok(())
+}
+
+/// Bug 1104.
+#[test]
+fn a_write_outlasts_a_short_term_of_its_only_holder() -> Run {
+    depose_the_holder(&[Step::ResumeUnnoticed(A)])
+}
+
+#[test]
+fn a_write_outlasts_a_crash_and_a_short_term_of_its_other_holder() -> Run {
+    depose_the_holder(&[Step::Crash(A), Step::Start(A)])
+}
+
 guards!(ForgetAcksUnnoticed, Live, fn a_restored_follower_is_sent_again_what_it_had_acknowledged(world) {
     forget_a_write(&mut world, B)?;
     then(&mut world, &[Step::Announce(B)], &ALL)?;
@@ -129,7 +162,7 @@ guards!(IgnoreForks, Fresh, fn both_others_are_resynced_if_the_follower_has_more
 fn no_replica_gives_its_data_up_for_a_branch_that_only_one_other_has() -> Run {
     let mut world = attached(|_| {})?;
     fork(&mut world, &[Step::Submit(0, A), Step::Submit(1, A)], &[Step::SubmitLate(1, A)])?;
-    for step in [Step::Announce(B), Step::Stand(B, parvol_types::Term(9))] {
+    for step in [Step::Announce(B), Step::Stand(B, Term(9))] {
         world.step(step)?;
         world.run_if(|it| it.body().is_some())?;
     }

@@ -15,8 +15,7 @@ impl Group {
     pub(super) fn summary(&self) -> LogSummary {
         let (log, term_history) = (&self.log, &self.log.accepted.term_history);
         let unapplied = log.applied.prefix();
-        let answerable =
-            if self.roll.has_led(term_history.term()) { &log.applied } else { &log.accepted.known };
+        let answerable = self.answerable();
         LogSummary {
             incarnation: self.incarnation,
             position: self.log_position().0,
@@ -25,12 +24,24 @@ impl Group {
             has_withdrawn: self.withdrawn > 0,
             base: log.base,
             known: log.accepted.known.clone(),
-            answerable: answerable.clone(),
             answerable_term: term_history.term_at(answerable.last()).unwrap_or_default(),
+            answerable,
             applied: term_history.provenance(unapplied).last,
             held: Commands::of(&self.chunk_state, log.after(unapplied)),
             kept: Commands::of(&self.chunk_state, self.entries_before_any_hole(unapplied)),
         }
+    }
+
+    /// The slots that an owner may have been answered for. A leader answers only for what it has applied, but an
+    /// earlier leader may have answered for any slot of the terms that it has sealed.
+    fn answerable(&self) -> IndexSet<Index> {
+        let view = &self.log.accepted;
+        if !self.roll.has_led(view.term_history.term()) {
+            return view.known.clone();
+        }
+        let mut slots = IndexSet::through(view.term_history.sealed().min(view.known.prefix()));
+        slots.extend(&self.log.applied);
+        slots
     }
 
     pub(super) fn entries_before_any_hole(&self, after: Index) -> impl Iterator<Item = &Entry> {
