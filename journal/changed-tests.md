@@ -994,14 +994,4 @@ An independent review compared every test that changed between 73bd13a and e4e52
 | Bug 550's expected failure | It must pass. | See [the review](review-of-proofs.md). |
 | The model's checks of slots | They leave out the slots before a repair's checkpoint. The excuse for an erasure is gone. | See [the review](review-of-proofs.md). |
 | The simulator's seeds and unnoticed restores | No stall is excused. | See [the review](review-of-proofs.md). |
-| The expected failures of bugs 270 and 704; `neither_branch_is_given_up_…`, `nor_for_commands_that_a_power_cut_can_take`; in `branches.rs`, those that demanded a wait | They demand service with the right blocks. `branches_that_cannot_be_joined_are_both_kept` keeps the wait. | Not reviewed yet. |
-| The two tests of bug 640 | Both branches release their entries, or the fork would end. | Not reviewed yet. |
-| `two_replicas_do_not_supersede_each_other` | Replaced by `two_replicas_that_overtake_each_other_end_alike`. | Not reviewed yet. |
-| `nor_are_the_others_rebuilt_from_it` | It plants no fault, since the repair now orders those entries. Its neighbour still does. | Not reviewed yet. |
-| Two tests of `MergeAnyBranches` | The owner repeats its writes before the third replica returns, whose repair would undo the harm. | Not reviewed yet. |
-| Every test of a planted fault | A fault no longer switches off the rules for forks. Seven tests need that, and name those rules in `also_planted`. | Not reviewed yet. |
-| Bug 1126's expected failure in the node | Its replicas now converge. It runs at level 2, and fails since the loss is not reported. | Not reviewed yet. |
-| Bug 550's expected failure | It must pass. | Not reviewed yet. |
-| The model's checks of slots | They leave out the slots before a repair's checkpoint. The excuse for an erasure is gone. | Not reviewed yet. |
-| The simulator's seeds and unnoticed restores | No stall is excused. | Not reviewed yet. |
 | `known_issue_some_walks_through_a_fork_fail` | Two of its four walks must now pass, and the other two may only stall (bug 1104). | Not reviewed yet. |
