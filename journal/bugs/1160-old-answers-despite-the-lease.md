@@ -7,10 +7,13 @@ An independent test of the fix of [789](789-cut-off-host-answers-from-its-cache.
 
 | What the old host did | Cause | What could be tried |
 |---|---|---|
-| A PostgreSQL session whose files a `DROP DATABASE` had closed answered a prepared query with old data | Only a process that has a file open or mapped is suspended | Also suspend those that share writable memory with a writer |
-| With 400 sessions that had each read 900 partitions, PostgreSQL answered until 12 s after the cut, 4 s after the new host's commit | The sentinel examines one process after another, and reads all descriptors of each | Stop at the first writable file, examine in parallel, and begin when the lease is overdue |
-| The sentinel suspended `mount-evict`, so the fence gave up after 5 s. After `umount --lazy`, a reader could then get old data before the shutdown | `mount-evict` opens a user's file to reach the file system | Exempt it, or shut down through a descriptor that was opened earlier |
+| With 400 sessions that had each read 900 partitions, PostgreSQL answered until 12 s after the cut, 4 s after the new host's commit | The sentinel examines one process after another, and read all descriptors of each. It now stops at a process's first writable file there, but still reads all of any other process | Examine in parallel, and begin when the lease is overdue |
 | `readdir` and `readlink` gave old names | Only the opening of regular files is held up | `FAN_ONDIR`, with an exemption for the shutdown. fanotify cannot hold up `readlink` or `stat` |
 
+Two more cases are fixed, and each leaves a gap:
+
+- [1162](1162-session-with-no-file-open.md): a session with no file open is still missed if its shared memory has a name, or if no process of its database has a file open for writing.
+- [1163](1163-sentinel-suspends-the-evictor.md): where `pidfd_getfd` is refused, the shutdown after `umount --lazy` still comes only as the readers are freed.
+
 ## Test
-None yet.
+`known_issue_a_mount_that_reaches_nobody_gives_old_names` in `parvol/tests/mount/lease.rs`.

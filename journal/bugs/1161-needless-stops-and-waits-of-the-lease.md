@@ -9,9 +9,8 @@ In an independent test of the fix of [789](789-cut-off-host-answers-from-its-cac
 |---|---|---|
 | A writer of two mounts ran under `runuser`. After an outage, `runuser` stayed stopped | Only one sentinel can trace the writer. The other sends SIGSTOP, and `runuser` then stops itself | Send none while the tracer is a sentinel. The writer would then run for a moment if only that sentinel's lease is renewed |
 | After one takeover from a mount, every later takeover between NBD gateways waited 7 s | "(after a mount)" is always passed on | Drop it once the owner has served |
-| A writer of two mounts stayed stopped after the second mount got two signals in an outage | The sentinel was killed before its SIGCONT | A second signal now kills the writers ([1153](1153-cut-off-leaves-writers.md)), which should end this |
 
-The test also saw a second signal kill the suspended writers. Since 1153, that is intended.
+The test also saw a second signal kill the suspended writers. Since [1153](1153-cut-off-leaves-writers.md), that is intended, and a second signal no longer leaves a writer of two mounts stopped.
 
 ## Test
-None yet.
+`known_issue_every_takeover_after_a_mount_waits` in `parvol/tests/mount/lease.rs`.

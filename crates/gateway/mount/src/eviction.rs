@@ -4,6 +4,7 @@
 //! processes.
 
 use std::collections::BTreeSet;
+use std::ffi::CStr;
 use std::fs::File;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
@@ -19,6 +20,12 @@ use crate::tasks::Tasks;
 
 /// How long a round waits for its slow tasks.
 const ROUND_WAIT: Duration = Duration::from_secs(1);
+const EVICTOR: &CStr = c"parvol-evict";
+
+/// Whether it is `parvol mount-evict`, which holds users' files but must be neither suspended nor killed.
+pub fn is_evictor(process: &Process) -> bool {
+    process.name() == EVICTOR.to_bytes()
+}
 
 /// Fails if this process could not find or kill the writers of other users.
 pub fn check_privileges() -> Result<()> {
@@ -42,9 +49,16 @@ pub struct Eviction {
     tasks: Tasks,
     /// The processes that could not be examined, and have been logged.
     unexamined: BTreeSet<u32>,
+    /// Any process but the evictor would be taken for a writer if it copied a writer's descriptor.
+    may_borrow: bool,
 }
 
 impl Eviction {
+    /// Marks this process as [the evictor](is_evictor). Call it on the main thread.
+    pub fn as_evictor() -> Self {
+        Self { may_borrow: rustix::thread::set_name(EVICTOR).is_ok(), ..Self::default() }
+    }
+
     /// Shuts the file system down, and kills its writers if asked to. Repeat it while the file system is in use,
     /// because a writer may have forked meanwhile.
     ///
@@ -63,8 +77,8 @@ impl Eviction {
                     let (path, process, mounts) =
                         (process.directory().to_owned(), Arc::new(process), mounts.clone());
                     if shutdown.get().is_none() {
-                        let (user, mounts) = (process.clone(), mounts.clone());
-                        self.tasks.start(path.join("cwd"), move || _ = mounts.enter_as(&user, shut_down));
+                        let (user, mounts, may_borrow) = (process.clone(), mounts.clone(), self.may_borrow);
+                        self.tasks.start(path.join("cwd"), move || shut_down_as(&user, &mounts, may_borrow));
                     }
                     self.tasks.start(path, move || examine(&process, &mounts, kills_writers));
                 }
@@ -88,10 +102,17 @@ fn shut_down(file: &Path) -> Option<()> {
     parvol_io::shut_down_file_system(&File::open(file).ok()?).ok()
 }
 
+fn shut_down_as(user: &Process, mounts: &Mounts, may_borrow: bool) {
+    if !may_borrow || mounts.borrow_from(user, |file| parvol_io::shut_down_file_system(file).ok()).is_none() {
+        mounts.enter_as(user, shut_down);
+    }
+}
+
 fn examine(process: &Process, mounts: &Mounts, kills_writers: bool) {
     // Not SIGTERM, after which a database goes on answering its sessions while it tries to write.
     if kills_writers
         && mounts.is_writer(process)
+        && !is_evictor(process)
         && let Some(killed) = process.kill()
     {
         warn!("killed {killed}, which had a file in {} open for writing", mounts.target.point.display());

@@ -1,7 +1,8 @@
 //! Keeps a file system's users from answering while the mount's [`Lease`] has expired, without harming them (C6, C7).
 //!
 //! Those that have a file open or mapped are suspended, and any other waits when it opens one. PostgreSQL needs both:
-//! its postmaster has no file open, and starts a process for each session.
+//! its postmaster has no file open, and starts a process for each session. A session may have none open either, and is
+//! then known by the memory that it shares with a writer.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -11,9 +12,11 @@ use std::time::Duration;
 
 use parvol_gateway::Lease;
 use parvol_io::{AccessGate, Suspension};
+use rustix::fs::Dev;
 use rustix::process::Signal;
 use tracing::{info, warn};
 
+use crate::eviction::is_evictor;
 use crate::identity::{FileSystemId, Mounts};
 use crate::processes::Process;
 use crate::tasks::Tasks;
@@ -22,13 +25,15 @@ const POLL: Duration = Duration::from_millis(100);
 
 /// Never returns. The end of this process frees the users, but kills the suspended writers if `kills_writers` is set.
 pub fn enforce_lease(target: &FileSystemId, lease: Lease, kills_writers: bool) -> ! {
-    let users = Arc::new(Users { lease, kills_writers, suspended: Mutex::default() });
+    let users =
+        Arc::new(Users { lease, kills_writers, suspended: Mutex::default(), memory: Mutex::default() });
     let (point, mut tasks) = (target.point.display(), Tasks::default());
     loop {
         while !users.lease.has_expired() {
             thread::sleep(POLL);
         }
         let gate = Arc::new(Gate::default());
+        users.memory().clear();
         // The log comes second, since it may block.
         run_round(target, &users, &gate, &mut tasks);
         warn!(
@@ -90,11 +95,42 @@ struct Users {
     kills_writers: bool,
     /// The ids of those that a thread is keeping suspended.
     suspended: Mutex<BTreeSet<u32>>,
+    /// The writers' [`shared_memory`].
+    memory: Mutex<BTreeSet<(Dev, u64)>>,
+}
+
+/// The device and inode of each piece of anonymous memory that it shares and can write to.
+fn shared_memory(process: &Process) -> BTreeSet<(Dev, u64)> {
+    let shared = process.mappings().into_iter().filter(|it| it.is_writable && it.is_anonymous);
+    shared.map(|it| (it.file_system, it.inode)).collect()
 }
 
 impl Users {
     fn examine(self: &Arc<Self>, process: &Arc<Process>, mounts: &Mounts) {
-        let Some(is_writer) = mounts.uses_of(process).max() else { return };
+        match mounts.uses_of(process).max() {
+            Some(_) if is_evictor(process) => {}
+            Some(true) => {
+                self.suspend(process, true);
+                let shared = shared_memory(process);
+                self.memory().extend(shared);
+            }
+            _ if self.has_inherited_memory(process) => self.suspend(process, true),
+            Some(false) => self.suspend(process, false),
+            None => {}
+        }
+    }
+
+    /// Whether it has a writer's memory from its parent. The process that made that memory, such as a postmaster, has not.
+    fn has_inherited_memory(&self, process: &Process) -> bool {
+        if self.memory().is_empty() {
+            return false;
+        }
+        let mut shared = shared_memory(process);
+        shared.retain(|it| self.memory().contains(it));
+        !shared.is_empty() && process.parent().is_some_and(|it| !shared_memory(&it).is_disjoint(&shared))
+    }
+
+    fn suspend(self: &Arc<Self>, process: &Arc<Process>, is_writer: bool) {
         let (users, user, may_kill) = (self.clone(), process.clone(), is_writer && self.kills_writers);
         let keep = move || {
             users.keep_suspended(&user, may_kill);
@@ -136,6 +172,10 @@ impl Users {
         if may_kill && was_refused {
             process.signal(Signal::CONT);
         }
+    }
+
+    fn memory(&self) -> MutexGuard<'_, BTreeSet<(Dev, u64)>> {
+        self.memory.lock().expect("a panic ends the process")
     }
 
     fn suspended(&self) -> MutexGuard<'_, BTreeSet<u32>> {

@@ -4,7 +4,7 @@
 //! mount decides. After `umount --lazy` that mount is in no table, and the file system's device number decides.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
+use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -112,10 +112,11 @@ impl Mounts {
             rustix::fs::statx(CWD, &file.link, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE)
                 .is_ok_and(|it| FileType::from_raw_mode(it.stx_mode.into()).is_file())
         };
-        let files =
+        let mut files =
             process.files().filter(|file| self.holds_file(file) && (file.is_writable || is_regular(file)));
+        // A database may have very many files open, and the first writable one decides.
+        let of_files = files.next().map(|first| first.is_writable || files.any(|file| file.is_writable));
         // The mappings may have to wait, so they are not read if the files have shown a writer.
-        let of_files = files.map(|file| file.is_writable).max();
         let mappings = if of_files == Some(true) { Vec::new() } else { process.mappings() };
         mappings
             .into_iter()
@@ -139,6 +140,14 @@ impl Mounts {
         let directory = Some(process.directory().join("cwd")).filter(|it| self.holds_link(it));
         let files = process.files().filter(|file| self.holds_file(file)).map(|file| file.link);
         directory.into_iter().chain(files).take(WAYS_IN).find_map(|path| self.enter(&path, &act))
+    }
+
+    /// Gives `act` a copy of one of the process's descriptors. That opens nothing, so an expired lease does not hold it up.
+    pub fn borrow_from(&self, process: &Process, act: impl Fn(&File) -> Option<()>) -> Option<()> {
+        process.files().filter(|file| self.holds_file(file)).take(WAYS_IN).find_map(|file| {
+            let copy = process.duplicate(&file)?;
+            self.enter(format!("/proc/self/fd/{}", copy.as_raw_fd()).as_ref(), |_| act(&copy))
+        })
     }
 
     pub fn holds_file(&self, file: &Descriptor) -> bool {

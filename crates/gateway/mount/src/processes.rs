@@ -6,7 +6,7 @@ use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{Dev, OFlags};
-use rustix::process::{Signal, pidfd_send_signal};
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal, pidfd_getfd, pidfd_open, pidfd_send_signal};
 
 use crate::table;
 
@@ -33,6 +33,9 @@ pub struct Mapping {
     pub file_system: Dev,
     /// Whether it is shared and writable.
     pub is_writable: bool,
+    pub inode: u64,
+    /// Whether it is anonymous shared memory, which only a fork passes on.
+    pub is_anonymous: bool,
 }
 
 impl Descriptor {
@@ -86,7 +89,14 @@ impl Process {
             let mut fields = line.split(' ');
             let access = fields.nth(1)?;
             let file_system = table::parse_device_number(fields.nth(1)?, 16)?;
-            Some(Mapping { file_system, is_writable: access.contains('w') && access.contains('s') })
+            Some(Mapping {
+                file_system,
+                is_writable: access.contains('w') && access.contains('s'),
+                inode: fields.next()?.parse().ok()?,
+                is_anonymous: [" /dev/zero (deleted)", " /anon_hugepage (deleted)"]
+                    .iter()
+                    .any(|name| line.ends_with(name)),
+            })
         };
         let maps = fs::read(self.thread.join("maps")).unwrap_or_default();
         String::from_utf8_lossy(&maps).lines().filter_map(parse).collect()
@@ -94,6 +104,23 @@ impl Process {
 
     pub fn id(&self) -> u32 {
         self.id
+    }
+
+    pub fn name(&self) -> Vec<u8> {
+        fs::read(format!("/proc/{}/comm", self.id)).unwrap_or_default().trim_ascii().to_owned()
+    }
+
+    pub fn parent(&self) -> Option<Self> {
+        let status = String::from_utf8_lossy(&fs::read(self.thread.join("status")).ok()?).into_owned();
+        let id = status.lines().find_map(|line| line.strip_prefix("PPid:"))?;
+        Self::open(&Path::new("/proc").join(id.trim()))?.ok()
+    }
+
+    /// Copies one of its descriptors, which may stand for another file by now.
+    pub fn duplicate(&self, file: &Descriptor) -> Option<File> {
+        let process = pidfd_open(Pid::from_raw(self.id.try_into().ok()?)?, PidfdFlags::empty()).ok()?;
+        let number = file.link.file_name()?.to_str()?.parse().ok()?;
+        pidfd_getfd(process, number, PidfdGetfdFlags::empty()).ok().map(File::from)
     }
 
     /// Their ids. There are none once it has ended, even if another process has its id.
@@ -113,9 +140,9 @@ impl Process {
 
     /// Gives its id and name, unless it had ended.
     pub fn kill(&self) -> Option<String> {
-        let name = fs::read(format!("/proc/{}/comm", self.id)).unwrap_or_default();
+        let name = self.name();
         pidfd_send_signal(&self.handle, Signal::KILL).ok()?;
-        Some(format!("process {} ({})", self.id, name.trim_ascii().escape_ascii()))
+        Some(format!("process {} ({})", self.id, name.escape_ascii()))
     }
 }
 

@@ -204,3 +204,50 @@ fn known_issue_a_writer_behind_overlayfs_outlives_a_takeover() {
     mount.await_words("was fenced");
     assert!(!writer.is_running(), "the old host still answers");
 }
+
+/// Bug 1162.
+#[test]
+fn a_session_with_no_file_open_ends_with_the_writer_whose_memory_it_shares() {
+    let cluster = cluster();
+    let mount = mount_with_data(&cluster, "");
+    let forks = format!(
+        "cache = mmap.mmap(-1, 4096)
+def stay():
+    while os.path.exists(log): time.sleep(0.05)
+    os._exit(0)
+print(os.fork() or stay(), flush=True)
+{WRITE}; os.fork() or stay(); file.close()"
+    );
+    let mut parent = user(&cluster, python(), &mount.point, &forks);
+    let status = format!("/proc/{}/status", parent.log().lines().next().unwrap());
+    let is = |state| std::fs::read_to_string(&status).unwrap().contains(state);
+    mount.signal("STOP");
+    let _successor = cluster.attach("db", "--force");
+    wait_until("the session is suspended", || is("(tracing stop)"));
+    mount.signal("CONT");
+    wait_until("the session is killed", || is("(zombie)"));
+    assert!(parent.is_running());
+}
+
+/// Bug 1160.
+#[test]
+#[should_panic(expected = "the old host still reads links")]
+fn known_issue_a_mount_that_reaches_nobody_gives_old_names() {
+    let cluster = cluster_with("--tls");
+    let (old, cut_off) = mount_to_cut_off(&cluster, "");
+    let link = old.point.join("current");
+    std::os::unix::fs::symlink("data", &link).unwrap();
+    cut_off();
+    let _successor = cluster.attach("db", "--force");
+    assert!(link.read_link().is_err(), "the old host still reads links");
+}
+
+/// Bug 1161.
+#[test]
+#[should_panic(expected = "it waits for a mount that has gone")]
+fn known_issue_every_takeover_after_a_mount_waits() {
+    let cluster = cluster();
+    let _mount = mount_with_data(&cluster, "");
+    let [_first, second] = [(); 2].map(|()| cluster.attach("db", "--force"));
+    assert!(!second.process.log().contains("stopped its users"), "it waits for a mount that has gone");
+}
