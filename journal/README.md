@@ -604,6 +604,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1162](bugs/1162-session-with-no-file-open.md): A session with no file open answered after a takeover.
 - [1163](bugs/1163-sentinel-suspends-the-evictor.md): The sentinel held up the shutdown of its file system.
 - [1164](bugs/1164-late-evictor-hits-another-mount.md): A slow `mount-evict` shut another mount's file system down.
+- [1165](bugs/1165-sentinel-deadlocks-with-sync.md): A killed mount's sentinel deadlocked with `sync`.
 - [1011](bugs/1011-successor-stops-waiting.md): A successor stopped waiting for a close that was on its way.
 - [1012](bugs/1012-half-closed-reader-stalls.md): A reader that half-closed stopped every client for a second.
 - [1013](bugs/1013-reload-with-a-bad-credential.md): A reload restarted a node on a credential that it had just refused.

@@ -5,7 +5,6 @@
 //!
 //! A shutdown may itself wait for the device, so it runs in a child process, `parvol mount-evict`.
 
-use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
@@ -98,7 +97,7 @@ fn run_child(target: &FileSystemId, kills_writers: bool) -> io::Result<Child> {
 /// Shuts the file system down, kills its writers if asked to, and then prints an empty line.
 pub fn evict(target: &FileSystemId, kills_writers: bool) {
     // This may outlast the mount, and the device's number must not go to another file system meanwhile.
-    let _reserved = File::open(&target.device);
+    let _reserved = crate::node::reserve(target.device.clone());
     let mut eviction = Eviction::as_evictor();
     eviction.run_round(target, kills_writers);
     // A writer may have forked meanwhile.

@@ -34,8 +34,17 @@ impl DeviceNode {
     pub fn open(&self) -> Result<File> {
         let shown = self.path.display();
         let device = File::open(&self.path).with_context(|| format!("cannot open {shown}"))?;
-        ensure!(disk_sequence(&self.path) == self.disk_sequence, "{shown} has been detached");
-        Ok(device)
+        self.check().map(|()| device)
+    }
+
+    /// Like [`open`](Self::open), for a process that must not wait for the device.
+    pub fn reserve(&self) -> Result<impl Sized> {
+        self.check().map(|()| reserve(self.path.clone()))
+    }
+
+    fn check(&self) -> Result<()> {
+        ensure!(disk_sequence(&self.path) == self.disk_sequence, "{} has been detached", self.path.display());
+        Ok(())
     }
 
     pub(crate) fn spawn(&self, command: &mut Command) -> Result<Child> {
@@ -54,6 +63,11 @@ impl DeviceNode {
         let output = self.output(command)?;
         tool::expect_success(command, &output)
     }
+}
+
+/// Keeps the device open until the result is dropped. A thread opens it, since that waits while `sync` waits for its I/O.
+pub(crate) fn reserve(device: PathBuf) -> impl Sized {
+    std::thread::Builder::new().name("reserve".into()).spawn(|| File::open(device))
 }
 
 fn disk_sequence(device: &Path) -> Option<String> {

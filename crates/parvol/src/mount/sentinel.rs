@@ -143,7 +143,7 @@ pub fn run() -> Result<()> {
     }
     let Some(Target { point, device, number, kills_writers }) = target else { return Ok(()) };
     // So that its number does not become another file system's meanwhile.
-    let _reserved = device.open()?;
+    let _reserved = device.reserve()?;
     warn!("the mount of {} has died; shutting the file system down", point.display());
     let (fence, target) = (Fence::default(), FileSystemId::new(point.as_ref(), device.path(), number)?);
     fence.set_target(Some(&target));
