@@ -7,7 +7,7 @@ An independent test of the fix of [789](789-cut-off-host-answers-from-its-cache.
 
 | What the old host did | Cause | What could be tried |
 |---|---|---|
-| With 400 sessions that had each read 900 partitions, PostgreSQL answered until 12 s after the cut, 4 s after the new host's commit | The sentinel examines one process after another, and read all descriptors of each. It now stops at a process's first writable file there, but still reads all of any other process | Examine in parallel, and begin when the lease is overdue |
+| With 400 sessions that had each read 900 partitions, PostgreSQL answered until 12 s after the cut, 4 s after the new host's commit | The sentinel examines one process after another, and read all descriptors of each. It now stops at a process's first writable file there, but still reads all of any other process. The effect was not measured | Examine in parallel, and begin when the lease is overdue |
 | `readdir` and `readlink` gave old names | Only the opening of regular files is held up | `FAN_ONDIR`, with an exemption for the shutdown. fanotify cannot hold up `readlink` or `stat` |
 
 Two more cases are fixed, and each leaves a gap:

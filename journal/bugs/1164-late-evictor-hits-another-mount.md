@@ -7,7 +7,7 @@ The mount tests ran on an overloaded machine, beside a database with hundreds of
 Inferred from the kernel's log: a mount waits 5 s for `mount-evict`, and may then give its device back. `mount-evict` knows its target by the device's number, which the next mount gets.
 
 ## Fix
-`mount-evict` keeps the device open, which reserves its number.
+`mount-evict` keeps the device open, which reserves its number. That does not cover one which is held up for over 5 s before it has opened the device.
 
 ## Test
-By hand: while `mount-evict` is paused and its mount has ended, the device now stays reserved. The repository has no test of it, since pausing that process in time is a race.
+None, since pausing that process at the right moment is a race. By hand, a paused `mount-evict` held the device after its mount had ended.
