@@ -367,7 +367,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [328](bugs/328-size-spellings.md): Common spellings of a size were refused.
 - [329](bugs/329-key-usage.md): QEMU 7.2.18 refused our certificates.
 - [330](bugs/330-second-starttls.md): A second STARTTLS got the wrong error.
-- [332](bugs/332-expired-nodes-open-no-channel.md): Nodes whose credentials have expired do not use the connections that they have.
+- [332](bugs/332-expired-nodes-open-no-channel.md): Nodes whose credentials have expired do not use the connections that they have. **Open.**
 - [250](bugs/250-scrub-starts-over.md): A node that restarted every few days never scrubbed its last chunks.
 - [139](bugs/139-metrics-after-a-pause.md): Just after a pause, a node's metrics said that it could vote.
 - [152](bugs/152-vouched-pair-waits-for-a-hung-voter.md): A vouched pair waited for the entries of a voter whose reads hang.
@@ -499,14 +499,10 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [848](bugs/848-border-write-starves.md): A write across a chunk border can wait for seconds under load.
 - [849](bugs/849-new-volume-beside-dead-node.md): With a node down, a volume made just after the last was deleted waits.
 - [850](bugs/850-reused-address-no-vouch.md): A new node on a dead node's address keeps an owner from vouching.
-- [851](bugs/851-recovery-unmade-replica.md): After a recovery, a chunk waits if one node never made its replica. **Open.**
+- [851](bugs/851-recovery-unmade-replica.md): After a recovery, a chunk waits if one node never made its replica.
 - [852](bugs/852-new-disk-joins-empty-metadata.md): A new disk that starts before a recovery is shut out after it.
 - [853](bugs/853-unusable-renewal-stops-grants.md): A wrong new credential silently ends a gateway's renewal of its grant.
 - [854](bugs/854-etcd-page-over-4-mib.md): On etcd 3.4.16, no manager starts beyond about 52,000 chunks.
-- [851](bugs/851-recovery-unmade-replica.md): After a recovery, a chunk waits if one node never made its replica.
-- [852](bugs/852-new-disk-joins-empty-metadata.md): A new disk that starts before a recovery is shut out after it. **Open.**
-- [853](bugs/853-unusable-renewal-stops-grants.md): A wrong new credential silently ends a gateway's renewal of its grant. **Open.**
-- [854](bugs/854-etcd-page-over-4-mib.md): On etcd 3.4.16, no manager starts beyond about 52,000 chunks. **Open.**
 - [855](bugs/855-etcd-3.5-with-tls.md): A manager cannot use etcd 3.5.7 over TLS.
 - [856](bugs/856-takeover-raises-no-alert.md): `ParvolRequestsFailing` did not fire for a takeover.
 - [857](bugs/857-format-as-root-locks-out-the-node.md): `node format` as root locks a node out of its directory.
@@ -521,13 +517,8 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [866](bugs/866-hung-disk-blocks-restart.md): A server that was stopped with a hung disk cannot start again.
 - [867](bugs/867-hung-at-start-not-replaced.md): A reload misses a replaced disk if the old one hung at the start.
 - [868](bugs/868-scrub-forgets-its-layer.md): A restart makes the scrub repeat all of a chunk's snapshots.
-- [869](bugs/869-short-outage-ends-vouching.md): With one node down, a network outage of 3 s needs an operator. **Open.**
-- [870](bugs/870-snapshots-starve-the-event-loop.md): Many snapshots of many replicas slow a node, and can stop the cluster.
-- [866](bugs/866-hung-disk-blocks-restart.md): A server that was stopped with a hung disk cannot start again. **Open.**
-- [867](bugs/867-hung-at-start-not-replaced.md): A reload misses a replaced disk if the old one hung at the start. **Open.**
-- [868](bugs/868-scrub-forgets-its-layer.md): A restart makes the scrub repeat all of a chunk's snapshots. **Open.**
 - [869](bugs/869-short-outage-ends-vouching.md): With one node down, a network outage of 3 s needs an operator.
-- [870](bugs/870-snapshots-starve-the-event-loop.md): Many snapshots of many replicas slow a node, and can stop the cluster. **Open.**
+- [870](bugs/870-snapshots-starve-the-event-loop.md): Many snapshots of many replicas slow a node, and can stop the cluster.
 - [871](bugs/871-memory-limit-deadlock.md): A mount can deadlock in a memory cgroup that it shares with a writer.
 - [872](bugs/872-memory-limit-no-new-gateway.md): In a full memory cgroup, a mount's new gateway may never start.
 - [873](bugs/873-reload-at-etcd-quota.md): Reloading a mount while etcd is at its quota stops its I/O.
@@ -535,21 +526,12 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [880](bugs/880-dirty-limit-is-never-renewed.md): A mount's limit on dirty data does not follow it to smaller nodes.
 - [881](bugs/881-full-directory-cannot-be-emptied.md): No backup could be deleted from a full XFS directory.
 - [882](bugs/882-verify-hangs-on-deleted-volume.md): `volume verify` hung if its volume was deleted.
-- [885](bugs/885-duplicate-with-same-advertise.md): A duplicate node with the same `advertise` address can stop the real one. **Open.**
-- [886](bugs/886-etcd-member-ends-vouching.md): One silent etcd member can keep an owner from vouching. **Open.**
-- [887](bugs/887-upgrade-beside-gone-back.md): `cluster upgrade` shuts out nodes that went back unseen. **Open.**
-- [888](bugs/888-drain-counts-dead-nodes.md): A drain counts a dead node as a place for replicas. **Open.**
-- [889](bugs/889-format-not-all-or-none.md): `node format` can format some disks and then fail. **Open.**
-- [881](bugs/881-full-directory-cannot-be-emptied.md): No backup can be deleted from a full XFS directory. **Open.**
-- [882](bugs/882-verify-hangs-on-deleted-volume.md): `volume verify` hangs if its volume is deleted. **Open.**
 - [885](bugs/885-duplicate-with-same-advertise.md): A duplicate node with the same `advertise` address can stop the real one.
 - [886](bugs/886-etcd-member-ends-vouching.md): One silent etcd member can keep an owner from vouching.
 - [887](bugs/887-upgrade-beside-gone-back.md): `cluster upgrade` shuts out nodes that went back unseen.
 - [888](bugs/888-drain-counts-dead-nodes.md): A drain counts a dead node as a place for replicas.
 - [889](bugs/889-format-not-all-or-none.md): `node format` can format some disks and then fail.
-- [890](bugs/890-snapshot-damage-holds-live-volume.md): Reading a snapshot's lost block stalls the live volume's sound one. **Open.**
 - [890](bugs/890-snapshot-damage-holds-live-volume.md): Reading a snapshot's lost block stalls the live volume's sound one.
-- [891](bugs/891-old-size-after-resize.md): A client that connects just after a resize can get the old size. **Open.**
 - [891](bugs/891-old-size-after-resize.md): A client that connects just after a resize can get the old size.
 - [1070](bugs/1070-copies-after-a-clean-stop.md): Copies that were made after a clean stop served beside their originals.
 - [1071](bugs/1071-copies-that-ask-together.md): Copies of disks that asked at the same moment were all admitted.
@@ -621,9 +603,6 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1063](bugs/1063-unmade-replica-and-a-late-node.md): A chunk that one node never made waits if another misses the recovery.
 - [1064](bugs/1064-twin-without-a-manager.md): A duplicate node on an empty disk is accepted if it starts while no manager answers.
 - [1065](bugs/1065-returned-disk-and-a-long-timeout.md): With a long `peer_timeout`, a disk that returns after two were gone waits for an operator.
-- [1063](bugs/1063-unmade-replica-and-a-late-node.md): A chunk that one node never made waits if another misses the recovery. **Open.**
-- [1064](bugs/1064-twin-without-a-manager.md): A duplicate node on an empty disk is accepted if it starts while no manager answers. **Open.**
-- [1065](bugs/1065-returned-disk-and-a-long-timeout.md): With a long `peer_timeout`, a disk that returns after two were gone waits for an operator. **Open.**
 - [1100](bugs/1100-fork-of-released-entries.md): A chunk waits if each branch of a fork has released a command of its own. **Open.**
 - [1101](bugs/1101-write-and-cancellation-on-two-branches.md): A write on one branch of a fork passes for its cancellation on the other. **Open.**
 - [1102](bugs/1102-forks-that-a-resync-hid.md): Forks that went unseen, or that a resync left in place.
@@ -643,3 +622,6 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1305](bugs/1305-mount-waits-for-anothers-device.md): A new mount waited for another volume's stalled device.
 - [1306](bugs/1306-rebuild-of-a-later-layer-loops.md): An interrupted rebuild can loop if most of the data is newer than the oldest snapshot. **Open.**
 - [1307](bugs/1307-seeds-that-stall-beside-a-broken-node.md): In the simulator, a chunk can stall beside one untrusted replica and a node that fails in part. **Open.**
+- [1308](bugs/1308-no-advice-beside-a-hung-follower.md): `status` gave no advice for an untrusted replica beside a hung follower.
+- [1309](bugs/1309-tcp-fence-by-address.md): Over TCP, a replaced NBD client can still win, and a lone one can be locked out. **Open.**
+- [1310](bugs/1310-log-only-replica-is-mended.md): A log-only replica can begin a mend that never ends. **Open.**

@@ -995,3 +995,9 @@ An independent review compared every test that changed between 73bd13a and e4e52
 | The model's checks of slots | They leave out the slots before a repair's checkpoint. The excuse for an erasure is gone. | See [the review](review-of-proofs.md). |
 | The simulator's seeds and unnoticed restores | No stall is excused. | See [the review](review-of-proofs.md). |
 | `known_issue_some_walks_through_a_fork_fail` | Two of its four walks must now pass, and the other two may only stall (bug 1104). | Not reviewed yet. |
+
+## With the fix of bug 61's resize
+
+| Test | The change | Verdict of an independent review |
+|---|---|---|
+| `a_standby_takes_over_with_everything_that_was_decided` | Its nodes report twice after the resize, as real ones keep doing. It failed if the former last chunk's nodes reported after those of chunk 0. That cause is from reading. | Not reviewed yet. |

@@ -35,5 +35,3 @@ An independent reading of the manual and the journal found 25. Each needs a fix,
 
 - Seed 2997159000043 stalled on 9611da3a with unmerged changes to the store. A full replica was mended again and again while its resync failed. It resembles [705](bugs/705-diverged-replica-waits-for-the-third.md), and passes on other commits. It was not traced, since it could not be made to fail again.
 - With one node paused and a small one nearly full, a write waited 13 s while `status` named no full node. It was seen once.
-- Seed 2621076000021 stalls, with and without the fix of bug 1152. A chunk that a resize added never elects a leader: one of its nodes is down, and another is untrusted.
-- Seed 3616774000062 stalls after a node is resumed from memory. That node is broken, and the two other replicas of two chunks stay untrusted after a vouch.

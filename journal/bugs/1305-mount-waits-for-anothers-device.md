@@ -6,6 +6,8 @@
 ## Cause
 The kernel keeps a device from being opened while `sync` waits for it. A mount opened every loop device of parvol's, to find those that killed mounts had left.
 
+Bug 1165 was part of the same deadlock.
+
 ## Fix
 It leaves alone a device that has requests in flight, since a dead one has none for long. The tests' `sfdisk` no longer syncs, since that held up `mkfs` in other tests too.
 

@@ -262,6 +262,22 @@ impl Cluster {
         }
     }
 
+    /// An untrusted replica is readmitted only with every voter's help. So it is stuck if another's disk hangs, which
+    /// that one's leader goes on reporting as in sync.
+    fn advise_stuck_node(&self, now: Time, id: NodeId, node: &Node) -> String {
+        let is_untrusted = |chunk| {
+            let mut own = self.chunk(chunk).members().filter(|member| member.replica.node == id);
+            own.any(|member| self.word_of(now, chunk, member).is_some_and(|word| word.untrusted))
+        };
+        if self.stuck_members(now, node) == 0 || !node.chunks.keys().copied().any(is_untrusted) {
+            return String::new();
+        }
+        format!(
+            " It also cannot prove that nothing was forgotten until the other nodes work. If requests wait, repair them, \
+             or run `parvol node trust {id}` if no disk was restored from an older copy."
+        )
+    }
+
     /// For a node that [`Self::is_troubled`].
     fn explain_node(&self, assessment: &Assessment, id: NodeId, node: &Node) -> String {
         let replicas = plural(node.chunks.len(), "replica");
@@ -270,6 +286,7 @@ impl Cluster {
                 format!("Node {id} is draining, with {replicas} left.")
             } else if self.does_no_work(assessment.now, node) {
                 self.explain_stuck_node(assessment.now, id, node)
+                    + &self.advise_stuck_node(assessment.now, id, node)
             } else if node.is_full(assessment.now) {
                 let reserve = match node.record.reserve {
                     Reserve::Released => "",
