@@ -625,3 +625,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1308](bugs/1308-no-advice-beside-a-hung-follower.md): `status` gave no advice for an untrusted replica beside a hung follower.
 - [1309](bugs/1309-tcp-fence-by-address.md): Over TCP, a replaced NBD client can still win, and a lone one can be locked out. **Open.**
 - [1310](bugs/1310-log-only-replica-is-mended.md): A log-only replica can begin a mend that never ends. **Open.**
+- [1311](bugs/1311-format-skipped-the-lease.md): `mount --format` did not wait for the old host's lease.

@@ -16,3 +16,13 @@ The program was that of 7bea61f3. Other work kept the machine's load at 50 to 12
 | A rolling upgrade from 0.2.0, newly in `make test` | It failed on bug 1243 until that was fixed |
 
 None of them saw lost data or a wrong answer.
+
+## Cost
+By the [same method as before](checks-after-0.2.md#cost), in turn on one quiet machine. No run timed out.
+
+| Commit | The log's p99, times local | Load delivered in the worst round | pgbench, times local |
+|---|---|---|---|
+| 2a443331 | 1.06, 0.39, 1.87 | 31%, 65%, 32% | 0.65, 0.67, 0.66 |
+| 94a56deb | 0.36, 2.71, 1.51 | 49%, 39%, 38% | 0.69, 0.67, 0.69 |
+
+No cost shows, but the log's figures are too noisy to rule one out.

@@ -15,4 +15,4 @@ By reading, the tool's `note_departure` clears `identities`, and `replace_writer
 None yet. What could be tried: remember every writer that never disconnected cleanly, and let the operator name addresses that are one client's.
 
 ## Test
-None yet.
+`testing/cases/outside/replaced-client-wins-after-a-tool.py` is expected to fail. The second case has none.

@@ -279,7 +279,8 @@ impl<F: FrontEnd> EventLoop<F> {
     }
 
     fn open_if_ready(&mut self, tell: &dyn Fn(Event)) -> Result<(), Error> {
-        if self.state == State::Ready && self.blank_check.is_none() && self.stop_by.is_none() {
+        let is_waiting = self.opens_at.is_some() || self.blank_check.is_some();
+        if self.state == State::Ready && !is_waiting && self.stop_by.is_none() {
             let uri = self.data_path.front_end.open(&mut self.reactor).map_err(Error::FrontEnd)?;
             let size_bytes = self.data_path.volume.layout().size_bytes;
             tell(Event::Ready {

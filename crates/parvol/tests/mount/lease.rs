@@ -81,6 +81,12 @@ fn a_mount_that_reaches_nobody_answers_nothing_after_a_takeover() {
     assert_stopped_by("--on-fence wait", |cluster| drop(cluster.attach("db", "--force")));
 }
 
+/// Bug 1311.
+#[test]
+fn a_takeover_that_may_format_outlasts_the_lease_too() {
+    assert_stopped_by("", |cluster| drop(Mount::start(cluster, "--force --format")));
+}
+
 #[test]
 fn a_detach_outlasts_the_lease_too() {
     assert_stopped_by("", |cluster| drop(cluster.run("volume detach db --force")));
