@@ -31,7 +31,7 @@ This does not cover a process that keeps a file open, which a mount can find. Th
 
 ## Row 14: a late write on a shared export
 
-Connections A and B are open. B's write of a block is answered. A's write of the same block arrives later.
+Connections A and B are open, and give the same client name or none. B's write of a block is answered. A's write of the same block arrives later.
 
 1. A sent it before B sent its own, and the network or a hung proxy held it up. It must not land last.
 2. B's client told A's client of its answer, and A then sent it. It must land last, since overlapping writes take effect in the order issued.
@@ -39,17 +39,22 @@ Connections A and B are open. B's write of a block is answered. A's write of the
 An NBD request has flags, a type, a cookie, an offset and a length. None gives a time, or an order among connections. The delay of run 1 can lie before A's TCP stack, so the gateway receives the same segments at the same times.
 Refusing both is what the gateway does without `--shared`. The option exists to serve run 2, as a client with several connections needs, and so it must serve run 1.
 
-This covers only a connection whose close has not arrived. A's write was unanswered all the while, so no acknowledged write is put out of order.
+This does not cover a successor that gives another name, and the gateway refuses A then. Another process, address or credential is not enough: 0.2.0 serves run 2 among those, as fio's jobs need.
+It covers only a connection whose close has not arrived. A's write was unanswered all the while, so no acknowledged write is put out of order.
 
 ## Row 15: a replaced client that looks like its successor
 
-A connects and writes, and then B does, with the same address and credential, or through the same proxy. A third such connection then sends a write, while B's is silent.
+Connection 1 writes and falls silent, and then connection 2 writes. Both have the same credential or none, or come through the same proxy, and neither gives a client name.
+A third that looks like the first then sends a write. Either all have one address, or connection 2 has ended or answers nothing.
 
-1. It is A, repeating an old write. That should be refused.
-2. It is B, whose connection has broken without the gateway's knowledge. That must be served, since B is the one writer.
+1. Connection 2 was a successor's, and the replaced client is repeating an old write. That should be refused.
+2. There is one client, which has reconnected twice, or has been started again. Its route may have failed over and back.
 
-NBD's handshake carries flags and an export's name, and nothing that names a client or an earlier session. The source port is new in both runs, and a client need not resume its TLS session. B may send the same write with the same cookie.
-So the gateway receives the same bytes in both runs.
+The source port is new in both runs, a client need not resume its TLS session, and it may send the same write with the same cookie. So the gateway receives the same bytes in both.
+
+Serving run 2 is a choice: 0.2.0 documents it, and its clients must keep working. The argument does not cover clients that give names, and since [1309](bugs/1309-tcp-fence-by-address.md) the gateway tells those apart.
+Nor does it cover one address while connection 2 still answers. There the twin is a new program on the writer's host, which 0.2.0 lets replace the writer.
+The gateway does not probe connection 1 when that is replaced. Doing so would also catch a client that hangs on a live host, and returns after its successor has gone.
 
 A gateway that has been restarted is a new attachment. A connection to it from A's host may be A, or the client for which the operator has restarted it, and the same argument applies.
 

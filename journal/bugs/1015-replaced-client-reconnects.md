@@ -19,6 +19,7 @@ The gateway now refuses the replaced client's address and credential, each if th
 
 Refusing for good would break a live migration back to the first host. So a replaced connection with no request in progress stays open, and if it disconnects before any change of it has been refused, its host may write again.
 The cost is that a host whose client died and was replaced cannot write until the gateway is restarted.
+That rule was wrong both ways, and [1309](1309-tcp-fence-by-address.md) replaced it.
 
 ## What remains
 Clients that share an address and a credential, or a proxy, [cannot be told apart](../impossible-at-the-edges.md#row-15-a-replaced-client-that-looks-like-its-successor).

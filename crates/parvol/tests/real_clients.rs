@@ -136,6 +136,35 @@ fn a_replaced_host_that_reconnects_over_tcp_cannot_write() {
     succeed(script("replaced_host.py").arg(port));
 }
 
+fn play_returning_clients(options: &str, case: &str) {
+    let (_cluster, _gateway, port) = three_chunks_over_tcp(options);
+    // Only root may make a connection vanish.
+    let script = script("returning_clients.py");
+    succeed(as_root("env").arg(script.get_program()).args(script.get_args()).args([&port, case]));
+}
+
+/// Bug 1309.
+#[test]
+fn a_replaced_client_is_refused_although_another_on_its_host_has_disconnected() {
+    play_returning_clients("", "tool");
+}
+
+/// Bug 1309.
+#[test]
+fn a_lone_client_writes_however_often_its_address_changes() {
+    play_returning_clients("", "addresses");
+}
+
+#[test]
+fn a_name_tells_a_client_from_its_successor_whatever_their_addresses() {
+    play_returning_clients("", "names");
+}
+
+#[test]
+fn a_new_name_replaces_every_connection_of_the_old_one_on_a_shared_export() {
+    play_returning_clients("--shared", "shared");
+}
+
 #[test]
 fn qemu_migrates_and_reconnects() {
     let (_cluster, disk) = three_chunks("");

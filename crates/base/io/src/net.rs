@@ -9,6 +9,8 @@ use parvol_types::access::{CredentialId, Principal};
 use parvol_types::{NodeId, TrafficClass};
 use smallvec::SmallVec;
 
+use crate::TcpProbe;
+
 /// One connection. A later one is greater. Calls that name a closed one do nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Conn(pub u64);
@@ -111,6 +113,11 @@ pub trait Net {
     /// All that can be told. This takes several system calls, and must come before [`Self::set_framing`].
     fn peer_identities(&self, _conn: Conn) -> Vec<PeerIdentity> {
         Vec::new()
+    }
+
+    /// `None` unless it is a real TCP connection. This too must come before [`Self::set_framing`].
+    fn probe(&self, _conn: Conn) -> Option<TcpProbe> {
+        None
     }
 
     /// Answers a [`Principal::Unauthenticated`] that has asked in the clear for TLS. What is queued still

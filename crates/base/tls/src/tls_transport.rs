@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use parvol_io::{
-    Blocks, Conn, DetachedSocket, Framing, Net, NetEvent, PeerIdentity, Reactor, Remote, Sockets,
+    Blocks, Conn, DetachedSocket, Framing, Net, NetEvent, PeerIdentity, Reactor, Remote, Sockets, TcpProbe,
 };
 use parvol_types::access::Principal;
 use parvol_types::limits::{HANDSHAKES_PER_TURN, SEAL_BYTES, SHORT_TRANSFER_BYTES, SOCKET_TURN_BYTES};
@@ -406,6 +406,10 @@ impl<N: Net> Net for TlsNet<'_, N> {
 
     fn peer_identities(&self, conn: Conn) -> Vec<PeerIdentity> {
         self.tls_transport.peer_identities(self.net, conn)
+    }
+
+    fn probe(&self, conn: Conn) -> Option<TcpProbe> {
+        self.net.probe(conn)
     }
 
     fn refresh_remotes(&mut self) {

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use bytes::{Bytes, BytesMut};
-use parvol_io::{Conn, Digest, Framing, Net, NetEvent, PeerIdentity, Remote, Sockets};
+use parvol_io::{Conn, Digest, Framing, Net, NetEvent, PeerIdentity, Remote, Sockets, TcpProbe};
 use parvol_tls::TlsNet;
 use parvol_types::access::Principal;
 use parvol_types::{NodeId, TrafficClass};
@@ -133,6 +133,10 @@ impl Net for ThreadedNet<'_> {
 
     fn peer_identities(&self, conn: Conn) -> Vec<PeerIdentity> {
         self.transport.tls.peer_identities(self.sockets, conn)
+    }
+
+    fn probe(&self, conn: Conn) -> Option<TcpProbe> {
+        self.sockets.probe(conn)
     }
 
     fn refresh_remotes(&mut self) {

@@ -5,20 +5,22 @@
 //! memory (C15).
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use parvol_client::{Failure, Reply, Request, RequestId, Volume, write_digest};
-use parvol_io::{Conn, Digest, Net, PeerIdentity, Remote, Scan};
+use parvol_io::{Conn, Digest, Net, Remote, Scan, TcpProbe};
 use parvol_types::Time;
 use parvol_types::access::Principal;
 use parvol_types::limits::{MAX_EXTENTS, MAX_REQUEST_BYTES, NBD_OPTION_BYTES, NBD_REPLY_BYTES, NBD_REQUESTS};
 use tracing::warn;
 
+use crate::clients::{Caller, Client};
 use crate::handshake::{self, Export, Next, Replies, Terms};
 use crate::parse::{self, COMMAND_BYTES, Command, FLAGS_BYTES, OPTION_BYTES, Verb, Violation};
 use crate::reply::{self, Error};
-use crate::writers::{Overtaken, Submitted, WriteAccess};
+use crate::writers::{Admission, Overtaken, Submitted, WriteAccess, Writers};
 
 /// A client that has not chosen an export by then loses its place to one that will.
 const HANDSHAKE_TIME: Duration = Duration::from_secs(30);
@@ -74,7 +76,9 @@ pub(crate) enum Pause {
 #[derive(Debug)]
 pub(crate) struct Connection {
     conn: Conn,
-    identities: Vec<PeerIdentity>,
+    caller: Caller,
+    /// Others refer to it weakly, since it keeps the socket open.
+    probe: Option<Arc<TcpProbe>>,
     phase: Phase,
     terms: Terms,
     /// Present until the transmission phase.
@@ -95,7 +99,8 @@ impl Connection {
         net.send_copy(conn, &handshake::greeting());
         Self {
             conn,
-            identities: Vec::new(),
+            caller: Caller { conn, client: Client::default(), probe: Weak::new() },
+            probe: None,
             phase: Phase::Flags,
             terms: Terms::default(),
             handshake_by: Some(now + HANDSHAKE_TIME),
@@ -264,12 +269,26 @@ impl Connection {
             Principal::Guest if choice == parse::Choice::StartTls => replies.refuse_second_tls(),
             _ => self.terms.answer(&choice, export, &mut replies),
         };
+        if next == Next::Transmission {
+            self.identify(net, export.client_name(&choice), export.writers);
+        }
         self.end_option(net, &replies, next);
         // Commands that were sent before the handshake was answered may have lain in the accept queue for any time.
         if self.is_behind(net) {
             self.overtaken.add(Submitted::default(), service.access.submitted);
         }
         Ok(None)
+    }
+
+    fn identify(&mut self, net: &impl Net, name: Option<&[u8]>, writers: Writers) {
+        let identities = match writers {
+            Writers::Newest => net.peer_identities(self.conn),
+            // One client may consist of many processes, on many hosts.
+            Writers::All => Vec::new(),
+        };
+        self.caller.client = Client::new(name, &identities);
+        self.probe = net.probe(self.conn).map(Arc::new);
+        self.caller.probe = self.probe.as_ref().map(Arc::downgrade).unwrap_or_default();
     }
 
     fn end_option(&mut self, net: &mut impl Net, replies: &Replies, next: Next) {
@@ -283,7 +302,6 @@ impl Connection {
             Next::Close => Phase::Closing,
             Next::Transmission => {
                 self.handshake_by = None;
-                self.identities = net.peer_identities(self.conn);
                 net.allow_half_close(self.conn);
                 net.set_framing(self.conn, Some(framing));
                 Phase::Commands
@@ -310,8 +328,13 @@ impl Connection {
             net.set_framing(self.conn, None);
             return Ok(None);
         }
-        let refusal = self.refusal(net, &command, volume, service);
-        if refusal.is_none() && command.verb != Some(Verb::Disconnect) && volume.standing_failure().is_none()
+        let admission = self.admission(now, net, &command, volume, service);
+        if admission == Admission::Undecided {
+            return Ok(Some(Pause::Turn));
+        }
+        if admission == Admission::Admitted
+            && command.verb != Some(Verb::Disconnect)
+            && volume.standing_failure().is_none()
         {
             if !volume.has_room(command.data_bytes.into()) {
                 return Ok(Some(Pause::Room));
@@ -320,33 +343,36 @@ impl Connection {
                 let change = net
                     .inbox(self.conn)
                     .and_then(|inbox| queued(inbox).take(NBD_REQUESTS).find(|it| it.is_change()));
-                change.and_then(|change| self.refusal(net, &change, volume, service));
+                if let Some(change) = change {
+                    self.admission(now, net, &change, volume, service);
+                }
                 return Ok(Some(Pause::Turn));
             }
         }
         let Some(data) = self.take_message(net, COMMAND_BYTES, command.data_bytes) else {
             return Ok(Some(Pause::Input));
         };
-        match refusal {
-            Some(error) => self.reply(net, &command, Err(error)),
-            None => self.obey(now, net, command, data, volume, service),
+        match admission {
+            Admission::Refused(error) => self.reply(net, &command, Err(error)),
+            _ => self.obey(now, net, command, data, volume, service),
         }
         Ok(None)
     }
 
-    /// Why the command may not go to the volume. A change claims the right to write before it waits for anything,
+    /// Whether the command may go to the volume. A change claims the right to write before it waits for anything,
     /// since the writer that it replaces may be what it would wait for. An invalid change replaces nobody (C15).
-    fn refusal(
+    fn admission(
         &self,
+        now: Time,
         net: &impl Net,
         command: &Command,
         volume: &Volume,
         service: &mut Service,
-    ) -> Option<Error> {
+    ) -> Admission {
         if command.is_change() && volume.check(&Request::Zero(command.range())).is_ok() {
-            service.access.admit(self.conn, &self.identities, net.remote(self.conn), self.overtaken).err()
+            service.access.admit(now, &self.caller, net.remote(self.conn), self.overtaken)
         } else {
-            None
+            Admission::Admitted
         }
     }
 

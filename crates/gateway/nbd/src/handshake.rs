@@ -11,6 +11,7 @@ use crate::parse::{Choice, OPTION_MAGIC};
 pub(crate) const ALLOCATION_ID: u32 = 1;
 const ALLOCATION: &[u8] = b"base:allocation";
 const PREFERRED_BLOCK_BYTES: u32 = 4096;
+const CLIENT_NAME_BYTES: usize = 255;
 
 const REPLY_MAGIC: u64 = 0x0003_e889_0455_65a9;
 const FIXED_NEWSTYLE: u16 = 1;
@@ -87,7 +88,18 @@ pub(crate) fn greeting() -> Vec<u8> {
 impl Export<'_> {
     /// The empty name means the default export, so a URI needs only the socket.
     fn is_called(&self, name: &[u8]) -> bool {
-        name.is_empty() || name == self.name.as_bytes()
+        name.is_empty() || name == self.name.as_bytes() || self.client_in(name).is_some()
+    }
+
+    /// The name that a client gives itself, by choosing the export `VOLUME/NAME`.
+    pub fn client_name<'a>(&self, choice: &Choice<'a>) -> Option<&'a [u8]> {
+        let (Choice::ExportName(name) | Choice::Info { name, .. }) = choice else { return None };
+        self.client_in(name)
+    }
+
+    fn client_in<'a>(&self, name: &'a [u8]) -> Option<&'a [u8]> {
+        let client = name.strip_prefix(self.name.as_bytes())?.strip_prefix(b"/")?;
+        (1..=CLIENT_NAME_BYTES).contains(&client.len()).then_some(client)
     }
 }
 

@@ -87,6 +87,7 @@ impl FrontEnd for Server {
         self.close_dawdlers(now, net);
         self.size_check.retain(|conn| self.connections.get(conn).is_some_and(|it| it.handshake_by.is_some()));
         self.predecessors.values_mut().for_each(|predecessors| predecessors.tick(now));
+        self.service.access.replaced_clients.advance(now);
         self.serve_waiting(now, net, volume);
         self.close_half_closed_if_in_the_way(net, volume);
     }
@@ -114,6 +115,7 @@ impl FrontEnd for Server {
         handshakes
             .chain(self.predecessors.values().filter_map(Predecessors::deadline))
             .chain(self.size_check.deadline())
+            .chain(self.service.access.replaced_clients.deadline())
             .min()
     }
 

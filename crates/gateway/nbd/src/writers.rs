@@ -3,12 +3,10 @@
 //! The kernel does not record in which order bytes reached different sockets, so the gateway cannot order the
 //! changes of two connections. It takes changes from one at a time instead, unless the export is shared.
 
-use std::collections::VecDeque;
+use parvol_io::{Conn, Remote};
+use parvol_types::Time;
 
-use parvol_io::{Conn, PeerIdentity, Remote};
-use parvol_types::limits::NBD_FENCED_CLIENTS;
-use tracing::warn;
-
+use crate::clients::{Caller, ReplacedClients};
 use crate::reply::Error;
 
 /// Which of an export's connections may write, trim and write zeroes. All of them may read.
@@ -16,8 +14,8 @@ use crate::reply::Error;
 pub enum Writers {
     /// Only the newest that has done so. Its first change closes the connection of the writer before it.
     Newest,
-    /// All, under NBD's usual rule: changes on different connections are ordered only if one was answered before
-    /// the other was sent.
+    /// All that give the same client name as the newest, or like it give none. NBD's usual rule applies among them:
+    /// changes on different connections are ordered only if one was answered before the other was sent.
     All,
 }
 
@@ -50,20 +48,20 @@ pub(crate) struct WriteAccess {
     pub writers: Writers,
     pub submitted: Submitted,
     /// It stays the writer after it has closed, so that an older connection's late change is still refused.
-    writer: Option<Conn>,
+    writer: Option<Caller>,
+    /// Whether the writer has left on purpose.
+    has_departed: bool,
     replaced: Option<Conn>,
-    /// The writer's, unless it has left on purpose.
-    identities: Vec<PeerIdentity>,
-    fenced: VecDeque<Fenced>,
+    pub replaced_clients: ReplacedClients,
 }
 
-/// What tells a replaced client from its successor. It may reconnect by itself, and repeat over that one's data what
-/// was not answered.
-#[derive(Debug)]
-struct Fenced {
-    identity: PeerIdentity,
-    /// The replaced connection, while its departure would still show that it has nothing to repeat.
-    conn: Option<Conn>,
+/// What becomes of a command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Admission {
+    Admitted,
+    /// Until [`ReplacedClients::deadline`] at the latest.
+    Undecided,
+    Refused(Error),
 }
 
 impl WriteAccess {
@@ -72,69 +70,63 @@ impl WriteAccess {
             writers,
             submitted: Submitted::default(),
             writer: None,
+            has_departed: false,
             replaced: None,
-            identities: Vec::new(),
-            fenced: VecDeque::new(),
+            replaced_clients: ReplacedClients::default(),
         }
     }
 
     /// Decides on a valid change as soon as its header has arrived, and again each time until it is taken.
     /// Afterwards, the caller must close [the replaced writer](Self::take_replaced) before it serves or answers it.
-    pub fn admit(
-        &mut self,
-        conn: Conn,
-        identities: &[PeerIdentity],
-        remote: Remote,
-        overtaken: Overtaken,
-    ) -> Result<(), Error> {
+    pub fn admit(&mut self, now: Time, caller: &Caller, remote: Remote, overtaken: Overtaken) -> Admission {
         // Its client may have died, and a successor may have used the same blocks.
         if overtaken.by_request && remote != Remote::Open {
-            return Err(Error::HungUp);
+            return Admission::Refused(Error::HungUp);
         }
-        if self.writers == Writers::All || self.writer == Some(conn) {
-            Ok(())
-        } else if self.fenced.iter().any(|it| identities.contains(&it.identity)) {
-            self.fenced.iter_mut().for_each(|it| _ = it.conn.take_if(|it| *it == conn));
-            Err(Error::ReplacedClient)
-        } else if self.is_superseded(conn) {
-            Err(Error::NewerWriter)
-        } else if overtaken.by_change {
-            Err(Error::Overtaken)
-        } else {
-            self.replace_writer(conn, identities);
-            Ok(())
+        let Some(writer) = &self.writer else { return self.replace_writer(caller) };
+        if writer.conn == caller.conn || self.writers == Writers::All && writer.client == caller.client {
+            return Admission::Admitted;
         }
+        match self.replaced_clients.must_refuse(now, caller, writer) {
+            Some(true) => Admission::Refused(Error::ReplacedClient),
+            _ if caller.conn < writer.conn => Admission::Refused(Error::NewerWriter),
+            None => Admission::Undecided,
+            Some(false) if overtaken.by_change => Admission::Refused(Error::Overtaken),
+            Some(false) => self.replace_writer(caller),
+        }
+    }
+
+    /// The one connection that may write, unless the export is shared.
+    fn sole_writer(&self) -> Option<Conn> {
+        self.writer.as_ref().filter(|_| self.writers == Writers::Newest).map(|it| it.conn)
     }
 
     /// Whether every change from this connection is refused, for good.
     pub fn is_superseded(&self, conn: Conn) -> bool {
-        self.writer > Some(conn)
+        self.sole_writer() > Some(conn)
     }
 
-    fn replace_writer(&mut self, conn: Conn, identities: &[PeerIdentity]) {
-        self.replaced = self.writer.replace(conn);
-        for identity in std::mem::replace(&mut self.identities, identities.into()) {
-            if !identities.contains(&identity) {
-                warn!(
-                    "{identity} has been replaced as the writer, and may not write through this attachment again"
-                );
-                self.fenced.truncate(NBD_FENCED_CLIENTS - 1);
-                self.fenced.push_front(Fenced { identity, conn: self.replaced });
+    fn replace_writer(&mut self, caller: &Caller) -> Admission {
+        self.replaced = self.sole_writer();
+        if let Some(old) = self.writer.replace(caller.clone()) {
+            let has_reconnected = old.client == caller.client && old.client.is_unique();
+            if !std::mem::take(&mut self.has_departed) && !has_reconnected {
+                self.replaced_clients.add(old.client, self.replaced);
             }
         }
+        Admission::Admitted
     }
 
-    /// Its client has ended the connection on purpose, and so will repeat nothing.
+    /// Its client has ended the connection on purpose, and so will repeat nothing of it.
     pub fn note_departure(&mut self, conn: Conn) {
-        self.fenced.retain(|it| it.conn != Some(conn));
-        if self.writer == Some(conn) {
-            self.identities.clear();
-        }
+        self.replaced_clients.note_departure(conn);
+        self.has_departed |= self.sole_writer() == Some(conn);
     }
 
-    /// Whether its [departure](Self::note_departure) would lift a fence.
+    /// Whether its [departure](Self::note_departure) would let a client write that is now refused.
     pub fn awaits_departure(&self, conn: Conn) -> bool {
-        self.fenced.iter().any(|it| it.conn == Some(conn))
+        let client = self.replaced_clients.cleared_by_departure(conn);
+        client.zip(self.writer.as_ref()).is_some_and(|(client, writer)| *client != writer.client)
     }
 
     pub fn take_replaced(&mut self) -> Option<Conn> {

@@ -55,6 +55,6 @@ assert_fenced(3, successor=4)
 
 # Its connection breaks before there is a successor.
 link.shutdown(socket.SHUT_RDWR)
-writer(5)
+successor = writer(5)
 assert_fenced(4, successor=5)
 writer(5)

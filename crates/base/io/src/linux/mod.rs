@@ -44,5 +44,6 @@ pub use shutdown::shut_down_file_system;
 pub use signals::block_stop_signals;
 pub use sockets::{DetachedSocket, Sockets};
 pub use suspension::Suspension;
+pub use tcp::TcpProbe;
 pub use volatile::volatile_backing;
 pub use watch::Watched;

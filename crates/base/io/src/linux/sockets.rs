@@ -25,7 +25,7 @@ use super::inbox::Blocks;
 use super::io_budget::IoBudget;
 use super::listener::Listener;
 use super::outbox::Outbox;
-use super::tcp::{self, Delivery, Peer};
+use super::tcp::{self, Delivery, Peer, TcpProbe};
 use super::watch::{Watched, Watches};
 use crate::{Conn, Framing, Net, NetEvent, PeerIdentity, Remote};
 
@@ -358,6 +358,11 @@ impl Net for Sockets {
     fn peer_identities(&self, conn: Conn) -> Vec<PeerIdentity> {
         let address = self.peer_address(conn).map(|it| PeerIdentity::Address(it.ip().to_canonical()));
         Vec::from_iter(address.or_else(|| super::peer::process(self.table.get(conn)?.socket.as_ref()?)))
+    }
+
+    fn probe(&self, conn: Conn) -> Option<TcpProbe> {
+        self.peer_address(conn)?;
+        self.table.get(conn)?.socket.as_ref()?.try_clone().ok().map(TcpProbe)
     }
 
     fn refresh_remotes(&mut self) {

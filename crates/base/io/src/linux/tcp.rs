@@ -12,6 +12,12 @@ use rustix::net::{AddressFamily, SocketFlags, SocketType, sockopt};
 /// Since Linux 6.15.
 const TCP_RTO_MAX_MS: i32 = 44;
 const TCP_RTO_MIN_US: i32 = 45;
+const TCP_ESTABLISHED: u8 = 1;
+
+const KEEPALIVE_IDLE: Duration = Duration::from_secs(60);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+/// The shortest that the kernel takes.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub const FLAGS: SocketFlags = SocketFlags::NONBLOCK.union(SocketFlags::CLOEXEC);
 
@@ -52,8 +58,7 @@ pub fn tune(socket: &OwnedFd, peer: Peer) -> io::Result<()> {
     sockopt::set_tcp_nodelay(socket, true)?;
     // Not for failure detection: this only frees a silent connection whose peer has lost power.
     sockopt::set_socket_keepalive(socket, true)?;
-    sockopt::set_tcp_keepidle(socket, Duration::from_secs(60))?;
-    sockopt::set_tcp_keepintvl(socket, Duration::from_secs(10))?;
+    time_keepalives(socket, KEEPALIVE_IDLE, KEEPALIVE_INTERVAL)?;
     // A lost last packet waits for the retransmission timeout, by default at least 200 ms. The
     // kernel takes no less than two of its ticks, whose length it does not tell.
     let _lowered =
@@ -64,6 +69,31 @@ pub fn tune(socket: &OwnedFd, peer: Peer) -> io::Result<()> {
         Peer::Client => sockopt::set_tcp_keepcnt(socket, 90)?,
     }
     Ok(())
+}
+
+fn time_keepalives(socket: &OwnedFd, idle: Duration, interval: Duration) -> io::Result<()> {
+    sockopt::set_tcp_keepintvl(socket, interval)?;
+    // This also sets the timer anew.
+    Ok(sockopt::set_tcp_keepidle(socket, idle)?)
+}
+
+/// Finds out with keepalives whether the other machine still has a connection. The socket stays open until it is dropped.
+#[derive(Debug)]
+pub struct TcpProbe(pub(super) OwnedFd);
+
+impl TcpProbe {
+    /// Sends a keepalive every second, while nothing else is sent.
+    pub fn start(&self) {
+        time_keepalives(&self.0, PROBE_INTERVAL, PROBE_INTERVAL).ok();
+    }
+
+    /// Ends that. Gives how long the other machine has been silent, unless it has closed or reset the connection.
+    pub fn finish(&self) -> Option<Duration> {
+        time_keepalives(&self.0, KEEPALIVE_IDLE, KEEPALIVE_INTERVAL).ok();
+        let info = info(&self.0);
+        let silence = Duration::from_millis(info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv).into());
+        (info.tcpi_state == TCP_ESTABLISHED).then_some(silence)
+    }
 }
 
 /// What has become of the bytes that a socket was given.
@@ -77,11 +107,7 @@ pub enum Delivery {
 
 /// `TCP_USER_TIMEOUT` would be simpler, but also gives up on a peer that only pushes back.
 pub fn delivery(socket: &OwnedFd, timeout: Duration) -> Delivery {
-    // SAFETY: it holds only integers, for which zero is valid.
-    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
-    let (value, mut len) = ((&raw mut info).cast(), size_of::<libc::tcp_info>() as libc::socklen_t);
-    // SAFETY: the pointer and length describe `info`, which the kernel only writes during the call.
-    unsafe { libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, value, &raw mut len) };
+    let info = info(socket);
     if info.tcpi_retransmits >= 2 && Duration::from_millis(info.tcpi_last_ack_recv.into()) >= timeout {
         Delivery::Hopeless
     } else if info.tcpi_unacked > 0 || info.tcpi_backoff > 0 {
@@ -89,6 +115,15 @@ pub fn delivery(socket: &OwnedFd, timeout: Duration) -> Delivery {
     } else {
         Delivery::Done
     }
+}
+
+fn info(socket: &OwnedFd) -> libc::tcp_info {
+    // SAFETY: it holds only integers, for which zero is valid.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let (value, mut len) = ((&raw mut info).cast(), size_of::<libc::tcp_info>() as libc::socklen_t);
+    // SAFETY: the pointer and length describe `info`, which the kernel only writes during the call.
+    unsafe { libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, value, &raw mut len) };
+    info
 }
 
 /// False if the kernel does not have the option or take the value.

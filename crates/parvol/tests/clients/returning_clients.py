@@ -1,0 +1,91 @@
+"""Whom the gateway takes for the writer, and whom for a client that it has replaced: returning_clients.py PORT CASE"""
+import ctypes
+import socket
+import struct
+import sys
+
+import nbd
+
+SO_ATTACH_FILTER, TCP_REPAIR = 26, 19
+
+
+class Client:
+    """Each host is another loopback address. Its connection stays open until it is ended."""
+
+    everyone = []
+
+    def __init__(self, host, name=None):
+        self.link = socket.create_connection(("127.0.0.1", sys.argv[1]), source_address=(f"127.0.0.{host}", 0))
+        self.disk = nbd.NBD()
+        self.disk.set_export_name(f"disk/{name}" if name else "")
+        self.disk.connect_socket(self.link.dup().detach())
+        self.everyone.append(self)
+        self.data = bytes([len(self.everyone)]) * 512
+
+    def writes(self):
+        self.disk.pwrite(self.data, 0)
+        return self
+
+    def is_refused(self):
+        try:
+            self.writes()
+            sys.exit("a replaced client has written over its successor")
+        except nbd.Error as error:
+            assert error.errno == "EPERM", error
+        assert self.disk.pread(512, 0) != self.data
+
+    def close(self):
+        self.link.shutdown(socket.SHUT_RDWR)
+
+    def forget(self):
+        """Its kernel drops the connection without a word."""
+        self.link.setsockopt(socket.IPPROTO_TCP, TCP_REPAIR, 1)
+        self.link.close()
+        del self.disk
+
+    def fall_silent(self):
+        """A socket filter of one instruction drops every packet."""
+        program = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
+        self.link.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(program)))
+        self.link.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 1)
+
+
+def tool():
+    Client(2).writes()
+    Client(2).writes().disk.shutdown()
+    successor = Client(3).writes()
+    Client(2).is_refused()
+    successor.writes().close()
+    Client(2).is_refused()
+    Client(3).writes()
+
+
+def addresses():
+    client = Client(2).writes()
+    for host, end in (3, Client.forget), (2, Client.forget), (3, Client.close), (2, Client.fall_silent):
+        end(client)
+        client = Client(host).writes()
+
+
+def names():
+    Client(2).writes()
+    Client(2, "old").writes()
+    Client(2, "new").writes().close()
+    for name in None, "old":
+        Client(2, name).is_refused()
+        Client(4, name).is_refused()
+    for host in 3, 2:
+        Client(host, "new").writes()
+
+
+def shared():
+    old = [Client(host, "old").writes() for host in (2, 3)]
+    old[0].writes().disk.shutdown()
+    new = [Client(2, "new") for _ in range(2)]
+    for client in reversed(new):
+        client.writes()
+    old[1].is_refused()
+    Client(2, "old").is_refused()
+
+
+globals()[sys.argv[2]]()
