@@ -214,8 +214,7 @@ fn a_standby_takes_over_with_everything_that_was_decided(store: Arc<dyn Metadata
     assert!(!store.scan(&keys).unwrap().is_empty());
     managers.delete("gone", false).unwrap();
     assert!(store.scan(&keys).unwrap().is_empty(), "the deleted volume leaked keys");
-    // A growth is confirmed when a node of chunk 0 reports after those of the former last chunk.
-    (0..2).for_each(|_| reconcile_as_nodes(&managers));
+    reconcile_as_nodes(&managers);
     let assigned =
         |id| managers.node_spec(NodeId(id), WatchCursor::default()).unwrap().unwrap().1.assignments.len();
     wait_until(|| nodes.clone().map(assigned).sum::<usize>() as u64 == 3 * (MAX_VOLUME_CHUNKS + 5));

@@ -348,3 +348,21 @@ fn a_gateway_hears_of_growth_only_after_the_chunk_at_the_old_end() {
         assert_eq!(world.cluster.confirmed_attachment(world.now, volume).unwrap().layout.size_bytes, size);
     }
 }
+
+/// Bug 1480.
+#[test]
+fn one_report_from_each_node_confirms_a_growth_in_any_order() {
+    for order in [[0, 1], [1, 0]] {
+        let mut world = World::new(6);
+        world.create("db", 2).unwrap();
+        world.settle();
+        let (chunks, volume) = (world.chunks("db"), world.cluster.lookup("db").unwrap());
+        world.decide(|cluster, now| cluster.resize(now, "db", 30 * GIB)).unwrap();
+        for &node in order.iter().flat_map(|&index| &chunks[index].replicas) {
+            world.reconcile(node);
+            world.report(node);
+        }
+        world.plan(&mut Default::default());
+        assert_eq!(world.cluster.check_confirmed(volume), Ok(()), "the chunks reported in order {order:?}");
+    }
+}

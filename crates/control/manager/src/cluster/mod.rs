@@ -249,6 +249,8 @@ impl Cluster {
             self.volumes.values_mut().for_each(|volume| volume.recent = Recent::default());
             self.owner_sessions = Sessions::new(self.timelines.current(), self.machine, self.started);
             self.staleness.unconfirmed = self.volumes.keys().map(|&volume| (volume, revision)).collect();
+            let is_growing = |&id: &VolumeId| self.confirming_chunks(id).count() > 1;
+            self.staleness.growing = self.volumes.keys().copied().filter(is_growing).collect();
         }
     }
 
@@ -324,6 +326,7 @@ impl Cluster {
                 old.recent.confirmed_bytes = Some(old.record.size_bytes);
             }
             self.staleness.unconfirmed.insert(id, self.revision);
+            self.staleness.growing.insert(id);
         }
         let is_progress = record.is_progress_of(&old.record);
         if old.record.epoch != record.epoch {
@@ -376,6 +379,7 @@ impl Cluster {
     fn drop_volume(&mut self, id: VolumeId, token: u64) {
         self.deleted.insert(id, token);
         self.staleness.unconfirmed.remove(&id);
+        self.staleness.growing.remove(&id);
         self.unsettled_snapshots.remove(&id);
         self.gateways.forget(id);
         self.readers.forget(id);

@@ -34,6 +34,8 @@ pub(super) struct Staleness {
     pub compared: BTreeMap<NodeId, (DiskId, MetadataVersion)>,
     /// The volumes that are not confirmed, each with the revision that its nodes must store.
     pub unconfirmed: BTreeMap<VolumeId, u64>,
+    /// Those of them that are growing, and so may be waiting for nodes that do not hold chunk 0.
+    pub growing: BTreeSet<VolumeId>,
     /// The chunks whose records are [unverified](ChunkRecord::unverified).
     pub unverified: BTreeSet<ChunkId>,
 }
@@ -155,11 +157,14 @@ impl Cluster {
         let is_confirmed = |&(volume, &revision): &(&VolumeId, &u64)| {
             self.confirming_chunks(*volume).all(|it| self.knows_size(now, it, revision))
         };
-        let firsts = self.index.on(node).first.iter();
-        let waiting = firsts.filter_map(|chunk| self.staleness.unconfirmed.get_key_value(&chunk.volume));
+        let firsts = self.index.on(node).first.iter().map(|chunk| &chunk.volume);
+        let waiting = firsts
+            .chain(&self.staleness.growing)
+            .filter_map(|id| self.staleness.unconfirmed.get_key_value(id));
         let confirmed: Vec<_> = waiting.filter(is_confirmed).map(|it| *it.0).collect();
         for &volume in &confirmed {
             self.staleness.unconfirmed.remove(&volume);
+            self.staleness.growing.remove(&volume);
             self.news.insert(Topic::Layout(volume));
         }
         !confirmed.is_empty()

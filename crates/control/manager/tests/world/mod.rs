@@ -387,7 +387,7 @@ impl World {
         Disk { id: DiskId(self.serial), ..Disk::default() }
     }
 
-    fn reconcile(&mut self, id: NodeId) {
+    pub fn reconcile(&mut self, id: NodeId) {
         let Node { disk, reconciled, reserve_released, .. } = self.nodes.get_mut(&id).unwrap();
         let node_spec = self
             .cluster
@@ -553,7 +553,7 @@ impl World {
         Inventory { report, record: Vec::new(), peers: Vec::new(), revoked: Vec::new(), replicas }
     }
 
-    fn report(&mut self, id: NodeId) {
+    pub fn report(&mut self, id: NodeId) {
         let report = self.heartbeat(id).report;
         if self.may_refuse {
             let led = report.replicas.iter().filter(|it| it.leading.is_some()).map(|it| it.chunk);
