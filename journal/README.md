@@ -620,9 +620,11 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1303](bugs/1303-rebuild-beside-fast-disks.md): A flooded chunk is rebuilt very slowly onto a disk that is far slower than the others. **Open.**
 - [1304](bugs/1304-idle-chunk-beside-a-one-way-cut.md): A chunk can stay without a leader beside a one-way cut during a move. **Open.**
 - [1305](bugs/1305-mount-waits-for-anothers-device.md): A new mount waited for another volume's stalled device.
-- [1306](bugs/1306-rebuild-of-a-later-layer-loops.md): An interrupted rebuild can loop if most of the data is newer than the oldest snapshot. **Open.**
+- [1306](bugs/1306-rebuild-of-a-later-layer-loops.md): An interrupted rebuild can loop if most of the data is newer than the oldest snapshot.
 - [1307](bugs/1307-seeds-that-stall-beside-a-broken-node.md): In the simulator, a chunk can stall beside one untrusted replica and a node that fails in part. **Open.**
 - [1308](bugs/1308-no-advice-beside-a-hung-follower.md): `status` gave no advice for an untrusted replica beside a hung follower.
 - [1309](bugs/1309-tcp-fence-by-address.md): Over TCP, a replaced NBD client can still win, and a lone one can be locked out.
+- [1480](bugs/1480-growth-confirmed-a-report-late.md): A growth was confirmed one report late.
+- [1309](bugs/1309-tcp-fence-by-address.md): Over TCP, a replaced NBD client can still win, and a lone one can be locked out. **Open.**
 - [1310](bugs/1310-log-only-replica-is-mended.md): A log-only replica can begin a mend that never ends. **Open.**
 - [1311](bugs/1311-format-skipped-the-lease.md): `mount --format` did not wait for the old host's lease.

@@ -52,6 +52,12 @@ impl BlockSet {
         self.count = self.words.iter().map(|word| u64::from(word.count_ones())).sum();
     }
 
+    pub fn intersect(&mut self, other: &Self) {
+        self.words.truncate(other.words.len());
+        self.words.iter_mut().zip(&other.words).for_each(|(word, kept)| *word &= kept);
+        self.count = self.words.iter().map(|word| u64::from(word.count_ones())).sum();
+    }
+
     pub fn remove(&mut self, range: Range) {
         self.change(range, |word, mask| word & !mask);
     }

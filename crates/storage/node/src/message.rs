@@ -301,6 +301,17 @@ pub enum ResyncMessage {
     IntentPart(u64),
     /// The follower keeps a part of this length until the end.
     GotIntentPart(u64),
+    /// From the leader, at level 2: what have you changed in one layer?
+    ListChanges {
+        /// That of `Ready`.
+        since: Index,
+        /// A slot of the layer.
+        layer: Index,
+        /// Whether it is the leader's last, and so stands for any later ones of the follower too.
+        is_top: bool,
+    },
+    /// The answer, in order.
+    Changes(Vec<Range>),
 }
 
 /// The last piece of a resync that a follower has acknowledged.

@@ -76,10 +76,10 @@ impl<D: Disk> Store<D> {
     }
 
     /// Ranges in no order, which may overlap, and cover all that an operation with a stamp above `since` has written or
-    /// zeroed in the layers after a snapshot, or in all. It reads nothing.
-    pub fn all_changes(&mut self, chunk: ChunkId, after: Option<LayerName>, since: Index) -> Vec<Range> {
-        let base = after.and_then(|name| self.frozen_layer(chunk, name));
-        let layers: Vec<_> = self.layers(chunk.into()).take_while(|&layer| Some(layer) != base).collect();
+    /// zeroed in a view's layers after a snapshot, or in all of them. It reads nothing.
+    pub fn all_changes(&mut self, view: View, after: Option<LayerName>, since: Index) -> Vec<Range> {
+        let base = after.and_then(|name| self.frozen_layer(view.chunk, name));
+        let layers: Vec<_> = self.layers(view).take_while(|&layer| Some(layer) != base).collect();
         let releases = &mut Releases { space: &mut self.space, position: self.journal.issued() };
         self.state.index.all_changes(&layers, since, releases).into_iter().map(byte_range).collect()
     }

@@ -88,6 +88,13 @@ impl Replica {
                 }
                 reply
             }
+            ResyncMessage::ListChanges { since, layer, is_top } => receiver.on_list_changes(
+                context,
+                group,
+                pass,
+                since,
+                layer..=if is_top { layers::TOP } else { layer },
+            ),
             ResyncMessage::Trim(layer, ranges) => {
                 receiver.on_trim(context, group, pass, layer, &ranges, on_change)
             }

@@ -9,11 +9,17 @@ use parvol_types::{Index, Range};
 use crate::context::Store;
 use crate::replica::ReplicaInfo;
 
-/// Ranges in order, which cover all that has a stamp above `since` in the layers that end after the slot `after`. It
-/// never waits for the disk.
-pub(super) fn list(store: &mut Store, replica: &ReplicaInfo, since: Index, after: Index) -> Vec<Range> {
+/// Ranges in order, which cover all that has a stamp above `since` in the layers that end after the slot `after`, up to
+/// that of the slot `through`. It never waits for the disk.
+pub(super) fn list(
+    store: &mut Store,
+    replica: &ReplicaInfo,
+    since: Index,
+    after: Index,
+    through: Index,
+) -> Vec<Range> {
     let base = store.layer_names(replica.chunk).find(|name| name.0 <= after.0);
-    let mut ranges = store.all_changes(replica.chunk, base, since);
+    let mut ranges = store.all_changes(replica.view(store, through), base, since);
     ranges.sort_unstable_by_key(|range| range.offset);
     ranges.retain(|range| range.offset < replica.chunk_bytes);
     joined(ranges.into_iter().map(|range| replica.clip(range)).collect(), RESUME_RANGES)

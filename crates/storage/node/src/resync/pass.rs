@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parvol_consensus::{Checkpoint, Group, planted};
-use parvol_types::limits::{COPY_WINDOW_PIECES, EXTENT_BYTES, GIB, MIN_CHUNK_BYTES, REPAIR_PIECE_BYTES};
+use parvol_types::limits::{COPY_WINDOW_PIECES, EXTENT_BYTES, MIN_CHUNK_BYTES, REPAIR_PIECE_BYTES};
 use parvol_types::timing::{BEAT, OVERDUE, TICK};
 use parvol_types::version::Level;
 use parvol_types::{Index, Range, ReplicaId, Time};
@@ -31,8 +31,6 @@ use crate::{GroupMessage, Piece, ResumePoint, ResyncMessage};
 /// A part of the follower's index that a refused piece made it read is still cached after this long.
 const FIRST_PROBE_AFTER: Duration = TICK.saturating_mul(10);
 const PROBE_AFTER: Duration = BEAT.saturating_mul(10);
-/// How much of the follower's changes a pass goes over in all later layers together, rather than ask again.
-const MOST_REPEATED_BYTES: u64 = GIB;
 
 /// What all passes of one leader share. It outlives each of them.
 #[derive(Default)]
@@ -68,10 +66,10 @@ pub(super) struct Pass {
     /// The slot through which the follower's blocks are current.
     since: Index,
     plan: LayerPlan,
-    /// What the follower has changed after `since`. It is sent in every layer that the pass begins.
+    /// What the follower has changed after `since`, in all the layers that the pass has yet to begin.
     followers_changes: BlockSet,
-    /// Whether it ends after its first layer, to be resumed. The follower then lists only the changes in later layers.
-    asks_again: bool,
+    /// Whether the follower is asked which of those are in each layer. Otherwise all are sent in every layer.
+    asks_by_layer: bool,
     /// The blocks of the present layer for which the follower needs the inherited parts as data.
     shadowed: BlockSet,
     /// What is left of the present layer.
@@ -110,6 +108,8 @@ struct Pause {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
     Offered,
+    /// It waits for the follower's changes in the present layer.
+    Listing,
     Planning {
         offset: u64,
     },
@@ -148,7 +148,7 @@ impl Pass {
             plan: LayerPlan::new(&checkpoint, Index(0)),
             since: Index(0),
             followers_changes: BlockSet::default(),
-            asks_again: false,
+            asks_by_layer: false,
             shadowed: BlockSet::default(),
             later_bytes: 0,
             checkpoint,
@@ -248,11 +248,11 @@ impl Pass {
         }
         if self.pieces_in_flight == 0 && self.pause.is_none() {
             while self.phase == Phase::Sending && self.todo.bytes() == 0 && !self.plan.is_at_top() {
-                if self.asks_again {
-                    return self.fail();
-                }
                 self.plan.advance();
                 self.begin_layer(turn.context, &mut shared.throttle);
+            }
+            if self.phase == Phase::Listing {
+                self.ask_for_changes(turn);
             }
         }
         self.send_intent(turn);
@@ -271,7 +271,10 @@ impl Pass {
     ) -> Time {
         if context.now < self.waits_until {
             self.waits_until
-        } else if matches!(self.phase, Phase::Planning { .. } | Phase::Failed) || self.may_trim() {
+        } else if matches!(self.phase, Phase::Planning { .. } | Phase::Failed)
+            || self.phase == Phase::Listing && self.pieces_in_flight == 0
+            || self.may_trim()
+        {
             context.now
         } else {
             let next = self.next_piece_at(context, shared, is_repairing).or(self.probe_at());
@@ -280,8 +283,34 @@ impl Pass {
     }
 
     fn begin_layer(&mut self, context: &NodeContext, throttle: &mut WriteThrottle) {
+        (self.todo, self.shadowed) = Default::default();
+        if self.asks_by_layer && self.followers_changes.bytes() > 0 {
+            self.phase = Phase::Listing;
+        } else {
+            self.todo = self.followers_changes.clone();
+            self.start_planning(context, throttle);
+        }
+    }
+
+    fn ask_for_changes(&mut self, turn: &mut Turn) {
+        let (since, layer, is_top) = (self.since, self.plan.layer(), self.plan.is_at_top());
+        self.pieces_in_flight += 1;
+        self.send(turn, ResyncMessage::ListChanges { since, layer, is_top }, &Payload::EMPTY);
+    }
+
+    fn on_changes(&mut self, context: &NodeContext, throttle: &mut WriteThrottle, changed: &[Range]) {
+        let mut blocks = BlockSet::default();
+        changed.iter().for_each(|&range| blocks.insert(range));
+        // The layer may have taken in a deleted one, which was sent before the pass was resumed.
+        blocks.intersect(&self.followers_changes);
+        self.todo.insert_all(&blocks);
+        self.note_answered(0);
+        self.start_planning(context, throttle);
+    }
+
+    /// Adds the leader's changes to the follower's.
+    fn start_planning(&mut self, context: &NodeContext, throttle: &mut WriteThrottle) {
         self.phase = Phase::Planning { offset: 0 };
-        (self.todo, self.shadowed) = (self.followers_changes.clone(), BlockSet::default());
         if let Some(known) = self.plan.take_known() {
             self.todo.insert_all(&known);
             self.start_sending(context, throttle);
@@ -551,13 +580,19 @@ impl Pass {
         {
             self.window.note_answer(now, range.len);
         }
+        let is_list = |ranges: &[Range]| {
+            ranges.iter().all(|range| range.is_sectors_within(chunk_bytes))
+                && ranges.is_sorted_by(|a, b| a.end() <= b.offset)
+        };
         match (reply, self.phase) {
             (ResyncMessage::Ready { since, changed, applied, overwritten }, Phase::Offered)
-                if changed.iter().all(|range| range.is_sectors_within(chunk_bytes))
-                    && changed.is_sorted_by(|a, b| a.end() <= b.offset) =>
+                if is_list(changed) =>
             {
                 changed.iter().for_each(|&range| self.followers_changes.insert(range));
                 self.on_ready(context, shared, *since, *applied, overwritten.as_deref())
+            }
+            (ResyncMessage::Changes(changed), Phase::Listing) if is_list(changed) => {
+                self.on_changes(context, &mut shared.throttle, changed)
             }
             (&ResyncMessage::Shadowed(range, bytes), Phase::Sending)
                 if range.is_sectors_within(chunk_bytes) =>
@@ -637,6 +672,7 @@ impl Pass {
         if planted!(context.config.group, ResyncIgnoresLayers) {
             self.plan.skip_to(self.checkpoint.index.next());
         }
+        self.asks_by_layer = context.store.level() >= Level::SECOND && !self.plan.is_at_top();
         let earlier = self.earlier.take().filter(|earlier| earlier.after <= since);
         self.record = shared.interrupted.resume(self.to, since, overwritten, self.replica.chunk_bytes);
         if let Some(record) = &self.record {
@@ -666,11 +702,6 @@ impl Pass {
             }
             self.plan.set_known(earlier.blocks);
             self.is_first = false;
-        } else {
-            // A follower that has applied nothing after `since` has its changes from a resync that was not resumed.
-            self.asks_again = applied <= since
-                && context.store.level() >= Level::SECOND
-                && self.followers_changes.bytes() * self.plan.later_layers() > MOST_REPEATED_BYTES;
         }
         self.begin_layer(context, &mut shared.throttle);
     }
@@ -718,8 +749,8 @@ impl Pass {
         assert!(self.pause.is_none() || !self.is_active, "a paused pass keeps its place");
         assert!((BLOCK_BYTES..=REPAIR_PIECE_BYTES).contains(&self.piece_bytes));
         match self.phase {
-            Phase::Offered | Phase::Planning { .. } => {
-                // One empty report of the search may be on its way.
+            Phase::Offered | Phase::Listing | Phase::Planning { .. } => {
+                // One question, or one empty report of the search, may be on its way.
                 assert!(
                     self.pieces_in_flight <= 1 && self.bytes_in_flight == 0,
                     "a layer follows all pieces of the last"

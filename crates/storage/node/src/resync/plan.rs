@@ -36,10 +36,6 @@ impl LayerPlan {
         self.left.len() == 1
     }
 
-    pub fn later_layers(&self) -> u64 {
-        self.left.len() as u64 - 1
-    }
-
     pub fn set_known(&mut self, blocks: BlockSet) {
         self.known = Some(blocks);
     }

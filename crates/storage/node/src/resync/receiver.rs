@@ -1,5 +1,7 @@
 //! The follower's side of a resync.
 
+use std::ops::RangeInclusive;
+
 use parvol_consensus::{Checkpoint, Group};
 use parvol_types::limits::{MAX_CHUNK_SNAPSHOTS, MAX_COUNTER, MAX_PAYLOAD_BYTES, REPAIR_PIECE_BYTES};
 use parvol_types::version::Level;
@@ -91,10 +93,32 @@ impl ResyncReceiver {
         let record = self.record.as_ref().filter(|_| context.store.level() >= Level::SECOND);
         let sent_layer = record.map_or(Index(0), |record| record.layer);
         let changed = match group.resyncs_own_changes() {
-            true => own_changes::list(&mut context.store, &self.replica, since, sent_layer),
+            true => own_changes::list(&mut context.store, &self.replica, since, sent_layer, layers::TOP),
             false => Vec::new(),
         };
         ResyncMessage::Ready { since, changed, applied, overwritten }
+    }
+
+    /// Lists what has changed after `since` in the layers of these slots.
+    pub fn on_list_changes(
+        &mut self,
+        context: &mut NodeContext,
+        group: &Group,
+        pass: IncomingPass,
+        since: Index,
+        slots: RangeInclusive<Index>,
+    ) -> ResyncMessage {
+        if !self.expects(group, pass, context.now) {
+            return ResyncMessage::Refused;
+        }
+        let after = layers::end_before(&context.store, self.replica.chunk, *slots.start());
+        ResyncMessage::Changes(own_changes::list(
+            &mut context.store,
+            &self.replica,
+            since,
+            after,
+            *slots.end(),
+        ))
     }
 
     /// Tells the group how far the leader's blocks in a message reach. It must save that before any is written.

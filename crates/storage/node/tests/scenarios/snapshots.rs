@@ -551,3 +551,22 @@ fn a_resumed_rebuild_does_not_go_over_its_first_layer_again_in_every_other() {
     cluster.world.set_connection_bytes_per_second(None);
     check_on_the_third(&mut cluster, &snapshots[199..]);
 }
+
+/// Bug 1306.
+#[test]
+fn a_rebuild_that_starts_again_goes_over_a_large_layer_only_once() {
+    let mut cluster = with_short_log(1 << 30);
+    cluster.upgrade();
+    let mut snapshots = Vec::from_iter((1..=30).map(|number| take(&mut cluster, number)));
+    cluster.write((0..4096).step_by(8));
+    snapshots.extend((31..=60).map(|number| take(&mut cluster, number)));
+    begin_rebuild(&mut cluster, 6 * MIB);
+    cluster.kill(2);
+    cluster.boot(2);
+    cluster.world.set_connection_bytes_per_second(None);
+    // Going over the large layer's ranges then takes a tenth of a second.
+    cluster.machines[2].host.delay(SECOND / 50);
+    assert!(cluster.run_within(3 * SECOND, |cluster| is_rebuilt(cluster)));
+    cluster.world.heal_net();
+    check_on_the_third(&mut cluster, &snapshots[29..31]);
+}
