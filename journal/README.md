@@ -628,3 +628,5 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1309](bugs/1309-tcp-fence-by-address.md): Over TCP, a replaced NBD client can still win, and a lone one can be locked out. **Open.**
 - [1310](bugs/1310-log-only-replica-is-mended.md): A log-only replica can begin a mend that never ends. **Open.**
 - [1311](bugs/1311-format-skipped-the-lease.md): `mount --format` did not wait for the old host's lease.
+- [1520](bugs/1520-xfs-refuses-its-own-uuid.md): A takeover of XFS on the same host failed after it had stopped the database.
+- [1521](bugs/1521-pages-that-disagreed.md): Pages of the manual disagreed.

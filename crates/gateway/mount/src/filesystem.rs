@@ -77,7 +77,10 @@ pub fn mount_command(
     point: &Path,
     options: Option<&str>,
 ) -> Result<Command> {
-    let (mut mount, options) = (MOUNT.command()?, options.into_iter().flat_map(|options| ["-o", options]));
+    // XFS refuses a UUID that is mounted already, lest one disk have two writers. Fencing prevents that, and a
+    // snapshot, a clone and a fenced mount that is still busy all have the volume's UUID.
+    let options = options.into_iter().chain((kind == "xfs").then_some("nouuid"));
+    let (mut mount, options) = (MOUNT.command()?, options.flat_map(|options| ["-o", options]));
     mount.args(["-t", kind]).args(options).arg(device.path()).arg(point);
     Ok(mount)
 }

@@ -101,8 +101,9 @@ impl Supervisor<'_> {
             if !advised && busy_since.get_or_insert_with(Instant::now).elapsed() >= SIGNAL_ECHO {
                 advised = true;
                 warn!(
-                    "{point} is busy and will be unmounted once it is free: stop what uses it (`fuser -vm` on it \
-                     lists that; a container may hold it too), or send another signal to cut it off as a crash would"
+                    "{point} is busy and will be unmounted once it is free: stop what uses it (`fuser -vm {}` \
+                     lists that; a container may hold it too), or send another signal to cut it off as a crash would",
+                    self.device.path().display()
                 );
             }
         }

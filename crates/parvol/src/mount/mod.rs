@@ -89,8 +89,7 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
             let limit = DirtyLimit::new(device, reserve_bytes);
             // A database that did not wait for the mount may have started in the directory meanwhile.
             point.check()?;
-            let of_snapshot =
-                overlay.as_ref().map(|_| snapshot::mount_options(options.options.as_deref(), &kind));
+            let of_snapshot = overlay.as_ref().map(|_| snapshot::mount_options(options.options.as_deref()));
             let mount = &Mount::new(
                 device,
                 &kind,
@@ -165,7 +164,7 @@ fn file_system(options: &cli::Mount, device: &mut dyn Device, is_blank: bool) ->
     ensure!(
         is_blank,
         "{name} has no file system but is not blank, so it was not formatted; look at it through `parvol \
-         attach`, or use a new volume"
+         attach`, or if its first format was interrupted, use a new volume"
     );
     info!("making ext4 on {name}");
     parvol_mount::format(device)?;

@@ -21,10 +21,9 @@ pub fn prepare(options: &cli::Mount) -> Result<Option<Overlay>> {
     Ok(Some(Overlay::new()?))
 }
 
-/// The options for a file system of this type. XFS would otherwise refuse to be mounted beside the volume itself.
-pub fn mount_options(given: Option<&str>, kind: &str) -> String {
-    let options = given.into_iter().chain(["ro"]).chain((kind == "xfs").then_some("nouuid"));
-    options.collect::<Vec<_>>().join(",")
+/// The options with which a snapshot is mounted.
+pub fn mount_options(given: Option<&str>) -> String {
+    given.into_iter().chain(["ro"]).collect::<Vec<_>>().join(",")
 }
 
 /// The file system is mounted, so whatever it writes from now on is a mistake.

@@ -145,6 +145,18 @@ fn a_takeover_accepts_the_options_of_another_file_system_than_ext4() {
     Mount::start(&cluster, "--force -o noatime,logbufs=8");
 }
 
+/// Bug 1520.
+#[test]
+fn xfs_is_taken_over_on_the_host_where_its_old_mount_is_still_busy() {
+    let cluster = Cluster::with_file_system("xfs");
+    let mut old = Mount::start(&cluster, "");
+    old.save("data", b"kept").unwrap();
+    let _shell = user(&cluster, python(), &old.point, "os.chdir(at)");
+    assert_eq!(Mount::start(&cluster, "--force").load("data"), b"kept");
+    // Its mount point may be gone, and would then stand for the file system around it.
+    old.await_words("`fuser -vm /dev/");
+}
+
 /// Bug 772. The writer's directory is elsewhere, so only its file leads to the file system.
 #[test]
 fn a_writer_is_killed_after_a_lazy_unmount_even_if_the_file_system_has_shut_down() {
