@@ -1008,3 +1008,12 @@ An independent review compared every test that changed between 73bd13a and e4e52
 |---|---|---|
 | `a_replaced_host_that_reconnects_over_tcp_cannot_write` | Its last successor stays connected. With that one gone, the run is that of bug 1309's lone client, which must be served. | Not reviewed yet. |
 | `a_standby_takes_over_with_everything_that_was_decided` | Its nodes report twice after the resize, as real ones keep doing. It failed if the former last chunk's nodes reported after those of chunk 0. That cause is from reading. | Undone: the fault was the manager's ([1480](bugs/1480-growth-confirmed-a-report-late.md)). |
+## With wider rounds of random faults
+
+| Test | Change |
+|---|---|
+| Rounds from seed 100 on | Four in seven use the default export, and three in seven take snapshots. A full disk can meet a takeover, and a drain or a resize a lost disk. So these seeds deal other faults than they did. |
+| Every round | During faults of two nodes, the chunks that have only one of them must serve. An earlier cut from the gateway or the manager no longer excuses a wait. The reader must be answered whenever the cluster is whole, and not only at the end. |
+| Rounds with snapshots | The last one is taken in a sound cluster, and must succeed. So must each deletion that had failed. `snapshots-under-every-fault` plays the whole deck. |
+| The audit's `script` | A takeover is noted in a step of its own, where a sleep of 0.5 s had ordered the two. |
+| `make prove` | It has 40,000 walks with roll calls, and repeats the quick searches with them. There `vouching` need not reach a reset. |

@@ -10,7 +10,6 @@ from machine import LEFT, N1, N2, N3, NODES, RIGHT, WATCH
 class Step(NamedTuple):
     name: str
     parts: dict  # For each machine, a list of (method, arguments...).
-    attaches: list  # (owner, timeout)
 
 
 class PowerCut(NamedTuple):
@@ -34,6 +33,11 @@ class Loss(NamedTuple):
 HEAL = Partition((), (), False)
 KILL, START, WIPE, RESTORE = ("kill",), ("start",), ("wipe",), ("restore_image",)
 AGREES, SHUT_DOWN = ("agrees",), ("kill", "node", signal.SIGTERM)
+
+
+def announce(watcher, attaches):
+    for owner, timeout in attaches:
+        watcher.note("attaching", owner=owner, timeout=timeout)
 
 
 def pause(seconds):
@@ -64,7 +68,10 @@ class Script:
         self.step("read everything", {}, ("finish",), AGREES)
 
     def step(self, name, parts, *watching):
-        self.steps.append(Step(name, {**parts, WATCH: watching}, self.attaches))
+        # The watcher's note comes first, or the old owner's refusals have no excuse.
+        if self.attaches:
+            self.steps.append(Step(f"before: {name}", {WATCH: [(announce, self.attaches)]}))
+        self.steps.append(Step(name, {**parts, WATCH: watching}))
         self.attaches = []
 
     def attach(self, timeout=None, patience=15):
@@ -214,9 +221,5 @@ class Script:
 def perform(step, machine):
     if machine.index == WATCH:
         machine.note("step", name=step.name)
-        for owner, timeout in step.attaches:
-            machine.note("attaching", owner=owner, timeout=timeout)
-    elif step.attaches:
-        time.sleep(0.5)  # The watcher's note comes first, or the old owner's refusals have no excuse.
     for action, *arguments in step.parts.get(machine.index, []):
         action(machine, *arguments) if callable(action) else getattr(machine, action)(*arguments)

@@ -96,7 +96,7 @@ impl Figure {
 }
 
 fn pages(chunks: u64, chunk: u64) -> Shape {
-    Shape { chunks, workload: Workload { mix: Mix::Pages, chunk, reach: MIB, seed: 0 }, io_timeout: None }
+    Shape { chunks, workload: Workload { mix: Mix::Pages, chunk, reach: MIB, seed: 0 }, ..Shape::default() }
 }
 
 /// The other nodes need to win one election for each chunk that the node led.

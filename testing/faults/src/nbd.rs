@@ -15,6 +15,7 @@ use crate::history::{Request, Verb};
 
 const OPTION_MAGIC: &[u8; 8] = b"IHAVEOPT";
 const FIXED_NEWSTYLE_NO_ZEROES: u32 = 0b11;
+const CAN_MULTI_CONN: u16 = 1 << 8;
 const OPT_GO: u32 = 7;
 const REP_ACK: u32 = 1;
 const REP_INFO: u32 = 3;
@@ -61,6 +62,8 @@ pub struct Connection {
     socket: File,
     /// The size of the export.
     pub sectors: u64,
+    /// Whether several connections may change the export at once.
+    pub is_shared: bool,
 }
 
 impl Connection {
@@ -74,13 +77,15 @@ impl Connection {
                 stream.into()
             }
         };
-        let mut connection = Self { socket: socket.into(), sectors: 0 };
-        connection.sectors = connection.negotiate(&address.export)? / SECTOR_BYTES as u64;
+        let mut connection = Self { socket: socket.into(), sectors: 0, is_shared: false };
+        let (bytes, flags) = connection.negotiate(&address.export)?;
+        connection.sectors = bytes / SECTOR_BYTES as u64;
+        connection.is_shared = flags & CAN_MULTI_CONN != 0;
         Ok(connection)
     }
 
-    /// Gives the size of the export in bytes.
-    fn negotiate(&self, export: &str) -> io::Result<u64> {
+    /// Gives the size of the export in bytes, and its flags.
+    fn negotiate(&self, export: &str) -> io::Result<(u64, u16)> {
         expect(self.take::<18>()?[8..16] == *OPTION_MAGIC, "the greeting is not NBD's")?;
         let length = export.len() as u32;
         let go: [&[u8]; _] = [
@@ -93,15 +98,18 @@ impl Connection {
             &[0, 0],
         ];
         self.send(&go.concat())?;
-        let mut size = None;
+        let mut info = None;
         loop {
             self.take::<12>()?;
             let (kind, length) = (u32::from_be_bytes(self.take()?), u32::from_be_bytes(self.take()?));
             let mut body = Vec::new();
             (&self.socket).take(length.into()).read_to_end(&mut body)?;
             match (kind, body.as_slice()) {
-                (REP_ACK, _) => return size.ok_or_else(|| io::Error::other("the export has no size")),
-                (REP_INFO, [0, 0, rest @ ..]) => size = rest.first_chunk().copied().map(u64::from_be_bytes),
+                (REP_ACK, _) => return info.ok_or_else(|| io::Error::other("the export has no size")),
+                (REP_INFO, [0, 0, bytes @ .., high, low]) => {
+                    let flags = u16::from_be_bytes([*high, *low]);
+                    info = bytes.first_chunk().map(|&bytes| (u64::from_be_bytes(bytes), flags));
+                }
                 _ => expect(kind == REP_INFO, "the export was refused")?,
             }
         }

@@ -14,7 +14,7 @@ use crate::fault::Fault::{self, *};
 use crate::lab::cluster::Plan;
 use crate::lab::{admin, pass};
 use crate::load::Workload;
-use crate::rig::{CRUISE, Rig, Shape};
+use crate::rig::{CRUISE, Rig, Shape, VOLUME};
 use crate::{Tally, partial};
 
 /// How long service may take to resume beside a sound majority, unless a node fails only in part.
@@ -48,28 +48,37 @@ const NEW_OWNERS: &[Fault] =
 const OTHERS: &[Fault] = &[FullDisk, Drain, Resize, KillEveryNode, PowerLossEverywhere, KillManager];
 /// The victim goes on answering some calls, so it takes longer to find out.
 const PARTIAL: &[Fault] = &[PacketLoss, BadPath, GarbledPackets, Flapping, HungDisk, Stutter];
+/// The victim's peers go on hearing it.
+const KEEPING_TRUST: &[Fault] = &[CutFromGateway, CutFromManager];
 const CROWDING: &[Fault] = &[Stutter, GreedyNeighbour];
 /// The short run and some scenarios rely on the faults that the seeds below this one deal.
-const FIRST_WITH_CROWDING: u64 = 100;
+const FIRST_FREE_SEED: u64 = 100;
+
+/// When a round ends.
+#[derive(Clone, Copy)]
+pub(crate) enum Length {
+    Faults(u64),
+    EveryKind,
+}
 
 /// Inflicts at least that many faults on a new cluster. Of consecutive seeds, every second has TLS, every
 /// third has three nodes and not five, and every fifth has a gateway that gives up on requests quickly.
-/// The others have a read-only attachment too.
+/// The others have a read-only attachment too. Of every seven, three take snapshots, and four have one writing connection.
 pub fn round(seed: u64, faults: u64) -> Result<Tally> {
     round_on(&Plan::default(), seed, faults)
 }
 
 /// The same, with the control plane of `base`.
 pub(crate) fn round_on(base: &Plan, seed: u64, faults: u64) -> Result<Tally> {
-    play(base, seed, faults, false)
+    play(base, seed, Length::Faults(faults), seed >= FIRST_FREE_SEED && seed % 7 < 3)
 }
 
 /// A round during which snapshots are taken, read and deleted all the time.
-pub(crate) fn round_with_snapshots(seed: u64, faults: u64) -> Result<Tally> {
-    play(&Plan::default(), seed, faults, true)
+pub(crate) fn round_with_snapshots(seed: u64, length: Length) -> Result<Tally> {
+    play(&Plan::default(), seed, length, true)
 }
 
-fn play(base: &Plan, seed: u64, faults: u64, takes_snapshots: bool) -> Result<Tally> {
+fn play(base: &Plan, seed: u64, length: Length, takes_snapshots: bool) -> Result<Tally> {
     let plan = Plan {
         nodes: if seed.is_multiple_of(3) { 3 } else { 5 },
         tls: seed.is_multiple_of(2),
@@ -81,6 +90,7 @@ fn play(base: &Plan, seed: u64, faults: u64, takes_snapshots: bool) -> Result<Ta
     let shape = Shape {
         workload: Workload { seed, ..Shape::default().workload },
         io_timeout: seed.is_multiple_of(5).then_some(Duration::from_millis(300)),
+        is_shared: seed < FIRST_FREE_SEED || seed % 7 % 2 == 1,
         ..Shape::default()
     };
     Rig::run(&plan, shape, |rig| {
@@ -93,21 +103,27 @@ fn play(base: &Plan, seed: u64, faults: u64, takes_snapshots: bool) -> Result<Ta
         }
         rig.load.set_rate(CRUISE);
         let taker = takes_snapshots.then(|| rig.load.take_snapshots());
-        while rig.tally.get("faults") < faults {
+        while match length {
+            Length::Faults(faults) => rig.tally.get("faults") < faults,
+            Length::EveryKind => rig.tally.get("faults") == 0 || !deck.is_empty(),
+        } {
             if deck.is_empty() {
                 deck = [OUTAGES, LOSSES, NEW_OWNERS, OTHERS].concat();
-                deck.extend(CROWDING.iter().filter(|_| seed >= FIRST_WITH_CROWDING));
+                deck.extend(CROWDING.iter().filter(|_| seed >= FIRST_FREE_SEED));
                 deck.retain(|fault| plan.nodes > 3 || ![LostForGood, Drain].contains(fault));
                 deck.shuffle(&mut rng);
             }
             let first = deck.pop().expect("it was dealt");
-            let second = partners(first).choose(&mut rng).copied().filter(|_| rng.random());
+            let mut partners = partners(first);
+            partners.extend(heavy_partners(first).iter().filter(|_| seed >= FIRST_FREE_SEED));
+            let second = partners.choose(&mut rng).copied().filter(|_| rng.random());
             let episode: Vec<_> = [first].into_iter().chain(second).collect();
             endure(rig, &episode, &mut unsettled, &mut rng).with_context(|| format!("with {episode:?}"))?;
         }
         if let Some(taker) = taker {
+            rig.settle()?;
             rig.tally.absorb(&taker.finish()?);
-            anyhow::ensure!(rig.tally.get("snapshots made") > 0, "C21: no snapshot was ever made");
+            ensure!(rig.tally.get("snapshots made") > 1, "C21: no snapshot was made before the faults ended");
         }
         Ok(())
     })
@@ -122,6 +138,15 @@ fn partners(first: Fault) -> Vec<Fault> {
         FullDisk => [OUTAGES, &[KillManager]].concat(),
         _ if NEW_OWNERS.contains(&first) => OUTAGES.to_vec(),
         _ => [OUTAGES, NEW_OWNERS, &[KillManager, KillManager]].concat(),
+    }
+}
+
+/// The same, for pairs that both move or drop data.
+fn heavy_partners(first: Fault) -> &'static [Fault] {
+    match first {
+        FullDisk => NEW_OWNERS,
+        Drain | Resize => &[FailedDisk, PowerLoss, WipedDisk, OldDisk, FlippedBits],
+        _ => &[],
     }
 }
 
@@ -143,6 +168,7 @@ fn endure(
     nodes.shuffle(rng);
     let aimed = Vec::from_iter(episode.iter().copied().zip(nodes.iter().copied()));
     let (before, failed) = (admin::nodes()?, rig.load.totals().failed);
+    let owed = chunks_with_a_majority(rig, &aimed, unsettled.is_empty())?;
 
     let mut cures = Vec::new();
     for (position, &fault) in episode.iter().enumerate() {
@@ -156,13 +182,14 @@ fn endure(
     }
     rig.tally.add("pairs of faults", episode.len() as u64 - 1);
     pass(Duration::from_millis(*[20, 200, 500, 1000, 2000, 5000].choose(rng).expect("there are some")))?;
-    if episode.iter().map(|&fault| nodes_struck(fault)).sum::<u32>() <= 1
-        && rng.random_bool(0.8)
-        && !may_lack_a_vouch(&aimed, unsettled)
-    {
+    // Some faults are cured before the cluster has had time to react.
+    let is_single = episode.iter().map(|&fault| nodes_struck(fault)).sum::<u32>() <= 1;
+    let lasts = if is_single { rng.random_bool(0.8) } else { !rig.tally.get("faults").is_multiple_of(5) };
+    if lasts && !owed.is_empty() && !may_lack_a_vouch(&aimed, unsettled) {
         rig.note("expecting service");
-        expect_service(rig, episode, "during").context("while a majority of every chunk was well")?;
-        rig.tally.add("faults during which every chunk served", episode.len() as u64);
+        expect_service(rig, episode, &owed, "during")
+            .with_context(|| format!("while chunks {owed:?} had a sound majority"))?;
+        rig.tally.add("faults during which every chunk with a majority served", episode.len() as u64);
     }
 
     // Some cures wait for the cluster, which the other fault may be holding up.
@@ -174,7 +201,7 @@ fn endure(
         rig.note(format_args!("curing {fault:?}"));
         cure(rig)?;
     }
-    expect_service(rig, episode, "after")?;
+    expect_service(rig, episode, &Vec::from_iter(0..rig.shape.chunks), "after")?;
     // Unlike the history's check of errors, this also counts requests whose connection was dropped.
     let may_fail = rig.shape.io_timeout.is_some() || episode.iter().any(|fault| NEW_OWNERS.contains(fault));
     ensure!(may_fail || rig.load.totals().failed == failed, "C7: requests failed instead of waiting");
@@ -188,11 +215,31 @@ fn endure(
     Ok(())
 }
 
+/// The chunks that are sure to keep two sound voters during these faults.
+fn chunks_with_a_majority(rig: &Rig, episode: &[(Fault, u32)], is_settled: bool) -> Result<Vec<u64>> {
+    let struck = episode.iter().filter(|(fault, _)| nodes_struck(*fault) > 0);
+    Ok(match Vec::from_iter(struck.map(|&(fault, node)| (nodes_struck(fault), node)))[..] {
+        [] | [(1, _)] => (0..rig.shape.chunks).collect(),
+        // A cut between two nodes has a second victim, and an unsettled chunk may be moving.
+        [(1, one), (1, other)] if is_settled && episode.iter().all(|(fault, _)| *fault != CutFromPeer) => {
+            let chunks = admin::chunks(VOLUME)?.into_iter().take(rig.shape.chunks as usize);
+            chunks
+                .filter(|it| !(it.replicas.contains(&one) && it.replicas.contains(&other)))
+                .map(|it| it.index)
+                .collect()
+        }
+        _ => Vec::new(),
+    })
+}
+
 /// Whether a node fails while another, earlier victim may still be untrusted, and the owner or its session with the
 /// manager is lost too. C9 then lets the chunks wait for the cure.
 fn may_lack_a_vouch(episode: &[(Fault, u32)], unsettled: &[(Fault, u32)]) -> bool {
-    let has_struck_another =
-        |node| unsettled.iter().any(|&(fault, victim)| nodes_struck(fault) > u32::from(victim == node));
+    let has_struck_another = |node| {
+        unsettled.iter().any(|&(fault, victim)| {
+            !KEEPING_TRUST.contains(&fault) && nodes_struck(fault) > u32::from(victim == node)
+        })
+    };
     let is_second_failure =
         episode.iter().any(|&(fault, node)| nodes_struck(fault) > 0 && has_struck_another(node));
     let loses_owner = episode.iter().any(|(fault, _)| NEW_OWNERS.contains(fault));
@@ -200,7 +247,7 @@ fn may_lack_a_vouch(episode: &[(Fault, u32)], unsettled: &[(Fault, u32)]) -> boo
     is_second_failure && (loses_owner || loses_session)
 }
 
-fn expect_service(rig: &mut Rig, episode: &[Fault], when: &str) -> Result<()> {
+fn expect_service(rig: &mut Rig, episode: &[Fault], chunks: &[u64], when: &str) -> Result<()> {
     let has = |kinds: &[Fault]| episode.iter().any(|fault| kinds.contains(fault));
     let longest = if has(PARTIAL) {
         partial::LONGEST_WAIT
@@ -210,7 +257,7 @@ fn expect_service(rig: &mut Rig, episode: &[Fault], when: &str) -> Result<()> {
         LONGEST_WAIT
     };
     let began = Instant::now();
-    rig.expect_service()?;
+    rig.expect_service_of(chunks)?;
     ensure!(began.elapsed() <= longest, "C7: service {when} the faults took {:.1?}", began.elapsed());
     Ok(())
 }

@@ -29,12 +29,14 @@ pub struct Shape {
     pub chunks: u64,
     pub workload: Workload,
     pub io_timeout: Option<Duration>,
+    /// Whether it is attached with `--shared`, and changed on several connections.
+    pub is_shared: bool,
 }
 
 impl Default for Shape {
     fn default() -> Self {
         let workload = Workload { mix: Mix::Everything, chunk: 64 * MIB, reach: 4 * MIB, seed: 0 };
-        Self { chunks: 8, workload, io_timeout: None }
+        Self { chunks: 8, workload, io_timeout: None, is_shared: true }
     }
 }
 
@@ -122,7 +124,8 @@ impl Rig {
         let host = self.gateway_host();
         let timeout = self.shape.io_timeout.map(|time| format!("--io-timeout {}ms", time.as_millis()));
         let options = format!(
-            "--config client.toml --socket {host}.sock --force --shared {}",
+            "--config client.toml --socket {host}.sock --force {} {}",
+            if self.shape.is_shared { "--shared" } else { "" },
             timeout.unwrap_or_default()
         );
         Ok(self.gateway.replace(start_on(host, &format!("attach {VOLUME} {options}"))?))
@@ -191,9 +194,13 @@ impl Rig {
 
     /// Every chunk must serve a read and then a write.
     pub fn expect_service(&mut self) -> Result<()> {
+        self.expect_service_of(&Vec::from_iter(0..self.shape.chunks))
+    }
+
+    pub fn expect_service_of(&mut self, chunks: &[u64]) -> Result<()> {
         self.wait_until_attached()?;
         [Verb::Read, Verb::Write].into_iter().try_for_each(|verb| {
-            let probes = (0..self.shape.chunks).map(|chunk| Request(verb, self.middle(chunk, PAGE)));
+            let probes = chunks.iter().map(|&chunk| Request(verb, self.middle(chunk, PAGE)));
             self.load.perform(probes).with_context(|| format!("C7: a {verb:?} did not resume"))
         })
     }
@@ -215,6 +222,8 @@ impl Rig {
             Ok(output.status.success())
         })?;
         self.tally.add("verifications that found equal replicas", 1);
+        let now = self.load.now();
+        wait_for("C22: the reader is answered", || Ok(!self.load.has_reader_waited_since(now)))?;
         self.cluster.wait_until_whole()
     }
 
@@ -227,7 +236,6 @@ impl Rig {
             self.count_work_of(&node);
         }
         if let Some(reader) = &mut self.reader {
-            wait_for("C22: the reader is answered", || Ok(self.load.in_flight_beside() == 0))?;
             reader.ensure_running()?;
             ensure!(self.load.totals().read_beside > 0, "the reader has read nothing");
         }

@@ -5,21 +5,27 @@ use std::process::ExitCode;
 
 use parvol_model::search::{Search, large, quick};
 use parvol_model::snapshots::{self, Cut, Layers};
-use parvol_model::threads;
-use parvol_model::walk::{ONE_SMALL_DISK, SHORT_OF_SPACE, VOUCHING, walk_all};
+use parvol_model::walk::{ONE_SMALL_DISK, ROLL_CALLS, SHORT_OF_SPACE, VOUCHING, walk_all};
+use parvol_model::{Sight, threads};
 
+const WITH_ROLL_CALLS: &str = "roll-calls";
 const SNAPSHOTS: &str = "snapshots";
-const WALKS: [(&str, Range<u64>); 4] = [
+const WALKS: [(&str, Range<u64>); 5] = [
     ("walks", 0..100_000),
     ("walks-short-of-space", SHORT_OF_SPACE..SHORT_OF_SPACE + 20_000),
     ("walks-one-small-disk", ONE_SMALL_DISK..ONE_SMALL_DISK + 20_000),
     ("walks-vouching", VOUCHING..VOUCHING + 40_000),
+    ("walks-roll-calls", ROLL_CALLS..ROLL_CALLS + 40_000),
 ];
 
 fn main() -> ExitCode {
     let (searches, mut names) = ([large(), quick()].concat(), Vec::from_iter(std::env::args().skip(1)));
-    let all: Vec<&str> =
-        large().iter().map(|search| search.name).chain([SNAPSHOTS]).chain(WALKS.map(|walk| walk.0)).collect();
+    let all: Vec<&str> = large()
+        .iter()
+        .map(|search| search.name)
+        .chain([WITH_ROLL_CALLS, SNAPSHOTS])
+        .chain(WALKS.map(|walk| walk.0))
+        .collect();
     if names == ["--list"] {
         println!("{}", all.join("\n"));
         return ExitCode::SUCCESS;
@@ -34,6 +40,7 @@ fn main() -> ExitCode {
     }
     let failed = names.iter().filter(|name| !match search(name) {
         Some(search) => run(search),
+        None if *name == WITH_ROLL_CALLS => search_with_roll_calls(),
         None if *name == SNAPSHOTS => search_snapshots(),
         None => walk(name),
     });
@@ -44,6 +51,18 @@ fn run(search: &Search) -> bool {
     let searched = search.run(threads());
     println!("{}: {searched}", search.name);
     searched.passed()
+}
+
+/// Repeats the quick searches with roll calls that wait for their answers.
+fn search_with_roll_calls() -> bool {
+    let mut passed = true;
+    for mut search in quick() {
+        search.calls_rolls = true;
+        // With roll calls, the budget of `vouching` does not reach that far.
+        search.sights.retain(|&sight| sight != Sight::Reset);
+        passed &= run(&search);
+    }
+    passed
 }
 
 fn walk(name: &str) -> bool {

@@ -81,6 +81,8 @@ pub struct Search {
     pub setup: Setup,
     /// Takes it to where the search starts.
     pub opening: fn(&mut World) -> Result<(), Violation>,
+    /// See [`World::call_rolls`].
+    pub calls_rolls: bool,
     /// What is asked of it.
     pub script: Vec<Deed>,
     /// What may go wrong.

@@ -93,9 +93,9 @@ impl Load {
         Ok(())
     }
 
-    /// How many requests the read-only attachment has in flight.
-    pub fn in_flight_beside(&self) -> usize {
-        self.reader.as_ref().map_or(0, |session| session.in_flight())
+    /// Whether the read-only attachment still has a request in flight that was sent before `moment`.
+    pub fn has_reader_waited_since(&self, moment: Moment) -> bool {
+        self.reader.as_ref().and_then(|session| session.oldest_in_flight()).is_some_and(|sent| sent <= moment)
     }
 
     /// Sets how many requests it draws in a second.

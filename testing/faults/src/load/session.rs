@@ -1,7 +1,7 @@
 //! The connections to one attachment, and the requests in flight on them.
 //!
 //! Overlapping changes that are in flight together always share a connection. Across connections no
-//! order is promised for them; this way the promised order of every pair is known.
+//! order is promised for them; this way the promised order of every pair is known. Unless the export is shared, all changes do.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -68,6 +68,10 @@ impl Session {
         self.flight.lock().unwrap().pending.len()
     }
 
+    pub fn oldest_in_flight(&self) -> Option<Moment> {
+        self.flight.lock().unwrap().pending.keys().next().copied()
+    }
+
     /// Whether another request may be drawn, now or after a short wait.
     pub fn has_room(&self) -> bool {
         let full = |flight: &mut Flight| {
@@ -80,6 +84,9 @@ impl Session {
     /// Sends the request, on `connection` unless order demands another. False if it overlaps changes on
     /// several connections, and still does after a short wait.
     pub fn issue(&self, request: &Request, mut connection: usize, waiter: Option<&Sender<Exchange>>) -> bool {
+        if request.0 != Verb::Read && !self.connections[0].0.is_shared {
+            connection = CONNECTIONS;
+        }
         let (sent, _sending) = loop {
             let sending = self.connections[connection].1.lock().unwrap();
             let torn = |flight: &mut Flight| flight.rivals(request).count_ones() > 1;

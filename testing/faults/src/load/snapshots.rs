@@ -34,7 +34,7 @@ impl SnapshotTaker {
         Self { stopping, thread: thread::spawn(move || run(&recorder, &flag)) }
     }
 
-    /// Reads those that are left once more, and leaves them.
+    /// The cluster must be well. Takes a last snapshot, repeats the deletions that failed, and reads those that are left.
     pub fn finish(self) -> Result<Tally> {
         self.stopping.store(true, Relaxed);
         self.thread.join().expect("the load does not panic")
@@ -44,24 +44,43 @@ impl SnapshotTaker {
 /// Each is read when it is new, and again just before it is deleted.
 fn run(recorder: &Recorder, stopping: &AtomicBool) -> Result<Tally> {
     let (mut kept, mut tally) = (VecDeque::new(), Tally::default());
-    while !stopping.load(Relaxed) {
+    let (mut undeleted, mut is_last) = (Vec::new(), false);
+    while !is_last {
+        is_last = stopping.load(Relaxed);
         let asked = recorder.now();
-        if admin::attempt(&format!("snapshot create {}", name(asked)))?.status.success() {
+        let output = admin::attempt(&format!("snapshot create {}", name(asked)))?;
+        if output.status.success() {
             tally.add("snapshots made", 1);
             kept.push_back((asked, recorder.now()));
             read(recorder, kept[kept.len() - 1])?;
         } else {
+            ensure!(
+                !is_last,
+                "C21: a sound cluster took no snapshot: {}",
+                String::from_utf8_lossy(&output.stderr)
+            );
             tally.add("snapshots refused or given up", 1);
         }
         if kept.len() > KEPT {
             // The older ones must outlast the deletion of their neighbours on both sides.
             let (asked, made) = kept.remove(asked.0 as usize % KEPT).expect("there are more");
             read(recorder, (asked, made))?;
-            admin::attempt(&format!("snapshot delete {} --yes", name(asked)))?;
+            if !admin::attempt(&deletion(asked))?.status.success() {
+                undeleted.push(asked);
+            }
         }
         pass(PAUSE)?;
     }
+    // A deletion whose answer was lost has taken effect.
+    let listed = String::from_utf8(admin::run(&format!("snapshot list {VOLUME}"))?)?;
+    for asked in undeleted.into_iter().filter(|asked| listed.contains(&asked.0.to_string())) {
+        admin::run(&deletion(asked))?;
+    }
     kept.into_iter().try_for_each(|moments| read(recorder, moments)).map(|()| tally)
+}
+
+fn deletion(asked: Moment) -> String {
+    format!("snapshot delete {} --yes", name(asked))
 }
 
 fn name(asked: Moment) -> String {

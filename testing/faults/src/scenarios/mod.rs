@@ -17,6 +17,7 @@ use anyhow::{Context, Result, ensure};
 use crate::Tally;
 use crate::lab::{admin, pass, wait_for};
 use crate::load::Tickets;
+use crate::nemesis::{Length, round_with_snapshots};
 use crate::rig::{Rig, VOLUME};
 
 /// How long a request must go unanswered to count as stalled. Many times what a failover takes.
@@ -46,8 +47,8 @@ pub const ALL: &[Scenario] = &[
     scenario("deposed-leader", true, owners::deposed_leader),
     scenario("longest-writes", false, owners::longest_writes),
     scenario("takeover-waits", true, owners::takeover_waits),
-    scenario("snapshots", true, || crate::nemesis::round_with_snapshots(2, 4)),
-    scenario("snapshots-under-every-fault", false, || crate::nemesis::round_with_snapshots(4, 30)),
+    scenario("snapshots", true, || round_with_snapshots(2, Length::Faults(4))),
+    scenario("snapshots-under-every-fault", false, || round_with_snapshots(4, Length::EveryKind)),
     scenario("no-majority", true, majority::no_majority),
     scenario("dead-connections", true, majority::dead_connections),
     scenario("io-timeout", false, majority::io_timeout),

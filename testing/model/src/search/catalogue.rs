@@ -130,6 +130,7 @@ fn search(name: &'static str, script: &[Deed], budget: Budget, sights: &[Sight])
         script: script.to_vec(),
         budget,
         imaged: None,
+        calls_rolls: false,
         any_order: false,
         sights: sights.to_vec(),
         quarry: None,

@@ -97,6 +97,9 @@ fn spend(left: &mut u8) {
 impl Search {
     pub(super) fn start(&self) -> Position {
         let mut world = World::new(self.setup);
+        if self.calls_rolls {
+            world.call_rolls();
+        }
         let opened = (0..self.setup.chunks)
             .try_for_each(|chunk| world.step(Step::Stand(chunk * REPLICAS, Term(1))))
             .and_then(|()| world.drain())
