@@ -587,6 +587,11 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1163](bugs/1163-sentinel-suspends-the-evictor.md): The sentinel held up the shutdown of its file system.
 - [1164](bugs/1164-late-evictor-hits-another-mount.md): A slow `mount-evict` shut another mount's file system down.
 - [1165](bugs/1165-sentinel-deadlocks-with-sync.md): A killed mount's sentinel deadlocked with `sync`.
+- [1500](bugs/1500-many-writers-outlive-a-takeover.md): With many writers, some answered for seconds after a takeover.
+- [1501](bugs/1501-waiting-open-after-a-lazy-unmount.md): An open that waited for the lease got old data after `umount --lazy`.
+- [1502](bugs/1502-sentinels-death-grants-opens.md): The sentinel's death granted the opens that waited for the lease.
+- [1503](bugs/1503-evictor-spares-sessions.md): A takeover that was heard at once spared a session with no file open.
+- [1504](bugs/1504-sentinel-at-the-limit-of-tasks.md): At the limit of tasks, an outage killed writers and left readers running.
 - [1011](bugs/1011-successor-stops-waiting.md): A successor stopped waiting for a close that was on its way.
 - [1012](bugs/1012-half-closed-reader-stalls.md): A reader that half-closed stopped every client for a second.
 - [1013](bugs/1013-reload-with-a-bad-credential.md): A reload restarted a node on a credential that it had just refused.

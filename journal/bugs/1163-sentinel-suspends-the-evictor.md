@@ -10,4 +10,5 @@ In an independent test of the lease ([789](789-cut-off-host-answers-from-its-cac
 It copies the user's descriptor with `pidfd_getfd`, which opens nothing. It calls itself `parvol-evict`, and a process of that name is neither suspended nor killed.
 
 ## Test
-The independent test's script passes, also after `umount --lazy` and with `--on-fence wait`. The repository has no test of it.
+The independent test's script passes, also after `umount --lazy` and with `--on-fence wait`.
+`a_suspended_reader_reads_nothing_more_after_a_lazy_unmount` in `parvol/tests/mount/eviction.rs` was added later.

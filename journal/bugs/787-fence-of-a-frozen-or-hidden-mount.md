@@ -11,7 +11,7 @@ An independent test of the fixes to mounts found three cases.
 
 A second test found that a killed mount still leaked a frozen ext4's device, and that a paused gateway kept it busy. The sentinel now repeats the shutdown once the device has failed, and a gateway dies with its mount.
 
-The first test also took 5.1 s to have 501 writers killed, probably since each confirmation reads all of `/proc`. The file system is shut down first, so only their own caches can answer meanwhile. This was left.
+The first test also took 5.1 s to have 501 writers killed, probably since each confirmation reads all of `/proc`. The file system is shut down first, so only their own caches can answer meanwhile. That became [1500](1500-many-writers-outlive-a-takeover.md).
 
 ## Tests
 `a_takeover_near_the_limit_of_tasks_kills_the_writers` in `parvol/tests/mount/stop.rs`; `a_frozen_mount_ends_at_a_takeover` and `a_file_system_is_shut_down_although_another_mount_hides_it` in `parvol/tests/mount/loss.rs`.

@@ -35,6 +35,11 @@ impl Lease {
         self.age() >= LEASE
     }
 
+    /// Whether half of it has passed.
+    pub fn may_expire_soon(&self) -> bool {
+        self.age() >= LEASE / 2
+    }
+
     /// Whether other means than the gateway's checks should be used to renew it.
     pub(crate) fn is_overdue(&self) -> bool {
         self.age() >= OVERDUE

@@ -5,21 +5,24 @@
 
 use std::collections::BTreeSet;
 use std::ffi::CStr;
-use std::fs::File;
-use std::path::Path;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use parvol_io::AccessGate;
 use rustix::thread::CapabilitySet;
 use tracing::warn;
 
-use crate::identity::{FileSystemId, Mounts};
+use crate::identity::{Access, FileSystemId, Mounts};
 use crate::processes::Process;
-use crate::tasks::Tasks;
+use crate::shutdown::Shutdown;
+use crate::tasks::{self, Tasks};
+use crate::users::Users;
 
 /// How long a round waits for its slow tasks.
 const ROUND_WAIT: Duration = Duration::from_secs(1);
+/// How many such waits they get after the last round.
+const FINAL_WAITS: usize = 10;
 const EVICTOR: &CStr = c"parvol-evict";
 
 /// Whether it is `parvol mount-evict`, which holds users' files but must be neither suspended nor killed.
@@ -44,77 +47,84 @@ pub fn check_privileges() -> Result<()> {
     Ok(())
 }
 
-#[derive(Default)]
-pub struct Eviction {
-    tasks: Tasks,
+/// A task may wait for the device's I/O, so the process that keeps the kernel's connection may use this only once it has
+/// [disconnected](crate::Device::disconnect) the device. The device's number must still be the target's.
+pub struct Eviction<'a> {
+    target: &'a FileSystemId,
+    kills_writers: bool,
+    is_evictor: bool,
+    users: Users,
+    shutdowns: Tasks,
+    searches: Tasks,
     /// The processes that could not be examined, and have been logged.
     unexamined: BTreeSet<u32>,
-    /// Any process but the evictor would be taken for a writer if it copied a writer's descriptor.
-    may_borrow: bool,
 }
 
-impl Eviction {
+impl<'a> Eviction<'a> {
+    pub fn new(target: &'a FileSystemId, kills_writers: bool) -> Self {
+        let (users, shutdowns, searches, unexamined) = Default::default();
+        Self { target, kills_writers, is_evictor: false, users, shutdowns, searches, unexamined }
+    }
+
     /// Marks this process as [the evictor](is_evictor). Call it on the main thread.
-    pub fn as_evictor() -> Self {
-        Self { may_borrow: rustix::thread::set_name(EVICTOR).is_ok(), ..Self::default() }
+    pub fn become_evictor(&mut self) {
+        tasks::raise_priority();
+        self.is_evictor = rustix::thread::set_name(EVICTOR).is_ok();
     }
 
     /// Shuts the file system down, and kills its writers if asked to. Repeat it while the file system is in use,
     /// because a writer may have forked meanwhile.
-    ///
-    /// A task may wait for the device's I/O, so the process that keeps the kernel's connection must have
-    /// [disconnected](crate::Device::disconnect) it. The device's number must still be the target's.
-    pub fn run_round(&mut self, target: &FileSystemId, kills_writers: bool) {
-        let (mounts, shutdown) = (Arc::new(Mounts::read(target)), Arc::new(OnceLock::new()));
-        for root in mounts.of_target.values() {
-            let (root, mounts, shutdown) = (root.clone(), mounts.clone(), shutdown.clone());
-            self.tasks
-                .start(root.clone(), move || _ = mounts.enter(&root, shut_down).map(|()| shutdown.set(())));
-        }
-        for process in Process::all() {
-            match process {
-                Ok(process) => {
-                    let (path, process, mounts) =
-                        (process.directory().to_owned(), Arc::new(process), mounts.clone());
-                    if shutdown.get().is_none() {
-                        let (user, mounts, may_borrow) = (process.clone(), mounts.clone(), self.may_borrow);
-                        self.tasks.start(path.join("cwd"), move || shut_down_as(&user, &mounts, may_borrow));
-                    }
-                    self.tasks.start(path, move || examine(&process, &mounts, kills_writers));
-                }
-                Err(id) if kills_writers && self.unexamined.insert(id) => warn!(
-                    "process {id} may not be examined; stop it yourself if it uses {}",
-                    target.point.display()
-                ),
-                Err(_) => {}
+    pub fn run_round(&mut self, gate: Option<AccessGate>, on_progress: &dyn Fn()) {
+        let mounts = Arc::new(Mounts::read(self.target));
+        Shutdown::new(gate).start(&mounts, &mut self.shutdowns, self.is_evictor, on_progress);
+        if self.kills_writers {
+            let is_wanted = |_: &Process| {
+                on_progress();
+                true
+            };
+            let refused = self.users.search(&mounts, &mut self.searches, is_wanted);
+            // Nobody is killed sooner, since a session is known by a writer and a parent that are alive.
+            self.searches.end_round(ROUND_WAIT);
+            self.kill_writers();
+            for id in refused.into_iter().filter(|&id| self.unexamined.insert(id)) {
+                let point = self.target.point.display();
+                warn!("process {id} may not be examined; stop it yourself if it uses {point}");
             }
         }
-        self.tasks.end_round(ROUND_WAIT);
+        self.shutdowns.end_round(ROUND_WAIT);
+    }
+
+    /// Fails the opens that wait at the gate, and shuts the file system down if there are any.
+    pub fn refuse_opens(&mut self, gate: AccessGate) {
+        Shutdown::new(Some(gate)).refuse_opens(&mut self.shutdowns);
+        self.shutdowns.end_round(ROUND_WAIT);
     }
 
     /// Gives the tasks that are still running more time.
     pub fn finish(mut self) {
-        self.tasks.await_unfinished(10 * ROUND_WAIT);
+        for _ in 0..FINAL_WAITS {
+            let is_done =
+                self.searches.await_unfinished(ROUND_WAIT) && self.shutdowns.await_unfinished(ROUND_WAIT);
+            self.kill_writers();
+            if is_done {
+                break;
+            }
+        }
     }
-}
 
-fn shut_down(file: &Path) -> Option<()> {
-    parvol_io::shut_down_file_system(&File::open(file).ok()?).ok()
-}
-
-fn shut_down_as(user: &Process, mounts: &Mounts, may_borrow: bool) {
-    if !may_borrow || mounts.borrow_from(user, |file| parvol_io::shut_down_file_system(file).ok()).is_none() {
-        mounts.enter_as(user, shut_down);
-    }
-}
-
-fn examine(process: &Process, mounts: &Mounts, kills_writers: bool) {
-    // Not SIGTERM, after which a database goes on answering its sessions while it tries to write.
-    if kills_writers
-        && mounts.is_writer(process)
-        && !is_evictor(process)
-        && let Some(killed) = process.kill()
-    {
-        warn!("killed {killed}, which had a file in {} open for writing", mounts.target.point.display());
+    fn kill_writers(&self) {
+        let writers = self.users.found().into_iter().filter(|(_, access)| *access == Access::Write);
+        // Not SIGTERM, after which a database goes on answering its sessions while it tries to write.
+        let kill = |(process, _): (Arc<Process>, _)| {
+            self.users.forget(&process);
+            process.kill()
+        };
+        // The log comes second, since it may block.
+        for killed in Vec::from_iter(writers.filter_map(kill)) {
+            warn!(
+                "killed {killed}, which had a file in {} open for writing, or a writer's memory",
+                self.target.point.display()
+            );
+        }
     }
 }

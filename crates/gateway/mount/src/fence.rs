@@ -5,24 +5,34 @@
 //!
 //! A shutdown may itself wait for the device, so it runs in a child process, `parvol mount-evict`.
 
-use std::io::{self, Read, Write};
+use std::cell::Cell;
+use std::io::{self, Read};
+use std::os::fd::BorrowedFd;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use tracing::warn;
 
 use crate::eviction::Eviction;
+use crate::gate::{SharedGate, closed_gate};
 use crate::identity::FileSystemId;
 
 /// A child that can start no thread waits for the device itself, once it has marked the file system as shut down.
-const LONGEST_WAIT: Timespec = Timespec { tv_sec: 5, tv_nsec: 0 };
+const LONGEST_SILENCE: Timespec = Timespec { tv_sec: 5, tv_nsec: 0 };
+/// The child prints a dot this often while it gets on.
+const PROGRESS_EVERY: Duration = Duration::from_secs(1);
+/// What it prints when the device may fail.
+const DONE: [u8; 1] = *b"\n";
 
 /// Shared by all who may close the kernel's connection, or disconnect the device.
-#[derive(Default)]
-pub struct Fence(Mutex<State>);
+pub struct Fence {
+    state: Mutex<State>,
+    gate: SharedGate,
+}
 
 #[derive(Default)]
 struct State {
@@ -34,6 +44,16 @@ struct State {
 }
 
 impl Fence {
+    /// `gate` is that of the mount's lease.
+    pub fn new(gate: SharedGate) -> Self {
+        Self { state: Mutex::default(), gate }
+    }
+
+    /// The gate of the mount's lease.
+    pub fn gate(&self) -> &SharedGate {
+        &self.gate
+    }
+
     /// Names the file system once it is mounted, and `None` before its device is given back.
     pub fn set_target(&self, target: Option<&FileSystemId>) {
         let mut state = self.state();
@@ -52,7 +72,7 @@ impl Fence {
     pub fn shut_down(&self, kills_writers: bool) {
         let mut state = self.state();
         if let Some(target) = state.target.take() {
-            match run_child(&target, kills_writers) {
+            match run_child(&target, &self.gate, kills_writers) {
                 Ok(child) => state.child = Some(child),
                 Err(error) => warn!("{} fails before it has been shut down: {error}", target.point.display()),
             }
@@ -61,7 +81,14 @@ impl Fence {
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().expect("a panic ends the process")
+        self.state.lock().expect("a panic ends the process")
+    }
+}
+
+impl Drop for Fence {
+    fn drop(&mut self) {
+        // A child that can start no thread may be waiting at the gate itself.
+        self.gate.open();
     }
 }
 
@@ -80,30 +107,43 @@ impl Drop for State {
     }
 }
 
-/// Returns when the child has done its round, or seems to wait for the device.
-fn run_child(target: &FileSystemId, kills_writers: bool) -> io::Result<Child> {
+/// Returns when the child has done its rounds, or seems to wait for the device.
+fn run_child(target: &FileSystemId, gate: &SharedGate, kills_writers: bool) -> io::Result<Child> {
     let mut command = Command::new("/proc/self/exe");
     command.arg0("parvol").args(["mount-evict", "--on-fence", if kills_writers { "stop" } else { "wait" }]);
     command.arg(format!("--number={}", target.number)).arg("--device").args([&target.device, &target.point]);
     parvol_io::block_stop_signals(&mut command);
-    let mut child = command.stdin(Stdio::null()).stdout(Stdio::piped()).spawn()?;
+    let mut child = command.stdin(gate.receiver().try_clone_to_owned()?).stdout(Stdio::piped()).spawn()?;
     let output = child.stdout.as_mut().expect("it is piped");
-    if retry_on_intr(|| poll(&mut [PollFd::new(output, PollFlags::IN)], Some(&LONGEST_WAIT)))? > 0 {
-        output.read_exact(&mut [0])?;
+    let mut said = [0];
+    while said != DONE
+        && retry_on_intr(|| poll(&mut [PollFd::new(output, PollFlags::IN)], Some(&LONGEST_SILENCE)))? > 0
+    {
+        output.read_exact(&mut said)?;
     }
     Ok(child)
 }
 
-/// Shuts the file system down, kills its writers if asked to, and then prints an empty line.
-pub fn evict(target: &FileSystemId, kills_writers: bool) {
+/// Shuts the file system down, kills its writers if asked to, and then ends a line of output. `gate` is the standard input
+/// that a [`Fence`] gives its child.
+pub fn evict(target: &FileSystemId, gate: Option<BorrowedFd>, kills_writers: bool) {
     // This may outlast the mount, and the device's number must not go to another file system meanwhile.
     let _reserved = crate::node::reserve(target.device.clone());
-    let mut eviction = Eviction::as_evictor();
-    eviction.run_round(target, kills_writers);
-    // A writer may have forked meanwhile.
-    eviction.run_round(target, kills_writers);
+    let (mut eviction, printed_at) = (Eviction::new(target, kills_writers), Cell::new(Instant::now()));
+    eviction.become_evictor();
     // The mount may have stopped waiting, and ended.
-    writeln!(io::stdout()).ok();
+    let print = |text: &[u8]| _ = rustix::io::write(io::stdout(), text);
+    let on_progress = || {
+        if printed_at.get().elapsed() >= PROGRESS_EVERY {
+            printed_at.set(Instant::now());
+            print(b".");
+        }
+    };
+    // A writer may fork during the first.
+    for _ in 0..2 {
+        eviction.run_round(gate.and_then(closed_gate), &on_progress);
+    }
+    print(&DONE);
     // The shutdown may be waiting for the device, which fails next, before it can thaw a frozen file system.
     eviction.finish();
 }

@@ -14,11 +14,18 @@ use rustix::fs::{AtFlags, CWD, Dev, FileType, Mode, OFlags, StatxFlags, inotify,
 use rustix::io::Errno;
 
 use crate::device::is_claimed;
-use crate::processes::{Descriptor, Process};
+use crate::processes::{Descriptor, Mapping, Process};
 use crate::table::{self, Entry};
 
 /// How many of one process's files are tried as ways into the file system.
 const WAYS_IN: usize = 4;
+
+/// What a process can do with a file that it has open or mapped.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Access {
+    Read,
+    Write,
+}
 
 /// What tells a file system from all others, for as long as it exists.
 #[derive(Clone)]
@@ -89,9 +96,10 @@ impl Mounts {
         Self { target: target.clone(), of_target, of_others }
     }
 
-    /// Whether this holds by the present tables too. An id may have gone to another mount since these were read.
-    pub fn confirm(&self, condition: impl Fn(&Self) -> bool) -> bool {
-        condition(self) && condition(&Self::read(&self.target))
+    /// [`Self::holds_file`] for certain, since an id may have gone to another mount meanwhile. Reading the tables again
+    /// visits every process, so it is the last resort.
+    fn confirms(&self, file: &Descriptor) -> bool {
+        self.holds_file(file) && (self.holds_link(&file.link) || Self::read(&self.target).holds_file(file))
     }
 
     /// Whether it has a file open, its working directory, its root or its program on the target.
@@ -100,29 +108,28 @@ impl Mounts {
             || ["cwd", "root", "exe"].iter().any(|link| self.holds_link(&process.directory().join(link)))
     }
 
-    pub fn is_writer(&self, process: &Process) -> bool {
-        process.files().any(|file| file.is_writable && self.confirm(|mounts| mounts.holds_file(&file)))
-            || process.mappings().into_iter().any(|it| it.is_writable && self.is_target(it.file_system))
-    }
-
-    /// For each of the target's files that it has open or mapped, whether it can write to it.
-    pub fn uses_of(&self, process: &Process) -> impl Iterator<Item = bool> {
+    /// The most that it can do with the target's files that it has open.
+    pub fn access_by_files(&self, process: &Process) -> Option<Access> {
         // A directory does not count, and whoever shuts the file system down has one open.
         let is_regular = |file: &Descriptor| {
             rustix::fs::statx(CWD, &file.link, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE)
                 .is_ok_and(|it| FileType::from_raw_mode(it.stx_mode.into()).is_file())
         };
-        let mut files =
-            process.files().filter(|file| self.holds_file(file) && (file.is_writable || is_regular(file)));
-        // A database may have very many files open, and the first writable one decides.
-        let of_files = files.next().map(|first| first.is_writable || files.any(|file| file.is_writable));
-        // The mappings may have to wait, so they are not read if the files have shown a writer.
-        let mappings = if of_files == Some(true) { Vec::new() } else { process.mappings() };
-        mappings
-            .into_iter()
-            .filter(|it| self.is_target(it.file_system))
-            .map(|it| it.is_writable)
-            .chain(of_files)
+        let mut access = None;
+        for file in process.files() {
+            if file.is_writable && self.confirms(&file) {
+                return Some(Access::Write);
+            } else if access.is_none() && self.holds_file(&file) && is_regular(&file) {
+                access = Some(Access::Read);
+            }
+        }
+        access
+    }
+
+    /// The same for mapped files.
+    pub fn access_by_mappings(&self, mappings: &[Mapping]) -> Option<Access> {
+        let of_target = mappings.iter().filter(|it| self.is_target(it.file_system));
+        of_target.map(|it| if it.is_writable { Access::Write } else { Access::Read }).max()
     }
 
     /// Gives `act` a path to the file, if that proves to be the target's once it is held.
@@ -131,7 +138,7 @@ impl Mounts {
         let file = Descriptor::read(format!("/proc/self/fdinfo/{}", held.as_raw_fd()).as_ref())?;
         // Opening a device or a pipe could have effects of its own.
         let is_plain = || fs::metadata(&file.link).is_ok_and(|it| it.is_file() || it.is_dir());
-        (self.confirm(|mounts| mounts.holds_file(&file)) && is_plain()).then_some(())?;
+        (self.confirms(&file) && is_plain()).then_some(())?;
         act(&file.link)
     }
 

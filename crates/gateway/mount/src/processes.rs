@@ -110,10 +110,9 @@ impl Process {
         fs::read(format!("/proc/{}/comm", self.id)).unwrap_or_default().trim_ascii().to_owned()
     }
 
-    pub fn parent(&self) -> Option<Self> {
+    pub fn parent_id(&self) -> Option<u32> {
         let status = String::from_utf8_lossy(&fs::read(self.thread.join("status")).ok()?).into_owned();
-        let id = status.lines().find_map(|line| line.strip_prefix("PPid:"))?;
-        Self::open(&Path::new("/proc").join(id.trim()))?.ok()
+        status.lines().find_map(|line| line.strip_prefix("PPid:"))?.trim().parse().ok()
     }
 
     /// Copies one of its descriptors, which may stand for another file by now.

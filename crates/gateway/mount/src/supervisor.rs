@@ -7,6 +7,7 @@ use anyhow::{Context, Error, Result, anyhow, ensure};
 use tracing::{error, warn};
 
 use crate::eviction::{Eviction, check_privileges};
+use crate::gate::closed_gate;
 use crate::{Device, DirtyLimit, Fence, Growth, Mount, MountPoint, check_readable};
 
 /// How often the mount is looked at.
@@ -53,7 +54,8 @@ pub struct Supervisor<'a> {
 impl Supervisor<'_> {
     /// Returns when the file system has gone. It is unmounted on request, and when it has lost its volume.
     pub fn run(mut self, messages: &Receiver<Message>) -> Result<()> {
-        let (point, mut eviction) = (self.point.path().display(), Eviction::default());
+        let (point, mut eviction) =
+            (self.point.path().display(), Eviction::new(self.mount.id(), self.kills_writers));
         let (mut stopping, mut loss, mut busy_since, mut advised) = (false, None, None, false);
         loop {
             let trouble = match messages.recv_timeout(POLL) {
@@ -84,7 +86,7 @@ impl Supervisor<'_> {
                 loss = Some(trouble);
             }
             if loss.is_some() {
-                self.evict(&mut eviction, self.kills_writers);
+                self.evict(&mut eviction);
             } else if !stopping && let Some(point) = self.mount.present_point() {
                 self.limit.inspect(|limit| limit.renew());
                 self.growth.advance(point);
@@ -123,17 +125,22 @@ impl Supervisor<'_> {
         self.device.is_unused()
     }
 
-    fn evict(&mut self, eviction: &mut Eviction, kills_writers: bool) {
-        self.fence.shut_down(kills_writers);
+    fn evict(&mut self, eviction: &mut Eviction) {
+        self.fence.shut_down(self.kills_writers);
         self.device.disconnect();
+        // The evictor may have failed.
+        if let Some(gate) = closed_gate(self.fence.gate().receiver()) {
+            eviction.refuse_opens(gate);
+            self.fence.gate().open();
+        }
         // Otherwise the device's number may be another file system's by now.
         if self.device.check().is_ok() || self.mount.present_point().is_some() {
-            eviction.run_round(self.mount.id(), kills_writers);
+            eviction.run_round(None, &|| ());
         }
     }
 
     fn cut_off(&mut self, eviction: &mut Eviction) -> Error {
-        self.evict(eviction, self.kills_writers);
+        self.evict(eviction);
         anyhow!(
             "{} was cut off, and kept only what had been synced; the next mount replays its journal",
             self.point.path().display()

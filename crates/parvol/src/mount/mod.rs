@@ -12,6 +12,8 @@ pub mod sentinel;
 mod signals;
 mod snapshot;
 
+use std::io::stdin;
+use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::mpsc;
 use std::thread;
@@ -20,7 +22,7 @@ use anyhow::{Context, Error, Result, anyhow, ensure};
 use parvol_gateway::Lease;
 use parvol_mount::{
     Device, DirtyLimit, Driver, Fence, FileSystemId, Growth, Message, Mount, MountPoint, PrivateDirectory,
-    Supervisor,
+    SharedGate, Supervisor,
 };
 use serde_json::json;
 use tracing::info;
@@ -57,7 +59,7 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
     }
     let _pid_file = options.pid_file.as_deref().map(PidFile::claim).transpose()?;
     let (connection, export) = driver.open(&directory.path().join("volume"))?;
-    let fence = &Fence::default();
+    let fence = &Fence::new(SharedGate::new()?);
     let lease = Lease::new()?;
     // A snapshot never changes.
     let sentinel = Sentinel::start(&connection, overlay.is_none().then_some(&lease), fence)?;
@@ -122,7 +124,10 @@ pub fn evict(options: &cli::MountEvict) -> Result<()> {
         Some((device, number)) => Some(FileSystemId::new(&options.mountpoint, device, number)?),
         None => FileSystemId::at(&options.mountpoint)?,
     };
-    target.iter().for_each(|target| parvol_mount::evict(target, options.on_fence == OnFence::Stop));
+    // Only a mount or its sentinel names the device.
+    let input = options.device.is_some().then(stdin);
+    let gate = input.as_ref().map(AsFd::as_fd);
+    target.iter().for_each(|target| parvol_mount::evict(target, gate, options.on_fence == OnFence::Stop));
     Ok(())
 }
 

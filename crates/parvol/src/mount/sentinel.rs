@@ -16,7 +16,7 @@ use anyhow::{Context, Result};
 use parvol_gateway::Lease;
 use parvol_gateway::kernel::Connection;
 use parvol_io::mailbox;
-use parvol_mount::{Device, DeviceNode, Fence, FileSystemId};
+use parvol_mount::{Device, DeviceNode, Fence, FileSystemId, SharedGate};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
@@ -32,6 +32,7 @@ enum Message {
     /// The kernel's connection, to keep open.
     Connection,
     Lease,
+    Gate,
     /// With the device's lifeline, to keep open.
     Mounted(Target),
 }
@@ -63,6 +64,7 @@ impl Sentinel {
         let (ended, kept) = (sentinel.clone(), sentinel.clone());
         fence.set_sentinel(move || *ended.running() = None);
         sentinel.send(Message::Connection, &[connection.device.as_fd(), connection.requests.as_fd()])?;
+        sentinel.send(Message::Gate, &fence.gate().descriptors())?;
         lease.map(|lease| sentinel.send(Message::Lease, &[lease.as_fd()])).transpose()?;
         mailbox::spawn("keep sentinel", move || {
             while kept.running().as_mut().map(Running::revive).is_some() {
@@ -126,26 +128,31 @@ fn spawn() -> io::Result<(Child, OwnedFd)> {
 
 pub fn run() -> Result<()> {
     rustix::thread::set_name(c"parvol-sentinel")?;
-    let (mut target, mut lease, mut held) = (None, None, Vec::new());
+    let (mut target, mut lease, mut gate, mut held) = (None, None, None, Vec::new());
     while let Some((message, mut descriptors)) = control::receive(stdin()) {
         match message {
             Message::Connection => {}
             Message::Lease => lease = descriptors.pop().map(Lease::from_descriptor).transpose()?,
+            Message::Gate => {
+                gate = std::mem::take(&mut descriptors).try_into().ok().map(SharedGate::from_descriptors)
+            }
             Message::Mounted(mounted) => {
                 let &mut Target { ref point, ref device, number, kills_writers } = target.insert(mounted);
-                if let Some(lease) = lease.take() {
+                if let Some((lease, gate)) = lease.take().zip(gate.clone()) {
                     let id = FileSystemId::new(point.as_ref(), device.path(), number)?;
-                    mailbox::spawn("lease", move || parvol_mount::enforce_lease(&id, lease, kills_writers))?;
+                    parvol_mount::enforce_lease(id, lease, gate, kills_writers)?;
                 }
             }
         }
         held.extend(descriptors);
     }
-    let Some(Target { point, device, number, kills_writers }) = target else { return Ok(()) };
+    let Some((Target { point, device, number, kills_writers }, gate)) = target.zip(gate) else {
+        return Ok(());
+    };
     // So that its number does not become another file system's meanwhile.
     let _reserved = device.reserve()?;
     warn!("the mount of {} has died; shutting the file system down", point.display());
-    let (fence, target) = (Fence::default(), FileSystemId::new(point.as_ref(), device.path(), number)?);
+    let (fence, target) = (Fence::new(gate), FileSystemId::new(point.as_ref(), device.path(), number)?);
     fence.set_target(Some(&target));
     fence.shut_down(kills_writers);
     // The device's last close waits for I/O, which only this fails.

@@ -13,17 +13,17 @@ use crate::takeover::relayed;
 use crate::{Mount, await_end, cluster, cluster_with, issue, kill, signal};
 
 const READ: &str = "file = open(at + '/data')";
-const EVERYBODY: [&str; 4] = ["manager", "node-1", "node-2", "node-3"];
+pub const EVERYBODY: [&str; 4] = ["manager", "node-1", "node-2", "node-3"];
 
 /// A user that keeps answering from its memory, on a second thread.
-fn server(cluster: &Cluster, mount: &Mount, opening: &str) -> Process {
+pub fn server(cluster: &Cluster, mount: &Mount, opening: &str) -> Process {
     let answer = "def answer():\n    while True: print('100', flush=True); time.sleep(0.01)";
     let start = "threading.Thread(target=answer, daemon=True).start()";
     user(cluster, python(), &mount.point, &format!("{opening}\n{answer}\n{start}"))
 }
 
 #[track_caller]
-fn assert_silent(server: &Process) {
+pub fn assert_silent(server: &Process) {
     let before = server.log().len();
     // Nothing is meant to happen in this time, so there is no condition to wait for.
     sleep(Duration::from_millis(300));
@@ -31,12 +31,12 @@ fn assert_silent(server: &Process) {
 }
 
 #[track_caller]
-fn await_answer(server: &Process) {
+pub fn await_answer(server: &Process) {
     let before = server.log().len();
     wait_until("it answers", || server.log().len() > before);
 }
 
-fn mount_with_data(cluster: &Cluster, options: &str) -> Mount {
+pub fn mount_with_data(cluster: &Cluster, options: &str) -> Mount {
     let mount = Mount::start(cluster, &format!("--format -o noatime {options}"));
     mount.save("data", b"100").unwrap();
     mount
@@ -54,11 +54,11 @@ fn mount_to_cut_off<'a>(cluster: &'a Cluster, options: &str) -> (Mount, impl Fn(
     (mount_with_data(cluster, &format!("{config} {options}")), cut_off)
 }
 
-fn cat(cluster: &Cluster, mount: &Mount) -> Process {
+pub fn cat(cluster: &Cluster, mount: &Mount) -> Process {
     Process::spawn(Command::new("cat").arg(mount.point.join("data")), cluster.path("cat.log"))
 }
 
-fn sentinel(mount: &Mount) -> PathBuf {
+pub fn sentinel(mount: &Mount) -> PathBuf {
     wait_until("it has a sentinel", || mount.child("parvol-sentinel").is_some());
     mount.child("parvol-sentinel").unwrap()
 }

@@ -2,6 +2,7 @@
 
 mod conformance;
 mod device;
+mod eviction;
 mod exerciser;
 mod growth;
 #[path = "../harness/mod.rs"]

@@ -63,7 +63,7 @@ fn an_idle_mount_stops_after_a_directory_above_it_was_renamed() {
 }
 
 /// The control group that limits this process's tasks, and the one under which another can be made.
-fn own_group() -> (String, String) {
+pub fn own_group() -> (String, String) {
     let groups = fs::read_to_string("/proc/self/cgroup").unwrap();
     let find = |key| groups.lines().find_map(|line| Some(line.split_once(key)?.1));
     match find(":pids:") {
