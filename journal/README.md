@@ -582,7 +582,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1153](bugs/1153-cut-off-leaves-writers.md): A second signal left the database answering.
 - [1154](bugs/1154-users-that-outlive-a-takeover.md): A database that its mount does not kill answers from its cache. **Open.**
 - [1160](bugs/1160-old-answers-despite-the-lease.md): A host that is cut off can give old answers despite its lease. **Open.**
-- [1161](bugs/1161-needless-stops-and-waits-of-the-lease.md): A mount's lease causes needless stops and waits. **Open.**
+- [1161](bugs/1161-needless-stops-and-waits-of-the-lease.md): A mount's lease causes needless waits. **Open.**
 - [1162](bugs/1162-session-with-no-file-open.md): A session with no file open answered after a takeover.
 - [1163](bugs/1163-sentinel-suspends-the-evictor.md): The sentinel held up the shutdown of its file system.
 - [1164](bugs/1164-late-evictor-hits-another-mount.md): A slow `mount-evict` shut another mount's file system down.
@@ -592,6 +592,9 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1502](bugs/1502-sentinels-death-grants-opens.md): The sentinel's death granted the opens that waited for the lease.
 - [1503](bugs/1503-evictor-spares-sessions.md): A takeover that was heard at once spared a session with no file open.
 - [1504](bugs/1504-sentinel-at-the-limit-of-tasks.md): At the limit of tasks, an outage killed writers and left readers running.
+- [1505](bugs/1505-late-and-missed-by-the-lease.md): An expired lease stopped a large database late, and missed directories and some sessions.
+- [1506](bugs/1506-writers-behind-overlayfs-or-a-loop-device.md): Writers behind overlayfs or a loop device outlived a takeover.
+- [1507](bugs/1507-runuser-stays-stopped.md): An outage left `runuser` stopped above a writer of two mounts.
 - [1011](bugs/1011-successor-stops-waiting.md): A successor stopped waiting for a close that was on its way.
 - [1012](bugs/1012-half-closed-reader-stalls.md): A reader that half-closed stopped every client for a second.
 - [1013](bugs/1013-reload-with-a-bad-credential.md): A reload restarted a node on a credential that it had just refused.

@@ -17,7 +17,7 @@ An independent reading of the manual and the journal found 25. Each needs a fix,
 | 10 | A reader beside the original of a copied disk | Fixed: [981](bugs/981-reader-beside-the-original-of-a-clone.md) |
 | 11 | A mistaken trust erases the evidence | [No fix is possible](impossible.md#5-trust-in-a-disk-that-has-forgotten) for the loss. The evidence is kept if the returning replica had applied the writes: [706](bugs/706-lost-writes-erased-in-silence.md). Open if it was replaced first: [1126](bugs/1126-mistaken-trust-goes-unreported.md) |
 | 12 | A trusted disk has forgotten a whole move, or a trust | Fixed for a move that a manager saw end: [1123](bugs/1123-trusted-disk-forgot-a-move.md). [No fix is possible](impossible.md#5-trust-in-a-disk-that-has-forgotten) for another. Open for a trust: [1126](bugs/1126-mistaken-trust-goes-unreported.md) |
-| 13 | An old host answers from its cache | Fixed in part for a host that is cut off and a mount that is paused: [789](bugs/789-cut-off-host-answers-from-its-cache.md). An independent test still got old answers, which is open: [1160](bugs/1160-old-answers-despite-the-lease.md). [Impossible](impossible-at-the-edges.md) just after a whole host's pause. Open, and not tried, for users that the mount does not kill: [1154](bugs/1154-users-that-outlive-a-takeover.md) |
+| 13 | An old host answers from its cache | Fixed in part for a host that is cut off and a mount that is paused: [789](bugs/789-cut-off-host-answers-from-its-cache.md). [Impossible](impossible-at-the-edges.md) only just after a pause that the host's clock does not count, and for an NBD client on another machine. Open for a starved host, for names and attributes, and for a local process that has closed its files: [1160](bugs/1160-old-answers-despite-the-lease.md). Fixed in part behind overlayfs and loop devices: [1506](bugs/1506-writers-behind-overlayfs-or-a-loop-device.md). Open for other users that the mount does not kill: [1154](bugs/1154-users-that-outlive-a-takeover.md) |
 | 14 | With `--shared`, a hung client's write lands late | Fixed if its successor gives another name: [1309](bugs/1309-tcp-fence-by-address.md). [Impossible](impossible-at-the-edges.md) among connections with one name or none, which the option exists to serve |
 | 15 | A replaced client reconnects and wins | Fixed if its name, process or credential differs from its successor's, or its address while that is connected: [1015](bugs/1015-replaced-client-reconnects.md), [1309](bugs/1309-tcp-fence-by-address.md). Otherwise [impossible](impossible-at-the-edges.md) without refusing clients that 0.2.0 serves |
 | 16 | A trim across a chunk border lands in part | Open. A fix for trims of up to 32 MiB was built, and not kept, since a seed then stalled: [1152](bugs/1152-trim-lands-in-part.md). [Impossible](impossible-at-the-edges.md) for a write that is split above the gateway |

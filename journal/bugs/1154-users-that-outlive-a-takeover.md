@@ -10,13 +10,15 @@ None of these has been built.
 
 | The database | Why it runs on | What could be tried |
 |---|---|---|
-| Is behind overlayfs or a loop device | Its files belong to another file system | Follow `upperdir` and `backing_file`, and treat those file systems as the mount's |
+| Is behind overlayfs or a loop device whose path does not show the mount: it is relative, has a symbolic link, or the mount has been unmounted. Or it uses the loop device itself, or LVM on it | [1506](1506-writers-behind-overlayfs-or-a-loop-device.md) compares only the paths of mounted file systems | Learn from fanotify who opens the files below an overlay, and follow `holders` in sysfs |
+| Opens a file later, in a file system on such a loop device | That file system has a page cache of its own | Hold up its opens, and shut it down too |
 | Is outside the mount's PID namespace | `/proc` does not show it | Refuse to mount in a PID namespace, which would exclude most containers |
 | Has its files open only for reading | It looks like a backup or a pager | Kill those too |
+| Reads through a mapping, or from a file system that cannot be shut down | Its pages stay cached | Kill readers too |
 | Runs under `--on-fence wait` | The option asks for that | Keep it suspended after the loss. It could then neither see its errors and exit, which is the option's purpose, nor obey systemd's SIGTERM |
 | Outlives both the mount and the sentinel | Nothing is left to stop it but the unit | Trace the writers all the time, so that the kernel kills them |
 
-If the sentinel alone dies while the lease has expired, readers can use the page cache until its successor has started.
+If the sentinel alone dies while the lease has expired, readers that have a file open can use the page cache until its successor has found them.
 
 ## Test
-`known_issue_a_writer_behind_overlayfs_outlives_a_takeover` in `parvol/tests/mount/lease.rs`.
+`known_issue_a_writer_behind_overlayfs_outlives_a_takeover` in `parvol/tests/mount/lease.rs`, whose `upperdir` is relative.

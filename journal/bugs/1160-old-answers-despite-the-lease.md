@@ -3,17 +3,20 @@
 **This bug is open.**
 
 ## How it showed
-An independent test of the fix of [789](789-cut-off-host-answers-from-its-cache.md) cut a mount off, took its volume over, and changed the data. The causes come from reading the code.
+An independent test of the fix of [789](789-cut-off-host-answers-from-its-cache.md) cut a mount off, took its volume over, and changed the data. Most of what it found is fixed: [1162](1162-session-with-no-file-open.md), [1163](1163-sentinel-suspends-the-evictor.md) and [1505](1505-late-and-missed-by-the-lease.md).
 
-| What the old host did | Cause | What could be tried |
-|---|---|---|
-| With 400 sessions that had each read 900 partitions, PostgreSQL answered until 12 s after the cut, 4 s after the new host's commit | The sentinel examines one process after another, and read all descriptors of each. It now stops at a process's first writable file there, but still reads all of any other process. The effect was not measured | Examine in parallel, and begin when the lease is overdue |
-| `readdir` and `readlink` gave old names | Only the opening of regular files is held up | `FAN_ONDIR`, with an exemption for the shutdown. fanotify cannot hold up `readlink` or `stat` |
+## What remains
 
-Two more cases are fixed, and each leaves a gap:
+| The old host | Cause |
+|---|---|
+| Answers `readlink` and `stat`, and lists a directory that was open already | fanotify cannot hold the first two up, and an open directory does not make a process a user. A shutdown cannot be undone, so every outage would end the mount |
+| Answers until its users are found, if that takes over 4.5 s | The search reads `/proc`, which has no bound. A deadline that the kernel enforces has not been tried |
+| Runs a session with no file open, if its memory has a path or was not inherited, or no writer maps it | Nothing ties it to the file system |
 
-- [1162](1162-session-with-no-file-open.md): a session with no file open is still missed if its shared memory has a name, or if no process of its database has a file open for writing.
-- [1163](1163-sentinel-suspends-the-evictor.md): where `pidfd_getfd` is refused, the shutdown after `umount --lazy` still comes only as the readers are freed.
+Two ways to find such a session were rejected by reasoning, and not built:
+
+- **Remember who has opened a file.** A shell that once wrote there, or systemd, would freeze in each outage and be killed at a takeover.
+- **Stop each writer's whole cgroup.** That may be a login session, or `cron.service`. The operator would have to name the cgroup, which needs a new option.
 
 ## Test
 `known_issue_a_mount_that_reaches_nobody_gives_old_names` in `parvol/tests/mount/lease.rs`.

@@ -1,16 +1,16 @@
-# 1161. A mount's lease causes needless stops and waits
+# 1161. A mount's lease causes needless waits
 
 **This bug is open.**
 
 ## How it showed
-In an independent test of the fix of [789](789-cut-off-host-answers-from-its-cache.md). The causes come from reading the code.
+In an independent test of the fix of [789](789-cut-off-host-answers-from-its-cache.md). After one takeover from a mount, every later takeover between NBD gateways waited 7 s.
 
-| What happened | Cause | What could be tried |
-|---|---|---|
-| A writer of two mounts ran under `runuser`. After an outage, `runuser` stayed stopped | Only one sentinel can trace the writer. The other sends SIGSTOP, and `runuser` then stops itself | Send none while the tracer is a sentinel. The writer would then run for a moment if only that sentinel's lease is renewed |
-| After one takeover from a mount, every later takeover between NBD gateways waited 7 s | "(after a mount)" is always passed on | Drop it once the owner has served |
+## Cause and what could be tried
+"(after a mount)" is always passed on. It could be dropped once that owner has served. But the name is part of an owner's identity, and no request tells a manager that an owner serves, so this needs a new request and a new record. That has not been built.
 
-The test also saw a second signal kill the suspended writers. Since [1153](1153-cut-off-leaves-writers.md), that is intended, and a second signal no longer leaves a writer of two mounts stopped.
+A takeover that wrongly skips the wait gives old data, so the owner's age is no substitute: it may have been paused before it had fenced every chunk.
+
+The same test found [1507](1507-runuser-stays-stopped.md), which is fixed.
 
 ## Test
 `known_issue_every_takeover_after_a_mount_waits` in `parvol/tests/mount/lease.rs`.

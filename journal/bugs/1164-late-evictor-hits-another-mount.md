@@ -10,4 +10,4 @@ Inferred from the kernel's log: a mount waits 5 s for `mount-evict`, and may the
 `mount-evict` keeps the device open, which reserves its number. That does not cover one which is held up for over 5 s before it has opened the device.
 
 ## Test
-None, since pausing that process at the right moment is a race. By hand, a paused `mount-evict` held the device after its mount had ended.
+`an_evictor_that_outlasts_its_mount_keeps_the_devices_number` in `parvol/tests/mount/eviction.rs`.

@@ -10,4 +10,4 @@ A mount test killed a mount that was cut off, while another program was in `sync
 The sentinel opens the device on a thread of its own, as `mount-evict` does.
 
 ## Test
-None, since such a `sync` would hold up the whole machine. The cause was read from the stacks of the hung processes.
+`a_killed_mounts_writers_end_although_its_device_cannot_be_opened` in `parvol/tests/mount/eviction.rs`. A named pipe over the device makes its opens wait, since a real `sync` would hold up the whole machine. The cause was read from the stacks of the hung processes.

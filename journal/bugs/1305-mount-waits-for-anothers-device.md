@@ -12,4 +12,4 @@ Bug 1165 was part of the same deadlock.
 It leaves alone a device that has requests in flight, since a dead one has none for long. The tests' `sfdisk` no longer syncs, since that held up `mkfs` in other tests too.
 
 ## Test
-None. It would need a `sync` of the whole machine beside a stalled device, so it belongs in the guest. The fix was not tried against the fault.
+`a_mount_starts_beside_a_stalled_device_that_cannot_be_opened` in `parvol/tests/mount/eviction.rs`. A named pipe over the device makes its opens wait, since a real `sync` would hold up the whole machine.

@@ -15,6 +15,7 @@ use rustix::io::Errno;
 
 use crate::device::is_claimed;
 use crate::processes::{Descriptor, Mapping, Process};
+use crate::stacked::Stacked;
 use crate::table::{self, Entry};
 
 /// How many of one process's files are tried as ways into the file system.
@@ -72,28 +73,32 @@ pub struct Mounts {
     /// The target's mounts by their ids, each with a path that leads to it from this process.
     pub of_target: BTreeMap<u64, PathBuf>,
     of_others: BTreeSet<u64>,
+    stacked: Stacked,
 }
 
 impl Mounts {
     pub fn read(target: &FileSystemId) -> Self {
         let (mut of_target, mut of_others, mut views) = (BTreeMap::new(), BTreeSet::new(), BTreeSet::new());
+        let mut stacked = Stacked::default();
         let others = Process::all().flatten().map(|process| process.directory().to_owned());
         for process in std::iter::once(PathBuf::from("/proc/self")).chain(others) {
             if !views.insert(["ns/mnt", "root"].map(|link| fs::read_link(process.join(link)).ok())) {
                 continue;
             }
-            for Entry { id, file_system, point, source } in table::of(&process) {
+            let table = table::of(&process);
+            for &Entry { id, file_system, ref point, ref source, .. } in &table {
                 // A number that is not the block device's may go to any other file system as soon as this one has gone.
-                let has_source = file_system == target.block_device || source == target.device;
+                let has_source = file_system == target.block_device || *source == target.device;
                 if file_system == target.number && has_source {
-                    let path = process.join("root").join(point.strip_prefix("/").unwrap_or(&point));
+                    let path = process.join("root").join(point.strip_prefix("/").unwrap_or(point));
                     of_target.entry(id).or_insert(path);
                 } else {
                     of_others.insert(id);
                 }
             }
+            stacked.add_table(&table, |it| of_target.contains_key(&it.id));
         }
-        Self { target: target.clone(), of_target, of_others }
+        Self { target: target.clone(), of_target, of_others, stacked }
     }
 
     /// [`Self::holds_file`] for certain, since an id may have gone to another mount meanwhile. Reading the tables again
@@ -108,7 +113,7 @@ impl Mounts {
             || ["cwd", "root", "exe"].iter().any(|link| self.holds_link(&process.directory().join(link)))
     }
 
-    /// The most that it can do with the target's files that it has open.
+    /// The most that it can do with the files that it has open on the target, or on what is [`Stacked`] on that.
     pub fn access_by_files(&self, process: &Process) -> Option<Access> {
         // A directory does not count, and whoever shuts the file system down has one open.
         let is_regular = |file: &Descriptor| {
@@ -117,9 +122,10 @@ impl Mounts {
         };
         let mut access = None;
         for file in process.files() {
-            if file.is_writable && self.confirms(&file) {
+            let is_stacked = || self.stacked.any(process, |it| it.id == file.mount);
+            if file.is_writable && (self.confirms(&file) || is_stacked()) {
                 return Some(Access::Write);
-            } else if access.is_none() && self.holds_file(&file) && is_regular(&file) {
+            } else if access.is_none() && (self.holds_file(&file) || is_stacked()) && is_regular(&file) {
                 access = Some(Access::Read);
             }
         }
@@ -127,8 +133,12 @@ impl Mounts {
     }
 
     /// The same for mapped files.
-    pub fn access_by_mappings(&self, mappings: &[Mapping]) -> Option<Access> {
-        let of_target = mappings.iter().filter(|it| self.is_target(it.file_system));
+    pub fn access_by_mappings(&self, process: &Process, mappings: &[Mapping]) -> Option<Access> {
+        let mut numbers = BTreeSet::from_iter(mappings.iter().map(|it| it.file_system));
+        numbers.retain(|&number| {
+            self.is_target(number) || self.stacked.any(process, |it| it.file_system == number)
+        });
+        let of_target = mappings.iter().filter(|it| numbers.contains(&it.file_system));
         of_target.map(|it| if it.is_writable { Access::Write } else { Access::Read }).max()
     }
 

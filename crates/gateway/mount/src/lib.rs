@@ -23,6 +23,7 @@ mod queue;
 mod reclaim;
 mod shutdown;
 pub mod signatures;
+mod stacked;
 mod supervisor;
 mod suspended;
 mod table;

@@ -34,8 +34,8 @@ pub struct Mapping {
     /// Whether it is shared and writable.
     pub is_writable: bool,
     pub inode: u64,
-    /// Whether it is anonymous shared memory, which only a fork passes on.
-    pub is_anonymous: bool,
+    /// Whether it is anonymous or System V shared memory. Unrelated programs often share the kind that has a path.
+    pub is_nameless: bool,
 }
 
 impl Descriptor {
@@ -93,9 +93,10 @@ impl Process {
                 file_system,
                 is_writable: access.contains('w') && access.contains('s'),
                 inode: fields.next()?.parse().ok()?,
-                is_anonymous: [" /dev/zero (deleted)", " /anon_hugepage (deleted)"]
-                    .iter()
-                    .any(|name| line.ends_with(name)),
+                is_nameless: line.contains("  /SYSV")
+                    || [" /dev/zero (deleted)", " /anon_hugepage (deleted)"]
+                        .iter()
+                        .any(|name| line.ends_with(name)),
             })
         };
         let maps = fs::read(self.thread.join("maps")).unwrap_or_default();
@@ -111,8 +112,21 @@ impl Process {
     }
 
     pub fn parent_id(&self) -> Option<u32> {
+        self.status("PPid:")?.parse().ok()
+    }
+
+    pub fn parent(&self) -> Option<Self> {
+        Self::open(format!("/proc/{}", self.parent_id()?).as_ref())?.ok()
+    }
+
+    /// Whether a signal has stopped it.
+    pub fn is_stopped(&self) -> bool {
+        self.status("State:").is_some_and(|state| state.starts_with('T'))
+    }
+
+    fn status(&self, field: &str) -> Option<String> {
         let status = String::from_utf8_lossy(&fs::read(self.thread.join("status")).ok()?).into_owned();
-        status.lines().find_map(|line| line.strip_prefix("PPid:"))?.trim().parse().ok()
+        Some(status.lines().find_map(|line| line.strip_prefix(field))?.trim().into())
     }
 
     /// Copies one of its descriptors, which may stand for another file by now.

@@ -56,7 +56,7 @@ impl Shutdown {
     }
 
     fn through_path(&self, path: &Path) -> Option<()> {
-        self.through(&File::open(path).ok()?)
+        self.has_begun.get().copied().or_else(|| self.through(&File::open(path).ok()?))
     }
 
     fn through(&self, file: &File) -> Option<()> {

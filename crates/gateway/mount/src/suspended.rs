@@ -8,18 +8,32 @@ use tracing::warn;
 
 use crate::processes::Process;
 
+/// How many more calls a release takes after SIGSTOP, since an ancestor may be about to stop itself.
+const AFTERCARE: u32 = 10;
+
 /// A process that this thread suspends.
 pub struct Suspended {
     process: Arc<Process>,
     suspension: Suspension,
     may_kill: bool,
     was_refused: bool,
+    /// Those that ran when it first got SIGSTOP. `runuser` and `sudo` stop themselves when their child stops.
+    ancestors: Vec<Process>,
+    /// What is left of [`AFTERCARE`].
+    aftercare: u32,
 }
 
 impl Suspended {
     /// If `may_kill` is set, the end of this thread kills the process while that is held.
     pub fn new(process: Arc<Process>, may_kill: bool) -> Self {
-        Self { process, suspension: Suspension::new(may_kill), may_kill, was_refused: false }
+        Self {
+            process,
+            suspension: Suspension::new(may_kill),
+            may_kill,
+            was_refused: false,
+            ancestors: Vec::new(),
+            aftercare: 0,
+        }
     }
 
     pub fn id(&self) -> u32 {
@@ -36,7 +50,7 @@ impl Suspended {
             // A debugger or another mount may be tracing it. SIGSTOP outlasts this process, so it is only for
             // those that a loss of the volume kills.
             if self.may_kill {
-                self.process.signal(Signal::STOP);
+                self.stop();
             } else if !self.was_refused {
                 warn!("process {} cannot be suspended: {error}", self.id());
             }
@@ -46,12 +60,25 @@ impl Suspended {
         !threads.is_empty()
     }
 
+    fn stop(&mut self) {
+        if self.aftercare == 0 {
+            let ancestors = std::iter::successors(self.process.parent(), Process::parent);
+            self.ancestors = ancestors.take_while(|it| !it.is_stopped()).collect();
+        }
+        self.aftercare = AFTERCARE;
+        self.process.signal(Signal::STOP);
+    }
+
     /// Call it until it gives `true`.
     pub fn release(&mut self) -> bool {
-        let is_released = self.suspension.resume();
-        if is_released && self.may_kill && self.was_refused {
+        if !self.suspension.resume() {
+            return false;
+        }
+        if self.aftercare == AFTERCARE {
             self.process.signal(Signal::CONT);
         }
-        is_released
+        self.ancestors.iter().filter(|it| it.is_stopped()).for_each(|it| it.signal(Signal::CONT));
+        self.aftercare = self.aftercare.saturating_sub(1);
+        self.aftercare == 0
     }
 }

@@ -17,6 +17,8 @@ pub struct Entry {
     pub file_system: Dev,
     pub point: PathBuf,
     pub source: PathBuf,
+    /// That of an overlay, as it was given.
+    pub upper_directory: Option<PathBuf>,
 }
 
 /// The mounts that this process sees, oldest first.
@@ -39,7 +41,11 @@ fn parse_line(line: &[u8]) -> Option<Entry> {
         id: str::from_utf8(fields.next()?).ok()?.parse().ok()?,
         file_system: parse_device_number(str::from_utf8(fields.nth(1)?).ok()?, 10)?,
         point: unescape(fields.nth(1)?),
-        source: unescape(fields.skip_while(|field| *field != b"-").nth(2)?),
+        source: unescape(fields.by_ref().skip_while(|field| *field != b"-").nth(2)?),
+        upper_directory: fields
+            .flat_map(|options| options.split(|&byte| byte == b','))
+            .find_map(|option| option.strip_prefix(b"upperdir="))
+            .map(unescape),
     })
 }
 

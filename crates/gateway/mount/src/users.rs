@@ -2,7 +2,7 @@
 //! and a loss of the volume kills the writers among them.
 //!
 //! A user has a file open or mapped. A database's session may have none, so a process also counts as a writer if it has
-//! inherited anonymous memory that a writer shares. The process that made that memory, such as a postmaster, does not.
+//! inherited nameless memory that a writer shares. The process that made that memory, such as a postmaster, does not.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -80,9 +80,9 @@ impl Users {
             self.record(process, by_files, memory.unwrap_or_default());
         }
         let mappings = process.mappings();
-        let shared = mappings.iter().filter(|it| it.is_writable && it.is_anonymous);
+        let shared = mappings.iter().filter(|it| it.is_writable && it.is_nameless);
         let memory = shared.map(|it| (it.file_system, it.inode)).collect();
-        self.record(process, by_files.max(mounts.access_by_mappings(&mappings)), memory);
+        self.record(process, by_files.max(mounts.access_by_mappings(process, &mappings)), memory);
     }
 
     fn record(&self, process: &Arc<Process>, access: Option<Access>, memory: Memory) {

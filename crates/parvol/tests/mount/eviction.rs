@@ -1,16 +1,22 @@
 //! Where a lease and the loss of the volume meet: no user slips through between the sentinel and the evictor.
 
 use std::fs;
+use std::process::Command;
 
-use crate::harness::{Cluster, Process, Signal, as_root, succeed, wait_until};
+use crate::device::Device;
+use crate::harness::{Cluster, PARVOL, Process, Signal, as_root, succeed, wait_until};
 use crate::lease::{EVERYBODY, assert_silent, await_answer, cat, mount_with_data, sentinel, server};
-use crate::loss::{WRITE, assert_killed, python, user};
-use crate::{Mount, await_end, cluster, kill};
+use crate::loss::{WRITE, assert_killed, python, python_in_container, user};
+use crate::{Mount, await_end, cluster, kill, signal};
 
 /// The mount hears of it once it gets SIGCONT.
 fn take_over_unheard(cluster: &Cluster, mount: &Mount) {
     mount.signal("STOP");
     cluster.attach("db", "--force");
+}
+
+fn await_state(process: impl std::fmt::Display, state: &str) {
+    wait_until(state, || fs::read_to_string(format!("/proc/{process}/status")).unwrap().contains(state));
 }
 
 fn unmount_lazily(mount: &Mount) {
@@ -19,8 +25,7 @@ fn unmount_lazily(mount: &Mount) {
 
 fn waiting_reader(cluster: &Cluster, mount: &Mount) -> Process {
     let reader = cat(cluster, mount);
-    let status = format!("/proc/{}/status", reader.pid());
-    wait_until("it waits in its open", || fs::read_to_string(&status).unwrap().contains("(disk sleep)"));
+    await_state(reader.pid(), "(disk sleep)");
     assert_silent(&reader);
     reader
 }
@@ -132,4 +137,156 @@ while True: print('ready', os.pread(file, 3, 0), flush=True); time.sleep(0.002)"
     reader.wait();
     // It may have been suspended between a read and its report.
     assert!(reader.log().matches("b'100'").count() <= before + 1, "it read old data");
+}
+
+/// Bug 1505.
+#[test]
+fn a_host_without_a_lease_lists_no_directory() {
+    let cluster = cluster();
+    let mut mount = mount_with_data(&cluster, "");
+    take_over_unheard(&cluster, &mount);
+    let mut ls = Process::spawn(Command::new("ls").arg(&mount.point), cluster.path("ls.log"));
+    assert_silent(&ls);
+    mount.signal("CONT");
+    assert!(!ls.wait().success(), "it listed {}", ls.log());
+    mount.ends(false, "was fenced");
+}
+
+/// Bug 1505.
+#[test]
+fn a_session_is_known_by_system_v_memory_too() {
+    let cluster = cluster();
+    let mount = mount_with_data(&cluster, "");
+    let forks = "libc = ctypes.CDLL(None)
+segment = libc.shmget(0, 4096, 0o600); libc.shmat(segment, None, 0); assert not libc.shmctl(segment, 0, None)
+def stay():
+    while os.path.exists(log): time.sleep(0.05)
+    os._exit(0)
+print(os.fork() or stay(), flush=True)";
+    let parent = user(&cluster, python(), &mount.point, &format!("{forks}\n{WRITE}"));
+    cluster.run("volume delete db --force --yes");
+    await_end(format!("/proc/{}", parent.log().lines().next().unwrap()).as_ref());
+}
+
+/// Bug 1506.
+#[test]
+fn writers_behind_overlayfs_and_a_loop_device_are_suspended_and_then_killed() {
+    let cluster = cluster();
+    let mount = mount_with_data(&cluster, "");
+    let start = |at: &std::path::Path, commands| {
+        let opening = format!(
+            "os.chdir(at); assert not os.system('mkdir -p all; {commands} all'); file = open('all/data', 'w')
+while os.path.exists(log): print('ready', flush=True); time.sleep(0.01)"
+        );
+        user(&cluster, python_in_container(), at, &opening)
+    };
+    let overlay =
+        r#"mkdir low up work; mount -t overlay -o "lowerdir=low,upperdir=$PWD/up,workdir=work" none"#;
+    let image = "truncate -s 8M image; /sbin/mkfs.ext4 -q image; mount -o loop image";
+    let beside = cluster.path("beside");
+    fs::create_dir(&beside).unwrap();
+    let mut writers = [overlay, image].map(|commands| start(&mount.point, commands));
+    let bystander = start(&beside, image);
+    // After a failure it must end first, since the end of a writer unmounts its image.
+    let mount = { mount };
+    take_over_unheard(&cluster, &mount);
+    writers.iter().for_each(assert_silent);
+    mount.signal("CONT");
+    writers.iter_mut().for_each(assert_killed);
+    await_answer(&bystander);
+}
+
+/// Bug 1507. The second sentinel cannot trace the writer, and sends it SIGSTOP.
+#[test]
+fn runuser_goes_on_with_a_writer_of_two_mounts() {
+    let clusters = [cluster(), cluster()];
+    let mounts = clusters.each_ref().map(|cluster| mount_with_data(cluster, ""));
+    let mut runuser = as_root("runuser");
+    runuser.args(["-u", "root", "--", "/usr/bin/python3"]);
+    let opening = format!(
+        "{WRITE}; second = open('{}/data', 'r+'); print(os.getpid(), os.getppid())",
+        mounts[1].point.display()
+    );
+    let writer = user(&clusters[0], runuser, &mounts[0].point, &opening);
+    let ids = Vec::from_iter(writer.log().split_whitespace().map(String::from));
+    let signal_all =
+        |nth: usize, signal| EVERYBODY.iter().for_each(|name| clusters[nth].signal(name, signal));
+    signal_all(0, Signal::STOP);
+    await_state(&ids[0], "(tracing stop)");
+    signal_all(1, Signal::STOP);
+    await_state(&ids[0], &format!("ShdPnd:\t{:016x}", 1 << (Signal::STOP.as_raw() - 1)));
+    signal_all(0, Signal::CONT);
+    await_state(&ids[1], "(stopped)");
+    signal_all(1, Signal::CONT);
+    await_state(&ids[1], "(sleeping)");
+}
+
+/// Bug 1164. The evictor waits at its last output, for room in a pipe.
+#[test]
+fn an_evictor_that_outlasts_its_mount_keeps_the_devices_number() {
+    let cluster = cluster();
+    let mut mount = mount_with_data(&cluster, "");
+    let device = mount.device();
+    let script = format!(
+        "import fcntl, subprocess
+output = os.pipe()[1]; os.write(output, bytes(fcntl.fcntl(output, fcntl.F_GETPIPE_SZ)))
+evictor = subprocess.Popen([{PARVOL:?}, 'mount-evict', at], stdout=output)
+while open(f'/proc/{{evictor.pid}}/syscall').read().split()[1:4:2] != ['0x1', '0x1']: time.sleep(0.02)"
+    );
+    let evictor = user(&cluster, as_root("/usr/bin/python3"), &mount.point, &script);
+    mount.signal("TERM");
+    mount.process.wait();
+    assert!(device.is_attached(), "another mount could get the device");
+    drop((evictor, mount, cluster));
+    device.await_release();
+}
+
+/// Makes opens of the device wait in the namespace that `enter` leads to, as they do everywhere during a `sync`. Further
+/// arguments are a command to run there.
+fn hold_up_opens(cluster: &Cluster, device: &Device, enter: &[&str]) -> Command {
+    let mut command = as_root(enter[0]);
+    command.args(&enter[1..]).args(["sh", "-ec", r#"mkfifo "$0"; mount --bind "$0" "$1"; shift; exec "$@""#]);
+    command.arg(cluster.path("pipe")).arg(&device.path);
+    command
+}
+
+/// Bug 1165.
+#[test]
+fn a_killed_mounts_writers_end_although_its_device_cannot_be_opened() {
+    let cluster = cluster();
+    let mut unshare = as_root("unshare");
+    unshare.args(["--mount", PARVOL]);
+    let mut mount = Mount::begin_with(unshare, &cluster, "--format");
+    mount.await_words("is mounted at");
+    let (id, device) = (fs::read_to_string(&mount.pid_file).unwrap(), mount.device());
+    let enter = ["nsenter", "--mount", "--target", id.trim()];
+    let mut python = as_root("env");
+    python.args(enter).arg("/usr/bin/python3");
+    let mut writer = user(&cluster, python, &mount.point, "file = open(at + '/data', 'w')");
+    // The mount will not be able to. It takes effect at the last close.
+    succeed(as_root("losetup").arg("--detach").arg(&device.path));
+    succeed(&mut hold_up_opens(&cluster, &device, &enter));
+    mount.signal("KILL");
+    assert_killed(&mut writer);
+    device.await_release();
+}
+
+/// Bug 1305.
+#[test]
+fn a_mount_starts_beside_a_stalled_device_that_cannot_be_opened() {
+    let cluster = cluster();
+    cluster.run("volume create log --size 64M");
+    let mount = mount_with_data(&cluster, "");
+    let device = mount.device();
+    signal(&mount.gateway(), "STOP");
+    let mut dd = as_root("dd");
+    dd.args(["iflag=direct", "count=1", "of=/dev/null"]).arg(format!("if={}", device.path.display()));
+    // It is no `Process`: after a failure it would not end until the mount has been killed.
+    let mut reader = dd.spawn().unwrap();
+    wait_until("a request waits", || device.read("inflight").split_whitespace().any(|count| count != "0"));
+    let mut beside = hold_up_opens(&cluster, &device, &["unshare", "--mount"]);
+    beside.arg(PARVOL);
+    Mount::begin_named(beside, &cluster, "log", "--format").await_words("is mounted at");
+    signal(&mount.gateway(), "CONT");
+    reader.wait().unwrap();
 }

@@ -266,7 +266,8 @@ fn the_unit_kills_the_writers_of_a_killed_mount_whose_xfs_has_shut_down() {
     mount.signal("KILL");
     mount.process.wait();
     wait_until("XFS has shut down", || {
-        mount.save("late", b"").ok();
+        // The sentinel may kill whoever does this.
+        Command::new("sh").args(["-c", r#"sync "$0" >"$0""#]).arg(mount.point.join("late")).output().unwrap();
         fs::metadata(&mount.point).is_err()
     });
     let unit = include_str!("../../../../deploy/parvol-mount@.service");

@@ -26,13 +26,13 @@ impl AccessGate {
         }
     }
 
-    /// Holds up the opening of each regular file on the file system of `path`, through any of its mounts.
+    /// Holds up the opening of each file and directory on the file system of `path`, through any of its mounts.
     pub fn close_on(&self, path: &Path) -> io::Result<()> {
         let (group, path) = (self.0.as_raw_fd(), CString::new(path.as_os_str().as_bytes())?);
         let flags = libc::FAN_MARK_ADD | libc::FAN_MARK_FILESYSTEM;
+        let events = libc::FAN_OPEN_PERM | libc::FAN_ONDIR;
         // SAFETY: the path ends with a zero, and outlives the call.
-        match unsafe { libc::fanotify_mark(group, flags, libc::FAN_OPEN_PERM, libc::AT_FDCWD, path.as_ptr()) }
-        {
+        match unsafe { libc::fanotify_mark(group, flags, events, libc::AT_FDCWD, path.as_ptr()) } {
             -1 => Err(io::Error::last_os_error()),
             _ => Ok(()),
         }
