@@ -214,7 +214,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [74](bugs/74-avoided-node-past-its-limit.md): Repair onto an avoided node ignored the replica limit.
 - [75](bugs/75-full-follower-with-the-second-copy.md): A full follower that holds the only second copy of a write does not stand in. **Open.**
 - [76](bugs/76-two-full-followers.md): Two full followers that are both behind let no new leader serve. **Open.**
-- [77](bugs/77-damaged-entry-beside-a-full-candidate.md): A damaged entry beside a full candidate stalls the election. **Open.**
+- [77](bugs/77-damaged-entry-beside-a-full-candidate.md): A damaged entry beside a full candidate stalls the election.
 - [78](bugs/78-overgrown-lineage.md): Takeovers and trims wait beside an incomplete replica after about 8,000 elections. **Open.**
 - [79](bugs/79-saturated-link-taken-for-dead.md): A saturated link is taken for a dead one.
 - [80](bugs/80-slow-leader-under-reads.md): A very slow leader keeps its chunks under reads.
@@ -635,6 +635,9 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1480](bugs/1480-growth-confirmed-a-report-late.md): A growth was confirmed one report late.
 - [1309](bugs/1309-tcp-fence-by-address.md): Over TCP, a replaced NBD client can still win, and a lone one can be locked out. **Open.**
 - [1310](bugs/1310-log-only-replica-is-mended.md): A log-only replica can begin a mend that never ends. **Open.**
+- [1310](bugs/1310-log-only-replica-is-mended.md): A log-only replica can begin a mend that never ends.
 - [1311](bugs/1311-format-skipped-the-lease.md): `mount --format` did not wait for the old host's lease.
 - [1520](bugs/1520-xfs-refuses-its-own-uuid.md): A takeover of XFS on the same host failed after it had stopped the database.
 - [1521](bugs/1521-pages-that-disagreed.md): Pages of the manual disagreed.
+- [1420](bugs/1420-checkpoint-under-an-older-note.md): A resync's checkpoint could pass for one of an older term history.
+- [1421](bugs/1421-full-thin-volume.md): A node stops when the pool of its thin volume is full. **Open.**

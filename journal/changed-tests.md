@@ -1018,3 +1018,12 @@ An independent review compared every test that changed between 73bd13a and e4e52
 | Rounds with snapshots | The last one is taken in a sound cluster, and must succeed. So must each deletion that had failed. `snapshots-under-every-fault` plays the whole deck. |
 | The audit's `script` | A takeover is noted in a step of its own, where a sleep of 0.5 s had ordered the two. |
 | `make prove` | It has 40,000 walks with roll calls, and repeats the quick searches with them. There `vouching` need not reach a reset. |
+
+## With the fixes beside log-only replicas
+
+| Test | The change | Verdict of an independent review |
+|---|---|---|
+| Bug 77's expected failure | It must pass. | Not reviewed yet. |
+| `an_election_that_waits_for_room_loses_nothing` | The damaged voter is cut off while the other two wait, since it now wins. | Not reviewed yet. |
+| The model's host | A trim's stamp covers the whole chunk, as a store's covers a MiB. A log-only follower always lists its own changes, as a node's does. | Not reviewed yet. |
+| The model's `watch_follower` | After a rollback and a vouch, a log-only follower may differ from its leader in blocks that its next resync must replace. Walk 3,000,003,019 has that. Once it is complete, all are compared. | Not reviewed yet. |

@@ -11,7 +11,7 @@ The journal's reserve lies in space that the store has allocated. These systems 
 
 ## Fix
 Nothing reserves space there reliably, since a snapshot can take any of it. So a node refuses every file system but ext4 and XFS, unless `allow_any_file_system` is set. It used to warn, from a list of five others.
-The cost is an upgrade step for those who use one. With the setting a node stops as before. So it does on a thin volume, which looks like a disk until it fails a write.
+The cost is an upgrade step for those who use one. With the setting a node stops as before. So it does on a thin volume, which looks like a disk until it fails a write. That is [bug 1421](1421-full-thin-volume.md).
 
 ## Tests
 `a_file_system_that_never_overwrites_in_place_is_refused_unless_allowed` in `parvol/tests/disks/space_and_failure.rs`. Without the fix the node served.

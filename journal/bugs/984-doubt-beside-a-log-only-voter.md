@@ -11,10 +11,23 @@ If B's disk is lost for good, the model's chunk never serves again, which breaks
 A cannot tell whether it has applied the dropped entry, so it joins only after a mend. That takes a leader's blocks, and C has none. A cannot lead, since its term history is older.
 
 ## What was done
-A replica that waits for a mend looks at the stamps in each dropped write's own range (`check_stamps` in `group/mending.rs`). If all are lower than that write's slot, it joins without a mend.
+A replica that waits for a mend joins without one if each dropped write or trim is harmless (`check_stamps` in `group/mending.rs`).
 
-The doubt remains if the store tells only a neighbour's stamp, as for merged trims, or if the dropped entry is no write or trim.
+| It is harmless if | Why that was needed |
+|---|---|
+| the stamps in its range are below its slot | The first form of this bug. |
+| it is a write, and the stamps of the *data* in its range are below its slot | A trim stamps a whole MiB, so any later trim nearby kept the doubt. The model now has such stamps too. |
+| the leader's log overwrites its range before the next snapshot | No stamp can clear a trim beside a later one. The owner retries it, and a log-only leader now sends its entries to such a follower. |
+
+## What is left
+- A dropped trim lies in the same MiB as a later one, and the owner has not retried it (walk 6,000,002,427). So does a write whose stamp the store has raised.
+- A mend has already brought later blocks when its leader is lost (walk 6,000,001,622), or an unfinished resync has brought blocks past the dropped slot.
+
+These rules did not make the model's walks with many mends stall less. In two of three walks the store tells no stamps, and the dropped writes there are cancelled and not retried.
+Joining all the same was rejected: after a real rollback, a reader would see a change that a takeover had shown to be absent.
+A full fix needs the store to record exactly which slots it has applied, which is a new format.
 
 ## Tests
-`one_whose_stamps_end_its_doubt_serves_beside_a_log_only_voter` in `model/tests/scenarios/mending.rs`.
-Walk 6,000,001,607 has the rest, in `known_issue_no_walk_at_level_1_or_with_many_mends_stalls` in `model/tests/proof.rs`.
+`one_whose_stamps_end_its_doubt_serves_beside_a_log_only_voter` in `model/tests/scenarios/mending.rs`. In `mending_when_full.rs` beside it:
+`the_stamp_of_a_nearby_trim_casts_no_doubt_on_a_dropped_write`, `the_retry_of_a_dropped_trim_ends_the_doubt` and `known_issue_a_dropped_trim_that_was_not_retried_leaves_a_doubt`.
+The walks are in `known_issue_no_walk_at_level_1_or_with_many_mends_stalls` in `model/tests/proof.rs`.

@@ -463,8 +463,15 @@ impl Process {
         let (serving, untrusted) = (self.group.is_serving(), self.group.is_untrusted());
         let mut effects = Vec::new();
         if self.links.has_exact_stamps {
-            let stamps = |range| disk.live.blocks[crate::disk::span(range)].iter().map(|block| block.stamp);
-            self.group.check_stamps(|range| stamps(range).max().unwrap_or_default());
+            let blocks = &disk.live.blocks;
+            self.group.check_stamps(|range, counts_trims| {
+                let written = blocks[crate::disk::span(range)].iter().filter(|block| block.takes_space);
+                // A store gives a trim's stamp to a whole MiB, which is more than a chunk here.
+                let trimmed = blocks.iter().filter(|block| counts_trims && !block.takes_space);
+                written.chain(trimmed).map(|block| block.stamp).max().unwrap_or_default()
+            });
+        } else {
+            self.group.check_stamps(|_, _| Index(u64::MAX));
         }
         self.group.poll(&mut self.links, &mut effects);
         out.sights.note(Sight::UntrustedElected, untrusted && !self.group.is_untrusted());

@@ -159,6 +159,19 @@ fn a_write_that_finds_no_space_does_not_retire_the_disk() {
     cluster.wait_healthy();
 }
 
+/// Bug 1421. A file that has lost its allocation fails writes as a thin volume does whose pool is full.
+#[test]
+#[should_panic(expected = "the node has stopped for lack of space")]
+fn known_issue_a_node_stops_when_allocated_space_turns_out_to_be_missing() {
+    let cluster = without_node_3();
+    let small = FileSystem::mount(&cluster);
+    copy_sparsely(&cluster, &small);
+    let (mut node, attachment) = serve_from_node_3(&cluster);
+    write_without_allocation(&small, &mut node, &attachment);
+    wait_until("it finds no space", || node.log().contains("data is intact"));
+    assert!(node.wait().success(), "the node has stopped for lack of space");
+}
+
 #[test]
 fn a_disk_that_has_failed_is_refused_until_it_is_formatted_again() {
     let cluster = without_node_3();

@@ -28,6 +28,10 @@ impl AppliedAhead {
         self.0.binary_search(&(slot, seq)).is_ok()
     }
 
+    pub(crate) fn slots(&self) -> impl Iterator<Item = Index> {
+        self.0.iter().map(|&(slot, _)| slot)
+    }
+
     pub(crate) fn commands(&self) -> impl Iterator<Item = Seq> {
         self.0.iter().map(|&(_, seq)| seq)
     }

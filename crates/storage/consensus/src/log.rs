@@ -154,6 +154,12 @@ impl Log {
         self.damaged.iter().copied().filter(|id| term_history.keeps(*id) && !self.applied.contains(id.index))
     }
 
+    /// Whether every entry that a view's term history seals is applied, or here and sound.
+    pub fn holds_all_sealed_by(&self, view: &View) -> bool {
+        let sealed = view.term_history.sealed();
+        view.known.prefix() >= sealed && self.damaged_in(&view.term_history).all(|id| id.index > sealed)
+    }
+
     /// The slot after which it can send every applied entry.
     pub fn sendable_after(&self) -> Index {
         let damaged = self.damaged.iter().map(|id| id.index);

@@ -144,6 +144,13 @@ impl TermHistory {
         next
     }
 
+    /// The term history that this one succeeded, if it is recalled.
+    pub(crate) fn predecessor(&self) -> Option<Self> {
+        let terms = self.terms[..self.terms.len() - 1].to_vec();
+        let &(_, sealed) = terms.last()?;
+        Some(Self { terms, skipped: self.skipped.iter().copied().filter(|&slot| slot < sealed).collect() })
+    }
+
     /// Forgets old terms. Nobody needs those through `unneeded`, but they outlive that by `margin` slots,
     /// so that a follower whose disk was rolled back can still check what it holds.
     pub(crate) fn trim(&mut self, unneeded: Index, margin: u64) {

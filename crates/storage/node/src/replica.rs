@@ -201,10 +201,13 @@ impl Replica {
             self.group.request_save();
         }
         self.repair.advance(turn, &mut self.group);
-        self.group.check_stamps(|range| {
+        self.group.check_stamps(|range, counts_trims| {
             // The stamp is a neighbour's until that part of the index has been read, which this starts.
             turn.context.store.extents(self.chunk, range);
-            turn.context.store.max_stamp(self.chunk, range)
+            match counts_trims {
+                true => turn.context.store.max_stamp(self.chunk, range),
+                false => turn.context.store.max_written_stamp(self.chunk, range),
+            }
         });
         loop {
             self.poll(turn);

@@ -234,6 +234,11 @@ impl<D: Disk> Store<D> {
         self.state.index.max_stamp(self.layers(view.into()), sectors(range))
     }
 
+    /// At least the highest stamp of the data in `range`, or 0. It leaves out trims, whose stamps cover whole MiBs.
+    pub fn max_written_stamp(&self, view: impl Into<View>, range: Range) -> Index {
+        self.state.index.max_written_stamp(self.layers(view.into()), sectors(range))
+    }
+
     /// Whether a payload may be appended or installed now. Everything else always may, within
     /// [`Store::journal_backlog`]. A refusal makes the file grow if it can, so unless [`Usage::full`], ask again in a moment.
     pub fn has_room(&self, payload_bytes: u64) -> bool {

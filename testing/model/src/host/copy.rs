@@ -223,8 +223,9 @@ impl Process {
         }
         // No log forks where every peer notices a restore.
         let since = self.links.clock.map_or(stream.since, |_| self.group.resync_since());
-        let lists_own =
-            self.links.clock.is_some() && self.group.resyncs_own_changes() || self.group.is_mending();
+        let lists_own = self.links.clock.is_some() && self.group.resyncs_own_changes()
+            || self.group.is_mending()
+            || self.group.is_log_only();
         let changed = (0..).zip(&disk.live.blocks).filter(|(_, block)| lists_own && block.stamp > since);
         let asked = changed.map(|(place, _)| place).collect();
         out.events.push(Event::Send(from, Packet::Next(stream, next.map(|next| (next, since, asked)))));

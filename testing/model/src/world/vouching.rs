@@ -151,6 +151,11 @@ impl World {
         vouched.is_some_and(|&term| host.disk.durable.state.term_history.term() < term)
     }
 
+    /// Whether an election may have dropped an entry that some replica had applied.
+    pub(super) fn was_vouched_after_rollback(&self, chunk: usize) -> bool {
+        self.vouching.as_ref().is_some_and(|vouching| vouching.after_rollback.contains_key(&chunk))
+    }
+
     /// The manager has issued an epoch, perhaps from metadata that was restored.
     pub(super) fn name_owner(&mut self, epoch: Epoch, was_restored: bool) {
         if let Some(vouching) = &mut self.vouching {

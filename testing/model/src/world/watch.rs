@@ -136,8 +136,14 @@ impl World {
             .filter(|_| group.term() == image.state.term_history.term());
         let Some(leader) = leader.filter(|&leader| !self.hosts[leader].forgetful) else { return Ok(()) };
         let mut pairs = image.blocks.iter().zip(&self.hosts[leader].disk.live.blocks);
-        let differing =
-            pairs.position(|(own, led)| own != led && led.stamp <= own.stamp.max(group.blocks_through()));
+        // Nothing reads a log-only replica. The resync that completes it replaces each block that has such a stamp.
+        let may_keep_dropped_writes = group.is_log_only() && self.was_vouched_after_rollback(host.chunk);
+        let through = group.blocks_through();
+        let differing = pairs.position(|(own, led)| {
+            own != led
+                && led.stamp <= own.stamp.max(through)
+                && !(may_keep_dropped_writes && own.stamp > through)
+        });
         Promise::Final.require(differing.is_none(), || {
             format!("host {at} differs from leader {leader} in sector {differing:?}")
         })

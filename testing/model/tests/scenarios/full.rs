@@ -365,7 +365,7 @@ fn a_copy_that_cannot_be_cut_short_finishes_in_the_headroom() -> Result<(), Viol
 }
 
 /// Only C stores slot 1, and only B slots 2 to 4, for which C has no room. A is elected again and keeps slot 5,
-/// of which it has the only copy. That rots, so A cannot win, and C has a longer prefix than B.
+/// of which it has the only copy. That rots, and C has a longer prefix than B.
 fn world_whose_only_candidate_has_no_room_for_the_merge() -> Result<World, Violation> {
     let mut world = world_with_room_on_c(9)?;
     for (page, follower) in [(P, C), (Q, B), (Q, B), (Q, B), (Q, A)] {
@@ -381,16 +381,27 @@ fn world_whose_only_candidate_has_no_room_for_the_merge() -> Result<World, Viola
     Ok(world)
 }
 
+/// Bug 77.
 #[test]
-#[should_panic(expected = "chunk 0 does not have one leader")]
-fn known_issue_a_damaged_entry_beside_a_full_candidate_stalls_the_election() {
-    world_whose_only_candidate_has_no_room_for_the_merge().unwrap().heal().unwrap();
+fn a_damaged_entry_that_only_an_unsealed_merge_has_kept_is_dropped() -> Result<(), Violation> {
+    let mut world = world_whose_only_candidate_has_no_room_for_the_merge()?;
+    assert!(comes_to_serve(&mut world, &[A, B, C])?);
+    assert_eq!(world.blocks(A), [1, 4]);
+    world.heal()
+}
+
+/// The absent voter may have sealed that merge.
+#[test]
+fn a_damaged_entry_that_a_merge_has_kept_waits_for_every_vote() -> Result<(), Violation> {
+    let mut world = world_whose_only_candidate_has_no_room_for_the_merge()?;
+    assert!(!comes_to_serve(&mut world, &[A, B])?);
+    world.heal()
 }
 
 #[test]
 fn an_election_that_waits_for_room_loses_nothing() -> Result<(), Violation> {
     let mut world = world_whose_only_candidate_has_no_room_for_the_merge()?;
-    assert!(!comes_to_serve(&mut world, &[A, B, C])?);
+    assert!(!comes_to_serve(&mut world, &[B, C])?);
     world.give_room_and_trust()?;
     world.heal()
 }

@@ -9,6 +9,7 @@ mod forks;
 mod full;
 mod known_issues;
 mod mending;
+mod mending_when_full;
 mod old_terms;
 mod readmission;
 mod restores;

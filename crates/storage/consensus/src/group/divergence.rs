@@ -152,6 +152,7 @@ impl Group {
             .is_some_and(|oldest| term_history.has_election_after(accepted.term(), oldest));
         let mut shown = if keeps_the_rest { IndexSet::through(prefix) } else { maybe_applied };
         match self.foreign {
+            Some(foreign) if self.may_ignore_holes_in(foreign, term_history) => {}
             Some(foreign) if accepted.continues(foreign) => {
                 shown.extend(&IndexSet::through(foreign.last.index))
             }
@@ -162,6 +163,31 @@ impl Group {
         shown.last() > agreed
             && term_history.may_drop(accepted.provenance(shown.last()))
             && !term_history.agrees_on(&shown, accepted)
+    }
+
+    /// Whether it is log-only, and `term_history` drops at most some writes and trims of `foreign` that the chunk state
+    /// does not show. Nothing reads its blocks until a resync has replaced all that changed in them. A leader of 0.2.0
+    /// may leave such changes in a snapshot's layer.
+    fn may_ignore_holes_in(&self, foreign: Provenance, term_history: &TermHistory) -> bool {
+        let accepted = &self.log.accepted.term_history;
+        let is_kept = |slot| accepted.entry_at(slot).is_some_and(|id| term_history.keeps(id));
+        self.is_log_only()
+            && self.settings.level >= Level::SECOND
+            && accepted.continues(foreign)
+            && self.chunk_state.ahead.slots().chain([foreign.last.index]).all(is_kept)
+    }
+
+    /// It takes the leader's checkpoint at this slot. A note of later blocks must not suggest that this prefix is of the
+    /// accepted term history, if the leader's has made no-ops in it.
+    pub(super) fn note_checkpoint(&mut self, index: Index) {
+        self.note_copied(index);
+        let accepted = &self.log.accepted.term_history;
+        if let Some(foreign) = self.foreign.filter(|&it| it.last.index >= index && accepted.continues(it))
+            && self.leaders_provenance(index).is_some_and(|prefix| !accepted.continues(prefix))
+            && self.log.offered.as_ref().is_some_and(|it| it.term_history.keeps(foreign.last))
+        {
+            self.foreign = self.leaders_provenance(foreign.last.index);
+        }
     }
 
     pub(super) fn diverges_from(&self, offered: &TermHistory) -> bool {
@@ -197,7 +223,7 @@ impl Group {
         // A resync may have brought some of the prefix, from a later term history.
         let is_prefix_own = self.foreign.is_none_or(|foreign| accepted.continues(foreign));
         let mut all_through = prefix_within(accepted.term());
-        let in_blocks = if is_prefix_own { all_through } else { prefix };
+        let in_blocks = self.blocks_through().min(if is_prefix_own { all_through } else { prefix });
         let is_synced = |slot| {
             self.log.accepted.stored.contains(slot)
                 && accepted.entry_at(slot).is_some_and(|id| offered.keeps(id))
@@ -206,7 +232,7 @@ impl Group {
         while offered.skips(all_through.next()) || is_synced(all_through.next()) {
             all_through = all_through.next();
         }
-        let ids = self.log.after(prefix).map(|entry| entry.id);
+        let ids = self.log.after(self.blocks_through()).map(|entry| entry.id);
         let last = ids.filter(|&id| id.index <= offered.base() || offered.keeps(id)).last();
         Holding { all_through, none_after: last.map_or(in_blocks, |id| id.index) }
     }

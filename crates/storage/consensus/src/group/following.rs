@@ -156,13 +156,9 @@ impl Group {
 
     /// Accepts the offered term history once every entry that it seals is here. They need not be synced
     /// yet, since the save is ordered after them.
-    fn join(&mut self) {
+    pub(super) fn join(&mut self) {
         let Some(offered) = &self.log.offered else { return };
-        let sealed = offered.term_history.sealed();
-        if offered.known.prefix() < sealed
-            || self.is_mending()
-            || self.log.damaged_in(&offered.term_history).any(|id| id.index <= sealed)
-        {
+        if !self.log.holds_all_sealed_by(offered) || self.is_mending() {
             return;
         }
         self.accept(offered.term_history.clone());

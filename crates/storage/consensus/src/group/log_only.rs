@@ -97,6 +97,7 @@ impl Group {
         let is_awaited = || (lacks_room || peer.log_only_after.is_some()) && self.waits_for_resync(to, links);
         (is_awaited() || lacks_room && self.checkpoint_would_free_room(leader, peer))
             && self.may_skip_blocks(leader, peer)
+            && (!peer.is_mending() || self.may_cut_mend_short(leader, peer, links))
     }
 
     /// Whether a follower could take a checkpoint at the applied prefix without the blocks that go with it,
@@ -182,7 +183,7 @@ impl Group {
             self.abandon_resync();
             return true;
         }
-        if !self.consent_to_skip_blocks(checkpoint.index, held_twice_through) {
+        if !self.consent_to_skip_blocks(&checkpoint, held_twice_through) {
             self.abandon_resync();
             return false;
         }

@@ -3,9 +3,11 @@
 //! It takes the offered term history, and says both `Joining` and `Diverged`. It applies nothing and does not join
 //! until a resync has replaced all that it changed after that prefix. Meanwhile it keeps its blocks, its entries
 //! and its accepted term history, so it is still a copy of everything that it has acknowledged.
-//! A leader of 0.2.0 resets it instead. The mend is called off if the stamps of its blocks remove the doubt.
+//! A leader of 0.2.0 resets it instead. The mend is called off if its stamps or the offered log remove the doubt.
+//! One that finds no room may be cut short (see `redundancy`).
 
-use parvol_types::limits::MAX_INDEX_SET_SPAN;
+use parvol_types::limits::{MAX_INDEX_SET_SPAN, REPLICAS};
+use parvol_types::request::Op;
 use parvol_types::{Index, Range};
 
 use super::leadership::Progress;
@@ -50,18 +52,29 @@ impl Group {
         }
     }
 
-    /// Calls a mend off if the stamps show that no dropped write is in the blocks. `highest_stamp_in` gives at least the
-    /// highest stamp in a range. Only this ends the doubt under a log-only leader, which has no blocks to send.
-    pub fn check_stamps(&mut self, mut highest_stamp_in: impl FnMut(Range) -> Index) {
+    /// Calls a mend off if each dropped write or trim is not in the blocks, or will be overwritten by the log. Only this
+    /// ends the doubt under a log-only leader, which has no blocks to send.
+    ///
+    /// `highest_stamp_in` gives at least the highest stamp in a range. It may leave out trimmed space unless its flag is set.
+    pub fn check_stamps(&mut self, mut highest_stamp_in: impl FnMut(Range, bool) -> Index) {
         let is_waiting = self.mended_through == Some(Index(0)) && !self.is_receiving_resync();
         let Some(offered) = self.log.offered.as_ref().filter(|_| is_waiting).map(|it| &it.term_history)
         else {
             return;
         };
-        let mut has_left_no_trace = |entry: &Entry| {
-            matches!(entry.action, Action::Command(seq, ..) if !self.chunk_state.done.contains(seq))
-                && entry.action.may_pass_holes()
-                && highest_stamp_in(entry.action.footprint()) < entry.id.index
+        let mut overwritten_by = None;
+        let mut is_harmless = |entry: &Entry| {
+            let Action::Command(seq, op, _) = entry.action else { return false };
+            if self.chunk_state.done.contains(seq) || !entry.action.may_pass_holes() {
+                return false;
+            }
+            // A trim that followed a dropped write has waited for it, so it is dropped too, and judged by itself.
+            if highest_stamp_in(entry.action.footprint(), matches!(op, Op::Zero(_))) < entry.id.index {
+                return true;
+            }
+            let slot = self.slot_that_overwrites(entry);
+            overwritten_by = overwritten_by.max(slot);
+            slot.is_some()
         };
         let (mut shown, maybe_applied) = (self.log.applied.clone(), self.maybe_applied());
         if !shown.reaches(maybe_applied.last(), MAX_INDEX_SET_SPAN) {
@@ -69,7 +82,7 @@ impl Group {
         }
         for slot in (shown.prefix().0 + 1..=maybe_applied.last().0).map(Index) {
             let dropped = self.log.at(slot).filter(|entry| !offered.keeps(entry.id));
-            if maybe_applied.contains(slot) && !dropped.is_some_and(&mut has_left_no_trace) {
+            if maybe_applied.contains(slot) && !dropped.is_some_and(&mut is_harmless) {
                 shown.insert(slot);
             }
         }
@@ -77,7 +90,36 @@ impl Group {
             && let Role::Follower(follower) = &mut self.role
         {
             (self.mended_through, follower.has_diverged, follower.owes_ack) = (None, false, true);
+            if let Some(slot) = overwritten_by {
+                // Its blocks suit only a term history that keeps that entry. One save says so, and joins.
+                self.foreign =
+                    self.leaders_provenance(self.foreign.map_or(slot, |it| it.last.index.max(slot)));
+                self.join();
+            }
         }
+    }
+
+    /// The slot of an offered entry that replaces all of a dropped one, in the same layer, as the owner's retry does.
+    /// It must be final, so this replica must be able to join at once, and make a majority with its leader.
+    fn slot_that_overwrites(&self, dropped: &Entry) -> Option<Index> {
+        let members = &self.chunk_state.members;
+        let seals =
+            members.voters.len() == REPLICAS && members.has_voter(self.me) && !self.log.has_member_changes();
+        let offered =
+            &self.log.offered.as_ref().filter(|it| seals && self.log.holds_all_sealed_by(it))?.term_history;
+        let slots = (self.log.applied.prefix().0 + 1..=offered.sealed().0).map(Index);
+        for entry in slots.filter_map(|slot| self.log.sound(offered.entry_at(slot)?)) {
+            match entry.action {
+                Action::Command(_, Op::Freeze(_), _) => break,
+                Action::Command(_, Op::Write(range) | Op::Zero(range), _)
+                    if entry.id.index >= dropped.id.index && range.covers(dropped.action.footprint()) =>
+                {
+                    return Some(entry.id.index);
+                }
+                _ => {}
+            }
+        }
+        None
     }
 
     /// Whether every entry that the offered term history keeps through this slot is one of the accepted term history's.

@@ -49,6 +49,8 @@ struct Verdict {
     applied: Index,
     end: Index,
     skipped: Vec<Index>,
+    /// The term history whose open term this is, unless that is the accepted one.
+    reopened: Option<TermHistory>,
 }
 
 pub(super) enum Fate {
@@ -158,7 +160,11 @@ impl Group {
     }
 
     fn term_history_after(&self, verdict: &Verdict) -> TermHistory {
-        self.log.accepted.term_history.succeeded(self.term, verdict.end, &verdict.skipped)
+        verdict.reopened.as_ref().unwrap_or(&self.log.accepted.term_history).succeeded(
+            self.term,
+            verdict.end,
+            &verdict.skipped,
+        )
     }
 
     fn lead_if_confirmed(&mut self, links: &impl Links) {
@@ -234,11 +240,26 @@ impl Group {
     /// The verdict, and whether it rests on a vouch. There is none while a vote or an entry is still needed.
     fn decide(&self, candidate: &Candidate) -> Option<(Verdict, bool)> {
         if self.has_votes_without_vouch(candidate)
-            && let Some(verdict) = self.merge(candidate, &[])
+            && let Some(verdict) = self.merge(candidate, &[], None).or_else(|| self.merge_again(candidate))
         {
             return Some((verdict, false));
         }
-        Some((self.merge(candidate, &self.vouched_voters(candidate)?)?, true))
+        Some((self.merge(candidate, &self.vouched_voters(candidate)?, None)?, true))
+    }
+
+    /// Repeats the merge that made its own term history, if an entry that it kept is now damaged. Every other voter must
+    /// show that it never accepted a later term history than that entry's. That merge was then never sealed, and can no longer be.
+    fn merge_again(&self, candidate: &Candidate) -> Option<Verdict> {
+        let accepted = &self.log.accepted.term_history;
+        self.log.damaged_in(accepted).next()?;
+        let earlier = accepted.predecessor()?;
+        let never_joined = |id: &ReplicaId| {
+            candidate.votes.get(id).is_some_and(|it| !it.voter.untrusted && it.term_history <= earlier.term())
+        };
+        let is_unsealed = candidate.members.voters.iter().filter(|&&id| id != self.me).all(never_joined)
+            && self.log.accepted.known.last() <= accepted.sealed()
+            && self.pending_members().next().is_none();
+        is_unsealed.then(|| self.merge(candidate, &[], Some(earlier)))?
     }
 
     /// A stalled peer may vote, and never supply the entries that its vote names (C7). This is the verdict
@@ -258,8 +279,15 @@ impl Group {
     }
 
     /// Decides every slot of the open term, and takes the word of the `vouched` voters even if they are untrusted.
-    fn merge(&self, candidate: &Candidate, vouched: &[ReplicaId]) -> Option<Verdict> {
-        let own = self.vote(self.incarnation);
+    fn merge(
+        &self,
+        candidate: &Candidate,
+        vouched: &[ReplicaId],
+        reopened: Option<TermHistory>,
+    ) -> Option<Verdict> {
+        let accepted = &self.log.accepted.term_history;
+        let open = reopened.as_ref().unwrap_or(accepted);
+        let own = Vote { term_history: open.term(), ..self.vote(self.incarnation) };
         let votes: BTreeMap<ReplicaId, &Vote> =
             candidate.votes.iter().map(|(&id, vote)| (id, vote)).chain([(self.me, &own)]).collect();
         let applied = votes
@@ -267,7 +295,7 @@ impl Group {
             .map(|vote| vote.applied.last.index)
             .filter(|&index| index <= own.known.prefix())
             .max()?;
-        let sealed = self.log.accepted.term_history.sealed().max(applied);
+        let sealed = open.sealed().max(applied);
         // An earlier merge kept these. They cannot be dropped, so they wait for a sound copy.
         if own.damaged.iter().any(|id| applied < id.index && id.index <= sealed) {
             return None;
@@ -277,17 +305,24 @@ impl Group {
             .filter(|vote| vote.term_history == own.term_history)
             .map(|vote| vote.known.last())
             .max()?;
+        // What the first merge has dropped stays dropped.
+        let last = if reopened.is_some() { accepted.sealed() } else { last };
         if !own.known.reaches(last, MAX_INDEX_SET_SPAN) {
             return None;
         }
 
         let settled = sealed.max(self.log.applied.prefix().min(last));
-        let mut verdict = Verdict { applied, end: settled, skipped: Vec::new() };
+        if accepted.skipped.iter().any(|&slot| open.sealed() < slot && slot <= settled) {
+            // A no-op is applied only after its seal, so some voter has forgotten that.
+            return None;
+        }
+        let mut verdict = Verdict { applied, end: settled, skipped: Vec::new(), reopened };
         let mut kept = self.kept_through(settled);
         for index in (settled.0 + 1..=last.0).map(Index) {
             let id = EntryId { index, term: own.term_history };
             let entry = self.log.at(index);
             let fate = match (self.fate(id, &votes, &candidate.members, vouched, &verdict.skipped), entry) {
+                _ if accepted.skips(index) => Fate::Skip,
                 (Fate::Keep, Some(entry)) => self.fate_behind(&kept, entry, &verdict.skipped),
                 (fate, _) => fate,
             };

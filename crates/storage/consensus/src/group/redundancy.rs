@@ -26,12 +26,13 @@
 //! rolled back. It is then an untrusted replica, which is of no use until every voter answers anyway.
 //! One that an owner has vouched for counts as trusted here, or a full one could never join.
 
+use parvol_types::version::Level;
 use parvol_types::{Index, ReplicaId};
 
 use super::leadership::{Leader, Progress};
 use super::{Group, Role};
 use crate::log::Log;
-use crate::{CommitInfo, IndexSet, Links, PeerCopies, Stage};
+use crate::{Checkpoint, ChunkState, CommitInfo, IndexSet, Links, PeerCopies, Stage};
 
 impl Progress {
     /// The slot through which it is known to have synced everything. An untrusted replica's acks are good for this,
@@ -47,7 +48,6 @@ impl Progress {
         let released = if self.log_only_after.is_some() { self.base } else { Index(0) };
         let next_held = self.stored.next_not_in(&IndexSet::default(), released.max(held_twice_through));
         self.stage == Stage::Unaware
-            || self.is_mending()
             || self.awaits_all_voters() && checkpoint > held_twice_through
             || self.refused_for > held_twice_through
             || next_held.is_some_and(|slot| slot <= checkpoint)
@@ -73,6 +73,18 @@ impl Leader {
         others
             .map(|other| (other.id, copies.through(other.id)))
             .find(|&(_, through)| through > self.stored_here(log))
+    }
+
+    /// Whether a majority is complete without a follower that has diverged. Only a rollback makes a replica diverge for
+    /// good, and the earlier reports of a voter that was rolled back are void. So a voter that can be asked must have joined.
+    fn has_complete_majority_without(&self, follower: &Progress, links: &impl Links) -> bool {
+        let is_complete = |other: &Progress| {
+            let is_absent = other.incarnation.is_none() && !links.is_up(other.id.node);
+            other.id != follower.id
+                && other.log_only_after.is_none()
+                && other.diverged.map_or(other.stage == Stage::Joined || is_absent, |(it, _)| !it.is_log_only)
+        };
+        self.members.majority(|id| self.progress(id).is_none_or(is_complete))
     }
 
     /// The slot through which a log-only follower may release its entries.
@@ -111,22 +123,38 @@ impl Group {
     }
 
     /// Whether a follower has diverged, and a majority of complete replicas without it has synced all that it may hold
-    /// of this term history. Only a rollback makes a replica diverge for good, and the earlier reports of a voter that
-    /// was rolled back are void. So a voter that can be asked must have joined.
+    /// of this term history.
     pub(super) fn may_erase(&self, follower: &Progress, links: &impl Links) -> bool {
         let (Role::Leader(leader), Some((_, holding))) = (&self.role, follower.diverged) else {
             return false;
         };
-        let is_complete = |other: &Progress| {
-            let is_absent = other.incarnation.is_none() && !links.is_up(other.id.node);
-            other.id != follower.id
-                && other.log_only_after.is_none()
-                && other.diverged.map_or(other.stage == Stage::Joined || is_absent, |(it, _)| !it.is_log_only)
-        };
         self.held_twice_through(follower.id)
             >= holding.none_after.min(self.log.accepted.term_history.sealed())
-            && leader.members.majority(|id| leader.progress(id).is_none_or(is_complete))
+            && leader.has_complete_majority_without(follower, links)
             || planted!(self.settings, ResetAnyDiverged)
+    }
+
+    /// Whether a later resync is sure to replace a follower's doubtful blocks, if it takes this checkpoint without a mend.
+    /// A leader trusts blocks that reach its last checkpoint, and one of 0.2.0 may leave some in a snapshot's layer.
+    fn may_put_off_mend(&self, blocks_through: Index, checkpoint: Index, chunk_state: &ChunkState) -> bool {
+        blocks_through < checkpoint
+            && (self.settings.level >= Level::SECOND || chunk_state.snapshots.held.is_empty())
+    }
+
+    /// Whether a follower's mend may be cut short like any other resync.
+    pub(super) fn may_cut_mend_short(
+        &self,
+        leader: &Leader,
+        follower: &Progress,
+        links: &impl Links,
+    ) -> bool {
+        // A mend may lack no entry, so nothing else keeps two followers from relying on each other.
+        let is_alone =
+            leader.voters().all(|it| it.id == follower.id || it.diverged.is_none() && !it.resyncing);
+        let blocks_through = follower.log_only_after.unwrap_or(follower.applied);
+        self.may_put_off_mend(blocks_through, self.log.applied.prefix(), &self.chunk_state)
+            && (follower.log_only_after.is_some()
+                || is_alone && leader.has_complete_majority_without(follower, links))
     }
 
     /// Whether the host may erase this replica's blocks, because they are no copy of anything: it was reset, or its log
@@ -142,8 +170,14 @@ impl Group {
 
     /// The follower's half: whether it agrees to take a checkpoint without the blocks that go with it.
     /// If not, its acks say why, and the leader goes on with a whole copy.
-    pub(super) fn consent_to_skip_blocks(&mut self, checkpoint: Index, held_twice_through: Index) -> bool {
-        if self.is_mending() {
+    pub(super) fn consent_to_skip_blocks(
+        &mut self,
+        checkpoint: &Checkpoint,
+        held_twice_through: Index,
+    ) -> bool {
+        let (chunk_state, checkpoint) = (&checkpoint.chunk_state, checkpoint.index);
+        // The leader may not have heard yet that this is a mend.
+        if self.is_mending() && !self.may_put_off_mend(self.blocks_through(), checkpoint, chunk_state) {
             return false;
         }
         let in_blocks = if self.is_log_only() { Index(0) } else { self.log.applied.prefix() };

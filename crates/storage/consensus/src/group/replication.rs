@@ -73,7 +73,8 @@ impl Group {
             // A later entry may trim what a full follower has no room for. A copy carries the trims first.
             let is_stuck =
                 peer.has_stayed_full(self.settings.timeout) && peer.stored.prefix() < log.applied.prefix();
-            let is_behind = peer.stored.prefix() < log.base || peer.is_mending();
+            // A log-only leader can mend nobody, but its entries may end the doubt.
+            let is_behind = peer.stored.prefix() < log.base || peer.is_mending() && is_complete;
             // Those trims may free the room that the seal lacks. A follower that has applied more would refuse the copy.
             let is_resync_useful = leader.serving
                 || (has_diverged_follower || seal_lacks_room && peer.is_full)

@@ -23,7 +23,7 @@ impl Group {
     /// Whether a resync must also replace the blocks that *it* has changed after that slot. The leader's branch may
     /// never have touched them. False only for planted faults.
     pub fn resyncs_own_changes(&self) -> bool {
-        self.is_mending() || !planted!(self.settings, ResyncOnlyLeadersChanges)
+        self.is_mending() || self.is_log_only() || !planted!(self.settings, ResyncOnlyLeadersChanges)
     }
 
     /// Keeps what the replica knew of that before it was reopened.
@@ -105,7 +105,7 @@ impl Group {
             return false;
         }
         self.finish_mending(checkpoint.index);
-        self.note_copied(checkpoint.index);
+        self.note_checkpoint(checkpoint.index);
         (self.chunk_state, self.log_only_after) = (checkpoint.chunk_state, log_only_after);
         (self.log.applied, self.log.base) = (IndexSet::through(checkpoint.index), checkpoint.index);
         self.log.review();
