@@ -260,7 +260,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [121](bugs/121-trim-refused-for-good.md): After many short trims, a full store refused the trims that would have freed its space.
 - [122](bugs/122-successor-on-an-avoided-node.md): A move that was called off too late did not end while its new voter's node was avoided.
 - [123](bugs/123-short-trims-to-an-incomplete-replica.md): A flood of short trims overran the journal of an incomplete replica.
-- [124](bugs/124-removed-replica-keeps-its-space.md): With no manager, a removed replica keeps its space, even after a trim. **Open.**
+- [124](bugs/124-removed-replica-keeps-its-space.md): With no manager, a removed replica keeps its space, even after a trim.
 - [125](bugs/125-suspect-beside-a-full-follower.md): An untrusted replica is not readmitted beside a full follower that lacks undecided writes. **Open** if no owner can vouch.
 - [126](bugs/126-replies-read-during-a-pause.md): A client that read its replies during a pause had its next write counted too early.
 - [127](bugs/127-missed-trims-before-a-seal.md): A seal waited for room on an incomplete follower that held trimmed data.

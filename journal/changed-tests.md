@@ -1023,7 +1023,7 @@ An independent review compared every test that changed between 73bd13a and e4e52
 
 | Test | The change | Verdict of an independent review |
 |---|---|---|
-| Bug 77's expected failure | It must pass. | Not reviewed yet. |
+| The expected failures of bugs 77 and 124 | They must pass. The tests of removed replicas run at level 2. | Not reviewed yet. |
 | `an_election_that_waits_for_room_loses_nothing` | The damaged voter is cut off while the other two wait, since it now wins. | Not reviewed yet. |
 | The model's host | A trim's stamp covers the whole chunk, as a store's covers a MiB. A log-only follower always lists its own changes, as a node's does. | Not reviewed yet. |
 | The model's `watch_follower` | After a rollback and a vouch, a log-only follower may differ from its leader in blocks that its next resync must replace. Walk 3,000,003,019 has that. Once it is complete, all are compared. | Not reviewed yet. |

@@ -476,7 +476,12 @@ impl World {
                 self.on_process(at, |process| process.group.waive_predecessor(new))
             }
             Step::RequestLead(at) => self.on_process(at, |process| process.group.request_lead()),
-            Step::Compact(at) => self.on_process(at, |process| process.group.compact()),
+            Step::Compact(at) => self.on_process(at, |process| {
+                process.group.compact();
+                if process.group.may_be_removed() && !process.links.rooms.is_empty() {
+                    process.group.make_room(&process.links);
+                }
+            }),
             Step::Link(at, to, link) => {
                 self.on_process(at, |process| process.links.set(replica(to).node, link))
             }

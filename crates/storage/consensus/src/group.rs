@@ -28,6 +28,7 @@ mod overtaking;
 mod readmission;
 mod reads;
 mod redundancy;
+mod removal;
 mod replication;
 mod resync;
 mod roll_call;
@@ -189,6 +190,8 @@ impl Group {
             }
             Body::Adopt(owner, entry) => self.on_adopt(owner, entry),
             Body::Supersede(_) => {}
+            Body::AskRemoved => self.on_ask_removed(from, links),
+            Body::Removed(slot) => self.on_removed(term, slot),
             Body::RequestVote(request_vote) if term > self.term => {
                 self.on_request_vote(from, term, request_vote)
             }
@@ -233,6 +236,7 @@ impl Group {
             Body::PreVote(_) | Body::PreVoteReply(_) | Body::RequestVote(_) | Body::Stale | Body::Trusted => {
             }
             Body::Compare(..) | Body::CompareReply(..) | Body::Adopt(..) | Body::Supersede(_) => {}
+            Body::AskRemoved | Body::Removed(_) => {}
         }
     }
 

@@ -77,6 +77,10 @@ pub enum Body {
     DivergedHolding(Voter, Holding),
     /// Since level 2: the log has forked, and yours lacks this command of this owner. It changes nobody's term.
     Adopt(Epoch, Entry),
+    /// Since level 2: my host is short of space, so have I been removed? It changes nobody's term, nor does the next.
+    AskRemoved,
+    /// From the leader: by this slot you have, and a majority of complete voters holds everything through it.
+    Removed(Index),
 }
 
 /// What a follower that has diverged holds of its leader's term history.

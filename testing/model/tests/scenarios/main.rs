@@ -12,6 +12,7 @@ mod mending;
 mod mending_when_full;
 mod old_terms;
 mod readmission;
+mod removal;
 mod restores;
 mod roll_calls;
 mod stalled_peers;

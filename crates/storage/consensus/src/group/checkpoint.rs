@@ -72,7 +72,7 @@ impl Group {
 
     /// Whether [`make_room`](Self::make_room) could do anything.
     pub fn can_make_room(&self) -> bool {
-        self.can_compact() || self.leader_to_ask_for_commits().is_some()
+        self.can_compact() || self.leader_to_ask_for_commits().is_some() || self.may_be_removed()
     }
 
     /// An idle leader tells of its last commits only after a long wait, and until then a follower keeps
@@ -87,6 +87,7 @@ impl Group {
     /// Like [`compact`](Self::compact), for a host that is short of space. It keeps the entries that
     /// are on their way to a follower.
     pub fn make_room(&mut self, links: &impl Links) {
+        self.ask_if_removed(links);
         if let Some(leader) = self.leader_to_ask_for_commits() {
             self.send(leader, Body::PreVote(self.log_position().0));
         }

@@ -81,7 +81,7 @@ impl Replica {
             }
             Effect::Freeze(slot) => layers::freeze(store, chunk, &[slot]),
             Effect::Erase => {
-                tracing::warn!(%chunk, "erasing a replica that has diverged from its chunk; it will be copied again");
+                tracing::warn!(%chunk, "erasing a replica that has diverged from its chunk and will be copied again, or that has moved away");
                 store.erase(chunk);
                 self.note_applied(Index(0), Range::new(0, self.chunk_bytes));
             }

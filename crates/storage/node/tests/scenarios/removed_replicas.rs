@@ -14,6 +14,7 @@ const MOVED: ChunkId = ChunkId { volume: VolumeId(1), index: 0 };
 /// and machine 1 dies, so the second chunk needs the small machine.
 fn after_a_move_and_a_trim() -> Cluster {
     let mut cluster = Cluster::with_capacities(2, [256, 256, 32]);
+    cluster.upgrade();
     cluster.write(pages(0..20));
     cluster.settle();
     cluster.has_manager = false;
@@ -50,7 +51,6 @@ fn a_removed_replica_frees_its_space_when_a_manager_retires_it() {
 
 /// Bug 124: freeing space must bring writes back (C11), also with no manager (C12).
 #[test]
-#[should_panic(expected = "a write to the other chunk got no answer")]
-fn known_issue_a_removed_replica_keeps_trimmed_data_while_no_manager_answers() {
+fn a_removed_replica_frees_its_space_while_no_manager_answers() {
     write_half_of_the_small_machine(&mut after_a_move_and_a_trim());
 }
