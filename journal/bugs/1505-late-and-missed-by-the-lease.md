@@ -11,7 +11,7 @@ Two independent tests cut a mount off and took its volume over. With 1,500 sessi
 | fanotify held up only the opening of regular files | It holds up directories too. The evictor gets in through its own waiting open, as in [1501](1501-waiting-open-after-a-lazy-unmount.md) |
 | A session with no file open was known only by anonymous memory | System V memory counts too, if the process has inherited it |
 
-With 1,500 sessions and a load of 100 on 32 cores, the last old answer then came 5.8 s after the cut, and the new mount 7.8 s after it. That is one run.
+With 1,500 sessions and a load of 100 on 32 cores, the last old answer then came 5.8 s and 6.6 s after the cut in two runs, and the new mount 7.8 s after it.
 
 ## Cost
 `ls` waits while the lease has expired. A process that closes its last file just before the lease ends may be suspended with the rest.
