@@ -641,3 +641,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1521](bugs/1521-pages-that-disagreed.md): Pages of the manual disagreed.
 - [1420](bugs/1420-checkpoint-under-an-older-note.md): A resync's checkpoint could pass for one of an older term history.
 - [1421](bugs/1421-full-thin-volume.md): A node stops when the pool of its thin volume is full. **Open.**
+- [1522](bugs/1522-lost-entries-of-a-vote.md): A candidate waited up to 40 s for entries that nobody would send again.

@@ -215,7 +215,7 @@ impl Group {
         match body {
             Body::Vote(vote) => self.on_vote(from, *vote),
             Body::FetchReply(entry) if self.wants(entry.id) => self.append(entry),
-            Body::FetchReply(_) if self.roll.doubts(from) => {}
+            Body::FetchReply(_) if self.roll.doubts(from) => self.note_lost_supply(from.node),
             Body::FetchReply(entry) => self.on_fetch_reply(entry),
             Body::Fetch(id) => self.on_fetch(from, id),
             Body::NewTerm(term_history) => self.on_new_term(from, term_history),
@@ -258,6 +258,8 @@ impl Group {
     /// Messages to or from a node may have been lost, or it has restarted.
     pub fn handle_disconnect(&mut self, node: NodeId) {
         self.roll.repeat(Some(node));
+        self.note_lost_supply(node);
+        self.supply_again(node);
         match &mut self.role {
             Role::Follower(follower) if follower.leader.is_some_and(|leader| leader.node == node) => {
                 self.wake()

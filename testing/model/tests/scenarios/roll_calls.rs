@@ -1,12 +1,12 @@
 //! Restores with memory that C does not notice, while the third replica knows better (bugs 265 and 266).
 
 use parvol_consensus::Body;
-use parvol_model::{Job, Link, Setup, Sight, Step, World};
+use parvol_model::{Envelope, Job, Link, Setup, Sight, Step, Violation, World};
 use parvol_types::Term;
 use parvol_types::version::Level;
 
 use super::restores::{FIRST, Run, attached, guards, take_over, then, write};
-use super::{A, B, C, D, P, Q, carries, voters};
+use super::{A, B, C, D, P, Q, carries, serves, voters};
 
 pub(super) const ALL: [usize; 3] = [A, B, C];
 
@@ -303,4 +303,41 @@ fn known_issue_a_chunk_waits_if_each_branch_has_released_a_command_of_its_own() 
     find_rival_branches(&mut world).unwrap();
     take_over(&mut world, 2, &ALL).unwrap();
     world.heal().unwrap();
+}
+
+/// A dies, and only C has the second of its writes. B then stands, and this gives the messages that `is_held` stopped.
+fn stand_with_a_hole(world: &mut World, is_held: impl Fn(&Body) -> bool) -> Result<Vec<Envelope>, Violation> {
+    world.call_rolls();
+    then(world, &[Step::Poll(A)], &ALL)?;
+    write(world, A, P, &[A])?;
+    write(world, A, Q, &[A, C])?;
+    then(world, &[Step::Crash(A), Step::Link(B, A, Link::Down), Step::Link(C, A, Link::Down)], &[])?;
+    world.step(Step::Stand(B, Term(2)))?;
+    let held = world.run_if(|it| !it.body().is_some_and(&is_held))?;
+    assert!(!serves(world, B) && !held.is_empty());
+    Ok(held)
+}
+
+/// Bug 1522.
+#[test]
+fn an_entry_that_overtakes_the_roll_call_is_fetched_again() -> Run {
+    let mut world = attached(|_| {})?;
+    let late = stand_with_a_hole(&mut world, |body| matches!(body, Body::CompareReply(..)))?;
+    late.into_iter().for_each(|envelope| world.post(envelope));
+    world.run_among(&[B, C])?;
+    assert!(serves(&world, B), "it waits for its timeout");
+    world.heal()
+}
+
+/// Bug 1522.
+#[test]
+fn so_is_one_that_was_lost_with_its_connection() -> Run {
+    // Either end may be the only one that notices.
+    [B, C].into_iter().try_for_each(|other_end| {
+        let mut world = attached(|_| {})?;
+        stand_with_a_hole(&mut world, |body| matches!(body, Body::FetchReply(_)))?;
+        then(&mut world, &[Step::Announce(other_end)], &[B, C])?;
+        assert!(serves(&world, B), "it waits for its timeout");
+        world.heal()
+    })
 }

@@ -1,6 +1,6 @@
 //! The pre-vote, and the voter's side of an election.
 
-use parvol_types::{Index, ReplicaId, Term};
+use parvol_types::{Index, NodeId, ReplicaId, Term};
 
 use super::{Group, Role, send};
 use crate::vouch::era;
@@ -212,8 +212,18 @@ impl Group {
 
         let lacking = self.log.after(request_vote.known.prefix()).map(|entry| entry.id);
         let lacking = lacking.filter(|id| same_term_history && !request_vote.known.contains(id.index));
-        for entry in lacking.chain(request_vote.damaged).filter_map(|id| self.log.sound(id)) {
-            self.effects.push(send(self.term, to, Body::FetchReply(entry.clone())));
+        let entries = Vec::from_iter(lacking.chain(request_vote.damaged));
+        entries.iter().for_each(|&id| self.on_fetch(to, id));
+        if let Role::Follower(follower) = &mut self.role {
+            follower.supplied = (!entries.is_empty()).then(|| Box::new((to, entries)));
+        }
+    }
+
+    /// Sends the entries of its vote once more if they went to this node, which may not know that a connection was reset.
+    pub(super) fn supply_again(&mut self, node: NodeId) {
+        let Role::Follower(follower) = &mut self.role else { return };
+        if let Some((to, entries)) = follower.supplied.take_if(|it| it.0.node == node).map(|it| *it) {
+            entries.into_iter().for_each(|id| self.on_fetch(to, id));
         }
     }
 

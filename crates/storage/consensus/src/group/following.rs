@@ -1,6 +1,6 @@
 //! A follower joins the leader's term history, then stores and acknowledges entries as they come.
 
-use parvol_types::{Epoch, Index, ReplicaId};
+use parvol_types::{EntryId, Epoch, Index, ReplicaId};
 
 use super::election::PreVote;
 use super::{Group, Role};
@@ -19,6 +19,8 @@ pub(super) struct Follower {
     pub poll: Option<Box<PreVote>>,
     /// The request that it grants once its term is saved.
     pub owes_vote: Option<(ReplicaId, Box<RequestVote>)>,
+    /// The candidate that it has voted for, and the entries that it sent with the vote.
+    pub supplied: Option<Box<(ReplicaId, Vec<EntryId>)>>,
     pub owes_ack: bool,
     pub owes_checkpoint: bool,
     /// Whether it cannot join the leader's term history, and waits to be mended or reset.
@@ -46,7 +48,7 @@ impl Group {
         let refuses =
             is_news && has_diverged && (self.marks.has_lost_writes || !self.can_be_mended(&term_history));
         let Some(follower) = self.hear_leader(from) else { return };
-        (follower.owes_ack, follower.has_diverged) = (!refuses, has_diverged);
+        (follower.owes_ack, follower.has_diverged, follower.supplied) = (!refuses, has_diverged, None);
         if refuses {
             self.send(from, self.refusal_of(&term_history));
         } else if is_news {

@@ -1,9 +1,10 @@
 //! The candidate's side of an election: it merges the voters' logs and decides how the open term ends.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
 
 use parvol_types::limits::{MAX_COUNTER, MAX_INDEX_SET_SPAN};
-use parvol_types::{EntryId, Index, ReplicaId, Term};
+use parvol_types::{EntryId, Index, NodeId, ReplicaId, Term};
 
 use super::election::is_enough;
 use super::leadership::Leader;
@@ -22,6 +23,8 @@ pub(super) struct Candidate {
     /// What learners and other newcomers have answered, which counts for a vouch alone.
     learners: BTreeMap<ReplicaId, Voter>,
     filled: u64,
+    /// The nodes of the voters whose entries may have been lost or dropped.
+    lost_supplies: BTreeSet<NodeId>,
     /// A host that is set back with its memory may merge other votes the second time. So the verdict is saved only
     /// once the decision of this number is confirmed.
     decided: Option<(u64, Verdict)>,
@@ -73,6 +76,7 @@ impl Group {
                 votes: BTreeMap::new(),
                 learners: BTreeMap::new(),
                 filled: 0,
+                lost_supplies: BTreeSet::new(),
                 decided: None,
             }));
         }
@@ -122,6 +126,30 @@ impl Group {
         }
     }
 
+    /// Entries that follow this node's vote may not arrive.
+    pub(super) fn note_lost_supply(&mut self, node: NodeId) {
+        if let Role::Candidate(candidate) = &mut self.role {
+            candidate.lost_supplies.insert(node);
+        }
+    }
+
+    /// A voter sends its entries only once, so those are asked for, as soon as they would be accepted.
+    fn fetch_lost_supplies(&mut self) {
+        for voter in Vec::from_iter(self.awaited_suppliers().filter(|&voter| !self.roll.doubts(voter))) {
+            if let Role::Candidate(candidate) = &mut self.role
+                && candidate.lost_supplies.remove(&voter.node)
+            {
+                let (view, theirs) = (&self.log.accepted, &candidate.votes[&voter].known);
+                let next = |after: &Index| theirs.next_not_in(&view.known, *after);
+                // A liar's vote may name any number.
+                let lacking =
+                    successors(next(&view.known.prefix()), next).take(self.settings.window as usize);
+                let ids = lacking.filter_map(|index| view.term_history.entry_at(index));
+                self.effects.extend(ids.map(|id| send(self.term, voter, Body::Fetch(id))));
+            }
+        }
+    }
+
     pub(super) fn advance_candidate(&mut self, links: &mut impl Links) {
         if let Role::Candidate(candidate) = &mut self.role
             && !std::mem::replace(&mut candidate.has_called_roll, true)
@@ -132,6 +160,7 @@ impl Group {
         }
         if matches!(self.role, Role::Candidate(_)) {
             self.give_way_if_outdone(links);
+            self.fetch_lost_supplies();
         }
         let Role::Candidate(candidate) = &self.role else { return };
         let may_merge = self.may_merge(|id| candidate.votes.contains_key(&id), links);
