@@ -16,6 +16,14 @@ A mend that ends at an earlier checkpoint was judged on paper, and rejected. Its
 If the leader's disk were then lost, that replica could answer the owner's retry without the data, or else could never serve. Both are worse than the wait.
 A fix must switch blocks and state together, so the store would have to stage the blocks.
 
+## An attempt that failed
+The third voter usually lacks those writes because it never joined the new leader's term. That term is then not sealed, and the replica that has diverged may have all that the leader has.
+In [a patch](../diverged-replica-leads.patch), the leader gives way at the owner's next vouch, and votes for that replica although its own log position is better.
+
+The model's expected failure then served, and 40,000 walks lost nothing. But on real processes the chunk still stalled, in all five runs that reached this state.
+In the one that was traced, the leader gave way twice a second and won again each time, and the other never stood. We did not find out why.
+An exception to the rule for votes needs a proven gain, so the patch is not in the product. It would not help if the leader has served in its term, or the other's log is shorter.
+
 ## Test
 `known_issue_one_that_has_really_diverged_waits_for_the_third_voter` in `model/tests/scenarios/mending.rs`.
 A walk may stall only if the disks show that such a replica really has the only second copy (C1), beside a full voter that was rolled back or reset (C9). The model then gives room, and demands every write back.

@@ -21,7 +21,7 @@ A replica that waits for a mend joins without one if each dropped write or trim 
 
 ## What is left
 - A dropped trim lies in the same MiB as a later one, and the owner has not retried it (walk 6,000,002,427). So does a write whose stamp the store has raised.
-- A mend has already brought later blocks when its leader is lost (walk 6,000,001,622), or an unfinished resync has brought blocks past the dropped slot.
+- A mend has already brought later blocks when its leader is lost, as in one of 3,000 walks. Or an unfinished resync has brought blocks past the dropped slot.
 
 These rules did not make the model's walks with many mends stall less. In two of three walks the store tells no stamps, and the dropped writes there are cancelled and not retried.
 Joining all the same was rejected: after a real rollback, a reader would see a change that a takeover had shown to be absent.
