@@ -540,6 +540,10 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1074](bugs/1074-two-diverged-at-level-1.md): At level 1, two replicas that may have diverged wait for each other.
 - [1075](bugs/1075-diverged-at-level-1-waits.md): At level 1, a replica that may have diverged waits for the third voter.
 - [1076](bugs/1076-mend-loses-its-leader.md): A chunk waits if its leader dies in the middle of a mend.
+- [1074](bugs/1074-two-diverged-at-level-1.md): At level 1, two replicas that may have diverged wait for each other. **Open.**
+- [1075](bugs/1075-diverged-at-level-1-waits.md): At level 1, a replica that may have diverged waits for the third voter. **Open.**
+- [1076](bugs/1076-mend-loses-its-leader.md): A chunk waits if its leader dies in the middle of a mend. **Open.**
+- [1180](bugs/1180-long-writes-outrun-a-full-node.md): Long writes to several chunks outran what a full node could store.
 - [1240](bugs/1240-copies-after-an-empty-start.md): Copies of disks were admitted after their machines had started on empty ones.
 - [1241](bugs/1241-trust-after-a-recovery-revives-a-disk.md): After a recovery, `node trust` revived a disk that had been written off.
 - [1242](bugs/1242-prune-counts-the-unread-twin.md): `backup prune` could delete the last backup that restores.
@@ -630,6 +634,9 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1305](bugs/1305-mount-waits-for-anothers-device.md): A new mount waited for another volume's stalled device.
 - [1306](bugs/1306-rebuild-of-a-later-layer-loops.md): An interrupted rebuild can loop if most of the data is newer than the oldest snapshot.
 - [1307](bugs/1307-seeds-that-stall-beside-a-broken-node.md): In the simulator, a chunk can stall beside one untrusted replica and a node that fails in part. **Open.**
+- [1400](bugs/1400-fork-seen-late.md): A fork that is seen late leaves one replica without a write. **Open.**
+- [1401](bugs/1401-leader-gives-way-in-vain.md): A leader that cannot send long messages gives way in vain beside an untrusted voter. **Open.**
+- [1402](bugs/1402-promises-without-blocks.md): A node promised room that its file did not have.
 - [1308](bugs/1308-no-advice-beside-a-hung-follower.md): `status` gave no advice for an untrusted replica beside a hung follower.
 - [1309](bugs/1309-tcp-fence-by-address.md): Over TCP, a replaced NBD client can still win, and a lone one can be locked out.
 - [1480](bugs/1480-growth-confirmed-a-report-late.md): A growth was confirmed one report late.

@@ -1027,3 +1027,12 @@ An independent review compared every test that changed between 73bd13a and e4e52
 | `an_election_that_waits_for_room_loses_nothing` | The damaged voter is cut off while the other two wait, since it now wins. | Not reviewed yet. |
 | The model's host | A trim's stamp covers the whole chunk, as a store's covers a MiB. A log-only follower always lists its own changes, as a node's does. | Not reviewed yet. |
 | The model's `watch_follower` | After a rollback and a vouch, a log-only follower may differ from its leader in blocks that its next resync must replace. Walk 3,000,003,019 has that. Once it is complete, all are compared. | Not reviewed yet. |
+## With standby room
+
+| Test | The change | Verdict of an independent review |
+|---|---|---|
+| Bug 88's expected failure, and `an_undecided_write_that_the_full_follower_cannot_store_stalls_the_chunk_until_a_node_returns` | Their write has 1.5 MiB, and had 2. The commit of 2 MiB is now announced at once, so it was no longer undecided, and nothing stalled. | Not reviewed yet. |
+| The model's hosts | A debt must fit the room of any voter that is up, and not only of a full one, as in the product. | Not reviewed yet. |
+| The model's demands on full disks | Writes are owed unless two hosts are full. It was enough that two had a finite capacity. At a limit of C11, the packets must end before room is given. | Not reviewed yet. |
+| The simulator's audit | A failure to converge is put down to a move only if some replica has moved. Seeds that are short of space scale the standby room to their longest write. | Not reviewed yet. |
+| The model's check of full disks, which is new | It takes a voter away only while the others run and are trusted, as C11 says. Its first version did so after a second failure too. | Not reviewed yet. |

@@ -1,8 +1,5 @@
 # Standby room: what a full node keeps so that it can stand in
 
-**This is not in the product.** It is [a patch](standby-room.patch), with its tests and documents. It ends the stall that showed on real processes, but does not pass
-the check below, and nobody but its author has tested it. With the patch, bug 1180 needs its line in the index.
-
 ## The problem
 A full replica falls behind while the other two go on. When one of those fails, the group needs the full one to hold the whole log. It may skip what both
 others hold and know to be committed. It must store the rest, its *debt*. Three things left that debt without room.
@@ -26,15 +23,20 @@ about 5 s of a core for each walk. These are the walks from seed 2,000,000,000, 
 | Only the debt that has no room reserved must fit | yes | 25 of 100 |
 | The same, with urgent checkpoints (see below) | yes | 27 of 100 |
 
-**No rule passes.** Only the prepaid tail's rule of admission was modelled, and not its freeing of a tail or a checkpoint that keeps one. Of the last 27:
+**No rule passes.** Only the prepaid tail's rule of admission was modelled, and not its freeing of a tail or a checkpoint that keeps one.
+
+Those runs also took a voter away while another was stopped or untrusted, which is two failures. The check now has C11's premise: all other voters run, undamaged and trusted.
+That took the failures from 26 to 14, in a run whose resyncs also left the standby room alone. All 14 were read:
 
 | Walks | The state before the trial | Why no bound on writes helps |
 |---|---|---|
-| 6 | A survivor's headroom was used already. | A complete replica that stores a debt keeps it as blocks. |
-| 10 | A second host was down. | Not traced. A restart forgets the commits since the last durable checkpoint, and a leader's reservations. |
-| 2 | A move had begun. | Not traced. |
-| 9 | None of those. | Eight such walks were read under the row before. In four, several writes were undecided after earlier crashes. In two, one survivor was log-only and the other behind it. Two were not understood. |
+| 8 | The group had yet to serve again after an earlier failure, in one case amid a move. | A restart forgets the commits since the last durable checkpoint, and a leader's reservations. So several writes are undecided again. |
+| 3 | A survivor's headroom was used already. | A complete replica that stores a debt keeps it as blocks. |
+| 2 | One survivor was log-only, and the other lacked 13 or 32 entries. | Short trims are not held back for a debt. In the model five of them take as much room as a write. |
+| 1 | A survivor used its headroom before it became log-only. | Not traced. |
 
+Holding writes back while the room is used up left 12. It was not kept, since C11 promises writes while two replicas have room.
+Keeping the model's resyncs out of the standby room was not kept either: the scenario of bug 75 then stalls.
 So the bugs are narrowed and stay open, and the walks with this check are an expected failure.
 
 ## Options
@@ -72,8 +74,28 @@ The credit protocol, log-only replicas and the rules for cutting a resync short 
 One change came from reading. When a node goes silent, the first group to notice spends the room, and the others would have concluded that waiting is useless.
 They now wait a second longer.
 
+## Real blocks
+Promises first rested on the free space of the file system, which something else can take ([bug 1402](bugs/1402-promises-without-blocks.md)). Three scenarios fill it at different moments.
+
+| Rule | Scenarios that fail | Against |
+|---|---|---|
+| Count what the file system had a second ago | 3 | |
+| Allocate the standby room, and keep it when the file system fills | 1 | |
+| Also give credit and shares only from allocated blocks | 0 | On files of 8 MiB, five other scenarios failed. Three no longer reached their states, one changed leaders, and one met [bug 1401](bugs/1401-leader-gives-way-in-vain.md). |
+| **The same, but only in a store that has standby room** | 0 | A store under 576 MiB, or a small file with an `initial_size` under 36 MiB, keeps the first rule. |
+
+An independent tester then found these regressions on real processes. None lost anything.
+
+| Regression | Change | Before | After |
+|---|---|---|---|
+| A node that had filled under 0.2.0 had no share to give, so every write queued for the loan. | The shares come to at least an eighth of the headroom, and each chunk may have one write of 16 KiB in flight. | 100 writes/s | about 900, in a debug build on a busy machine |
+| Beside a dead node with room, short writes starved those of 32 MiB, and snapshots failed for it. | Debts may take half of the room that a dead node had. A long write keeps its place for a second, and a roomy node gives twice the credit that was asked for. These were not measured apart. | up to 9 s | 1.5 s; 1.1 s without standby room |
+| A chunk behind a hung disk kept its debt, and stopped other volumes. | A debt counts for 2 s after its group last applied anything. | no write in 40 s | all write |
+| On nodes of 1 GiB that had filled under 0.2.0, releasing the reserve gave no room. | At level 1 that releases the standby room too. At level 2 it remains, and the changelog has the step. | 0 MiB | 32 MiB |
+
 ## Cost
 A store of 576 MiB or more keeps 36 MiB more from writes. A smaller one keeps none. While every voter has credit, a write takes the same path as before.
+A new file of 64 MiB has little credit to give, so long writes wait for a ping, or for the file to grow, until it holds some hundreds of MiB. That was not timed.
 
 Six volumes wrote 192 MiB each, two writes deep, beside a full node of 1 GiB, in alternate runs. The machine was overloaded, and only the earlier program was a release build.
 So the figures show that writes go on, and may hide a loss of a third.
@@ -91,7 +113,8 @@ About 1 seed in 100 stalls unexcused, with one node broken and another untrusted
 - **Room that is used for good.** Writes go on when the full node has no spare room for them, since C11 promises that, and the next failure then stalls.
   The room comes back only if the replica that used it was log-only. Making a complete one log-only for that purpose would give up a copy.
 - **A full node that is down** cannot lend. Each peer then counts on the standby room unasked, so two can overdraw it. A peer that has restarted since knows no bound.
-- **A restart** forgets the commits since the last durable checkpoint. The room allows for 2 MiB of those, in one chunk.
-- **Holes.** A file system that something else fills still takes reserved room back ([75](bugs/75-full-follower-with-the-second-copy.md), [76](bugs/76-two-full-followers.md),
-  [77](bugs/77-damaged-entry-beside-a-full-candidate.md)). The next thing to try is credit only from blocks that the file has.
-- **Trims that free nothing** use the same room without bound, and [78](bugs/78-overgrown-lineage.md) is not about bytes.
+- **A restart** forgets the commits since the last durable checkpoint. The room allows for 2 MiB of those, in one chunk. The next thing to try is a commit index in each stored entry.
+  It changes the format and the argument for safety.
+- **Holes.** A file system that something else fills can still take room back from a store without standby room, or from one that is down
+  ([75](bugs/75-full-follower-with-the-second-copy.md), [76](bugs/76-two-full-followers.md)).
+- **Trims that free nothing** use the same room without bound. Keeping them out of it would stop all short trims once a debt has been stored, so that was not built.

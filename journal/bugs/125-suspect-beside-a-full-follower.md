@@ -16,7 +16,8 @@ In that seed, the follower was full only because it had missed trims. That was [
 
 ## Fix
 It is fixed for a volume that is attached and has a manager: the owner [vouches](../restored-disks.md), and the replica is readmitted as soon as it has joined.
-Otherwise the stall remains, and any restart can now begin it. Nothing is lost, and the chunk goes on when the full node is given room.
+It is also fixed where the full node has its [standby room](../standby-room.md) ([bug 1180](1180-long-writes-outrun-a-full-node.md)).
+Otherwise the stall remains, and any restart can begin it. Nothing is lost, and the chunk goes on when the full node is given room.
 `parvol node trust` ends the stall too, but it is right only if that disk was not restored from a copy.
 
 ## Test

@@ -10,7 +10,9 @@ holds, and has a write that the absent voter lacks. Takeovers, trims and new lea
 The chunk needs the full follower's log. To catch up without room it would have to give up its blocks, and that write would then be on one disk.
 
 Two ways into this state were mistakes in the accounting of room, and are closed: [bug 117](117-room-of-entries-in-transit.md) and
-[bug 119](119-restart-on-a-full-file-system.md). A follower can still miss a write because it was away, or because its file system filled after it had promised the room.
+[bug 119](119-restart-on-a-full-file-system.md). What a follower misses while it is away is now kept within its [standby room](../standby-room.md).
+It can still miss more if that room is used up, if the leader's node has restarted meanwhile, or if something else fills its file system while it is away.
+A store with standby room no longer loses room that it has reserved ([bug 1402](1402-promises-without-blocks.md)).
 
 ## Fix
 Not fixed. Nothing is lost, and the chunk goes on when the absent voter returns or the full node is given room.

@@ -23,6 +23,7 @@ Not fixed. Nothing is lost, and the chunk goes on when a follower's node is give
 
 The commonest way into this state is closed: a follower that knows that it is short of room no longer stores writes beyond holes that it could not fill
 ([bug 105](105-last-room-spent-beyond-holes.md)). It remains for followers that have such holes already when they lose their room.
+A node also no longer promises room that its file system lacks, which is how the last two seeds began, and one with standby room promises only blocks that its file has ([bug 1402](1402-promises-without-blocks.md)). [No bound on writes](../standby-room.md) that was tried ends the rest.
 
 ## Test
 In `model/tests/scenarios/known_issues.rs`: `known_issue_two_full_followers_that_each_hold_what_the_other_lacks_seal_no_term`,
@@ -33,4 +34,3 @@ These were rejected by argument, and not built.
 - Sending each follower only what the other holds. That is done already if it fits the headroom, and here it does not.
 - Counting a learner with room as the second holder, so that a follower may be cut short. The entry that adds the learner cannot commit first. A later
   merge may drop that entry, and the learner may then be deleted with the only second copy.
-- Counting only the room that a store's file already has. A healthy store that is growing would then drop or delay writes beyond holes.

@@ -128,9 +128,10 @@ impl Disk {
         self.room() > kept || self.payloads().contains(&write)
     }
 
-    /// Its file system fills: for good, it has no room but the headroom. One write always fits an empty disk.
-    pub fn shrink(&mut self) {
-        let used = self.payloads().len().max(1);
+    /// Its file system fills: for good, it has no room but the headroom and `kept` payloads. One write always fits an
+    /// empty disk.
+    pub fn shrink(&mut self, kept: usize) {
+        let used = (self.payloads().len() + kept).max(1);
         self.capacity = Some(self.capacity.map_or(used, |capacity| capacity.min(used)));
     }
 

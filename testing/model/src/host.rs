@@ -58,6 +58,7 @@ pub struct Beliefs {
     full: u64,
     /// For how many more payloads each has room. It is empty if no disk can fill.
     pub rooms: Vec<usize>,
+    pub has_least_standby_room: bool,
     pub is_unconfirmed: bool,
     /// How many timeouts it has had. Absent where every peer notices a restore.
     pub clock: Option<u64>,
@@ -121,6 +122,19 @@ impl Links for Beliefs {
         let kept = if matches!(demand, Demand::Write(_)) { HEADROOM } else { 0 };
         let fits = |&room: &usize| room >= kept + payloads_in(demand.bytes());
         if self.rooms.get(node.0 as usize).is_none_or(fits) { Room::Yes } else { Room::No }
+    }
+
+    fn has_standby_room(&mut self, node: NodeId, debt_bytes: u64, write_bytes: u64) -> bool {
+        let (debt, write) = (payloads_in(debt_bytes), payloads_in(write_bytes));
+        let Some(&room) = self.rooms.get(node.0 as usize) else { return true };
+        match self.has_least_standby_room {
+            true => debt == 0 || debt + write <= room.min(HEADROOM),
+            false => debt == 0 || debt + write <= room || !self.is_up(node),
+        }
+    }
+
+    fn is_standby_room_scarce(&self, _node: NodeId) -> bool {
+        self.has_least_standby_room || !self.rooms.is_empty()
     }
 
     fn is_full(&self, node: NodeId) -> bool {

@@ -154,6 +154,8 @@ pub struct Walk {
     held: Vec<Envelope>,
     /// How many requests the owners keep in flight.
     load: usize,
+    /// How often it tries the loss of each voter with every disk full. Bug 88 keeps that from being the default.
+    pub turns_between_full_disks: Option<u32>,
     /// Whether to print every step.
     pub verbose: bool,
 }
@@ -245,6 +247,7 @@ impl Walk {
             slow_disk: None,
             held: vec![],
             load: IN_FLIGHT,
+            turns_between_full_disks: None,
             verbose: false,
         }
     }
@@ -313,6 +316,9 @@ impl Walk {
             }
             if has_small_disk && turn % TURNS_BETWEEN_LOSSES == 0 && self.world.has_log_only_replica() {
                 self.world.try_losing_each_disk()?;
+            }
+            if self.turns_between_full_disks.is_some_and(|turns| turn % turns == 0) {
+                self.world.try_losing_each_voter_while_full()?;
             }
             if is_vouching && turn % TURNS_BETWEEN_TWO_FAULTS == 0 {
                 let mut restarted = self.peers(at);

@@ -8,6 +8,7 @@ mod loss;
 mod manager;
 mod play;
 mod reductions;
+mod standby;
 mod two_faults;
 mod vouching;
 mod watch;
@@ -177,6 +178,8 @@ pub enum Step {
 /// A volume of one or two chunks, and all around it.
 #[derive(Clone, Debug, Hash)]
 pub struct World {
+    /// Whether debts must fit the headroom alone. Otherwise they count on free space that may be gone when they fall due.
+    pub has_least_standby_room: bool,
     pub(crate) setup: Shared<Setup>,
     pub(crate) hosts: Vec<Shared<Host>>,
     pub(crate) network: Vec<Shared<Envelope>>,
@@ -229,6 +232,7 @@ impl World {
             histories: Shared::new((0..chunks).map(History::new).collect()),
             vouching: None,
             cloned: None,
+            has_least_standby_room: false,
             batching: false,
             calls_rolls: false,
             has_exact_stamps: false,
@@ -382,7 +386,7 @@ impl World {
                 return self.take_vouching_step(step);
             }
             Step::Rot(at, id) => self.hosts[at].rot(id),
-            Step::Shrink(at) => self.hosts[at].disk.shrink(),
+            Step::Shrink(at) => self.hosts[at].disk.shrink(0),
             Step::Replace(at) => return self.replace(at, false),
             Step::ReplaceDisk(at) => return self.replace(at, true),
             Step::Reinstate(at) => return self.reinstate(at),

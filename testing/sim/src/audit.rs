@@ -132,8 +132,11 @@ impl Simulation {
         self.read_everything()?;
         self.free_space()?;
         // The manager may meanwhile move a replica to a node that has no room for it.
+        let mut holders = self.holders();
         while let Err(violation) = self.demand_convergence() {
+            let has_moved = std::mem::replace(&mut holders, self.holders()) != holders;
             if !matches!(violation, Violation::Stuck { .. })
+                || !has_moved
                 || self.occupancy_after_repair().excess_bytes.is_empty()
             {
                 return Err(violation);

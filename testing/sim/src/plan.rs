@@ -9,7 +9,7 @@ use parvol_node::{Config, Ordering};
 use parvol_types::NodeId;
 use parvol_types::limits::{
     DEFAULT_CHUNK_BYTES, KIB, MAX_CHUNK_BYTES, MAX_REQUEST_BYTES, MAX_SNAPSHOTS, MIB, MIN_CHUNK_BYTES,
-    REPLICAS,
+    REPLICAS, space_for_entry,
 };
 use rand::{Rng as _, SeedableRng};
 
@@ -202,6 +202,7 @@ impl Plan {
         let reach_bytes = largest_bytes * one_of(rng, [3, 4, 6]) / 6 / replicas_per_node;
         self.workload.reach_bytes = reach_bytes.next_multiple_of(64 * KIB).min(MAX_REQUEST_BYTES / 2);
         self.workload.longest_bytes = one_of(rng, [320 * KIB, MIB, 4 * MIB]);
+        self.node.standby_bytes = space_for_entry(self.workload.longest_bytes);
         // The larger a chunk, the more metadata its trims can add.
         self.workload.chunk_bytes = one_of(rng, [MIN_CHUNK_BYTES, DEFAULT_CHUNK_BYTES, MAX_CHUNK_BYTES]);
         self.rounds = self.rounds.min(2);

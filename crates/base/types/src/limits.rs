@@ -176,6 +176,11 @@ pub const REPAIR_RANGES: usize = 256;
 pub const HEADROOM_DIVISOR: u64 = 32;
 /// The most headroom: space that writes leave free for elections, trims and repair.
 pub const HEADROOM_BYTES: u64 = 256 * MIB;
+/// What a node keeps so that a full replica can store a write that was in flight when another replica failed. It is
+/// the longest write, and as much as a replica applies between two checkpoints, which a restart makes undecided again.
+pub const STANDBY_BYTES: u64 = space_for_entry(MAX_REQUEST_BYTES + CHECKPOINT_BYTES).next_multiple_of(MIB);
+/// A store that is not this many times as large keeps none.
+pub const STANDBY_DIVISOR: u64 = 16;
 /// The largest reserve: space that writes leave free until the operator releases it.
 const RESERVE_BYTES: u64 = 16 * GIB;
 

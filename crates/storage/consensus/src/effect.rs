@@ -290,13 +290,19 @@ pub trait Links {
         Room::Yes
     }
 
-    /// Whether a node could store this much for the group, beside the
-    /// [`standby_bytes`](crate::Group::standby_bytes) of all other groups.
-    fn has_standby_room(&mut self, node: NodeId, bytes: u64) -> bool {
-        self.room(node, Demand::Headroom(bytes)) == Room::Yes
+    /// Whether another node keeps standby room for this group's debt and one more write, beside the
+    /// [`debts`](crate::Group::debts) of all other groups. After a refusal, the host polls the group again soon.
+    fn has_standby_room(&mut self, _node: NodeId, _debt_bytes: u64, _write_bytes: u64) -> bool {
+        true
     }
 
-    /// Whether another node's spare room is this large. Unlike [`room`](Self::room), this only asks:
+    /// Whether another node has so little standby room that a long write might have to wait for it.
+    fn is_standby_room_scarce(&self, _node: NodeId) -> bool {
+        false
+    }
+
+    /// Whether another node's spare room, less what it keeps for standing in, is this large.
+    /// Unlike [`room`](Self::room), this only asks:
     /// a node that has less is not taken to be full.
     fn has_spare_room(&mut self, node: NodeId, bytes: u64) -> bool {
         self.room(node, Demand::Headroom(bytes)) == Room::Yes

@@ -36,6 +36,7 @@ mod salvage;
 mod snapshots;
 mod space;
 mod stalled_peers;
+mod standby;
 mod succession;
 mod transfer;
 mod vouching;

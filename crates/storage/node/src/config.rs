@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use parvol_consensus::{Ordering, Settings};
-use parvol_types::limits::{DEFAULT_CHUNK_BYTES, MIB, REPLICA_METADATA_BYTES};
+use parvol_types::limits::{DEFAULT_CHUNK_BYTES, MIB, REPLICA_METADATA_BYTES, STANDBY_BYTES};
 use parvol_types::{BootId, NodeId, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +48,8 @@ pub struct Config {
     pub scrub_pause: Duration,
     /// How much of a checkpoint the store allows for each replica. Only the simulator changes it.
     pub replica_metadata_bytes: u64,
+    /// The room that it keeps for the longest write. Only tests with small stores and short writes change it.
+    pub standby_bytes: u64,
 }
 
 impl Config {
@@ -67,6 +69,7 @@ impl Config {
             scrub_bytes_per_second: 16 * MIB,
             scrub_pause: Duration::from_secs(3600),
             replica_metadata_bytes: REPLICA_METADATA_BYTES,
+            standby_bytes: STANDBY_BYTES,
         }
     }
 }

@@ -9,9 +9,9 @@ use parvol_io::Conn;
 use parvol_types::limits::{NODE_CONNECTIONS, SMALL_WRITE_BYTES, UNAUTHENTICATED_CALLERS};
 use parvol_types::request::RequestError;
 use parvol_types::timing::SILENCE;
-use parvol_types::version::Levels;
+use parvol_types::version::{Level, Levels};
 use parvol_types::{ClusterId, DiskId, Epoch, NodeId, ReplicaId, Term, Time, TrustId, VolumeId};
-use parvol_wire::{Caller, DiskIdentity, Frame, FrameError, Request, RequestBody, ResponseBody};
+use parvol_wire::{Caller, DiskIdentity, Frame, FrameError, Request, RequestBody, ResponseBody, Transport};
 
 use crate::access::{self, Quotas};
 use crate::context::{NodeContext, Turn};
@@ -20,7 +20,7 @@ use crate::health::Grade;
 use crate::replica::Client;
 use crate::replicas::Replicas;
 use crate::roll_call;
-use crate::{CreditGrant, Measurement, PeerMessage, Pong, Recognition};
+use crate::{CreditGrant, CreditRequest, Measurement, PeerMessage, Pong, Recognition};
 
 const HELLO_WITHIN: Duration = Duration::from_secs(10);
 /// A running gateway checks some chunk of its volume several times in this time, and the node reports twice.
@@ -387,7 +387,7 @@ fn from_peer(
             }
             context.peers.on_ping(conn, node, context.now);
             let grant = if context.peers.table.knows(node) && !is_old_copy {
-                context.space.grant(&context.store, node, claim, context.peers.table.count(), context.now)
+                grant_room(context, turn.net, (conn, node), claim)
             } else {
                 CreditGrant::default()
             };
@@ -425,6 +425,11 @@ fn from_peer(
                 turn.context.scheduler.on_slowdown(node, slowdown, turn.context.now);
             }
         }
+        PeerMessage::StandbyRequest(request) => {
+            if turn.context.peers.table.knows(node) && !is_old_copy {
+                turn.context.space.lender.on_request(node, request);
+            }
+        }
         PeerMessage::RecallCredit => turn.context.peers.table.ping_now(node, turn.context.now),
         PeerMessage::Prove => turn.context.peers.continuity.on_asked_to_prove(turn.net, conn),
         PeerMessage::Reopened(identity) => {
@@ -436,7 +441,11 @@ fn from_peer(
                 }
             }
         }
-        PeerMessage::Pong(_) | PeerMessage::Proved | PeerMessage::ChallengeReply(_) | PeerMessage::Echo => {
+        PeerMessage::Pong(_)
+        | PeerMessage::StandbyGrant(_)
+        | PeerMessage::Proved
+        | PeerMessage::ChallengeReply(_)
+        | PeerMessage::Echo => {
             return Err(FrameError::Malformed.into());
         }
         PeerMessage::Group { .. } if is_old_copy || !turn.context.peers.continuity.admits(conn) => {}
@@ -446,6 +455,24 @@ fn from_peer(
         }
     }
     Ok(())
+}
+
+/// Answers a ping's claim, and sends ahead of the pong what the caller needs to know of the standby room.
+fn grant_room(
+    context: &mut NodeContext,
+    net: &mut dyn Transport,
+    (conn, node): (Conn, NodeId),
+    claim: CreditRequest,
+) -> CreditGrant {
+    let grant = context.space.grant(&context.store, node, claim, context.peers.table.count(), context.now);
+    let standby = context.space.lend(&context.store, node, context.now);
+    let is_needed = standby.lent_bytes > 0
+        || standby.kept_bytes > grant.standby_bytes
+        || standby.kept_bytes > 0 && context.is_full();
+    if is_needed && context.store.level() >= Level::SECOND {
+        parvol_wire::send(net, conn, &PeerMessage::StandbyGrant(standby));
+    }
+    grant
 }
 
 fn from_client(

@@ -1,13 +1,17 @@
 //! What a group is told about other nodes and about disk space.
 
 use parvol_consensus::{Demand, Links, RollCall, Room};
-use parvol_types::limits::QUEUE_SHARE_BYTES;
+use parvol_types::limits::{EXTENT_BYTES, QUEUE_SHARE_BYTES, space_for_entry};
+use parvol_types::version::Level;
 use parvol_types::{ChunkId, NodeId};
 use parvol_wire::Transport;
 
 use crate::context::NodeContext;
 use crate::health::is_disk_slow;
 use crate::resync::CatchUp;
+
+/// Each chunk may have one write of this size in flight without a loan. The headroom allows for those.
+const SHORT_WRITE_BYTES: u64 = space_for_entry(EXTENT_BYTES);
 
 /// The node as one group sees it.
 pub(crate) struct GroupLinks<'a> {
@@ -82,7 +86,7 @@ impl Links for GroupLinks<'_> {
         let room = if node == config.id {
             space.room(store, demand, *now)
         } else {
-            peers.table.use_credit(node, *now, |credit| credit.room(demand)).unwrap_or(Room::No)
+            peers.table.use_credit(node, *now, |credit, _| credit.room(demand)).unwrap_or(Room::No)
         };
         if room == Room::Pending {
             scheduler.block(self.chunk);
@@ -90,15 +94,45 @@ impl Links for GroupLinks<'_> {
         room
     }
 
-    fn has_standby_room(&mut self, node: NodeId, bytes: u64) -> bool {
-        let bytes = bytes + self.context.reservations.standby_bytes_except(self.chunk);
-        self.context.peers.table.use_credit(node, self.context.now, |credit| credit.has_standby_room(bytes))
-            == Some(true)
+    fn has_standby_room(&mut self, node: NodeId, debt_bytes: u64, write_bytes: u64) -> bool {
+        let (chunk, is_up) = (self.chunk, self.is_up(node));
+        let can_ask = is_up && self.context.store.level() >= Level::SECOND;
+        let NodeContext { now, peers, reservations, scheduler, .. } = &mut *self.context;
+        reservations.forget_stalled_debts(*now);
+        let all_bytes = debt_bytes + reservations.debt_bytes_except(node, chunk);
+        let fits = peers.table.use_credit(node, *now, |credit, standby| {
+            if standby.fits_share(all_bytes + write_bytes)
+                || !is_up && standby.had_room_for(all_bytes + write_bytes)
+                || debt_bytes == 0 && write_bytes <= SHORT_WRITE_BYTES
+            {
+                true
+            } else if can_ask && standby.could_lend(credit.spare_bytes(), write_bytes, *now) {
+                standby.borrow(chunk, all_bytes, write_bytes, *now) && write_bytes <= credit.spare_bytes()
+            } else if !can_ask && write_bytes <= standby.kept_bytes() {
+                standby.borrow_unasked(chunk, all_bytes, write_bytes, *now)
+            } else {
+                // No wait would bring the room, and writes go on while two replicas have some (C11).
+                debt_bytes == 0
+            }
+        });
+        if fits == Some(false) {
+            scheduler.block(chunk);
+        }
+        fits != Some(false)
+    }
+
+    fn is_standby_room_scarce(&self, node: NodeId) -> bool {
+        // This group's debt may be of the longest write, and so may the next write.
+        let bytes = self.context.reservations.debt_bytes_except(node, self.chunk)
+            + 2 * self.context.config.standby_bytes;
+        self.is_full(node) || !self.context.peers.table.fits_standby_share(node, bytes)
     }
 
     fn has_spare_room(&mut self, node: NodeId, bytes: u64) -> bool {
-        self.context.peers.table.use_credit(node, self.context.now, |credit| credit.has_spare_room(bytes))
-            == Some(true)
+        let NodeContext { now, peers, .. } = &mut *self.context;
+        peers.table.use_credit(node, *now, |credit, standby| {
+            bytes <= credit.spare_bytes().saturating_sub(standby.kept_bytes())
+        }) == Some(true)
     }
 
     fn is_full(&self, node: NodeId) -> bool {
@@ -110,7 +144,7 @@ impl Links for GroupLinks<'_> {
     }
 
     fn take_room(&mut self, node: NodeId, demand: Demand) {
-        self.context.peers.table.use_credit(node, self.context.now, |credit| credit.spend(demand));
+        self.context.peers.table.use_credit(node, self.context.now, |credit, _| credit.spend(demand));
         self.context.reservations.note_reserved(self.chunk);
     }
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::HostId;
 
-/// The header of a frame between nodes. Only a `Pong`, a `Proved`, a `KeepAlive`, an `Echo` or the answer to a roll call goes back along the caller's connection.
+/// The header of a frame between nodes. Only a `Pong`, a `StandbyGrant`, a `Proved`, a `KeepAlive`, an `Echo` or the answer to a roll call goes back along the caller's connection.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "nearly every message is of the largest kind")]
 pub enum PeerMessage {
@@ -56,6 +56,10 @@ pub enum PeerMessage {
     ChallengeReply(u64),
     /// From the caller: does this connection still carry anything? From the other end: it does, or I am holding it back.
     KeepAlive,
+    /// Goes with the ping that follows it. From level 2.
+    StandbyRequest(StandbyRequest),
+    /// Goes with the pong that follows it. From level 2.
+    StandbyGrant(StandbyGrant),
 }
 
 /// The answer to a ping.
@@ -216,6 +220,24 @@ pub struct CreditGrant {
     pub headroom_bytes: u64,
     /// Whether it has lately refused anything for lack of room.
     pub is_full: bool,
+}
+
+/// What the leaders on one node need beyond their share of another node's standby room.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StandbyRequest {
+    /// The longest write that has lately exceeded the share.
+    pub wanted_bytes: u64,
+    /// Whether they use an earlier loan, or may until the answer arrives.
+    pub is_in_use: bool,
+}
+
+/// It replaces the last one, and a pong without one ends that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StandbyGrant {
+    /// How far the debts of the caller's leaders may exceed their share.
+    pub lent_bytes: u64,
+    /// The part of the spare room that is kept for lending.
+    pub kept_bytes: u64,
 }
 
 /// What one replica says to another.

@@ -29,7 +29,7 @@ use crate::replicas::Replicas;
 use crate::roll_call;
 use crate::saved::{self, SavedNode};
 use crate::schedule::{ReadPurpose, Scheduler, Scrub};
-use crate::space::{allowance, spare_bytes};
+use crate::space::{Space, allowance, spare_bytes};
 use crate::{Config, PeerMessage, StoreOptions};
 
 /// Why a node did not start.
@@ -128,7 +128,7 @@ impl Node {
                 peers: Peers::new(&config, found.trust, now),
                 health: NodeHealth::new(config.disk_timeout),
                 scheduler: Scheduler::new(config.id, config.copy_bytes_per_second, now),
-                space: Default::default(),
+                space: Space::new(config.standby_bytes),
                 reservations: Default::default(),
                 resync_slots: Default::default(),
                 meters: Meters::new(now),
@@ -298,6 +298,7 @@ impl Node {
         turn.net.flush();
         turn.context.store.keep_free(turn.context.space.write_floor_bytes(&turn.context.store));
         turn.context.store.flush(now);
+        turn.context.space.allocate(&mut turn.context.store);
         turn.context.health.disk.measure(turn.context.store.disk_stats(), now);
 
         self.announce_level();
@@ -400,7 +401,7 @@ impl Node {
 
         let NodeContext { space, store, peers, now, .. } = &mut self.context;
         // Doing this only when a peer goes down would miss a ping of its own that arrives later.
-        space.forget_where(|peer| !peers.table.is_up(peer));
+        space.forget_where(|peer| !peers.table.is_up(peer), *now);
         for peer in space.overpromised(store, peers.table.count(), *now) {
             peers.send(net, *now, peer, Channel::Control, &PeerMessage::RecallCredit, &Payload::EMPTY);
         }

@@ -34,7 +34,7 @@ use self::supplies::Supplies;
 pub(crate) use self::table::PeerTable;
 use crate::continuity::{Continuity, Cookies};
 use crate::health::{PeerChange, RoundTrips};
-use crate::space::Credit;
+use crate::space::{Credit, Totals};
 use crate::{Config, GroupMessage, HostId, Measurement, PeerMessage, Pong, Recognition};
 
 /// How many peers are pinged at once to prove a new connection. One answer is enough.
@@ -374,6 +374,7 @@ impl Peers {
                     self.roll_call_answers.push((from, answer))
                 }
                 (Ok(PeerMessage::KeepAlive), Some(peer)) => peer.channels.on_keep_alive(conn),
+                (Ok(PeerMessage::StandbyGrant(grant)), Some(peer)) => peer.standby.on_grant(grant),
                 (Ok(PeerMessage::Proved), _) => self.continuity.on_proved_by_peer(conn),
                 (Ok(PeerMessage::Pong(pong)), Some(_)) if pong.node == from => {
                     let unnamed = pong.unnamed.filter(|_| pong.recognition != Recognition::Superseded);
@@ -450,7 +451,7 @@ impl Peers {
         net: &mut dyn Transport,
         now: Time,
         measure: Option<Measurement>,
-        reservations: impl FnOnce() -> BTreeMap<NodeId, u64>,
+        reservations: impl FnOnce() -> BTreeMap<NodeId, Totals>,
         fresh_seed: &dyn Fn() -> u64,
     ) {
         self.ping_for_proof(now);
@@ -478,7 +479,7 @@ impl Peers {
                     net,
                     now,
                     node,
-                    reservations.get(&node).copied().unwrap_or(0),
+                    reservations.get(&node).copied().unwrap_or_default(),
                     measure,
                     fresh_seed,
                 ),
@@ -537,7 +538,7 @@ impl Peers {
         net: &mut dyn Transport,
         now: Time,
         node: NodeId,
-        reserved_bytes: u64,
+        Totals { reserved_bytes, debt_bytes }: Totals,
         measure: Option<Measurement>,
         fresh_seed: &dyn Fn() -> u64,
     ) {
@@ -549,6 +550,9 @@ impl Peers {
             // Whoever is asked to measure pings back on every beat.
             let measure = measure.filter(|_| peer.pings.is_neighbour || peer.pings.is_watched(now));
             let is_new = self.continuity.newness() != Newness::None;
+            if let Some(request) = peer.standby.request(debt_bytes) {
+                parvol_wire::send(net, conn, &PeerMessage::StandbyRequest(request));
+            }
             parvol_wire::send(net, conn, &PeerMessage::Ping { claim, cookie, is_new, measure });
             peer.on_ping_sent(now);
             self.probes.on_ping_sent(node, peer.health.is_reachable(), now);

@@ -138,7 +138,7 @@ impl Replica {
     /// Gives back what it holds of the node's shared state.
     fn release(&mut self, context: &mut NodeContext, abandoned: &mut Vec<Client>) {
         self.unconfirmed.discard(context, |_| true);
-        context.reservations.set_standby_bytes(self.chunk, 0);
+        context.reservations.set_debts(self.chunk, Vec::new(), self.group.applied().prefix(), context.now);
         context.health.set_needs_stalled_peers(self.chunk, false);
         self.resync_sender.stop(context);
         std::mem::take(&mut self.requests).abandon(context, abandoned);
@@ -220,6 +220,7 @@ impl Replica {
                 break;
             }
         }
+        self.note_debts(turn.context);
         self.fresh.clear();
         if has_timed_out {
             self.recheck.start(turn.context, self.info(), &self.group);

@@ -305,6 +305,26 @@ impl<D: Disk> Store<D> {
         self.paging.kept_free_bytes = bytes;
     }
 
+    /// Makes the file grow ahead of need, so that it has this much room even if its file system fills.
+    pub fn keep_allocated(&mut self, bytes: u64) {
+        self.growth.kept = bytes.div_ceil(BLOCK_BYTES);
+    }
+
+    /// The part of [`Store::room_bytes`] that the file has already.
+    pub fn allocated_room_bytes(&self) -> u64 {
+        self.room_blocks() * BLOCK_BYTES
+    }
+
+    /// The part of [`Store::capacity_bytes`] that the file has already.
+    pub fn allocated_bytes(&self) -> u64 {
+        self.space.total() * BLOCK_BYTES
+    }
+
+    /// The configured size of a new file.
+    pub fn initial_bytes(&self) -> u64 {
+        self.growth.initial * BLOCK_BYTES
+    }
+
     /// Whether one more chunk's state fits although payloads may not. It uses the first quarter of the
     /// journal's reserve.
     pub fn has_room_for_state(&self) -> bool {

@@ -13,6 +13,9 @@ impl World {
     /// Tells a host how much room every disk has, less what its own group has reserved there. Other
     /// leaders, copies and [`Step::Shrink`] may still take that room before an entry arrives.
     pub(super) fn tell_rooms(&mut self, at: HostId) {
+        if let Some(process) = &mut self.hosts[at].process {
+            process.links.has_least_standby_room = self.has_least_standby_room;
+        }
         if !self.setup.is_short_of_space() {
             return;
         }
@@ -105,7 +108,8 @@ impl World {
     /// The first thing that is missing although it needs no room on a host of finite capacity.
     fn owed_while_full(&self) -> Option<String> {
         let is_finite = |&at: &usize| self.hosts[at].disk.capacity.is_some();
-        let may_stall = |chunk| self.hosts_of(chunk).into_iter().filter(is_finite).count() > REPLICAS / 2;
+        let is_full = |&at: &usize| self.hosts[at].disk.room() <= HEADROOM;
+        let may_stall = |chunk| self.hosts_of(chunk).into_iter().filter(is_full).count() > REPLICAS / 2;
         if !(0..self.setup.chunks).any(may_stall) && self.unserved().is_some() {
             return self.unserved();
         }

@@ -27,6 +27,8 @@ impl World {
             match self.serve_while_full() {
                 // A limit of C11 costs time, and never data.
                 Err(stall) if stall.promise == Promise::Live && self.is_at_a_limit() => {
+                    // A limit is a wait, and never an endless exchange of packets.
+                    self.drain()?;
                     self.sights.note(crate::Sight::Limit, true);
                     self.give_room_and_trust()?;
                 }
@@ -68,7 +70,7 @@ impl World {
         (0..self.hosts.len()).try_for_each(|at| self.trust_if_current(at))
     }
 
-    fn trust_if_current(&mut self, at: HostId) -> Result<(), Violation> {
+    pub(super) fn trust_if_current(&mut self, at: HostId) -> Result<(), Violation> {
         if self.hosts[at].forgetful {
             return Ok(());
         }

@@ -16,6 +16,7 @@ mod removal;
 mod restores;
 mod roll_calls;
 mod stalled_peers;
+mod standby;
 mod two_copies;
 
 use parvol_consensus::{Ack, Body, Ordering, Settings, Stage};

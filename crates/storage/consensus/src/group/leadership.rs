@@ -213,6 +213,7 @@ impl Group {
         self.advance_transfer();
         self.reset_diverged_followers(links);
         self.reserve_room(links);
+        self.announce_commits_that_end_a_debt(links);
         self.replicate(links);
         self.advance_readmission();
         self.advance_rounds(links);

@@ -75,7 +75,7 @@ impl Progress {
     }
 
     /// The entries that it lacks after a slot and within its window, and the room that each needs.
-    fn lacks<'a>(
+    pub(super) fn lacks<'a>(
         &'a self,
         log: &'a Log,
         after: Index,
@@ -155,7 +155,7 @@ impl Progress {
         let (last, all_bytes) = self.unreserved(log, through, window);
         let bytes = all_bytes - trims.map(Demand::bytes).sum::<u64>();
         let room = if bytes == 0 { Room::Yes } else { links.room(self.id.node, Demand::Headroom(bytes)) };
-        if room == Room::Yes && bytes > 0 && !links.has_spare_room(self.id.node, times * bytes) {
+        if room == Room::Yes && bytes > 0 && times > 1 && !links.has_spare_room(self.id.node, times * bytes) {
             // One that only waits for credit has room for these entries outside its headroom.
             return if self.is_short_of_room() { Room::No } else { Room::Pending };
         }
@@ -207,9 +207,10 @@ impl Group {
         }
         if own == Room::Yes && is_majority {
             let is_write = matches!(demand, Demand::Write(_));
+            let mut unable = leader.voters().filter(|peer| !able.contains(&peer.id));
             let must_wait = is_write
-                && leader.voters().filter(|peer| !able.contains(&peer.id)).any(|peer| {
-                    self.must_wait_for(peer, demand, links) || self.would_strand(leader, peer, demand, links)
+                && unable.any(|peer| {
+                    self.awaits_room_on(peer, links) || !self.could_stand_in(leader, peer, demand, links)
                 });
             return if must_wait { Err(RequestError::Busy) } else { Ok(()) };
         }
@@ -224,31 +225,15 @@ impl Group {
         Err(RequestError::Busy)
     }
 
-    /// Whether a write that a majority has room for waits all the same, because this voter has none.
-    fn must_wait_for(&self, peer: &Progress, write: Demand, links: &mut impl Links) -> bool {
-        if !peer.is_short_of_room() || !peer.heard || !links.is_up(peer.id.node) {
-            return false;
-        }
-        // Room often comes back as soon as the follower has released its log.
-        if !peer.resyncing && peer.log_only_after.is_none() && !peer.has_stayed_full(self.settings.timeout) {
-            return true;
-        }
-        // If another voter fails, this one must store the writes in flight before anything can follow.
-        let bytes = self.unapplied_bytes();
-        bytes > 0 && !links.has_standby_room(peer.id.node, bytes + write.bytes())
-    }
-
-    /// Whether a write that this voter has no room reserved for would leave it unable to stand in for another.
-    /// It must be able either to store all that it lacks, or to have its copy cut short. That is possible only
-    /// once the others have synced all that it holds, which takes them a moment.
-    fn would_strand(&self, leader: &Leader, peer: &Progress, write: Demand, links: &mut impl Links) -> bool {
-        let lacking_bytes =
-            || peer.unreserved(&self.log, leader.last, self.settings.window).1 + write.bytes();
-        peer.counts()
-            && peer.log_only_after.is_none()
-            && peer.is_within_log(self.log.base, links)
-            && self.held_twice_through(peer.id) < peer.stored.last().max(peer.reserved)
-            && !links.has_spare_room(peer.id.node, lacking_bytes())
+    /// Whether writes still wait for a follower that has just become full. Room often comes back as soon as it has
+    /// released its log.
+    fn awaits_room_on(&self, peer: &Progress, links: &impl Links) -> bool {
+        peer.is_full
+            && peer.heard
+            && links.is_up(peer.id.node)
+            && !(peer.resyncing
+                || peer.log_only_after.is_some()
+                || peer.has_stayed_full(self.settings.timeout))
     }
 
     /// Whether a voter has no room yet for some entry, and is still expected to get it from the log.
@@ -260,14 +245,6 @@ impl Group {
                 && !(peer.resyncing || peer.has_stayed_full(self.settings.timeout))
                 && peer.unreserved(&self.log, leader.last, self.settings.window).1 > 0
         })
-    }
-
-    /// The room that a full voter would need for this leader's entries in flight if another voter failed.
-    pub fn standby_bytes(&self) -> u64 {
-        match &self.role {
-            Role::Leader(leader) if leader.voters().any(Progress::is_short_of_room) => self.unapplied_bytes(),
-            _ => 0,
-        }
     }
 
     /// Extends each follower's reservation, and notes which followers are full.

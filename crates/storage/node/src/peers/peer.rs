@@ -12,7 +12,7 @@ use super::channels::{Channel, PeerChannels};
 use super::dialer::Dialer;
 use super::pings::PingSchedule;
 use crate::health::{PeerChange, PeerHealth, RoundTrips};
-use crate::space::Credit;
+use crate::space::{Borrower, Credit};
 use crate::{HostId, Pong, Recognition};
 
 pub(super) struct Peer {
@@ -22,6 +22,7 @@ pub(super) struct Peer {
     pub pings: PingSchedule,
     pub health: PeerHealth,
     pub credit: Credit,
+    pub standby: Borrower,
     /// The last two, each from when its ping was due.
     round_trips: [Duration; 2],
     /// As of its last pong.
@@ -49,6 +50,7 @@ impl Peer {
             pings: PingSchedule::new(now),
             health: PeerHealth::new(node),
             credit: Credit::default(),
+            standby: Borrower::default(),
             round_trips: Default::default(),
             boot: None,
             is_local: false,
@@ -112,11 +114,13 @@ impl Peer {
         self.health.has_mute_connection =
             now < self.next_keep_alives + OVERDUE && self.channels.is_any_mute(now);
         self.credit.on_grant(pong.grant);
+        self.standby.on_pong(pong.grant);
         if let Some(recognition) = self.recognition(pong) {
             self.has_stored_trust_id = recognition == Recognition::Stored;
         }
         let is_stalled = pong.condition.stalled_for.is_some() || self.health.is_stalled();
-        self.pings.on_pong(is_stalled || self.credit.is_unsettled() || !self.has_stored_trust_id, now);
+        let is_unsettled = self.credit.is_unsettled() || self.standby.is_unsettled();
+        self.pings.on_pong(is_stalled || is_unsettled || !self.has_stored_trust_id, now);
         // A proof comes just as a new socket fills, which says nothing of whether its bytes get through.
         let has_moving_queue =
             !std::mem::take(&mut self.is_asked_for_proof) && self.channels.has_moving_queue(net);

@@ -10,7 +10,7 @@ use parvol_types::{BootId, NodeId, Time};
 
 use super::peer::Peer;
 use crate::health::{PeerChange, PeerHealth};
-use crate::space::Credit;
+use crate::space::{Borrower, Credit};
 
 /// How many peers a node measures its links against, beside those that are busy anyway.
 const REFERENCE_PEERS: usize = 3;
@@ -241,16 +241,16 @@ impl PeerTable {
         self.peers.get(&node).is_some_and(|peer| peer.credit.is_peer_full())
     }
 
-    /// Lets `action` use a peer's credit, and pings the peer if more is then needed.
+    /// Lets `action` use a peer's credit and standby room, and pings the peer if more is then needed.
     pub fn use_credit<T>(
         &mut self,
         node: NodeId,
         now: Time,
-        action: impl FnOnce(&mut Credit) -> T,
+        action: impl FnOnce(&mut Credit, &mut Borrower) -> T,
     ) -> Option<T> {
-        let credit = &mut self.peers.get_mut(&node)?.credit;
-        let result = action(credit);
-        if credit.is_urgent() {
+        let Peer { credit, standby, .. } = self.peers.get_mut(&node)?;
+        let result = action(credit, standby);
+        if credit.is_urgent() || standby.is_urgent() {
             self.ping_now(node, now);
         }
         Some(result)
@@ -261,6 +261,11 @@ impl PeerTable {
         if self.peers.get_mut(&node).is_some_and(|peer| peer.pings.hurry(now)) {
             self.next_due = Some(now);
         }
+    }
+
+    /// Whether debts of this much need no loan from a peer.
+    pub fn fits_standby_share(&self, node: NodeId, debt_bytes: u64) -> bool {
+        self.peers.get(&node).is_none_or(|peer| peer.standby.fits_share(debt_bytes))
     }
 
     /// The room that a peer keeps from writes, as of its last grant.

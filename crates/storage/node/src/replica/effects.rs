@@ -18,14 +18,19 @@ impl Replica {
         let catch_up = Some(self.resync_sender.catch_up());
         let fresh_bytes = self.fresh.iter().map(|(_, payload)| payload.len() as u64).sum();
         self.group.poll(&mut GroupLinks { catch_up, fresh_bytes, ..turn.links(self.chunk) }, &mut effects);
-        self.note_standby_bytes(turn.context);
+        self.note_debts(turn.context);
         self.unconfirmed.write_confirmed(turn.context, self.chunk, &self.group);
         effects.drain(..).for_each(|effect| self.carry_out_own(turn, effect, &Payload::EMPTY));
         turn.context.effects = effects;
     }
 
-    pub(super) fn note_standby_bytes(&self, context: &mut NodeContext) {
-        context.reservations.set_standby_bytes(self.chunk, self.group.standby_bytes());
+    pub(super) fn note_debts(&self, context: &mut NodeContext) {
+        context.reservations.set_debts(
+            self.chunk,
+            self.group.debts().collect(),
+            self.group.applied().prefix(),
+            context.now,
+        );
     }
 
     /// Carries out the effects of the event that brought `payload`, while the store has room for it.

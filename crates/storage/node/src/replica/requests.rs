@@ -349,7 +349,7 @@ impl Replica {
             &Action::Command(command.seq, command.op, command.fingerprint),
         )?;
         let admission = self.group.submit(command, &mut turn.links(self.chunk))?;
-        self.note_standby_bytes(turn.context);
+        self.note_debts(turn.context);
         if let Admission::Appended(id) = admission {
             client.ticks = Some(self.requests.recent.note_command(turn.context.now, command).count);
             self.resync_sender.note_admitted(turn.context.now, id.index, command.op, payload);

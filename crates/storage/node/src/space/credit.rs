@@ -39,14 +39,9 @@ impl Credit {
         }
     }
 
-    /// Whether this node's share of the peer's spare room is this large.
-    pub fn has_standby_room(&self, bytes: u64) -> bool {
-        bytes <= self.left.standby_bytes.min(self.left.spare_bytes)
-    }
-
     /// Unlike [`room`](Self::room), this tells the peer nothing.
-    pub fn has_spare_room(&self, bytes: u64) -> bool {
-        bytes <= self.left.spare_bytes
+    pub fn spare_bytes(&self) -> u64 {
+        self.left.spare_bytes
     }
 
     pub fn spend(&mut self, demand: Demand) {

@@ -115,6 +115,7 @@ pub struct Cluster {
     pub has_manager: bool,
     /// Whether a gateway that has attached reaches that manager, without which it cannot vouch.
     pub gateway_has_manager: bool,
+    pub is_reserve_released: bool,
     level: Level,
     /// The snapshots that the manager wants gone.
     pub deleted_snapshots: Vec<SnapshotId>,
@@ -229,6 +230,7 @@ impl Cluster {
             config,
             has_manager: true,
             gateway_has_manager: true,
+            is_reserve_released: false,
             level: Level::OLDEST,
             vouched_successor: None,
             deleted_snapshots: Vec::new(),

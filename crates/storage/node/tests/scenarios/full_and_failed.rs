@@ -68,16 +68,23 @@ fn the_leader_dies_amid_writes_beside_a_full_follower() {
     cluster.read_back();
 }
 
+/// More than the headroom of a store that is too small to keep standby room. The commit of a write that makes a
+/// checkpoint would be announced at once.
+const UNDECIDED_BYTES: u64 = 3 * MIB / 2;
+
 /// The new leader cannot tell whether the write was acknowledged, and may not answer for it alone (C1).
 #[test]
 fn an_undecided_write_that_the_full_follower_cannot_store_stalls_the_chunk_until_a_node_returns() {
     let mut cluster = with_a_full_follower(1);
-    answers(&mut cluster, write(44, 2 * MIB), "the write");
+    answers(&mut cluster, write(44, UNDECIDED_BYTES), "the write");
     cluster.kill(0);
-    cluster.submit(Request::Read(Range::new(44 * MIB, 2 * MIB)));
+    cluster.submit(Request::Read(Range::new(44 * MIB, UNDECIDED_BYTES)));
     assert_eq!(cluster.reply_within(10 * SECOND), None);
     cluster.boot(0);
-    assert_eq!(cluster.reply_within(10 * SECOND), Some(Reply::Data(vec![1; 2 * MIB as usize].into())));
+    assert_eq!(
+        cluster.reply_within(10 * SECOND),
+        Some(Reply::Data(vec![1; UNDECIDED_BYTES as usize].into()))
+    );
 }
 
 /// Bug 88: C11 promises reads whichever replicas are full. This one overlaps no write in flight.
@@ -85,7 +92,7 @@ fn an_undecided_write_that_the_full_follower_cannot_store_stalls_the_chunk_until
 #[should_panic(expected = "a read of other blocks got no answer")]
 fn known_issue_reads_stall_while_a_full_follower_lacks_the_headroom_for_an_undecided_write() {
     let mut cluster = with_a_full_follower(1);
-    answers(&mut cluster, write(44, 2 * MIB), "the write");
+    answers(&mut cluster, write(44, UNDECIDED_BYTES), "the write");
     cluster.kill(0);
     answers(&mut cluster, Request::Read(Range::new(0, PAGE)), "a read of other blocks");
 }

@@ -83,6 +83,18 @@ fn a_leader_that_commits_nothing_gives_way_although_a_voter_needs_a_copy() {
     assert!(stall < 15 * SECOND, "a client waited {stall:?}");
 }
 
+/// Bug 1401. The same, but the first write comes a moment later.
+#[test]
+#[should_panic(expected = "a client waited 30s")]
+fn known_issue_a_leader_that_commits_nothing_is_elected_again_beside_an_untrusted_voter() {
+    let mut cluster = with_a_voter_behind(1);
+    cut_longest_messages_to_peers(&cluster);
+    cluster.boot(2);
+    cluster.run_within(SECOND / 1000, |_| false);
+    let stall = Load::new([Client::writer(0, MIB).every(SECOND)]).run(&mut cluster, 30 * SECOND);
+    assert!(stall < 15 * SECOND, "a client waited {stall:?}");
+}
+
 /// Each has long made do with that leader, for want of a majority without it.
 #[test]
 fn followers_replace_a_hung_leader_as_soon_as_they_reach_each_other() {

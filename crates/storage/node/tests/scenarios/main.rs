@@ -35,6 +35,7 @@ mod snapshots;
 mod space;
 mod split_votes;
 mod stalls;
+mod standby;
 mod untrusted_and_full;
 mod vouches;
 

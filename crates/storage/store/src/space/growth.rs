@@ -41,7 +41,9 @@ enum Step {
 
 pub struct Growth {
     capacity: u64,
-    least_room: u64,
+    pub initial: u64,
+    /// Room that the file is to have beside its margin.
+    pub kept: u64,
     /// The largest payload refused since the last turn, and lately.
     just_refused: Cell<u64>,
     lately_refused: Option<(u64, Time)>,
@@ -65,7 +67,8 @@ impl Growth {
     pub fn new(capacity: u64, initial: u64) -> Self {
         Self {
             capacity,
-            least_room: initial / 2,
+            initial,
+            kept: 0,
             just_refused: Cell::new(0),
             lately_refused: None,
             in_flight: None,
@@ -137,8 +140,11 @@ impl Growth {
             self.measure_at = now + REST;
         }
         let resting = self.starved && now - self.asked_at < REST;
-        let shortfall =
-            if resting { 0 } else { self.shortfall(free, room, wanted, space, &device.disk, now) };
+        let shortfall = if resting {
+            0
+        } else {
+            self.shortfall(free, room, wanted + self.kept, space, &device.disk, now)
+        };
         if shortfall > 0 {
             self.asked_at = now;
             self.grow(shortfall, space, device, now);
@@ -171,7 +177,7 @@ impl Growth {
         if total >= self.capacity {
             return 0;
         }
-        let margin = self.least_room + used / 4;
+        let margin = self.initial / 2 + used / 4;
         if room < wanted + margin / 2 {
             return wanted + margin - room;
         }

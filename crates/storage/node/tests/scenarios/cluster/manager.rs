@@ -189,7 +189,7 @@ impl Cluster {
             peers: volume.nodes.clone(),
             trusted: machine.trusted,
             trusted_at: machine.trusted_at,
-            reserve_released: false,
+            reserve_released: self.is_reserve_released,
             revoked: Vec::new(),
             keep_peers: false,
             is_first: machine.is_new,
