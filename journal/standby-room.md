@@ -91,6 +91,7 @@ An independent tester then found these regressions on real processes. None lost 
 | A node that had filled under 0.2.0 had no share to give, so every write queued for the loan. | The shares come to at least an eighth of the headroom, and each chunk may have one write of 16 KiB in flight. | 100 writes/s | about 900, in a debug build on a busy machine |
 | Beside a dead node with room, short writes starved those of 32 MiB, and snapshots failed for it. | Debts may take half of the room that a dead node had. A long write keeps its place for a second, and a roomy node gives twice the credit that was asked for. These were not measured apart. | up to 9 s | 1.5 s; 1.1 s without standby room |
 | A chunk behind a hung disk kept its debt, and stopped other volumes. | A debt counts for 2 s after its group last applied anything. | no write in 40 s | all write |
+| With no fault, long writes were refused while young files grew, and snapshots failed for it. | A leader holds a write for up to 2 s while it waits for credit, growth or a loan. | 3 of 10 snapshots | 0 of 7, in one run |
 | On nodes of 1 GiB that had filled under 0.2.0, releasing the reserve gave no room. | At level 1 that releases the standby room too. At level 2 it remains, and the changelog has the step. | 0 MiB | 32 MiB |
 
 ## Cost

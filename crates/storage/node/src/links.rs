@@ -89,6 +89,7 @@ impl Links for GroupLinks<'_> {
             peers.table.use_credit(node, *now, |credit, _| credit.room(demand)).unwrap_or(Room::No)
         };
         if room == Room::Pending {
+            space.has_deferred_write = true;
             scheduler.block(self.chunk);
         }
         room
@@ -97,7 +98,7 @@ impl Links for GroupLinks<'_> {
     fn has_standby_room(&mut self, node: NodeId, debt_bytes: u64, write_bytes: u64) -> bool {
         let (chunk, is_up) = (self.chunk, self.is_up(node));
         let can_ask = is_up && self.context.store.level() >= Level::SECOND;
-        let NodeContext { now, peers, reservations, scheduler, .. } = &mut *self.context;
+        let NodeContext { now, peers, reservations, scheduler, space, .. } = &mut *self.context;
         reservations.forget_stalled_debts(*now);
         let all_bytes = debt_bytes + reservations.debt_bytes_except(node, chunk);
         let fits = peers.table.use_credit(node, *now, |credit, standby| {
@@ -116,6 +117,7 @@ impl Links for GroupLinks<'_> {
             }
         });
         if fits == Some(false) {
+            space.has_deferred_write = true;
             scheduler.block(chunk);
         }
         fits != Some(false)

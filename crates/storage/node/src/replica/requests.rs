@@ -11,7 +11,7 @@ use parvol_types::limits::{
     MAX_REQUEST_BYTES, READER_HELD_BYTES, READER_REQUESTS, REPLICA_REQUESTS, REPLICAS,
 };
 use parvol_types::request::{Command, Op, Outcome, RequestError};
-use parvol_types::timing::{Backoff, OVERDUE, RETRANSMIT, SILENCE, STUCK};
+use parvol_types::timing::{Backoff, HANG_UP, OVERDUE, RETRANSMIT, SILENCE, STUCK};
 use parvol_types::vouch::{Identity, era};
 use parvol_types::{Epoch, Incarnation, IndexSet, NodeId, Seq, Time};
 use parvol_wire::{Payload, RequestBody, ResponseBody};
@@ -97,6 +97,7 @@ impl Replica {
         {
             return client.answer(turn, Err(refusal));
         }
+        turn.context.space.has_deferred_write = false;
         let mut overlay = None;
         let users_read = request.users_read();
         let may_serve = match ask {
@@ -167,6 +168,9 @@ impl Replica {
             Err(RequestError::Busy)
                 if matches!(ask, RequestBody::Command(_)) && self.resync_sender.throttle().is_holding() =>
             {
+                self.requests.parked.hold_or_refuse(turn, request)
+            }
+            Err(RequestError::Busy) if is_room_coming(turn.context, &request) => {
                 self.requests.parked.hold_or_refuse(turn, request)
             }
             Err(RequestError::Busy) => self.requests.parked.park_or_refuse(turn, request, RequestError::Busy),
@@ -411,6 +415,14 @@ impl Replica {
         }
         self.requests.admitted.insert(asked, (client, admission == Admission::Pending));
     }
+}
+
+/// Whether a write only waits for room that is on its way. After a refusal, its gateway would take the chunk for full.
+fn is_room_coming(context: &NodeContext, request: &Request) -> bool {
+    context.space.has_deferred_write
+        && context.space.has_standby_room(&context.store)
+        && !request.payload.is_empty()
+        && context.now < request.client.asked_at + HANG_UP
 }
 
 impl Requests {

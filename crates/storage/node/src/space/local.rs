@@ -70,6 +70,8 @@ pub(crate) struct Space {
     /// The sum of the promises.
     promised_bytes: u64,
     full_until: Time,
+    /// Whether a write has just had to wait for credit, for the file to grow, or for its turn at a loan.
+    pub has_deferred_write: bool,
     /// Until then credit is given only on request, because unused credit has kept something waiting.
     contended_until: Time,
 }
@@ -143,7 +145,8 @@ impl Space {
         }
     }
 
-    fn has_standby_room(&self, store: &Store) -> bool {
+    /// Whether the file holds the standby room.
+    pub fn has_standby_room(&self, store: &Store) -> bool {
         self.standby_of(store.allocated_bytes()) > 0
     }
 
