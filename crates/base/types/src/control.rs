@@ -269,7 +269,7 @@ pub struct Inventory {
     pub report: NodeReport,
     /// The last [`NodeSpec::record`].
     pub record: Vec<u8>,
-    /// The last [`NodeSpec::peers`].
+    /// The last [`NodeSpec::peers`], and the node itself at the address where it applied them. 0.2.0 leaves that out.
     pub peers: Vec<NodeAddress>,
     /// The last [`NodeSpec::revoked`].
     pub revoked: Vec<CredentialId>,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use parvol_consensus::HardState;
 use parvol_types::access::CredentialId;
-use parvol_types::control::{Assignment, Inventory, Newness, NodeReport, NodeSpec};
+use parvol_types::control::{Assignment, Inventory, Newness, NodeAddress, NodeReport, NodeSpec};
 use parvol_types::limits::{MAX_ASSIGNED_MEMBERS, MAX_CHUNK_BYTES, MAX_RECORD_BYTES, MAX_REVOCATIONS};
 use parvol_types::set_back::{Cookie, Testimony};
 use parvol_types::version::{LaterLevel, Program};
@@ -219,8 +219,10 @@ impl Node {
 
     /// What the node holds of the metadata.
     pub fn inventory(&self) -> Inventory {
-        let (record, peers) =
+        let (record, mut peers) =
             self.saved.as_ref().map(|saved| (saved.record.clone(), saved.peers.clone())).unwrap_or_default();
+        let own = |saved: &SavedNode| Some(NodeAddress { node: saved.id, address: saved.registered_as.0? });
+        peers.extend(self.saved.as_ref().and_then(own));
         let replicas = self.replicas.iter().map(Replica::inventory).collect();
         Inventory { report: self.report(), record, peers, revoked: self.revoked().into(), replicas }
     }

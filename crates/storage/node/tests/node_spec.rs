@@ -70,3 +70,24 @@ fn a_node_keeps_the_peers_that_its_node_spec_leave_out_only_if_told_to() {
         assert_eq!(node.inventory().peers, expected.into_iter().map(peer).collect::<Vec<_>>());
     }
 }
+
+/// Bug 1540.
+#[test]
+fn an_inventory_names_the_address_at_which_the_last_node_spec_was_applied() {
+    let world = World::new(1);
+    let drive = world.drive(DriveConfig::default());
+    let own = |host| NodeAddress { node: NodeId(1), address: ([10, 0, 0, host], 1).into() };
+    let open = |host| {
+        let options = StoreOptions { initial_bytes: 8 * MIB, ..StoreOptions::new(64 * MIB, u64::from(host)) };
+        let config =
+            Config { address: Some(own(host).address), ..Config::new(NodeId(1), Ordering::Parallel) };
+        Node::open(config, drive.open(), options, world.now()).unwrap()
+    };
+    let mut node = open(1);
+    reconcile(&mut node, (7, 1), (0, 0)).unwrap();
+    node.stop().unwrap();
+    let mut node = open(2);
+    assert_eq!(node.inventory().peers, [own(1)]);
+    reconcile(&mut node, (7, 2), (0, 0)).unwrap();
+    assert_eq!(node.inventory().peers, [own(2)]);
+}

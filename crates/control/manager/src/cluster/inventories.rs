@@ -10,6 +10,7 @@ use parvol_types::{ChunkId, Time, VolumeId};
 
 use super::records::ChunkCopy;
 use super::recovery::lacks_only_an_unmade_replica;
+use super::registrations::{Registration, stored_address};
 use super::{Change, ChunkRecord, Cluster};
 
 impl Cluster {
@@ -24,9 +25,15 @@ impl Cluster {
     }
 
     /// Takes in an inventory whose changes have been applied.
-    pub fn hear_inventory(&mut self, now: Time, Inventory { report, .. }: &Inventory) {
+    pub fn hear_inventory(&mut self, now: Time, inventory: &Inventory) {
+        let report = &inventory.report;
         if self.check_metadata(now).is_ok() && self.nodes.contains_key(&report.node) {
             self.staleness.compared.insert(report.node, (report.disk, report.version));
+            self.nodes[&report.node].registration = Some(Registration {
+                trust: report.trust,
+                address: stored_address(inventory, report.node),
+                holds_unknown_volume: report.replicas.iter().any(|it| self.is_unknown(it.chunk.volume)),
+            });
         }
     }
 
@@ -34,7 +41,8 @@ impl Cluster {
     pub(super) fn awaits_inventory(&self, report: &NodeReport) -> bool {
         self.staleness.outdated.is_none()
             && self.timelines.precedes_recovery(report.version)
-            && self.staleness.compared.get(&report.node) != Some(&(report.disk, report.version))
+            && (self.staleness.compared.get(&report.node) != Some(&(report.disk, report.version))
+                || self.nodes.get(&report.node).is_some_and(|node| node.awaits_registration(report)))
     }
 
     /// Whether a recovery that heard this node would find something that the metadata lacks.

@@ -35,6 +35,7 @@ mod readers;
 mod recent;
 mod records;
 mod recovery;
+mod registrations;
 mod removals;
 mod repair;
 mod replicas;

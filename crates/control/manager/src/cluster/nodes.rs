@@ -13,10 +13,13 @@ use parvol_types::trust::OperatorsWord;
 use parvol_types::{ChunkId, DiskId, Incarnation, NodeId, ServerId, Time, TrustId};
 
 use super::claims::Claims;
+use super::recovery::NO_TRUST;
+use super::registrations::Registration;
 use super::replicas::{ReplicaKey, ReportedReplicas};
 use super::reserve::needs_reserve;
 use super::space::Space;
 use super::stuck::StuckMembers;
+use super::unproved_moves::UnprovedMove;
 use super::{Change, Cluster, NodeRecord, Topic};
 
 /// A node that is silent for this long is down. That only stops it being given new replicas.
@@ -54,6 +57,8 @@ pub(super) struct Node {
     pub foreign_at: Option<Time>,
     /// The trust id of a process that must wait at a new address, and when it last asked.
     pub waiting_move: Option<(TrustId, Time)>,
+    /// From its last inventory.
+    pub registration: Option<Registration>,
     pub stuck: StuckMembers,
     /// How often a copy of each chunk has been called off while this node's disk was full.
     pub misfits: BTreeMap<ChunkId, u64>,
@@ -151,6 +156,7 @@ impl Node {
             claims,
             waiting_move: None,
             misfits,
+            registration: None,
         }
     }
 
@@ -249,8 +255,16 @@ impl Cluster {
             return Ok(vec![Change::Outdated(id)]);
         }
         let mut record = NodeRecord::new(location, report);
-        let Some(node) = self.nodes.get(&id) else { return Ok(self.enrol(id, record)) };
-        if self.refusal(now, beat).is_some() {
+        let Some(node) = self.nodes.get(&id) else {
+            if self.awaits_inventory(report) {
+                // The recovery has missed it. It is recorded like a node that was silent, and is not yet admitted.
+                (record.trust, record.unproved_move) = (NO_TRUST, UnprovedMove::after_recovery(self.level));
+            }
+            return Ok(self.enrol(id, record));
+        };
+        if self.refusal(now, beat).is_some()
+            || self.awaits_inventory(report) && node.awaits_registration(report)
+        {
             return Ok(Vec::new());
         }
         let old = &node.record;

@@ -18,6 +18,7 @@ use serde::Serialize;
 
 use super::fills::Fill;
 use super::records::{ChunkCopy, Member, NodeCopy, split_copy};
+use super::registrations::stored_address;
 use super::timelines::Timeline;
 use super::unproved_moves::UnprovedMove;
 use super::{Change, ChunkRecord, Cluster, NodeRecord, VolumeRecord, format};
@@ -260,22 +261,32 @@ impl Survey {
 
     /// A silent node's record is made from what its peers know, until its first heartbeat corrects it.
     ///
-    /// A recovery admits no move, since it cannot tell one from a copy. A node that reports from another address than
-    /// its peers know is recorded where they know it, and must ask the next manager.
+    /// A recovery admits no move, since it cannot tell one from a copy. A disk keeps its admission only if it has itself
+    /// stored its present address, and no peer has since been told another. Otherwise it is recorded at that other address,
+    /// and must ask the next manager.
     fn nodes(&self, volumes: &BTreeMap<VolumeId, Chunks>, level: Level) -> BTreeMap<NodeId, NodeRecord> {
         let mut by_age: Vec<_> = self.members().map(|(_, inventory)| inventory).collect();
         by_age.sort_by_key(|inventory| Reverse(inventory.report.version.revision));
-        let addresses: BTreeMap<_, _> =
-            by_age.iter().rev().flat_map(|it| &it.peers).map(|peer| (peer.node, peer.address)).collect();
+        // Each address that is stored for a node, with the revision of the disk that has it, the latest first.
+        let mut known = BTreeMap::<_, Vec<_>>::new();
+        for Inventory { report, peers, .. } in by_age {
+            for peer in peers {
+                known.entry(peer.node).or_default().push((report.version.revision, peer.address));
+            }
+        }
         let mut nodes = BTreeMap::new();
-        for (location, Inventory { report, record, .. }) in self.members() {
+        for (location, inventory @ Inventory { report, record, .. }) in self.members() {
             let NodeCopy { cell, admin_state } =
                 NodeCopy::decode(record).unwrap_or(NodeCopy { cell: 0, admin_state: AdminState::Serve });
             let unproved_move = UnprovedMove::after_recovery(level);
             let mut record =
                 NodeRecord { cell, admin_state, unproved_move, ..NodeRecord::new(location, report) };
-            if let Some(&known) = addresses.get(&report.node).filter(|&&known| known != location.address) {
-                (record.location.address, record.trust) = (known, NO_TRUST);
+            let own = stored_address(inventory, report.node);
+            let since = own.map_or(0, |_| report.version.revision);
+            let told =
+                known.get(&report.node).into_iter().flatten().filter(|it| it.0 >= since).map(|it| it.1);
+            if let Some(other) = own.into_iter().chain(told).find(|&it| it != location.address) {
+                (record.location.address, record.trust) = (other, NO_TRUST);
             }
             nodes.insert(report.node, record);
         }
@@ -289,7 +300,7 @@ impl Survey {
             for (node, disk) in recorded.chain(inventory.members.iter().map(|member| (member.node, NO_DISK)))
             {
                 let record = nodes.entry(node).or_insert_with(|| {
-                    let address = addresses.get(&node).copied().unwrap_or(([0, 0, 0, 0], 0).into());
+                    let address = known.get(&node).map_or(([0, 0, 0, 0], 0).into(), |all| all[0].1);
                     let location = Location { address, host: address.ip().to_string(), rack: None };
                     NodeRecord {
                         location,

@@ -32,6 +32,7 @@ impl Node {
         let (record, start) = (&self.record, (beat.report.disk, beat.report.trust));
         let is_admitted = (record.disk, record.trust) == start || record.earlier.contains(&start);
         let is_elsewhere = record.location.address != beat.location.address
+            || self.registration_elsewhere(beat).is_some()
             || record.unproved_move.0 && record.disk != beat.report.disk;
         is_elsewhere && !is_admitted
     }
@@ -78,9 +79,11 @@ impl Cluster {
             };
             self.chunk(chunk).members().any(is_held) && self.chunk(chunk).members().any(is_first)
         };
+        // Nothing is known of the other members of a volume that a recovery did not find.
+        let may_be_second = node.registration_elsewhere(beat).is_some_and(|it| it.holds_unknown_volume);
         node.may_be_copy(beat)
             && !node.record.trusted.trusts(report.trust)
-            && node.chunks.keys().any(is_second)
+            && (may_be_second || node.chunks.keys().any(is_second))
     }
 
     fn is_heard_to_vote(&self, chunk: ChunkId, member: &Member) -> bool {

@@ -34,7 +34,11 @@ fn heartbeat_of_copy(world: &World, id: u32) -> Heartbeat {
 fn accepts(world: &mut World, beat: &Heartbeat) -> bool {
     (0..50).any(|_| {
         world.pass(Duration::from_millis(200));
-        !matches!(ask(world, beat), HeartbeatReply::Wait(_))
+        let reply = ask(world, beat);
+        if reply == HeartbeatReply::SendInventory {
+            world.cluster.hear_inventory(world.now, &inventory_of(world, beat));
+        }
+        !matches!(reply, HeartbeatReply::Wait(_) | HeartbeatReply::SendInventory)
     })
 }
 
@@ -122,15 +126,19 @@ fn the_second_may_move_once_the_first_votes_again() {
     assert!(accepts_copy(&mut world, 2));
 }
 
-/// Rebuilds the metadata from these copies, which know their peers by the originals' addresses.
+/// The sender's disk has stored the originals' addresses, its own among them.
+fn inventory_of(world: &World, beat: &Heartbeat) -> Inventory {
+    let report =
+        NodeReport { cluster: Some(world.cluster.id()), level: Level::NEWEST, ..beat.report.clone() };
+    let peers = world.nodes.iter().map(|(&node, it)| NodeAddress { node, address: it.location.address });
+    Inventory { report, peers: peers.collect(), ..world.inventory(beat.report.node) }
+}
+
 fn recover_from_copies(world: &mut World, copies: &[u32]) {
     let mut survey = Survey::default();
     for &id in copies {
-        let Heartbeat { location, report, .. } = heartbeat_of_copy(world, id);
-        let report = NodeReport { cluster: Some(world.cluster.id()), level: Level::NEWEST, ..report };
-        let peers = world.nodes.iter().filter(|(node, _)| node.0 != id);
-        let peers = peers.map(|(&node, it)| NodeAddress { node, address: it.location.address }).collect();
-        survey.insert(location, Inventory { report, peers, ..world.inventory(NodeId(id)) });
+        let beat = heartbeat_of_copy(world, id);
+        survey.insert(beat.location.clone(), inventory_of(world, &beat));
     }
     world.recover(&survey);
 }
@@ -156,5 +164,31 @@ fn nor_does_it_admit_the_copies_that_report_to_it() {
         assert_says(&world, &format!("run `parvol node trust {id}` if nothing runs at the old address"));
         world.decide(|cluster, now| cluster.trust(now, NodeId(id))).unwrap();
         assert!(accepts_copy(&mut world, id));
+    }
+}
+
+/// Bug 1540. Empty disks have run at the copies' addresses, and node 4 was told of those.
+#[test]
+fn what_a_peer_was_told_admits_no_copy_during_a_recovery_or_after_it() {
+    for reporting in [&[1, 2, 3][..], &[1], &[]] {
+        let mut world = without_any_node();
+        world.add(4, world::location(4, None), 1 << 40);
+        world.settle();
+        let (beat, mut survey) = (world.heartbeat(NodeId(4)), Survey::default());
+        let mut latest = inventory_of(&world, &beat);
+        latest.peers[..3]
+            .iter_mut()
+            .for_each(|it| it.address = world::location(it.node.0 + 10, None).address);
+        survey.insert(beat.location, latest);
+        for &id in reporting {
+            let beat = heartbeat_of_copy(&world, id);
+            survey.insert(beat.location.clone(), inventory_of(&world, &beat));
+        }
+        world.recover(&survey);
+        for id in 1..=3 {
+            assert!(!accepts_copy(&mut world, id), "copy {id} was accepted after {reporting:?} had reported");
+        }
+        world.decide(|cluster, now| cluster.trust(now, NodeId(3))).unwrap();
+        assert!(accepts_copy(&mut world, 3));
     }
 }

@@ -570,6 +570,7 @@ impl World {
             let inventory = self.inventory(id);
             self.decide(|cluster, now| cluster.admit_inventory(now, &inventory)).unwrap();
             self.cluster.hear_inventory(self.now, &inventory);
+            self.decide(|cluster, now| cluster.admit(now, &beat)).unwrap();
         }
         if matches!(reply, HeartbeatReply::Resend | HeartbeatReply::SendInventory) {
             let reply = self.cluster.hear(self.now, self.nodes[&id].reporter.complete(beat));
