@@ -546,6 +546,11 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1180](bugs/1180-long-writes-outrun-a-full-node.md): Long writes to several chunks outran what a full node could store.
 - [1240](bugs/1240-copies-after-an-empty-start.md): Copies of disks were admitted after their machines had started on empty ones.
 - [1241](bugs/1241-trust-after-a-recovery-revives-a-disk.md): After a recovery, `node trust` revived a disk that had been written off.
+- [1540](bugs/1540-recovery-believes-a-peers-address.md): A recovery admitted copies at addresses that a peer had been told.
+- [1541](bugs/1541-snapshot-ready-before-it-is-stored.md): A snapshot was listed, read or confirmed before any node had stored it.
+- [1542](bugs/1542-restored-volume-locked.md): A restored volume was used before any node had stored the end of its fill.
+- [1543](bugs/1543-full-node-confirms-a-list-that-it-lacks.md): A node without room for the list of snapshots counted as having stored it.
+- [1544](bugs/1544-write-off-blocks-other-trusts.md): After a recovery, one replica that was written off kept `node trust` from its whole disk.
 - [1242](bugs/1242-prune-counts-the-unread-twin.md): `backup prune` could delete the last backup that restores.
 - [1243](bugs/1243-reload-beside-an-old-manager.md): A mount could not reload while the active manager was 0.2.0.
 - [1244](bugs/1244-verify-advises-emptying-the-only-copy.md): `volume verify` advised emptying the only disk that had some writes.

@@ -15,7 +15,7 @@ A word never goes out beside a write-off that the spec leaves out (`word_for` in
 Sending the unverified assignment was rejected, since it may be old and would steer the group. A list of replicas in the node spec would have needed a new message.
 
 ## Cost
-That disk's other replicas cannot be trusted until the named chunk has a leader or its volume is deleted.
+That disk's other replicas cannot be trusted until the named chunk has a leader or its volume is deleted. [Bug 1544](1544-write-off-blocks-other-trusts.md) ended that at level 2.
 
 ## Test
 `a_disk_that_was_written_off_takes_no_trust_after_a_recovery` in `manager/tests/repair/recoveries.rs`.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::access::CredentialId;
 use crate::meters::NodeMeters;
 use crate::set_back::Testimony;
-use crate::trust::{LossMarks, OperatorsWord};
+use crate::trust::{LossMarks, ScopedWord};
 use crate::version::{Level, Program};
 use crate::{
     ChunkId, ClusterId, DiskId, Epoch, Index, MetadataVersion, NodeId, ReplicaId, ServerId, SnapshotId, Term,
@@ -90,7 +90,7 @@ pub struct NodeSpec {
     /// The [contact](Newness::Contact) that the node last reported. If `is_first` holds, it has reported no other.
     pub contact: Option<u64>,
     /// What the operator last said of the disk.
-    pub trusted: OperatorsWord,
+    pub trusted: ScopedWord,
     /// The revision at which the operator did so. A replica takes each such word once.
     pub trusted_at: u64,
     /// Whether clients' writes may use the reserve: the part of the capacity that the node otherwise

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::format::Codec;
-use crate::{NodeId, TrustId};
+use crate::{ChunkId, NodeId, TrustId};
 
 /// What the operator last said of a disk, which then had this trust id. The first two have the bytes of an `Option`,
 /// and the others need level 2.
@@ -32,6 +32,55 @@ impl OperatorsWord {
     }
 }
 
+/// The operator's word as a node is told it. Without exceptions it has the bytes of that word, and they need level 2.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "PackedWord", into = "PackedWord")]
+pub struct ScopedWord {
+    /// What was said of the disk.
+    pub word: OperatorsWord,
+    /// The chunks whose replicas on it have been written off, and take no word.
+    pub except: Vec<ChunkId>,
+}
+
+impl From<OperatorsWord> for ScopedWord {
+    fn from(word: OperatorsWord) -> Self {
+        Self { word, except: Vec::new() }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+enum PackedWord {
+    None,
+    Trust(TrustId),
+    AcceptLoss(TrustId),
+    DiscardLostWrites(TrustId),
+    Except(OperatorsWord, Vec<ChunkId>),
+}
+
+impl From<ScopedWord> for PackedWord {
+    fn from(ScopedWord { word, except }: ScopedWord) -> Self {
+        match word {
+            OperatorsWord::None => Self::None,
+            _ if !except.is_empty() => Self::Except(word, except),
+            OperatorsWord::Trust(trust) => Self::Trust(trust),
+            OperatorsWord::AcceptLoss(trust) => Self::AcceptLoss(trust),
+            OperatorsWord::DiscardLostWrites(trust) => Self::DiscardLostWrites(trust),
+        }
+    }
+}
+
+impl From<PackedWord> for ScopedWord {
+    fn from(packed: PackedWord) -> Self {
+        match packed {
+            PackedWord::None => Self::default(),
+            PackedWord::Trust(trust) => OperatorsWord::Trust(trust).into(),
+            PackedWord::AcceptLoss(trust) => OperatorsWord::AcceptLoss(trust).into(),
+            PackedWord::DiscardLostWrites(trust) => OperatorsWord::DiscardLostWrites(trust).into(),
+            PackedWord::Except(word, except) => Self { word, except },
+        }
+    }
+}
+
 /// What a replica has found out about lost writes. None is set below level 2.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LossMarks {
@@ -41,6 +90,8 @@ pub struct LossMarks {
     pub has_lost_writes: bool,
     /// A node whose replica is on another branch of a fork of the log. This is only reported, and not stored.
     pub forked_from: Option<NodeId>,
+    /// Its copy of the manager's records may be older than its node's version, as for lack of room. This too is only reported.
+    pub may_lack_record: bool,
 }
 
 impl LossMarks {

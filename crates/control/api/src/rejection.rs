@@ -36,6 +36,11 @@ pub enum Rejection {
          its record of the volume is current; `parvol status` names the nodes that are down"
     )]
     Unconfirmed,
+    #[error(
+        "the change is recorded and will take effect, but two of the replicas of the volume's chunk 0 have yet to store \
+         it, so a loss of the metadata would undo it; `parvol status` names the nodes that are down or full"
+    )]
+    NotYetStored,
     #[error("a takeover that began after this one is waiting too, and goes first")]
     LaterTakeoverWaits,
     #[error(

@@ -4,7 +4,7 @@ mod world;
 
 use parvol_api::{Attach, BeginFill, Create, FillProgress, Owner, Rejection};
 use parvol_types::limits::GIB;
-use parvol_types::{Epoch, NodeId, VolumeId};
+use parvol_types::{Epoch, NodeId, TimelineId, VolumeId};
 use world::World;
 
 fn begin(world: &mut World, token: u64, resumes: Option<VolumeId>) -> Result<(), Rejection> {
@@ -42,6 +42,8 @@ fn no_late_request_ends_a_fill_or_begins_it_again() {
     end(&mut world, id, 2, second).unwrap();
     end(&mut world, id, 2, second).unwrap();
     assert_eq!(begin(&mut world, 2, Some(id)), Err(Rejection::NameTaken("db".into())));
+    // Bug 1542.
+    assert_eq!(attach(&mut world, 3), Err(Rejection::Unconfirmed), "no node has stored the end");
     begin(&mut world, 1, None).unwrap();
     attach(&mut world, 3).unwrap();
     world.decide(|cluster, _| cluster.delete("db", true)).unwrap();
@@ -61,5 +63,29 @@ fn a_fill_is_not_resumed_over_an_owner_that_the_metadata_lacks() {
     for token in [2, 3] {
         assert_eq!(attach(&mut world, token), Err(Rejection::FillUnknown("db".into())));
     }
+    let warnings = world.status().warnings.join(" ");
+    assert!(warnings.contains("volume salvage") && !warnings.contains("repeat that command"), "{warnings}");
     assert!(matches!(world.decide(|cluster, _| cluster.delete("db", false)), Err(Rejection::Owned { .. })));
+}
+
+/// Bug 1542.
+#[test]
+fn a_new_manager_attaches_a_filled_volume_only_if_the_nodes_have_stored_its_end() {
+    for is_stored in [false, true] {
+        let mut world = World::new(3);
+        world.decide(|cluster, _| Ok(cluster.begin_timeline(TimelineId(8)))).unwrap();
+        begin(&mut world, 1, None).unwrap();
+        let (id, epoch) = (world.cluster.lookup("db").unwrap(), attach(&mut world, 1).unwrap());
+        end(&mut world, id, 1, epoch).unwrap();
+        if is_stored {
+            world.settle();
+        }
+        world.decide(|cluster, _| Ok(cluster.begin_timeline(TimelineId(9)))).unwrap();
+        for node in (1..=3).map(NodeId) {
+            let mut beat = world.heartbeat(node);
+            beat.report.replicas[0].newest.volume_bytes = 4 * GIB;
+            world.cluster.hear(world.now, beat);
+        }
+        assert_eq!(attach(&mut world, 2).err(), (!is_stored).then_some(Rejection::Unconfirmed));
+    }
 }

@@ -4,10 +4,10 @@ mod world;
 
 use std::time::Duration;
 
-use parvol_api::{Attach, CreateSnapshot, GATEWAY_SILENCE, GatewayReport, Owner, Rejection};
+use parvol_api::{Attach, CreateSnapshot, GATEWAY_SILENCE, GatewayReport, Owner, Rejection, SnapshotState};
 use parvol_types::limits::{MAX_SNAPSHOTS, TRANSACTION_BYTES};
-use parvol_types::ownership::SnapshotFailure;
-use parvol_types::{Epoch, NodeId};
+use parvol_types::ownership::{OwnerQuery, SnapshotFailure};
+use parvol_types::{Epoch, NodeId, TimelineId};
 use world::World;
 
 fn request() -> CreateSnapshot {
@@ -101,4 +101,67 @@ fn a_snapshot_that_no_owner_has_reported_is_given_up_although_every_chunk_has_it
     world.settle();
     let state = world.cluster.created_snapshot("db", &request()).map(|it| it.state);
     assert_eq!(state, Err(Rejection::SnapshotFailed(SnapshotFailure::OwnerLost)));
+}
+
+/// The metadata has the snapshot as ready, and the nodes still have it as being taken.
+fn with_a_snapshot_just_taken() -> World {
+    let mut world = World::new(3);
+    world.create("db", 1).unwrap();
+    world.decide(|cluster, now| cluster.create_snapshot(now, "db", &request(), 0)).unwrap();
+    world.settle();
+    let view = world.cluster.snapshot("db", "monday").unwrap();
+    let query =
+        OwnerQuery { epoch: Epoch::new(1), snapshot: Some((view.id, Ok(view.size))), ..Default::default() };
+    world.decide(|cluster, _| Ok(cluster.finish_snapshot(view.volume_id, &query))).unwrap();
+    world
+}
+
+#[track_caller]
+fn assert_ready(world: &World, is_ready: bool) {
+    let cluster = &world.cluster;
+    let next = CreateSnapshot { name: "tuesday".into(), token: 3 };
+    let signs = [
+        cluster.created_snapshot("db", &request()).is_ok(),
+        cluster.snapshot("db", "monday").unwrap().state == SnapshotState::Ready,
+        cluster.all_snapshots()[0].state == SnapshotState::Ready,
+        cluster.create_snapshot(world.now, "db", &next, 0).is_ok(),
+    ];
+    assert_eq!(signs, [is_ready; 4]);
+}
+
+/// Bug 1541.
+#[test]
+fn no_manager_calls_a_snapshot_ready_before_two_nodes_have_stored_that() {
+    for manager_changes in [false, true] {
+        let mut world = with_a_snapshot_just_taken();
+        if manager_changes {
+            world.restart_manager();
+            world.decide(|cluster, _| Ok(cluster.begin_timeline(TimelineId(9)))).unwrap();
+        }
+        for node in (1..=3).map(NodeId) {
+            let mut beat = world.heartbeat(node);
+            beat.report.replicas[0].newest.volume_bytes = world.cluster.all_snapshots()[0].size;
+            world.cluster.hear(world.now, beat);
+        }
+        for node in (1..=2).map(NodeId) {
+            assert_ready(&world, false);
+            world.reconcile(node);
+            world.report(node);
+        }
+        assert_ready(&world, true);
+    }
+}
+
+/// Bug 1543.
+#[test]
+fn a_node_that_had_no_room_for_the_list_of_snapshots_does_not_count() {
+    let mut world = with_a_snapshot_just_taken();
+    for (node, may_lack_record) in [(1, false), (2, true), (2, false)] {
+        assert_ready(&world, false);
+        world.reconcile(NodeId(node));
+        let mut beat = world.heartbeat(NodeId(node));
+        beat.report.replicas[0].marks.may_lack_record = may_lack_record;
+        world.cluster.hear(world.now, beat);
+    }
+    assert_ready(&world, true);
 }

@@ -54,7 +54,7 @@ fn try_to_find(managers: &Managers, name: &str) -> Result<(Option<SnapshotView>,
         split_snapshot_name(name).map(|(volume, name)| managers.snapshot(volume, name)).transpose()?;
     let volume = match &snapshot {
         Some(snapshot) if snapshot.state != SnapshotState::Ready => {
-            return Err(CallError::Rejected(Rejection::SnapshotUnderWay(name.into()).to_string()));
+            return Err(CallError::TooEarly(Rejection::SnapshotUnderWay(name.into()).to_string()));
         }
         Some(snapshot) => snapshot.volume_id,
         None => managers.volume(name)?.summary.id,

@@ -63,6 +63,8 @@ pub struct Node {
     pub(crate) saving: Option<Ticket>,
     /// Whether orders since the last step have given a replica a greater volume size.
     pub(crate) has_grown: bool,
+    /// Whether this run has applied a node spec.
+    pub(crate) has_reconciled: bool,
     /// [`SavedNode::marks`], also before its first node spec.
     pub(crate) marks: LossMarks,
     pub(crate) report_version: u64,
@@ -138,6 +140,7 @@ impl Node {
             durable_version: saved.as_ref().map(|saved| saved.version).unwrap_or_default(),
             saving: None,
             has_grown: false,
+            has_reconciled: false,
             marks: saved.as_ref().map(|saved| saved.marks).or(only_marks).unwrap_or_default(),
             saved,
             is_refused: state.starts_with(saved::REFUSED),

@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 
 use parvol_consensus::HardState;
 use parvol_types::access::CredentialId;
-use parvol_types::control::{Assignment, Inventory, Newness, NodeAddress, NodeReport, NodeSpec};
+use parvol_types::control::{
+    Assignment, Inventory, Newness, NodeAddress, NodeReport, NodeSpec, ReplicaReport,
+};
 use parvol_types::limits::{MAX_ASSIGNED_MEMBERS, MAX_CHUNK_BYTES, MAX_RECORD_BYTES, MAX_REVOCATIONS};
 use parvol_types::set_back::{Cookie, Testimony};
-use parvol_types::version::{LaterLevel, Program};
+use parvol_types::version::{LaterLevel, Level, Program};
 use parvol_types::{ReplicaId, Time};
 
 use crate::Node;
@@ -73,6 +75,7 @@ impl Node {
                 self.configure_peers();
             }
         }
+        self.has_reconciled = true;
         self.context.space.set_reserve_released(node_spec.reserve_released);
         for (chunk, id) in node_spec.removals {
             if self.deferred.get(&chunk).is_some_and(|deferred| deferred.replica == id) {
@@ -94,14 +97,14 @@ impl Node {
         for assignment in node_spec.assignments {
             self.assign(assignment);
         }
-        if node_spec.trusted.is_about(self.context.trust) {
+        if node_spec.trusted.word.is_about(self.context.trust) {
             let revision = node_spec.trusted_at;
-            for chunk in waived {
+            for chunk in waived.into_iter().chain(node_spec.trusted.except) {
                 self.replicas.touch(chunk).into_iter().for_each(|it| it.ignore_trust(revision));
             }
             self.replicas.touch_where(
                 |it| !it.was_trusted_at(revision),
-                |it| it.take_word(node_spec.trusted, revision),
+                |it| it.take_word(node_spec.trusted.word, revision),
             );
         }
         Ok(())
@@ -252,6 +255,19 @@ impl Node {
         self.report_version
     }
 
+    fn report_of(&self, replica: &Replica) -> ReplicaReport {
+        let (mut report, store) = (replica.report(&self.context), &self.context.store);
+        // Until its first node spec, this run does not know what the last one had deferred.
+        let may_be_deferred = || match self.has_reconciled {
+            true => self.deferred.contains_key(&report.chunk),
+            false => !records::any_fits(store, report.chunk),
+        };
+        report.marks.may_lack_record = report.chunk.index == 0
+            && store.level() >= Level::SECOND
+            && (replica.has_unsaved_metadata() || may_be_deferred());
+        report
+    }
+
     /// What the node has to say of itself, at most a few hundredths of a second old.
     pub fn report(&self) -> NodeReport {
         let usage = self.context.store.usage();
@@ -271,7 +287,7 @@ impl Node {
             reserve_bytes: self.context.space.reserve_bytes(&self.context.store),
             full: self.context.is_full(),
             slowness: self.context.health.slowness(self.context.now),
-            replicas: self.replicas.iter().map(|replica| replica.report(&self.context)).collect(),
+            replicas: self.replicas.iter().map(|replica| self.report_of(replica)).collect(),
             server: self.context.config.server,
             is_isolated: self.context.peers.continuity.is_isolated() && !self.replicas.is_empty(),
             newness: self.newness(),

@@ -440,6 +440,10 @@ impl Replica {
         self.spec.set_metadata(metadata);
     }
 
+    pub fn has_unsaved_metadata(&self) -> bool {
+        self.spec.has_change()
+    }
+
     pub fn inventory(&self) -> ReplicaInventory {
         self.spec.inventory(&self.group)
     }

@@ -33,6 +33,11 @@ impl VolumeRecord {
         }
     }
 
+    /// Whether it is as the end of a fill leaves it. A release leaves it the same.
+    pub(super) fn may_have_just_been_filled(&self) -> bool {
+        self.fill.is_none() && self.owner.is_none() && self.epoch != Epoch::default()
+    }
+
     pub(super) fn fill_view(&self) -> Option<FillView> {
         self.fill
             .as_ref()
@@ -94,6 +99,9 @@ impl Cluster {
         self.volumes.iter().filter_map(move |(&id, volume)| {
             let VolumeRecord { name, size_bytes, fill, .. } = &volume.record;
             let Fill { source, filled_bytes, .. } = fill.as_ref()?;
+            if let Err(unknown @ Rejection::FillUnknown(_)) = self.with_reported_owner(id).check_filled(None) {
+                return (!running).then(|| format!("It may hold acknowledged writes, but {unknown}."));
+            }
             let percent = filled_bytes.saturating_mul(100) / size_bytes;
             (self.gateway(now, id).is_some() == running).then(|| match running {
                 true => format!("Filling volume {name} from {source}: {percent}% is in place."),

@@ -47,6 +47,7 @@ mod space;
 mod staleness;
 mod status;
 mod stop_check;
+mod stored_changes;
 mod stuck;
 mod succession;
 mod takeovers;
@@ -68,7 +69,7 @@ use indexmap::IndexMap;
 use parvol_types::limits::CAPACITY_PER_REPLICA_BYTES;
 use parvol_types::ownership::Sessions;
 use parvol_types::version::Level;
-use parvol_types::{BootId, ChunkId, ClusterId, Epoch, NodeId, Term, Time, VolumeId};
+use parvol_types::{BootId, ChunkId, ClusterId, Epoch, NodeId, SnapshotId, Term, Time, VolumeId};
 use rustc_hash::FxBuildHasher;
 
 use self::audit_log::AuditLog;
@@ -180,6 +181,8 @@ pub struct Cluster {
     new_periods: BTreeMap<ChunkId, Term>,
     /// The volumes with a snapshot that is being taken or deleted.
     unsettled_snapshots: BTreeSet<VolumeId>,
+    /// Each volume's last snapshot, until the nodes have stored that it is ready, and the revision that says so.
+    unstored_snapshots: BTreeMap<VolumeId, (SnapshotId, u64)>,
     news: BTreeSet<Topic>,
     stirs: u64,
 }
@@ -221,6 +224,7 @@ impl Cluster {
             moved: 0,
             new_periods: BTreeMap::new(),
             unsettled_snapshots: BTreeSet::new(),
+            unstored_snapshots: BTreeMap::new(),
             news: BTreeSet::new(),
             stirs: 0,
         }
@@ -329,6 +333,9 @@ impl Cluster {
             self.staleness.unconfirmed.insert(id, self.revision);
             self.staleness.growing.insert(id);
         }
+        if old.record.fill.is_some() && record.fill.is_none() {
+            self.staleness.unconfirmed.insert(id, self.revision);
+        }
         let is_progress = record.is_progress_of(&old.record);
         if old.record.epoch != record.epoch {
             old.recent.earlier_epoch = Some(old.record.epoch);
@@ -364,6 +371,7 @@ impl Cluster {
         if old.unverified && !record.unverified && self.confirming_chunks(id.volume).any(|it| it == id) {
             // Only from now on are its replicas sent the volume's record.
             self.staleness.unconfirmed.entry(id.volume).and_modify(|revision| *revision = self.revision);
+            self.unstored_snapshots.entry(id.volume).and_modify(|it| it.1 = self.revision);
         }
         self.unlink(id, &old);
         self.link(id, &record);
@@ -382,6 +390,7 @@ impl Cluster {
         self.staleness.unconfirmed.remove(&id);
         self.staleness.growing.remove(&id);
         self.unsettled_snapshots.remove(&id);
+        self.unstored_snapshots.remove(&id);
         self.gateways.forget(id);
         self.readers.forget(id);
         self.owner_sessions.forget(id);

@@ -79,7 +79,7 @@ impl Cluster {
                 && node.heard.as_ref().is_none_or(|heard| self.holds_unknown_volume(heard)),
             is_first: self.has_first_replicas(node),
             contact: node.contact(),
-            trusted: self.word_for(id),
+            trusted: self.scoped_word_for(id),
             trusted_at: node.record.trusted_at,
             reserve_released: node.record.reserve == Reserve::Released,
             revoked: self.revocations.ids(),

@@ -387,6 +387,7 @@ impl Cluster {
         with_news.into_iter().for_each(|chunk| self.note_stuck_members(now, chunk));
         stirred |= self.judge_work_of(now, id);
         stirred |= self.confirm_volumes(now, id);
+        self.note_stored_snapshots(now, id);
         if stirred {
             self.stirs += 1;
             self.cells.stir(self.nodes[&id].record.cell, self.stirs);

@@ -12,7 +12,7 @@ use parvol_types::limits::{
 };
 use parvol_types::ownership::{OwnerQuery, SnapshotFailure};
 use parvol_types::text::printable;
-use parvol_types::{ChunkId, Epoch, SnapshotId, Time, VolumeId};
+use parvol_types::{ChunkId, Epoch, NodeId, SnapshotId, Time, VolumeId};
 
 use super::{Change, Cluster, Topic, VolumeRecord, format};
 
@@ -96,7 +96,9 @@ impl Cluster {
         }
         self.check_confirmed(volume)?;
         self.volumes[&volume].record.check_filled(None)?;
-        if let Some(other) = list.records.iter().find(|it| matches!(it.stage, Stage::Creating { .. })) {
+        if let Some(other) =
+            list.records.iter().find(|it| self.snapshot_state(volume, it) == SnapshotState::Creating)
+        {
             return Err(Rejection::SnapshotUnderWay(format!("{name}@{}", other.name)));
         } else if list.named(&request.name).is_some() {
             return Err(Rejection::SnapshotNameTaken(format!("{name}@{}", request.name)));
@@ -140,18 +142,14 @@ impl Cluster {
         Ok(changes)
     }
 
-    /// What has come of that request. A snapshot is reported only once the nodes would bring it back after a loss of
-    /// the metadata, and would stop older metadata that gives it up (C16).
+    /// What has come of that request.
     pub fn created_snapshot(&self, name: &str, request: &CreateSnapshot) -> Result<SnapshotView, Rejection> {
         let volume = self.lookup(name)?;
         let list = &self.volumes[&volume].snapshots;
         let found = list.records.iter().find(|record| record.token == request.token);
         let record = found.ok_or(Rejection::SnapshotWithdrawn)?;
-        let first = ChunkId { volume, index: 0 };
         match record.stage {
-            Stage::Ready
-                if self.has_majority_stored(first, &self.chunk(first).target().voters, list.revision) =>
-            {
+            Stage::Ready if self.snapshot_state(volume, record) == SnapshotState::Ready => {
                 Ok(self.snapshot_view(volume, record))
             }
             Stage::Ready | Stage::Creating { .. } => {
@@ -273,8 +271,29 @@ impl Cluster {
         {
             volume.recent.note_snapshot_epoch(epoch);
         }
+        // No snapshot begins until the last is stored, so of a list that has been loaded only the last is in doubt.
+        let is_new =
+            |it: &&SnapshotRecord| it.stage == Stage::Ready && !volume.snapshots.records.contains(it);
+        if let Some(last) = list.records.last().filter(is_new) {
+            // A node may have a later version without a rebuilt list, which is withheld until its chunk is verified.
+            let is_rebuilt = self.timelines.recovered_at().is_some_and(|first| list.revision < first);
+            self.unstored_snapshots
+                .insert(id, (last.id, if is_rebuilt { self.revision } else { list.revision }));
+        }
         volume.snapshots = list;
         self.news.insert(Topic::Layout(id));
+    }
+
+    /// Follows each report of the node.
+    pub(super) fn note_stored_snapshots(&mut self, now: Time, node: NodeId) {
+        let is_stored = |volume: &VolumeId| {
+            self.unstored_snapshots
+                .get(volume)
+                .is_some_and(|it| self.check_stored(now, *volume, it.1).is_ok())
+        };
+        for volume in Vec::from_iter(self.index.on(node).first.iter().map(|it| it.volume).filter(is_stored)) {
+            self.unstored_snapshots.remove(&volume);
+        }
     }
 
     fn has_lost_its_owner(&self, now: Time, volume: VolumeId, record: &SnapshotRecord) -> bool {
@@ -324,17 +343,24 @@ impl Cluster {
         self.volumes[&volume].snapshots.records.iter().map(move |record| self.snapshot_view(volume, record))
     }
 
+    /// Nobody is told that a snapshot is ready until the nodes would bring it back after a loss of the metadata, and
+    /// would stop older metadata that gives it up (C16).
+    fn snapshot_state(&self, volume: VolumeId, record: &SnapshotRecord) -> SnapshotState {
+        let is_stored = self.unstored_snapshots.get(&volume).is_none_or(|it| it.0 != record.id);
+        match record.stage {
+            Stage::Ready if is_stored => SnapshotState::Ready,
+            Stage::Ready | Stage::Creating { .. } => SnapshotState::Creating,
+            Stage::Deleting(_) => SnapshotState::Deleting,
+        }
+    }
+
     fn snapshot_view(&self, volume: VolumeId, record: &SnapshotRecord) -> SnapshotView {
         SnapshotView {
             volume: self.volumes[&volume].record.name.clone(),
             volume_id: volume,
             name: record.name.clone(),
             id: record.id,
-            state: match record.stage {
-                Stage::Creating { .. } => SnapshotState::Creating,
-                Stage::Ready => SnapshotState::Ready,
-                Stage::Deleting(_) => SnapshotState::Deleting,
-            },
+            state: self.snapshot_state(volume, record),
             created: record.unix_seconds,
             size: record.size_bytes,
             used_bytes: self.volumes[&volume].usage.bytes_of(record.id),

@@ -4,14 +4,15 @@
 //! does not include that version, the manager records that it is outdated and decides nothing more
 //! until `parvol manager recover` has rebuilt it. Before a node has reported, the node itself refuses
 //! orders from such metadata, and a volume is not handed to a gateway until it is *confirmed*: a
-//! majority of the replicas of its first chunk have stored a version that includes its present size.
+//! majority of the replicas of its first chunk have stored a version that includes its present size,
+//! and the end of its fill if it had one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use parvol_api::{Attachment, ChunkCounts, Health, Rejection, Status};
 use parvol_types::access::CredentialId;
 use parvol_types::control::{NodeReport, ReplicaReport};
-use parvol_types::limits::{MAX_COUNTER, REPLICAS, TRANSACTION_OPS};
+use parvol_types::limits::{MAX_COUNTER, TRANSACTION_OPS};
 use parvol_types::version::Level;
 use parvol_types::{ChunkId, DiskId, MetadataVersion, NodeId, ReplicaId, Time, TimelineId, VolumeId};
 
@@ -155,7 +156,9 @@ impl Cluster {
     /// Confirms the volumes that this node's report has made ready for it, and gives whether there were any.
     pub(super) fn confirm_volumes(&mut self, now: Time, node: NodeId) -> bool {
         let is_confirmed = |&(volume, &revision): &(&VolumeId, &u64)| {
-            self.confirming_chunks(*volume).all(|it| self.knows_size(now, it, revision))
+            self.confirming_chunks(*volume).all(|it| {
+                self.every_majority(now, it, |voters| self.has_majority_stored(it, voters, revision))
+            })
         };
         let firsts = self.index.on(node).first.iter().map(|chunk| &chunk.volume);
         let waiting = firsts
@@ -180,38 +183,20 @@ impl Cluster {
         [0].into_iter().chain(last).map(move |index| ChunkId { volume: id, index })
     }
 
-    /// Whether every majority that the chunk can come to have includes a replica that has stored the volume's size.
-    fn knows_size(&self, now: Time, chunk: ChunkId, revision: u64) -> bool {
-        let record = self.chunk(chunk);
-        let has_majority = |replicas: &[ReplicaId]| self.has_majority_stored(chunk, replicas, revision);
-        if record.leaving.is_empty() {
-            return has_majority(&record.target().voters);
-        }
-        // A group ends a move without a manager, so both the voters and the target count. Until it has
-        // committed the present generation, it could also end up at an earlier target.
-        let leader = self.serving(now, chunk, record).filter(|it| it.report.generation == record.generation);
-        leader.and_then(|it| it.report.voters.get(..REPLICAS)).is_some_and(has_majority)
-            && has_majority(&record.target().voters)
-    }
-
-    /// Whether a majority of these replicas of a chunk have stored the volume's size, as of `revision`.
-    ///
-    /// A node's version says so only if it holds the replica, and if the chunk is not withheld from its node specs.
-    pub(super) fn has_majority_stored(&self, chunk: ChunkId, replicas: &[ReplicaId], revision: u64) -> bool {
-        let has_stored = |member: &&Member| {
-            let Some(heard) = &self.nodes[&member.replica.node].heard else { return false };
-            let Some(replica) = heard.replicas.get(&(chunk, member.replica)) else { return false };
-            if heard.report.version.timeline == self.timelines.current() {
-                return heard.report.version.revision >= revision;
+    /// Whether a majority of these replicas of a chunk have stored the volume's size and the end of its fill, as of `revision`.
+    fn has_majority_stored(&self, chunk: ChunkId, replicas: &[ReplicaId], revision: u64) -> bool {
+        let record = &self.volumes[&chunk.volume].record;
+        self.is_true_of_most(chunk, replicas, |node, replica| {
+            let has_size = replica.newest.volume_bytes == record.size_bytes;
+            if node.version.timeline == self.timelines.current() {
+                return node.version.revision >= revision && (has_size || !replica.marks.may_lack_record);
             }
             // It may wait seconds for orders from a manager that has gone, so what that one told it counts,
-            // once the version of those orders is durable.
-            let size_bytes = self.volumes[&chunk.volume].record.size_bytes;
-            !heard.report.is_saving_node_spec && replica.newest.volume_bytes == size_bytes
-        };
-        let members =
-            self.chunk(chunk).members().filter(|it| replicas.contains(&it.replica) && !self.is_lost(it));
-        !self.chunk(chunk).unverified && members.filter(has_stored).count() > REPLICAS / 2
+            // once the version of those orders is durable. No report shows a fill, so that takes the last of them.
+            let may_lack_end =
+                record.may_have_just_been_filled() && node.version != self.timelines.previous_end();
+            !node.is_saving_node_spec && has_size && !may_lack_end
+        })
     }
 
     /// Calls off each move of a chunk that alone keeps its volume unconfirmed: a majority of the voters has

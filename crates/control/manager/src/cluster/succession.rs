@@ -7,7 +7,8 @@
 use parvol_api::Rejection;
 use parvol_types::control::Newest;
 use parvol_types::limits::TRANSACTION_OPS;
-use parvol_types::trust::OperatorsWord;
+use parvol_types::trust::{OperatorsWord, ScopedWord};
+use parvol_types::version::Level;
 use parvol_types::{ChunkId, NodeId, Time};
 
 use super::records::Member;
@@ -77,13 +78,32 @@ impl Cluster {
         self.index.on(id).moving.iter().copied().filter(has_waiver)
     }
 
-    /// A chunk whose replica on this node is waived or dropped, which no node spec can say while the record is
-    /// unverified.
+    /// The chunks whose replicas on this node are waived or dropped, which no assignment or removal can say while their
+    /// records are unverified.
+    fn unverified_write_offs(&self, id: NodeId) -> Vec<ChunkId> {
+        let held = self.nodes[&id].heard.iter().flat_map(|heard| heard.replicas.keys());
+        let unverified = held.filter(|(chunk, _)| self.staleness.unverified.contains(chunk));
+        let records = unverified.map(|&(chunk, replica)| (chunk, self.chunk(chunk), replica));
+        records
+            .filter(|&(_, it, replica)| it.has_waived(replica) || it.has_dropped(replica))
+            .map(|it| it.0)
+            .collect()
+    }
+
+    /// One of those, if it keeps every word from the node: a word has no exceptions below level 2, and is useless if
+    /// they are all the replicas that wait for one.
     pub(super) fn unannounced_write_off(&self, id: NodeId) -> Option<ChunkId> {
-        let heard = self.nodes[&id].heard.as_ref()?;
-        let unverified = heard.replicas.keys().filter(|(chunk, _)| self.staleness.unverified.contains(chunk));
-        let mut records = unverified.map(|&(chunk, replica)| (chunk, self.chunk(chunk), replica));
-        records.find(|&(_, it, replica)| it.has_waived(replica) || it.has_dropped(replica)).map(|it| it.0)
+        let (chunks, replicas) = (self.unverified_write_offs(id), &self.nodes[&id].heard.as_ref()?.replicas);
+        let helps_another = || replicas.keys().any(|key| replicas[key].untrusted && !chunks.contains(&key.0));
+        chunks.first().copied().filter(|_| self.level < Level::SECOND || !helps_another())
+    }
+
+    /// [`Self::word_for`], with the replicas that it must not reach.
+    pub(super) fn scoped_word_for(&self, id: NodeId) -> ScopedWord {
+        match self.word_for(id) {
+            word if word == OperatorsWord::None || self.staleness.unverified.is_empty() => word.into(),
+            word => ScopedWord { word, except: self.unverified_write_offs(id) },
+        }
     }
 
     /// The operator's word, as far as the node may be told it. A node gives it to every replica that the same node spec

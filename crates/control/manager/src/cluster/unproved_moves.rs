@@ -103,8 +103,8 @@ impl Cluster {
         let ids = Vec::from_iter(waiting.iter().map(NodeId::to_string)).join(" ");
         (!waiting.is_empty()).then(|| {
             format!(
-                "The disk of {} waits at a new address, and may be a copy of one that is cut off; run \
-                 `parvol node trust {ids}` if nothing runs at the old address and the disk is not an older copy.",
+                "The disk of {} waits, since it has moved or replaces another, and may be a copy of one that is cut off; \
+                 run `parvol node trust {ids}` if nothing runs at the old address, should it have one, and the disk is not an older copy.",
                 name_some_nodes(&waiting)
             )
         })

@@ -304,6 +304,7 @@ impl IntoResponse for Denial {
             Self::Rejected(Rejection::Forbidden) => StatusCode::FORBIDDEN,
             Self::Rejected(
                 Rejection::Unconfirmed
+                | Rejection::NotYetStored
                 | Rejection::NodeIsolated(_)
                 | Rejection::LaterTakeoverWaits
                 | Rejection::OwnerWatched

@@ -154,7 +154,7 @@ fn a_late_trust_does_not_vouch_for_a_later_copy_of_the_disk() {
     rig.relayed.trust(NODE).unwrap();
     rig.direct.heartbeat(&run_under(5)).unwrap();
     rig.relay.deliver_late();
-    assert_eq!(rig.node_spec().trusted, OperatorsWord::None);
+    assert_eq!(rig.node_spec().trusted.word, OperatorsWord::None);
 }
 
 #[test]

@@ -94,10 +94,10 @@ fn a_chunk_without_a_majority_is_left_alone_and_explained() {
     assert_eq!(world.status().waiting[0].untrusted, [b]);
     assert_eq!(world.cluster.trust(world.now, a), Err(Rejection::NodeDown(a)));
     world.decide(|cluster, now| cluster.trust(now, b)).unwrap();
-    assert_eq!(world.cluster.node_spec(b, 0).unwrap().trusted, OperatorsWord::Trust(TrustId(99)));
+    assert_eq!(world.cluster.node_spec(b, 0).unwrap().trusted.word, OperatorsWord::Trust(TrustId(99)));
     world.node(b.0).trust = TrustId(100);
     world.settle();
-    assert_eq!(world.cluster.node_spec(b, 0).unwrap().trusted, OperatorsWord::None);
+    assert_eq!(world.cluster.node_spec(b, 0).unwrap().trusted.word, OperatorsWord::None);
 }
 
 #[test]

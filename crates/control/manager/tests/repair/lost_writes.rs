@@ -24,7 +24,7 @@ fn a_replica_with_lost_writes_is_named_and_not_destroyed_although_it_was_replace
     assert_eq!(world.cluster.node_spec(id, 0).unwrap().removals, []);
 
     world.decide(|cluster, now| cluster.discard_lost_writes(now, id)).unwrap();
-    let word = world.cluster.node_spec(id, 0).unwrap().trusted;
+    let word = world.cluster.node_spec(id, 0).unwrap().trusted.word;
     assert_eq!(word, OperatorsWord::DiscardLostWrites(beat.report.trust));
     beat.report.replicas[0].marks.has_lost_writes = false;
     ask(&mut world, &beat);

@@ -290,14 +290,38 @@ fn a_disk_that_was_written_off_takes_no_trust_after_a_recovery() {
         (world.node(2).disk, world.node(2).untrusted) = (old_disk, true);
         let beat = world.heartbeat(rebuilt);
         world.decide(|cluster, now| cluster.admit(now, &beat)).unwrap();
-        let is_told =
-            |world: &World| world.cluster.node_spec(rebuilt, 0).unwrap().trusted.trusts(beat.report.trust);
+        let is_told = |world: &World| {
+            world.cluster.node_spec(rebuilt, 0).unwrap().trusted.word.trusts(beat.report.trust)
+        };
         assert!(!is_told(&world));
         world.cluster.hear_inventory(world.now, &world.inventory(rebuilt));
         ask(&mut world, &beat);
         let refusal = world.cluster.trust(world.now, rebuilt).expect_err("the old disk was trusted");
         assert!(refusal.to_string().contains("db/0 that was written off") && !is_told(&world), "{refusal}");
     }
+}
+
+/// Bug 1544.
+#[test]
+fn a_replica_that_was_written_off_keeps_no_trust_from_the_others_on_its_disk() {
+    let (mut world, id) = (with_volume(3, 1), NodeId(2));
+    let dropped = *world.node(2).disk.replicas.keys().next().unwrap();
+    world.node(2).up = false;
+    world.add(4, crate::world::location(4, None), 4000 * GIB);
+    world.pass(2 * REPAIR_WAIT);
+    world.nodes.values_mut().for_each(|node| (node.up, node.untrusted) = (true, true));
+    world.recover_from(NodeId(4), 1, target(&world, NodeId(4)));
+    assert!(matches!(world.cluster.trust(world.now, id), Err(Rejection::WrittenOff { .. })));
+
+    let mut beat = world.heartbeat(id);
+    let mut other = beat.report.replicas[0].clone();
+    other.chunk.volume.0 += 1;
+    beat.report.replicas.push(other);
+    ask(&mut world, &beat);
+    world.decide(|cluster, now| cluster.trust(now, id)).unwrap();
+    let told = world.cluster.node_spec(id, 0).unwrap().trusted;
+    assert!(told.word.trusts(beat.report.trust));
+    assert_eq!(told.except, [dropped]);
 }
 
 /// Whether node 3 is told to make its missing replica, if the `late` node reports only after the recovery.

@@ -37,6 +37,10 @@ impl ReplicaSpec {
         (self.metadata, self.has_new_metadata) = (metadata, true);
     }
 
+    pub fn has_change(&self) -> bool {
+        self.has_new_metadata
+    }
+
     /// Whether the caller must save the metadata.
     pub fn take_change(&mut self) -> bool {
         std::mem::take(&mut self.has_new_metadata)

@@ -74,11 +74,20 @@ fn an_old_disk_does_not_serve_with_the_lost_node_after_its_successor_was_trusted
         cluster.take_over();
     }
 
+    // Bug 1544: after a recovery, no assignment can show the waiver.
+    let (report, mut spec) =
+        (cluster.report(REBUILT), cluster.node_spec(REBUILT, &cluster.layout()).unwrap());
+    let chunk = report.replicas[0].chunk;
+    (spec.trusted.word, spec.trusted.except) = (OperatorsWord::Trust(report.trust), vec![chunk]);
+    (spec.trusted_at, spec.assignments) = (2, Vec::new());
+    cluster.reconcile(REBUILT, spec);
+    assert!(cluster.node(REBUILT).group(chunk).unwrap().is_untrusted());
+
     // Bug 702: the operator trusts the old disk, for the sake of another chunk.
     for is_waived in [true, false] {
         let (report, mut spec) =
             (cluster.report(REBUILT), cluster.node_spec(REBUILT, &cluster.layout()).unwrap());
-        (spec.trusted, spec.trusted_at) = (OperatorsWord::Trust(report.trust), u64::from(is_waived));
+        (spec.trusted, spec.trusted_at) = (OperatorsWord::Trust(report.trust).into(), u64::from(is_waived));
         let (old, assignment) = (report.replicas[0].replica, &mut spec.assignments[0]);
         (assignment.replica, assignment.leaving) = (old, vec![old]);
         assignment.vouched_successor.take_if(|_| !is_waived);

@@ -23,8 +23,9 @@ use crate::server::access::Caller;
 use crate::server::active_manager::{ActiveManager, Denial, lock};
 use crate::server::packed::Packed;
 
-/// How long an attach or a change of limits waits before it is answered with 425. Callers wait 3 s for an answer.
+/// How long an attach or a change waits for the nodes before it is answered with 425. Callers wait 3 s for an answer.
 const CONFIRMATION_WAIT: Duration = Duration::from_secs(2);
+const POLL: Duration = Duration::from_millis(5);
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -105,7 +106,23 @@ async fn change(
             |cluster, now| cluster.volume_view(now, &name),
         )
     };
-    json(active.informed()?.block(change).await?)
+    let active = active.informed()?;
+    let view = active.block(change).await?;
+    await_storing(&active.0, view.summary.id).await?;
+    json(view)
+}
+
+/// Succeeds once every change to the volume so far would outlast a loss of the metadata.
+pub(super) async fn await_storing(active_manager: &ActiveManager, volume: VolumeId) -> Result<(), Rejection> {
+    let (revision, began) = active_manager.read(|cluster, now| (cluster.revision_to_store(volume), now));
+    loop {
+        match active_manager.read(|cluster, now| (cluster.check_stored(now, volume, revision), now - began)) {
+            (Err(Rejection::NotYetStored), waited) if waited < CONFIRMATION_WAIT => {
+                tokio::time::sleep(POLL).await
+            }
+            (outcome, _) => return outcome,
+        }
+    }
 }
 
 /// Make a volume that only the caller can attach until it has filled it, or resume filling one
@@ -133,7 +150,12 @@ async fn note_fill(
     Path(volume): Path<VolumeId>,
     Json(request): Json<FillProgress>,
 ) -> Answer {
-    active.informed()?.decide(move |cluster, _| cluster.note_fill(volume, request)).await
+    let answer =
+        active.clone().informed()?.decide(move |cluster, _| cluster.note_fill(volume, request)).await?;
+    if active.0.read(|cluster, _| cluster.check_readable(volume).is_ok()) {
+        await_storing(&active.0, volume).await?;
+    }
+    Ok(answer)
 }
 
 /// Grow a volume

@@ -187,7 +187,7 @@ impl Cluster {
                 .collect(),
             removals: Vec::new(),
             peers: volume.nodes.clone(),
-            trusted: machine.trusted,
+            trusted: machine.trusted.into(),
             trusted_at: machine.trusted_at,
             reserve_released: self.is_reserve_released,
             revoked: Vec::new(),
