@@ -551,6 +551,11 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1542](bugs/1542-restored-volume-locked.md): A restored volume was used before any node had stored the end of its fill.
 - [1543](bugs/1543-full-node-confirms-a-list-that-it-lacks.md): A node without room for the list of snapshots counted as having stored it.
 - [1544](bugs/1544-write-off-blocks-other-trusts.md): After a recovery, one replica that was written off kept `node trust` from its whole disk.
+- [1545](bugs/1545-restart-beside-lost-writes.md): Beside a replica that keeps lost writes, a restart needs a trust. **Open.**
+- [1546](bugs/1546-bad-replica-is-not-rebuilt.md): A replica whose state makes no sense is not rebuilt on its disk. **Open.**
+- [1547](bugs/1547-restart-refused-after-a-new-manager.md): A service's restart is refused after a snapshot and a change of manager. **Open.**
+- [1548](bugs/1548-takeovers-reordered-by-a-new-manager.md): Of two takeovers that wait through a change of manager, the earlier can win. **Open.**
+- [1549](bugs/1549-no-room-for-a-name.md): No backup can be deleted from a file system that has no room for another name. **Open.**
 - [1242](bugs/1242-prune-counts-the-unread-twin.md): `backup prune` could delete the last backup that restores.
 - [1243](bugs/1243-reload-beside-an-old-manager.md): A mount could not reload while the active manager was 0.2.0.
 - [1244](bugs/1244-verify-advises-emptying-the-only-copy.md): `volume verify` advised emptying the only disk that had some writes.

@@ -9,7 +9,7 @@ The removal looked only at the chunks of which the node is a member. `status` re
 
 ## Fix
 `node remove` refuses a running node that keeps lost writes. One that is down cannot discard them and may be gone for good, so it can be removed. That leaves its disk as it is.
-`status` does not name a removed node.
+`status` names a removed node only while it runs again, when the discard works.
 
 ## Test
 `the_keeper_of_lost_writes_is_removed_only_while_it_is_down_and_is_then_not_named` in `manager/tests/repair/lost_writes.rs`.

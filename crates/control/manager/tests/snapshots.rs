@@ -165,3 +165,14 @@ fn a_node_that_had_no_room_for_the_list_of_snapshots_does_not_count() {
     }
     assert_ready(&world, true);
 }
+
+/// Bug 1547.
+#[test]
+#[should_panic(expected = "passes for another owner's")]
+fn known_issue_a_new_manager_takes_the_epoch_of_a_snapshot_for_an_owners() {
+    let mut world = with_a_snapshot_just_taken();
+    let last_owned = |world: &World| world.cluster.volume_view(world.now, "db").unwrap().last_owned_epoch;
+    assert_eq!(last_owned(&world), Some(Epoch::default()));
+    world.decide(|cluster, _| Ok(cluster.begin_timeline(TimelineId(9)))).unwrap();
+    assert_eq!(last_owned(&world), Some(Epoch::default()), "the epoch passes for another owner's");
+}

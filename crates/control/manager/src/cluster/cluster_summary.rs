@@ -70,7 +70,7 @@ impl Cluster {
         });
         ClusterSummary {
             nodes: self.nodes.iter().map(|(&id, each)| (id, node(id, each))).collect(),
-            lost_writes: self.holders_of_lost_writes().collect(),
+            lost_writes: self.holders_of_lost_writes(now).collect(),
             volumes: volumes.collect(),
             backlog: self.backlog(now),
         }

@@ -25,11 +25,11 @@ impl Cluster {
         Ok(if self.level >= Level::SECOND { changes } else { Vec::new() })
     }
 
-    /// Each node that last reported such writes and is not removed, with the words that name their chunks.
-    pub(super) fn holders_of_lost_writes(&self) -> impl Iterator<Item = (NodeId, String)> {
+    /// Each node that last reported such writes, unless it is removed and down, with the words that name their chunks.
+    pub(super) fn holders_of_lost_writes(&self, now: Time) -> impl Iterator<Item = (NodeId, String)> {
         self.nodes
             .iter()
-            .filter(|(_, node)| !node.is_removed())
+            .filter(move |(_, node)| !node.is_removed() || node.live(now).is_some())
             .filter_map(|(&id, node)| Some((id, self.name_lost_writes(node)?)))
     }
 

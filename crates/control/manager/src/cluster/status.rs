@@ -27,7 +27,7 @@ impl Cluster {
         let (total, up) = (present().count(), live().count());
         let unknown = present().filter(|&(&id, _)| assessment.is_unknown(id)).count();
 
-        let mut problems = abridge(self.holders_of_lost_writes(), lost_writes::explain);
+        let mut problems = abridge(self.holders_of_lost_writes(now), lost_writes::explain);
         problems.extend(abridge(self.explain_forks(now), |sentence| sentence));
         problems.extend(self.explain(&findings));
         if up == 0 && unknown > 0 {

@@ -281,3 +281,13 @@ fn a_new_disk_gets_its_share_although_the_replicas_of_the_old_one_were_stuck() {
     assert_whole(&world);
     assert_eq!(world.node(2).disk.replicas.len(), 3);
 }
+
+/// Bug 1546. The node leaves the replica out of its reports, and ignores its assignment.
+#[test]
+#[should_panic(expected = "stays on two copies")]
+fn known_issue_a_replica_whose_state_makes_no_sense_is_not_rebuilt_on_its_disk() {
+    let mut world = with_volume(3, 1);
+    world.node(3).disk.replicas.clear();
+    world.pass_slowly(3 * REPAIR_WAIT);
+    assert_eq!(world.moves, 1, "the chunk stays on two copies");
+}

@@ -95,6 +95,9 @@ fn the_keeper_of_lost_writes_is_removed_only_while_it_is_down_and_is_then_not_na
     world.pass(A_WHILE);
     world.decide(|cluster, _| cluster.set_admin_state(id, AdminState::Leave)).unwrap();
     assert!(world.status().problems.iter().all(|it| !it.contains("discard-lost-writes")));
+    ask(&mut world, &beat);
+    assert_says(&world, "discard-lost-writes");
+    world.cluster.discard_lost_writes(world.now, id).unwrap();
 }
 
 /// Bug 1100.

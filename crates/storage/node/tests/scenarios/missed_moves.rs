@@ -35,7 +35,7 @@ fn assert_serves_once_trusted(cluster: &mut Cluster) {
             cluster.node_spec(at, &cluster.layout()).unwrap(),
             OperatorsWord::Trust(cluster.report(at).trust),
         );
-        cluster.reconcile(at, NodeSpec { assignments: Vec::new(), trusted, ..spec });
+        cluster.reconcile(at, NodeSpec { assignments: Vec::new(), trusted: trusted.into(), ..spec });
     }
     let reply = cluster.reply_within(10 * SECOND);
     assert!(reply == Some(Reply::Data(cluster.page(1))), "two sound voters do not serve");

@@ -258,3 +258,30 @@ fn upgraded_with_eight_pages() -> Cluster {
     cluster.settle();
     cluster
 }
+
+/// Bug 1545.
+#[test]
+#[should_panic(expected = "the chunk waits for a trust")]
+fn known_issue_a_restart_beside_the_keeper_of_lost_writes_needs_a_trust() {
+    let mut cluster = upgraded_with_eight_pages();
+    cluster.gateway_has_manager = false;
+    let backup = cluster.machines[B].drive.snapshot();
+    cluster.kill(C);
+    for page in 8..72 {
+        let data = vec![9; PAGE as usize].into();
+        answers(&mut cluster, Request::Write { offset: page * PAGE, data }, "a write that will be lost");
+    }
+    idle(&mut cluster, 5);
+    [A, B].into_iter().for_each(|at| cluster.kill(at));
+    cluster.machines[B].drive.restore(&backup);
+    [B, C].into_iter().for_each(|at| cluster.boot_trusted(at));
+    cluster.take_over();
+    cluster.boot(A);
+    cluster.write(0..4);
+    cluster.run_until(|cluster| group(cluster, A, 0).marks().has_lost_writes);
+    cluster.kill(C);
+    idle(&mut cluster, 5);
+    cluster.boot(C);
+    cluster.submit(Request::Read(Range::new(0, PAGE)));
+    assert!(cluster.reply_within(20 * SECOND).is_some(), "the chunk waits for a trust");
+}
