@@ -60,8 +60,8 @@ enum PackedWord {
 impl From<ScopedWord> for PackedWord {
     fn from(ScopedWord { word, except }: ScopedWord) -> Self {
         match word {
-            OperatorsWord::None => Self::None,
             _ if !except.is_empty() => Self::Except(word, except),
+            OperatorsWord::None => Self::None,
             OperatorsWord::Trust(trust) => Self::Trust(trust),
             OperatorsWord::AcceptLoss(trust) => Self::AcceptLoss(trust),
             OperatorsWord::DiscardLostWrites(trust) => Self::DiscardLostWrites(trust),

@@ -32,7 +32,7 @@ impl Origin {
     }
 }
 
-/// Everything has been copied, and no manager has answered the last call. One may have carried it out.
+/// Everything has been copied, and no manager has confirmed the last call. One may have carried it out.
 #[derive(Debug, thiserror::Error)]
 #[error(
     "{0}; all is copied, so repeat the command only if `parvol volume list` shows the new volume as partly filled"
@@ -107,7 +107,9 @@ impl Sink for NewVolume {
             Err(error @ CallError::Unreachable(_)) if filled_bytes < self.size_bytes => {
                 warn!("an interruption would now cost more: {error}");
             }
-            Err(error @ CallError::Unreachable(_)) => return Err(Unconfirmed(error).into()),
+            Err(error @ (CallError::Unreachable(_) | CallError::TooEarly(_))) => {
+                return Err(Unconfirmed(error).into());
+            }
             noted => noted?,
         }
         self.filled_bytes.store(filled_bytes, Ordering::Relaxed);
