@@ -9,11 +9,11 @@ Nothing waited for the nodes to store the end. The same went for the answers to 
 
 ## Fix
 The end of a fill makes the volume unconfirmed, as a growth does. No report shows a fill, so for a volume without an owner a new manager counts only nodes that had the last version of the manager before, or have its own.
-All five requests are answered only once a majority of chunk 0 has stored them, and otherwise with 425. Beside an owner that the metadata lacks, `status` names `volume salvage`.
+The last call of a fill is answered with 425 until a majority of chunk 0 has stored it. The other four commands wait 3 s for that, and then warn. Answering those with 425 too was tried and undone: the API documents that they return at once, and no data rests on them. Beside an owner that the metadata lacks, `status` names `volume salvage`.
 
 ## Cost
-Those requests take one synced write on the nodes and one report longer. With two nodes of chunk 0 away, the command fails and says that the change is recorded.
+Those commands take one synced write on the nodes and one report longer. With two nodes of chunk 0 away, a restore fails and says that all is copied.
 If a manager hangs within a second of any decision, attaching a released volume can wait up to 8 s.
 
 ## Tests
-All three in `manager/tests/fills.rs`.
+All three in `manager/tests/fills.rs`. Bug 1541's test covers the flag that the other commands wait for.

@@ -10,7 +10,7 @@ Since the fix of [bug 727](727-snapshot-lists-overrun-a-full-node.md), a full no
 From level 2 on, its report marks such a replica of chunk 0, and the manager does not count it. Holding the version back was rejected: the node would refuse a later manager's node specs, and with them the removals that make room.
 
 ## Cost
-With two nodes of chunk 0 that full, a snapshot's deletion is carried out, but may be answered with 425 until it has freed some space.
+With two nodes of chunk 0 that full, a new manager may list the volume's last snapshot as `creating` until one has room.
 
 ## Tests
 `a_node_that_had_no_room_for_the_list_of_snapshots_does_not_count` in `manager/tests/snapshots.rs`, and `a_full_node_takes_longer_records_only_when_it_has_room` in `node/tests/scenarios/hostile/journal.rs`.

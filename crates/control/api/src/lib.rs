@@ -525,6 +525,9 @@ pub struct VolumeView {
     /// The latest epoch that may have had an owner. Any later one was taken only for a snapshot.
     #[serde(default)]
     pub last_owned_epoch: Option<Epoch>,
+    /// Whether the nodes are not known to have stored its last change, so that a loss of the metadata could undo that.
+    #[serde(default)]
+    pub has_unstored_change: bool,
     /// What its owner said of itself when it attached.
     pub owner_process: Option<OwnerProcess>,
     /// For how many seconds this manager has not heard from its owner, if no node hears from it either.

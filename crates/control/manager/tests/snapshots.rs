@@ -125,8 +125,9 @@ fn assert_ready(world: &World, is_ready: bool) {
         cluster.snapshot("db", "monday").unwrap().state == SnapshotState::Ready,
         cluster.all_snapshots()[0].state == SnapshotState::Ready,
         cluster.create_snapshot(world.now, "db", &next, 0).is_ok(),
+        !cluster.volume_view(world.now, "db").unwrap().has_unstored_change,
     ];
-    assert_eq!(signs, [is_ready; 4]);
+    assert_eq!(signs, [is_ready; 5]);
 }
 
 /// Bug 1541.

@@ -4,7 +4,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use parvol_api::{Create, VolumeSummary, VolumeView};
+use parvol_api::{Create, Rejection, VolumeSummary, VolumeView};
 use parvol_types::control::IoLimits;
 use serde_json::json;
 
@@ -12,8 +12,8 @@ use super::Admin;
 use crate::output::{confirm, date_of, list, report, table, with_sentences, word};
 use crate::size::{NewSize, Size};
 
-/// How long a command that makes chunks waits for them to elect their first leaders.
-const FIRST_ELECTIONS: Duration = Duration::from_secs(3);
+/// How long a command waits for the nodes to store its change, and for new chunks to elect their first leaders.
+const SETTLING: Duration = Duration::from_secs(3);
 
 impl Admin {
     pub fn create(&self, name: &str, size: Size, chunk_size: Size) -> Result<()> {
@@ -33,6 +33,7 @@ impl Admin {
 
     pub fn set_limits(&self, name: &str, iops: Option<u64>, bandwidth: Option<Size>) -> Result<()> {
         let volume = self.managers.set_limits(name, iops, bandwidth.map(|size| size.0))?;
+        let volume = self.once_stored(name, |_| true).unwrap_or(volume);
         report(self.json, &volume, |volume| {
             describe_limits(&volume.summary).unwrap_or_else(|| format!("{name} has no limits."))
         })
@@ -77,10 +78,18 @@ impl Admin {
 
     /// The volume, when all its chunks serve or after a moment, so that what is shown next is settled.
     fn once_led(&self, name: &str) -> Result<VolumeView> {
-        let deadline = Instant::now() + FIRST_ELECTIONS;
+        self.once_stored(name, |volume| volume.chunks.iter().all(|chunk| chunk.leader.is_some()))
+    }
+
+    /// The volume, when its last change is stored and it `is_settled`, or after a moment. Warns if it is not stored.
+    pub(super) fn once_stored(&self, name: &str, is_settled: fn(&VolumeView) -> bool) -> Result<VolumeView> {
+        let deadline = Instant::now() + SETTLING;
         loop {
             let volume = self.managers.volume(name)?;
-            if volume.chunks.iter().all(|chunk| chunk.leader.is_some()) || Instant::now() >= deadline {
+            if !volume.has_unstored_change && is_settled(&volume) || Instant::now() >= deadline {
+                if volume.has_unstored_change {
+                    tracing::warn!("{}", Rejection::NotYetStored);
+                }
                 return Ok(volume);
             }
             thread::sleep(Duration::from_millis(10));

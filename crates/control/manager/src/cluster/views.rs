@@ -51,6 +51,7 @@ impl Cluster {
         });
         Ok(VolumeView {
             summary: self.volume_summary(&assessment, id),
+            has_unstored_change: self.check_stored(now, id, self.revision_to_store(id)).is_err(),
             last_owned_epoch: self.latest_epoch(id).map(|latest| self.volumes[&id].recent.last_owned(latest)),
             gateway_pid: self.gateway_pid(id),
             owner_process: self.with_reported_owner(id).owner.and_then(|owner| owner.process),

@@ -311,6 +311,7 @@ fn a_replica_that_was_written_off_keeps_no_trust_from_the_others_on_its_disk() {
     world.pass(2 * REPAIR_WAIT);
     world.nodes.values_mut().for_each(|node| (node.up, node.untrusted) = (true, true));
     world.recover_from(NodeId(4), 1, target(&world, NodeId(4)));
+    world.decide(|_, _| Ok(vec![Change::Level(parvol_types::version::Level::SECOND)])).unwrap();
     assert!(matches!(world.cluster.trust(world.now, id), Err(Rejection::WrittenOff { .. })));
 
     let mut beat = world.heartbeat(id);

@@ -19,7 +19,7 @@ use tokio::runtime::Handle;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::volumes::{await_confirmation, await_storing, grant};
+use super::volumes::{await_confirmation, grant};
 use super::{Active, Answer, Routes, json, own_attachment};
 use crate::cluster::{Change, Cluster};
 use crate::server::Manager;
@@ -141,8 +141,7 @@ async fn delete_snapshot(
     Query(SnapshotSeen { snapshot_id }): Query<SnapshotSeen>,
     Query(seen): Query<VolumeSeen>,
 ) -> Answer {
-    let volume = active.0.read(|cluster, _| cluster.lookup(&name));
-    if let Ok(volume) = volume {
+    if let Ok(volume) = active.0.read(|cluster, _| cluster.lookup(&name)) {
         await_confirmation(&active.0, volume).await;
     }
     let delete = move |cluster: &Cluster, _| {
@@ -150,9 +149,7 @@ async fn delete_snapshot(
         let changes = cluster.delete_snapshot(&name, &snapshot, snapshot_id.map(SnapshotId))?;
         Ok(cluster.audited(changes, caller.did("snapshot", &format!("{name}@{snapshot}"), "deleted")))
     };
-    let answer = active.clone().informed()?.decide(delete).await?;
-    await_storing(&active.0, volume?).await?;
-    Ok(answer)
+    active.informed()?.decide(delete).await
 }
 
 /// A grant that lets the caller's credential read the volume's snapshots

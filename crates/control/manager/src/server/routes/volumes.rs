@@ -106,14 +106,11 @@ async fn change(
             |cluster, now| cluster.volume_view(now, &name),
         )
     };
-    let active = active.informed()?;
-    let view = active.block(change).await?;
-    await_storing(&active.0, view.summary.id).await?;
-    json(view)
+    json(active.informed()?.block(change).await?)
 }
 
 /// Succeeds once every change to the volume so far would outlast a loss of the metadata.
-pub(super) async fn await_storing(active_manager: &ActiveManager, volume: VolumeId) -> Result<(), Rejection> {
+async fn await_storing(active_manager: &ActiveManager, volume: VolumeId) -> Result<(), Rejection> {
     let (revision, began) = active_manager.read(|cluster, now| (cluster.revision_to_store(volume), now));
     loop {
         match active_manager.read(|cluster, now| (cluster.check_stored(now, volume, revision), now - began)) {
