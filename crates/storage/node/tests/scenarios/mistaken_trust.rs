@@ -276,6 +276,7 @@ fn known_issue_a_restart_beside_the_keeper_of_lost_writes_needs_a_trust() {
     cluster.machines[B].drive.restore(&backup);
     [B, C].into_iter().for_each(|at| cluster.boot_trusted(at));
     cluster.take_over();
+    cluster.read_back();
     cluster.boot(A);
     cluster.write(0..4);
     cluster.run_until(|cluster| group(cluster, A, 0).marks().has_lost_writes);

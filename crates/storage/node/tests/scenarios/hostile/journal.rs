@@ -110,7 +110,8 @@ fn a_full_node_takes_longer_records_only_when_it_has_room() {
     owner.cluster.upgrade();
     owner.cluster.reconcile(2, node_spec.clone());
     owner.wait(SECOND);
-    let admits_lack = |cluster: &Cluster| cluster.node(2).report().replicas[0].marks.may_lack_record;
+    let admits_lack =
+        |cluster: &Cluster| cluster.node(2).report().replicas.iter().any(|it| it.marks.may_lack_record);
     assert!(admits_lack(&owner.cluster));
     node_spec.removals = node_spec.assignments.drain(..).skip(4).map(|it| (it.chunk, it.replica)).collect();
     owner.cluster.reconcile(2, node_spec);
