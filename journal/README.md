@@ -592,7 +592,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [789](bugs/789-cut-off-host-answers-from-its-cache.md): A host that reached nobody answered from its cache after a takeover.
 - [1150](bugs/1150-sentinel-not-replaced.md): Nothing replaced a mount's sentinel.
 - [1151](bugs/1151-sentinel-keeps-the-mount-busy.md): `umount` could find a killed mount busy, with no user left.
-- [1152](bugs/1152-trim-lands-in-part.md): A trim across a chunk border can land in part. **Open.**
+- [1152](bugs/1152-trim-lands-in-part.md): A trim across a chunk border can land in part.
 - [1153](bugs/1153-cut-off-leaves-writers.md): A second signal left the database answering.
 - [1154](bugs/1154-users-that-outlive-a-takeover.md): A database that its mount does not kill answers from its cache. **Open.**
 - [1160](bugs/1160-old-answers-despite-the-lease.md): A host that is cut off can give old answers despite its lease. **Open.**

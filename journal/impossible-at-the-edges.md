@@ -66,3 +66,7 @@ The gateway receives a write of 4 KiB, and no more, because the client's host th
 2. A database wrote 16 KiB, and the block layer split that.
 
 Neither NBD nor a loop device marks a request as part of a larger one, so the request is the same, and run 2 leaves a torn page.
+
+This does not cover `mount --format`, which chooses the file system. We tried it with `-O bigalloc -C 16384`. It mounted, and 300 of 300 write-backs of a cached page of 16 KiB arrived in one request.
+It was not kept. `ext4(5)` of e2fsprogs 1.47.0 says that the feature "may have various bugs". Its `resize2fs` refused to grow such an image unless forced, as "not fully tested", and a volume must grow. Growth while mounted was not tested, since the machine did not permit it.
+Nor would it make a promise, since the kernel gives none for [the other ways](../docs/databases.md#keep-doublewrite-and-full-page-writes-on) in which a page can be cut.

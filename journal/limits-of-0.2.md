@@ -20,7 +20,7 @@ An independent reading of the manual and the journal found 25. Each needs a fix,
 | 13 | An old host answers from its cache | Fixed in part for a host that is cut off and a mount that is paused: [789](bugs/789-cut-off-host-answers-from-its-cache.md). [Impossible](impossible-at-the-edges.md) only just after a pause that the host's clock does not count, and for an NBD client on another machine. Open for a starved host, for names and attributes, and for a local process that has closed its files: [1160](bugs/1160-old-answers-despite-the-lease.md). Fixed in part behind overlayfs and loop devices: [1506](bugs/1506-writers-behind-overlayfs-or-a-loop-device.md). Open for other users that the mount does not kill: [1154](bugs/1154-users-that-outlive-a-takeover.md) |
 | 14 | With `--shared`, a hung client's write lands late | Fixed if its successor gives another name: [1309](bugs/1309-tcp-fence-by-address.md). [Impossible](impossible-at-the-edges.md) among connections with one name or none, which the option exists to serve |
 | 15 | A replaced client reconnects and wins | Fixed if its name, process or credential differs from its successor's, or its address while that is connected: [1015](bugs/1015-replaced-client-reconnects.md), [1309](bugs/1309-tcp-fence-by-address.md). Otherwise [impossible](impossible-at-the-edges.md) without refusing clients that 0.2.0 serves |
-| 16 | A trim across a chunk border lands in part | Open. A fix for trims of up to 32 MiB was built, and not kept, since a seed then stalled: [1152](bugs/1152-trim-lands-in-part.md). [Impossible](impossible-at-the-edges.md) for a write that is split above the gateway |
+| 16 | A trim across a chunk border lands in part | Fixed at level 2: [1152](bugs/1152-trim-lands-in-part.md). [Impossible](impossible-at-the-edges.md) for a write that a client splits above the gateway. For the ext4 of `mount --format` that is a choice, since `bigalloc` was [not found safe](impossible-at-the-edges.md#row-16-a-write-that-is-split-above-the-gateway) |
 | 17 | A vouched disk becomes log-only | Tried, and not kept, since waiting adds no copy: [142](bugs/142-vouched-full-follower.md) |
 | 18 | Two disks of a chunk are destroyed | [No fix is possible](impossible.md#7-two-destroyed-disks) |
 | 19 | Old metadata forgets what no node heard | The takeover without `--force` cannot happen, which `manager/tests/set_backs.rs` now holds. The rest touches no volume's data. A command could wait until a node has stored it, which was not tried |

@@ -43,6 +43,9 @@ pub struct Applied {
 /// A write across a border is a `Prepare` in the lower chunk, then a `Decide` in the upper one, then
 /// a `Resolve` in the lower one. All writes across one border overlap, so they go one at a time, and
 /// a chunk needs room for just one intent and one decision.
+///
+/// From level 2, a trim across borders is a `PrepareZero` in each chunk but its last, then a `DecideZero` in that one,
+/// then a `Resolve` in each of the others, from the top down.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Op {
     /// Stores the payload.
@@ -62,6 +65,11 @@ pub enum Op {
     Cancel(Range),
     /// Keeps the blocks as they are under this id. It follows every earlier entry, and every later one follows it.
     Freeze(SnapshotId),
+    /// A `Prepare` of zeroes, which has no payload. If the trim began in an earlier chunk, this has the number of its
+    /// `PrepareZero` in the chunk before, and resolving this intent decides that one.
+    PrepareZero(CrossChunkId, Range, Option<Seq>),
+    /// A `Decide` of zeroes, which has no payload.
+    DecideZero(CrossChunkId, Range),
 }
 
 impl Op {
@@ -70,6 +78,20 @@ impl Op {
         match self {
             Self::Write(range) | Self::Prepare(_, range) | Self::Decide(_, range) => range.len,
             Self::Zero(_) | Self::Abort(_) | Self::Resolve(..) | Self::Cancel(_) | Self::Freeze(_) => 0,
+            Self::PrepareZero(..) | Self::DecideZero(..) => 0,
+        }
+    }
+
+    /// Whether it makes an intent.
+    pub fn prepares(&self) -> bool {
+        matches!(self, Self::Prepare(..) | Self::PrepareZero(..))
+    }
+
+    /// The cross-chunk write or trim whose fate is its answer.
+    pub fn decides(&self) -> Option<CrossChunkId> {
+        match *self {
+            Self::Decide(border, _) | Self::DecideZero(border, _) | Self::Abort(border) => Some(border),
+            _ => None,
         }
     }
 
@@ -78,6 +100,7 @@ impl Op {
         match *self {
             Self::Write(range) | Self::Zero(range) | Self::Cancel(range) => Some(range),
             Self::Prepare(_, range) | Self::Decide(_, range) => Some(range),
+            Self::PrepareZero(_, range, _) | Self::DecideZero(_, range) => Some(range),
             Self::Abort(_) | Self::Resolve(..) | Self::Freeze(_) => None,
         }
     }
@@ -91,6 +114,7 @@ impl Op {
             Self::Zero(range) if crate::limits::space_for_trim(range) > 0 => Some(Self::Cancel(range)),
             Self::Decide(border, _) => Some(Self::Abort(border)),
             Self::Zero(_) | Self::Abort(_) | Self::Resolve(..) | Self::Cancel(_) | Self::Freeze(_) => None,
+            Self::PrepareZero(..) | Self::DecideZero(..) => None,
         }
     }
 }

@@ -1,16 +1,20 @@
 //! One request in progress: a piece for each chunk that it touches.
 //!
-//! The pieces of a read or a zeroing go their own ways, so that a stalled chunk holds up no other.
-//! The two pieces of a cross-chunk write go together (C4): `Prepare` in the lower chunk, `Decide` in the
-//! upper one, `Resolve` in the lower one. If either of the first two is cancelled, the `Resolve` follows.
+//! The pieces of a read go their own ways, so that a stalled chunk holds up no other. Those of a change go
+//! together (C4): a `Prepare` in each chunk but the last, a `Decide` in that one, and a `Resolve` in each of the
+//! others. If a write's `Prepare` or `Decide` is cancelled, the `Resolve` follows.
+//!
+//! Level 1 has no such commands for a trim, whose pieces then go their own ways too.
 
 use std::mem::take;
 
 use parvol_io::Digest;
+use parvol_types::control::Layout;
 use parvol_types::limits::space_for_trim;
 use parvol_types::meters::VolumeMeters;
 use parvol_types::request::{Command, CrossChunkId, Decision, Op, Outcome, RequestError};
-use parvol_types::{Range, SnapshotId, Time, TrafficClass};
+use parvol_types::version::Level;
+use parvol_types::{Range, Seq, SnapshotId, Time, TrafficClass};
 use parvol_wire::{Payload, RequestBody, ResponseBody};
 use smallvec::SmallVec;
 
@@ -30,14 +34,15 @@ enum Kind {
     Write,
     CrossChunkWrite,
     Zero,
+    CrossChunkZero,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stage {
     Waiting,
-    /// Half of a cross-chunk write, or of a reader's read, that is clear, and waits for the other half.
+    /// A piece of a cross-chunk change, or of a reader's read, that is clear, and waits for the others.
     Clear,
-    /// Both halves of a cross-chunk write name the call of its present step.
+    /// All pieces of a cross-chunk change name the call of its present step.
     Issued(CallId),
     /// The job's [`LiveRead`] makes the calls.
     Live,
@@ -52,6 +57,8 @@ struct Piece {
     stage: Stage,
     /// Whether it is part of a trim, and its command has been cancelled.
     is_cancelled: bool,
+    /// The number of its `Prepare`, once that has been issued.
+    prepare: Seq,
     /// What is yet to be written, or has been read.
     data: Payload,
 }
@@ -91,7 +98,7 @@ impl Job {
         request: Request,
         digest: Digest,
         class: TrafficClass,
-        chunk_bytes: u64,
+        &Layout { chunk_bytes, level, .. }: &Layout,
         now: Time,
         sessions: &mut Sessions,
     ) -> Self {
@@ -102,6 +109,9 @@ impl Job {
             Request::Read(_) => (Kind::Read, Access::Read, None),
             Request::Extents(_) => (Kind::Extents(None), Access::Read, None),
             Request::Changes { since, .. } => (Kind::Extents(Some(since)), Access::Read, None),
+            Request::Zero(_) if crosses && level >= Level::SECOND => {
+                (Kind::CrossChunkZero, Access::Exclusive, None)
+            }
             Request::Zero(_) => (Kind::Zero, Access::Trim, None),
             Request::Write { data, .. } if crosses => (Kind::CrossChunkWrite, Access::Exclusive, Some(data)),
             Request::Write { data, .. } => (Kind::Write, Access::Change, Some(data)),
@@ -115,7 +125,7 @@ impl Job {
             let digest = if crosses { Digest::new() } else { digest.clone() };
             let data =
                 payload_of(data.split_to(data.len().min(range.len as usize)), digest).with_class(class);
-            pieces.push(Piece { range, stage: Stage::Waiting, is_cancelled: false, data });
+            pieces.push(Piece { range, stage: Stage::Waiting, is_cancelled: false, prepare: Seq(0), data });
         }
         Self {
             submitted: now,
@@ -142,7 +152,7 @@ impl Job {
         if self.write_kind().is_some_and(|write_kind| !sessions.admit(chunk, self.id, write_kind)) {
             return;
         }
-        let (id, epoch) = (Some(self.id), sessions.epoch());
+        let id = Some(self.id);
         let piece = &mut self.pieces[chunk - self.first_chunk];
         let range = piece.range;
         piece.stage = Stage::Issued(match self.kind {
@@ -153,11 +163,10 @@ impl Job {
             }
             Kind::Write => sessions.command(chunk, id, Op::Write(range), after, take(&mut piece.data)),
             Kind::Zero => sessions.command(chunk, id, Op::Zero(range), after, Payload::EMPTY),
-            Kind::CrossChunkWrite => {
+            Kind::CrossChunkWrite | Kind::CrossChunkZero => {
                 piece.stage = Stage::Clear;
                 if self.pieces.iter().all(|piece| piece.stage == Stage::Clear) {
-                    let border = CrossChunkId { epoch, seq: sessions.next_seq(self.first_chunk) };
-                    self.cross_chunk_step(0, Op::Prepare(border, self.pieces[0].range), sessions);
+                    self.prepare_or_decide(0, sessions);
                 }
                 return;
             }
@@ -198,8 +207,14 @@ impl Job {
             }
             return;
         }
-        if let (Kind::CrossChunkWrite, RequestBody::Command(command)) = (self.kind, &ask) {
-            return self.cross_chunk_answered(command, result, landed_earlier, sessions);
+        if let (true, RequestBody::Command(command)) = (self.has_two_phases(), &ask) {
+            return self.cross_chunk_answered(
+                chunk - self.first_chunk,
+                command,
+                result,
+                landed_earlier,
+                sessions,
+            );
         }
         let (at, served) =
             (chunk - self.first_chunk, result.as_ref().is_ok_and(|it| *it != ResponseBody::NoSuchSnapshot));
@@ -218,6 +233,7 @@ impl Job {
 
     fn cross_chunk_answered(
         &mut self,
+        at: usize,
         command: &Command,
         result: Result<ResponseBody, RequestError>,
         landed_earlier: bool,
@@ -225,9 +241,7 @@ impl Job {
     ) {
         let Command { epoch, seq, op, .. } = *command;
         match (op, result) {
-            (Op::Prepare(border, _), Ok(_)) => {
-                return self.cross_chunk_step(1, Op::Decide(border, self.pieces[1].range), sessions);
-            }
+            (_, Ok(_)) if op.prepares() => return self.prepare_or_decide(at + 1, sessions),
             // The `Prepare` took effect in its place, so a life of this gateway that it has forgotten may have sent the `Decide`.
             (Op::Cancel(_), Ok(_)) if landed_earlier => {
                 return self.cross_chunk_step(1, Op::Abort(CrossChunkId { epoch, seq }), sessions);
@@ -240,7 +254,7 @@ impl Job {
                 );
             }
             (
-                Op::Decide(border, _) | Op::Abort(border),
+                Op::Decide(border, _) | Op::DecideZero(border, _) | Op::Abort(border),
                 Ok(ResponseBody::Outcome(Outcome::Decided(decision))),
             ) => {
                 match decision {
@@ -249,14 +263,33 @@ impl Job {
                     // A later owner has aborted it.
                     Decision::Abort => self.result = Err(Failure::Fenced { certain: true }),
                 }
-                return self.cross_chunk_step(0, Op::Resolve(border, decision), sessions);
+                return self.cross_chunk_step(at - 1, Op::Resolve(border, decision), sessions);
+            }
+            (Op::Resolve(_, decision), Ok(_)) if at > 0 => {
+                let border = CrossChunkId { epoch, seq: self.pieces[at - 1].prepare };
+                return self.cross_chunk_step(at - 1, Op::Resolve(border, decision), sessions);
             }
             // The decision stands: the new owner resolves the intent before it reads.
             (_, Ok(_)) | (Op::Resolve(..), Err(RequestError::Fenced { .. })) => {}
             // Whatever became of a `Prepare`, it is aborted unless a `Decide` took effect.
-            (_, Err(refusal)) => self.refused(refusal, matches!(op, Op::Decide(..) | Op::Abort(_))),
+            (_, Err(refusal)) => self.refused(refusal, op.decides().is_some()),
         }
-        (0..2).for_each(|at| self.end_piece(at, self.result.is_ok(), sessions));
+        (0..self.pieces.len()).for_each(|at| self.end_piece(at, self.result.is_ok(), sessions));
+    }
+
+    /// Issues the first command of a piece, once all before it are prepared.
+    fn prepare_or_decide(&mut self, at: usize, sessions: &mut Sessions) {
+        let (epoch, seq) = (sessions.epoch(), sessions.next_seq(self.first_chunk + at));
+        let (range, lower) = (self.pieces[at].range, at.checked_sub(1).map(|it| self.pieces[it].prepare));
+        let decided = lower.filter(|_| at + 1 == self.pieces.len());
+        let op = match (decided, self.is_trim()) {
+            (None, false) => Op::Prepare(CrossChunkId { epoch, seq }, range),
+            (None, true) => Op::PrepareZero(CrossChunkId { epoch, seq }, range, lower),
+            (Some(seq), false) => Op::Decide(CrossChunkId { epoch, seq }, range),
+            (Some(seq), true) => Op::DecideZero(CrossChunkId { epoch, seq }, range),
+        };
+        self.pieces[at].prepare = seq;
+        self.cross_chunk_step(at, op, sessions);
     }
 
     fn cross_chunk_step(&mut self, at: usize, op: Op, sessions: &mut Sessions) {
@@ -417,7 +450,11 @@ impl Job {
     }
 
     pub fn is_trim(&self) -> bool {
-        self.kind == Kind::Zero
+        matches!(self.kind, Kind::Zero | Kind::CrossChunkZero)
+    }
+
+    fn has_two_phases(&self) -> bool {
+        matches!(self.kind, Kind::CrossChunkWrite | Kind::CrossChunkZero)
     }
 
     /// Whether it is a trim that has not been cancelled in `chunk`.
@@ -428,7 +465,7 @@ impl Job {
     /// Whether it is a change that needs space in each of its chunks, as a long trim does not.
     pub fn needs_space(&self) -> bool {
         self.data_bytes > 0
-            || self.is_trim() && self.pieces.iter().all(|piece| space_for_trim(piece.range) > 0)
+            || self.kind == Kind::Zero && self.pieces.iter().all(|piece| space_for_trim(piece.range) > 0)
     }
 
     /// Counts it, if it has just been served and its caller still waits.
@@ -442,10 +479,10 @@ impl Job {
                 meters.reads.record(now - self.submitted);
                 meters.read_bytes += self.pieces.iter().map(|piece| piece.range.len).sum::<u64>();
             }
-            Kind::Write | Kind::CrossChunkWrite | Kind::Zero => {
+            Kind::Write | Kind::CrossChunkWrite | Kind::Zero | Kind::CrossChunkZero => {
                 meters.writes.record(now - self.submitted);
                 meters.write_bytes += self.data_bytes;
-                if self.class == TrafficClass::Urgent && self.kind != Kind::Zero {
+                if self.class == TrafficClass::Urgent && !self.is_trim() {
                     meters.urgent_writes.record(now - self.submitted);
                     meters.urgent_write_bytes += self.data_bytes;
                 }
@@ -479,14 +516,14 @@ impl Job {
     /// What its chunks are sent no more of while it is overdue. A write across a border holds back nothing else,
     /// since one of its chunks may be healthy. Its claims are exclusive already, so each border has at most one.
     fn overdue_write_kind(&self) -> Option<WriteKind> {
-        self.write_kind().filter(|_| self.kind != Kind::CrossChunkWrite)
+        self.write_kind().filter(|_| !self.has_two_phases())
     }
 
     fn write_kind(&self) -> Option<WriteKind> {
         match self.kind {
             Kind::Read | Kind::Extents(_) => None,
             Kind::Write | Kind::CrossChunkWrite => Some(WriteKind::Data),
-            Kind::Zero => Some(WriteKind::Zeroes),
+            Kind::Zero | Kind::CrossChunkZero => Some(WriteKind::Zeroes),
         }
     }
 }

@@ -13,7 +13,8 @@ use crate::session::Sessions;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stage {
     Fencing,
-    /// It holds an intent, whose fate is asked of the next chunk once that is fenced too.
+    /// It holds an intent, whose fate is asked of the next chunk once that is owned. Until then, that may
+    /// hold an intent of the same trim, whose fate this one shares.
     InDoubt(CrossChunkId),
     /// The next chunk has been told to abort, unless it has committed.
     Aborting,
@@ -67,6 +68,7 @@ impl Takeover {
     pub fn awaited(&self) -> Vec<u32> {
         let awaited = |(chunk, stage): (u32, &Stage)| match stage {
             Stage::Fencing | Stage::Resolving => Some(chunk),
+            Stage::InDoubt(_) if (chunk as usize + 1) < self.stages.len() => None,
             Stage::InDoubt(_) | Stage::Aborting => Some(chunk + 1),
             Stage::Owned => None,
         };
@@ -77,14 +79,9 @@ impl Takeover {
 
     pub fn answered(&mut self, chunk: usize, ask: &RequestBody, outcome: Outcome, sessions: &mut Sessions) {
         match (ask, outcome) {
-            (_, Outcome::Owned { intent }) => {
-                match intent {
-                    Some(border) => self.stages[chunk] = Stage::InDoubt(border),
-                    None => self.own(chunk, sessions),
-                }
-                for lower in chunk.saturating_sub(1)..=chunk {
-                    self.ask_fate(lower, sessions);
-                }
+            (_, Outcome::Owned { intent: Some(border) }) => {
+                self.stages[chunk] = Stage::InDoubt(border);
+                self.ask_fate(chunk, sessions);
             }
             (RequestBody::Command(command), Outcome::Decided(decision)) => {
                 let Op::Abort(border) = command.op else { unreachable!("a takeover only aborts") };
@@ -103,7 +100,7 @@ impl Takeover {
     /// The next chunk may be missing: the old owner can have learnt of a resize before we did.
     fn ask_fate(&mut self, lower: usize, sessions: &mut Sessions) {
         if let Stage::InDoubt(border) = self.stages[lower]
-            && self.stages.get(lower + 1).is_some_and(|upper| *upper != Stage::Fencing)
+            && self.stages.get(lower + 1).is_some_and(|upper| *upper == Stage::Owned)
         {
             self.stages[lower] = Stage::Aborting;
             sessions.command(lower + 1, None, Op::Abort(border), Predecessors::new(), Payload::EMPTY);
@@ -113,6 +110,9 @@ impl Takeover {
     fn own(&mut self, chunk: usize, sessions: &mut Sessions) {
         self.stages[chunk] = Stage::Owned;
         self.unowned -= 1;
+        if let Some(lower) = chunk.checked_sub(1) {
+            self.ask_fate(lower, sessions);
+        }
         if self.complete {
             sessions.open(chunk);
         }

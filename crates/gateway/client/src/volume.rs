@@ -407,7 +407,7 @@ impl Volume {
         let chunks = layout::split(request.range(), self.layout.chunk_bytes).map(|(chunk, _)| chunk);
         self.cuts.claim(chunks, &mut self.sessions);
         self.throttle.add(id, &request, class);
-        let job = Job::new(id, request, digest, class, self.layout.chunk_bytes, now, &mut self.sessions);
+        let job = Job::new(id, request, digest, class, &self.layout, now, &mut self.sessions);
         self.awaited.add(&job);
         self.jobs.insert(id, Box::new(job));
         Ok(id)

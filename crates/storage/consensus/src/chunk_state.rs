@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::entry::is_well_formed;
 use crate::{
-    Action, AppliedAhead, Asked, CommandDigest, Effect, Entry, IndexSet, LookBehind, Members, Snapshots,
+    Action, AppliedAhead, Asked, CommandDigest, Effect, Entry, IndexSet, Intent, IntentKind, Members,
+    Snapshots,
 };
 
 /// The chunk state once every entry through `index` is applied.
@@ -25,9 +26,8 @@ pub struct Checkpoint {
 
 impl Checkpoint {
     pub(crate) fn is_well_formed(&self, chunk_bytes: u64) -> bool {
-        let fits = |intent: Intent| {
-            intent.entry.index <= self.index && is_well_formed(&Op::Write(intent.range), chunk_bytes)
-        };
+        let fits =
+            |intent: Intent| intent.entry.index <= self.index && is_well_formed(&intent.op(), chunk_bytes);
         self.index.0 <= MAX_COUNTER
             && self.chunk_state.members.is_well_formed()
             && self.chunk_state.digest.is_well_formed(&self.chunk_state.done)
@@ -39,26 +39,6 @@ impl Checkpoint {
             && self.chunk_state.snapshots.is_well_formed(self.index)
             && self.chunk_state.ahead.is_well_formed(self.index)
             && self.chunk_state.intent.is_none_or(fits)
-    }
-}
-
-/// The lower half of a cross-chunk write, prepared and not yet resolved.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Intent {
-    /// The cross-chunk write.
-    pub border: CrossChunkId,
-    /// Where its payload would go.
-    pub range: Range,
-    /// The entry that holds the payload. It is kept, and sent with a copy, until it is resolved.
-    pub entry: EntryId,
-    /// That entry's, so that it can be made again exactly.
-    pub fingerprint: Fingerprint,
-}
-
-impl Intent {
-    pub(crate) fn to_entry(self) -> Entry {
-        let action = Action::Command(self.border.seq, Op::Prepare(self.border, self.range), self.fingerprint);
-        Entry { id: self.entry, look_behind: LookBehind::BARRIER, action, preconditions: None }
     }
 }
 
@@ -77,6 +57,7 @@ pub struct ChunkState {
     /// The same for `previous`.
     pub previous_digest: CommandDigest,
     /// The write across the upper border that awaits its decision.
+    #[serde(with = "crate::intent")]
     pub intent: Option<Intent>,
     /// The last write across the lower border that was decided here. The next cannot be prepared
     /// until this one is resolved, so by then nobody needs it.
@@ -142,25 +123,38 @@ impl ChunkState {
 
     fn apply_op(&mut self, id: EntryId, op: Op, fingerprint: Fingerprint) -> Option<Effect> {
         let store = |entry, range| Effect::Store { entry, range, stamp: id.index };
+        let zero = |range| Effect::Zero { range, stamp: id.index };
+        let intent = |border, range, kind| Intent { border, range, entry: id, fingerprint, kind };
         match op {
             Op::Write(range) => Some(store(id, range)),
-            Op::Zero(range) => Some(Effect::Zero { range, stamp: id.index }),
+            Op::Zero(range) => Some(zero(range)),
             Op::Cancel(_) => None,
             // The other half of a write that is still an intent here may be in the next chunk's snapshot.
             Op::Freeze(snapshot) => (self.intent.is_none() && self.snapshots.freeze(snapshot, id.index))
                 .then_some(Effect::Freeze(id.index)),
             Op::Prepare(border, range) => {
-                self.intent = Some(Intent { border, range, entry: id, fingerprint });
+                self.intent = Some(intent(border, range, IntentKind::Write));
+                None
+            }
+            Op::PrepareZero(border, range, lower) => {
+                self.intent = Some(intent(border, range, IntentKind::Trim(lower)));
                 None
             }
             Op::Decide(border, range) => self.decide(border, Decision::Commit).then(|| store(id, range)),
+            Op::DecideZero(border, range) => self.decide(border, Decision::Commit).then(|| zero(range)),
             Op::Abort(border) => {
                 self.decide(border, Decision::Abort);
                 None
             }
             Op::Resolve(border, decision) => {
                 let intent = self.intent.take_if(|intent| intent.border == border)?;
-                (decision == Decision::Commit).then(|| store(intent.entry, intent.range))
+                if let Some(lower) = intent.lower_border() {
+                    self.decide(lower, decision);
+                }
+                (decision == Decision::Commit).then(|| match intent.kind {
+                    IntentKind::Write => store(intent.entry, intent.range),
+                    IntentKind::Trim(_) => zero(intent.range),
+                })
             }
         }
     }
@@ -233,9 +227,9 @@ impl ChunkState {
         if let Op::Freeze(id) = *op {
             return Some(self.snapshots.slot_of(id).map_or(Outcome::NotFrozen, |_| Outcome::Done));
         }
-        let (Op::Decide(border, _) | Op::Abort(border)) = op else { return Some(Outcome::Done) };
+        let Some(border) = op.decides() else { return Some(Outcome::Done) };
         match self.decision? {
-            (last, decision) if last == *border => Some(Outcome::Decided(decision)),
+            (last, decision) if last == border => Some(Outcome::Decided(decision)),
             // An earlier owner broke the protocol: it decided a later write before it had resolved this one.
             // The takeover still needs an answer.
             (last, _) if last.epoch < epoch => Some(Outcome::Decided(Decision::Abort)),

@@ -97,6 +97,15 @@ impl Action {
 }
 
 pub(crate) fn is_well_formed(op: &Op, chunk_bytes: u64) -> bool {
-    op.payload_bytes() <= MAX_REQUEST_BYTES
+    // These need no room because they touch a border, and so split no extent in two.
+    let touches_its_border = match *op {
+        Op::PrepareZero(_, range, lower) => {
+            range.offset.checked_add(range.len) == Some(chunk_bytes) && (lower.is_none() || range.offset == 0)
+        }
+        Op::DecideZero(_, range) => range.offset == 0,
+        _ => true,
+    };
+    touches_its_border
+        && op.payload_bytes() <= MAX_REQUEST_BYTES
         && op.range().is_none_or(|range| range.is_sectors_within(chunk_bytes))
 }

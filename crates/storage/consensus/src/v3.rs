@@ -25,6 +25,8 @@ layout!([V3, V4] {
         5 => Resolve(id: CrossChunkId, decision: Decision),
         6 => Cancel(range: Range),
         7 => Freeze(id: SnapshotId),
+        8 => PrepareZero(id: CrossChunkId, range: Range, lower: Option<Seq>),
+        9 => DecideZero(id: CrossChunkId, range: Range),
     };
     struct Range { offset: u64, len: u64 };
     struct CrossChunkId { epoch: Epoch, seq: Seq };
@@ -43,7 +45,10 @@ layout!([V3] {
         1 => Fence(epoch: Epoch),
         2 => Members(members: Box<Members>),
     };
-    struct Intent { border: CrossChunkId, range: Range, entry: EntryId } without { fingerprint: Default::default() };
+    struct Intent { border: CrossChunkId, range: Range, entry: EntryId } without {
+        fingerprint: Default::default(),
+        kind: Default::default()
+    };
     struct HardState {
         term: Term,
         untrusted: bool,

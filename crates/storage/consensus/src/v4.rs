@@ -7,6 +7,7 @@ use parvol_types::request::{CrossChunkId, Op};
 use parvol_types::{EntryId, Epoch, Fingerprint, Index, Range, Seq, SnapshotId, Term, layout};
 use smallvec::SmallVec;
 
+use crate::intent::EncodedIntent;
 use crate::{
     Action, Checkpoint, ChunkState, Entry, HardState, Intent, LookBehind, Members, PeerCopies, Preconditions,
     Provenance, Snapshots, TermHistory, stored_commands,
@@ -38,7 +39,10 @@ layout!([V4] {
         unforked_through: Option<Index>,
     } without { marks: Default::default() };
     struct Provenance { last: EntryId, term_history: Term };
-    struct Intent { border: CrossChunkId, range: Range, entry: EntryId, fingerprint: Fingerprint };
+    struct Intent { border: CrossChunkId, range: Range, entry: EntryId, fingerprint: Fingerprint } without {
+        kind: Default::default()
+    };
+    enum EncodedIntent { 0 => Absent, 1 => Write(intent: Intent), 2 => Trim(intent: Intent, lower: Option<Seq>) };
     struct Snapshots { held: Vec<(SnapshotId, Index)>, last_deleted: SnapshotId };
 });
 
@@ -62,7 +66,7 @@ impl Codec<V4> for ChunkState {
         stored_commands::encode(done, digest, bytes);
         Codec::<V4>::encode(&previous.as_ref().map(|&(epoch, _)| epoch), bytes);
         previous.iter().for_each(|(_, done)| stored_commands::encode(done, previous_digest, bytes));
-        Codec::<V4>::encode(intent, bytes);
+        Codec::<V4>::encode(&EncodedIntent::new(*intent), bytes);
         Codec::<V4>::encode(decision, bytes);
         Codec::<V4>::encode(last_write, bytes);
         Codec::<V4>::encode(members, bytes);
@@ -82,7 +86,7 @@ impl Codec<V4> for ChunkState {
             digest,
             previous: previous_epoch.map(|epoch| (epoch, previous_done)),
             previous_digest,
-            intent: Codec::<V4>::decode(bytes)?,
+            intent: Codec::<V4>::decode(bytes).map(EncodedIntent::intent)?,
             decision: Codec::<V4>::decode(bytes)?,
             last_write: Codec::<V4>::decode(bytes)?,
             members: Codec::<V4>::decode(bytes)?,
@@ -125,11 +129,13 @@ mod tests {
             CrossChunkId { epoch: chunk_state.epoch, seq: Seq(5) },
             EntryId { index: Index(6), term: Term(7) },
         );
-        assert_golden(
-            V4,
-            Intent { border, range: Range::new(0, 512), entry, fingerprint: Fingerprint(9) },
-            "ad020005008004060709",
-        );
+        let range = Range::new(0, 512);
+        let intent = Intent { border, range, entry, fingerprint: Fingerprint(9), kind: Default::default() };
+        assert_golden(V4, intent, "ad020005008004060709");
+        assert_golden(V4, EncodedIntent::Write(intent), "01ad020005008004060709");
+        assert_golden(V4, EncodedIntent::Trim(intent, Some(Seq(3))), "02ad0200050080040607090103");
+        assert_golden(V4, Op::PrepareZero(border, range, Some(Seq(3))), "08ad0200050080040103");
+        assert_golden(V4, Op::DecideZero(border, range), "09ad020005008004");
         let commands = [Seq(3), Seq(4)].into();
         let preconditions = Some(Preconditions { epoch: 2, commands, members: Some(Index(5)) });
         let (look_behind, action) = (LookBehind::BARRIER, Action::Fence(chunk_state.epoch));

@@ -93,9 +93,7 @@ pub(super) fn survey(nodes: &Nodes, layout: &Layout) -> Result<Vec<Chunk>, Volum
     }
     chunks.iter_mut().for_each(|chunk| rank(&mut chunk.replicas));
     confirm_leaders(nodes, layout, &mut chunks);
-    for upper in 1..chunks.len() {
-        resolve_intent(&mut chunks[upper - 1..=upper]);
-    }
+    resolve_intents(&mut chunks);
     Ok(chunks)
 }
 
@@ -143,14 +141,27 @@ fn confirm_leaders(nodes: &Nodes, layout: &Layout, chunks: &mut [Chunk]) {
     }
 }
 
-/// A write across a border is whole in the copy, or absent, as after a takeover (C4).
-fn resolve_intent(pair: &mut [Chunk]) {
-    let [lower, upper] = pair else { unreachable!("a border has two sides") };
-    let decision = upper.replicas.first().and_then(|replica| replica.holdings.decision);
-    for replica in &mut lower.replicas {
-        let committed =
-            replica.holdings.intent.filter(|&(border, _)| decision == Some((border, Decision::Commit)));
-        replica.patches.extend(committed.map(|(_, patch)| patch));
+/// A write or trim across a border is whole in the copy, or absent, as after a takeover (C4).
+fn resolve_intents(chunks: &mut [Chunk]) {
+    let mut decision = None;
+    // The owner of a committed trim that covers the whole next chunk, and is still an intent there.
+    let mut trimming = None;
+    for chunk in chunks.iter_mut().rev() {
+        let committed = |replica: &Replica| {
+            replica.holdings.intent.filter(|&(border, patch)| {
+                decision == Some((border, Decision::Commit))
+                    || patch.payload.is_none() && trimming == Some(border.epoch)
+            })
+        };
+        for replica in &mut chunk.replicas {
+            replica.patches.extend(committed(replica).map(|(_, patch)| patch));
+        }
+        let best = chunk.replicas.first();
+        trimming = best
+            .and_then(committed)
+            .filter(|(_, patch)| patch.range.offset == 0)
+            .map(|(border, _)| border.epoch);
+        decision = best.and_then(|replica| replica.holdings.decision);
     }
 }
 

@@ -229,7 +229,7 @@ impl Call {
             | (RequestBody::Check(_), ResponseBody::Checked(_))
             | (RequestBody::Snapshot(..), ResponseBody::NoSuchSnapshot) => true,
             (RequestBody::Command(command), ResponseBody::Outcome(outcome)) => match command.op {
-                Op::Decide(..) | Op::Abort(_) => matches!(outcome, Outcome::Decided(_)),
+                op if op.decides().is_some() => matches!(outcome, Outcome::Decided(_)),
                 Op::Freeze(_) => matches!(outcome, Outcome::Done | Outcome::NotFrozen),
                 _ => *outcome == Outcome::Done,
             },

@@ -14,6 +14,8 @@ const SECTOR: usize = SECTOR_BYTES as usize;
 pub struct Chunk {
     pub epoch: Epoch,
     pub intent: Option<(CrossChunkId, Range, Bytes)>,
+    /// The intent of the chunk before that shares the fate of this one's.
+    chained: Option<CrossChunkId>,
     /// A whole copy of the chunk for each.
     pub snapshots: BTreeMap<SnapshotId, Chunk>,
     sectors: BTreeMap<u64, Bytes>,
@@ -129,8 +131,7 @@ impl Chunk {
             self.intent.as_ref().zip(op.range()).is_some_and(|(intent, range)| intent.1.overlaps(range));
         assert!(!prepared, "a command that overlaps an unresolved intent");
         match op {
-            Op::Write(range) => self.store(range, data),
-            Op::Zero(range) => self.sectors.retain(|offset, _| !(range.offset..range.end()).contains(offset)),
+            Op::Write(range) | Op::Zero(range) => self.store(range, data),
             Op::Cancel(_) => self.has_cancelled = true,
             Op::Freeze(id) => {
                 assert!(self.intent.is_none(), "a freeze within a cross-chunk write");
@@ -138,7 +139,11 @@ impl Chunk {
                 assert!(self.snapshots.insert(id, copy).is_none(), "a snapshot is cut twice");
             }
             Op::Prepare(border, range) => self.intent = Some((border, range, data.clone())),
-            Op::Decide(border, range) => {
+            Op::PrepareZero(border, range, lower) => {
+                self.intent = Some((border, range, Bytes::new()));
+                self.chained = lower.map(|seq| CrossChunkId { seq, ..border });
+            }
+            Op::Decide(border, range) | Op::DecideZero(border, range) => {
                 let decision = *self.decisions.entry(border).or_insert(Decision::Commit);
                 if decision == Decision::Commit {
                     self.store(range, data);
@@ -152,6 +157,9 @@ impl Chunk {
             Op::Resolve(border, decision) => {
                 let (prepared, range, data) = self.intent.take().expect("there is an intent to resolve");
                 assert_eq!(prepared, border);
+                if let Some(lower) = self.chained.take() {
+                    assert_eq!(self.decisions.insert(lower, decision), None, "a trim is decided twice");
+                }
                 if decision == Decision::Commit {
                     self.store(range, &data);
                 }
@@ -160,7 +168,11 @@ impl Chunk {
         Outcome::Done
     }
 
+    /// No data means zeroes.
     fn store(&mut self, range: Range, data: &Bytes) {
+        if data.is_empty() {
+            self.sectors.retain(|offset, _| !(range.offset..range.end()).contains(offset));
+        }
         for at in (0..data.len()).step_by(SECTOR) {
             self.sectors.insert(range.offset + at as u64, data.slice(at..at + SECTOR));
         }

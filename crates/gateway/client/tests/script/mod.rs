@@ -50,6 +50,7 @@ pub struct Script {
     pub leaders: Vec<Option<NodeId>>,
     /// The term of every answer.
     pub term: Term,
+    pub level: Level,
     pub untrusted_replicas: BTreeSet<NodeId>,
     pub paused: BTreeSet<NodeId>,
     /// Whether the nodes close each new connection, as when the owner's grant has expired.
@@ -70,6 +71,7 @@ impl Script {
             chunks: vec![Chunk::default(); chunks],
             leaders: vec![Some(NODES[0]); chunks],
             term: Term(1),
+            level: Level::NEWEST,
             untrusted_replicas: BTreeSet::new(),
             paused: BTreeSet::new(),
             refuses_connections: false,
@@ -85,7 +87,7 @@ impl Script {
 
     pub fn layout(&self, chunks: usize) -> Layout {
         Layout {
-            level: Level::OLDEST,
+            level: self.level,
             floors: Vec::new(),
             cluster: ClusterId(1),
             volume: VolumeId(1),

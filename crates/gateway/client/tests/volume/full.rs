@@ -28,7 +28,7 @@ fn is_cancellation(request: &wire::Request) -> bool {
 }
 
 fn is_trim(request: &wire::Request) -> bool {
-    matches!(op_of(request), Some(Op::Zero(_)))
+    matches!(op_of(request), Some(Op::Zero(_) | Op::PrepareZero(..)))
 }
 
 /// Makes some chunks refuse every payload, and keeps back the other requests that `held` picks.
@@ -109,7 +109,7 @@ fn nor_is_it_if_the_trim_has_yet_to_meet_what_holds_it_up() {
 
 #[test]
 fn a_covered_write_is_answered_only_after_its_own_chunks_part_of_the_trim() {
-    let mut rig = Rig::new(1, 2, None);
+    let mut rig = Rig::at_level(Level::OLDEST, 1, 2, None);
     fill(&mut rig, &[0], is_trim);
     let (covered, trimming) = (rig.submit(write(0, 512, 1)), rig.submit(trim(0, 2 * CHUNK)));
     assert!(is_waiting(&mut rig, &[covered]) && rig.count(is_cancellation) > 0);
@@ -379,7 +379,7 @@ fn use_up_headroom(rig: &mut Rig, held: fn(&wire::Request) -> bool) {
 
 #[test]
 fn the_stalled_short_trims_of_a_caller_that_has_gone_hold_up_nothing() {
-    let mut rig = Rig::new(1, 2, None);
+    let mut rig = Rig::at_level(Level::OLDEST, 1, 2, None);
     use_up_headroom(&mut rig, |_| false);
     let shorts = (0..64).map(|at| trim(at * 512, 1024)).chain([trim(CHUNK - 512, 1024)]);
     let shorts: Vec<_> = shorts.map(|request| rig.submit(request)).collect();
@@ -392,7 +392,7 @@ fn the_stalled_short_trims_of_a_caller_that_has_gone_hold_up_nothing() {
 #[test]
 fn a_cancelled_short_trim_and_the_write_under_it_end_with_the_trim_that_covers_both() {
     for (is_abandoned, is_fenced) in [(false, false), (false, true), (true, false), (true, true)] {
-        let mut rig = Rig::new(1, 2, None);
+        let mut rig = Rig::at_level(Level::OLDEST, 1, 2, None);
         use_up_headroom(&mut rig, is_trim);
         let (covered, short) = (rig.submit(write(0, 512, 1)), rig.submit(trim(0, 1024)));
         // Only its second piece is short.
@@ -503,4 +503,15 @@ fn a_write_that_is_refused_until_its_predecessor_arrives_is_not_stalled() {
     assert!(!rig.owner.volume.take_stall());
     rig.script.hold(|_| false);
     assert_eq!(rig.ask(read(0, 512)), data(512, 3));
+}
+
+#[test]
+fn a_trim_across_a_border_needs_no_room_and_holds_up_only_what_it_overlaps() {
+    let mut rig = Rig::new(1, 2, None);
+    use_up_headroom(&mut rig, |request| request.chunk.index == 1);
+    let (covered, across) = (rig.submit(write(CHUNK - 512, 512, 1)), rig.submit(trim(CHUNK - 512, 1024)));
+    assert!(is_waiting(&mut rig, &[covered, across]));
+    assert_eq!(rig.ask(trim(0, MIB)), DONE);
+    use_up_headroom(&mut rig, |_| false);
+    assert_eq!((rig.ending(covered), rig.ending(across)), (DONE, DONE));
 }

@@ -23,8 +23,7 @@ pub fn random_request(rng: &mut ChaCha8Rng, fill: u8) -> Request {
         .min(border + REACH - offset);
     match rng.random_range(0..10) {
         0..2 => read(offset, len),
-        // Zeroing is atomic only within a chunk, so a failure across a border would have no one outcome.
-        2 => Request::Zero(Range::new(offset, len.min(CHUNK - offset % CHUNK))),
+        2 => Request::Zero(Range::new(offset, len)),
         _ => write(offset, len, fill),
     }
 }

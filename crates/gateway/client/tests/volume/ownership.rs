@@ -116,23 +116,28 @@ fn a_fenced_owner_follows_moved_replicas_to_learn_its_requests_fates() {
     ids.into_iter().for_each(|id| assert_eq!(rig.ending(id), Err(Failure::Fenced { certain: true })));
 }
 
-/// The owner dies while its trim can reach only the lower chunk.
-fn assert_trim_is_atomic(len: u64) {
-    let mut rig = Rig::new(1, 2, None);
-    assert_eq!(rig.ask(write(CHUNK - 512, 1024, 7)), DONE);
-    rig.script.leaders[1] = None;
-    rig.submit(parvol_client::Request::Zero(parvol_types::Range::new(CHUNK - len / 2, len)));
-    rig.pass(millis(1000));
-    rig.take_over(2);
-    rig.old = None;
-    rig.script.leaders[1] = Some(NODES[1]);
-    rig.until_ready();
-    assert!(rig.ask(read(CHUNK - 512, 512)) == rig.ask(read(CHUNK, 512)), "the trim has landed in part");
-}
-
-/// Bug 1152.
+/// Bug 1152. The owner dies while one step of its trim is held up.
 #[test]
-#[should_panic(expected = "the trim has landed in part")]
-fn known_issue_a_trim_across_a_border_lands_in_part() {
-    assert_trim_is_atomic(1024);
+fn a_trim_across_borders_lands_wholly_or_not_at_all() {
+    for chunks in 2..=4 {
+        for (held, is_resolving) in (0..chunks).flat_map(|chunk| [(chunk, false), (chunk, true)]) {
+            let mut rig = Rig::new(1, chunks as usize, None);
+            let borders = || (1..chunks).map(|chunk| chunk * CHUNK - 512);
+            borders().for_each(|at| assert_eq!(rig.ask(write(at, 1024, 7)), DONE));
+            rig.script.hold(move |request| {
+                u64::from(request.chunk.index) == held
+                    && matches!(&request.ask, parvol_wire::RequestBody::Command(it)
+                        if it.epoch == Epoch::new(1) && matches!(it.op, Op::Resolve(..)) == is_resolving)
+            });
+            let range = parvol_types::Range::new(CHUNK - 512, (chunks - 2) * CHUNK + 1024);
+            rig.submit(parvol_client::Request::Zero(range));
+            rig.pass(millis(1000));
+            rig.take_over(chunks as usize);
+            rig.old = None;
+            rig.until_ready();
+            let expected = data(1024, if is_resolving { 0 } else { 7 });
+            borders()
+                .for_each(|at| assert!(rig.ask(read(at, 1024)) == expected, "the trim has landed in part"));
+        }
+    }
 }

@@ -8,6 +8,7 @@ use parvol_client::{Failure, Options, Reply, Request, RequestId, State, Volume};
 use parvol_io::virt::{Host, VirtNet};
 use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::request::Op;
+pub use parvol_types::version::Level;
 use parvol_types::{Epoch, Range, Time};
 use parvol_wire::{self as wire, RequestBody};
 
@@ -66,7 +67,12 @@ impl Owner {
 impl Rig {
     /// An owner that is ready.
     pub fn new(seed: u64, chunks: usize, io_timeout: Option<Duration>) -> Self {
-        let script = Script::new(seed, chunks);
+        Self::at_level(Level::NEWEST, seed, chunks, io_timeout)
+    }
+
+    pub fn at_level(level: Level, seed: u64, chunks: usize, io_timeout: Option<Duration>) -> Self {
+        let mut script = Script::new(seed, chunks);
+        script.level = level;
         let owner = Owner::new(&script, chunks, Epoch::new(1), Options { io_timeout });
         let mut rig = Self { script, owner, old: None, epoch: Epoch::new(1) };
         rig.until_ready();

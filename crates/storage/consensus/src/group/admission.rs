@@ -46,7 +46,9 @@ impl Group {
             return Err(RequestError::Busy);
         }
         let action = Action::Command(seq, op, fingerprint);
-        if matches!(op, Op::Zero(_)) && self.has_outrun_log_only_voter(links) {
+        if matches!(op, Op::Zero(_) | Op::PrepareZero(..) | Op::DecideZero(..))
+            && self.has_outrun_log_only_voter(links)
+        {
             return Err(RequestError::Busy);
         }
         if let Some(demand) = action.demand() {
@@ -68,8 +70,8 @@ impl Group {
         let is_ordered = after.len() <= MAX_PREDECESSORS && after.iter().all(|&earlier| earlier < seq);
         // A decision named for a later epoch would overtake every cross-chunk write of the owners until then.
         let is_own_cross_chunk_write = match op {
-            Op::Prepare(border, _) => border == CrossChunkId { epoch, seq },
-            Op::Decide(border, _) => border.epoch == epoch,
+            Op::Prepare(border, _) | Op::PrepareZero(border, ..) => border == CrossChunkId { epoch, seq },
+            Op::Decide(border, _) | Op::DecideZero(border, _) => border.epoch == epoch,
             Op::Abort(border) | Op::Resolve(border, _) => border.epoch <= epoch,
             Op::Write(_) | Op::Zero(_) | Op::Cancel(_) | Op::Freeze(_) => true,
         };
@@ -110,7 +112,7 @@ impl Group {
         // Half of what a set can span, so that a replica that applies in another order has room too.
         !leader.admitted.reaches(command.seq, SESSION_COMMANDS)
             || match command.op {
-                Op::Prepare(..) => preparing || self.chunk_state.intent.is_some(),
+                op if op.prepares() => preparing || self.chunk_state.intent.is_some(),
                 op => op.range().is_some_and(|range| {
                     let overlaps = |prepare: &Entry| prepare.action.footprint().overlaps(range);
                     self.chunk_state.is_blocked(range)
@@ -149,7 +151,7 @@ impl Group {
         match &entry.action {
             Action::Command(seq, op, _) => {
                 leader.admitted.insert(*seq);
-                if let Op::Prepare(..) = op {
+                if op.prepares() {
                     leader.last_prepare = id.index;
                 }
             }

@@ -1,7 +1,7 @@
 //! Reads without a lease: after a read arrives, a majority confirms that the term has not ended.
 
 use parvol_types::reader::Borders;
-use parvol_types::request::{CrossChunkId, RequestError};
+use parvol_types::request::{CrossChunkId, Decision, RequestError};
 use parvol_types::{Epoch, Index, Range, ReplicaId};
 
 use super::leadership::{Leader, Progress};
@@ -92,7 +92,10 @@ impl Group {
         let borders = Borders {
             shown: shown.map(|intent| intent.border).or(last_resolved),
             passed: intent.filter(|_| shown.is_none()).map(|intent| intent.border),
-            decision: self.chunk_state.decision,
+            decision: shown
+                .and_then(Intent::lower_border)
+                .map(|it| (it, Decision::Commit))
+                .or(self.chunk_state.decision),
         };
         Ok((self.start_round()?, borders, shown))
     }

@@ -35,7 +35,11 @@ impl Group {
         let intent = state.intent.map(|intent| {
             (
                 intent.border,
-                Patch { index: intent.entry.index, range: intent.range, payload: Some(intent.entry) },
+                Patch {
+                    index: intent.entry.index,
+                    range: intent.range,
+                    payload: (intent.payload_bytes() > 0).then_some(intent.entry),
+                },
             )
         });
         let has_holes = self.log.accepted.known.prefix() < self.log.accepted.known.last();

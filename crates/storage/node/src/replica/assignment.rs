@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use parvol_consensus::{Body, Group, Message};
-use parvol_types::request::{Command, Op, RequestError};
+use parvol_types::request::{Command, RequestError};
 use parvol_types::{NodeId, ReplicaId, Time};
 use parvol_wire::Payload;
 
@@ -46,7 +46,7 @@ impl AssignmentCheck {
         let ReplicaInfo { chunk, chunk_bytes, .. } = self.replica;
         let end = match command.op {
             // Only the next chunk can decide an intent, so it must exist.
-            Op::Prepare(..) => chunk_bytes + 1,
+            op if op.prepares() => chunk_bytes + 1,
             op => op.range().map_or(0, |range| range.end()),
         };
         let start = u64::from(chunk.index) * chunk_bytes;

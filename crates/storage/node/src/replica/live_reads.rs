@@ -28,11 +28,12 @@ impl Overlay {
     fn start(context: &mut NodeContext, replica: &ReplicaInfo, intent: Intent, read: Range) -> Self {
         let (start, end) = (read.offset.max(intent.range.offset), read.end().min(intent.range.end()));
         let purpose = ReadPurpose::ClientIntent(intent.entry);
+        let is_write = intent.payload_bytes() > 0;
         Self {
             in_payload: Range::new(start - intent.range.offset, end - start),
             in_read: start - read.offset,
-            reading: Some(replica.read_entry(context, intent.entry, intent.range.len, purpose)),
-            bytes: Bytes::new(),
+            reading: is_write.then(|| replica.read_entry(context, intent.entry, intent.range.len, purpose)),
+            bytes: if is_write { Bytes::new() } else { vec![0; (end - start) as usize].into() },
         }
     }
 

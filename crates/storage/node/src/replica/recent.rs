@@ -142,9 +142,11 @@ impl RecentAccesses {
 /// A `Resolve` needs none, since nothing can touch the range of an intent.
 fn access_of(command: &Command) -> Option<(Range, Kind)> {
     match command.op {
-        Op::Write(range) | Op::Prepare(_, range) | Op::Decide(_, range) => {
-            Some((range, Kind::Write(command.fingerprint)))
-        }
+        Op::Write(range)
+        | Op::Prepare(_, range)
+        | Op::Decide(_, range)
+        | Op::PrepareZero(_, range, _)
+        | Op::DecideZero(_, range) => Some((range, Kind::Write(command.fingerprint))),
         Op::Zero(range) => Some((range, Kind::Trim(command.fingerprint))),
         Op::Cancel(_) | Op::Abort(_) | Op::Resolve(..) | Op::Freeze(_) => None,
     }

@@ -10,7 +10,7 @@ use parvol_types::freshness::Freshness;
 use parvol_types::limits::{
     MAX_REQUEST_BYTES, READER_HELD_BYTES, READER_REQUESTS, REPLICA_REQUESTS, REPLICAS,
 };
-use parvol_types::request::{Command, Op, Outcome, RequestError};
+use parvol_types::request::{Command, Outcome, RequestError};
 use parvol_types::timing::{Backoff, HANG_UP, OVERDUE, RETRANSMIT, SILENCE, STUCK};
 use parvol_types::vouch::{Identity, era};
 use parvol_types::{Epoch, Incarnation, IndexSet, NodeId, Seq, Time};
@@ -364,7 +364,7 @@ impl Replica {
         let asked = Asked::Command(command.epoch, command.seq);
         self.admit(turn, client, asked, admission, payload);
         // Another copy of the owner may have taken the same step under another number.
-        if let Op::Decide(..) | Op::Abort(_) = command.op {
+        if command.op.decides().is_some() {
             self.requests.admitted.entry(asked).and_modify(|(_, may_repeat)| *may_repeat = true);
         }
         Ok(())

@@ -133,7 +133,8 @@ impl Pass {
         window: SendWindow,
     ) -> Self {
         let id = context.rng.random();
-        if let Some(intent) = checkpoint.chunk_state.intent {
+        let with_payload = checkpoint.chunk_state.intent.filter(|it| it.payload_bytes() > 0);
+        if let Some(intent) = with_payload {
             let purpose = ReadPurpose::Intent { pass: id, entry: intent.entry };
             replica.read_entry(context, intent.entry, intent.range.len, purpose);
         }
@@ -143,7 +144,7 @@ impl Pass {
             to,
             id,
             phase: Phase::Offered,
-            intent: checkpoint.chunk_state.intent.is_none().then_some(Payload::EMPTY),
+            intent: with_payload.is_none().then_some(Payload::EMPTY),
             intent_sent_bytes: 0,
             plan: LayerPlan::new(&checkpoint, Index(0)),
             since: Index(0),

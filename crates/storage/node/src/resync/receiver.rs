@@ -297,7 +297,7 @@ impl ResyncReceiver {
         let intent_bytes = (self.intent.len() + last_part.len()) as u64;
         let intent = checkpoint.chunk_state.intent;
         if !self.expects(group, pass, context.now)
-            || intent.map_or(0, |intent| intent.range.len) != intent_bytes
+            || intent.map_or(0, |intent| intent.payload_bytes()) != intent_bytes
         {
             return ResyncMessage::Refused;
         }

@@ -107,7 +107,7 @@ pub(super) fn cost_bytes(op: Op) -> u64 {
         Op::Write(range) | Op::Prepare(_, range) | Op::Decide(_, range) => {
             (range.end().div_ceil(BLOCK_BYTES) - range.offset / BLOCK_BYTES) * BLOCK_BYTES
         }
-        Op::Zero(_) => BLOCK_BYTES,
+        Op::Zero(_) | Op::PrepareZero(..) | Op::DecideZero(..) => BLOCK_BYTES,
         Op::Abort(_) | Op::Resolve(..) | Op::Cancel(_) | Op::Freeze(_) => 0,
     }
 }

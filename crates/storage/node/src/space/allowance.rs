@@ -4,10 +4,11 @@
 //! some of the journal until it is released. The store allows for [`RESERVED_ENTRIES`] of them in every replica.
 //! While its node has no spare room a replica keeps within those, and so cannot take what another one needs.
 
-use parvol_consensus::{Action, Entry, Group};
+use parvol_consensus::{Action, Entry, Group, Intent, IntentKind};
 use parvol_types::Index;
 use parvol_types::limits::{RESERVED_ENTRIES, space_for_entry};
-use parvol_types::request::{Op, RequestError};
+use parvol_types::request::{Decision, Op, RequestError};
+use parvol_types::version::Level;
 
 use super::spare_bytes;
 use crate::context::{NodeContext, Turn};
@@ -22,25 +23,46 @@ pub(crate) fn check_next_entry(
     action: &Action,
 ) -> Result<(), RequestError> {
     let next = group.held_slots().end;
+    if !suits_level(turn.context, action) {
+        return Err(RequestError::Busy);
+    }
     let may_hold = action.demand().is_some()
         || !group.is_serving()
-        || may_apply(turn.context, replica, action)
+        || may_apply(turn.context, replica, group, action)
             && may_hold(turn, replica, group, next, RESERVED_ENTRIES / 2);
     if may_hold { Ok(()) } else { Err(RequestError::Busy) }
 }
 
 /// Whether to store an entry that a peer has sent. One that is dropped is sent again.
 pub(crate) fn may_accept(turn: &mut Turn, replica: &ReplicaInfo, group: &mut Group, entry: &Entry) -> bool {
+    if !suits_level(turn.context, &entry.action) {
+        return false;
+    }
     // A replica that has yet to join its leader, or is log-only, cannot release the entries that it has to
     // make room for more. It may use the first part of the journal's reserve instead.
     entry.action.demand().is_some()
-        || may_apply(turn.context, replica, &entry.action)
+        || may_apply(turn.context, replica, group, &entry.action)
             && may_hold(turn, replica, group, entry.id.index, RESERVED_ENTRIES)
         || !group.releases_as_it_applies() && turn.context.store.has_room_for_state()
 }
 
-fn may_apply(context: &mut NodeContext, replica: &ReplicaInfo, action: &Action) -> bool {
-    let Action::Command(_, Op::Zero(range), _) = action else { return true };
+/// A gateway or a peer can learn of a new level before this node's store has it.
+fn suits_level(context: &NodeContext, action: &Action) -> bool {
+    !matches!(action, Action::Command(_, Op::PrepareZero(..) | Op::DecideZero(..), _))
+        || context.store.level() >= Level::SECOND
+}
+
+fn may_apply(context: &mut NodeContext, replica: &ReplicaInfo, group: &Group, action: &Action) -> bool {
+    let Action::Command(_, op, _) = action else { return true };
+    let range = match (op, group.chunk_state().intent) {
+        (Op::Zero(range) | Op::PrepareZero(_, range, _) | Op::DecideZero(_, range), _) => range,
+        // Its room is kept from the start, unless the intent came with a copy.
+        (Op::Resolve(_, Decision::Commit), Some(Intent { kind: IntentKind::Trim(_), range, .. })) => {
+            return !context.store.may_hold_data(replica.chunk, range)
+                || context.store.reserve_for_hiding(replica.chunk.into(), range);
+        }
+        _ => return true,
+    };
     // The group refuses a malformed range.
     !range.is_sectors_within(replica.chunk_bytes) || context.store.has_room_for_trim(replica.chunk, *range)
 }

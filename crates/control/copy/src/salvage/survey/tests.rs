@@ -134,3 +134,20 @@ fn a_later_term_counts_only_in_a_replica_that_has_caught_up() {
 fn of_two_equally_long_logs_the_one_without_holes_is_read() {
     assert_eq!(salvage([Fake { has_holes: true, ..fake("aBCD", 9) }, fake("ABCD", 9)])[0], "ABCD");
 }
+
+#[test]
+fn a_trim_of_three_chunks_is_whole_or_absent() {
+    let border =
+        |seq| parvol_types::request::CrossChunkId { epoch: Epoch::new(1), seq: parvol_types::Seq(seq) };
+    let patch = Patch { index: Index(1), range: CHUNK, payload: None };
+    for decision in [Decision::Commit, Decision::Abort] {
+        let mut replicas = [(); 3].map(|()| fake("aaaa", 1).surveyed(NodeId(0)));
+        replicas[0].holdings.intent = Some((border(9), patch));
+        replicas[1].holdings.intent = Some((border(4), patch));
+        replicas[2].holdings.decision = Some((border(4), decision));
+        let mut chunks = replicas.map(|replica| Chunk { replicas: vec![replica], ..Chunk::default() });
+        resolve_intents(&mut chunks);
+        let trims = usize::from(decision == Decision::Commit);
+        assert_eq!(chunks.map(|chunk| chunk.replicas[0].patches.len()), [trims, trims, 0]);
+    }
+}
