@@ -30,3 +30,4 @@ There are two new commands and a new stored kind of intent. Level 1 keeps the ol
 ## Tests
 `a_trim_across_borders_lands_wholly_or_not_at_all` in `client/tests/volume/ownership.rs`, `a_reader_needs_no_owner_to_resolve_a_trim_across_borders` in `sim/tests/readers.rs`, and `a_trim_of_three_chunks_is_whole_or_absent` for the salvage.
 The simulator now judges every trim as one change. The checkers of `make faults` and `make audit` still judge each chunk's part alone.
+The simulator does not check that a reader sees an unanswered trim as a whole, so the readers' test shows only that reads end. That was checked with a script on real processes, with the owner killed during a trim of eight chunks.
