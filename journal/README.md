@@ -572,7 +572,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1124](bugs/1124-metadata-forgot-a-vouch.md): Old metadata forgot a vouch of which the owner could have told it.
 - [1125](bugs/1125-remade-replica-lost-its-mark.md): `node trust` covered a replica that a cut journal had lost whole.
 - [1126](bugs/1126-mistaken-trust-goes-unreported.md): After a mistaken trust, the replica that has the lost writes can go unreported. **Open.**
-- [1275](bugs/1275-candidates-depose-each-other.md): Two candidates can depose each other for as long as their messages stay in step. **Open.**
+- [1275](bugs/1275-candidates-depose-each-other.md): Two candidates can depose each other for as long as their messages stay in step.
 - [1030](bugs/1030-repeat-stalls-the-merge.md): No election ended once a restored leader had logged one write twice.
 - [1031](bugs/1031-hand-over-restarts-a-takeover.md): Hand-overs made a takeover's roll call start again and again.
 - [1032](bugs/1032-slow-voter-replaced-late.md): A voter that was too slow to catch up was replaced only after nine copies.
@@ -647,6 +647,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1400](bugs/1400-fork-seen-late.md): A fork that is seen late leaves one replica without a write. **Open.**
 - [1401](bugs/1401-leader-gives-way-in-vain.md): A leader that cannot send long messages gives way in vain beside an untrusted voter. **Open.**
 - [1402](bugs/1402-promises-without-blocks.md): A node promised room that its file did not have.
+- [1307](bugs/1307-seeds-that-stall-beside-a-broken-node.md): In the simulator, a chunk can stall beside one untrusted replica and a node that fails in part.
 - [1308](bugs/1308-no-advice-beside-a-hung-follower.md): `status` gave no advice for an untrusted replica beside a hung follower.
 - [1309](bugs/1309-tcp-fence-by-address.md): Over TCP, a replaced NBD client can still win, and a lone one can be locked out.
 - [1480](bugs/1480-growth-confirmed-a-report-late.md): A growth was confirmed one report late.

@@ -1,13 +1,14 @@
 # 1275. Two candidates can depose each other for as long as their messages stay in step
 
-**This bug is open.**
-
 ## How it showed
-The model's walks 6,000,000,877 and 6,000,000,932 found it. Two replicas win in turn, thousands of times, with no timeout between. The second walk has no vouch and no mend.
-The model delivers packets strictly in order there. It has not been seen in the simulator or on real processes, where delays vary.
+The model's walks 6,000,000,877 and 6,000,000,932 found it. Two replicas win in turn, thousands of times, with no timeout between. Only the second still did when it was traced.
 
 ## Cause
-Not traced. In both, the third voter answers one rival's pre-vote while the other's term is being sealed.
+The third voter took both rivals to be down, although their messages arrived. So it gave up on each as soon as it had voted for it, and backed the other.
+A real node sends nothing to a peer that it takes to be down, so only the model could show this.
+
+## Fix
+A replica backs no pre-vote of one that is not up (`on_pre_vote`). The protocol thus no longer relies on its host to drop that reply. Nothing changes on the wire.
 
 ## Test
-`known_issue_no_walk_at_level_1_or_with_many_mends_stalls` in `model/tests/proof.rs`.
+`a_voter_backs_no_replica_that_it_would_not_follow` in `model/tests/scenarios/stalled_peers.rs`.

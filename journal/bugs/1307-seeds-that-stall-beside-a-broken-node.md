@@ -1,13 +1,23 @@
 # 1307. In the simulator, a chunk can stall beside one untrusted replica and a node that fails in part
 
-**This bug is open.** It loses nothing.
-
 ## How it showed
-The simulator, seeds 2667892000107 and 2667892000165 of 500 new ones, on 7134f085, once a wait of over 10 s was a failure.
-In the first, a chunk has no leader although its owner is attached. In the second two nodes are full too, and `status` advises a trust.
+The simulator, seeds 2667892000107 and 2667892000165 of 500 new ones, on 7134f085, once a wait of over 10 s was a failure. They had different causes. Neither loses anything.
 
 ## Cause
-Not traced. Seeds 2621076000021, 3616774000062, 2737310000018, 2300000200110, 2300000200138 and 2300000200163 stalled alike on earlier commits, and pass on that one.
+In seed 2667892000165 a full voter had been vouched for, and needed a resync before it could join. The third voter then failed.
+The leader cuts such a resync short if a seal or an entry waits for it. Only reads waited here, since an untrusted voter confirms none, and so they waited for ever.
 
-## Test
-`known_issue_a_seed_stalls_beside_a_broken_node` in `sim/tests/seeds.rs`. A change of timing can hide the stall; a soak then finds another seed.
+In seed 2667892000107 one node had no file descriptors, so a node that restarted could not call it, and stayed untrusted. The chunk served on the first one's old connections.
+The simulator then stopped the manager, and a write needed a new connection. That is the wait which C9 and C12 describe: nobody can vouch without a manager.
+The simulated operator follows only `status`, and had none to follow.
+
+## Fix
+A read that no other voter can confirm now has the resync cut short too (`has_read_that_awaits` in `consensus/src/group/log_only.rs`). What a follower may give up is decided as before.
+
+The simulated operator starts a manager if there is none, and every stalled chunk has an untrusted voter beside a missing one. It still trusts only what `status` then names.
+
+## What remains
+Seeds 2621076000021, 3616774000062, 2737310000018, 2300000200110, 2300000200138 and 2300000200163 stalled on earlier commits, and were not traced.
+
+## Tests
+`a_read_has_the_copy_to_a_vouched_voter_cut_short` in `model/tests/scenarios/restores.rs`, and `the_seeds_that_once_stalled_beside_a_broken_node_pass` in `sim/tests/seeds.rs`.

@@ -50,7 +50,7 @@ fn the_walks_that_once_failed_pass() {
     }
 }
 
-/// A few of these walks stall, by bugs 705, 984 and 1275. None may break another promise.
+/// A few of these walks stall, by bugs 705 and 984. None may break another promise.
 #[test]
 #[should_panic(expected = "these walks stall")]
 fn known_issue_no_walk_at_level_1_or_with_many_mends_stalls() {

@@ -69,6 +69,13 @@ impl Simulation {
         untrusted_replicas.retain(|it| {
             Some(it.replica.node) != self.restored && (stalled.is_empty() || stalled.contains(&it.chunk))
         });
+        // A vouch, `status` and a trust all need a manager (C12).
+        let has_untrusted = |chunk: &ChunkId| untrusted_replicas.iter().any(|it| it.chunk == *chunk);
+        if self.control.cluster.is_none() && !stalled.is_empty() && stalled.iter().all(has_untrusted) {
+            count("limit of C9: an untrusted replica waited for a manager", 1);
+            self.cure(Fault::StopManager, NodeId(1));
+            return Ok(true);
+        }
         // Trust is given to a whole node, so it would hide a vouch that fails in another of its chunks.
         let awaits_vouch =
             |it: &&ReplicaReport| stalled.contains(&it.chunk) && self.must_owner_vouch(it.chunk);

@@ -228,8 +228,7 @@ fn storms_with_stutters_and_floods_keep_every_promise() {
 
 /// Bug 1307.
 #[test]
-#[should_panic(expected = "C7: waited in vain")]
-fn known_issue_a_seed_stalls_beside_a_broken_node() {
+fn the_seeds_that_once_stalled_beside_a_broken_node_pass() {
     for seed in [2_667_892_000_107, 2_667_892_000_165] {
         run(Plan::draw(seed), false).result.unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }

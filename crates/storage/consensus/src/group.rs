@@ -183,7 +183,7 @@ impl Group {
             return;
         }
         match body {
-            Body::PreVote(log_position) => self.on_pre_vote(from, log_position),
+            Body::PreVote(log_position) => self.on_pre_vote(from, log_position, links),
             Body::PreVoteReply(voter) => self.on_pre_vote_reply(from, term, voter),
             Body::Compare(question, theirs) => self.on_compare(from, question, &theirs),
             Body::CompareReply(question, theirs) => {

@@ -450,7 +450,7 @@ impl Replica {
 
     /// Returns whether the report has changed.
     pub fn refresh_report(&mut self, links: &impl Links) -> bool {
-        self.report.refresh(&self.group, &self.spec, links)
+        self.report.refresh(&self.group, &self.spec, &self.watchdog, links)
     }
 
     pub fn report(&self, context: &NodeContext) -> ReplicaReport {

@@ -5,6 +5,7 @@ use parvol_consensus::{Ordering, Settings};
 use parvol_model::{Envelope, Job, Packet, RequestId, Setup, Sight, Step, Violation, World};
 use parvol_types::{Epoch, Range, TimelineId};
 
+use super::full::{crash_b_and_pause_the_copy_to_c, is_no_block};
 use super::{A, B, C, D, P, Q, serves, voters};
 
 pub(super) type Run = Result<(), Violation>;
@@ -297,6 +298,25 @@ fn an_untrusted_replica_counts_although_the_third_voter_cannot_join() -> Run {
         world.step(Step::Timeout(at))?;
     }
     assert!(serves(&world, A) || serves(&world, B));
+    world.heal()
+}
+
+/// Bug 1307. C has no room for the copy that it needs to join, and no entry waits for it.
+#[test]
+fn a_read_has_the_copy_to_a_vouched_voter_cut_short() -> Run {
+    let mut world = attached(|setup| setup.capacities[C] = Some(1))?;
+    [P, Q].into_iter().try_for_each(|page| write(&mut world, A, page, &[A, B]).map(drop))?;
+    then(&mut world, &[Step::Compact(A), Step::Compact(B), Step::Shrink(C)], &[A, B])?;
+    restart(&mut world, C)?;
+    world.vouch_for(&[A, B, C])?;
+    world.run_if(is_no_block)?;
+    assert!(serves(&world, A));
+    crash_b_and_pause_the_copy_to_c(&mut world)?;
+    assert!(world.group(C).unwrap().is_untrusted(), "it gave up its blocks before it was needed");
+    world.step(Step::Read(FIRST, P, A))?;
+    world.step(Step::PauseResyncs(A))?;
+    world.run_if(is_no_block)?;
+    assert!(!world.group(C).unwrap().is_untrusted(), "the read waits");
     world.heal()
 }
 

@@ -58,3 +58,20 @@ fn a_leader_can_still_vote_after_its_successor_has_said_that_it_stands() -> Resu
     assert!(serves(&world, B));
     Ok(())
 }
+
+/// Bug 1275.
+#[test]
+fn a_voter_backs_no_replica_that_it_would_not_follow() -> Result<(), Violation> {
+    let mut world = world()?;
+    for step in [
+        Step::Crash(A),
+        Step::Link(C, A, Link::Down),
+        Step::Link(C, B, Link::Down),
+        Step::Link(B, A, Link::Down),
+    ] {
+        world.step(step)?;
+    }
+    let replies = world.run_if(|it| !matches!(it.body(), Some(Body::PreVoteReply(_))))?;
+    assert!(replies.iter().all(|reply| reply.from != C));
+    world.heal()
+}

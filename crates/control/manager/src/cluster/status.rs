@@ -262,8 +262,8 @@ impl Cluster {
         }
     }
 
-    /// An untrusted replica is readmitted only with every voter's help. So it is stuck if another's disk hangs, which
-    /// that one's leader goes on reporting as in sync.
+    /// An untrusted replica is readmitted only with every voter's help. So it is stuck if another's disk hangs. If
+    /// that one is also full, it is taken to vote, and the chunk to have a majority.
     fn advise_stuck_node(&self, now: Time, id: NodeId, node: &Node) -> String {
         let is_untrusted = |chunk| {
             let mut own = self.chunk(chunk).members().filter(|member| member.replica.node == id);

@@ -117,7 +117,7 @@ impl Group {
         }
     }
 
-    pub(super) fn on_pre_vote(&mut self, from: ReplicaId, theirs: LogPosition) {
+    pub(super) fn on_pre_vote(&mut self, from: ReplicaId, theirs: LogPosition, links: &impl Links) {
         let insists = match &mut self.role {
             Role::Leader(leader) => {
                 if let Some(peer) = leader.follower(from) {
@@ -140,7 +140,10 @@ impl Group {
         let outranks = members.voters.iter().find(|&&id| id == self.me || id == from) == Some(&self.me);
         let backs = self.would_elect(theirs) && !(theirs == mine && outranks && insists == Some(true));
         if backs || self.is_vouched_learner() {
-            self.send(from, Body::PreVoteReply(self.as_voter()));
+            // It would give up on a winner that is not up at once, and back that one's rival, and so on for ever.
+            if links.is_up(from.node) {
+                self.send(from, Body::PreVoteReply(self.as_voter()));
+            }
         } else if insists.is_none() {
             self.start_pre_vote();
         } else if members.has_voter(from) {

@@ -41,12 +41,23 @@ impl Leader {
         })
     }
 
-    /// Whether a seal, an entry or another voter's return to voting waits for this follower's log.
+    /// Whether a seal, an entry, a read or another voter's return to voting waits for this follower's log.
     fn waits_for(&self, peer: &Progress, log: &Log) -> bool {
         let holds_members = peer.stage == Stage::Joined && peer.stored.prefix() >= self.members.index;
         !self.serving
             || log.applied.prefix() < self.last
             || !holds_members && self.voters().any(|other| other.id != peer.id && other.untrusted)
+            || self.has_read_that_awaits(peer)
+    }
+
+    /// A voter that was vouched for confirms no read until it has joined.
+    fn has_read_that_awaits(&self, peer: &Progress) -> bool {
+        let confirms = |id| self.progress(id).is_none_or(|other| other.heard && !other.untrusted);
+        peer.untrusted
+            && !peer.awaits_all_voters()
+            && peer.stage != Stage::Joined
+            && self.rounds.is_any_unconfirmed()
+            && !self.members.majority(confirms)
     }
 }
 

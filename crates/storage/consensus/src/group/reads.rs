@@ -30,6 +30,10 @@ impl Rounds {
         );
     }
 
+    pub fn is_any_unconfirmed(&self) -> bool {
+        self.confirmed < self.wanted
+    }
+
     /// A round that starts after this call.
     pub fn next(&mut self) -> Round {
         self.wanted = Round(self.sent.0 + 1);

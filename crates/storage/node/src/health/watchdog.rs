@@ -6,12 +6,13 @@
 //! busy, and none of this concerns one that is full: a successor would wait just as long.
 
 use parvol_consensus::Group;
-use parvol_types::timing::{GIVE_UP, OVERDUE};
+use parvol_types::timing::{GIVE_UP, OVERDUE, STUCK};
 use parvol_types::{ChunkId, Index, NodeId, ReplicaId, Time};
 
 use crate::context::{NodeContext, Turn};
 use crate::resync::ResyncSender;
 
+const HUNG_AFTER_PERIODS: u32 = STUCK.div_duration_f32(OVERDUE) as u32;
 const RECONNECT_AFTER_PERIODS: u32 = 4;
 const RESIGN_AFTER_PERIODS: u32 = GIVE_UP.div_duration_f32(OVERDUE) as u32;
 
@@ -27,7 +28,10 @@ pub(crate) struct Watchdog {
 struct Awaited {
     node: NodeId,
     stored: Index,
+    /// For how many periods it has stored nothing, and for how many without being busy.
+    unchanged_periods: u32,
     idle_periods: u32,
+    is_hung: bool,
 }
 
 impl Watchdog {
@@ -62,18 +66,26 @@ impl Watchdog {
             .then_some(self.next_look)
     }
 
+    /// Whether a follower is stalled, and has long stored nothing. A group that needs it still takes it to be up.
+    pub fn is_hung(&self, group: &Group, follower: ReplicaId) -> bool {
+        self.awaited
+            .iter()
+            .any(|it| it.is_hung && it.node == follower.node && group.stored_by(follower) == Some(it.stored))
+    }
+
     /// Returns whether an awaited follower has got further since the last look.
     fn watch_followers(&mut self, turn: &mut Turn, group: &Group) -> bool {
         let (before, peers) = (std::mem::take(&mut self.awaited), &mut turn.context.peers);
         let mut is_any_storing = false;
         for (node, stored) in group.awaited_followers() {
-            let mut idle_periods = 0;
+            let (mut unchanged_periods, mut idle_periods) = (0, 0);
             match before.iter().find(|earlier| earlier.node == node) {
                 Some(earlier) if earlier.stored == stored => {
                     peers.table.check_path(node, turn.context.now);
                     peers.send_keep_alives(turn.net, turn.context.now, node);
                     // A quiet link's pongs are too rare to say whether the peer is busy.
                     peers.table.ping_now(node, turn.context.now);
+                    unchanged_periods = earlier.unchanged_periods.saturating_add(1);
                     idle_periods =
                         if peers.table.health(node).is_busy() { 0 } else { earlier.idle_periods + 1 };
                 }
@@ -83,7 +95,8 @@ impl Watchdog {
                 // The group then asks the follower where it stands, and one that is mute is no longer in sync.
                 peers.reconnect(turn.net, turn.context.now, node);
             }
-            self.awaited.push(Awaited { node, stored, idle_periods });
+            let is_hung = unchanged_periods >= HUNG_AFTER_PERIODS && peers.table.is_stalled(node);
+            self.awaited.push(Awaited { node, stored, unchanged_periods, idle_periods, is_hung });
         }
         is_any_storing
     }

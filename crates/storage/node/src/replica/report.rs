@@ -2,10 +2,11 @@
 
 use parvol_consensus::{Group, Links};
 use parvol_types::ChunkId;
-use parvol_types::control::ReplicaReport;
+use parvol_types::control::{LeaderReport, ReplicaReport};
 
 use super::spec::ReplicaSpec;
 use crate::context::NodeContext;
+use crate::health::Watchdog;
 use crate::resync::ResyncSender;
 
 /// The part of the report whose changes a manager must hear of at once.
@@ -26,13 +27,23 @@ impl ReportCache {
     }
 
     /// Returns whether it has changed.
-    pub fn refresh(&mut self, group: &Group, spec: &ReplicaSpec, links: &impl Links) -> bool {
+    pub fn refresh(
+        &mut self,
+        group: &Group,
+        spec: &ReplicaSpec,
+        watchdog: &Watchdog,
+        links: &impl Links,
+    ) -> bool {
+        let mut leading = group.report(links);
+        if let Some(LeaderReport { in_sync, stuck, .. }) = &mut leading {
+            stuck.extend(in_sync.extract_if(.., |&mut follower| watchdog.is_hung(group, follower)));
+        }
         let old = &mut self.0;
         let new = ReplicaReport {
             term: group.term(),
             untrusted: group.is_untrusted(),
             marks: group.marks(),
-            leading: group.report(links),
+            leading,
             newest: spec.newest(group),
             ..*old
         };

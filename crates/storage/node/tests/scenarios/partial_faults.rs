@@ -356,3 +356,20 @@ fn full_disks_change_no_leader() {
     assert!(load.run(&mut cluster, 30 * SECOND) >= 30 * SECOND);
     assert_eq!(cluster.elections(), elections);
 }
+
+/// Bug 1308. The leader keeps trying a stalled follower if it has no other.
+#[test]
+fn a_hung_follower_is_not_reported_as_in_sync_although_the_leader_needs_it() {
+    let mut cluster = Cluster::with_data(1);
+    let in_sync =
+        |cluster: &Cluster| cluster.report(0).replicas[0].leading.as_ref().map(|it| it.in_sync.len());
+    cluster.kill(2);
+    cluster.write([0]);
+    cluster.machines[1].drive.stall(true);
+    let mut load = Load::new([Client::writer(0, PAGE)]);
+    load.run(&mut cluster, 6 * SECOND);
+    assert_eq!(in_sync(&cluster), Some(1));
+    cluster.machines[1].drive.heal();
+    load.run(&mut cluster, SECOND / 4);
+    assert_eq!(in_sync(&cluster), Some(2));
+}
