@@ -564,7 +564,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1272](bugs/1272-advice-destroys-the-last-copy.md): Beside a replica that kept lost writes, the only advice destroyed them.
 - [1273](bugs/1273-keeper-of-lost-writes-removed.md): A node that kept lost writes was removed without a warning, and then named for ever.
 - [1274](bugs/1274-election-awaits-a-reset-connection.md): A candidate waited 40 s for entries on a connection that had been reset.
-- [1245](bugs/1245-unmade-replica-and-a-new-manager.md): A chunk that one node never made waits if the manager changes before a late node returns. **Open.**
+- [1245](bugs/1245-unmade-replica-and-a-new-manager.md): A chunk that one node never made waits if the manager changes before a late node returns.
 - [1120](bugs/1120-recovery-admits-copies.md): A recovery of the metadata admitted copies of disks.
 - [1121](bugs/1121-snapshot-from-two-lives.md): A snapshot that a resumed gateway froze in two lives was called ready.
 - [1122](bugs/1122-late-note-of-a-backup.md): The note of a backup could credit a later snapshot of the same name.

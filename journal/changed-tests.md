@@ -1046,3 +1046,9 @@ An independent review compared every test that changed between 73bd13a and e4e52
 | Test | The change | Verdict of an independent review |
 |---|---|---|
 | The simulator's operator (`sim/src/trust.rs`) | If no manager runs, and every stalled chunk has an untrusted voter beside a missing one, it starts a manager and waits again. C12 has that limit, and the run used to fail. | Not reviewed yet. |
+
+## With the fix of bug 1245
+
+| Test | The change | Verdict of an independent review |
+|---|---|---|
+| `is_made_after_a_recovery` in `manager/tests/repair/recoveries.rs` | A second manager takes over with what the first has stored. The test used to leave the first one out, so nothing could be stored. | Not reviewed yet. |

@@ -14,8 +14,8 @@ use parvol_types::ownership::SnapshotFailure;
 use parvol_types::trust::OperatorsWord;
 use parvol_types::version::{Level, Program};
 use parvol_types::{
-    ChunkId, ClusterId, DiskId, Epoch, Incarnation, NodeId, ReplicaId, SnapshotId, Term, TimelineId, TrustId,
-    VolumeId, layout,
+    ChunkId, ClusterId, DiskId, Epoch, Incarnation, MetadataVersion, NodeId, ReplicaId, SnapshotId, Term,
+    TimelineId, TrustId, VolumeId, layout,
 };
 
 use super::fills::Fill;
@@ -170,6 +170,7 @@ layout!([V3, V4] {
         8 => Revoked(list: RevocationList),
         9 => Snapshots(id: VolumeId, list: SnapshotList),
         10 => Level(level: Level),
+        11 => Compared(node: NodeId, disk: DiskId, version: MetadataVersion),
     };
     struct AuditEvent {
         id: u64,

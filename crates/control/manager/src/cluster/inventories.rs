@@ -6,6 +6,7 @@
 
 use parvol_api::Rejection;
 use parvol_types::control::{Inventory, NodeReport};
+use parvol_types::version::Level;
 use parvol_types::{ChunkId, Time, VolumeId};
 
 use super::records::ChunkCopy;
@@ -20,8 +21,19 @@ impl Cluster {
         if inventory.report.cluster.is_some_and(|cluster| cluster != self.id) {
             return Err(Rejection::ForeignDisk(node));
         }
-        let is_news = self.check_metadata(now).is_ok() && self.is_behind_inventory(inventory);
-        Ok(Vec::from_iter(is_news.then_some(Change::Outdated(node))))
+        if self.check_metadata(now).is_err() {
+            return Ok(Vec::new());
+        }
+        if self.is_behind_inventory(inventory) {
+            return Ok(vec![Change::Outdated(node)]);
+        }
+        // A node spec is about to overwrite that version, and the next manager may need it for an unmade replica.
+        let NodeReport { disk, version, .. } = inventory.report;
+        let is_kept = self.level >= Level::SECOND
+            && self.timelines.precedes_recovery(version)
+            && self.nodes.contains_key(&node)
+            && !self.staleness.compared.contains_key(&node);
+        Ok(Vec::from_iter(is_kept.then_some(Change::Compared(node, disk, version))))
     }
 
     /// Takes in an inventory whose changes have been applied.

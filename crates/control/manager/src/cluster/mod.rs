@@ -245,6 +245,9 @@ impl Cluster {
                 Change::Snapshots(id, list) => self.put_snapshots(id, list),
                 Change::Timeline(timeline) => self.timelines.push(timeline),
                 Change::Outdated(node) => self.staleness.outdated = Some(node),
+                Change::Compared(node, disk, version) => {
+                    _ = self.staleness.compared.insert(node, (disk, version))
+                }
                 Change::Audited(ordinal, event) => self.audit_log.insert(ordinal, event),
                 Change::Revoked(list) => self.put_revocations(list),
                 Change::Level(level) => self.put_level(level),

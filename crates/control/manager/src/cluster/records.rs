@@ -7,7 +7,7 @@ use parvol_types::limits::{EARLIER_TRUST_IDS, MAX_CHUNK_BYTES, MAX_COUNTER, MIN_
 use parvol_types::text::escape;
 use parvol_types::trust::OperatorsWord;
 use parvol_types::version::{Level, Program};
-use parvol_types::{ChunkId, DiskId, Epoch, NodeId, ReplicaId, Term, TrustId, VolumeId};
+use parvol_types::{ChunkId, DiskId, Epoch, MetadataVersion, NodeId, ReplicaId, Term, TrustId, VolumeId};
 
 use super::fills::Fill;
 use super::snapshots::SnapshotList;
@@ -36,6 +36,8 @@ pub enum Change {
     Timeline(Timeline),
     /// This node has seen a decision that the metadata lacks. No decision follows this one.
     Outdated(NodeId),
+    /// Since level 2: a node's disk had this version from before the recovery, and nothing that the metadata lacks.
+    Compared(NodeId, DiskId, MetadataVersion),
     /// Who asked for this decision, and how many events of that kind came before.
     Audited(u64, AuditEvent),
     /// These credentials are revoked.

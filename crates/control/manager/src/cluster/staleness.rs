@@ -25,13 +25,13 @@ use super::{Change, ChunkRecord, Cluster, Topic, VolumeRecord, all_chunks};
 /// What the manager has learnt of whether its metadata is current.
 #[derive(Debug, Default)]
 pub(super) struct Staleness {
-    /// The node that showed the metadata to be outdated. This alone is stored.
+    /// The node that showed the metadata to be outdated. It is stored.
     pub outdated: Option<NodeId>,
     /// The nodes that [dispute](super::disputes) it, and the credential with which each did.
     pub disputes: BTreeMap<NodeId, CredentialId>,
     /// The last node of another cluster that called, and when.
     foreign: Option<(NodeId, Time)>,
-    /// Each node's disk and version when its [inventory](super::inventories) showed nothing newer.
+    /// Each node's disk and version when its [inventory](super::inventories) showed nothing newer. The first is stored.
     pub compared: BTreeMap<NodeId, (DiskId, MetadataVersion)>,
     /// The volumes that are not confirmed, each with the revision that its nodes must store.
     pub unconfirmed: BTreeMap<VolumeId, u64>,

@@ -4,6 +4,7 @@
 //! seat                              the cluster's identity, and the active manager
 //! challenge                         a standby's doubt that the active manager lives
 //! head                              the revision, and a checksum of all under state/
+//! state/compared/NODE               the version that its disk had before a recovery
 //! state/deleted/VOLUME
 //! state/event/KIND/SLOT             the audit log, a ring for each kind
 //! state/level                       the cluster's level; the lowest, if this is absent
@@ -122,6 +123,7 @@ pub fn ops(changes: &[Change]) -> Vec<Op> {
             Change::Chunk(chunk, _) => format!("{}2/{:010}", under(chunk.volume), chunk.index),
             Change::Snapshots(id, _) => format!("{}3", under(*id)),
             Change::Timeline(timeline) => format!("{STATE}timeline/{:020}", timeline.first_revision),
+            Change::Compared(id, ..) => format!("{STATE}compared/{:010}", id.0),
             Change::Outdated(_) => format!("{STATE}outdated"),
             Change::Revoked(_) => REVOKED.into(),
             Change::Level(_) => LEVEL.into(),

@@ -336,21 +336,37 @@ fn is_made_after_a_recovery(was_down: bool, late: u32, manager_restarts: bool) -
     world.nodes.values_mut().for_each(|node| node.untrusted = true);
     let (mut survey, now) = (Survey::default(), world.now);
     let early = Vec::from_iter((1..=3).filter(|&id| id != late).map(NodeId));
-    early.iter().for_each(|&id| survey.insert(world.nodes[&id].location.clone(), world.inventory(id)));
-    let rebuilt = survey.rebuild(TimelineId(9), None, false).unwrap();
-    let mut cluster = Cluster::new(rebuilt.cluster, Policy::default(), now);
-    cluster.apply(rebuilt.revision, rebuilt.changes);
-    for id in [1, 2, 3].map(NodeId) {
-        let mut beat = world.heartbeat(id);
-        if manager_restarts && early.contains(&id) {
-            beat.report.version = cluster.version();
-        }
-        cluster.apply(cluster.version().revision + 1, cluster.admit(now, &beat).unwrap());
-        if cluster.hear(now, beat.clone()) == HeartbeatReply::SendInventory {
-            cluster.hear_inventory(now, &world.inventory(id));
-            cluster.hear(now, beat);
-        }
+    for &id in &early {
+        let mut inventory = world.inventory(id);
+        inventory.report.level = world.cluster.level();
+        survey.insert(world.nodes[&id].location.clone(), inventory);
     }
+    let rebuilt = survey.rebuild(TimelineId(9), None, false).unwrap();
+    // The standby has all that is stored, and hears nothing until it takes over.
+    let mut managers = [(); 2].map(|()| Cluster::new(rebuilt.cluster, Policy::default(), now));
+    managers.iter_mut().for_each(|it| it.apply(rebuilt.revision, rebuilt.changes.clone()));
+    let store = |changes: Vec<Change>, managers: &mut [Cluster; 2]| {
+        managers.iter_mut().for_each(|it| it.apply(it.version().revision + 1, changes.clone()));
+    };
+    let report = |managers: &mut [Cluster; 2], id, has_node_spec: bool| {
+        let (mut beat, inventory) = (world.heartbeat(id), world.inventory(id));
+        if has_node_spec {
+            beat.report.version = managers[0].version();
+        }
+        store(managers[0].admit(now, &beat).unwrap(), managers);
+        if managers[0].hear(now, beat.clone()) == HeartbeatReply::SendInventory {
+            store(managers[0].admit_inventory(now, &inventory).unwrap(), managers);
+            managers[0].hear_inventory(now, &inventory);
+            managers[0].hear(now, beat);
+        }
+    };
+    early.iter().for_each(|&id| report(&mut managers, id, false));
+    if manager_restarts {
+        managers.swap(0, 1);
+        early.iter().for_each(|&id| report(&mut managers, id, true));
+    }
+    report(&mut managers, NodeId(late), false);
+    let [mut cluster, _] = managers;
     cluster.apply(cluster.version().revision + 1, cluster.repair(now));
     !cluster.node_spec(NodeId(3), 0).unwrap().assignments.is_empty()
 }
@@ -365,7 +381,6 @@ fn an_unmade_replica_is_made_although_a_node_missed_the_recovery() {
 
 /// Bug 1245. The nodes that were in time have had a node spec from the manager before.
 #[test]
-#[should_panic(expected = "the replica is not made")]
-fn known_issue_an_unmade_replica_waits_if_the_manager_changes_before_a_late_node_returns() {
+fn an_unmade_replica_is_made_although_the_manager_changes_before_a_late_node_returns() {
     assert!(is_made_after_a_recovery(true, 2, true), "the replica is not made");
 }

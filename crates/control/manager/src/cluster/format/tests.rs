@@ -60,6 +60,8 @@ fn records_of_the_cluster() {
         "05b502b80201",
     );
     assert_golden_in_both(Change::Outdated(NodeId(313)), "06b902");
+    let version = MetadataVersion { timeline, revision: 312 };
+    assert_golden(V4, Change::Compared(NodeId(313), DiskId(314), version), "0bb902ba02b502b802");
 }
 
 #[test]
