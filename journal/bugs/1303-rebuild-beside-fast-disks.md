@@ -5,10 +5,20 @@
 ## How it showed
 The audit's part `hot-rebuilds` found it, twice in two runs, once it no longer slowed the other disks. The machine was overloaded both times.
 A node is lost while one chunk is written flat out, and the spare's disk does 15 MiB a second. Five replicas were rebuilt within the 75 s that it allows, and the flooded one was not.
-`status` gave 1.8 MB a second and 9 MB left. Whether it ends is not known. At 30 MiB a second it does.
 
 ## Cause
-Not traced. It may be what [114](114-copy-to-a-much-slower-disk.md) left: the other five replicas' writes may leave the copy under 2 MiB a second.
+There are two, and the node's scenarios show each.
 
-## Test
-`make audit ARGS="--only hot-rebuilds"` fails. `make test` has no expected failure for it yet.
+1. The writes were slowed for such a disk only after eight passes ([114](114-copy-to-a-much-slower-disk.md)). At 5 MiB/s those take a minute.
+2. The other replicas' writes alone fill nearly all of that disk's time. Their entries queue ahead of the copy's pieces, of which only a small window is in flight. The copy then got 1.2 to 1.8 MB/s, which is under the 2 MiB/s for which writes are slowed at all.
+
+## Fix
+The first is fixed. A needed replica is waited for once it has been behind for 14 s, and has been found too slow before. When it has caught up it is kept in sync by the ordinary rule, so only if it takes an eighth of the writes.
+
+The second is open. What could be tried: have a follower keep a share of its disk for pieces.
+
+## What did not work
+Lowering the 2 MiB/s to a quarter for a node that writes that much over all its chunks. The other five replicas were then in sync after 50 s, but the flooded one still had 18 MB left after 75 s, and its requests waited up to 5.8 s.
+
+## Tests
+`a_new_replica_with_long_passes_is_soon_waited_for` and `known_issue_a_copy_gets_little_of_a_disk_that_entries_keep_busy` in `node/tests/scenarios/outrun_copies.rs`. `make audit ARGS="--only hot-rebuilds"` still fails.

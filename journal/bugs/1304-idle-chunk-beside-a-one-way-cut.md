@@ -8,7 +8,12 @@ A chunk was being moved, since another node had lost large packets until just be
 `status` said in turn that it was changing leaders and that it was waiting for an election.
 
 ## Cause
-Not traced. Bugs 1202 and 1271 were fixed since, and concern elections beside such faults. It also resembles [1275](1275-candidates-depose-each-other.md).
+Not found. `status` changed about every 7 s, which is how long a leader that commits nothing stays. No node logged such a resignation, though.
+Bugs 1202 and 1271 were fixed since, and concern elections beside such faults. It is not [1275](1275-candidates-depose-each-other.md), which real nodes cannot show.
+
+## What was tried
+- The audit's `mixed`, changed to repeat the last two faults and the new manager five times on twelve chunks. Every promise held.
+- 935 directed runs of the simulator, in which a leader or a follower cannot call, and another node is drained up to 9 s later, half of them with a new manager. No read waited over 2 s.
 
 ## Test
-None yet, since it has not been reproduced.
+It has no expected failure, since nothing reproduces it. `an_idle_chunk_serves_while_it_moves_beside_a_node_that_cannot_call` in `sim/tests/scenarios/moves.rs` has those faults, and passes.

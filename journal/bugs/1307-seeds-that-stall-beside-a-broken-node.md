@@ -18,6 +18,8 @@ The simulated operator starts a manager if there is none, and every stalled chun
 
 ## What remains
 Seeds 2621076000021, 3616774000062, 2737310000018, 2300000200110, 2300000200138 and 2300000200163 stalled on earlier commits, and were not traced.
+Seed 3858461000150 stalled both before and after the fix of 1306. All three voters were untrusted, so the election needed each, and one's disk had stored nothing 10 s after its limit of bandwidth was lifted.
+From reading, the simulated disk keeps the times that it gave to the operations in its queue, so that fault outlasts its cure. That is not changed.
 
 ## Tests
 `a_read_has_the_copy_to_a_vouched_voter_cut_short` in `model/tests/scenarios/restores.rs`, and `the_seeds_that_once_stalled_beside_a_broken_node_pass` in `sim/tests/seeds.rs`.

@@ -150,3 +150,23 @@ fn balancing_moves_no_replicas_back_behind_a_cut_link() {
         assert_eq!(generations(&mut cluster), generations(&mut cluster), "replicas are still being moved");
     }
 }
+
+/// The faults beside which bug 1304 was seen. They do not show it here.
+#[test]
+fn an_idle_chunk_serves_while_it_moves_beside_a_node_that_cannot_call() -> Outcome {
+    for (mute, drained) in [(0, 1), (1, 0), (1, 2), (2, 0)] {
+        let (mut cluster, nodes) = crate::common::start::<4>(Plan::plain(1))?;
+        cluster.host(nodes[mute]).block_calls(true);
+        cluster.run_for(Duration::from_secs(2))?;
+        cluster.inflict(Fault::StopManager, nodes[mute]);
+        cluster.cure(Fault::StopManager, nodes[mute]);
+        cluster.run_for(Duration::from_millis(50))?;
+        cluster.inflict(Fault::Drain, nodes[drained]);
+        for _ in 0..30 {
+            cluster.run_for(Duration::from_millis(500))?;
+            cluster.submit(VOLUME, parvol_client::Request::Read(PAGE))?;
+            assert!(cluster.run_until(Duration::from_secs(6), |cluster| cluster.is_idle())?, "a read waited");
+        }
+    }
+    Ok(())
+}

@@ -12,7 +12,7 @@
 //!
 //! A chunk must not depend on a follower that it has a majority without (C7). So the throttle is suspended within
 //! [`GRACE`] if the follower stops or is very slow, and at once if it is down or full. The exception is a new replica of a
-//! chunk that is short of one, once it has been reported as stuck and is still there: it need only do
+//! chunk that is short of one, once its passes have long failed to shrink: it need only do
 //! [`LEAST_BYTES_PER_SECOND`], since it must catch up just once (C13).
 
 use std::time::Duration;
@@ -20,7 +20,7 @@ use std::time::Duration;
 use parvol_consensus::{Group, Links, Settings};
 use parvol_types::limits::{MIB, REPAIR_PIECE_BYTES, REPLICAS, URGENT_WRITE_BYTES};
 use parvol_types::request::Op;
-use parvol_types::timing::{Backoff, MEMORY, OVERDUE, STUCK};
+use parvol_types::timing::{Backoff, GIVE_UP, MEMORY, OVERDUE, STUCK};
 use parvol_types::{Index, Range, ReplicaId, Time, TrafficClass};
 use parvol_wire::Payload;
 
@@ -34,6 +34,8 @@ const SETBACKS_TO_THROTTLE: u32 = 2;
 const SETBACKS_TO_GIVE_UP: u32 = 8;
 /// Once the throttle has been suspended this often, one more setback is enough. A slow follower's passes are long.
 const SUSPENSIONS_TO_GIVE_UP: u32 = 3;
+/// A needed follower's passes get this long to shrink, however few of them fit in that time.
+const LAST_RESORT_AFTER: Duration = GIVE_UP.saturating_mul(2);
 /// A follower is very slow if it stores less than this, or less than this fraction of what was being written.
 const LEAST_BYTES_PER_SECOND: u64 = 2 * MIB;
 const GREATEST_SHORTFALL: u64 = 8;
@@ -60,6 +62,7 @@ struct FollowerThrottle {
     /// Whether it began as a learner, while fewer than [`REPLICAS`] voters were in sync.
     is_needed: bool,
     is_behind: bool,
+    behind_since: Time,
     /// Whether it has caught up, and fallen out of the log again although it stayed up.
     has_relapsed: bool,
     /// Whether a write waits for its backlog.
@@ -75,8 +78,9 @@ struct FollowerThrottle {
 enum State {
     /// It measures the rate of writes, and does not slow them before `until`.
     Off { since: Time, written_bytes: u64, until: Time },
-    /// Progress moves `until` on, by the time that it would take at `least_bytes_per_second`.
-    On { until: Time, least_bytes_per_second: u64, limit: Limit },
+    /// Progress moves `until` on, by the time that it would take at the least useful rate. `write_rate` is that of the
+    /// writes before they were slowed.
+    On { until: Time, write_rate: u64, limit: Limit },
 }
 
 enum Limit {
@@ -126,6 +130,7 @@ impl FollowerThrottle {
             setbacks_in_a_row: 0,
             is_needed: false,
             is_behind: true,
+            behind_since: now,
             has_relapsed: false,
             is_awaited: false,
             last_use: now,
@@ -139,8 +144,10 @@ impl FollowerThrottle {
         if self.is_behind {
             self.last_use = now;
         }
-        if let State::On { until, least_bytes_per_second, limit } = &mut self.state {
-            let earned = Duration::from_secs_f64(bytes as f64 / *least_bytes_per_second as f64);
+        let is_last_resort = self.is_last_resort(now);
+        if let State::On { until, write_rate, limit } = &mut self.state {
+            let share = if is_last_resort { 0 } else { *write_rate / GREATEST_SHORTFALL };
+            let earned = Duration::from_secs_f64(bytes as f64 / share.max(LEAST_BYTES_PER_SECOND) as f64);
             *until = (*until + earned).min(now + GRACE);
             if let Limit::Credit { credit_bytes, passing_bytes, .. } = limit {
                 *credit_bytes = (*credit_bytes + bytes as i64 / 2).min(BURST_BYTES);
@@ -148,20 +155,18 @@ impl FollowerThrottle {
             }
         } else if self.is_behind
             && self.setbacks >= SETBACKS_TO_THROTTLE
-            && let Some(least_bytes_per_second) = self.least_useful_rate(now)
+            && let Some(write_rate) = self.unslowed_write_rate(now)
         {
             let limit =
                 Limit::Credit { credit_bytes: BURST_BYTES, passing_bytes: BURST_BYTES, last_write: now };
-            self.state = State::On { until: now + GRACE, least_bytes_per_second, limit };
+            self.state = State::On { until: now + GRACE, write_rate, limit };
         }
     }
 
-    /// What the follower would have to store in a second, if the throttle may be turned on now.
-    fn least_useful_rate(&self, now: Time) -> Option<u64> {
+    /// The bytes written in a second since the throttle was turned off, if it may be turned on now.
+    fn unslowed_write_rate(&self, now: Time) -> Option<u64> {
         let State::Off { since, written_bytes, until } = self.state else { return None };
-        let rate = (written_bytes as f64 / (now - since).max(GRACE).as_secs_f64()) as u64;
-        let share = if self.is_last_resort() { 0 } else { rate / GREATEST_SHORTFALL };
-        (until <= now).then_some(share.max(LEAST_BYTES_PER_SECOND))
+        (until <= now).then(|| (written_bytes as f64 / (now - since).max(GRACE).as_secs_f64()) as u64)
     }
 
     fn is_outrun(&self) -> bool {
@@ -170,8 +175,9 @@ impl FollowerThrottle {
         self.is_behind && self.setbacks_in_a_row >= most_setbacks
     }
 
-    fn is_last_resort(&self) -> bool {
-        self.is_needed && self.setbacks >= SETBACKS_TO_GIVE_UP
+    fn is_last_resort(&self, now: Time) -> bool {
+        let has_taken_long = self.suspensions > 0 && now - self.behind_since >= LAST_RESORT_AFTER;
+        self.is_needed && self.is_behind && (self.setbacks >= SETBACKS_TO_GIVE_UP || has_taken_long)
     }
 
     fn suspend_if_due(&mut self, is_failing: bool, now: Time) {
@@ -207,14 +213,14 @@ impl FollowerThrottle {
 
     /// It is taken to be slower than the writes if they had to be slowed for it, or if it had caught up before.
     fn note_caught_up(&mut self, now: Time, settings: &Settings) {
-        let least_rate = match self.state {
-            State::On { least_bytes_per_second, .. } => Some(least_bytes_per_second),
-            State::Off { .. } => self.least_useful_rate(now).filter(|_| self.has_relapsed),
+        let write_rate = match self.state {
+            State::On { write_rate, .. } => Some(write_rate),
+            State::Off { .. } => self.unslowed_write_rate(now).filter(|_| self.has_relapsed),
         };
-        if let Some(least_bytes_per_second) = least_rate.filter(|_| !self.is_last_resort()) {
+        if let Some(write_rate) = write_rate {
             tracing::info!(follower = %self.to, "a follower is slower than the writes, so they go at its rate");
             let limit = Limit::Backlog(Backlog::new(settings));
-            self.state = State::On { until: now + GRACE, least_bytes_per_second, limit };
+            self.state = State::On { until: now + GRACE, write_rate, limit };
         }
         (self.is_behind, self.last_use) = (false, now);
     }

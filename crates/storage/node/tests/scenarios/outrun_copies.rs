@@ -156,6 +156,16 @@ fn a_new_replica_joins_on_a_disk_that_does_a_twentieth_of_the_writes() {
     assert!(has_joined, "the copy did not end under the flood");
 }
 
+/// Bug 1303. Eight passes would take a minute.
+#[test]
+fn a_new_replica_with_long_passes_is_soon_waited_for() {
+    let (mut cluster, mut load) = return_to(flood(), [64, 64, 4], true);
+    assert!(
+        load.run_until(&mut cluster, 50 * SECOND, Cluster::is_whole),
+        "the copy did not end under the flood"
+    );
+}
+
 #[test]
 fn a_log_does_not_wait_behind_slowed_writes() {
     let pages = Client::writer(0, PAGE).flat_out(1024).scattered();
@@ -173,4 +183,25 @@ fn a_log_does_not_wait_behind_slowed_writes() {
         assert!(has_joined, "the copy did not end under {flood:?}");
         assert_eq!(cluster.elections(), elections);
     }
+}
+
+/// Bug 1303. The second chunk is written as fast as the new disk works, and a quarter of that would copy the first in 16 s.
+#[test]
+#[should_panic(expected = "the copy is starved")]
+fn known_issue_a_copy_gets_little_of_a_disk_that_entries_keep_busy() {
+    let mut cluster = Cluster::tuned(2, [256; 3], |config| config.group.retain_entries = 512);
+    cluster.write(0..16 * MIB / PAGE);
+    cluster.run_within(60 * SECOND, |_| false);
+    cluster.kill(2);
+    cluster.wipe(2);
+    cluster.limit_disks([64, 64, 4]);
+    cluster.boot(2);
+    let mut load = Load::new([Client::writer(1, 4 * PAGE).flat_out(8).scattered().every(SECOND / 64)]);
+    let is_copied = |cluster: &Cluster| {
+        cluster.report(2).replicas.iter().any(|it| it.chunk.index == 0 && it.data_bytes >= 16 * MIB)
+    };
+    let is_in_time = load.run_until(&mut cluster, 20 * SECOND, is_copied);
+    load.finish(&mut cluster);
+    cluster.run_until(|cluster| is_copied(cluster));
+    assert!(is_in_time, "the copy is starved");
 }
