@@ -336,11 +336,7 @@ fn is_made_after_a_recovery(was_down: bool, late: u32, manager_restarts: bool) -
     world.nodes.values_mut().for_each(|node| node.untrusted = true);
     let (mut survey, now) = (Survey::default(), world.now);
     let early = Vec::from_iter((1..=3).filter(|&id| id != late).map(NodeId));
-    for &id in &early {
-        let mut inventory = world.inventory(id);
-        inventory.report.level = world.cluster.level();
-        survey.insert(world.nodes[&id].location.clone(), inventory);
-    }
+    early.iter().for_each(|&id| survey.insert(world.nodes[&id].location.clone(), world.inventory(id)));
     let rebuilt = survey.rebuild(TimelineId(9), None, false).unwrap();
     // The standby has all that is stored, and hears nothing until it takes over.
     let mut managers = [(); 2].map(|()| Cluster::new(rebuilt.cluster, Policy::default(), now));
@@ -360,6 +356,9 @@ fn is_made_after_a_recovery(was_down: bool, late: u32, manager_restarts: bool) -
             managers[0].hear(now, beat);
         }
     };
+    if manager_restarts {
+        store(vec![Change::Level(world.cluster.level())], &mut managers);
+    }
     early.iter().for_each(|&id| report(&mut managers, id, false));
     if manager_restarts {
         managers.swap(0, 1);

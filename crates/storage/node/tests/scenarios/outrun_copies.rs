@@ -185,23 +185,24 @@ fn a_log_does_not_wait_behind_slowed_writes() {
     }
 }
 
-/// Bug 1303. The second chunk is written as fast as the new disk works, and a quarter of that would copy the first in 16 s.
+/// Bug 1303. The second chunk is written about as fast as the new disk works. No flood is slowed for a copy of under 2 MiB/s.
 #[test]
 #[should_panic(expected = "the copy is starved")]
 fn known_issue_a_copy_gets_little_of_a_disk_that_entries_keep_busy() {
-    let mut cluster = Cluster::tuned(2, [256; 3], |config| config.group.retain_entries = 512);
-    cluster.write(0..16 * MIB / PAGE);
-    cluster.run_within(60 * SECOND, |_| false);
+    let mut cluster = Cluster::with_capacities(2, [256; 3]);
     cluster.kill(2);
-    cluster.wipe(2);
-    cluster.limit_disks([64, 64, 4]);
-    cluster.boot(2);
-    let mut load = Load::new([Client::writer(1, 4 * PAGE).flat_out(8).scattered().every(SECOND / 64)]);
-    let is_copied = |cluster: &Cluster| {
-        cluster.report(2).replicas.iter().any(|it| it.chunk.index == 0 && it.data_bytes >= 16 * MIB)
-    };
-    let is_in_time = load.run_until(&mut cluster, 20 * SECOND, is_copied);
+    let mut load = Load::new([flood()]);
+    cluster.limit_disks([40, 40, 15]);
+    load.run(&mut cluster, 5 * SECOND);
     load.finish(&mut cluster);
-    cluster.run_until(|cluster| is_copied(cluster));
-    assert!(is_in_time, "the copy is starved");
+    cluster.wipe(2);
+    cluster.boot(2);
+    cluster.run_until(|cluster| cluster.counters(0).copy_bytes > MIB);
+    let mut load = Load::new([Client::writer(1, 4 * PAGE).flat_out(8).scattered().every(SECOND / 240)]);
+    load.run(&mut cluster, 3 * SECOND);
+    let before = cluster.counters(0).copy_bytes;
+    load.run(&mut cluster, 5 * SECOND);
+    let copied = cluster.counters(0).copy_bytes - before;
+    assert!(before < 20 * MIB, "too little was left to copy after {before} bytes");
+    assert!(copied >= 10 * MIB, "the copy is starved: it got {copied} bytes");
 }
