@@ -1041,6 +1041,7 @@ An independent review compared every test that changed between 73bd13a and e4e52
 | The model's check of full disks, which is new | It takes a voter away only while the others run and are trusted, as C11 says. Its first version did so after a second failure too. | Not reviewed yet. |
 | `no_late_request_ends_a_fill_or_begins_it_again`, `a_fill_is_not_resumed_over_an_owner_that_the_metadata_lacks`, `a_full_node_takes_longer_records_only_when_it_has_room`, the tests of bugs 702 and 1273 | Each has further assertions (bugs 1542 to 1544). The full node's second half runs at level 2. |
 | The manager's `World` and `unproved_moves.rs` | A node is admitted after its inventory, and a copy sends one when it is asked, with its own stored address (bug 1540). |
+
 ## With the fix of bug 1307
 
 | Test | The change | Verdict of an independent review |
