@@ -650,6 +650,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1308](bugs/1308-no-advice-beside-a-hung-follower.md): `status` gave no advice for an untrusted replica beside a hung follower.
 - [1309](bugs/1309-tcp-fence-by-address.md): Over TCP, a replaced NBD client can still win, and a lone one can be locked out.
 - [1480](bugs/1480-growth-confirmed-a-report-late.md): A growth was confirmed one report late.
+- [1481](bugs/1481-restored-gateway-waits-in-a-seed.md): In the simulator, a gateway that was resumed from a snapshot of its memory can leave a write unanswered. **Open.**
 - [1309](bugs/1309-tcp-fence-by-address.md): Over TCP, a replaced NBD client can still win, and a lone one can be locked out. **Open.**
 - [1310](bugs/1310-log-only-replica-is-mended.md): A log-only replica can begin a mend that never ends. **Open.**
 - [1310](bugs/1310-log-only-replica-is-mended.md): A log-only replica can begin a mend that never ends.

@@ -233,3 +233,10 @@ fn the_seeds_that_once_stalled_beside_a_broken_node_pass() {
         run(Plan::draw(seed), false).result.unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }
 }
+
+/// Bug 1481.
+#[test]
+#[should_panic(expected = "C7: waited in vain")]
+fn known_issue_a_seed_stalls_after_a_gateway_is_restored() {
+    run(Plan::draw(2_938_789_000_250), false).result.unwrap_or_else(|violation| panic!("{violation}"));
+}
