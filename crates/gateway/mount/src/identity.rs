@@ -96,7 +96,7 @@ impl Mounts {
                     of_others.insert(id);
                 }
             }
-            stacked.add_table(&table, |it| of_target.contains_key(&it.id));
+            stacked.add_table(&table, &process.join("root"), |it| of_target.contains_key(&it.id));
         }
         Self { target: target.clone(), of_target, of_others, stacked }
     }
@@ -122,7 +122,7 @@ impl Mounts {
         };
         let mut access = None;
         for file in process.files() {
-            let is_stacked = || self.stacked.any(process, |it| it.id == file.mount);
+            let is_stacked = || self.is_stacked(process, |it| it.id == file.mount);
             if file.is_writable && (self.confirms(&file) || is_stacked()) {
                 return Some(Access::Write);
             } else if access.is_none() && (self.holds_file(&file) || is_stacked()) && is_regular(&file) {
@@ -136,10 +136,14 @@ impl Mounts {
     pub fn access_by_mappings(&self, process: &Process, mappings: &[Mapping]) -> Option<Access> {
         let mut numbers = BTreeSet::from_iter(mappings.iter().map(|it| it.file_system));
         numbers.retain(|&number| {
-            self.is_target(number) || self.stacked.any(process, |it| it.file_system == number)
+            self.is_target(number) || self.is_stacked(process, |it| it.file_system == number)
         });
         let of_target = mappings.iter().filter(|it| numbers.contains(&it.file_system));
         of_target.map(|it| if it.is_writable { Access::Write } else { Access::Read }).max()
+    }
+
+    fn is_stacked(&self, process: &Process, matches: impl Fn(&Entry) -> bool) -> bool {
+        self.stacked.any(process, matches, |path| self.holds_link(path))
     }
 
     /// Gives `act` a path to the file, if that proves to be the target's once it is held.

@@ -3,7 +3,9 @@
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use rustix::fs::{Dev, OFlags};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal, pidfd_getfd, pidfd_open, pidfd_send_signal};
@@ -36,6 +38,23 @@ pub struct Mapping {
     pub inode: u64,
     /// Whether it is anonymous or System V shared memory. Unrelated programs often share the kind that has a path.
     pub is_nameless: bool,
+    /// Its name in `map_files`, if it is System V memory.
+    segment: Option<String>,
+}
+
+/// What tells a piece of nameless memory from all others.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum MemoryId {
+    Anonymous {
+        file_system: Dev,
+        inode: u64,
+    },
+    /// Each IPC namespace counts its segments from zero, and a later namespace may get the same number.
+    SystemV {
+        namespace: u64,
+        id: u64,
+        created: SystemTime,
+    },
 }
 
 impl Descriptor {
@@ -87,20 +106,38 @@ impl Process {
     pub fn mappings(&self) -> Vec<Mapping> {
         let parse = |line: &str| {
             let mut fields = line.split(' ');
-            let access = fields.nth(1)?;
+            let (start, end) = fields.next()?.split_once('-')?;
+            let [start, end] = [start, end].map(|it| it.trim_start_matches('0'));
+            let segment = line.contains("  /SYSV").then(|| format!("{start}-{end}"));
+            let access = fields.next()?;
             let file_system = table::parse_device_number(fields.nth(1)?, 16)?;
             Some(Mapping {
                 file_system,
                 is_writable: access.contains('w') && access.contains('s'),
                 inode: fields.next()?.parse().ok()?,
-                is_nameless: line.contains("  /SYSV")
+                is_nameless: segment.is_some()
                     || [" /dev/zero (deleted)", " /anon_hugepage (deleted)"]
                         .iter()
                         .any(|name| line.ends_with(name)),
+                segment,
             })
         };
         let maps = fs::read(self.thread.join("maps")).unwrap_or_default();
         String::from_utf8_lossy(&maps).lines().filter_map(parse).collect()
+    }
+
+    /// Gives none if the kernel does not tell enough.
+    pub fn memory_id(&self, mapping: &Mapping) -> Option<MemoryId> {
+        let Some(name) = &mapping.segment else {
+            return Some(MemoryId::Anonymous { file_system: mapping.file_system, inode: mapping.inode });
+        };
+        // A directory in `task` has no `map_files`.
+        let link = Path::new("/proc").join(self.thread.file_name()?).join("map_files").join(name);
+        Some(MemoryId::SystemV {
+            namespace: fs::metadata(self.thread.join("ns/ipc")).ok()?.ino(),
+            id: mapping.inode,
+            created: fs::metadata(link).ok()?.created().ok()?,
+        })
     }
 
     pub fn id(&self) -> u32 {

@@ -7,15 +7,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use rustix::fs::Dev;
-
 use crate::eviction::is_evictor;
 use crate::identity::{Access, Mounts};
-use crate::processes::Process;
+use crate::processes::{MemoryId, Process};
 use crate::tasks::Tasks;
 
-/// Pieces of anonymous shared memory, by their device and inode.
-type Memory = BTreeSet<(Dev, u64)>;
+type Memory = BTreeSet<MemoryId>;
 
 /// What the latest examination of each process has shown.
 #[derive(Clone, Default)]
@@ -81,7 +78,7 @@ impl Users {
         }
         let mappings = process.mappings();
         let shared = mappings.iter().filter(|it| it.is_writable && it.is_nameless);
-        let memory = shared.map(|it| (it.file_system, it.inode)).collect();
+        let memory = shared.filter_map(|it| process.memory_id(it)).collect();
         self.record(process, by_files.max(mounts.access_by_mappings(process, &mappings)), memory);
     }
 

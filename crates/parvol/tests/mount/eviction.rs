@@ -168,6 +168,54 @@ print(os.fork() or stay(), flush=True)";
     await_end(format!("/proc/{}", parent.log().lines().next().unwrap()).as_ref());
 }
 
+/// Bug 1560. Both segments have the id 0.
+#[test]
+fn a_session_with_another_namespaces_system_v_memory_is_spared() {
+    let cluster = cluster();
+    let mut mount = mount_with_data(&cluster, "");
+    let start = |then| {
+        let attach =
+            "libc = ctypes.CDLL(None); assert not libc.shmget(0, 4096, 0o600); libc.shmat(0, None, 0)";
+        let mut unshare = as_root("unshare");
+        unshare.args(["--ipc", "/usr/bin/python3"]);
+        user(&cluster, unshare, &mount.point, &format!("{attach}\n{then}"))
+    };
+    let forks = "if os.fork(): rest()
+while os.path.exists(log): print('ready', flush=True); time.sleep(0.01)";
+    let (mut writer, bystander) = (start(WRITE), start(forks));
+    cluster.run("volume delete db --force --yes");
+    assert_killed(&mut writer);
+    mount.process.wait();
+    await_answer(&bystander);
+}
+
+/// Bug 1561. Each container sees the volume at the path that its own data had.
+#[test]
+fn a_writer_whose_overlay_or_image_only_seems_to_be_on_the_volume_is_spared() {
+    let cluster = cluster();
+    let mut mount = mount_with_data(&cluster, "");
+    let overlay = "mkdir low up work; mount -t overlay -o lowerdir=low,upperdir=$PWD/up,workdir=work none";
+    let image = "truncate -s 8M data; /sbin/mkfs.ext4 -q data; mount -o loop data";
+    let bystanders = [("overlay", overlay), ("image", image)].map(|(name, commands)| {
+        let opening = format!(
+            "own = {:?}; os.mkdir(own); os.chdir(own)
+assert not os.system(f'''set -e; mkdir root; mount -t tmpfs none root; mkdir -p root/all root/old root$PWD
+    mount --bind {{at!r}} root$PWD; {commands} root/all; /sbin/pivot_root root root/old''')
+os.chdir('/'); beside = os.open('/old' + os.path.dirname(log), os.O_PATH)
+assert not ctypes.CDLL(None).umount2(b'/old', 2)
+file = open('/all/data', 'w')
+while os.access(os.path.basename(log), os.F_OK, dir_fd=beside): print('ready', flush=True); time.sleep(0.01)",
+            cluster.path(name).to_str().unwrap()
+        );
+        user(&cluster, python_in_container(), &mount.point, &opening)
+    });
+    let mut writer = server(&cluster, &mount, WRITE);
+    cluster.run("volume delete db --force --yes");
+    assert_killed(&mut writer);
+    mount.await_words("killed process");
+    bystanders.iter().for_each(await_answer);
+}
+
 /// Bug 1506.
 #[test]
 fn writers_behind_overlayfs_and_a_loop_device_are_suspended_and_then_killed() {
