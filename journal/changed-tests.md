@@ -1053,3 +1053,11 @@ An independent review compared every test that changed between 73bd13a and e4e52
 | Test | The change | Verdict of an independent review |
 |---|---|---|
 | `is_made_after_a_recovery` in `manager/tests/repair/recoveries.rs` | A second manager takes over with what the first has stored. The test used to leave the first one out, so nothing could be stored. | Not reviewed yet. |
+## With the fixes that the review of the proofs named
+
+| Test | The change | Verdict of an independent review |
+|---|---|---|
+| `a_store_that_is_moved_and_given_a_new_address_is_vouched_for_by_the_owner` | It demands the opposite rule, of bug 1464, and then service after a trust. | Not reviewed yet. |
+| Bug 1126's expected failures | The node's compares the replicas first, and its case runs at level 1 again. The manager's is a plain test, and a narrower one takes its place. | Not reviewed yet. |
+| `assert_the_original_does_not_vote` in `parvol/tests/disks/copies.rs` | The advice that it waits for may have `--accept-loss`. | Not reviewed yet. |
+| The simulator's operator | It adds `--accept-loss` if a move may have ended, and discards replaced replicas that are kept. Every write is still owed. | Not reviewed yet. |

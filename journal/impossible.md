@@ -1,6 +1,6 @@
 # Limits that no fix can close
 
-[An independent review](review-of-proofs.md) found that several of the proofs hold only in part. It lists the fixes that are left to try.
+[An independent review](review-of-proofs.md) found that several of the proofs held only in part. They now have its conditions, and three that did not hold are gone. These changes have not been reviewed.
 
 Each proof gives two runs. In the *bad* run, serving gives a wrong answer. In its *twin*, the cluster must serve. All that can still be reached has the same
 state in both, and gets the same messages at the same times by its own clock, so it does the same in both. Each section ends with what its proof does not cover.
@@ -28,7 +28,7 @@ A new owner or a reader then reads. R1 demands an answer in the twin, and that a
 
 The owner need not die if it is in the image too: in the twin it is paused with A. If all three replicas are in the image as well, nothing need die.
 
-*Not covered:* B or an owner that knows of *w* would answer, and is not asked. That is [bug 983](bugs/983-old-data-after-an-unnoticed-restore.md).
+*Not covered:* B or an owner that knows of *w* would answer, and is not asked. That is [bug 983](bugs/983-old-data-after-an-unnoticed-restore.md). An owner that left cleanly, a holder that was replaced and a resume that is signalled are bug [1470](bugs/1470-resumes-beyond-the-proof.md).
 
 ## 2. A resumed owner's write, while the holder is slow
 Row 5. The runs are those of section 1, with the owner in an image of its own that is resumed with A's. B lives, and its packets are slow. The owner writes.
@@ -47,7 +47,7 @@ Never vouching would not save *w*: without C's restart the same run loses it by 
 *Not covered:* C had answered that machine since the image, and forgot it by restarting. C could have stored what it had seen. That is bug 983's last case.
 
 ## 4. A copy of a disk, and old metadata
-Row 9.
+Row 9. The copy has the original's address, and no manager has heard the original since the copy was made.
 
 | | Bad run | Twin |
 |---|---|---|
@@ -59,22 +59,21 @@ A and B have run without a break, and the metadata is the same. R1 demands that 
 
 Any other node that has heard from the manager since the vouch must be out of reach, or it shows that the metadata is old. So must the owner ([1124](bugs/1124-metadata-forgot-a-vouch.md)).
 
+*Not covered:* a copy at a new address, for which no owner vouches ([1464](bugs/1464-vouch-at-a-new-address.md)), and one that is behind the original's last report (open bug [1466](bugs/1466-older-copies-that-pass.md)).
+
 ## 5. Trust in a disk that has forgotten
-Rows 11, 12 and 23. The machine of A and the owner is dead, B and C have restarted, and the operator trusts them. C was down when *w* was sent.
+Row 11. The machine of A and the owner is dead, B and C have restarted, and the operator trusts them. C was down when *w* was sent.
 The cluster has already waited for as long as it may: if the operator's word did not end the wait, one dead machine and a power cut would end a volume, against R1.
 
 | Row | Bad run | Twin |
 |---|---|---|
-| 11 | A and B acknowledge *w*. B's disk is restored to before that. | B lost power at the moment of that backup, and *w* was never sent. |
-| 23 | A and B acknowledge *w*, and lose power. On B, the header of that batch is damaged before the journal has named it. | The power cut tore that header, and left the same bytes. Nobody acknowledged *w*. |
-| 23 | The same, with both copies of the journal's last page, and no batch after it. | The power cut tore them. |
-| 12 | A move from C to D ends, no manager hears of it, and A and D are cut off. B is restored to the start of the move. | B lost power then, the move got no further, and A and D are dead. |
+| 11 | A and B acknowledge *w*. B's disk is restored to before that. Nothing in reach has heard from B since that backup. | B lost power at the moment of that backup, and *w* was never sent. |
 
 A follower that returns with *w* stored, and was never told that it was committed, drops it ([706](bugs/706-lost-writes-erased-in-silence.md)). In its twin the leader died before its own sync,
 the trust was right, and R3 demands that it drops *w*.
 
 *Not covered:*
-- A manager may have had a report from B that is later than the backup. It does not compare the two.
+- Nearly always, something has heard from B since. The trust is refused if that is the active manager ([1463](bugs/1463-older-disk-not-compared.md)). The rest is open bug [1466](bugs/1466-older-copies-that-pass.md).
 - These are proofs that *w* is lost, and not that nobody can learn of it later. [Bug 1126](bugs/1126-mistaken-trust-goes-unreported.md) has two cases in which A returns with *w*, and nothing says so.
 
 ## 6. A duplicate of a node
@@ -82,9 +81,9 @@ Row 20. In the bad run a copy of B's disk starts while nothing reaches B. In the
 
 That alone gives no wrong answer, since the copy is untrusted like any disk that starts. It votes only on the word of all the other voters, of the owner (section 4) or of the operator (section 5).
 So the bad run needs copies of all three. At new addresses the second waits ([703](bugs/703-copied-disks-give-two-owners.md), [1120](bugs/1120-recovery-admits-copies.md)).
-At the originals' own addresses, with the owner out of reach, the twin is a power cut on all three machines, after which C1 demands service.
+At the originals' own addresses, with the owner out of reach and no later report at any manager, the twin is a power cut on all three machines, after which C1 demands service.
 
-*Not covered:* the manager's later reports, as in section 5.
+*Not covered:* later reports, as in section 5.
 
 ## 7. Two destroyed disks
 Row 18. In the bad run A and B acknowledge *w* before it reaches C, as R2 demands, and both disks are destroyed. In the twin *w* had other bytes, or was never sent.

@@ -72,4 +72,4 @@ The section "With the refusal of other file systems" was not reviewed. *Unlisted
 | Unlisted: the model's checks in walks and searches through forks | They judge no slots, ignore stamps when disks are compared, and never lose a silent host. These runs are new, so no old one is weaker. |
 | Unlisted: the simulator's history | A request that was in flight in a restored gateway may take either of two turns, a case that was not played before. It is stricter for readers and snapshots. |
 
-Since the review, the fault runner counts dropped connections again. Its other findings stand.
+Since the review, the fault runner counts dropped connections again. The fixes that it names for sections 4 to 6 are bugs [1462](bugs/1462-damage-that-passes-for-torn.md) to [1466](bugs/1466-older-copies-that-pass.md), and the expected failure of bug 1126 checks convergence again. Its other findings stand.

@@ -15,7 +15,7 @@ Refusing the operator's word for a log that lacks a finished move was rejected. 
 The first form also ignored the answer to a roll call, and three scenarios in which a disk is wiped did not end their moves in time.
 
 ## What remains
-A move whose end no manager has heard of [cannot be told](../impossible.md#5-trust-in-a-disk-that-has-forgotten) from one that has not begun.
+A move whose end no manager has heard of became bug [1465](1465-move-that-ended-unheard.md).
 
 ## Test
 `a_disk_that_has_forgotten_a_move_is_no_majority_with_the_voter_that_was_removed` in `node/tests/scenarios/mistaken_trust.rs`, which failed without the fix.

@@ -1,22 +1,27 @@
 # 1126. After a mistaken trust, the replica that has the lost writes can go unreported
 
-**This bug is open.**
+**This bug is open.** Most of its first case is fixed, and [bug 1463](1463-older-disk-not-compared.md)'s fix refuses most such trusts.
 
 ## How it showed
 The pages of bugs 282 and [706](706-lost-writes-erased-in-silence.md) listed both cases, and tests now reproduce them. A and B acknowledge writes, B's disk is restored, A is down, and the operator trusts B and C by mistake.
-[Nothing can prevent](../impossible.md#5-trust-in-a-disk-that-has-forgotten) that loss. But A should keep the writes when it returns, and `status` should say so.
+A should keep the writes when it returns, and `status` should say so.
 
-1. A was replaced meanwhile. Its replica is destroyed.
+1. A was replaced meanwhile. Its replica was destroyed.
 2. B has also forgotten an earlier trust, whose period the metadata lacks. A's log passes for a [fork](../ending-a-fork.md), and is resynced without a word. If no comparison shows that, A keeps other blocks than B and C, or the chunk stalls.
 
 ## Cause
 A finds out from the term history that a leader offers it. In case 1 no leader does. In case 2 both trusts began the same period, within which A takes it for granted that nothing was dropped.
 
+## Fix for case 1
+At level 2 the manager keeps a replaced replica whose term is below a floor that a trust began, until `node discard-lost-writes`. `status` names it. Its node cannot be trusted meanwhile, since that word would reach the replaced replica too.
+The cost is one more command after a trust that was right, if the absent machine returns after its repair.
+
 ## What is left to try
 These were judged on paper only.
 
-1. Keep every replaced replica whose term is before a trust, until the operator discards it. That raises a false alarm after each correct trust for a machine that is repaired late. An exact rule needs the manager to store where each trust ended the log.
-2. Let the operator's word count only once the manager has stored its period. After a recovery, a chunk gets no assignment until it has a leader, so that needs an exception.
+1. The replica is still destroyed if an owner's vouch has followed the trust, since the floor then hides it. A chunk's record would have to store its last trust.
+2. Let the operator's word count only once the manager has stored its period. Each trust would use up several of an era's 64 periods, and it does not help if the metadata is old too.
 
 ## Tests
-The `known_issue_` tests in `manager/tests/repair/lost_writes.rs` and `node/tests/scenarios/mistaken_trust.rs`.
+In `manager/tests/repair/lost_writes.rs`, one for the fix and a `known_issue_` test. That in `node/tests/scenarios/mistaken_trust.rs` fails only after it has seen the replicas converge, and a plain test demands that at level 1.
+At level 2 that chunk serves, but never comes to rest. That has not been traced.

@@ -18,7 +18,7 @@ A write that was really torn looks the same. So after a power cut, with one node
 
 ## What it cannot see
 A batch whose own header is damaged leaves a block that fails its checksum, as any free block may. So does the last journal page if both of its copies are damaged, and no batch follows.
-[No fix is possible](../impossible.md#5-trust-in-a-disk-that-has-forgotten) for those. A replica whose very creation was in the cut part of a journal was [bug 1125](1125-remade-replica-lost-its-mark.md).
+Those are [bug 1462](1462-damage-that-passes-for-torn.md). A replica whose very creation was in the cut part of a journal was [bug 1125](1125-remade-replica-lost-its-mark.md).
 
 ## Test
 `plain_trust_does_not_cover_a_replica_that_dropped_a_damaged_write` in `node/tests/scenarios/mistaken_trust.rs`, and `manager/tests/repair/lost_writes.rs`.

@@ -63,7 +63,7 @@ pub fn first_heartbeat(options: &Options, id: NodeId) -> Heartbeat {
         trust: TrustId(unique),
         version: Default::default(),
         is_saving_node_spec: false,
-        is_volatile: false,
+        store: Default::default(),
         slowness: None,
         capacity_bytes: CAPACITY_BYTES,
         used_bytes: 0,

@@ -210,6 +210,10 @@ impl Control {
                 self.visit(now, machine);
             }
         }
+        // The operator trusts no older copy, so a replica that was replaced meanwhile has nothing to keep.
+        for (node, _) in Vec::from_iter(self.cluster.iter().flat_map(Cluster::holders_of_unexamined)) {
+            self.decide(|cluster| cluster.discard_lost_writes(now, node));
+        }
         self.plan(now);
         for topic in self.cluster.as_mut().map(Cluster::take_news).unwrap_or_default() {
             if let Topic::NodeSpec(node) = topic

@@ -7,7 +7,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use parvol_api::Rejection;
 use parvol_consensus::Group;
+use parvol_manager::cluster::Cluster;
 use parvol_types::control::ReplicaReport;
 use parvol_types::{ChunkId, NodeId, ReplicaId};
 
@@ -120,7 +122,11 @@ impl Simulation {
         self.demand_within(TIMEOUT, "`node trust` to work", |simulation| {
             let now = simulation.now();
             let replicas = simulation.report(node).map(|report| report.replicas).unwrap_or_default();
-            simulation.control.decide(|cluster| cluster.trust_new_disk(now, node)).is_some()
+            let trust = |cluster: &Cluster| match cluster.trust_new_disk(now, node) {
+                Err(Rejection::MoveMayHaveEnded { .. }) => cluster.accept_loss(now, node),
+                outcome => outcome,
+            };
+            simulation.control.decide(trust).is_some()
                 // What a sound disk has dropped was torn, or is held elsewhere, so every write is still owed.
                 && (replicas.iter().all(|it| !it.marks.may_have_forgotten)
                     || simulation.control.decide(|cluster| cluster.accept_loss(now, node)).is_some())

@@ -16,8 +16,8 @@ pub use buffer::{ALIGN_BYTES, Buffer};
 pub use disk::{Completion, Disk, DiskOp, Task, is_out_of_space};
 pub use linux::{
     AccessGate, AllocationError, Blocks, ByteCount, DetachedSocket, DirectDisk, OpenError, Outbox, Polling,
-    Reactor, SharedMemory, SharedWord, Sockets, Suspension, TcpProbe, Waker, Watched, backing_file,
-    block_stop_signals, boot_id, fresh_seed, is_disk_worker, is_on_supported_file_system, now,
+    Reactor, SharedMemory, SharedWord, Sockets, Suspension, TcpProbe, Volatility, Waker, Watched,
+    backing_file, block_stop_signals, boot_id, fresh_seed, is_disk_worker, is_on_supported_file_system, now,
     shut_down_file_system, volatile_backing,
 };
 pub use net::{Conn, Digest, Digester, Framing, Net, NetEvent, PeerIdentity, Remote, Scan};

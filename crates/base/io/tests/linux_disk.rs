@@ -75,7 +75,7 @@ fn tmpfs_works_and_admits_that_it_is_not_durable() {
     let directory = in_memory();
     let path = directory.path().join("log");
     more_writes_than_the_ring_holds_come_back(&path);
-    assert_eq!(parvol_io::volatile_backing(&path), Some("tmpfs"));
+    assert_eq!(parvol_io::volatile_backing(&path), Some(parvol_io::Volatility::Memory("tmpfs")));
 }
 
 #[test]

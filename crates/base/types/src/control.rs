@@ -1,11 +1,13 @@
 //! What managers, nodes and gateways tell each other. None of it is on the data path.
 
 mod packed_replica;
+mod store_report;
 
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::store_report::{JournalSpan, StoreReport};
 use crate::access::CredentialId;
 use crate::meters::NodeMeters;
 use crate::set_back::Testimony;
@@ -171,8 +173,8 @@ pub struct NodeReport {
     pub version: MetadataVersion,
     /// Whether it has obeyed orders of a later version, which a crash would still make it forget.
     pub is_saving_node_spec: bool,
-    /// Whether its store is in memory, so that nothing on it survives a restart of its machine.
-    pub is_volatile: bool,
+    /// Whether its store is durable, and how far.
+    pub store: StoreReport,
     /// The most that its store may grow to.
     pub capacity_bytes: u64,
     /// How much of that cannot be reused.

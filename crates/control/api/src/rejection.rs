@@ -213,6 +213,26 @@ pub enum Rejection {
          `parvol node discard-lost-writes {node}` first"
     )]
     KeepsLostWrites { node: NodeId, chunks: String },
+    #[error(
+        "node {node} has a replaced replica of {chunks}, which may have writes that a trust has lost; copy its disk if \
+         you want to keep them, and run `parvol node discard-lost-writes {node}` first"
+    )]
+    KeepsUnexamined { node: NodeId, chunks: String },
+    #[error(
+        "node {0}'s disk lacks what it has reported before, so it is an older copy or is damaged; start the absent \
+         nodes, or run `parvol node trust {0} --accept-loss`, which may lose acknowledged writes"
+    )]
+    OlderCopy(NodeId),
+    #[error(
+        "chunk {volume}/{chunk} was being moved, and its new members are out of node {node}'s reach and may be serving; \
+         bring one back, or make sure that both have stopped and run `parvol node trust {node} --accept-loss`"
+    )]
+    MoveMayHaveEnded { node: NodeId, volume: String, chunk: u32 },
+    #[error(
+        "{nodes} run on older copies of their disks, and no other node has their chunks; start them on the latest \
+         disks, or run `parvol node trust {ids} --accept-loss`, which gives up the writes since those copies"
+    )]
+    RolledBack { nodes: String, ids: String },
     #[error("node {0}'s disk belongs to another cluster; point it at that cluster's managers, or empty it")]
     ForeignDisk(NodeId),
     #[error("a node needs a capacity, and names of 1 to {MAX_NAME_BYTES} bytes for its host and rack")]

@@ -42,12 +42,23 @@ fn write_to_the_copy(cluster: &Cluster, attachment: &Attachment) {
     cluster.signal("node-2-copy", Signal::KILL);
 }
 
+/// The advice has `--accept-loss` if the manager has heard the later copy.
+fn wait_for_advice_without_node_1(cluster: &Cluster) {
+    cluster.wait_for_status("the chunk waits for node 1", |status| {
+        let says = |words| status["problems"].to_string().contains(words);
+        status["health"] == "unavailable"
+            && status["waiting"][0]["chunks"] == 1
+            && says("start node 1")
+            && says("`parvol node trust --without 1")
+    });
+}
+
 /// Nodes 2 and 3 are a majority, and neither holds that write.
 fn assert_the_original_does_not_vote(cluster: &mut Cluster, attachment: &Attachment) {
     cluster.restart("node-2");
     cluster.restart("node-3");
     let mut read = cluster.stalled_io(attachment, "read -P 2 0 64k");
-    cluster.wait_until_awaited(1, 1);
+    wait_for_advice_without_node_1(cluster);
     cluster.restart("node-1");
     read.assert_succeeds();
     cluster.wait_healthy();
@@ -92,15 +103,39 @@ fn an_old_copy_that_reaches_no_manager_does_not_vote() {
     assert_the_original_does_not_vote(&mut cluster, &attachment);
 }
 
+/// Bug 1464.
 #[test]
-fn a_store_that_is_moved_and_given_a_new_address_is_vouched_for_by_the_owner() {
+fn a_store_that_is_moved_and_given_a_new_address_waits_for_the_operator() {
     let (mut cluster, attachment) = with_data();
     cluster.signal("node-2", Signal::KILL);
     cluster.signal("node-3", Signal::KILL);
     fs::rename(cluster.path("node-2"), cluster.path("moved")).unwrap();
     cluster.reconfigure("node-2", "node-2", &[("data", "moved".into()), another_address(&cluster)]);
     cluster.restart("node-2");
-    qemu_io(&attachment.uri, &["read -P 1 0 64k", "write -P 2 0 64k"]);
+    let mut read = cluster.stalled_io(&attachment, "read -P 1 0 64k");
+    cluster.wait_until_awaited(3, 1);
+    assert!(read.is_running());
+    cluster.run("node trust --without 3");
+    read.assert_succeeds();
+    qemu_io(&attachment.uri, &["write -P 2 0 64k"]);
+}
+
+/// Bug 1463.
+#[test]
+fn a_copy_from_before_the_disks_last_report_cannot_be_trusted() {
+    let (mut cluster, attachment) = with_data();
+    cluster.signal("node-2", Signal::KILL);
+    copy_node_2(&cluster, &[]);
+    cluster.restart("node-2");
+    cluster.wait_healthy();
+    cluster.signal("node-3", Signal::KILL);
+    qemu_io(&attachment.uri, &["write -P 2 0 64k"]);
+    cluster.signal("node-2", Signal::TERM);
+    cluster.signal("node-1", Signal::KILL);
+    ["node-2-copy", "node-3"].into_iter().for_each(|name| cluster.restart(name));
+    wait_for_advice_without_node_1(&cluster);
+    assert!(cluster.fail("node trust 2").contains("older copy"));
+    cluster.run("node trust 3");
 }
 
 #[test]

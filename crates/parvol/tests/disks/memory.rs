@@ -18,8 +18,12 @@ const MOUNT: &str = "
     mkdir tmpfs/lower 'tmpfs/upper layer' tmpfs/work
     mount -t overlay -o \"lowerdir=$0/tmpfs/lower,upperdir=$0/tmpfs/upper layer,workdir=$0/tmpfs/work\" none overlay
     ln -s $(losetup --find --show tmpfs/device) device
+    mkdir relative tmpfs/upper2 tmpfs/work2
+    mount -t overlay -o lowerdir=tmpfs/lower,upperdir=tmpfs/upper2,workdir=tmpfs/work2 none relative
+    truncate --size 200M relative/device
+    ln -s $(losetup --find --show relative/device) hidden
     mkdir linked; touch tmpfs/store; ln -s $0/tmpfs/store linked
-    chown $1 tmpfs/store tmpfs ramfs ext4 overlay device";
+    chown $1 tmpfs/store tmpfs ramfs ext4 overlay device hidden";
 
 impl Mounts {
     fn new(cluster: &Cluster) -> Self {
@@ -33,7 +37,8 @@ impl Mounts {
 
 impl Drop for Mounts {
     fn drop(&mut self) {
-        let script = "chown 0 device; losetup --detach $(readlink device); umount --lazy ./overlay ./ext4 ./ramfs ./tmpfs";
+        let script = "chown 0 device hidden; losetup --detach $(readlink device hidden)
+            umount --lazy ./relative ./overlay ./ext4 ./ramfs ./tmpfs";
         as_root("sh").args(["-c", script]).current_dir(&self.0).output().ok();
     }
 }
@@ -55,6 +60,9 @@ fn every_kind_of_store_in_memory_is_refused_by_default() {
         assert!(cluster.refuses("format", "spare").contains("allow_volatile_store"), "{data}");
         assert_eq!(mounts.0.join(data).exists(), !data.contains('/'), "nothing is made");
     }
+    // Bug 1468.
+    cluster.reconfigure("default", "spare", &[("data", "mounts/hidden".into())]);
+    assert!(cluster.refuses("format", "spare").contains("loop device whose file cannot be found"));
 }
 
 #[test]

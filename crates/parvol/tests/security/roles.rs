@@ -214,7 +214,7 @@ fn only_a_node_speaks_as_that_node() {
         testimonies: Vec::new(),
         server: None,
         is_saving_node_spec: false,
-        is_volatile: false,
+        store: Default::default(),
         slowness: None,
         counters: Default::default(),
         meters: Default::default(),

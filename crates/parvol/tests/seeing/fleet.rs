@@ -145,7 +145,7 @@ fn first_beat(id: u32) -> Heartbeat {
         testimonies: Vec::new(),
         server: None,
         is_saving_node_spec: false,
-        is_volatile: false,
+        store: Default::default(),
         slowness: None,
         counters: Default::default(),
         meters: Default::default(),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use parvol_consensus::HardState;
 use parvol_types::access::CredentialId;
 use parvol_types::control::{
-    Assignment, Inventory, Newness, NodeAddress, NodeReport, NodeSpec, ReplicaReport,
+    Assignment, Inventory, Newness, NodeAddress, NodeReport, NodeSpec, ReplicaReport, StoreReport,
 };
 use parvol_types::limits::{MAX_ASSIGNED_MEMBERS, MAX_CHUNK_BYTES, MAX_RECORD_BYTES, MAX_REVOCATIONS};
 use parvol_types::set_back::{Cookie, Testimony};
@@ -280,7 +280,11 @@ impl Node {
             trust: self.context.trust,
             version: self.durable_version,
             is_saving_node_spec: self.saving.is_some() || self.has_grown,
-            is_volatile: self.context.config.is_volatile,
+            store: StoreReport {
+                is_volatile: self.context.config.is_volatile,
+                journal: (self.context.store.level() >= Level::SECOND)
+                    .then(|| self.context.store.journal_span()),
+            },
             capacity_bytes: usage.capacity_bytes,
             used_bytes: usage.used_bytes,
             room_bytes: self.context.space.expected_writable_bytes(&self.context.store),

@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parvol_io::{Buffer, Disk, DiskOp};
 use parvol_types::Time;
+use parvol_types::control::JournalSpan;
 
 use crate::Event;
 use crate::checksum::{Checksum, Key};
@@ -47,6 +48,7 @@ pub struct Journal {
     lengths: VecDeque<usize>,
     /// The length of all records pushed since it was opened.
     pushed_bytes: u64,
+    opened_at: Position,
     issued: Position,
     durable: Position,
     commit: Option<Commit>,
@@ -75,6 +77,7 @@ impl Journal {
             queue: Vec::new(),
             lengths: VecDeque::new(),
             pushed_bytes: 0,
+            opened_at: durable,
             issued: durable,
             durable,
             commit: None,
@@ -94,6 +97,10 @@ impl Journal {
 
     pub fn durable(&self) -> Position {
         self.durable
+    }
+
+    pub fn span(&self) -> JournalSpan {
+        JournalSpan { opened_at: self.opened_at.0, durable: self.durable.0 }
     }
 
     /// Where the next commit will begin.

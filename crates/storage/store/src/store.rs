@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parvol_io::Disk;
+use parvol_types::control::JournalSpan;
 use parvol_types::limits::{
     MAX_ENTRY_HEADER_BYTES, MAX_REQUEST_BYTES, MAX_STATE_BYTES, SECTOR_BYTES, space_for_trim,
 };
@@ -442,6 +443,11 @@ impl<D: Disk> Store<D> {
     pub fn scrub_metadata(&mut self) {
         self.checkpoints.request();
         self.paging.start_scrub();
+    }
+
+    /// How far the journal went when it was opened, and goes now. An older copy of the disk shows itself by these.
+    pub fn journal_span(&self) -> JournalSpan {
+        self.journal.span()
     }
 
     /// The level that both superblocks durably have. A program that cannot work at it refuses the store, so nothing of

@@ -47,5 +47,5 @@ pub use signals::block_stop_signals;
 pub use sockets::{DetachedSocket, Sockets};
 pub use suspension::Suspension;
 pub use tcp::TcpProbe;
-pub use volatile::volatile_backing;
+pub use volatile::{Volatility, volatile_backing};
 pub use watch::Watched;

@@ -19,6 +19,7 @@ use parvol_types::{
 };
 
 use super::fills::Fill;
+use super::older_disks::OlderCopy;
 use super::records::{ChunkCopy, Member, NodeCopy};
 use super::snapshots::{SnapshotList, SnapshotRecord, Stage};
 use super::unproved_moves::UnprovedMove;
@@ -77,7 +78,7 @@ layout!([V3] {
         trusted: OperatorsWord; unused (Option<ShutdownMark>, (Vec<Incarnation>, Option<ShutdownMark>)),
         revision: u64,
         earlier: Vec<(DiskId, TrustId)>,
-    } without { trusted_at: 0, program: None, unproved_move: UnprovedMove(false) };
+    } without { trusted_at: 0, program: None, unproved_move: UnprovedMove(false), older_copy: OlderCopy(false) };
     struct ChunkRecord {
         initial_config: InitialConfig,
         generation: u64,
@@ -124,6 +125,7 @@ layout!([V4] {
         trusted_at: u64,
         program: Option<Program>,
         unproved_move: UnprovedMove,
+        older_copy: OlderCopy,
     };
     struct ChunkRecord {
         initial_config: InitialConfig,
@@ -138,17 +140,29 @@ layout!([V4] {
     struct ChunkCopy { volume: VolumeRecord, chunk: ChunkRecord, snapshots: SnapshotList };
 });
 
-/// It ends a node's record, which without it has the bytes of level 1.
+/// This and [`OlderCopy`] end a node's record, which without them has the bytes of level 1.
 impl Codec<V4> for UnprovedMove {
     fn encode(&self, bytes: &mut Vec<u8>) {
         bytes.extend(self.0.then_some(1));
     }
 
     fn decode(bytes: &mut &[u8]) -> Option<Self> {
-        let rest = bytes.strip_prefix(&[1]);
-        *bytes = rest.unwrap_or(bytes);
-        Some(Self(rest.is_some()))
+        Some(Self(take_flag(bytes, 1)))
     }
+}
+
+impl Codec<V4> for OlderCopy {
+    fn encode(&self, bytes: &mut Vec<u8>) {
+        bytes.extend(self.0.then_some(2));
+    }
+
+    fn decode(bytes: &mut &[u8]) -> Option<Self> {
+        Some(Self(take_flag(bytes, 2)))
+    }
+}
+
+fn take_flag(bytes: &mut &[u8], flag: u8) -> bool {
+    bytes.strip_prefix(&[flag]).inspect(|&rest| *bytes = rest).is_some()
 }
 
 /// What a node of 0.1.0 left at a clean shutdown. It is skipped.

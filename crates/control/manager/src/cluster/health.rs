@@ -257,7 +257,13 @@ impl<'a> Assessment<'a> {
         let is_isolated = |member: &Member| node(member).live(now).is_some_and(|it| it.report.is_isolated);
         let isolated = nodes_of(voters().filter(|m| !cluster.is_lost(m) && is_isolated(m)));
         let untrusted = nodes_of(voters().filter(|member| word(member).is_some_and(|word| word.untrusted)));
-        let forgetful = nodes_of(voters().filter(|m| word(m).is_some_and(|it| it.marks.may_have_forgotten)));
+        let is_doubted = |member: &Member| {
+            node(member).record.older_copy.0
+                || cluster.may_have_forgotten_move(now, member.replica.node, chunk)
+        };
+        let forgetful = nodes_of(voters().filter(|m| {
+            word(m).is_some_and(|it| it.marks.may_have_forgotten || it.untrusted && is_doubted(m))
+        }));
         let keepers = nodes_of(voters().filter(|m| word(m).is_some_and(|it| it.marks.has_lost_writes)));
         let full = nodes_of(voters().filter(|member| node(member).is_full(now)));
         let is_led = voters().filter_map(word).any(|word| word.is_leading);

@@ -57,6 +57,7 @@ impl Cluster {
                 let is_member = record.is_some_and(|it| it.members().any(|it| it.replica == replica));
                 assert!(
                     !is_finished
+                        || self.is_unexamined(id, (chunk, replica))
                         || record.is_some() && heard.replicas[&(chunk, replica)].marks.has_lost_writes,
                     "{replica:?} of {chunk:?} is never destroyed"
                 );

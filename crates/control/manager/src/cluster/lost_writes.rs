@@ -2,12 +2,16 @@
 //!
 //! Below level 2 no replica knows of any, so neither word is stored.
 
-use parvol_api::Rejection;
+use std::collections::BTreeSet;
+
+use parvol_api::{AdminState, Rejection};
 use parvol_types::trust::OperatorsWord;
 use parvol_types::version::Level;
-use parvol_types::{NodeId, Time};
+use parvol_types::vouch::is_operators_period;
+use parvol_types::{ChunkId, NodeId, Term, Time};
 
 use super::nodes::Node;
+use super::replicas::ReplicaKey;
 use super::{Change, Cluster};
 
 impl Cluster {
@@ -15,7 +19,7 @@ impl Cluster {
     pub fn accept_loss(&self, now: Time, id: NodeId) -> Result<Vec<Change>, Rejection> {
         match self.level >= Level::SECOND {
             true => self.record_word(now, id, OperatorsWord::AcceptLoss),
-            false => self.trust(now, id),
+            false => self.record_word(now, id, OperatorsWord::Trust),
         }
     }
 
@@ -41,9 +45,42 @@ impl Cluster {
     }
 
     fn name_lost_writes(&self, node: &Node) -> Option<String> {
-        let replicas = node.heard.as_ref()?.replicas.with_lost_writes().iter();
-        let mut chunks =
-            replicas.filter_map(|(chunk, _)| Some((self.volumes.get(&chunk.volume)?, chunk.index)));
+        self.name_chunks(node.heard.as_ref()?.replicas.with_lost_writes().iter().map(|it| it.0))
+    }
+
+    /// Whether a replica was replaced before it had heard of the chunk's last trust, and has not been given up. No leader
+    /// offers it a term history any more, so it cannot find out whether that trust lost its writes.
+    pub(super) fn is_unexamined(&self, id: NodeId, key: ReplicaKey) -> bool {
+        let node = &self.nodes[&id];
+        let is_given_up = node.record.trusted == OperatorsWord::DiscardLostWrites(node.record.trust)
+            || node.record.admin_state == AdminState::Leave;
+        let report = node.heard.as_ref().and_then(|heard| heard.replicas.get(&key));
+        let has_missed_trust = self.find_chunk(key.0).zip(report).is_some_and(|(record, report)| {
+            is_operators_period(record.floor)
+                && (Term(1)..record.floor).contains(&report.term)
+                && record.has_retired(key.1)
+        });
+        has_missed_trust && !is_given_up && self.level >= Level::SECOND
+    }
+
+    /// Each node that has such replicas, with the words that name their chunks.
+    pub fn holders_of_unexamined(&self) -> impl Iterator<Item = (NodeId, String)> {
+        let holders = BTreeSet::from_iter(self.strays.iter().map(|it| it.1));
+        holders.into_iter().filter_map(|id| Some((id, self.name_unexamined(id)?)))
+    }
+
+    /// A node gives a trust to every replica that it has, and one that was replaced must never vote again.
+    pub(super) fn check_no_unexamined(&self, id: NodeId) -> Result<(), Rejection> {
+        self.name_unexamined(id).map_or(Ok(()), |chunks| Err(Rejection::KeepsUnexamined { node: id, chunks }))
+    }
+
+    fn name_unexamined(&self, id: NodeId) -> Option<String> {
+        let replicas = &self.nodes[&id].heard.as_ref()?.replicas;
+        self.name_chunks(replicas.keys().filter(|&&key| self.is_unexamined(id, key)).map(|key| key.0))
+    }
+
+    fn name_chunks(&self, chunks: impl Iterator<Item = ChunkId>) -> Option<String> {
+        let mut chunks = chunks.filter_map(|chunk| Some((self.volumes.get(&chunk.volume)?, chunk.index)));
         let (volume, index) = chunks.next()?;
         Some(match chunks.count() {
             0 => format!("chunk {}/{index}", volume.record.name),
@@ -57,5 +94,13 @@ pub(super) fn explain((id, chunks): (NodeId, String)) -> String {
         "Writes to {chunks} were lost, because `parvol node trust` covered a disk that lacked them. Node {id} still has \
          them, and does not take part in those chunks. Check or restore the database, and then run `parvol node \
          discard-lost-writes {id}`, which destroys their last copy."
+    )
+}
+
+pub(super) fn explain_unexamined((id, chunks): (NodeId, String)) -> String {
+    format!(
+        "Node {id} keeps a replica of {chunks} that was replaced after other nodes had been trusted without it. If a \
+         trusted disk was an older copy, it has the writes that were lost. Once you are sure that none was, or have \
+         checked the database, run `parvol node discard-lost-writes {id}` to free it."
     )
 }

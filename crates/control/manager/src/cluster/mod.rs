@@ -25,6 +25,7 @@ mod lost_writes;
 mod node_spec;
 mod nodes;
 mod obstacles;
+mod older_disks;
 mod owners;
 mod periods;
 mod placement;
@@ -303,6 +304,7 @@ impl Cluster {
             return;
         };
         let old = mem::replace(&mut node.record, record);
+        let has_new_word = (old.trusted, old.admin_state) != (node.record.trusted, node.record.admin_state);
         let has_new_disk = old.disk != node.record.disk;
         let has_moved = (old.cell, node.host, node.rack) != (cell, host, rack);
         (node.changed, node.host, node.rack) = (self.revision, host, rack);
@@ -316,6 +318,9 @@ impl Cluster {
             let reported = forgotten.iter().flat_map(|heard| heard.replicas.chunks());
             let chunks = Vec::from_iter(reported.chain(node.chunks.keys().copied()));
             self.reassess(id, chunks);
+        }
+        if has_new_word {
+            self.review_strays_on(id);
         }
     }
 

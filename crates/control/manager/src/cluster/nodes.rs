@@ -13,13 +13,14 @@ use parvol_types::trust::OperatorsWord;
 use parvol_types::{ChunkId, DiskId, Incarnation, NodeId, ServerId, Time, TrustId};
 
 use super::claims::Claims;
+use super::older_disks::LastPosition;
 use super::recovery::NO_TRUST;
 use super::registrations::Registration;
 use super::replicas::{ReplicaKey, ReportedReplicas};
 use super::reserve::needs_reserve;
 use super::space::Space;
 use super::stuck::StuckMembers;
-use super::unproved_moves::UnprovedMove;
+use super::unproved_moves::{UnprovedMove, WaitingMove};
 use super::{Change, Cluster, NodeRecord, Topic};
 
 /// A node that is silent for this long is down. That only stops it being given new replicas.
@@ -55,10 +56,11 @@ pub(super) struct Node {
     pub claims: Claims,
     /// When a process last reported under its id from a disk of another cluster.
     pub foreign_at: Option<Time>,
-    /// The trust id of a process that must wait at a new address, and when it last asked.
-    pub waiting_move: Option<(TrustId, Time)>,
     /// From its last inventory.
     pub registration: Option<Registration>,
+    pub waiting_move: Option<WaitingMove>,
+    /// Of each disk that its record names.
+    pub positions: BTreeMap<DiskId, LastPosition>,
     pub stuck: StuckMembers,
     /// How often a copy of each chunk has been called off while this node's disk was full.
     pub misfits: BTreeMap<ChunkId, u64>,
@@ -119,7 +121,7 @@ impl Hearing {
 impl Node {
     /// Whether it last reported that its store is in memory.
     pub fn is_volatile(&self) -> bool {
-        self.heard.as_ref().is_some_and(|heard| heard.report.is_volatile)
+        self.heard.as_ref().is_some_and(|heard| heard.report.store.is_volatile)
     }
 
     /// Why it avoids leading, if it reports and does.
@@ -155,6 +157,7 @@ impl Node {
             stuck,
             claims,
             waiting_move: None,
+            positions: BTreeMap::new(),
             misfits,
             registration: None,
         }
@@ -272,6 +275,7 @@ impl Cluster {
         let is_same = (old.disk, old.trust) == (report.disk, report.trust);
         record.revision = if is_same { old.revision } else { self.revision + 1 };
         record.unproved_move = self.unproved_move(id, &record);
+        record.older_copy = self.older_copy(beat);
         record.trusted_at = old.trusted_at;
         record.trusted = Some(old.trusted).filter(|word| word.is_about(report.trust)).unwrap_or_default();
         if old.disk != report.disk && old.admin_state == AdminState::Leave {
@@ -320,6 +324,7 @@ impl Cluster {
         let Some(node) = self.nodes.get_mut(&id).filter(|node| node.record.disk == report.disk) else {
             return HeartbeatReply::Resend;
         };
+        node.note_position(now, &beat);
         let mut stirred = node.live(now).is_none();
         let has_started = node.live(now).is_none_or(|heard| heard.edition.0 != beat.incarnation);
         if has_started {
@@ -423,7 +428,8 @@ impl Cluster {
 
     /// Records the operator's word that a node's disk, as the node now reports it, forgot nothing.
     pub fn trust(&self, now: Time, id: NodeId) -> Result<Vec<Change>, Rejection> {
-        self.record_word(now, id, OperatorsWord::Trust)
+        let changes = self.record_word(now, id, OperatorsWord::Trust)?;
+        self.check_plain_trust(now, id).map(|()| changes)
     }
 
     pub(super) fn record_word(
@@ -443,8 +449,11 @@ impl Cluster {
         let trust = match node.live(now) {
             Some(heard) if heard.report.is_isolated => return Err(Rejection::NodeIsolated(id)),
             Some(heard) => heard.report.trust,
-            None => node.waiting_trust(now).ok_or(Rejection::NodeDown(id))?,
+            None => node.waiting_move(now).ok_or(Rejection::NodeDown(id))?.trust,
         };
+        if word(trust).trusts(trust) {
+            self.check_no_unexamined(id)?;
+        }
         let record =
             NodeRecord { trusted: word(trust), trusted_at: self.revision + 1, ..node.record.clone() };
         Ok(vec![Change::Node(id, record)])

@@ -74,7 +74,7 @@ impl Cluster {
         if !self.is_warming_up(now) {
             let target = |&index: &u32| {
                 let record = records.get(index as usize).filter(|it| !it.unverified)?;
-                Some((index, record.target()))
+                self.may_be_vouched_for(ChunkId { volume, index }).then(|| (index, record.target()))
             };
             reply.targets = query.chunks.iter().take(OWNER_QUERY_CHUNKS).filter_map(target).collect();
             let earlier = &self.volumes[&volume].recent.earlier_targets;

@@ -10,6 +10,7 @@ use parvol_types::version::{Level, Program};
 use parvol_types::{ChunkId, DiskId, Epoch, MetadataVersion, NodeId, ReplicaId, Term, TrustId, VolumeId};
 
 use super::fills::Fill;
+use super::older_disks::OlderCopy;
 use super::snapshots::SnapshotList;
 use super::timelines::Timeline;
 use super::unproved_moves::UnprovedMove;
@@ -67,6 +68,7 @@ pub struct NodeRecord {
     /// What it last ran, if that is known.
     pub(super) program: Option<Program>,
     pub(super) unproved_move: UnprovedMove,
+    pub(super) older_copy: OlderCopy,
 }
 
 impl NodeRecord {
@@ -101,6 +103,7 @@ impl NodeRecord {
             earlier: Vec::new(),
             program: Some(report.program),
             unproved_move: UnprovedMove(false),
+            older_copy: OlderCopy(false),
         }
     }
 }

@@ -14,13 +14,16 @@ impl Cluster {
     /// Follows each change of the chunk's record, and of what the node reports of the chunk.
     pub(super) fn review(&mut self, id: NodeId, chunk: ChunkId) {
         self.strays.remove(&(chunk, id));
+        let held = self.nodes[&id].heard.iter().flat_map(|heard| heard.replicas.of(chunk));
+        let unexamined = Vec::from_iter(held.filter(|&replica| self.is_unexamined(id, (chunk, replica))));
         let Some(heard) = &mut self.nodes[&id].heard else { return };
         let record = self.volumes.get(&chunk.volume).and_then(|it| it.chunks.get(chunk.index as usize));
         for replica in heard.replicas.of(chunk) {
             if record.is_some_and(|record| record.members().any(|member| member.replica == replica)) {
                 continue;
             }
-            let is_kept = heard.replicas.with_lost_writes().contains(&(chunk, replica));
+            let is_kept = heard.replicas.with_lost_writes().contains(&(chunk, replica))
+                || unexamined.contains(&replica);
             if !record
                 .map_or(self.deleted.contains_key(&chunk.volume), |it| it.has_retired(replica) && !is_kept)
             {
@@ -35,6 +38,13 @@ impl Cluster {
         let strays = self.strays.range((*chunks.start(), NodeId(0))..=(*chunks.end(), NodeId(u32::MAX)));
         for (chunk, node) in Vec::from_iter(strays.copied()) {
             self.review(node, chunk);
+        }
+    }
+
+    /// Follows each word of the operator about the node.
+    pub(super) fn review_strays_on(&mut self, id: NodeId) {
+        for (chunk, _) in Vec::from_iter(self.strays.iter().copied().filter(|it| it.1 == id)) {
+            self.review(id, chunk);
         }
     }
 

@@ -28,6 +28,8 @@ impl Cluster {
         let unknown = present().filter(|&(&id, _)| assessment.is_unknown(id)).count();
 
         let mut problems = abridge(self.holders_of_lost_writes(now), lost_writes::explain);
+        problems.extend(self.explain_rolled_back_chunks());
+        problems.extend(abridge(self.holders_of_unexamined(), lost_writes::explain_unexamined));
         problems.extend(abridge(self.explain_forks(now), |sentence| sentence));
         problems.extend(self.explain(&findings));
         if up == 0 && unknown > 0 {
@@ -38,6 +40,8 @@ impl Cluster {
             let troubled = present().filter(|(_, node)| self.is_troubled(now, node));
             problems.extend(abridge(troubled, |(&id, node)| self.explain_node(&assessment, id, node)));
         }
+        let waiting = waiting::awaited_nodes(&findings);
+        problems.extend(self.explain_unvouched_moves(waiting.iter().flat_map(|it| &it.untrusted).copied()));
         problems.extend(self.explain_waiting_moves(now));
         problems.extend(self.explain_reserves());
         if total < REPLICAS {
@@ -68,7 +72,7 @@ impl Cluster {
             repair: None,
             problems,
             warnings: self.warnings(now),
-            waiting: waiting::awaited_nodes(&findings),
+            waiting,
         };
         status.warnings.extend(abridge(self.explain_fills(now, false), |sentence| sentence));
         self.add_metadata_problem(now, &mut status);

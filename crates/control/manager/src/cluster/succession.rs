@@ -113,6 +113,8 @@ impl Cluster {
         let must_wait = node.record.trusted != OperatorsWord::None
             && !self.staleness.unverified.is_empty()
             && self.unannounced_write_off(id).is_some();
+        let must_wait = must_wait
+            || node.record.trusted.trusts(node.record.trust) && self.check_no_unexamined(id).is_err();
         // Its removals are known only from its report.
         if must_wait || node.heard.is_none() { OperatorsWord::None } else { node.record.trusted }
     }

@@ -6,12 +6,15 @@
 //!
 //! Any change of address is a move, whichever disk makes it. Only votes prove one: those of all the node's members.
 
+use std::collections::BTreeSet;
+
 use parvol_api::Heartbeat;
 use parvol_types::version::Level;
 use parvol_types::{ChunkId, NodeId, Time, TrustId};
 
 use super::nodes::{DOWN_AFTER, Hearing, Node};
 use super::records::Member;
+use super::recovery::NO_TRUST;
 use super::status::name_some_nodes;
 use super::{Cluster, NodeRecord};
 
@@ -26,6 +29,15 @@ impl UnprovedMove {
     }
 }
 
+/// A process that must wait at a new address.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct WaitingMove {
+    pub trust: TrustId,
+    /// See [`Node::has_gone_back`].
+    pub has_gone_back: bool,
+    asked: Time,
+}
+
 impl Node {
     /// Whether this is the start of a disk at an address where it has not been seen to vote.
     fn may_be_copy(&self, beat: &Heartbeat) -> bool {
@@ -37,10 +49,14 @@ impl Node {
         is_elsewhere && !is_admitted
     }
 
-    /// The trust id of a process that waits for the operator's word.
-    pub(super) fn waiting_trust(&self, now: Time) -> Option<TrustId> {
-        let waiting = self.waiting_move.filter(|&(_, asked)| now < asked + DOWN_AFTER);
-        waiting.filter(|_| self.live(now).is_none()).map(|(trust, _)| trust)
+    /// The process that waits for the operator's word.
+    pub(super) fn waiting_move(&self, now: Time) -> Option<WaitingMove> {
+        self.waiting_move.filter(|it| now < it.asked + DOWN_AFTER && self.live(now).is_none())
+    }
+
+    /// One that has not run since a recovery is merely down.
+    fn has_unproved_move(&self) -> bool {
+        self.record.unproved_move.0 && self.record.trust != NO_TRUST
     }
 
     /// What it last said, unless that was under an earlier trust id. A process is admitted before its first complete
@@ -86,20 +102,46 @@ impl Cluster {
             && (may_be_second || node.chunks.keys().any(is_second))
     }
 
-    fn is_heard_to_vote(&self, chunk: ChunkId, member: &Member) -> bool {
+    /// Whether an owner may vouch for the chunk. If it named a copy whose original is cut off, only the stored floor
+    /// would keep that from serving, and old metadata lacks it.
+    pub(super) fn may_be_vouched_for(&self, chunk: ChunkId) -> bool {
+        self.chunk(chunk).members().all(|it| {
+            !self.nodes[&it.replica.node].has_unproved_move()
+                || self.is_lost(it)
+                || self.is_heard_to_vote(chunk, it)
+        })
+    }
+
+    /// For those of these nodes, which wait for a trust, that have moved.
+    pub(super) fn explain_unvouched_moves(&self, nodes: impl Iterator<Item = NodeId>) -> Option<String> {
+        let moved = BTreeSet::from_iter(nodes.filter(|id| self.nodes[id].has_unproved_move()));
+        (!moved.is_empty()).then(|| {
+            format!(
+                "The disk of {} may have moved, so no owner vouches for it. Make sure that it runs nowhere else before \
+                 you trust it.",
+                name_some_nodes(&moved)
+            )
+        })
+    }
+
+    pub(super) fn is_heard_to_vote(&self, chunk: ChunkId, member: &Member) -> bool {
         let heard = self.nodes[&member.replica.node].heard_as_recorded();
         heard.and_then(|it| it.replicas.get(&(chunk, member.replica))).is_some_and(|it| !it.untrusted)
     }
 
     /// Follows each heartbeat that is told to wait.
     pub(super) fn note_waiting_move(&mut self, now: Time, beat: &Heartbeat) {
-        let waiting = self.is_second_unproved_move(beat).then_some((beat.report.trust, now));
+        let waiting = self.is_second_unproved_move(beat).then(|| WaitingMove {
+            trust: beat.report.trust,
+            has_gone_back: self.nodes[&beat.report.node].has_gone_back(beat),
+            asked: now,
+        });
         self.nodes[&beat.report.node].waiting_move = waiting;
     }
 
     pub(super) fn explain_waiting_moves(&self, now: Time) -> Option<String> {
-        let waiting = self.nodes.iter().filter(|(_, node)| node.waiting_trust(now).is_some());
-        let waiting = std::collections::BTreeSet::from_iter(waiting.map(|(&id, _)| id));
+        let waiting = self.nodes.iter().filter(|(_, node)| node.waiting_move(now).is_some());
+        let waiting = BTreeSet::from_iter(waiting.map(|(&id, _)| id));
         let ids = Vec::from_iter(waiting.iter().map(NodeId::to_string)).join(" ");
         (!waiting.is_empty()).then(|| {
             format!(

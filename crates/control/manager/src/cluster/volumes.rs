@@ -140,6 +140,7 @@ impl Cluster {
         }
         self.check_owner_token(id, &request.owner)?;
         self.check_confirmed(id)?;
+        self.check_not_rolled_back(id)?;
         record.check_filled(Some(&request.owner))?;
         match &record.owner {
             Some(owner) if *owner == request.owner => Ok(Vec::new()),

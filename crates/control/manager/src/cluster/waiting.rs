@@ -41,7 +41,7 @@ pub(super) struct Wait {
     node: NodeId,
     absence: Absence,
     untrusted: Vec<NodeId>,
-    /// Those of them that have dropped something which they may have acknowledged.
+    /// Those of them that a plain trust does not cover.
     forgetful: Vec<NodeId>,
     /// The node is full and untrusted itself. The voter that is missing may then be another, which fails in part.
     may_need_trust: bool,
@@ -105,7 +105,8 @@ fn explain_some(findings: &Findings, may_lose: bool) -> Option<(Affected, String
     };
     let mut clause = match may_lose {
         true => format!(
-            "{nodes} dropped torn, damaged or outdated data, and cannot tell whether it was acknowledged; \
+            "{nodes} dropped torn, damaged or outdated data, or may run on an older copy, and cannot tell what was \
+             acknowledged; \
              {remedies}{or_else}`parvol node trust --without {ids} --accept-loss` goes on, and may lose acknowledged writes"
         ),
         false => format!(

@@ -39,6 +39,8 @@ pub struct Etcd {
     /// The endpoint that last answered.
     current: AtomicUsize,
     root: String,
+    /// Whether only TCP's checksum guards the way there.
+    is_in_the_clear: bool,
     expiries: Arc<Expiries>,
     /// Says which member last let in a credential that it must not.
     opening: Arc<Mutex<Option<String>>>,
@@ -61,6 +63,7 @@ impl Etcd {
         }
         Self {
             agent: https::agent(credential, None),
+            is_in_the_clear: credential.is_none(),
             endpoints,
             expiries,
             opening: Arc::default(),
@@ -124,12 +127,7 @@ impl Etcd {
     fn range(&self, start: &str, end: &str, limit: usize, into: &mut Vec<Entry>) -> Result<bool, StoreError> {
         let body = json!({ "key": self.key(start), "range_end": self.key(end), "limit": limit });
         let short = Some(self.short_timeout()).filter(|&short| limit == 1 && short < TIMEOUT);
-        let mut answer = self.attempt("kv/range", &body, short.unwrap_or(TIMEOUT));
-        // Each member gets the whole timeout once.
-        for _ in usize::from(short.is_none())..self.endpoints.len() {
-            answer = answer.or_else(|_| self.attempt("kv/range", &body, TIMEOUT));
-        }
-        let answer = answer.map_err(|fault| StoreError::Failed(fault.1))?;
+        let answer = self.read("kv/range", &body, short)?;
         for pair in answer["kvs"].as_array().into_iter().flatten() {
             into.push(self.entry(pair).ok_or_else(garbled)?);
         }
@@ -249,6 +247,53 @@ impl MetadataStore for Etcd {
 
     fn commit(&self, transaction: &Transaction) -> Result<Option<u64>, StoreError> {
         transaction.check_limits()?;
+        let revision = self.apply(transaction)?;
+        if let Some(revision) = revision.filter(|_| self.is_in_the_clear) {
+            self.read_back(transaction, revision)?;
+        }
+        Ok(revision)
+    }
+}
+
+impl Etcd {
+    /// Fails unless the keys were, at that revision, as the transaction meant to leave them.
+    fn read_back(&self, transaction: &Transaction, revision: u64) -> Result<(), StoreError> {
+        let read = |op: &Op| {
+            let (start, end) = match op {
+                Op::Put(key, _) => (key, format!("{key}\0")),
+                Op::Clear(prefix) => (prefix, prefix_end(prefix)),
+            };
+            let (key, range_end) = (self.key(start), self.key(&end));
+            json!({ "request_range": { "key": key, "range_end": range_end, "revision": revision, "limit": 1 } })
+        };
+        let body = json!({ "success": transaction.ops.iter().map(read).collect::<Value>() });
+        let answer = self.read("kv/txn", &body, None)?;
+        let responses = answer["responses"].as_array().ok_or_else(garbled)?.iter();
+        let found = responses.filter_map(|it| it["response_range"]["kvs"].as_array()).flatten();
+        let meant = transaction.ops.iter().filter_map(|op| match op {
+            Op::Put(key, value) => Some(Entry { key: key.clone(), value: value.clone(), revision }),
+            Op::Clear(_) => None,
+        });
+        match found.map(|pair| self.entry(pair)).eq(meant.map(Some)) {
+            true => Ok(()),
+            false => {
+                Err(StoreError::Failed("a change was garbled on its way to etcd or back; use TLS".into()))
+            }
+        }
+    }
+
+    /// Asks until a member answers. The first try may have a `short` timeout.
+    fn read(&self, path: &str, body: &Value, short: Option<Duration>) -> Result<Value, StoreError> {
+        let mut answer = self.attempt(path, body, short.unwrap_or(TIMEOUT));
+        // Each member gets the whole timeout once.
+        for _ in usize::from(short.is_none())..self.endpoints.len() {
+            answer = answer.or_else(|_| self.attempt(path, body, TIMEOUT));
+        }
+        answer.map_err(|fault| StoreError::Failed(fault.1))
+    }
+
+    /// [`MetadataStore::commit`] without its checks.
+    fn apply(&self, transaction: &Transaction) -> Result<Option<u64>, StoreError> {
         let guard = |(key, revision): &(String, u64)| json!({ "key": self.key(key), "target": "MOD", "result": "EQUAL", "mod_revision": revision });
         let step = |op: &Op| match op {
             Op::Put(key, value) => {

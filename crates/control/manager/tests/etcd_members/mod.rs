@@ -70,3 +70,19 @@ fn a_scan_asks_for_fewer_keys_if_an_answer_is_too_large() {
     });
     assert!(Etcd::new(&[limited], "/test", None).scan("k").unwrap() == store.scan("k").unwrap());
 }
+
+/// Bug 1467. In base64, `AQEB` is three of the value's bytes.
+#[test]
+fn a_value_that_is_garbled_on_its_way_is_not_confirmed() {
+    let etcd = start_etcd();
+    let url = format!("{}/v3/kv/txn", etcd.urls());
+    let garbling = member(move |request| {
+        let (_, body) = str::from_utf8(request).unwrap().split_once("\r\n\r\n").unwrap();
+        let answer = parvol_api::https::agent(None, None).post(&url).send(body.replace("AQEB", "AQEC"));
+        let body = answer.unwrap().body_mut().read_to_string().unwrap();
+        format!("HTTP/1.1 200 -\r\ncontent-length: {}\r\n\r\n{body}", body.len()).into()
+    });
+    let store = Etcd::new(&[garbling], "/test", None);
+    assert!(store.commit(&put("sound", 1)).unwrap().is_some());
+    assert!(store.commit(&put("flipped", 3)).unwrap_err().to_string().contains("garbled on its way"));
+}

@@ -1,8 +1,9 @@
 //! What the manager does about replicas that know of lost writes (bugs 706 and 707).
 
-use parvol_api::{AdminState, Rejection};
-use parvol_types::NodeId;
+use parvol_api::{AdminState, Heartbeat, Rejection};
 use parvol_types::trust::OperatorsWord;
+use parvol_types::vouch::period_after;
+use parvol_types::{NodeId, Term};
 
 use crate::world::REPAIR_WAIT;
 use crate::{A_WHILE, ask, assert_says, with_volume};
@@ -33,18 +34,39 @@ fn a_replica_with_lost_writes_is_named_and_not_destroyed_although_it_was_replace
 
 /// Bug 1126. No leader offers it a term history any more, so it cannot find out whether it has lost writes.
 #[test]
+fn a_replica_that_was_replaced_after_a_trust_is_kept_until_the_operator_discards_it() {
+    replace_after_a_trust(period_after(Term(1)));
+}
+
+/// Bug 1126.
+#[test]
 #[should_panic(expected = "is destroyed unexamined")]
-fn known_issue_a_replica_that_was_replaced_after_a_trust_is_destroyed_when_it_returns() {
+fn known_issue_it_is_destroyed_if_a_vouch_has_followed_that_trust() {
+    replace_after_a_trust(Term(1 << 20));
+}
+
+/// The chunk last serves in `term`.
+fn replace_after_a_trust(term: Term) {
     let mut world = with_volume(4, 1);
     let [absent, trusted, _] = world.chunks("db")[0].replicas[..] else {
         panic!("a chunk has three replicas")
     };
-    let beat = world.heartbeat(absent);
+    let mut beat = world.heartbeat(absent);
+    (beat.report.replicas[0].term, beat.report.replicas[0].leading) = (Term(1), None);
     world.node(absent.0).up = false;
     world.decide(|cluster, now| cluster.trust(now, trusted)).unwrap();
     world.pass(2 * REPAIR_WAIT);
+    let leads = |it: &Heartbeat| it.report.node != absent && it.report.replicas[0].leading.is_some();
+    let mut leader = (1..=4).map(|id| world.heartbeat(NodeId(id))).find(leads).unwrap();
+    leader.report.replicas[0].term = term;
+    ask(&mut world, &leader);
+    world.settle();
     ask(&mut world, &beat);
     assert_eq!(world.cluster.node_spec(absent, 0).unwrap().removals, [], "it is destroyed unexamined");
+    assert_says(&world, &format!("`parvol node discard-lost-writes {absent}`"));
+    assert!(matches!(world.cluster.trust(world.now, absent), Err(Rejection::KeepsUnexamined { .. })));
+    world.decide(|cluster, now| cluster.discard_lost_writes(now, absent)).unwrap();
+    assert_eq!(world.cluster.node_spec(absent, 0).unwrap().removals.len(), 1);
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod failing_nodes;
 mod interrupted_moves;
 mod lost_nodes;
 mod lost_writes;
+mod older_disks;
 mod recoveries;
 mod replaced_disks;
 mod unproved_moves;

@@ -129,7 +129,7 @@ pub fn heartbeat(id: NodeId, location: Location, disk: DiskId) -> Heartbeat {
         testimonies: Vec::new(),
         server: None,
         is_saving_node_spec: false,
-        is_volatile: false,
+        store: Default::default(),
         slowness: None,
         counters: NodeCounters::default(),
         meters: Default::default(),

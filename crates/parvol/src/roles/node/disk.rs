@@ -5,7 +5,9 @@ use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use parvol_io::{AllocationError, DirectDisk, Disk, Reactor, is_on_supported_file_system, volatile_backing};
+use parvol_io::{
+    AllocationError, DirectDisk, Disk, Reactor, Volatility, is_on_supported_file_system, volatile_backing,
+};
 use parvol_mount::signatures;
 use parvol_store::{Label, Options, Store, advice};
 use rustix::process::{Gid, Uid, geteuid};
@@ -168,17 +170,24 @@ pub fn check_medium(server: &ServerConfig, data: &Path) -> Result<bool> {
         file.display()
     );
     let data = if file.is_symlink() { &file } else { data };
-    let is_volatile = check_volatility(data, server.allow_volatile_store).with_context(cannot)?;
+    let backing = volatile_backing(data);
+    let is_volatile = check_volatility(backing, server.allow_volatile_store).with_context(cannot)?;
+    let is_allowed = server.allow_any_file_system || server.allow_volatile_store;
+    ensure!(
+        is_allowed || backing != Some(Volatility::HiddenLoopFile),
+        "{}: it is on a loop device whose file cannot be found on ext4 or XFS, so it may be in memory; move `data` to \
+         a disk, or set `allow_any_file_system = true`",
+        cannot()
+    );
     if !is_device && !is_volatile {
-        let is_allowed = server.allow_any_file_system || server.allow_volatile_store;
         check_file_system(data, is_allowed).with_context(cannot)?;
     }
     Ok(is_volatile)
 }
 
 /// Whether `data` is in memory. Fails if so, unless that is allowed: an acknowledged write must be durable (C1).
-fn check_volatility(data: &Path, is_allowed: bool) -> Result<bool> {
-    let Some(backing) = volatile_backing(data) else { return Ok(false) };
+fn check_volatility(backing: Option<Volatility>, is_allowed: bool) -> Result<bool> {
+    let Some(Volatility::Memory(backing)) = backing else { return Ok(false) };
     ensure!(
         is_allowed,
         "it is in memory ({backing}), so acknowledged writes would be lost when this machine stops; set `data` to a \

@@ -24,13 +24,15 @@ enum Forgotten {
     Elections,
     AnEarlierTrust,
     /// The same, and no manager stores the period that it began.
-    AnUnheardTrust,
+    AnUnheardTrust {
+        at_level_2: bool,
+    },
 }
 
 /// Pages 0 to 7 are written before B's backup, and pages 0 to 3 again after the mistake.
 fn trust_an_old_disk(forgotten: Forgotten, later_writes: u64, tune: fn(&mut Config)) {
     let mut cluster = Cluster::start(1, tune);
-    let must_report = matches!(forgotten, Forgotten::AnUnheardTrust);
+    let must_report = matches!(forgotten, Forgotten::AnUnheardTrust { at_level_2: true });
     must_report.then(|| cluster.upgrade());
     cluster.gateway_has_manager = false;
     cluster.write(0..8);
@@ -45,7 +47,7 @@ fn trust_an_old_disk(forgotten: Forgotten, later_writes: u64, tune: fn(&mut Conf
                 cluster.run_until(|cluster| group(cluster, at, 0).is_serving());
             }
         }
-        Forgotten::AnEarlierTrust | Forgotten::AnUnheardTrust => {
+        Forgotten::AnEarlierTrust | Forgotten::AnUnheardTrust { .. } => {
             cluster.kill(B);
             cluster.boot_trusted(B);
             idle(&mut cluster, 1);
@@ -57,7 +59,7 @@ fn trust_an_old_disk(forgotten: Forgotten, later_writes: u64, tune: fn(&mut Conf
         answers(&mut cluster, Request::Write { offset: page * PAGE, data }, "a write that will be lost");
     }
     idle(&mut cluster, 5);
-    if !matches!(forgotten, Forgotten::AnUnheardTrust) {
+    if !matches!(forgotten, Forgotten::AnUnheardTrust { .. }) {
         cluster.store_floors(&[(0, period(group(&cluster, A, 0).term()))]);
     }
 
@@ -69,8 +71,12 @@ fn trust_an_old_disk(forgotten: Forgotten, later_writes: u64, tune: fn(&mut Conf
     cluster.read_back();
     cluster.boot(A);
     idle(&mut cluster, 10);
-    assert!(!must_report || group(&cluster, A, 0).marks().has_lost_writes, "the loss goes unreported");
+    if must_report && group(&cluster, A, 0).marks().has_lost_writes {
+        return;
+    }
     cluster.compare_replicas();
+    cluster.read_back();
+    assert!(!must_report, "the replicas have converged, but the loss goes unreported");
     cluster.check();
     cluster.submit(Request::Read(Range::new(9 * PAGE, PAGE)));
     assert!(
@@ -102,7 +108,12 @@ fn without_a_new_period_it_keeps_other_blocks() {
 #[test]
 #[should_panic(expected = "the loss goes unreported")]
 fn known_issue_a_loss_goes_unreported_if_the_disk_has_forgotten_a_trust_whose_leader_no_manager_heard() {
-    trust_an_old_disk(Forgotten::AnUnheardTrust, 4, |_| {});
+    trust_an_old_disk(Forgotten::AnUnheardTrust { at_level_2: true }, 4, |_| {});
+}
+
+#[test]
+fn at_level_1_the_replicas_converge_after_such_a_trust() {
+    trust_an_old_disk(Forgotten::AnUnheardTrust { at_level_2: false }, 4, |_| {});
 }
 
 #[test]

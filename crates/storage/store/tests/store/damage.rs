@@ -206,3 +206,37 @@ fn a_store_opens_past_a_long_run_of_bad_sectors_and_records_that_it_may_have_los
     rig.options.loss_mark = b"!";
     assert_eq!(rig.reopen().chunks[0].state, "state!");
 }
+
+/// Bug 1462.
+#[test]
+#[should_panic(expected = "lost without a mark")]
+fn known_issue_damage_to_a_batch_header_goes_unnoticed() {
+    let mut rig = marking_rig();
+    let (id, bytes) = rig.append(PAGE);
+    rig.until_appended(id);
+    rig.drive.damage(rig.place_of(&bytes) - BLOCK, &[0; BLOCK as usize]);
+    let found = rig.reopen().chunks.remove(0);
+    assert!(found.entries.len() == 1 || found.state.ends_with(b"!"), "an append is lost without a mark");
+}
+
+/// Bug 1462.
+#[test]
+#[should_panic(expected = "lost without a mark")]
+fn known_issue_damage_to_both_copies_of_the_last_page_goes_unnoticed() {
+    let mut rig = marking_rig();
+    rig.store().save(CHUNK, "last".into(), true);
+    rig.settle();
+    rig.lose_power();
+    rig.find(b"last").into_iter().for_each(|copy| rig.drive.damage(copy, &[0; BLOCK as usize]));
+    assert_eq!(rig.reopen().chunks[0].state, "state!", "a save is lost without a mark");
+}
+
+/// A store that appends "!" to the state of a chunk that may have lost something.
+fn marking_rig() -> Rig {
+    let (mut rig, _) = Rig::new(4 * MIB);
+    rig.store().raise_level(Level::SECOND);
+    rig.store().save(CHUNK, "state".into(), true);
+    rig.settle();
+    rig.options.loss_mark = b"!";
+    rig
+}

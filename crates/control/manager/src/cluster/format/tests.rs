@@ -92,6 +92,7 @@ fn records_of_a_node() {
         trust: TrustId(316),
         trusted: OperatorsWord::Trust(TrustId(317)),
         unproved_move: UnprovedMove(false),
+        older_copy: OlderCopy(false),
         trusted_at: 0,
         revision: 318,
         earlier: vec![(DiskId(319), TrustId(320))],

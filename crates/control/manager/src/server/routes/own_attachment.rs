@@ -41,7 +41,9 @@ pub(super) fn run(
             let meters = volume.meters(now);
             let report = GatewayReport { epoch, uptime: now - began, meters, ..GatewayReport::default() };
             active_manager.update(|cluster, now| cluster.hear_gateway(now, id, &report));
-            match active_manager.read(|cluster, now| cluster.confirmed_attachment(now, id)) {
+            match active_manager.read(|cluster, now| {
+                cluster.check_not_rolled_back(id).and_then(|()| cluster.confirmed_attachment(now, id))
+            }) {
                 Err(Rejection::Unconfirmed) => {}
                 latest => volume.set_layout(latest?.layout)?,
             }

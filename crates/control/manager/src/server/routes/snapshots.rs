@@ -165,6 +165,8 @@ async fn read_grant(
 ) -> Answer {
     let key = VolumeKey { cluster: active.0.manager_lock.cluster, volume };
     caller.check_volume(key.cluster, volume)?;
+    // Every reader asks this first, with or without TLS.
+    active.0.read(|cluster, _| cluster.check_not_rolled_back(volume))?;
     active.0.read(|cluster, _| cluster.check_readable(volume))?;
     json(grant(&manager, &caller, key, Grant::READER))
 }

@@ -1,0 +1,124 @@
+//! What the manager knows against a disk that has just started, and so against a plain trust (C9).
+//!
+//! A journal only grows. A disk whose journal opens below what it last reported as durable is an *older copy*. It
+//! catches up like any other, but nothing short of `--accept-loss` lets it count in place of an absent voter.
+
+use std::collections::BTreeSet;
+
+use parvol_api::{Heartbeat, Rejection};
+use parvol_types::limits::REPLICAS;
+use parvol_types::trust::OperatorsWord;
+use parvol_types::{ChunkId, Incarnation, NodeId, Time, VolumeId};
+
+use super::nodes::Node;
+use super::records::Member;
+use super::status::name_some_nodes;
+use super::{ChunkRecord, Cluster};
+
+/// Whether the node has started on an older copy of its disk, and has not caught up since. It needs level 2.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct OlderCopy(pub bool);
+
+/// How far a disk last said that its journal was durable. This changes with every write, so it is not stored.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct LastPosition {
+    position: u64,
+    run: Incarnation,
+    /// When that run was first heard.
+    since: Time,
+}
+
+impl Node {
+    /// Whether this is a new run on a disk that lacks what an earlier run reported.
+    pub(super) fn has_gone_back(&self, beat: &Heartbeat) -> bool {
+        let last = self.positions.get(&beat.report.disk).filter(|last| last.run != beat.incarnation);
+        last.zip(beat.report.store.journal).is_some_and(|(last, journal)| journal.opened_at < last.position)
+    }
+
+    pub(super) fn note_position(&mut self, now: Time, beat: &Heartbeat) {
+        let Some(journal) = beat.report.store.journal else { return };
+        let (disk, run) = (beat.report.disk, beat.incarnation);
+        let since = self.positions.get(&disk).filter(|last| last.run == run).map_or(now, |last| last.since);
+        self.positions.insert(disk, LastPosition { position: journal.durable, run, since });
+        self.positions.retain(|&it, _| it == disk || self.record.earlier.iter().any(|seen| seen.0 == it));
+    }
+}
+
+impl Cluster {
+    /// For the node's next record.
+    pub(super) fn older_copy(&self, beat: &Heartbeat) -> OlderCopy {
+        let (id, node) = (beat.report.node, &self.nodes[&beat.report.node]);
+        let is_still_older =
+            node.record.older_copy.0 && !node.chunks.keys().all(|&chunk| self.has_caught_up(id, chunk));
+        let is_accepted = node.record.trusted == OperatorsWord::AcceptLoss(beat.report.trust);
+        OlderCopy((node.has_gone_back(beat) || is_still_older) && !is_accepted)
+    }
+
+    /// That it votes is not enough, since older copies of all three disks readmit each other.
+    fn has_caught_up(&self, id: NodeId, chunk: ChunkId) -> bool {
+        let (node, record) = (&self.nodes[&id], self.chunk(chunk));
+        let since = node.positions.get(&node.record.disk).map_or(self.started, |last| last.since);
+        let is_witness = |member: &Member| {
+            let other = &self.nodes[&member.replica.node];
+            !other.record.older_copy.0 && other.heard.as_ref().is_some_and(|heard| heard.at > since)
+        };
+        record.members().all(|it| it.replica.node != id || self.is_heard_to_vote(chunk, it))
+            && record.members().any(is_witness)
+    }
+
+    /// Fails unless "no disk was restored" is both believable and enough.
+    pub(super) fn check_plain_trust(&self, now: Time, id: NodeId) -> Result<(), Rejection> {
+        let node = self.node(id)?;
+        if node.record.older_copy.0 || node.waiting_move(now).is_some_and(|it| it.has_gone_back) {
+            return Err(Rejection::OlderCopy(id));
+        }
+        match self.index.on(id).moving.iter().find(|&&chunk| self.may_have_forgotten_move(now, id, chunk)) {
+            Some(chunk) => {
+                let volume = self.volumes[&chunk.volume].record.name.clone();
+                Err(Rejection::MoveMayHaveEnded { node: id, volume, chunk: chunk.index })
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Whether the node's untrusted replica could serve with another of the old members, while a newcomer and a further
+    /// member that are out of its reach serve too. A move is stored before it begins, and may end unheard.
+    pub(super) fn may_have_forgotten_move(&self, now: Time, id: NodeId, chunk: ChunkId) -> bool {
+        let (record, Some(heard)) = (self.chunk(chunk), self.nodes[&id].live(now)) else { return false };
+        let is_untrusted = |member: &Member| self.word_of(now, chunk, member).is_some_and(|it| it.untrusted);
+        let others = record.members().filter(|it| it.replica.node != id && !self.is_lost(it));
+        let (near, far): (Vec<&Member>, _) =
+            others.partition(|it| heard.report.reachable_peers.contains(&it.replica.node));
+        far.len() > REPLICAS / 2
+            && far.iter().any(|it| is_newcomer(record, it))
+            && near.iter().any(|it| !is_newcomer(record, it))
+            && record
+                .members()
+                .any(|it| it.replica.node == id && !is_newcomer(record, it) && is_untrusted(it))
+    }
+
+    /// Fails if a chunk of the volume is left with older copies alone. They need no manager to elect a leader, but
+    /// whoever would read from them does.
+    pub fn check_not_rolled_back(&self, volume: VolumeId) -> Result<(), Rejection> {
+        self.rolled_back(self.volumes.get(&volume).into_iter().flat_map(|it| &it.chunks)).map_or(Ok(()), Err)
+    }
+
+    pub(super) fn explain_rolled_back_chunks(&self) -> Option<String> {
+        let older = self.nodes.values().filter(|node| node.record.older_copy.0);
+        let rejection =
+            self.rolled_back(older.flat_map(|node| node.chunks.keys()).map(|&it| self.chunk(it)))?;
+        Some(format!("Some volumes cannot be attached: {rejection}."))
+    }
+
+    fn rolled_back<'a>(&self, records: impl Iterator<Item = &'a ChunkRecord>) -> Option<Rejection> {
+        let is_older = |member: &Member| self.nodes[&member.replica.node].record.older_copy.0;
+        let members = records.filter(|record| record.members().all(is_older)).flat_map(ChunkRecord::members);
+        let nodes = BTreeSet::from_iter(members.map(|member| member.replica.node));
+        let ids = Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(" ");
+        (!nodes.is_empty()).then(|| Rejection::RolledBack { nodes: name_some_nodes(&nodes), ids })
+    }
+}
+
+fn is_newcomer(record: &ChunkRecord, member: &Member) -> bool {
+    record.members().filter(|other| other.replica.serial < member.replica.serial).count() >= REPLICAS
+}
