@@ -1008,6 +1008,7 @@ An independent review compared every test that changed between 73bd13a and e4e52
 |---|---|---|
 | `the_unit_kills_the_writers_of_a_killed_mount_whose_xfs_has_shut_down` | A child process makes the write that shuts XFS down. The test had made it itself, and was once killed as a writer for that. Its assertions are the same. | Not reviewed yet. |
 | `a_replaced_host_that_reconnects_over_tcp_cannot_write` | Its last successor stays connected. With that one gone, the run is that of bug 1309's lone client, which must be served. | Not reviewed yet. |
+| `a_lone_client_writes_however_often_its_address_changes` | Its last connection is closed, and fell silent before. To serve that step is to let a replaced client overwrite a silent successor (bug 1571). It is now an expected failure of bug 1572. | Not reviewed yet. |
 | The tests of `client/tests/volume` and `nbd/tests/gateway` | Their scripted chunks are at level 2, and random trims may cross a border. Four that need a trim's pieces to go their own ways stay at level 1, unchanged. | Not reviewed yet. |
 | Bug 1152's expected failure | It must pass, for up to four chunks and at every step. | Not reviewed yet. |
 | The simulator's history | A trim is one change, not one for each chunk. | Not reviewed yet. |

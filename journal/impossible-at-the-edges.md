@@ -45,7 +45,7 @@ It covers only a connection whose close has not arrived. A's write was unanswere
 ## Row 15: a replaced client that looks like its successor
 
 Connection 1 writes and falls silent, and then connection 2 writes. Both have the same credential or none, or come through the same proxy, and neither gives a client name.
-A third that looks like the first then sends a write. Either all have one address, or connection 2 has ended or answers nothing.
+A third that looks like the first then sends a write. Either all have one address, or connection 2 has ended.
 
 1. Connection 2 was a successor's, and the replaced client is repeating an old write. That should be refused.
 2. There is one client, which has reconnected twice, or has been started again. Its route may have failed over and back.
@@ -54,6 +54,7 @@ The source port is new in both runs, a client need not resume its TLS session, a
 
 Serving run 2 is a choice: 0.2.0 documents it, and its clients must keep working. The argument does not cover clients that give names, and since [1309](bugs/1309-tcp-fence-by-address.md) the gateway tells those apart.
 Nor does it cover one address while connection 2 still answers. There the twin is a new program on the writer's host, which 0.2.0 lets replace the writer.
+If connection 2 has another address and is only silent, the runs look the same too, but the gateway refuses both ([1571](bugs/1571-silent-successor.md), [1572](bugs/1572-lone-client-locked-out.md)).
 The gateway does not probe connection 1 when that is replaced. Doing so would also catch a client that hangs on a live host, and returns after its successor has gone.
 
 A gateway that has been restarted is a new attachment. A connection to it from A's host may be A, or the client for which the operator has restarted it, and the same argument applies.

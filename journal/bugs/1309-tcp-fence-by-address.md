@@ -22,6 +22,7 @@ An address shows it only if the writer still has its own connection, since a cli
 ## Cost
 A client that returns to an earlier address waits 3 s. A replaced client that only its address gives away now wins if its successor has gone or is cut off, which is [just how the lone client looks](../impossible-at-the-edges.md#row-15-a-replaced-client-that-looks-like-its-successor).
 A host on which a nameless client has crashed or reconnected counts as replaced even if the next one there disconnects.
+[1570](1570-successor-that-only-reads.md) and [1571](1571-silent-successor.md) have since narrowed that: a successor that is cut off, or has reconnected, is protected.
 
 ## Tests
 The four that play `returning_clients.py` in `parvol/tests/real_clients.rs`, and `testing/cases/outside/replaced-client-wins-after-a-tool.py`.

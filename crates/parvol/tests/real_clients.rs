@@ -155,6 +155,32 @@ fn a_lone_client_writes_however_often_its_address_changes() {
     play_returning_clients("", "addresses");
 }
 
+/// Bug 1570.
+#[test]
+fn a_replaced_client_is_refused_although_its_successor_has_only_read_since_it_reconnected() {
+    play_returning_clients("", "reading");
+}
+
+/// Bug 1571.
+#[test]
+fn a_replaced_client_is_refused_although_its_successor_is_silent() {
+    play_returning_clients("", "paused");
+}
+
+/// Bug 1572.
+#[test]
+#[should_panic(expected = "the lone client is locked out")]
+fn known_issue_a_lone_client_is_locked_out_if_its_last_address_is_cut_off() {
+    play_returning_clients("", "cut_off");
+}
+
+/// Bug 1572.
+#[test]
+#[should_panic(expected = "the lone client is locked out")]
+fn known_issue_a_lone_client_is_locked_out_if_its_close_arrives_late() {
+    play_returning_clients("", "late_close");
+}
+
 #[test]
 fn a_name_tells_a_client_from_its_successor_whatever_their_addresses() {
     play_returning_clients("", "names");

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 use std::net::IpAddr;
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parvol_io::{Conn, PeerIdentity, TcpProbe};
@@ -13,7 +13,7 @@ use parvol_types::Time;
 use parvol_types::limits::NBD_FENCED_CLIENTS;
 use tracing::warn;
 
-/// For how long the writer's connection is probed. That leaves room for the loss of two probes.
+/// For how long the writer's connections are probed. That leaves room for the loss of two probes.
 const PROBE_TIME: Duration = Duration::from_secs(3);
 
 /// What a connection shows of its client.
@@ -65,20 +65,27 @@ pub(crate) struct Caller {
     pub probe: Weak<TcpProbe>,
 }
 
+impl Caller {
+    /// Whether it may belong to the writer's client, which can have reconnected from any address without writing since.
+    fn may_belong_to(&self, writer: &Self) -> bool {
+        self.client == writer.client || self.client.id == writer.client.id && self.conn > writer.conn
+    }
+}
+
 #[derive(Debug)]
 struct Replaced {
     client: Client,
     /// Its connection, while a departure there would still show that it has nothing to repeat.
     conn: Option<Conn>,
-    /// Whether it has sent a change beside a writer that was still connected, and so is not that writer.
+    /// Whether it has sent a change beside a writer whose connections could not be shown to be gone.
     has_met_writer: bool,
 }
 
 /// Finds out whether the writer is still connected, in which case `caller` is not its new connection.
 #[derive(Debug)]
 struct Probing {
-    caller: Caller,
-    writer: Weak<TcpProbe>,
+    caller: Client,
+    probes: Vec<Weak<TcpProbe>>,
     since: Time,
 }
 
@@ -87,14 +94,18 @@ struct Probing {
 pub(crate) struct ReplacedClients {
     newest_first: VecDeque<Replaced>,
     probing: Option<Probing>,
-    /// The last connection for which a probe found the writer gone.
-    cleared: Option<Conn>,
+    /// Every TCP connection, and some that have ended.
+    callers: Vec<Caller>,
 }
 
 impl ReplacedClients {
+    pub fn note_arrival(&mut self, caller: &Caller) {
+        self.callers.push(caller.clone());
+        self.callers.retain(|it| it.probe.strong_count() > 0);
+    }
+
     /// `conn` is its only connection that could write, if it had just one.
     pub fn add(&mut self, client: Client, conn: Option<Conn>) {
-        self.cleared = None;
         if let Some(earlier) = self.newest_first.iter_mut().find(|it| it.client == client) {
             // The departure of one says nothing of another that looks the same.
             earlier.conn = None;
@@ -104,7 +115,7 @@ impl ReplacedClients {
         }
     }
 
-    /// Whether a change may be a replaced client's, and cannot be the writer's. `None` until a probe has ended.
+    /// Whether a change may be a replaced client's, and is not to be taken for the writer's. `None` until a probe has ended.
     pub fn must_refuse(&mut self, now: Time, caller: &Caller, writer: &Caller) -> Option<bool> {
         // It may disconnect because this change fails, and repeat it later.
         self.newest_first.iter_mut().for_each(|it| _ = it.conn.take_if(|it| *it == caller.conn));
@@ -115,17 +126,27 @@ impl ReplacedClients {
         let Some(replaced) = alike.find(|it| it.client == caller.client && it.client != writer.client) else {
             return Some(false);
         };
-        // Only the address differs, so it is the writer unless that still has its own connection.
+        // Only the address differs, so it passes for the writer once every connection that may be that one's is gone.
         if replaced.has_met_writer || caller.conn < writer.conn {
             return Some(true);
         }
-        let Some(probe) = writer.probe.upgrade().filter(|_| self.cleared != Some(caller.conn)) else {
+        // A writer whose connection ends during a probe has the rest of that time to reconnect.
+        if self.probing.is_some() {
+            return None;
+        }
+        let remaining: Vec<_> = self
+            .callers
+            .iter()
+            .filter(|it| it.client != caller.client && it.may_belong_to(writer))
+            .filter_map(|it| it.probe.upgrade())
+            .filter(|it| it.is_established())
+            .collect();
+        if remaining.is_empty() {
             return Some(false);
-        };
-        self.probing.get_or_insert_with(|| {
-            probe.start();
-            Probing { caller: caller.clone(), writer: writer.probe.clone(), since: now }
-        });
+        }
+        remaining.iter().for_each(|it| it.start());
+        let probes = remaining.iter().map(Arc::downgrade).collect();
+        self.probing = Some(Probing { caller: caller.client.clone(), probes, since: now });
         None
     }
 
@@ -135,16 +156,19 @@ impl ReplacedClients {
 
     /// Ends a probe that is due.
     pub fn advance(&mut self, now: Time) {
-        let Some(Probing { caller, writer, since }) = self.probing.take_if(|it| it.since + PROBE_TIME <= now)
+        let Some(Probing { caller, probes, .. }) = self.probing.take_if(|it| it.since + PROBE_TIME <= now)
         else {
             return;
         };
-        if writer.upgrade().and_then(|it| it.finish()).is_none_or(|silence| silence > now - since) {
-            self.cleared = Some(caller.conn);
-        } else if let Some(replaced) = self.newest_first.iter_mut().find(|it| it.client == caller.client) {
+        let probes = Vec::from_iter(probes.iter().filter_map(Weak::upgrade));
+        probes.iter().for_each(|it| it.stop());
+        if !probes.iter().any(|it| it.is_established()) {
+            return;
+        }
+        if let Some(replaced) = self.newest_first.iter_mut().find(|it| it.client == caller) {
             replaced.has_met_writer = true;
             warn!(
-                address = caller.client.address.map(tracing::field::display),
+                address = caller.address.map(tracing::field::display),
                 "a replaced NBD client has returned; from its address, only a client with a name may write now"
             );
         }

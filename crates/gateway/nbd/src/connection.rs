@@ -271,6 +271,7 @@ impl Connection {
         };
         if next == Next::Transmission {
             self.identify(net, export.client_name(&choice), export.writers);
+            service.access.replaced_clients.note_arrival(&self.caller);
         }
         self.end_option(net, &replies, next);
         // Commands that were sent before the handshake was answered may have lain in the accept queue for any time.

@@ -1,8 +1,10 @@
 """Whom the gateway takes for the writer, and whom for a client that it has replaced: returning_clients.py PORT CASE"""
+import contextlib
 import ctypes
 import socket
 import struct
 import sys
+import time
 
 import nbd
 
@@ -34,6 +36,13 @@ class Client:
             assert error.errno == "EPERM", error
         assert self.disk.pread(512, 0) != self.data
 
+    def is_served(self):
+        try:
+            self.writes()
+        except nbd.Error as error:
+            assert error.errno == "EPERM", error
+            sys.exit("the lone client is locked out")
+
     def close(self):
         self.link.shutdown(socket.SHUT_RDWR)
 
@@ -62,9 +71,46 @@ def tool():
 
 def addresses():
     client = Client(2).writes()
-    for host, end in (3, Client.forget), (2, Client.forget), (3, Client.close), (2, Client.fall_silent):
+    for host, end in (3, Client.forget), (2, Client.forget), (3, Client.close), (2, Client.close):
         end(client)
         client = Client(host).writes()
+
+
+def reading():
+    for old, new, reconnected in (2, 3, 3), (4, 5, 6):
+        Client(old).writes()
+        Client(new).writes().close()
+        successor = Client(reconnected)
+        successor.disk.pread(512, 0)
+        Client(old).is_refused()
+        successor.writes()
+
+
+def paused():
+    Client(2).writes()
+    successor = Client(3).writes()
+    for cookie in range(32):
+        successor.link.sendall(struct.pack("!IHHQQI", 0x25609513, 0, 0, cookie, 0, 1 << 20))
+    time.sleep(1)
+    # So it looks once the probes of its closed window have backed off.
+    successor.fall_silent()
+    Client(2).is_refused()
+    Client(3).writes()
+
+
+def cut_off():
+    Client(2).writes().close()
+    Client(3).writes().fall_silent()
+    Client(2).is_served()
+
+
+def late_close():
+    Client(2).writes().close()
+    abandoned = Client(3).writes()
+    with contextlib.suppress(nbd.Error):
+        Client(2).writes()
+    abandoned.close()
+    Client(2).is_served()
 
 
 def names():

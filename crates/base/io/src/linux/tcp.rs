@@ -87,12 +87,15 @@ impl TcpProbe {
         time_keepalives(&self.0, PROBE_INTERVAL, PROBE_INTERVAL).ok();
     }
 
-    /// Ends that. Gives how long the other machine has been silent, unless it has closed or reset the connection.
-    pub fn finish(&self) -> Option<Duration> {
+    /// Returns to the usual keepalives.
+    pub fn stop(&self) {
         time_keepalives(&self.0, KEEPALIVE_IDLE, KEEPALIVE_INTERVAL).ok();
-        let info = info(&self.0);
-        let silence = Duration::from_millis(info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv).into());
-        (info.tcpi_state == TCP_ESTABLISHED).then_some(silence)
+    }
+
+    /// True until the connection is closed, is reset or times out. Silence shows nothing: the other machine may be cut
+    /// off, and no keepalive is sent while data waits for it.
+    pub fn is_established(&self) -> bool {
+        info(&self.0).tcpi_state == TCP_ESTABLISHED
     }
 }
 
