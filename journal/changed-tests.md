@@ -1062,3 +1062,4 @@ An independent review compared every test that changed between 73bd13a and e4e52
 | Bug 1126's expected failures | The node's compares the replicas first, and its case runs at level 1 again. The manager's is a plain test, and a narrower one takes its place. | Not reviewed yet. |
 | `assert_the_original_does_not_vote` in `parvol/tests/disks/copies.rs` | The advice that it waits for may have `--accept-loss`. | Not reviewed yet. |
 | The simulator's operator | It adds `--accept-loss` if a move may have ended, and discards replaced replicas that are kept. Every write is still owed. | Not reviewed yet. |
+| `runuser_goes_on_with_a_writer_of_two_mounts` | It pauses the second sentinel until it has seen `runuser` stop, since that stop now ends at once (bug 1562). | Not reviewed yet. |

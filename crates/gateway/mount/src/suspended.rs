@@ -8,7 +8,7 @@ use tracing::warn;
 
 use crate::processes::Process;
 
-/// How many more calls a release takes after SIGSTOP, since an ancestor may be about to stop itself.
+/// How many calls it takes to undo SIGSTOP, since an ancestor may be about to stop itself.
 const AFTERCARE: u32 = 10;
 
 /// A process that this thread suspends.
@@ -43,6 +43,7 @@ impl Suspended {
     /// Call it often. Gives `false` if the process has ended.
     pub fn hold(&mut self) -> bool {
         let threads = self.process.threads();
+        let mut is_traced = true;
         for &thread in &threads {
             let Some(error) = self.suspension.add(thread).err().filter(|_| self.process.runs(thread)) else {
                 continue;
@@ -54,7 +55,11 @@ impl Suspended {
             } else if !self.was_refused {
                 warn!("process {} cannot be suspended: {error}", self.id());
             }
-            self.was_refused = true;
+            (self.was_refused, is_traced) = (true, false);
+        }
+        // SIGCONT cannot make it run now. At the release it would undo the SIGSTOP of another mount's sentinel.
+        if is_traced && self.aftercare > 0 {
+            self.undo_stop();
         }
         self.suspension.poll();
         !threads.is_empty()
@@ -71,9 +76,11 @@ impl Suspended {
 
     /// Call it until it gives `true`.
     pub fn release(&mut self) -> bool {
-        if !self.suspension.resume() {
-            return false;
-        }
+        self.suspension.resume() && (self.aftercare == 0 || self.undo_stop())
+    }
+
+    /// Gives whether that is complete.
+    fn undo_stop(&mut self) -> bool {
         if self.aftercare == AFTERCARE {
             self.process.signal(Signal::CONT);
         }

@@ -263,10 +263,42 @@ fn runuser_goes_on_with_a_writer_of_two_mounts() {
     await_state(&ids[0], "(tracing stop)");
     signal_all(1, Signal::STOP);
     await_state(&ids[0], &format!("ShdPnd:\t{:016x}", 1 << (Signal::STOP.as_raw() - 1)));
+    // Otherwise it would continue `runuser` before this test has seen that stop.
+    let second = sentinel(&mounts[1]);
+    signal(&second, "STOP");
     signal_all(0, Signal::CONT);
     await_state(&ids[1], "(stopped)");
+    signal(&second, "CONT");
     signal_all(1, Signal::CONT);
     await_state(&ids[1], "(sleeping)");
+}
+
+/// Bug 1562. The second sentinel sends SIGSTOP, and later becomes the tracer.
+#[test]
+fn a_writer_of_two_mounts_stays_silent_when_only_one_lease_is_renewed() {
+    let clusters = [cluster(), cluster()];
+    let mut mounts = clusters.each_ref().map(|cluster| mount_with_data(cluster, ""));
+    let opening = format!("{WRITE}; second = open('{}/data', 'r+')", mounts[1].point.display());
+    let writer = server(&clusters[0], &mounts[0], &opening);
+    let signal_all =
+        |nth: usize, signal| EVERYBODY.iter().for_each(|name| clusters[nth].signal(name, signal));
+    let pending = format!("ShdPnd:\t{:016x}", 1 << (Signal::STOP.as_raw() - 1));
+    signal_all(0, Signal::STOP);
+    await_state(writer.pid(), "(tracing stop)");
+    signal_all(1, Signal::STOP);
+    await_state(writer.pid(), &pending);
+    let before = writer.log().len();
+    signal_all(0, Signal::CONT);
+    let threads = sentinel(&mounts[1]).join("task");
+    wait_until("the second sentinel traces it", || {
+        let status = fs::read_to_string(format!("/proc/{}/status", writer.pid())).unwrap();
+        threads.join(status.lines().find_map(|it| it.strip_prefix("TracerPid:\t")).unwrap()).exists()
+    });
+    take_over_unheard(&clusters[0], &mounts[0]);
+    signal_all(1, Signal::CONT);
+    mounts[1].await_words("its users go on");
+    assert_silent(&writer);
+    assert_eq!(writer.log().len(), before, "it ran for a moment");
 }
 
 /// Bug 1164. The evictor waits at its last output, for room in a pipe.
