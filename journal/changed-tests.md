@@ -1063,3 +1063,10 @@ An independent review compared every test that changed between 73bd13a and e4e52
 | `assert_the_original_does_not_vote` in `parvol/tests/disks/copies.rs` | The advice that it waits for may have `--accept-loss`. | Not reviewed yet. |
 | The simulator's operator | It adds `--accept-loss` if a move may have ended, and discards replaced replicas that are kept. Every write is still owed. | Not reviewed yet. |
 | `runuser_goes_on_with_a_writer_of_two_mounts` | It pauses the second sentinel until it has seen `runuser` stop, since that stop now ends at once (bug 1562). | Not reviewed yet. |
+
+## Tests that failed now and then
+
+| Test | Change |
+|---|---|
+| The three that unmount a killed mount | They repeat `umount` until it succeeds. The sentinel has the file system open while it shuts it down, and they had raced with that. |
+| `so_is_one_on_an_empty_disk_that_starts_while_no_manager_runs` | The original holds data before the manager is killed. It failed once under load, probably since the original had not yet joined the cluster. |

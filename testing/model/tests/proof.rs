@@ -86,8 +86,7 @@ fn known_issue_some_walks_through_a_fork_fail() {
 
 /// Bug 1400. No disk is full: the flag only makes leaders announce some commits sooner.
 #[test]
-#[should_panic(expected = "differ at rest")]
-fn known_issue_a_fork_that_is_seen_late_leaves_a_replica_without_a_write() {
+fn a_fork_that_is_seen_late_leaves_no_replica_without_a_write() {
     let mut walk = Walk::new(FORKS_OF_SHORT_LOGS + 5_498, |_| {});
     walk.world.has_least_standby_room = true;
     assert_eq!(walk.run().violation, None);

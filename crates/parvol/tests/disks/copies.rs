@@ -194,7 +194,7 @@ fn a_duplicate_that_advertises_the_running_nodes_address_is_refused() {
 /// Bug 1064.
 #[test]
 fn so_is_one_on_an_empty_disk_that_starts_while_no_manager_runs() {
-    let mut cluster = Cluster::start_on_disk("");
+    let (mut cluster, _attachment) = with_data();
     let config: toml::Table = fs::read_to_string(cluster.path("node-2.toml")).unwrap().parse().unwrap();
     let advertise = ("advertise", config["listen"].clone());
     cluster.reconfigure(

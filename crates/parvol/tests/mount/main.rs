@@ -304,7 +304,7 @@ fn a_mount_that_is_taken_over_or_killed_loses_nothing_that_was_synced() {
     let (gateway, device) = (second.gateway(), second.device());
     second.signal("KILL");
     second.process.wait();
-    succeed(as_root("umount").arg(&second.point));
+    wait_until("the sentinel lets go", || as_root("umount").arg(&second.point).status().unwrap().success());
     await_end(&gateway);
     device.await_release();
 

@@ -21,7 +21,7 @@ grep unsynced srv/db/last
 
 step
 stop_unit parvol-mount@db -KILL
-root umount srv/db
+await root umount srv/db        # the sentinel uses it until it has shut it down
 await says 'parvol volume detach db'
 NEW=one recipe 'Move a database to another host' 2
 grep precious srv/db/file

@@ -82,7 +82,10 @@ impl Group {
             .commands_of(theirs.held.epoch)
             .find(|it| !theirs.held.numbers.contains(it.0))
             .map(|it| it.1.id.index);
-        let is_early = lacking.is_some_and(|slot| slot <= theirs.base.min(self.unforked_through))
+        // Their summary does not say in which slot they have a command that this replica lacks.
+        let may_lack_released = !self.summary().held.numbers.includes(&theirs.held.numbers);
+        let is_early = may_lack_released
+            || lacking.is_some_and(|slot| slot <= theirs.base.min(self.unforked_through))
             || self.log.base <= self.unforked_through && self.has_released_what_they_lack(theirs);
         let sure = if is_early { Index(0) } else { theirs.base };
         if sure < self.unforked_through {
