@@ -612,6 +612,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1560](bugs/1560-system-v-memory-of-another-namespace.md): A takeover killed the sessions of a database in another IPC namespace.
 - [1561](bugs/1561-killed-for-a-path.md): A takeover killed a writer whose overlay only seemed to be on the volume.
 - [1562](bugs/1562-one-renewal-wakes-a-writer-of-two-mounts.md): One lease's renewal woke a writer of two mounts for a moment.
+- [1563](bugs/1563-reader-behind-a-read-only-overlay.md): A reader behind a read-only overlay read old data.
 - [1011](bugs/1011-successor-stops-waiting.md): A successor stopped waiting for a close that was on its way.
 - [1012](bugs/1012-half-closed-reader-stalls.md): A reader that half-closed stopped every client for a second.
 - [1013](bugs/1013-reload-with-a-bad-credential.md): A reload restarted a node on a credential that it had just refused.

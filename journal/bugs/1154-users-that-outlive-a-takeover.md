@@ -13,7 +13,7 @@ None of these has been built.
 | Is behind overlayfs or a loop device whose path does not show the mount: it is relative, has a symbolic link, or the mount has been unmounted. Or it uses the loop device itself, or LVM on it | [1506](1506-writers-behind-overlayfs-or-a-loop-device.md) compares only the paths of mounted file systems | Learn from fanotify who opens the files below an overlay, and follow `holders` in sysfs |
 | Is behind an overlay that was mounted in its container before `pivot_root` | No table shows the volume at that path any more | The same |
 | Is behind an overlay or image that cannot be [confirmed](1561-killed-for-a-path.md): a project quota changes its counts, another mount hides it or the volume, or a global `sync` holds up the opening of its loop device | Nobody is killed for a path alone | The same |
-| Reads through an overlay whose `lowerdir` is on the volume | Only `upperdir` is followed, so it is not even suspended while the lease has expired | Follow `lowerdir`, and count its users as readers |
+| Reads through an overlay that has a layer on the volume, below its top one or given by `lowerdir+` | Only [the top layer](1563-reader-behind-a-read-only-overlay.md) is followed, so it is not even suspended while the lease has expired | Compare each open file with the layer's, and count its users as readers |
 | Opens a file later, in a file system on such a loop device | That file system has a page cache of its own | Hold up its opens, and shut it down too |
 | Is outside the mount's PID namespace | `/proc` does not show it | Refuse to mount in a PID namespace, which would exclude most containers |
 | Has its files open only for reading | It looks like a backup or a pager | Kill those too |

@@ -1,4 +1,4 @@
-//! File systems that keep their data on the target: an overlay whose upper directory is there, or one on a loop device whose
+//! File systems that keep their data on the target: an overlay whose top layer is there, or one on a loop device whose
 //! file is. Their users are the target's too.
 //!
 //! The kernel gives that place only as a path. It is looked up among the earlier mounts of the first table that lists the
@@ -44,8 +44,7 @@ impl Stacked {
         for (index, mount) in table.iter().enumerate() {
             if !self.claims.contains_key(&mount.file_system) {
                 let claim = backing_path(mount).and_then(|path| {
-                    let (below, is_overlay) =
-                        (holder(&table[..index], &path)?, mount.upper_directory.is_some());
+                    let (below, is_overlay) = (holder(&table[..index], &path)?, mount.top_layer.is_some());
                     let between = (!is_target(below)).then_some(below.file_system);
                     between.is_none_or(|it| self.claims[&it].is_some()).then(|| Claim {
                         data: reach(&path),
@@ -71,7 +70,7 @@ impl Stacked {
         matches: impl Fn(&Entry) -> bool,
         is_on_target: impl Fn(&Path) -> bool,
     ) -> bool {
-        let key = |it: &Entry| (it.file_system, it.source.clone(), it.upper_directory.clone());
+        let key = |it: &Entry| (it.file_system, it.source.clone(), it.top_layer.clone());
         self.mounts.iter().find(|it| matches(it)).is_some_and(|known| {
             table::of(process.directory()).iter().any(|it| matches(it) && key(it) == key(known))
                 && self.confirms(known.file_system, is_on_target)
@@ -94,7 +93,7 @@ impl Stacked {
 impl Claim {
     fn is_true(&self) -> bool {
         if self.is_overlay {
-            // An overlay reports the counts of its upper directory's file system, which may change meanwhile.
+            // An overlay reports the counts of its top layer's file system, which may change meanwhile.
             let counts = |it: StatFs| (it.f_bsize, it.f_blocks, it.f_bfree, it.f_files, it.f_ffree);
             return (0..COMPARISONS).any(|_| match (statfs(&self.top), statfs(&self.holder)) {
                 (Ok(top), Ok(holder)) => top.f_type != holder.f_type && counts(top) == counts(holder),
@@ -114,7 +113,7 @@ impl Claim {
 }
 
 fn backing_path(mount: &Entry) -> Option<PathBuf> {
-    mount.upper_directory.clone().or_else(|| {
+    mount.top_layer.clone().or_else(|| {
         let number = mount.source.to_str()?.strip_prefix("/dev/loop")?.split('p').next()?;
         let path = fs::read_to_string(format!("/sys/block/loop{number}/loop/backing_file")).ok()?;
         Some(path.trim_end().into())

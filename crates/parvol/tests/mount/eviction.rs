@@ -244,6 +244,22 @@ while os.path.exists(log): print('ready', flush=True); time.sleep(0.01)"
     await_answer(&bystander);
 }
 
+/// Bug 1563.
+#[test]
+fn a_reader_behind_a_read_only_overlay_is_suspended() {
+    let cluster = cluster();
+    let mount = mount_with_data(&cluster, "");
+    let opening = r#"os.chdir(at); assert not os.system('''set -e; mkdir first second all; cp data first
+    mount -t overlay -o "lowerdir=$PWD/first:second" none all''')
+file = os.open('all/data', os.O_RDONLY)
+while os.path.exists(log): print('ready', os.pread(file, 3, 0), flush=True); time.sleep(0.01)"#;
+    let mut reader = user(&cluster, python_in_container(), &mount.point, opening);
+    take_over_unheard(&cluster, &mount);
+    assert_silent(&reader);
+    mount.signal("CONT");
+    assert_eq!(reader.wait().code(), Some(1), "its read did not fail: {}", reader.log());
+}
+
 /// Bug 1507. The second sentinel cannot trace the writer, and sends it SIGSTOP.
 #[test]
 fn runuser_goes_on_with_a_writer_of_two_mounts() {
