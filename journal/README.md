@@ -122,6 +122,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [limits-of-0.2.md](limits-of-0.2.md): what became of each limit of 0.2.0 that admits a loss or a wrong answer.
 - [impossible.md](impossible.md): the limits that no fix can close, each with its proof.
 - [review-of-proofs.md](review-of-proofs.md): an independent review of those proofs, and of changed tests.
+- [second-review-of-tests.md](second-review-of-tests.md): a second independent review of changed tests, and which of them were made strict again.
 - [checks-with-stricter-limits.md](checks-with-stricter-limits.md): what the fault runner and the audit found once they failed on waits of seconds.
 - [changed-tests.md](changed-tests.md): each test that was changed after it failed, and whether rightly.
 - [audit.md](audit.md): every promise checked from outside, on one machine and on six.
@@ -655,7 +656,6 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1309](bugs/1309-tcp-fence-by-address.md): Over TCP, a replaced NBD client can still win, and a lone one can be locked out.
 - [1480](bugs/1480-growth-confirmed-a-report-late.md): A growth was confirmed one report late.
 - [1481](bugs/1481-restored-gateway-waits-in-a-seed.md): In the simulator, a gateway that was resumed from a snapshot of its memory can leave a write unanswered. **Open.**
-- [1309](bugs/1309-tcp-fence-by-address.md): Over TCP, a replaced NBD client can still win, and a lone one can be locked out. **Open.**
 - [1310](bugs/1310-log-only-replica-is-mended.md): A log-only replica can begin a mend that never ends. **Open.**
 - [1310](bugs/1310-log-only-replica-is-mended.md): A log-only replica can begin a mend that never ends.
 - [1311](bugs/1311-format-skipped-the-lease.md): `mount --format` did not wait for the old host's lease.
@@ -675,3 +675,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1570](bugs/1570-successor-that-only-reads.md): A replaced NBD client overwrote a successor that had reconnected and only read.
 - [1571](bugs/1571-silent-successor.md): A replaced NBD client overwrote a successor that was silent.
 - [1572](bugs/1572-lone-client-locked-out.md): A lone NBD client that returns to an earlier address can be locked out. **Open.**
+- [1590](bugs/1590-successor-whose-connection-has-closed.md): A replaced NBD client without a name can overwrite its successor's data once that one's TCP connection has closed. **Open.**

@@ -1070,3 +1070,10 @@ An independent review compared every test that changed between 73bd13a and e4e52
 |---|---|
 | The three that unmount a killed mount | They repeat `umount` until it succeeds. The sentinel has the file system open while it shuts it down, and they had raced with that. |
 | `so_is_one_on_an_empty_disk_that_starts_while_no_manager_runs` | The original holds data before the manager is killed. It failed once under load, probably since the original had not yet joined the cluster. |
+
+## Repairs after the [second review](second-review-of-tests.md)
+
+| Test | Change |
+|---|---|
+| `a_removed_replica_frees_its_space_when_a_manager_retires_it` | It runs at level 1, where only the manager's order frees the space. |
+| `assert_the_original_does_not_vote` | The advice must be one of two whole commands. |

@@ -181,6 +181,13 @@ fn known_issue_a_lone_client_is_locked_out_if_its_close_arrives_late() {
     play_returning_clients("", "late_close");
 }
 
+/// Bug 1590.
+#[test]
+#[should_panic(expected = "a replaced client has written over its successor")]
+fn known_issue_a_replaced_client_overwrites_a_successor_whose_connection_has_closed() {
+    play_returning_clients("", "gone");
+}
+
 #[test]
 fn a_name_tells_a_client_from_its_successor_whatever_their_addresses() {
     play_returning_clients("", "names");

@@ -98,6 +98,12 @@ def paused():
     Client(3).writes()
 
 
+def gone():
+    Client(4).writes().close()
+    Client(5).writes().close()
+    Client(4).is_refused()
+
+
 def cut_off():
     Client(2).writes().close()
     Client(3).writes().fall_silent()

@@ -49,7 +49,8 @@ fn wait_for_advice_without_node_1(cluster: &Cluster) {
         status["health"] == "unavailable"
             && status["waiting"][0]["chunks"] == 1
             && says("start node 1")
-            && says("`parvol node trust --without 1")
+            && (says("`parvol node trust --without 1`")
+                || says("`parvol node trust --without 1 --accept-loss`"))
     });
 }
 
