@@ -1077,3 +1077,6 @@ An independent review compared every test that changed between 73bd13a and e4e52
 |---|---|
 | `a_removed_replica_frees_its_space_when_a_manager_retires_it` | It runs at level 1, where only the manager's order frees the space. |
 | `assert_the_original_does_not_vote` | The advice must be one of two whole commands. |
+| The simulator's operator, who discards replicas | The run fails if no disk was trusted in it, or if that node reports lost writes. |
+| The simulator's operator, who starts a manager | A voter that holds a vouch, or has seen an election follow one, excuses no stall. |
+| The model's `watch_follower` | It excuses only blocks that are unchanged since the follower joined the vouched term. |

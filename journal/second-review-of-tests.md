@@ -37,4 +37,5 @@ It compared a61bf02f with 9b3fbd2b, and two earlier changes (54637b9d and f91125
 
 Since the review, `a_removed_replica_frees_its_space_when_a_manager_retires_it` runs at level 1 again, and `assert_the_original_does_not_vote` accepts only the two whole commands.
 The replaced host that overwrites its successor is open bug [1590](bugs/1590-successor-whose-connection-has-closed.md), with an expected failure.
-The simulator's operator and the model's `watch_follower` are as the review found them.
+The simulator's operator discards a replica only after a trust, and never on a node that reports lost writes. It starts a manager only for a voter that has had no vouch.
+The model's `watch_follower` excuses only blocks that are unchanged since the follower joined the vouched term. The other two looser tests remain, as the recorded costs of bugs 1464 and 1572.

@@ -525,6 +525,7 @@ impl World {
         self.prepare_for_roll_calls(at);
         self.hosts[at].poll(&mut out);
         self.take_outbox(at, out)?;
+        self.note_blocks_before_joining(at);
         self.watch_follower(at)?;
         self.watch_leader(at)
     }

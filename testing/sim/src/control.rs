@@ -7,7 +7,9 @@ use parvol_api::{Attach, Attachment, Create, HEARTBEAT, Heartbeat, HeartbeatRepl
 use parvol_manager::cluster::{Change, Cluster, Policy, Survey, Topic};
 use parvol_types::control::Layout;
 use parvol_types::ownership::{OwnerQuery, OwnerReply};
-use parvol_types::{ClusterId, MetadataVersion, NodeId, Time, TimelineId, VolumeId};
+use parvol_types::{
+    ChunkId, ClusterId, Incarnation, MetadataVersion, NodeId, Term, Time, TimelineId, VolumeId,
+};
 use rand::Rng as _;
 
 use crate::gateway::Gateway;
@@ -50,6 +52,10 @@ pub(crate) struct Control {
     attachments: u64,
     /// The greatest size of each volume that a gateway has been told.
     sizes: BTreeMap<VolumeId, u64>,
+    /// Whether the operator has trusted any disk in this run.
+    has_trusted: bool,
+    /// The term of each chunk's last vouch, and the replicas that ran when its owner first named that to a manager.
+    pub vouches: BTreeMap<ChunkId, (Term, Vec<Incarnation>)>,
 }
 
 impl Control {
@@ -70,6 +76,8 @@ impl Control {
             now: Time::default(),
             attachments: 0,
             sizes: BTreeMap::new(),
+            has_trusted: false,
+            vouches: BTreeMap::new(),
         };
         control.commit(changes);
         control
@@ -134,6 +142,13 @@ impl Control {
         let cluster = self.cluster.as_ref()?;
         let changes = cluster.check_metadata(self.now).and_then(|()| decide(cluster)).ok()?;
         Some(self.commit(changes))
+    }
+
+    /// Decides on an operator's trust, and returns whether it was given.
+    pub fn trust(&mut self, decide: impl FnOnce(&Cluster) -> Result<Vec<Change>, Rejection>) -> bool {
+        let is_given = self.decide(decide).is_some();
+        self.has_trusted |= is_given;
+        is_given
     }
 
     fn commit(&mut self, changes: Vec<Change>) -> &mut Cluster {
@@ -212,6 +227,10 @@ impl Control {
         }
         // The operator trusts no older copy, so a replica that was replaced meanwhile has nothing to keep.
         for (node, _) in Vec::from_iter(self.cluster.iter().flat_map(Cluster::holders_of_unexamined)) {
+            assert!(self.has_trusted, "node {node} keeps a replaced replica, although no disk was trusted");
+            let running = &machines[node.0 as usize - 1].running;
+            let mut replicas = running.iter().flat_map(|running| running.node.report().replicas);
+            assert!(replicas.all(|it| !it.marks.has_lost_writes), "node {node} reports lost writes");
             self.decide(|cluster| cluster.discard_lost_writes(now, node));
         }
         self.plan(now);
@@ -224,13 +243,26 @@ impl Control {
         }
         for gateway in gateways.iter_mut().filter(|gateway| gateway.is_running()) {
             let volume = gateway.id;
-            gateway.query_manager(now, |query| self.answer_owner(now, volume, query));
+            gateway.query_manager(now, |query| {
+                self.note_vouches(volume, query, machines);
+                self.answer_owner(now, volume, query)
+            });
         }
         for gateway in gateways.iter_mut().filter(|gateway| gateway.is_running() && rng.random_ratio(1, 4)) {
             if !self.withholds_layouts
                 && let Some(attachment) = self.layout(now, gateway.id)
             {
                 gateway.follow(attachment);
+            }
+        }
+    }
+
+    fn note_vouches(&mut self, volume: VolumeId, query: &OwnerQuery, machines: &[Machine]) {
+        for &(index, term) in &query.floors {
+            let chunk = ChunkId { volume, index };
+            if self.vouches.get(&chunk).is_none_or(|last| last.0 < term) {
+                let groups = machines.iter().filter_map(|it| it.running.as_ref()?.node.group(chunk));
+                self.vouches.insert(chunk, (term, groups.map(|it| it.identity().incarnation).collect()));
             }
         }
     }

@@ -150,7 +150,7 @@ impl Simulation {
             // The operator is right: this disk has forgotten nothing yet.
             self.run_for(A_WHILE)?;
             let now = self.now();
-            self.control.decide(|cluster| cluster.trust_new_disk(now, node));
+            self.control.trust(|cluster| cluster.trust_new_disk(now, node));
         }
         Ok(metadata)
     }

@@ -72,8 +72,10 @@ impl Simulation {
             Some(it.replica.node) != self.restored && (stalled.is_empty() || stalled.contains(&it.chunk))
         });
         // A vouch, `status` and a trust all need a manager (C12).
-        let has_untrusted = |chunk: &ChunkId| untrusted_replicas.iter().any(|it| it.chunk == *chunk);
-        if self.control.cluster.is_none() && !stalled.is_empty() && stalled.iter().all(has_untrusted) {
+        let needs_manager = |chunk: &ChunkId| {
+            untrusted_replicas.iter().any(|it| it.chunk == *chunk && !self.has_had_vouch(it))
+        };
+        if self.control.cluster.is_none() && !stalled.is_empty() && stalled.iter().all(needs_manager) {
             count("limit of C9: an untrusted replica waited for a manager", 1);
             self.cure(Fault::StopManager, NodeId(1));
             return Ok(true);
@@ -126,7 +128,7 @@ impl Simulation {
                 Err(Rejection::MoveMayHaveEnded { .. }) => cluster.accept_loss(now, node),
                 outcome => outcome,
             };
-            simulation.control.decide(trust).is_some()
+            simulation.control.trust(trust)
                 // What a sound disk has dropped was torn, or is held elsewhere, so every write is still owed.
                 && (replicas.iter().all(|it| !it.marks.may_have_forgotten)
                     || simulation.control.decide(|cluster| cluster.accept_loss(now, node)).is_some())
@@ -156,6 +158,20 @@ impl Simulation {
             }
         }
         untrusted_replicas
+    }
+
+    /// Whether an untrusted voter holds a vouch, or has seen an election follow one.
+    fn has_had_vouch(&self, untrusted: &ReplicaReport) -> bool {
+        let Some(group) = self.group(untrusted.replica.node, untrusted.chunk) else { return false };
+        let members = &group.chunk_state().members;
+        // It counts itself in a bare majority only while it holds a vouch.
+        let holds_one = members.has_voter(untrusted.replica)
+            && members.voters.iter().all(|absent| group.has_quorum(|node| node != absent.node));
+        let last = self.control.vouches.get(&untrusted.chunk);
+        holds_one
+            || last.is_some_and(|(term, named)| {
+                group.term() > *term && named.contains(&group.identity().incarnation)
+            })
     }
 
     fn must_owner_vouch(&self, chunk: ChunkId) -> bool {

@@ -38,7 +38,7 @@ impl Simulation {
         let now = self.now();
         let status = self.control.cluster.as_ref().expect("the manager is up").status(now, String::new());
         for node in status.waiting.into_iter().flat_map(|awaited| awaited.untrusted) {
-            let is_trusted = self.control.decide(|cluster| cluster.trust(now, node)).is_some();
+            let is_trusted = self.control.trust(|cluster| cluster.trust(now, node));
             count("damaged disks that the operator trusted", (is_trusted && node == damaged).into());
         }
         self.burst(20);

@@ -11,6 +11,7 @@ use parvol_types::vouch::{MAX_EARLIER_TARGETS, terms_of};
 use parvol_types::{Epoch, Term};
 
 use super::{HostId, Step, World};
+use crate::disk::Block;
 use crate::shared::Shared;
 use crate::{Sight, Violation};
 
@@ -43,6 +44,8 @@ pub(crate) struct Vouching {
     pub vouches: Vec<(usize, Vouch)>,
     /// For each chunk, the term of the last vouch that was made while a host had forgotten something.
     after_rollback: BTreeMap<usize, Term>,
+    /// What each host of such a chunk last showed before it joined that term.
+    blocks_before_joining: BTreeMap<HostId, Vec<Block>>,
     metadata: Metadata,
     backup: Option<Metadata>,
     /// The targets that each chunk had before its present one. Only the manager's memory holds them.
@@ -69,6 +72,7 @@ impl World {
             knowledge: BTreeMap::new(),
             vouches: Vec::new(),
             after_rollback: BTreeMap::new(),
+            blocks_before_joining: BTreeMap::new(),
             metadata: Metadata { owner: self.owners.latest(), targets: None, floors: Default::default() },
             backup: None,
             earlier_targets: Default::default(),
@@ -131,6 +135,10 @@ impl World {
             if self.hosts.iter().any(|host| host.chunk == chunk && host.forgetful) {
                 self.setup.black_box = true;
                 vouching.after_rollback.insert(chunk, term);
+                let hosts = self.hosts.iter().enumerate().filter(|(_, host)| host.chunk == chunk);
+                vouching
+                    .blocks_before_joining
+                    .extend(hosts.map(|(at, host)| (at, host.disk.live.blocks.to_vec())));
             }
         }
     }
@@ -151,9 +159,23 @@ impl World {
         vouched.is_some_and(|&term| host.disk.durable.state.term_history.term() < term)
     }
 
-    /// Whether an election may have dropped an entry that some replica had applied.
-    pub(super) fn was_vouched_after_rollback(&self, chunk: usize) -> bool {
-        self.vouching.as_ref().is_some_and(|vouching| vouching.after_rollback.contains_key(&chunk))
+    /// Notes the blocks of a host that has yet to join the term of a vouch after a rollback.
+    pub(super) fn note_blocks_before_joining(&mut self, at: HostId) {
+        let (host, image) = (&self.hosts[at], &self.hosts[at].disk.live);
+        if let Some(vouching) = &mut self.vouching
+            && vouching
+                .after_rollback
+                .get(&host.chunk)
+                .is_some_and(|&term| image.state.term_history.term() < term)
+        {
+            vouching.blocks_before_joining.insert(at, image.blocks.to_vec());
+        }
+    }
+
+    /// Whether a sector of this host is as it was before the host joined such a term.
+    pub(super) fn is_unchanged_since_joining(&self, at: HostId, sector: usize) -> bool {
+        let before = self.vouching.as_ref().and_then(|vouching| vouching.blocks_before_joining.get(&at));
+        before.is_some_and(|blocks| blocks[sector] == self.hosts[at].disk.live.blocks[sector])
     }
 
     /// The manager has issued an epoch, perhaps from metadata that was restored.

@@ -135,14 +135,14 @@ impl World {
             .find(is_joined)
             .filter(|_| group.term() == image.state.term_history.term());
         let Some(leader) = leader.filter(|&leader| !self.hosts[leader].forgetful) else { return Ok(()) };
-        let mut pairs = image.blocks.iter().zip(&self.hosts[leader].disk.live.blocks);
-        // Nothing reads a log-only replica. The resync that completes it replaces each block that has such a stamp.
-        let may_keep_dropped_writes = group.is_log_only() && self.was_vouched_after_rollback(host.chunk);
+        let pairs = image.blocks.iter().zip(&self.hosts[leader].disk.live.blocks);
         let through = group.blocks_through();
-        let differing = pairs.position(|(own, led)| {
-            own != led
-                && led.stamp <= own.stamp.max(through)
-                && !(may_keep_dropped_writes && own.stamp > through)
+        let differing = pairs.enumerate().position(|(sector, (own, led))| {
+            // A log-only replica may keep a write that a vouched election has dropped. It serves no read, salvage lists
+            // what it takes from it as outdated, and its resync replaces each block that has such a stamp.
+            let may_be_dropped_write =
+                group.is_log_only() && own.stamp > through && self.is_unchanged_since_joining(at, sector);
+            own != led && led.stamp <= own.stamp.max(through) && !may_be_dropped_write
         });
         Promise::Final.require(differing.is_none(), || {
             format!("host {at} differs from leader {leader} in sector {differing:?}")
