@@ -1080,3 +1080,7 @@ An independent review compared every test that changed between 73bd13a and e4e52
 | The simulator's operator, who discards replicas | The run fails if no disk was trusted in it, or if that node reports lost writes. |
 | The simulator's operator, who starts a manager | A voter that holds a vouch, or has seen an election follow one, excuses no stall. |
 | The model's `watch_follower` | It excuses only blocks that are unchanged since the follower joined the vouched term. |
+
+## Only rearranged
+
+The setup of `replace_after_a_trust` in `manager/tests/repair/lost_writes.rs` is now `return_after_a_trust`, which the tests of bugs 1612, 1613 and 1615 share. Its steps and assertions are the same.

@@ -14,3 +14,6 @@ Start no move of such a chunk, and count no newcomer as a witness. This has not 
 
 ## Also seen
 `health` is "ok" while volumes cannot be attached because of older copies.
+
+## Test
+`known_issue_a_repair_ends_the_refusal_of_three_older_copies` in `manager/tests/repair/older_disks.rs`.

@@ -11,3 +11,6 @@ From reading the manager: `has_caught_up` takes any member that is not an older 
 
 ## Suggested fix
 Refuse the chunk when a majority of its members are older copies, or at least keep a warning. This has not been tried.
+
+## Test
+`known_issue_a_replica_that_was_away_is_a_witness_for_two_older_copies` in `manager/tests/repair/older_disks.rs`.

@@ -11,3 +11,6 @@ From reading the manager: `is_given_up` holds for as long as the node's trust id
 
 ## Suggested fix
 Count the command only if `trusted_at` follows the replica's retirement. This has not been tried.
+
+## Test
+`known_issue_an_earlier_discard_covers_a_later_loss` in `manager/tests/repair/lost_writes.rs`.

@@ -11,3 +11,6 @@ From reading the manager: `set_admin_state` does not call `check_no_unexamined` 
 
 ## Suggested fix
 Add that check, and do not say of such a node that it holds nothing. This has not been tried.
+
+## Test
+`known_issue_removing_a_node_gives_up_its_kept_replica` in `manager/tests/repair/lost_writes.rs`.

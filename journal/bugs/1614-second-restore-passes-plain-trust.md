@@ -11,3 +11,6 @@ From reading the manager: `note_position` lowers the disk's position to that of 
 
 ## Suggested fix
 Remember the abandoned branch, or have a node report the id of its disk's previous run. A maximum alone would flag ordinary restarts. This has not been tried.
+
+## Test
+`known_issue_an_older_copy_passes_once_a_still_older_one_has_run` in `manager/tests/repair/older_disks.rs`.

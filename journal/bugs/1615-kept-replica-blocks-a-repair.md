@@ -11,3 +11,6 @@ From reading the manager: the rebuild is placed on node 1, which keeps its old r
 
 ## Suggested fix
 Place no replica on a node that keeps one of the same chunk, and have `status` say that the kept replica holds up the repair. This has not been tried.
+
+## Test
+`known_issue_a_kept_replica_blocks_a_repair` in `manager/tests/repair/lost_writes.rs`.

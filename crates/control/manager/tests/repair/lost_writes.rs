@@ -5,7 +5,7 @@ use parvol_types::trust::OperatorsWord;
 use parvol_types::vouch::period_after;
 use parvol_types::{NodeId, Term};
 
-use crate::world::REPAIR_WAIT;
+use crate::world::{REPAIR_WAIT, World};
 use crate::{A_WHILE, ask, assert_says, with_volume};
 
 #[test]
@@ -45,9 +45,9 @@ fn known_issue_it_is_destroyed_if_a_vouch_has_followed_that_trust() {
     replace_after_a_trust(Term(1 << 20));
 }
 
+/// Replaces the chunk's first replica after a trust without it, and gives the report with which that one returns.
 /// The chunk last serves in `term`.
-fn replace_after_a_trust(term: Term) {
-    let mut world = with_volume(4, 1);
+fn return_after_a_trust(world: &mut World, term: Term) -> Heartbeat {
     let [absent, trusted, _] = world.chunks("db")[0].replicas[..] else {
         panic!("a chunk has three replicas")
     };
@@ -59,14 +59,59 @@ fn replace_after_a_trust(term: Term) {
     let leads = |it: &Heartbeat| it.report.node != absent && it.report.replicas[0].leading.is_some();
     let mut leader = (1..=4).map(|id| world.heartbeat(NodeId(id))).find(leads).unwrap();
     leader.report.replicas[0].term = term;
-    ask(&mut world, &leader);
+    ask(world, &leader);
     world.settle();
-    ask(&mut world, &beat);
+    ask(world, &beat);
+    beat
+}
+
+fn replace_after_a_trust(term: Term) {
+    let mut world = with_volume(4, 1);
+    let absent = return_after_a_trust(&mut world, term).report.node;
     assert_eq!(world.cluster.node_spec(absent, 0).unwrap().removals, [], "it is destroyed unexamined");
     assert_says(&world, &format!("`parvol node discard-lost-writes {absent}`"));
     assert!(matches!(world.cluster.trust(world.now, absent), Err(Rejection::KeepsUnexamined { .. })));
     world.decide(|cluster, now| cluster.discard_lost_writes(now, absent)).unwrap();
     assert_eq!(world.cluster.node_spec(absent, 0).unwrap().removals.len(), 1);
+}
+
+/// Bug 1612.
+#[test]
+#[should_panic(expected = "the earlier command destroys it")]
+fn known_issue_an_earlier_discard_covers_a_later_loss() {
+    let mut world = with_volume(4, 1);
+    let id = world.chunks("db")[0].replicas[0];
+    world.decide(|cluster, now| cluster.discard_lost_writes(now, id)).unwrap();
+    return_after_a_trust(&mut world, period_after(Term(1)));
+    assert_eq!(world.cluster.node_spec(id, 0).unwrap().removals, [], "the earlier command destroys it");
+}
+
+/// Bug 1613.
+#[test]
+#[should_panic(expected = "its running keeper can be removed")]
+fn known_issue_removing_a_node_gives_up_its_kept_replica() {
+    let mut world = with_volume(4, 1);
+    let id = return_after_a_trust(&mut world, period_after(Term(1))).report.node;
+    assert_says(&world, &format!("Node {id} keeps a replica"));
+    let removal = world.cluster.set_admin_state(id, AdminState::Leave);
+    assert!(removal.is_err(), "its running keeper can be removed");
+}
+
+/// Bug 1615.
+#[test]
+#[should_panic(expected = "the rebuild goes to a node that cannot take it")]
+fn known_issue_a_kept_replica_blocks_a_repair() {
+    let mut world = with_volume(4, 1);
+    let beat = return_after_a_trust(&mut world, period_after(Term(1)));
+    let (keeper, members) = (beat.report.node, world.chunks("db").remove(0).replicas);
+    assert!(!members.contains(&keeper));
+    world.node(members[0].0).up = false;
+    world.pass(2 * REPAIR_WAIT);
+    ask(&mut world, &beat);
+    world.settle();
+    assert_says(&world, &format!("Node {keeper} keeps a replica"));
+    let members = world.chunks("db").remove(0).replicas;
+    assert!(!members.contains(&keeper), "the rebuild goes to a node that cannot take it");
 }
 
 #[test]

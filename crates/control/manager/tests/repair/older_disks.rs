@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use parvol_api::{Attach, Heartbeat, Owner, Rejection};
 use parvol_types::control::JournalSpan;
+use parvol_types::limits::GIB;
 use parvol_types::ownership::OwnerQuery;
 use parvol_types::{Incarnation, NodeId, TrustId};
 
@@ -82,6 +83,60 @@ fn known_issue_a_new_manager_does_not_know_how_far_a_disk_had_got() {
     world.restart_manager();
     start(&mut world, 2, 7, 9, true);
     assert!(refusal_of_trust(&world, 2).is_some(), "an older copy is trusted");
+}
+
+fn is_attach_refused(world: &World) -> bool {
+    let request = Attach { owner: Owner { name: "host".into(), token: 1, process: None }, force: true };
+    world.cluster.attach("db", &request).is_err()
+}
+
+/// Bug 1610.
+#[test]
+#[should_panic(expected = "the repair has ended the refusal")]
+fn known_issue_a_repair_ends_the_refusal_of_three_older_copies() {
+    let mut world = with_reported_positions();
+    (1..=3).for_each(|id| _ = start(&mut world, id, 7, 9, false));
+    world.add(4, world::location(4, None), 4000 * GIB);
+    world.pass(2 * REPAIR_WAIT);
+    assert!(is_attach_refused(&world));
+    assert_says(&world, "`parvol node trust 1 2 3 --accept-loss`");
+
+    world.node(1).up = false;
+    world.pass(2 * REPAIR_WAIT);
+    assert!(is_attach_refused(&world), "the repair has ended the refusal");
+}
+
+/// Bug 1611.
+#[test]
+#[should_panic(expected = "neither a refusal nor a warning")]
+fn known_issue_a_replica_that_was_away_is_a_witness_for_two_older_copies() {
+    let mut world = with_reported_positions();
+    world.node(3).up = false;
+    world.pass(A_WHILE);
+    // The other two write on without it, and are then restored.
+    (1..=2).for_each(|id| _ = start(&mut world, id, REPORTED, 2 * REPORTED, false));
+    (1..=2).for_each(|id| _ = start(&mut world, id, REPORTED, REPORTED, true));
+    (1..=2).for_each(|id| assert_eq!(refusal_of_trust(&world, id), Some(Rejection::OlderCopy(NodeId(id)))));
+
+    world.node(3).up = true;
+    start(&mut world, 3, REPORTED, REPORTED, true);
+    (1..=3).for_each(|id| world.node(id).untrusted = false);
+    world.pass_slowly(A_WHILE);
+    let warns = !world.status().problems.is_empty();
+    assert!(is_attach_refused(&world) || warns, "neither a refusal nor a warning");
+}
+
+/// Bug 1614.
+#[test]
+#[should_panic(expected = "the second copy is trusted")]
+fn known_issue_an_older_copy_passes_once_a_still_older_one_has_run() {
+    let mut world = with_reported_positions();
+    start(&mut world, 2, 7, 9, true);
+    assert_eq!(refusal_of_trust(&world, 2), Some(Rejection::OlderCopy(NodeId(2))));
+    world.node(2).untrusted = false;
+    world.pass_slowly(A_WHILE);
+    start(&mut world, 2, REPORTED - 1, REPORTED - 1, true);
+    assert!(refusal_of_trust(&world, 2).is_some(), "the second copy is trusted");
 }
 
 /// Bug 1464. An owner vouches only for a chunk whose target the manager has just named.
