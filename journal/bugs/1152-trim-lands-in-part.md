@@ -24,7 +24,7 @@ The change leads the simulator's seeds elsewhere, and on top of commit ced36624 
 The third replica was full and log-only, so it could not be reset either, and writes waited, much as in [bug 705](705-diverged-replica-waits-for-the-third.md). The seed passes on later code, but nothing shows that this cause has gone.
 
 ## Cost
-A trim of n chunks takes 2n - 1 commits in turn, where it took n at once. It waits for all its chunks, and so does whatever overlaps it. On a full cluster it frees nothing while a stalled write that it does not cover is in its way in any of them.
+A trim of n chunks takes 2n - 1 commits in turn, where it took n at once. It waits for all its chunks, and so does whatever overlaps it. That led to bugs [1580](1580-trim-frees-nothing.md) and [1583](1583-trim-holds-up-healthy-chunks.md).
 There are two new commands and a new stored kind of intent. Level 1 keeps the old behaviour.
 
 ## Tests

@@ -4,7 +4,8 @@
 //! together (C4): a `Prepare` in each chunk but the last, a `Decide` in that one, and a `Resolve` in each of the
 //! others. If a write's `Prepare` or `Decide` is cancelled, the `Resolve` follows.
 //!
-//! Level 1 has no such commands for a trim, whose pieces then go their own ways too.
+//! Level 1 has no such commands for a trim, whose pieces then go their own ways too. So do those of a trim that is
+//! [split](Job::split) to make room.
 
 use std::mem::take;
 
@@ -171,6 +172,23 @@ impl Job {
                 return;
             }
         });
+    }
+
+    /// Whether it is a trim that could free space in one chunk now, but waits for its turn in another.
+    pub fn withholds_space(&self) -> bool {
+        self.kind == Kind::CrossChunkZero
+            && self.pieces.iter().any(|piece| piece.stage == Stage::Clear && space_for_trim(piece.range) == 0)
+    }
+
+    /// Lets the pieces of such a trim go their own ways. It is then atomic only within each chunk.
+    pub fn split(&mut self, sessions: &mut Sessions) {
+        self.kind = Kind::Zero;
+        for (chunk, piece) in self.chunks().zip(&mut self.pieces) {
+            if piece.stage == Stage::Clear {
+                piece.stage = Stage::Waiting;
+                sessions.recheck(chunk, self.id);
+            }
+        }
     }
 
     fn start_live(&mut self, chunk: usize, sessions: &mut Sessions) {
@@ -453,7 +471,7 @@ impl Job {
         matches!(self.kind, Kind::Zero | Kind::CrossChunkZero)
     }
 
-    fn has_two_phases(&self) -> bool {
+    pub fn has_two_phases(&self) -> bool {
         matches!(self.kind, Kind::CrossChunkWrite | Kind::CrossChunkZero)
     }
 

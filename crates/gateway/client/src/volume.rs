@@ -570,9 +570,37 @@ impl Volume {
                 self.covers.add(cover);
             }
         } else {
-            return;
+            return self.split_trims_behind(id);
         }
         self.jobs.get_mut(&id).expect("it was just seen").cancel(chunk, &mut self.sessions);
+    }
+
+    /// A stalled write that stays may need the very room that a trim behind it would make in other chunks (C11).
+    fn split_trims_behind(&mut self, stalled: RequestId) {
+        let later = self.jobs.range(stalled..);
+        let trims = later.filter(|&(&id, job)| job.withholds_space() && self.waits_for(id, stalled));
+        for id in trims.map(|(&id, _)| id).collect::<Vec<_>>() {
+            debug!("splitting a trim that waits for a stalled write");
+            self.jobs.get_mut(&id).expect("it was just listed").split(&mut self.sessions);
+        }
+    }
+
+    /// Whether a request may have to wait for an earlier one, also by way of changes that cross into other chunks.
+    fn waits_for(&self, id: RequestId, earlier: RequestId) -> bool {
+        let mut unvisited = BTreeSet::from([id]);
+        // The latest comes first, so each is visited once.
+        while let Some(id) = unvisited.pop_last() {
+            let claims = self.jobs[&id].chunks().map(|chunk| self.sessions.overlaps(chunk));
+            for (obstacle, _) in claims.filter(|it| it.holds(id)).flat_map(|it| it.obstacles(id)) {
+                if obstacle == earlier {
+                    return true;
+                }
+                if obstacle > earlier && self.jobs.get(&obstacle).is_some_and(|job| job.has_two_phases()) {
+                    unvisited.insert(obstacle);
+                }
+            }
+        }
+        false
     }
 
     /// Drops the abandoned writes and short trims that have yet to be issued. Each would otherwise stall, and be

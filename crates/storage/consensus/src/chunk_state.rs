@@ -121,7 +121,7 @@ impl ChunkState {
         None
     }
 
-    fn apply_op(&mut self, id: EntryId, op: Op, fingerprint: Fingerprint) -> Option<Effect> {
+    pub(crate) fn apply_op(&mut self, id: EntryId, op: Op, fingerprint: Fingerprint) -> Option<Effect> {
         let store = |entry, range| Effect::Store { entry, range, stamp: id.index };
         let zero = |range| Effect::Zero { range, stamp: id.index };
         let intent = |border, range, kind| Intent { border, range, entry: id, fingerprint, kind };

@@ -515,3 +515,52 @@ fn a_trim_across_a_border_needs_no_room_and_holds_up_only_what_it_overlaps() {
     use_up_headroom(&mut rig, |_| false);
     assert_eq!((rig.ending(covered), rig.ending(across)), (DONE, DONE));
 }
+
+/// Bug 1580. The trim ends inside the write, or a read keeps the write, or another write links the two.
+#[test]
+fn a_trim_behind_a_stalled_write_that_stays_makes_room_in_its_other_chunks() {
+    let linked = vec![write(2 * CHUNK, 1024, 2), write(2 * CHUNK - 512, 1024, 3)];
+    for (earlier, len) in [
+        (vec![write(CHUNK, 1024, 2)], CHUNK + 512),
+        (vec![write(CHUNK, 1024, 2), read(CHUNK, 512)], 3 * CHUNK),
+        (linked, 2 * CHUNK),
+    ] {
+        let mut rig = Rig::new(1, 3, None);
+        assert_eq!(rig.ask(write(0, 512, 1)), DONE);
+        fill(&mut rig, &[0, 1, 2], |_| false);
+        let ids: Vec<_> = earlier.into_iter().chain([trim(0, len)]).map(|it| rig.submit(it)).collect();
+        assert!(is_waiting(&mut rig, &ids));
+        assert!(rig.count(is_trim) > 0, "the trim frees nothing");
+        assert_eq!(rig.ask(read(0, 512)), data(512, 0));
+
+        fill(&mut rig, &[], |_| false);
+        ids.into_iter().for_each(|id| assert!(rig.ending(id).is_ok()));
+        assert_eq!(rig.ask(read(CHUNK, 512)), data(512, 0));
+        assert_eq!(rig.ask(read(len - 512, 512)), data(512, 0));
+    }
+}
+
+/// The owner dies while a trim from `start` waits for a stalled write in the next chunk.
+fn assert_trim_behind_a_stalled_write_is_atomic(start: u64) {
+    let mut rig = Rig::new(1, 2, None);
+    assert_eq!(rig.ask(write(CHUNK - 512, 1024, 7)), DONE);
+    fill(&mut rig, &[0, 1], |_| false);
+    let ids = [write(CHUNK, 1024, 2), trim(start, CHUNK + 512 - start)].map(|it| rig.submit(it));
+    assert!(is_waiting(&mut rig, &ids));
+    rig.take_over(2);
+    rig.old = None;
+    rig.until_ready();
+    assert!(rig.ask(read(CHUNK - 512, 512)) == rig.ask(read(CHUNK, 512)), "the trim has landed in part");
+}
+
+#[test]
+fn a_trim_that_would_make_no_room_is_not_split() {
+    assert_trim_behind_a_stalled_write_is_atomic(CHUNK - 512);
+}
+
+/// Bug 1581.
+#[test]
+#[should_panic(expected = "the trim has landed in part")]
+fn known_issue_a_trim_that_is_split_to_make_room_lands_in_part() {
+    assert_trim_behind_a_stalled_write_is_atomic(0);
+}

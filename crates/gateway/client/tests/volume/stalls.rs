@@ -213,3 +213,13 @@ fn the_number_of_timed_out_writes_is_bounded_however_many_chunks_stall() {
     rig.script.leaders.fill(Some(NODES[1]));
     rig.until(|rig| rig.owner.volume.is_idle());
 }
+
+/// Bug 1583.
+#[test]
+#[should_panic(expected = "the healthy chunk is held up")]
+fn known_issue_a_trim_that_has_timed_out_holds_up_its_healthy_chunks() {
+    let mut rig = Rig::new(1, 2, Some(millis(1000)));
+    rig.script.leaders[1] = None;
+    assert!(rig.ask(Request::Zero(Range::new(0, CHUNK + 512))).is_err());
+    assert!(rig.ask(read(0, 512)).is_ok(), "the healthy chunk is held up");
+}

@@ -7,28 +7,28 @@ use parvol_types::request::Op;
 use parvol_types::salvage::{Etag, Holdings, Patch};
 
 use super::Group;
-use crate::{Action, Effect, Entry};
+use crate::{Action, ChunkState, Effect, Entry};
 
 impl Group {
     /// Also gives what must be applied to the blocks, in order. A follower hears of a commit only after the owner, and
     /// applies nothing after a restart until it has a leader, so its last acknowledged writes are only there.
     pub fn holdings(&self) -> (Holdings, Vec<Patch>) {
         let (mut state, mut patches) = (self.chunk_state.clone(), Vec::new());
+        // A log-only replica's state is ahead of its blocks, so the entries between them are replayed on one that has
+        // yet to decide them.
+        let mut replayed = ChunkState { intent: None, decision: None, ..state.clone() };
         for entry in self.log.after(self.blocks_through()) {
             let index = entry.id.index;
-            let change = match entry.action {
-                Action::Command(_, Op::Write(range), _) if index <= self.log.applied.prefix() => {
-                    Some((range, Some(entry.id)))
-                }
-                Action::Command(_, Op::Zero(range), _) if index <= self.log.applied.prefix() => {
-                    Some((range, None))
-                }
-                _ if index <= self.log.applied.prefix() => None,
-                _ => match state.apply(entry) {
-                    Some(Effect::Store { entry, range, .. }) => Some((range, Some(entry))),
-                    Some(Effect::Zero { range, .. }) => Some((range, None)),
-                    _ => None,
-                },
+            let effect = match entry.action {
+                _ if index > self.log.applied.prefix() => state.apply(entry),
+                Action::Command(_, Op::Freeze(_), _) => None,
+                Action::Command(_, op, fingerprint) => replayed.apply_op(entry.id, op, fingerprint),
+                _ => None,
+            };
+            let change = match effect {
+                Some(Effect::Store { entry, range, .. }) => Some((range, Some(entry))),
+                Some(Effect::Zero { range, .. }) => Some((range, None)),
+                _ => None,
             };
             patches.extend(change.map(|(range, payload)| Patch { index, range, payload }));
         }

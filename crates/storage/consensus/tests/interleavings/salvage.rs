@@ -1,6 +1,8 @@
 //! Bug 405: the owner's commands alone do not say what a salvage will read from a replica.
 
-use parvol_types::Epoch;
+use parvol_types::limits::MIN_CHUNK_BYTES;
+use parvol_types::request::{CrossChunkId, Decision, Op};
+use parvol_types::{Epoch, Range, Seq};
 
 use crate::stage::{A, B, C, Stage};
 
@@ -30,4 +32,31 @@ fn a_replica_tells_of_a_hole_that_a_later_fence_hides() {
     let [whole, lacking] = [A, C].map(|who| stage.group(who).holdings().0);
     assert_eq!((whole.epoch, whole.commands), (lacking.epoch, lacking.commands));
     assert_eq!((whole.has_holes, lacking.has_holes), (false, true));
+}
+
+/// Bug 1582.
+#[test]
+fn a_log_only_replica_shows_the_trims_across_borders_that_followed_its_writes() {
+    let (first, last) = (Range::new(0, 512), Range::new(MIN_CHUNK_BYTES - 512, 512));
+    let border = |seq| CrossChunkId { epoch: Epoch::new(1), seq: Seq(seq) };
+    let ops = [
+        Op::Write(first),
+        Op::Write(last),
+        Op::DecideZero(border(1), first),
+        Op::PrepareZero(border(4), last, None),
+        Op::Resolve(border(4), Decision::Abort),
+        Op::PrepareZero(border(6), last, None),
+        Op::Resolve(border(6), Decision::Commit),
+    ];
+    let mut stage = Stage::new();
+    stage.stop(C);
+    for (seq, op) in (1..).zip(ops) {
+        stage.submit(A, seq, &[], op).unwrap();
+        stage.run();
+    }
+    stage.restart_log_only(A);
+    let (holdings, patches) = stage.group(A).holdings();
+    assert!(holdings.is_log_only);
+    let changes = Vec::from_iter(patches.iter().map(|patch| (patch.range, patch.payload.is_some())));
+    assert_eq!(changes, [(first, true), (last, true), (first, false), (last, false)]);
 }

@@ -195,6 +195,15 @@ impl Stage {
         self.restart(who);
     }
 
+    /// Restarts a replica with all its entries applied to its state, and none to its blocks.
+    pub fn restart_log_only(&mut self, who: usize) {
+        let Replica { group, disk: Disk { state, entries }, .. } = &mut self.replicas[who];
+        state.checkpoint.index = entries.keys().map(|id| id.index).max().expect("it has entries");
+        state.checkpoint.chunk_state = group.chunk_state().clone();
+        state.log_only_after = Some(Index(0));
+        self.restart(who);
+    }
+
     pub fn lose_power(&mut self, who: usize) {
         self.restore(who, self.replicas[who].disk.clone());
     }
