@@ -541,9 +541,6 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1074](bugs/1074-two-diverged-at-level-1.md): At level 1, two replicas that may have diverged wait for each other.
 - [1075](bugs/1075-diverged-at-level-1-waits.md): At level 1, a replica that may have diverged waits for the third voter.
 - [1076](bugs/1076-mend-loses-its-leader.md): A chunk waits if its leader dies in the middle of a mend.
-- [1074](bugs/1074-two-diverged-at-level-1.md): At level 1, two replicas that may have diverged wait for each other. **Open.**
-- [1075](bugs/1075-diverged-at-level-1-waits.md): At level 1, a replica that may have diverged waits for the third voter. **Open.**
-- [1076](bugs/1076-mend-loses-its-leader.md): A chunk waits if its leader dies in the middle of a mend. **Open.**
 - [1180](bugs/1180-long-writes-outrun-a-full-node.md): Long writes to several chunks outran what a full node could store.
 - [1240](bugs/1240-copies-after-an-empty-start.md): Copies of disks were admitted after their machines had started on empty ones.
 - [1241](bugs/1241-trust-after-a-recovery-revives-a-disk.md): After a recovery, `node trust` revived a disk that had been written off.

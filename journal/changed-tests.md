@@ -779,10 +779,6 @@ An independent review read the first three changes, and found them as strict. It
 |---|---|---|
 | The store's `layers.rs`, `model.rs` and `twin.rs` | A layer is now named by a slot, and a freeze or a deletion takes effect with the next Save. The tests make the new calls, and demand the same contents. | As strict about contents. The store is no longer asked to read a snapshot that it lacks. |
 | The golden bytes of a replica's state and of a chunk's copy, in version 4 | No release has written that version. They now end with the snapshots. Version 3's are unchanged. | Allowed, since no release has written them. |
-| The four in `unnoticed_restores.rs` | Three expected wrong answers. They are now in `roll_calls.rs`, and demand the right one and equal replicas, at more timings. | Stricter. |
-| `a_new_owner_takes_over_when_a_node_and_the_gateway_fail_together` | It allowed 2 s. It allows 6 s where the node has only just fallen silent, since a fence now waits for its leases. **That is looser.** | Looser. The old test was not wrong: the takeover has become slower, as the price of C8, and the documents say so. |
-| `a_replica_that_returns_with_abandoned_writes_does_not_unseat_the_leader` | That replica is now repaired, and was then handed the lead as the preferred one. The test prefers another, and also compares the replicas. | Stricter. |
-| `read_from_a_deposed_leader`, in the simulator | The takeover now outlasts the 2 s after which a paused leader notices, so its planted fault escaped. The leader's clock now stands still, and the old owner sleeps too. | As strict, since its planted fault must still be caught. |
 | `known_issue_an_owner_that_is_restored_with_the_leader_...` | It expected a stale read. It is now in `shared_machines.rs`, where the gateway names its machine. It must fail its read or write and stop, and its successor must read the forgotten write from equal replicas. | Stricter, but only for a gateway that knows its machine, as C8 says. |
 | `is_read_without_a`, in `restored_owners.rs` | Its write now waited for the cut-off voter, so pings passed, and the cases without one were no longer played. That voter now misses only the entry, and is cut off just afterwards. All six planted faults must still be caught. | As strict. Only the set-up changed, and it plays the intended cases again. |
 
