@@ -57,6 +57,18 @@ impl Group {
     ///
     /// Those blocks hold every answered write, since a leader answers only what it has applied.
     pub fn read(&mut self, epoch: Epoch, range: Range) -> Result<Round, RequestError> {
+        self.admit_read(epoch, range)?;
+        if self.chunk_state.is_blocked(range) { Err(RequestError::Busy) } else { self.start_round() }
+    }
+
+    /// The same for a request that fetches no blocks. It waits for no intent, since an owner finds its leader with
+    /// such requests, and only then can resolve the intent.
+    pub fn read_without_blocks(&mut self, epoch: Epoch, range: Range) -> Result<Round, RequestError> {
+        self.admit_read(epoch, range)?;
+        self.start_round()
+    }
+
+    fn admit_read(&mut self, epoch: Epoch, range: Range) -> Result<(), RequestError> {
         if !range.is_sectors_within(self.settings.chunk_bytes) {
             return Err(RequestError::Invalid);
         }
@@ -67,14 +79,7 @@ impl Group {
         if let Some(fenced) = self.fenced_read(epoch) {
             return Err(fenced);
         }
-        match &mut self.role {
-            Role::Leader(leader)
-                if epoch == self.chunk_state.epoch && !self.chunk_state.is_blocked(range) =>
-            {
-                Ok(leader.rounds.next())
-            }
-            _ => Err(RequestError::Busy),
-        }
+        if epoch == self.chunk_state.epoch { Ok(()) } else { Err(RequestError::Busy) }
     }
 
     /// Takes a reader's read, which has no epoch and waits for no intent. Also gives the intent whose payload the host

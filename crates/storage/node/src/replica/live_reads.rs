@@ -67,18 +67,25 @@ pub(super) fn start(
         }
         LiveQuery::Extents(range) => {
             let (round, ..) = group.read_live(range, None)?;
-            // An intent may have been committed, so it counts as written.
-            let answer = match group.chunk_state().intent.filter(|intent| intent.range.overlaps(range)) {
-                Some(intent) if intent.range.offset <= range.offset => {
-                    ResponseBody::Extents { written: vec![range], through: range.end() }
-                }
-                intent => {
-                    let range =
-                        intent.map_or(range, |it| Range::new(range.offset, it.range.offset - range.offset));
-                    extents_answer(range, context.store.extents(replica.chunk, range))?
-                }
-            };
-            Ok(((round, answer, None), None))
+            Ok(((round, extents(context, replica, group, range)?, None), None))
         }
     }
+}
+
+/// The written parts of a range. An intent may have been committed, so it counts as written.
+pub(super) fn extents(
+    context: &mut NodeContext,
+    replica: &ReplicaInfo,
+    group: &Group,
+    range: Range,
+) -> Result<ResponseBody, RequestError> {
+    Ok(match group.chunk_state().intent.filter(|intent| intent.range.overlaps(range)) {
+        Some(intent) if intent.range.offset <= range.offset => {
+            ResponseBody::Extents { written: vec![range], through: range.end() }
+        }
+        intent => {
+            let range = intent.map_or(range, |it| Range::new(range.offset, it.range.offset - range.offset));
+            extents_answer(range, context.store.extents(replica.chunk, range))?
+        }
+    })
 }

@@ -89,7 +89,7 @@ impl ClientReads {
         range: Range,
     ) -> Result<Round, RequestError> {
         self.may_wait_for_round(context, replica)?;
-        group.read(epoch, range)
+        group.read_without_blocks(epoch, range)
     }
 
     /// A reader has passed a stricter check before.
@@ -122,7 +122,7 @@ impl ClientReads {
         range: Range,
     ) -> Result<Started, RequestError> {
         let round = self.start_round(context, replica, group, epoch, range)?;
-        Ok((round, extents_answer(range, context.store.extents(replica.chunk, range))?, None))
+        Ok((round, live_reads::extents(context, replica, group, range)?, None))
     }
 
     pub fn start_live_query(
