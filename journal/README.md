@@ -683,3 +683,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1581](bugs/1581-split-trim-lands-in-part.md): A trim that is split to make room can land in part. **Open.**
 - [1582](bugs/1582-salvage-skips-a-trim.md): A salvage from a log-only replica skipped changes across chunk borders.
 - [1583](bugs/1583-trim-holds-up-healthy-chunks.md): A trim that reaches a chunk without a majority holds up its healthy chunks. **Open.**
+- [1523](bugs/1523-probe-waits-for-an-intent.md): A trim across borders never ended if a leader changed meanwhile.
