@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use parvol_client::Request;
 use parvol_sim::{Fault, Plan, Simulation, Violation};
-use parvol_types::{NodeId, VolumeId};
+use parvol_types::{NodeId, Range, VolumeId};
 
 use crate::common::{self, CHUNK, LONG, Outcome, PAGE, VOLUME, cut, write};
 use crate::start;
