@@ -554,6 +554,8 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1547](bugs/1547-restart-refused-after-a-new-manager.md): A service's restart is refused after a snapshot and a change of manager. **Open.**
 - [1548](bugs/1548-takeovers-reordered-by-a-new-manager.md): Of two takeovers that wait through a change of manager, the earlier can win. **Open.**
 - [1549](bugs/1549-no-room-for-a-name.md): No backup can be deleted from a file system that has no room for another name. **Open.**
+- [1600](bugs/1600-copies-between-two-recoveries.md): Copies of disks are admitted between two recoveries. **Open.**
+- [1601](bugs/1601-finished-fill-reports-a-takeover.md): A finished clone can fail if an attach overtakes its last call. **Open.**
 - [1242](bugs/1242-prune-counts-the-unread-twin.md): `backup prune` could delete the last backup that restores.
 - [1243](bugs/1243-reload-beside-an-old-manager.md): A mount could not reload while the active manager was 0.2.0.
 - [1244](bugs/1244-verify-advises-emptying-the-only-copy.md): `volume verify` advised emptying the only disk that had some writes.

@@ -89,3 +89,16 @@ fn a_new_manager_attaches_a_filled_volume_only_if_the_nodes_have_stored_its_end(
         assert_eq!(attach(&mut world, 2).err(), (!is_stored).then_some(Rejection::Unconfirmed));
     }
 }
+
+/// Bug 1601.
+#[test]
+#[should_panic(expected = "a finished fill is refused")]
+fn known_issue_the_end_of_a_fill_cannot_be_repeated_after_an_attach() {
+    let mut world = World::new(3);
+    begin(&mut world, 1, None).unwrap();
+    let (id, epoch) = (world.cluster.lookup("db").unwrap(), attach(&mut world, 1).unwrap());
+    end(&mut world, id, 1, epoch).unwrap();
+    world.settle();
+    attach(&mut world, 2).unwrap();
+    assert_eq!(end(&mut world, id, 1, epoch), Ok(()), "a finished fill is refused");
+}

@@ -192,3 +192,42 @@ fn what_a_peer_was_told_admits_no_copy_during_a_recovery_or_after_it() {
         assert!(accepts_copy(&mut world, 3));
     }
 }
+
+/// Only node 4, which holds nothing, has reported to the recovery.
+fn recovered_without_the_volume() -> World {
+    let mut world = without_any_node();
+    world.add(4, world::location(4, None), 1 << 40);
+    world.settle();
+    let (beat, mut survey) = (world.heartbeat(NodeId(4)), Survey::default());
+    survey.insert(beat.location.clone(), inventory_of(&world, &beat));
+    world.recover(&survey);
+    world
+}
+
+/// Bug 1600.
+#[test]
+#[should_panic(expected = "two copies were accepted")]
+fn known_issue_copies_with_an_unknown_volume_are_admitted_after_their_originals() {
+    let mut world = recovered_without_the_volume();
+    for id in 1..=3 {
+        let original = world.heartbeat(NodeId(id));
+        assert!(accepts(&mut world, &original));
+    }
+    world.pass(A_WHILE);
+    assert!(!(accepts_copy(&mut world, 1) && accepts_copy(&mut world, 2)), "two copies were accepted");
+}
+
+/// Bug 1600.
+#[test]
+#[should_panic(expected = "two copies were accepted")]
+fn known_issue_copies_with_an_unknown_volume_are_admitted_after_empty_disks() {
+    let mut world = recovered_without_the_volume();
+    for id in 1..=3 {
+        let mut empty = heartbeat_of_copy(&world, id);
+        (empty.report.disk.0, empty.report.trust) = (900 + u64::from(id), TrustId(998));
+        (empty.incarnation, empty.report.replicas) = (Incarnation(998), Vec::new());
+        assert!(accepts(&mut world, &empty) && accepts(&mut world, &empty));
+    }
+    world.pass(A_WHILE);
+    assert!(!(accepts_copy(&mut world, 1) && accepts_copy(&mut world, 2)), "two copies were accepted");
+}
