@@ -124,6 +124,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [review-of-proofs.md](review-of-proofs.md): an independent review of those proofs, and of changed tests.
 - [second-review-of-tests.md](second-review-of-tests.md): a second independent review of changed tests, and which of them were made strict again.
 - [checks-with-stricter-limits.md](checks-with-stricter-limits.md): what the fault runner and the audit found once they failed on waits of seconds.
+- [checks-with-standby-room.md](checks-with-standby-room.md): the scripts of the bugs of 0.2.0, wider rounds of faults, and what standby room cost.
 - [changed-tests.md](changed-tests.md): each test that was changed after it failed, and whether rightly.
 - [audit.md](audit.md): every promise checked from outside, on one machine and on six.
 
@@ -655,7 +656,6 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1309](bugs/1309-tcp-fence-by-address.md): Over TCP, a replaced NBD client can still win, and a lone one can be locked out.
 - [1480](bugs/1480-growth-confirmed-a-report-late.md): A growth was confirmed one report late.
 - [1481](bugs/1481-restored-gateway-waits-in-a-seed.md): In the simulator, a gateway that was resumed from a snapshot of its memory can leave a write unanswered. **Open.**
-- [1310](bugs/1310-log-only-replica-is-mended.md): A log-only replica can begin a mend that never ends. **Open.**
 - [1310](bugs/1310-log-only-replica-is-mended.md): A log-only replica can begin a mend that never ends.
 - [1311](bugs/1311-format-skipped-the-lease.md): `mount --format` did not wait for the old host's lease.
 - [1520](bugs/1520-xfs-refuses-its-own-uuid.md): A takeover of XFS on the same host failed after it had stopped the database.
