@@ -177,14 +177,14 @@ fn the_operator_is_needed_if_the_newcomer_is_lost_too() -> Outcome {
 #[test]
 fn a_trim_across_borders_ends_although_a_leader_changes() -> Outcome {
     for step in 0..60 {
-        let plan = Plan { volumes: vec![4], ..Plan::plain(step) };
+        let plan = Plan { nodes: 3, volumes: vec![4], ..Plan::plain(step) };
         let chunk_bytes = plan.workload.chunk_bytes;
-        let (mut cluster, nodes) = start(plan)?;
+        let mut cluster = Simulation::start(plan)?;
         (0..4).try_for_each(|chunk| write(&mut cluster, Range::new(chunk * chunk_bytes, PAGE.len)))?;
         let range = Range::new(chunk_bytes - 8192, 2 * chunk_bytes + 16384);
         cluster.submit(VOLUME, Request::Zero(range))?;
         cluster.run_for(Duration::from_micros(step * 50))?;
-        cluster.inflict(Fault::Kill, nodes[step as usize % 3]);
+        cluster.inflict(Fault::Kill, NodeId(step as u32 % 3 + 1));
         cluster.demand_answers()?;
     }
     Ok(())
