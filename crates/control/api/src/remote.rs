@@ -459,6 +459,9 @@ impl Managers {
 
     /// Answers [`HeartbeatReply::SendInventory`].
     pub fn send_inventory(&self, location: &Location, inventory: &Inventory) -> Result<(), CallError> {
+        // Only heartbeats are compared by their spans, and a manager of 0.2.0 cannot read one.
+        let mut inventory = inventory.clone();
+        inventory.report.store.journal = None;
         self.post_packed("inventories", &(location, inventory))
     }
 
