@@ -1,15 +1,19 @@
 //! The directory on which a volume is mounted.
 
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{fs, io, thread};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Error, Result, bail, ensure};
 
 use crate::table;
 use crate::tool::{RMDIR, run};
 
 /// How many of a directory's files a refusal names.
 const NAMED_FILES: usize = 3;
+/// How long the removal waits at a cgroup's limit of tasks, which an evictor's threads can reach for a moment.
+const TASK_WAIT: Duration = Duration::from_secs(10);
+const POLL: Duration = Duration::from_millis(50);
 
 /// An empty directory with nothing mounted on it. If it had to be made, it is removed again.
 pub struct MountPoint {
@@ -56,18 +60,26 @@ impl MountPoint {
     }
 
     /// That also unmounts the copies of the mount that new mount namespaces took with them, used or not.
-    pub(crate) fn remove(&self) {
+    pub(crate) fn remove(&self) -> Result<()> {
         if self.made {
             // The last unmount waits for the device's I/O, so it must not happen in this process.
-            RMDIR.command().and_then(|mut rmdir| run(rmdir.arg(&self.path))).ok();
+            run(RMDIR.command()?.arg(&self.path))?;
         }
+        Ok(())
     }
 }
 
 impl Drop for MountPoint {
     fn drop(&mut self) {
-        self.remove();
+        let deadline = Instant::now() + TASK_WAIT;
+        while self.remove().is_err_and(is_limit_of_tasks) && Instant::now() < deadline {
+            thread::sleep(POLL);
+        }
     }
+}
+
+fn is_limit_of_tasks(error: Error) -> bool {
+    error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::WouldBlock)
 }
 
 fn ensure_unmounted(path: &Path) -> Result<()> {

@@ -120,7 +120,7 @@ impl Supervisor<'_> {
         }
         // Without the privileges, the users would not be seen.
         if !self.device.is_unused() && check_privileges().is_ok() && !self.mount.has_users() {
-            self.point.remove();
+            self.point.remove().ok();
         }
         self.device.is_unused()
     }

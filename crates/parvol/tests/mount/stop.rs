@@ -1,6 +1,7 @@
 //! A stop finds the mount and its users wherever they are.
 
 use std::fs::{self, File};
+use std::path::PathBuf;
 
 use crate::harness::{Cluster, PARVOL, Process, Signal, as_root, succeed, wait_until};
 use crate::loss::{WRITE, assert_killed, python, user};
@@ -76,16 +77,38 @@ pub fn own_group() -> (String, String) {
     }
 }
 
+/// Moves the mount's process to a new control group. Gives a shell in which `$0` is that group, and `$1` the test's.
+fn new_group(mount: &Mount) -> impl Fn(&str) + use<> {
+    let ((own, parent), pid_file) = (own_group(), mount.pid_file.clone());
+    let group = format!("{parent}/parvol-{:08x}", rand::random::<u32>());
+    let shell = move |script: &str| {
+        succeed(as_root("sh").args(["-ec", script, &group, &own]).arg(&pid_file));
+    };
+    shell(r#"mkdir $0; cat "$2" >$0/cgroup.procs"#);
+    shell
+}
+
+/// The mount goes on once the file is removed.
+fn stop_until_it_frees_its_device(cluster: &Cluster) -> (Mount, PathBuf) {
+    let (mount, waiting) = Mount::begin_until("losetup", cluster, "--format");
+    wait_until("it attaches its device", || waiting.exists());
+    wait_until("it has mounted", || {
+        fs::remove_file(&waiting).ok();
+        mount.process.log().contains("is mounted at")
+    });
+    mount.signal("TERM");
+    wait_until("it frees its device", || waiting.exists());
+    (mount, waiting)
+}
+
 /// Bug 779.
 #[test]
 fn a_stop_at_the_limit_of_tasks_loses_nothing() {
     let (cluster, data) = (cluster(), noise());
     let mut mount = Mount::start(&cluster, "--format");
     fs::write(mount.point.join("unsynced"), &data).unwrap();
-    let (own, parent) = own_group();
-    let group = format!("{parent}/parvol-{:08x}", rand::random::<u32>());
-    let shell = |script| succeed(as_root("sh").args(["-ec", script, &group, &own]).arg(&mount.pid_file));
-    shell(r#"mkdir $0; cat "$2" >$0/cgroup.procs; echo 1 >$0/pids.max"#);
+    let shell = new_group(&mount);
+    shell("echo 1 >$0/pids.max");
     mount.signal("TERM");
     wait_until("it has tried to stop", || {
         !mount.process.is_running() || mount.process.log().contains("is busy")
@@ -99,14 +122,7 @@ fn a_stop_at_the_limit_of_tasks_loses_nothing() {
 #[test]
 fn a_stop_releases_the_volume_although_its_gateway_is_not_ready() {
     let cluster = cluster();
-    let (mut mount, waiting) = Mount::begin_until("losetup", &cluster, "--format");
-    wait_until("it attaches its device", || waiting.exists());
-    wait_until("it has mounted", || {
-        fs::remove_file(&waiting).ok();
-        mount.process.log().contains("is mounted at")
-    });
-    mount.signal("TERM");
-    wait_until("it frees its device", || waiting.exists());
+    let (mut mount, waiting) = stop_until_it_frees_its_device(&cluster);
     let field = |name: &str| cluster.json("volume show db")[name].clone();
     let first = field("epoch");
     for node in ["node-1", "node-2"] {
@@ -126,15 +142,26 @@ fn a_takeover_near_the_limit_of_tasks_kills_the_writers() {
     let mut mount = Mount::start(&cluster, "--format");
     mount.save("data", b"").unwrap();
     let mut writer = user(&cluster, python(), &mount.point, WRITE);
-    let (own, parent) = own_group();
-    let group = format!("{parent}/parvol-{:08x}", rand::random::<u32>());
-    let pid_file = mount.pid_file.clone();
-    let shell = |script| succeed(as_root("sh").args(["-ec", script, &group, &own]).arg(&pid_file));
-    shell(r#"mkdir $0; cat "$2" >$0/cgroup.procs; echo $(($(cat $0/pids.current) + 2)) >$0/pids.max"#);
+    let shell = new_group(&mount);
+    shell("echo $(($(cat $0/pids.current) + 2)) >$0/pids.max");
     let _successor = cluster.attach("db", "--force");
     assert_killed(&mut writer);
     shell("echo max >$0/pids.max");
     mount.ends(false, "was fenced");
+    shell("until rmdir $0; do sleep 0.1; done");
+}
+
+/// Bug 1800. The limit begins after the unmount, and lasts until it has refused three tasks.
+#[test]
+fn a_mount_point_is_removed_once_there_is_room_for_a_task() {
+    let cluster = cluster();
+    let (mut mount, waiting) = stop_until_it_frees_its_device(&cluster);
+    let shell = new_group(&mount);
+    shell("echo 1 >$0/pids.max");
+    fs::remove_file(&waiting).unwrap();
+    shell("while grep -q . $0/cgroup.procs && grep -qx 'max [012]' $0/pids.events; do sleep 0.1; done");
+    shell("echo max >$0/pids.max");
+    mount.ends(true, "");
     shell("until rmdir $0; do sleep 0.1; done");
 }
 
