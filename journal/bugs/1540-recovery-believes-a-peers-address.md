@@ -11,7 +11,7 @@ Reading for the same mistake gave two more ways in: a copy that starts only afte
 ## Fix
 The disk itself says where it was admitted (`cluster/registrations.rs`). It has always stored its own address with each node spec, and a copy that waits gets none. Its inventory now lists that among the peers, which needs no new message.
 A recovery keeps an admission only at that address, and only if no peer has since been told another. Any other node is admitted only after its inventory, and by the rule for a move if that names another address.
-A moved disk that holds a volume which the recovery did not find waits for `node trust`, but only if no disk has been admitted for its node since the recovery. A later one does not: see [bug 1600](1600-copies-between-two-recoveries.md).
+A moved disk that holds a volume which the recovery did not find waits for `node trust`. At first that held only for a node's first disk since the recovery: see [bug 1600](1600-copies-between-two-recoveries.md).
 
 Doubting a node whenever any peer knows another address was rejected. One peer that had been down for long would then have stopped nodes that had moved in good order.
 

@@ -1,7 +1,5 @@
 # 1600. Copies of disks are admitted between two recoveries
 
-**This bug is open.**
-
 ## How it showed
 An independent test of [bug 1540](1540-recovery-believes-a-peers-address.md)'s fix found it. A recovery misses a volume. Some disk is then admitted for each of its three nodes: the original, or an empty spare.
 Copies of the disks start elsewhere, while the originals and their gateway are cut off. Another volume is made, and the recovery that `status` asks for is run.
@@ -10,12 +8,15 @@ The copies served without a trust, a takeover read old data, and both owners had
 Without the other volume, copies that follow their originals are still admitted, but the second recovery stops them.
 
 ## Cause
-Only a node's first disk after a recovery waits for its inventory, since `awaits_registration` in `cluster/registrations.rs` needs a record without a trust id. A later one is recorded at its first heartbeat.
-The rule for moves then knows of no chunk on that node, nor that the disk holds an unknown volume. The copy stores its new address, and the other volume tells that to its peers. So the second recovery sees no move.
+Only a node's first disk after a recovery waited for its inventory. A later one was recorded at its first heartbeat.
+The rule for moves then knew of no chunk on that node, nor that the disk held an unknown volume. The copy stored its new address, and the other volume told that to its peers. So the second recovery saw no move.
 
-## What a fix needs
-Every start of a disk that is not the recorded one must wait for its inventory, if its version precedes the recovery.
-A copy that was made after the recovery is asked for none, so a complete report must show whether it holds an unknown volume.
+## Fix
+Metadata that has been rebuilt admits no new start of a used disk before its inventory (`awaits_registration` in `cluster/registrations.rs`). Asking only disks from before the recovery would have missed a copy that is made after it.
+The manager keeps what several processes of one node have said. With room for one, a waiting copy and its original would have displaced each other's.
+
+## Cost
+In a cluster that has ever been recovered, a node that starts with a new trust id sends one inventory, and is heard one heartbeat later.
 
 ## Tests
-`known_issue_copies_with_an_unknown_volume_are_admitted_after_their_originals` and `known_issue_copies_with_an_unknown_volume_are_admitted_after_empty_disks` in `manager/tests/repair/unproved_moves.rs`. They go as far as the admission.
+`a_copy_with_an_unknown_volume_waits_whichever_disk_was_admitted_before_it` and `a_waiting_copy_does_not_make_the_original_repeat_its_inventory` in `manager/tests/repair/unproved_moves.rs`. They go as far as the admission.

@@ -40,12 +40,15 @@ impl Cluster {
     pub fn hear_inventory(&mut self, now: Time, inventory: &Inventory) {
         let report = &inventory.report;
         if self.check_metadata(now).is_ok() && self.nodes.contains_key(&report.node) {
-            self.staleness.compared.insert(report.node, (report.disk, report.version));
-            self.nodes[&report.node].registration = Some(Registration {
+            if self.timelines.precedes_recovery(report.version) {
+                self.staleness.compared.insert(report.node, (report.disk, report.version));
+            }
+            let registration = Registration {
                 trust: report.trust,
                 address: stored_address(inventory, report.node),
                 holds_unknown_volume: report.replicas.iter().any(|it| self.is_unknown(it.chunk.volume)),
-            });
+            };
+            self.nodes[&report.node].note_registration(registration);
         }
     }
 
@@ -53,8 +56,8 @@ impl Cluster {
     pub(super) fn awaits_inventory(&self, report: &NodeReport) -> bool {
         self.staleness.outdated.is_none()
             && self.timelines.precedes_recovery(report.version)
-            && (self.staleness.compared.get(&report.node) != Some(&(report.disk, report.version))
-                || self.nodes.get(&report.node).is_some_and(|node| node.awaits_registration(report)))
+            && self.staleness.compared.get(&report.node) != Some(&(report.disk, report.version))
+            || self.awaits_registration(report)
     }
 
     /// Whether a recovery that heard this node would find something that the metadata lacks.

@@ -56,8 +56,8 @@ pub(super) struct Node {
     pub claims: Claims,
     /// When a process last reported under its id from a disk of another cluster.
     pub foreign_at: Option<Time>,
-    /// From its last inventory.
-    pub registration: Option<Registration>,
+    /// From its last inventories, the latest first.
+    pub registrations: Vec<Registration>,
     pub waiting_move: Option<WaitingMove>,
     /// Of each disk that its record names.
     pub positions: BTreeMap<DiskId, LastPosition>,
@@ -159,7 +159,7 @@ impl Node {
             waiting_move: None,
             positions: BTreeMap::new(),
             misfits,
-            registration: None,
+            registrations: Vec::new(),
         }
     }
 
@@ -265,9 +265,7 @@ impl Cluster {
             }
             return Ok(self.enrol(id, record));
         };
-        if self.refusal(now, beat).is_some()
-            || self.awaits_inventory(report) && node.awaits_registration(report)
-        {
+        if self.refusal(now, beat).is_some() || self.awaits_registration(report) {
             return Ok(Vec::new());
         }
         let old = &node.record;

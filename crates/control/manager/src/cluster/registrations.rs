@@ -9,8 +9,11 @@ use parvol_api::Heartbeat;
 use parvol_types::control::{Inventory, NodeReport};
 use parvol_types::{NodeId, TrustId};
 
+use super::Cluster;
 use super::nodes::Node;
-use super::recovery::NO_TRUST;
+
+/// A disk and its copies may ask at the same time.
+const REGISTRATIONS_PER_NODE: usize = 8;
 
 /// What the inventory of one run of a node has shown.
 #[derive(Clone, Copy, Debug)]
@@ -27,14 +30,35 @@ pub(super) fn stored_address(inventory: &Inventory, node: NodeId) -> Option<Sock
 }
 
 impl Node {
-    /// Whether no disk has been admitted since the recovery, and this one has yet to say where it was.
-    pub(super) fn awaits_registration(&self, report: &NodeReport) -> bool {
-        self.record.trust == NO_TRUST && self.registration.is_none_or(|it| it.trust != report.trust)
+    pub(super) fn note_registration(&mut self, registration: Registration) {
+        self.registrations.retain(|it| it.trust != registration.trust);
+        self.registrations.truncate(REGISTRATIONS_PER_NODE - 1);
+        self.registrations.insert(0, registration);
     }
 
     /// The sender's registration, if that is of another address than its present one.
-    pub(super) fn registration_elsewhere(&self, beat: &Heartbeat) -> Option<Registration> {
-        let own = self.registration.filter(|it| it.trust == beat.report.trust);
+    pub(super) fn registration_elsewhere(&self, beat: &Heartbeat) -> Option<&Registration> {
+        let own = self.registration(&beat.report);
         own.filter(|it| it.address.is_some_and(|address| address != beat.location.address))
+    }
+
+    fn registration(&self, report: &NodeReport) -> Option<&Registration> {
+        self.registrations.iter().find(|it| it.trust == report.trust)
+    }
+}
+
+impl Cluster {
+    /// Whether this start of a used disk is not the admitted one, and has yet to say where it was.
+    ///
+    /// That holds however long ago the recovery was, since a volume that it missed stays on the disk and its copies.
+    pub(super) fn awaits_registration(&self, report: &NodeReport) -> bool {
+        let is_unregistered = |node: &Node| {
+            (node.record.disk, node.record.trust) != (report.disk, report.trust)
+                && node.registration(report).is_none()
+        };
+        self.timelines.recovered_at().is_some()
+            && self.staleness.outdated.is_none()
+            && report.version.revision > 0
+            && self.nodes.get(&report.node).is_some_and(is_unregistered)
     }
 }

@@ -206,28 +206,38 @@ fn recovered_without_the_volume() -> World {
 
 /// Bug 1600.
 #[test]
-#[should_panic(expected = "two copies were accepted")]
-fn known_issue_copies_with_an_unknown_volume_are_admitted_after_their_originals() {
-    let mut world = recovered_without_the_volume();
-    for id in 1..=3 {
-        let original = world.heartbeat(NodeId(id));
-        assert!(accepts(&mut world, &original));
+fn a_copy_with_an_unknown_volume_waits_whichever_disk_was_admitted_before_it() {
+    for (original_ran, spare_ran) in [(true, false), (false, true), (true, true)] {
+        let mut world = recovered_without_the_volume();
+        let mut copy = heartbeat_of_copy(&world, 1);
+        let mut versions = vec![copy.report.version];
+        if original_ran {
+            let original = world.heartbeat(NodeId(1));
+            assert!(accepts(&mut world, &original));
+            versions.push(world.cluster.version());
+        }
+        if spare_ran {
+            let mut empty = copy.clone();
+            (empty.report.disk.0, empty.report.trust) = (901, TrustId(998));
+            (empty.incarnation, empty.report.replicas) = (Incarnation(998), Vec::new());
+            assert!(accepts(&mut world, &empty) && accepts(&mut world, &empty));
+        }
+        for version in versions {
+            (copy.report.version, copy.report.trust.0) = (version, copy.report.trust.0 + 1);
+            assert!(!accepts(&mut world, &copy), "a copy was accepted ({original_ran}, {spare_ran})");
+        }
+        world.decide(|cluster, now| cluster.trust(now, NodeId(1))).unwrap();
+        assert!(accepts(&mut world, &copy));
     }
-    world.pass(A_WHILE);
-    assert!(!(accepts_copy(&mut world, 1) && accepts_copy(&mut world, 2)), "two copies were accepted");
 }
 
-/// Bug 1600.
 #[test]
-#[should_panic(expected = "two copies were accepted")]
-fn known_issue_copies_with_an_unknown_volume_are_admitted_after_empty_disks() {
+fn a_waiting_copy_does_not_make_the_original_repeat_its_inventory() {
     let mut world = recovered_without_the_volume();
-    for id in 1..=3 {
-        let mut empty = heartbeat_of_copy(&world, id);
-        (empty.report.disk.0, empty.report.trust) = (900 + u64::from(id), TrustId(998));
-        (empty.incarnation, empty.report.replicas) = (Incarnation(998), Vec::new());
-        assert!(accepts(&mut world, &empty) && accepts(&mut world, &empty));
+    let (original, copy) = (world.heartbeat(NodeId(1)), heartbeat_of_copy(&world, 1));
+    assert_eq!(ask(&mut world, &original), HeartbeatReply::SendInventory);
+    for beat in [&original, &copy] {
+        world.cluster.hear_inventory(world.now, &inventory_of(&world, beat));
     }
-    world.pass(A_WHILE);
-    assert!(!(accepts_copy(&mut world, 1) && accepts_copy(&mut world, 2)), "two copies were accepted");
+    assert!(matches!(ask(&mut world, &original), HeartbeatReply::Current(_)));
 }
