@@ -21,7 +21,7 @@ use crate::size::Size;
 
 /// How often the comparison asks whether replicas have moved.
 const REFRESH: Duration = Duration::from_millis(250);
-/// How often it asks for a layout that agrees with the voters.
+/// How often it asks for a layout that agrees with the voters, or whether a snapshot is ready.
 const ATTEMPTS: usize = 40;
 
 impl Admin {
@@ -42,9 +42,8 @@ impl Admin {
             equal_bytes += verifier.progress().equal_bytes;
         };
         add(None, verifier);
-        for snapshot in
-            self.managers.snapshots(Some(name))?.iter().filter(|it| it.state == SnapshotState::Ready)
-        {
+        let (ready, creating) = await_snapshots(|| self.managers.snapshots(Some(name)), REFRESH)?;
+        for snapshot in &ready {
             let verifier = compare(&self.managers, volume, Some(snapshot))?;
             verifier
                 .filter(|_| exists(&self.managers, snapshot))
@@ -58,25 +57,51 @@ impl Admin {
                 snapshot.iter().for_each(|snapshot| detail["snapshot"] = json!(snapshot));
                 detail
             })
+            .chain(creating.iter().map(|it| json!({ "kind": "creating", "snapshot": it.name })))
             .collect();
         let sentence = |(snapshot, finding): &(Option<String>, Finding)| {
             snapshot.as_ref().map_or(String::new(), |it| format!("In {name}@{it}: ")) + &describe(finding)
         };
-        let verdict = json!({ "name": name, "ok": findings.is_empty(), "equal_bytes": equal_bytes, "findings": details });
-        report(self.json, &verdict, |_| match findings[..] {
+        let skipped = |it: &SnapshotView| format!("{name}@{} is not ready, so it was not compared.", it.name);
+        let verdict = json!({ "name": name, "ok": details.is_empty(), "equal_bytes": equal_bytes, "findings": details });
+        report(self.json, &verdict, |_| match details[..] {
             [] => format!("The replicas of {name} are equal: {} compared.", Size(equal_bytes).roughly()),
-            _ => findings.iter().map(sentence).collect::<Vec<_>>().join("\n"),
+            _ => findings
+                .iter()
+                .map(sentence)
+                .chain(creating.iter().map(skipped))
+                .collect::<Vec<_>>()
+                .join("\n"),
         })?;
         if findings.iter().any(differs) {
             bail!(
                 "the replicas of {name} differ; {}",
                 remedy(self.managers.status().ok().as_ref().map(|it| &it.problems[..]))
             );
-        } else if !findings.is_empty() {
+        } else if !details.is_empty() {
             bail!("not every replica of {name} could be compared; try again when `parvol status` says ok");
         }
         Ok(())
     }
+}
+
+/// Gives the snapshots that are ready, and those that are still being created after some time. Later ones are left out.
+///
+/// A new manager lists even an old snapshot as being created, until it knows that the nodes have stored its record.
+fn await_snapshots(
+    mut list: impl FnMut() -> Result<Vec<SnapshotView>, CallError>,
+    pause: Duration,
+) -> Result<(Vec<SnapshotView>, Vec<SnapshotView>), CallError> {
+    let mut listed = list()?;
+    for _ in 0..ATTEMPTS {
+        if listed.iter().all(|it| it.state != SnapshotState::Creating) {
+            break;
+        }
+        thread::sleep(pause);
+        listed = list()?.into_iter().filter(|new| listed.iter().any(|old| old.id == new.id)).collect();
+    }
+    listed.retain(|it| it.state != SnapshotState::Deleting);
+    Ok(listed.into_iter().partition(|it| it.state == SnapshotState::Ready))
 }
 
 /// Emptying a disk is safe only if the status is known and has no `problems`. The replica that differs may keep writes
@@ -195,6 +220,36 @@ fn detail(finding: &Finding) -> Value {
 
 #[cfg(test)]
 mod tests {
+    use parvol_api::SnapshotState::{Creating, Deleting, Ready};
+    use parvol_types::SnapshotId;
+
+    use super::*;
+
+    /// Bug 1760.
+    #[test]
+    fn a_snapshot_that_is_listed_as_creating_is_awaited_or_reported() {
+        let view = |(id, &state): (u64, _)| SnapshotView {
+            volume: "db".into(),
+            volume_id: VolumeId(1),
+            name: id.to_string(),
+            id: SnapshotId(id),
+            state,
+            created: 0,
+            size: 0,
+            used_bytes: Default::default(),
+        };
+        for (later, expected) in [
+            (&[Ready, Ready, Creating][..], (2, 0)),
+            (&[Ready, Creating], (1, 1)),
+            (&[Ready, Deleting], (1, 0)),
+        ] {
+            let mut first = Some(&[Ready, Creating][..]);
+            let list = || Ok((1..).zip(first.take().unwrap_or(later)).map(view).collect());
+            let (ready, creating) = await_snapshots(list, Duration::ZERO).unwrap();
+            assert_eq!((ready.len(), creating.len()), expected, "{later:?}");
+        }
+    }
+
     /// Bug 1244.
     #[test]
     fn emptying_a_disk_is_advised_only_if_the_status_has_no_problem() {
