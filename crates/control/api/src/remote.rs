@@ -1,5 +1,6 @@
 //! Calling the managers, from an ordinary thread. It needs no runtime, so an idle node stays small.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread;
@@ -7,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use parvol_tls::{Credential, Grant};
 use parvol_types::access::CredentialId;
-use parvol_types::control::Inventory;
+use parvol_types::control::{Inventory, NodeReport};
 use parvol_types::limits::{MAX_CONTROL_BYTES, MAX_MESSAGE_BYTES};
 use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::text::printable;
@@ -449,20 +450,18 @@ impl Managers {
 
     /// Reports as a node.
     pub fn heartbeat(&self, beat: &Heartbeat) -> Result<HeartbeatReply, CallError> {
-        let mut heard = self.post_packed("heartbeats", beat)?;
+        let send = |path: &str| self.post_report(path, beat, |it| &mut it.report);
+        let mut heard = send("heartbeats")?;
         for _ in 1..RACES {
             let HeartbeatReply::Repeat(revision) = heard else { return Ok(heard) };
-            heard = self.post_packed(&format!("heartbeats?revision={revision}"), beat)?;
+            heard = send(&format!("heartbeats?revision={revision}"))?;
         }
         Err(CallError::Changed(Rejection::NodeChanged(beat.report.node).to_string()))
     }
 
     /// Answers [`HeartbeatReply::SendInventory`].
     pub fn send_inventory(&self, location: &Location, inventory: &Inventory) -> Result<(), CallError> {
-        // Only heartbeats are compared by their spans, and a manager of 0.2.0 cannot read one.
-        let mut inventory = inventory.clone();
-        inventory.report.store.journal = None;
-        self.post_packed("inventories", &(location, inventory))
+        self.post_report("inventories", &(location, Cow::Borrowed(inventory)), |it| &mut it.1.to_mut().report)
     }
 
     /// Waits a while for orders other than those `seen`. The default tag gets some at once.
@@ -509,8 +508,31 @@ impl Managers {
     }
 
     fn post_packed<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, CallError> {
+        unpack(&body_of(self.exchange_packed(path, body)?)?)
+    }
+
+    /// Posts a body that has a node's report in it. A manager of level 1 cannot read a journal's span, so it is sent the
+    /// report again without. It must still learn from the report that the cluster has been upgraded.
+    fn post_report<Body: Clone + Serialize, T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &Body,
+        report: impl Fn(&mut Body) -> &mut NodeReport,
+    ) -> Result<T, CallError> {
+        let response = self.exchange_packed(path, body)?;
+        if response.status() == StatusCode::BAD_REQUEST
+            && program_of(response.headers()).is_some_and(|it| it.levels.newest < Level::SECOND)
+            && let mut older = body.clone()
+            && report(&mut older).store.journal.take().is_some()
+        {
+            return self.post_packed(path, &older);
+        }
+        unpack(&body_of(response)?)
+    }
+
+    fn exchange_packed(&self, path: &str, body: &impl Serialize) -> Result<Response<Vec<u8>>, CallError> {
         let body = postcard::to_stdvec(body).expect("requests serialise");
-        unpack(&self.call(&Method::POST, path, Some(("application/octet-stream", &body)))?)
+        self.exchange(&Method::POST, &format!("/v1/{path}"), Some(("application/octet-stream", &body)))
     }
 
     fn post_batch<T: DeserializeOwned>(
@@ -536,14 +558,7 @@ impl Managers {
     }
 
     fn call(&self, method: &Method, path: &str, body: Option<(&str, &[u8])>) -> Result<Vec<u8>, CallError> {
-        let response = self.exchange(method, &format!("/v1/{path}"), body)?;
-        match response.status() {
-            StatusCode::OK => Ok(response.into_body()),
-            StatusCode::NOT_FOUND => Err(CallError::NotFound(reason(&response))),
-            StatusCode::TOO_EARLY => Err(CallError::TooEarly(reason(&response))),
-            StatusCode::PRECONDITION_FAILED => Err(CallError::Changed(reason(&response))),
-            _ => Err(CallError::Rejected(reason(&response))),
-        }
+        body_of(self.exchange(method, &format!("/v1/{path}"), body)?)
     }
 
     fn exchange(
@@ -660,8 +675,22 @@ impl Managers {
     }
 }
 
+fn body_of(response: Response<Vec<u8>>) -> Result<Vec<u8>, CallError> {
+    match response.status() {
+        StatusCode::OK => Ok(response.into_body()),
+        StatusCode::NOT_FOUND => Err(CallError::NotFound(reason(&response))),
+        StatusCode::TOO_EARLY => Err(CallError::TooEarly(reason(&response))),
+        StatusCode::PRECONDITION_FAILED => Err(CallError::Changed(reason(&response))),
+        _ => Err(CallError::Rejected(reason(&response))),
+    }
+}
+
+fn program_of(headers: &HeaderMap) -> Option<Program> {
+    headers.get(version_header::NAME).and_then(version_header::parse)
+}
+
 fn check_version(headers: &HeaderMap) -> Result<(), Option<Program>> {
-    match headers.get(version_header::NAME).and_then(version_header::parse) {
+    match program_of(headers) {
         Some(program) if program.levels.overlaps(Levels::OWN) => Ok(()),
         other => Err(other),
     }

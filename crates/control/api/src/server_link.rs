@@ -125,20 +125,6 @@ impl NodeLink {
 
     /// See [`Managers::heartbeat`].
     pub fn heartbeat(&self, beat: &Heartbeat) -> Result<HeartbeatReply, CallError> {
-        match self.send_heartbeat(beat) {
-            // A manager of 0.2.0 cannot read a journal's span, and must still learn that the cluster was upgraded.
-            Err(CallError::Rejected(why))
-                if why.contains("request is garbled") && beat.report.store.journal.is_some() =>
-            {
-                let mut beat = beat.clone();
-                beat.report.store.journal = None;
-                self.send_heartbeat(&beat)
-            }
-            heard => heard,
-        }
-    }
-
-    fn send_heartbeat(&self, beat: &Heartbeat) -> Result<HeartbeatReply, CallError> {
         let bytes = postcard::serialize_with_flavor(beat, Size::default()).expect("requests serialise");
         let (client, callers) = self.shared_client();
         let send = |beats: Vec<_>| client.managers.heartbeats(&beats);
