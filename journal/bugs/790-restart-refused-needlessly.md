@@ -10,8 +10,7 @@ Both take an epoch, and the service takes any later epoch for another owner's. T
 The manager remembers which epochs it took only for snapshots, and tells the last that may have had an owner. The service records each of its processes before that asks, and counts their attachments as its own.
 A fresh `--resume` that a snapshot overtook failed too. It now looks again.
 
-## What remains
-The manager keeps that in memory. If it is replaced after such a snapshot, and both fall within one restart, the restart is still refused. Storing it would need a new version of the volume's record.
+At first the manager kept that only in memory, which was [bug 1547](1547-restart-refused-after-a-new-manager.md).
 
 ## Tests
 `snapshots_during_a_restart_neither_pass_for_another_owner_nor_hide_one` and `a_service_restarts_although_it_died_before_it_could_record_its_attachment` in `parvol/tests/resume.rs`.

@@ -92,13 +92,16 @@ fn a_new_manager_attaches_a_filled_volume_only_if_the_nodes_have_stored_its_end(
 
 /// Bug 1601.
 #[test]
-#[should_panic(expected = "a finished fill is refused")]
-fn known_issue_the_end_of_a_fill_cannot_be_repeated_after_an_attach() {
+fn only_the_command_that_ended_a_fill_can_repeat_that_after_an_attach() {
     let mut world = World::new(3);
     begin(&mut world, 1, None).unwrap();
-    let (id, epoch) = (world.cluster.lookup("db").unwrap(), attach(&mut world, 1).unwrap());
-    end(&mut world, id, 1, epoch).unwrap();
+    let (id, first) = (world.cluster.lookup("db").unwrap(), attach(&mut world, 1).unwrap());
+    begin(&mut world, 2, Some(id)).unwrap();
+    let second = attach(&mut world, 2).unwrap();
+    end(&mut world, id, 2, second).unwrap();
     world.settle();
-    attach(&mut world, 2).unwrap();
-    assert_eq!(end(&mut world, id, 1, epoch), Ok(()), "a finished fill is refused");
+    attach(&mut world, 3).unwrap();
+    world.restart_manager();
+    assert_eq!(end(&mut world, id, 2, second), Ok(()), "a finished fill is refused");
+    assert_eq!(end(&mut world, id, 1, first), Err(Rejection::FillTakenOver("db".into())));
 }

@@ -169,11 +169,11 @@ fn a_node_that_had_no_room_for_the_list_of_snapshots_does_not_count() {
 
 /// Bug 1547.
 #[test]
-#[should_panic(expected = "passes for another owner's")]
-fn known_issue_a_new_manager_takes_the_epoch_of_a_snapshot_for_an_owners() {
+fn a_new_manager_knows_that_the_epoch_of_a_snapshot_had_no_owner() {
     let mut world = with_a_snapshot_just_taken();
     let last_owned = |world: &World| world.cluster.volume_view(world.now, "db").unwrap().last_owned_epoch;
     assert_eq!(last_owned(&world), Some(Epoch::default()));
+    world.restart_manager();
     world.decide(|cluster, _| Ok(cluster.begin_timeline(TimelineId(9)))).unwrap();
     assert_eq!(last_owned(&world), Some(Epoch::default()), "the epoch passes for another owner's");
 }

@@ -169,3 +169,17 @@ fn status_names_the_upgrade_for_a_chunk_that_elects_nobody_at_level_1() {
         assert_eq!(problem.contains("`parvol cluster upgrade`"), level == Level::OLDEST, "{problem}");
     }
 }
+
+/// A manager of 0.2.0 would take that record for damage.
+#[test]
+fn the_notes_on_epochs_are_stored_only_from_level_2() {
+    let mut world = World::new(3);
+    world.create("db", 1).unwrap();
+    let id = world.cluster.lookup("db").unwrap();
+    let decision = [Change::Snapshots(id, Default::default()), Change::EpochNotes(id, Default::default())];
+    for (level, stored) in [(Level::OLDEST, 1), (Level::SECOND, 2)] {
+        let mut cluster = Cluster::new(world.cluster.id(), Default::default(), world.now);
+        cluster.apply(1, [Change::Level(level)]);
+        assert_eq!(*cluster.storable(&decision), decision[..stored]);
+    }
+}

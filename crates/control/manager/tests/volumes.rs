@@ -369,18 +369,25 @@ fn one_report_from_each_node_confirms_a_growth_in_any_order() {
 
 /// Bug 1548.
 #[test]
-#[should_panic(expected = "the earlier takeover goes first")]
-fn known_issue_a_new_manager_forgets_the_order_of_waiting_takeovers() {
+fn a_new_manager_keeps_the_order_of_waiting_takeovers() {
     let mut world = World::new(3);
     world.create("db", 1).unwrap();
     let [earlier, later] = [1, 2]
         .map(|token| Attach { owner: Owner { name: token.to_string(), token, process: None }, force: true });
     let id = world.cluster.lookup("db").unwrap();
-    [&earlier, &later].iter().for_each(|it| world.cluster.note_waiting_attach(world.now, id, it));
+    let wait = |world: &mut World, request: &Attach| {
+        world.decide(|cluster, _| Ok(cluster.queue_takeover(id, request))).unwrap();
+        world.cluster.note_waiting_attach(world.now, id, request);
+    };
+    [&earlier, &later].iter().for_each(|it| wait(&mut world, it));
     let must_wait =
         |world: &World| world.cluster.check_takeover_order(world.now, "db", &earlier.owner).is_err();
     assert!(must_wait(&world));
+    world.restart_manager();
+    assert!(must_wait(&world), "the later takeover had no time to find the new manager");
     world.decide(|cluster, _| Ok(cluster.begin_timeline(TimelineId(9)))).unwrap();
-    [&later, &earlier].iter().for_each(|it| world.cluster.note_waiting_attach(world.now, id, it));
+    [&later, &earlier].iter().for_each(|it| wait(&mut world, it));
     assert!(must_wait(&world), "the earlier takeover goes first");
+    world.pass(std::time::Duration::from_secs(6));
+    assert!(!must_wait(&world), "a takeover that has gone holds up the earlier one");
 }

@@ -79,19 +79,21 @@ impl Cluster {
     pub fn note_fill(&self, id: VolumeId, request: FillProgress) -> Result<Vec<Change>, Rejection> {
         let record = &self.volumes.get(&id).ok_or(Rejection::VolumeGone)?.record;
         let is_latest = self.latest_epoch(id) == Some(request.epoch) && request.epoch != Epoch::default();
-        let changed = match &record.fill {
-            None if is_latest => return Ok(Vec::new()),
+        match &record.fill {
+            None if is_latest || self.volumes[&id].notes.filled_in == Some(request.epoch) => Ok(Vec::new()),
             Some(fill) if is_latest && fill.token == request.token => {
                 if request.filled_bytes >= record.size_bytes {
-                    VolumeRecord { fill: None, owner: None, ..record.clone() }
-                } else {
-                    let filled_bytes = fill.filled_bytes.max(request.filled_bytes);
-                    VolumeRecord { fill: Some(Fill { filled_bytes, ..fill.clone() }), ..record.clone() }
+                    return Ok(vec![
+                        Change::Volume(id, VolumeRecord { fill: None, owner: None, ..record.clone() }),
+                        self.edit_epoch_notes(id, |notes| notes.filled_in = Some(request.epoch)),
+                    ]);
                 }
+                let filled_bytes = fill.filled_bytes.max(request.filled_bytes);
+                let fill = Some(Fill { filled_bytes, ..fill.clone() });
+                Ok(vec![Change::Volume(id, VolumeRecord { fill, ..record.clone() })])
             }
-            _ => return Err(Rejection::FillTakenOver(record.name.clone())),
-        };
-        Ok(vec![Change::Volume(id, changed)])
+            _ => Err(Rejection::FillTakenOver(record.name.clone())),
+        }
     }
 
     /// A sentence for each fill that is running, or for each that is not.

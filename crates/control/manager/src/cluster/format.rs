@@ -23,7 +23,7 @@ use super::older_disks::OlderCopy;
 use super::records::{ChunkCopy, Member, NodeCopy};
 use super::snapshots::{SnapshotList, SnapshotRecord, Stage};
 use super::unproved_moves::UnprovedMove;
-use super::{Change, ChunkRecord, NodeRecord, RevocationList, Timeline, VolumeRecord};
+use super::{Change, ChunkRecord, EpochNotes, NodeRecord, RevocationList, Timeline, VolumeRecord};
 use crate::metadata::schema::{Head, Holder};
 
 /// The oldest version that is read.
@@ -185,6 +185,7 @@ layout!([V3, V4] {
         9 => Snapshots(id: VolumeId, list: SnapshotList),
         10 => Level(level: Level),
         11 => Compared(node: NodeId, disk: DiskId, version: MetadataVersion),
+        12 => EpochNotes(id: VolumeId, notes: EpochNotes),
     };
     struct AuditEvent {
         id: u64,
@@ -217,6 +218,8 @@ layout!([V3, V4] {
     struct Member { replica: ReplicaId, disk: DiskId, trust: TrustId };
 
     struct NodeCopy { cell: u32, admin_state: AdminState };
+
+    struct EpochNotes { snapshot: Option<(Epoch, Epoch)>, filled_in: Option<Epoch>, takeovers: Vec<u64> };
 
     struct SnapshotList { revision: u64, records: Vec<SnapshotRecord> };
     struct SnapshotRecord { id: SnapshotId, name: String, token: u64, unix_seconds: u64, size_bytes: u64, stage: Stage };

@@ -10,6 +10,7 @@ mod chunk_index;
 mod claims;
 mod cluster_summary;
 mod disputes;
+mod epoch_notes;
 mod fills;
 mod forks;
 pub(crate) mod format;
@@ -77,6 +78,7 @@ use self::audit_log::AuditLog;
 use self::cells::Cells;
 use self::chunk_index::ChunkIndex;
 pub use self::cluster_summary::{Backlog, ClusterSummary, VolumeSummary};
+pub use self::epoch_notes::EpochNotes;
 use self::gateways::Gateways;
 use self::handovers::Handovers;
 use self::nodes::{Node, WARM_UP};
@@ -135,6 +137,7 @@ struct Volume {
     record: VolumeRecord,
     chunks: Vec<ChunkRecord>,
     snapshots: SnapshotList,
+    notes: EpochNotes,
     /// The latest epoch that any of its replicas has reported. It is not stored.
     reported_epoch: Epoch,
     usage: Usage,
@@ -244,6 +247,7 @@ impl Cluster {
                 Change::Chunk(id, record) => self.put_chunk(id, record),
                 Change::Deleted(id, token) => self.drop_volume(id, token),
                 Change::Snapshots(id, list) => self.put_snapshots(id, list),
+                Change::EpochNotes(id, notes) => self.volumes[&id].notes = notes,
                 Change::Timeline(timeline) => self.timelines.push(timeline),
                 Change::Outdated(node) => self.staleness.outdated = Some(node),
                 Change::Compared(node, disk, version) => {
@@ -329,9 +333,11 @@ impl Cluster {
         let was_confirmed = self.volumes.contains_key(&id) && self.check_confirmed(id).is_ok();
         self.news.insert(Topic::Layout(id));
         let Some(old) = self.volumes.get_mut(&id) else {
-            let (chunks, snapshots, reported_epoch, usage, recent) = Default::default();
-            self.volumes
-                .insert_sorted(id, Volume { record, chunks, snapshots, reported_epoch, usage, recent });
+            let (chunks, snapshots, notes, reported_epoch, usage, recent) = Default::default();
+            self.volumes.insert_sorted(
+                id,
+                Volume { record, chunks, snapshots, notes, reported_epoch, usage, recent },
+            );
             return;
         };
         if old.record.size_bytes < record.size_bytes {
@@ -345,9 +351,6 @@ impl Cluster {
             self.staleness.unconfirmed.insert(id, self.revision);
         }
         let is_progress = record.is_progress_of(&old.record);
-        if old.record.epoch != record.epoch {
-            old.recent.earlier_epoch = Some(old.record.epoch);
-        }
         old.record = record;
         // Every replica keeps a copy of the record.
         for (index, chunk) in (0..).zip(&old.chunks).filter(|_| !is_progress) {

@@ -5,12 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use parvol_types::Epoch;
+use parvol_types::Time;
 use parvol_types::control::Target;
 use parvol_types::vouch::MAX_EARLIER_TARGETS;
 
 use super::ChunkRecord;
-use super::takeovers::WaitingTakeovers;
 
 #[derive(Debug, Default)]
 pub(super) struct Recent {
@@ -22,26 +21,11 @@ pub(super) struct Recent {
     pub changed_chunks: BTreeMap<u32, u64>,
     /// The chunks that readers have read without some voter since the owner's last query.
     pub read_without_a_voter: BTreeSet<u32>,
-    pub takeovers: WaitingTakeovers,
-    /// The epoch before the present one.
-    pub earlier_epoch: Option<Epoch>,
-    /// The latest epoch that was taken only for a snapshot, and the last before it that may have had an owner.
-    snapshot_epoch: Option<(Epoch, Epoch)>,
+    /// When each waiting takeover last asked this manager, by its token.
+    pub takeovers: BTreeMap<u64, Time>,
 }
 
 impl Recent {
-    /// The present epoch has been taken only for a snapshot.
-    pub fn note_snapshot_epoch(&mut self, epoch: Epoch) {
-        if self.snapshot_epoch.is_none_or(|(known, _)| known != epoch) {
-            self.snapshot_epoch = self.earlier_epoch.map(|earlier| (epoch, self.last_owned(earlier)));
-        }
-    }
-
-    /// The last epoch up to this one that may have had an owner.
-    pub fn last_owned(&self, epoch: Epoch) -> Epoch {
-        self.snapshot_epoch.filter(|&(it, _)| it == epoch).map_or(epoch, |(_, owned)| owned)
-    }
-
     pub fn note_chunk(&mut self, index: u32, old: &ChunkRecord, new: &ChunkRecord) {
         if new.leaving.is_empty() || old.unverified {
             self.earlier_targets.remove(&index);

@@ -14,7 +14,7 @@ use super::older_disks::OlderCopy;
 use super::snapshots::SnapshotList;
 use super::timelines::Timeline;
 use super::unproved_moves::UnprovedMove;
-use super::{RevocationList, format};
+use super::{EpochNotes, RevocationList, format};
 
 /// One step of a decision. A decision's changes are stored together or not at all.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,6 +33,8 @@ pub enum Change {
     Deleted(VolumeId, u64),
     /// A volume's snapshots are different.
     Snapshots(VolumeId, SnapshotList),
+    /// The notes on a volume's epochs are different. They are stored since level 2.
+    EpochNotes(VolumeId, EpochNotes),
     /// A manager has loaded the metadata.
     Timeline(Timeline),
     /// This node has seen a decision that the metadata lacks. No decision follows this one.

@@ -130,6 +130,9 @@ impl Cluster {
             None => {
                 let epoch = Epoch { timeline: self.timelines.current(), ..record.epoch.next() };
                 changes.push(Change::Volume(volume, VolumeRecord { epoch, ..record.clone() }));
+                changes.push(self.edit_epoch_notes(volume, |notes| {
+                    notes.snapshot = Some((epoch, notes.last_owned(record.epoch)))
+                }));
                 Stage::Creating { epoch, is_by_manager: true }
             }
         };
@@ -265,12 +268,6 @@ impl Cluster {
         }
         self.unsettled_snapshots.remove(&id);
         self.unsettled_snapshots.extend((list.ready_count() < list.records.len()).then_some(id));
-        let epoch = volume.record.epoch;
-        let is_next = volume.recent.earlier_epoch.is_some_and(|it| it.next().number == epoch.number);
-        if is_next && list.records.iter().any(|it| it.stage == Stage::Creating { epoch, is_by_manager: true })
-        {
-            volume.recent.note_snapshot_epoch(epoch);
-        }
         // No snapshot begins until the last is stored, so of a list that has been loaded only the last is in doubt.
         let is_new =
             |it: &&SnapshotRecord| it.stage == Stage::Ready && !volume.snapshots.records.contains(it);

@@ -16,6 +16,7 @@
 //! state/volume/VOLUME/1/FIRST       a run of chunks, as founded
 //! state/volume/VOLUME/2/INDEX       a chunk that has changed since
 //! state/volume/VOLUME/3             its snapshots
+//! state/volume/VOLUME/4             the notes on its epochs
 //! ```
 //! In key order, everything under `state/` follows what it refers to, so loading is applying.
 //!
@@ -122,6 +123,7 @@ pub fn ops(changes: &[Change]) -> Vec<Op> {
             Change::Founded(first, _) => format!("{}1/{:010}", under(first.volume), first.index),
             Change::Chunk(chunk, _) => format!("{}2/{:010}", under(chunk.volume), chunk.index),
             Change::Snapshots(id, _) => format!("{}3", under(*id)),
+            Change::EpochNotes(id, _) => format!("{}4", under(*id)),
             Change::Timeline(timeline) => format!("{STATE}timeline/{:020}", timeline.first_revision),
             Change::Compared(id, ..) => format!("{STATE}compared/{:010}", id.0),
             Change::Outdated(_) => format!("{STATE}outdated"),

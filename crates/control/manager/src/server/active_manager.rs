@@ -148,7 +148,8 @@ impl ActiveManager {
         if !changes.is_empty() {
             // After a transaction in doubt, memory may differ from the store. Taking the seat anew settles it.
             let start = Instant::now();
-            let committed = stored.commit(&*self.store, self.manager_lock.guard(), &changes);
+            let storable = self.read(|cluster, _| cluster.storable(&changes));
+            let committed = stored.commit(&*self.store, self.manager_lock.guard(), &storable);
             lock(&self.watch.decisions).record(start.elapsed());
             let revision = self.or_end(committed)?;
             if let [Change::Outdated(node)] = changes[..] {

@@ -285,7 +285,7 @@ impl World {
             };
             self.changed_on_stale_report.extend(dead.flat_map(|(_, (_, led))| led).filter(is_changed));
             self.serial += 1;
-            self.stored.extend_from_slice(&changes);
+            self.stored.extend_from_slice(&self.cluster.storable(&changes));
             self.cluster.apply(self.serial, changes);
             self.check_step();
         }

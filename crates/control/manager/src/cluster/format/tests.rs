@@ -62,6 +62,12 @@ fn records_of_the_cluster() {
     assert_golden_in_both(Change::Outdated(NodeId(313)), "06b902");
     let version = MetadataVersion { timeline, revision: 312 };
     assert_golden(V4, Change::Compared(NodeId(313), DiskId(314), version), "0bb902ba02b502b802");
+    let notes = EpochNotes {
+        snapshot: Some((EPOCH, Epoch::default())),
+        filled_in: Some(EPOCH),
+        takeovers: vec![3, 4],
+    };
+    assert_golden(V4, Change::EpochNotes(VolumeId(2), notes), "0c0201ad02ae02000001ad02ae02020304");
 }
 
 #[test]

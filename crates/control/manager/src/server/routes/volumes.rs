@@ -255,7 +255,13 @@ async fn attach(
         if let (Ok(volume), Err(Denial::Rejected(Rejection::Unconfirmed | Rejection::LaterTakeoverWaits))) =
             (&volume, &answer)
         {
-            active_manager.update(|cluster, now| cluster.note_waiting_attach(now, *volume, &request));
+            active_manager.decide(
+                |cluster, _| Ok(cluster.queue_takeover(*volume, &request)),
+                |cluster, now| {
+                    cluster.note_waiting_attach(now, *volume, &request);
+                    Ok(())
+                },
+            )?;
         }
         let mut attachment = answer?;
         let volume = VolumeKey { cluster: attachment.layout.cluster, volume: attachment.layout.volume };

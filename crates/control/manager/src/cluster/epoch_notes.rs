@@ -1,0 +1,46 @@
+//! What a volume's past epochs were for, and who waits for its next one.
+//!
+//! A request that outlasts a change of manager needs these notes to get the same answer. Losing them at worst makes it
+//! fail, so nodes keep no copy, and below level 2 they are kept only in memory.
+
+use std::borrow::Cow;
+
+use parvol_types::version::Level;
+use parvol_types::{Epoch, VolumeId};
+
+use super::{Change, Cluster};
+
+/// One volume's notes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct EpochNotes {
+    /// The latest epoch that was taken only for a snapshot, and the last before it that may have had an owner.
+    pub(super) snapshot: Option<(Epoch, Epoch)>,
+    /// The epoch in which its fill ended.
+    pub(super) filled_in: Option<Epoch>,
+    /// The token of each [takeover](super::takeovers) that has been told to wait, in the order of their coming.
+    pub(super) takeovers: Vec<u64>,
+}
+
+impl EpochNotes {
+    /// The last epoch up to this one that may have had an owner.
+    pub(super) fn last_owned(&self, epoch: Epoch) -> Epoch {
+        self.snapshot.filter(|&(it, _)| it == epoch).map_or(epoch, |(_, owned)| owned)
+    }
+}
+
+impl Cluster {
+    /// The part of a decision that the cluster's level allows in the store. All of it is applied.
+    pub fn storable<'a>(&self, changes: &'a [Change]) -> Cow<'a, [Change]> {
+        let is_allowed = |it: &Change| self.level >= Level::SECOND || !matches!(it, Change::EpochNotes(..));
+        match changes.iter().all(is_allowed) {
+            true => changes.into(),
+            false => changes.iter().filter(|it| is_allowed(it)).cloned().collect(),
+        }
+    }
+
+    pub(super) fn edit_epoch_notes(&self, id: VolumeId, edit: impl FnOnce(&mut EpochNotes)) -> Change {
+        let mut notes = self.volumes[&id].notes.clone();
+        edit(&mut notes);
+        Change::EpochNotes(id, notes)
+    }
+}
