@@ -677,6 +677,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1467](bugs/1467-garbled-change-confirmed.md): A change that was garbled on its way to etcd was confirmed.
 - [1468](bugs/1468-hidden-loop-file.md): A loop device whose file could not be followed passed for durable.
 - [1470](bugs/1470-resumes-beyond-the-proof.md): A resume loses writes in cases that its proof does not cover. **Open.**
+- [1700](bugs/1700-restored-voter-gives-up-its-blocks.md): A restored voter that was vouched for gave up its blocks beside a log-only one.
 - [1570](bugs/1570-successor-that-only-reads.md): A replaced NBD client overwrote a successor that had reconnected and only read.
 - [1571](bugs/1571-silent-successor.md): A replaced NBD client overwrote a successor that was silent.
 - [1572](bugs/1572-lone-client-locked-out.md): A lone NBD client that returns to an earlier address can be locked out. **Open.**

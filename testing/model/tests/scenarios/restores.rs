@@ -2,8 +2,8 @@
 //! promise once its condition is removed.
 
 use parvol_consensus::{Ordering, Settings};
-use parvol_model::{Envelope, Job, Packet, RequestId, Setup, Sight, Step, Violation, World};
-use parvol_types::{Epoch, Range, TimelineId};
+use parvol_model::{Envelope, Job, Link, Packet, RequestId, Setup, Sight, Step, Violation, World};
+use parvol_types::{Epoch, Range, Term, TimelineId};
 
 use super::full::{crash_b_and_pause_the_copy_to_c, is_no_block};
 use super::{A, B, C, D, P, Q, serves, voters};
@@ -318,6 +318,45 @@ fn a_read_has_the_copy_to_a_vouched_voter_cut_short() -> Run {
     world.run_if(is_no_block)?;
     assert!(!world.group(C).unwrap().is_untrusted(), "the read waits");
     world.heal()
+}
+
+/// Bug 1700. B gives up its blocks on the strength of C, which is then restored. A hears of neither.
+#[test]
+fn a_restored_voter_that_is_vouched_for_keeps_its_blocks_beside_a_silent_one() -> Run {
+    let mut world = attached(|setup| setup.capacities[B..=C].fill(Some(9)))?;
+    write(&mut world, A, P, &[A, B, C])?;
+    then(&mut world, &[Step::Timeout(A), Step::Timeout(A)], &[A, B, C])?;
+    world.step(Step::Backup(C))?;
+    write(&mut world, A, Q, &[A, C])?;
+    then(&mut world, &[Step::Timeout(A), Step::Timeout(A)], &[A, C])?;
+    then(&mut world, &[Step::Compact(A), Step::Compact(C), Step::Withdraw(A)], &[])?;
+
+    world.step(Step::Link(C, A, Link::Down))?;
+    world.step(Step::Stand(C, Term(2)))?;
+    pause_the_copy(&mut world, C, B)?;
+    assert!(world.group(B).unwrap().is_log_only());
+
+    restore(&mut world, C)?;
+    world.step(Step::Link(A, B, Link::Down))?;
+    world.vouch_for(&[A, C])?;
+    pause_the_copy(&mut world, A, C)?;
+    assert!(!world.group(C).unwrap().is_log_only(), "the blocks of A are the only ones left");
+    world.heal()
+}
+
+/// Only these two hosts hear each other. The leader begins a copy, and finds no room for it.
+fn pause_the_copy(world: &mut World, leader: usize, follower: usize) -> Run {
+    let passes =
+        |it: &Envelope| is_no_block(it) && [it.from, it.to].iter().all(|at| [leader, follower].contains(at));
+    for _ in 0..8 {
+        world.run_if(passes)?;
+        if !world.group(follower).unwrap().is_receiving_resync() {
+            world.step(Step::Timeout(leader))?;
+        }
+    }
+    assert!(world.group(follower).unwrap().is_receiving_resync());
+    world.step(Step::PauseResyncs(leader))?;
+    world.run_if(passes).map(drop)
 }
 
 // Bug 44: the node has moved to a copy of its disk, and then the old machine starts again.

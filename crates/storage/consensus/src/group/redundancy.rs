@@ -24,7 +24,8 @@
 //! Two followers cannot each rely on the other, however old the leader's knowledge is. The first lacks
 //! a committed entry, or it would need no copy. So the second has that entry, and refuses, unless its disk was
 //! rolled back. It is then an untrusted replica, which is of no use until every voter answers anyway.
-//! One that an owner has vouched for counts as trusted here, or a full one could never join.
+//! One that an owner has vouched for counts as trusted here, or a full one could never join. But if it holds less
+//! than it once reported, a silent voter counts only if it is known to have lacked nothing.
 
 use parvol_types::version::Level;
 use parvol_types::{Index, ReplicaId};
@@ -117,9 +118,19 @@ impl Group {
             Some(Progress { diverged: Some((_, other)), .. }) if follower.diverged.is_some() => {
                 other.all_through
             }
-            Some(other) if other.incarnation.is_none() && follower.awaits_all_voters() => Index(0),
+            Some(other) if self.may_have_relied_on(other, follower) => Index(0),
             Some(other) => other.held_through(&self.peer_copies),
         })
+    }
+
+    /// Whether a voter that is silent in this term may have given up its blocks because `follower` held an entry
+    /// that it has since forgotten.
+    fn may_have_relied_on(&self, voter: &Progress, follower: &Progress) -> bool {
+        let has_forgotten = follower.untrusted
+            && follower.stage != Stage::Unaware
+            && follower.stored.prefix() < self.peer_copies.through(follower.id);
+        let was_behind = self.peer_copies.through(voter.id) < self.log.applied.prefix();
+        voter.incarnation.is_none() && (follower.awaits_all_voters() || has_forgotten && was_behind)
     }
 
     /// Whether a follower has diverged, and a majority of complete replicas without it has synced all that it may hold
