@@ -649,7 +649,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1305](bugs/1305-mount-waits-for-anothers-device.md): A new mount waited for another volume's stalled device.
 - [1306](bugs/1306-rebuild-of-a-later-layer-loops.md): An interrupted rebuild can loop if most of the data is newer than the oldest snapshot.
 - [1400](bugs/1400-fork-seen-late.md): A fork that is seen late leaves one replica without a write.
-- [1401](bugs/1401-leader-gives-way-in-vain.md): A leader that cannot send long messages gives way in vain beside an untrusted voter. **Open.**
+- [1401](bugs/1401-leader-gives-way-in-vain.md): A leader that cannot send long messages gave way in vain beside an untrusted voter.
 - [1402](bugs/1402-promises-without-blocks.md): A node promised room that its file did not have.
 - [1307](bugs/1307-seeds-that-stall-beside-a-broken-node.md): In the simulator, a chunk can stall beside one untrusted replica and a node that fails in part.
 - [1308](bugs/1308-no-advice-beside-a-hung-follower.md): `status` gave no advice for an untrusted replica beside a hung follower.

@@ -33,13 +33,13 @@ impl Group {
     }
 
     /// The slots that an owner may have been answered for. A leader answers only for what it has applied, but an
-    /// earlier leader may have answered for any slot of the terms that it has sealed.
+    /// earlier leader may have answered for any slot that it has inherited.
     fn answerable(&self) -> IndexSet<Index> {
         let view = &self.log.accepted;
         if !self.roll.has_led(view.term_history.term()) {
             return view.known.clone();
         }
-        let mut slots = IndexSet::through(view.term_history.sealed().min(view.known.prefix()));
+        let mut slots = IndexSet::through(self.roll.inherited.min(view.known.prefix()));
         slots.extend(&self.log.applied);
         slots
     }

@@ -122,6 +122,8 @@ impl Group {
             && self.log.sound(id).is_none()
         {
             candidate.filled += 1;
+            // Only a leader that was restored can lack an entry of its own term, and it may have answered that before.
+            self.roll.inherited = self.roll.inherited.max(id.index);
             self.append(entry);
         }
     }
@@ -204,6 +206,10 @@ impl Group {
         let skipped = verdict.skipped.len() as u64;
         self.effects.push(Effect::Elected { filled: candidate.filled, skipped });
 
+        let inherited = match self.roll.has_led(self.log.accepted.term_history.term()) {
+            true => self.roll.inherited.max(verdict.applied).min(verdict.end),
+            false => verdict.end,
+        };
         self.accept(self.term_history_after(&verdict));
         let members =
             self.counted(self.pending_members().last().unwrap_or(&self.chunk_state.members)).clone();
@@ -213,7 +219,7 @@ impl Group {
             verdict.end,
             IndexSet::through(verdict.applied),
         )));
-        self.roll.note_elected(self.term, links);
+        self.roll.note_elected(self.term, inherited, links);
         self.begin_chain();
         self.lead_with_vouch();
     }

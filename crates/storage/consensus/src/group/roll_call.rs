@@ -30,6 +30,8 @@ pub(super) struct Roll {
     last_number: u64,
     /// The last term that this process has led.
     led: Option<Term>,
+    /// The last slot that it took over from another leader or a voter. It has admitted all later ones itself.
+    pub inherited: Index,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -93,8 +95,11 @@ impl Roll {
         self.open = Vec::new();
     }
 
-    pub fn note_elected(&mut self, term: Term, links: &impl Links) {
-        *self = Self { last_number: self.last_number, led: links.clock().map(|_| term), ..Self::default() };
+    pub fn note_elected(&mut self, term: Term, inherited: Index, links: &impl Links) {
+        *self = Self { last_number: self.last_number, ..Self::default() };
+        if links.clock().is_some() {
+            (self.led, self.inherited) = (Some(term), inherited);
+        }
     }
 
     pub fn open(&mut self, peer: ReplicaId, ignores_acks: bool) {

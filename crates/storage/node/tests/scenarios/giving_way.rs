@@ -85,8 +85,7 @@ fn a_leader_that_commits_nothing_gives_way_although_a_voter_needs_a_copy() {
 
 /// Bug 1401. The same, but the first write comes a moment later.
 #[test]
-#[should_panic(expected = "a client waited 30s")]
-fn known_issue_a_leader_that_commits_nothing_is_elected_again_beside_an_untrusted_voter() {
+fn a_leader_that_commits_nothing_is_replaced_although_it_was_elected_again() {
     let mut cluster = with_a_voter_behind(1);
     cut_longest_messages_to_peers(&cluster);
     cluster.boot(2);
