@@ -1080,3 +1080,10 @@ An independent review compared every test that changed between 73bd13a and e4e52
 ## Only rearranged
 
 The setup of `replace_after_a_trust` in `manager/tests/repair/lost_writes.rs` is now `return_after_a_trust`, which the tests of bugs 1612, 1613 and 1615 share. Its steps and assertions are the same.
+
+## Bug 984
+
+| Test | Change |
+|---|---|
+| `drop_a_trim` in `model/tests/scenarios/mending_when_full.rs` | The two tests that used it now drop a trim that ends in a hole, since the stamps now clear their earlier one. That earlier run is a new test, which must pass. |
+| The model's stamps | As on a node, a nearby trim's stamp counts only for a range that has a hole. |

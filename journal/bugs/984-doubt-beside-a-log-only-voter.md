@@ -17,10 +17,11 @@ A replica that waits for a mend joins without one if each dropped write or trim 
 |---|---|
 | the stamps in its range are below its slot | The first form of this bug. |
 | it is a write, and the stamps of the *data* in its range are below its slot | A trim stamps a whole MiB, so any later trim nearby kept the doubt. The model now has such stamps too. |
-| the leader's log overwrites its range before the next snapshot | No stamp can clear a trim beside a later one. The owner retries it, and a log-only leader now sends its entries to such a follower. |
+| it is a trim of at least 4 KiB, and all of its range still holds data with lower stamps | An applied trim leaves a hole. A shorter one is left out, since compaction may fill its hole with zeroes under an older stamp (`node/src/replica/stamps.rs`). |
+| the leader's log overwrites its range before the next snapshot | No stamp can clear any other trim beside a later one. The owner retries it, and a log-only leader now sends its entries to such a follower. |
 
 ## What is left
-- A dropped trim lies in the same MiB as a later one, and the owner has not retried it (walk 6,000,002,427). So does a write whose stamp the store has raised.
+- A dropped trim is short or covers a hole, lies in the same MiB as a later one, and has not been retried. So does a write whose stamp the store has raised.
 - A mend has already brought later blocks when its leader is lost, as in one of 3,000 walks. Or an unfinished resync has brought blocks past the dropped slot.
 
 These rules did not make the model's walks with many mends stall less. In two of three walks the store tells no stamps, and the dropped writes there are cancelled and not retried.
@@ -29,5 +30,5 @@ A full fix needs the store to record exactly which slots it has applied, which i
 
 ## Tests
 `one_whose_stamps_end_its_doubt_serves_beside_a_log_only_voter` in `model/tests/scenarios/mending.rs`. In `mending_when_full.rs` beside it:
-`the_stamp_of_a_nearby_trim_casts_no_doubt_on_a_dropped_write`, `the_retry_of_a_dropped_trim_ends_the_doubt` and `known_issue_a_dropped_trim_that_was_not_retried_leaves_a_doubt`.
+`the_stamp_of_a_nearby_trim_casts_no_doubt_on_a_dropped_write`, `the_retry_of_a_dropped_trim_ends_the_doubt`, `older_data_in_all_of_its_range_shows_that_a_dropped_trim_was_not_applied` and `known_issue_a_dropped_trim_that_was_not_retried_leaves_a_doubt`.
 The walks are in `known_issue_no_walk_at_level_1_or_with_many_mends_stalls` in `model/tests/proof.rs`.

@@ -479,8 +479,10 @@ impl Process {
         if self.links.has_exact_stamps {
             let blocks = &disk.live.blocks;
             self.group.check_stamps(|range, counts_trims| {
-                let written = blocks[crate::disk::span(range)].iter().filter(|block| block.takes_space);
-                // A store gives a trim's stamp to a whole MiB, which is more than a chunk here.
+                let within = &blocks[crate::disk::span(range)];
+                let written = within.iter().filter(|block| block.takes_space);
+                // A store gives a trim's stamp to all holes in a MiB, which is more than a chunk here.
+                let counts_trims = counts_trims && within.iter().any(|block| !block.takes_space);
                 let trimmed = blocks.iter().filter(|block| counts_trims && !block.takes_space);
                 written.chain(trimmed).map(|block| block.stamp).max().unwrap_or_default()
             });

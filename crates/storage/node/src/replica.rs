@@ -19,6 +19,7 @@ mod recent;
 mod report;
 mod requests;
 mod spec;
+mod stamps;
 mod timer;
 mod unconfirmed;
 
@@ -202,12 +203,7 @@ impl Replica {
         }
         self.repair.advance(turn, &mut self.group);
         self.group.check_stamps(|range, counts_trims| {
-            // The stamp is a neighbour's until that part of the index has been read, which this starts.
-            turn.context.store.extents(self.chunk, range);
-            match counts_trims {
-                true => turn.context.store.max_stamp(self.chunk, range),
-                false => turn.context.store.max_written_stamp(self.chunk, range),
-            }
+            stamps::highest_in(&mut turn.context.store, self.chunk, range, counts_trims)
         });
         loop {
             self.poll(turn);

@@ -173,10 +173,12 @@ fn the_stamp_of_a_nearby_trim_casts_no_doubt_on_a_dropped_write() -> Run {
     serve_without_b(&mut world)
 }
 
-/// No stamp shows whether A has applied the dropped trim.
-fn drop_a_trim() -> Result<World, Violation> {
+/// It ends in a hole, so no stamp shows whether a trim of it was applied.
+const PARTLY_WRITTEN: Range = sectors(WRITTEN - 1, 2);
+
+fn drop_a_trim(range: Range) -> Result<World, Violation> {
     let mut world = beside_log_only_c(Level::SECOND)?;
-    die_past_an_orphan(&mut world, 1, Job::Zero(sector(5)))?;
+    die_past_an_orphan(&mut world, 1, Job::Zero(range))?;
     serve_without_a(&mut world)?;
     Ok(world)
 }
@@ -184,7 +186,7 @@ fn drop_a_trim() -> Result<World, Violation> {
 /// Bug 984.
 #[test]
 fn the_retry_of_a_dropped_trim_ends_the_doubt() -> Run {
-    let (mut world, dropped) = (drop_a_trim()?, WRITTEN as usize + 1);
+    let (mut world, dropped) = (drop_a_trim(PARTLY_WRITTEN)?, WRITTEN as usize + 1);
     (0..2).try_for_each(|_| then(&mut world, &[Step::Submit(dropped, B)], &[B, C]))?;
     assert!(world.is_answered(dropped));
     serve_without_b(&mut world)
@@ -192,7 +194,13 @@ fn the_retry_of_a_dropped_trim_ends_the_doubt() -> Run {
 
 /// Bug 984.
 #[test]
+fn older_data_in_all_of_its_range_shows_that_a_dropped_trim_was_not_applied() -> Run {
+    serve_without_b(&mut drop_a_trim(sector(5))?)
+}
+
+/// Bug 984.
+#[test]
 #[should_panic(expected = "no leader serves without B")]
 fn known_issue_a_dropped_trim_that_was_not_retried_leaves_a_doubt() {
-    serve_without_b(&mut drop_a_trim().unwrap()).unwrap();
+    serve_without_b(&mut drop_a_trim(PARTLY_WRITTEN).unwrap()).unwrap();
 }

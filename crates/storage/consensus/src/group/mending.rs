@@ -55,7 +55,8 @@ impl Group {
     /// Calls a mend off if each dropped write or trim is not in the blocks, or will be overwritten by the log. Only this
     /// ends the doubt under a log-only leader, which has no blocks to send.
     ///
-    /// `highest_stamp_in` gives at least the highest stamp in a range. It may leave out trimmed space unless its flag is set.
+    /// `highest_stamp_in` gives at least the highest stamp in a range. It may leave out trims unless its flag is set and
+    /// the range may still show one.
     pub fn check_stamps(&mut self, mut highest_stamp_in: impl FnMut(Range, bool) -> Index) {
         let is_waiting = self.mended_through == Some(Index(0)) && !self.is_receiving_resync();
         let Some(offered) = self.log.offered.as_ref().filter(|_| is_waiting).map(|it| &it.term_history)
