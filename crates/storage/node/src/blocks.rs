@@ -20,6 +20,23 @@ pub(crate) fn nonzero_parts(range: Range, bytes: &[u8]) -> Vec<Range> {
     parts
 }
 
+/// Like [`nonzero_parts`], but it also leaves out the zeroes at either end of each block. Another replica may have holes
+/// there, since the pieces of a resync end at any block.
+pub(crate) fn nonzero_parts_by_block(range: Range, bytes: &Bytes) -> Vec<Range> {
+    let mut parts: Vec<Range> = Vec::new();
+    for block in range.offset / BLOCK_BYTES..range.end().div_ceil(BLOCK_BYTES) {
+        let offset = range.offset.max(block * BLOCK_BYTES);
+        let within = Range::new(offset, range.end().min((block + 1) * BLOCK_BYTES) - offset);
+        for part in nonzero_parts(within, &slice_of(bytes, range, within)) {
+            match parts.last_mut() {
+                Some(last) if last.end() == part.offset => last.len += part.len,
+                _ => parts.push(part),
+            }
+        }
+    }
+    parts
+}
+
 /// The bytes of a part of a range, given those of the range.
 pub(crate) fn slice_of(bytes: &Bytes, range: Range, part: Range) -> Bytes {
     bytes.slice((part.offset - range.offset) as usize..(part.end() - range.offset) as usize)

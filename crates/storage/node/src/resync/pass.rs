@@ -21,7 +21,7 @@ use super::source::{self, IndexNotCached};
 use super::throttle::WriteThrottle;
 use super::window::SendWindow;
 use super::{CatchUp, ResyncSlots};
-use crate::blocks::{BLOCK_BYTES, BlockSet, nonzero_parts, slice_of};
+use crate::blocks::{BLOCK_BYTES, BlockSet, nonzero_parts, nonzero_parts_by_block, slice_of};
 use crate::context::{NodeContext, Turn};
 use crate::peers::Channel;
 use crate::replica::ReplicaInfo;
@@ -70,8 +70,11 @@ pub(super) struct Pass {
     followers_changes: BlockSet,
     /// Whether the follower is asked which of those are in each layer. Otherwise all are sent in every layer.
     asks_by_layer: bool,
-    /// The blocks of the present layer for which the follower needs the inherited parts as data.
+    /// The blocks of the present layer in which the follower holds something over inherited parts. That may be only
+    /// zeroes from a leader that had holes there, so the inherited zeroes are first sent as zeroes.
     shadowed: BlockSet,
+    /// Those for which that was not enough, so that it needs the inherited parts as data.
+    shadowed_twice: BlockSet,
     /// What is left of the present layer.
     todo: BlockSet,
     /// About how much the later layers hold.
@@ -151,6 +154,7 @@ impl Pass {
             followers_changes: BlockSet::default(),
             asks_by_layer: false,
             shadowed: BlockSet::default(),
+            shadowed_twice: BlockSet::default(),
             later_bytes: 0,
             checkpoint,
             last_applied,
@@ -284,7 +288,7 @@ impl Pass {
     }
 
     fn begin_layer(&mut self, context: &NodeContext, throttle: &mut WriteThrottle) {
-        (self.todo, self.shadowed) = Default::default();
+        (self.todo, self.shadowed, self.shadowed_twice) = Default::default();
         if self.asks_by_layer && self.followers_changes.bytes() > 0 {
             self.phase = Phase::Listing;
         } else {
@@ -412,7 +416,7 @@ impl Pass {
         self.todo.remove(piece.range);
         self.written.remove(piece.range);
         self.pieces_in_flight += 1;
-        if piece.written.is_empty() {
+        if piece.written.is_empty() && (piece.inherited.is_empty() || !self.shadowed.overlaps(piece.range)) {
             self.window.note_sent(context.now);
             return self.send(turn, ResyncMessage::Piece(piece), &Payload::EMPTY);
         }
@@ -433,7 +437,7 @@ impl Pass {
     }
 
     fn with_shadowed_as_data(&self, piece: Piece) -> Piece {
-        match self.shadowed.overlaps(piece.range) {
+        match self.shadowed_twice.overlaps(piece.range) {
             true => Piece { written: piece.data(), inherited: Vec::new(), ..piece },
             false => piece,
         }
@@ -462,7 +466,12 @@ impl Pass {
             group.resync_may_use_headroom(self.to, unstored_bytes, &mut turn.links(self.replica.chunk));
         let own = piece.range.gaps(&piece.inherited);
         let written = own.flat_map(|part| nonzero_parts(part, &slice_of(bytes, piece.range, part))).collect();
-        Piece { written, may_use_headroom, is_catching_up: !self.is_first, ..piece }
+        let mut inherited = piece.inherited;
+        if self.shadowed.overlaps(piece.range) {
+            let without_zeroes = |&part| nonzero_parts_by_block(part, &slice_of(bytes, piece.range, part));
+            inherited = inherited.iter().flat_map(without_zeroes).collect();
+        }
+        Piece { written, inherited, may_use_headroom, is_catching_up: !self.is_first, ..piece }
     }
 
     /// When to probe. Only one thing is then unanswered, so the answer needs no name.
@@ -600,6 +609,9 @@ impl Pass {
             {
                 self.note_answered(bytes);
                 self.put_back(range);
+                if self.shadowed.overlaps(range) {
+                    self.shadowed_twice.insert(range);
+                }
                 self.shadowed.insert(range);
             }
             (&ResyncMessage::Got(range, bytes, pieces), Phase::Sending) => {

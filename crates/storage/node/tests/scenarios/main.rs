@@ -38,6 +38,7 @@ mod stalls;
 mod standby;
 mod untrusted_and_full;
 mod vouches;
+mod written_zeroes;
 
 use std::time::Duration;
 

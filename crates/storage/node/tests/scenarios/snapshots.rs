@@ -18,7 +18,7 @@ use crate::space::pages;
 const CHUNK: ChunkId = ChunkId { volume: VolumeId(1), index: 0 };
 
 /// A snapshot, and the pages that it must hold.
-struct Taken {
+pub struct Taken {
     id: SnapshotId,
     pages: BTreeMap<u64, Bytes>,
 }
@@ -66,7 +66,7 @@ fn outcome_of(cluster: &mut Cluster, id: SnapshotId) -> Result<u64, SnapshotFail
     cluster.snapshot_outcome.unwrap().1
 }
 
-fn take(cluster: &mut Cluster, id: u64) -> Taken {
+pub fn take(cluster: &mut Cluster, id: u64) -> Taken {
     assert_eq!(outcome_of(cluster, SnapshotId(id)), Ok(cluster.layout().size_bytes));
     Taken { id: SnapshotId(id), pages: cluster.pages.clone() }
 }
@@ -103,7 +103,7 @@ fn check(cluster: &mut Cluster, snapshots: &[Taken]) {
 }
 
 /// The same, and then with machine 2 as the leader.
-fn check_on_the_third(cluster: &mut Cluster, snapshots: &[Taken]) {
+pub fn check_on_the_third(cluster: &mut Cluster, snapshots: &[Taken]) {
     check(cluster, snapshots);
     cluster.prefer_leader(0, 2);
     cluster.run_until(|cluster| cluster.node(2).group(CHUNK).is_some_and(|group| group.is_serving()));
@@ -111,13 +111,13 @@ fn check_on_the_third(cluster: &mut Cluster, snapshots: &[Taken]) {
     snapshots.iter().for_each(|snapshot| read_back(cluster, snapshot));
 }
 
-fn with_short_log(copy_bytes_per_second: u64) -> Cluster {
+pub fn with_short_log(copy_bytes_per_second: u64) -> Cluster {
     Cluster::start(1, |config| {
         (config.group.retain_entries, config.copy_bytes_per_second) = (16, copy_bytes_per_second)
     })
 }
 
-fn data_bytes(cluster: &Cluster, at: usize) -> u64 {
+pub fn data_bytes(cluster: &Cluster, at: usize) -> u64 {
     cluster.report(at).replicas[0].data_bytes
 }
 
