@@ -685,9 +685,9 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1572](bugs/1572-lone-client-locked-out.md): A lone NBD client that returns to an earlier address can be locked out. **Open.**
 - [1590](bugs/1590-successor-whose-connection-has-closed.md): A replaced NBD client without a name can overwrite its successor's data once that one's TCP connection has closed. **Open.**
 - [1580](bugs/1580-trim-frees-nothing.md): On a full cluster, the trim that would make room waited for a stalled write.
-- [1581](bugs/1581-split-trim-lands-in-part.md): A trim that is split to make room can land in part. **Open.**
+- [1581](bugs/1581-split-trim-lands-in-part.md): A trim that is split to make room can land in part.
 - [1582](bugs/1582-salvage-skips-a-trim.md): A salvage from a log-only replica skipped changes across chunk borders.
-- [1583](bugs/1583-trim-holds-up-healthy-chunks.md): A trim that reaches a chunk without a majority holds up its healthy chunks. **Open.**
+- [1583](bugs/1583-trim-holds-up-healthy-chunks.md): A trim that reaches a chunk without a majority holds up its healthy chunks.
 - [1523](bugs/1523-probe-waits-for-an-intent.md): A trim across borders never ended if a leader changed meanwhile.
 - [1524](bugs/1524-older-recovery-hears-nobody.md): The older program's `manager recover` said that no node had reported.
 - [1525](bugs/1525-seeds-that-fail-after-standby-room.md): A vouched replica gave up a command that only its leader held, and four seeds stall. **Open.**

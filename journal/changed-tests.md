@@ -1077,6 +1077,14 @@ An independent review compared every test that changed between 73bd13a and e4e52
 | The simulator's operator, who starts a manager | A voter that holds a vouch, or has seen an election follow one, excuses no stall. |
 | The model's `watch_follower` | It excuses only blocks that are unchanged since the follower joined the vouched term. |
 
+## With the fixes of bugs 1581 and 1583
+
+| Test | Change |
+|---|---|
+| The test of bug 1580 | It demanded that the blocked trim frees its other chunks. It now demands that the trim is refused whole, and that a later one frees them. |
+| The simulator's history | In a seed that is short of space, a trim may be refused as blocked, and must then have changed nothing. A write that was cancelled for it may land or vanish. A reader must see a trim whole and for good. |
+| The checkers of the fault runner and the audit | Stricter: a trim across a border is one change. Their old cases of a trim that lands in one chunk now run at level 1. |
+
 ## Only rearranged
 
 The setup of `replace_after_a_trust` in `manager/tests/repair/lost_writes.rs` is now `return_after_a_trust`, which the tests of bugs 1612, 1613 and 1615 share. Its steps and assertions are the same.

@@ -8,10 +8,10 @@ A trim of the whole volume did the same if a read waited for the write. 0.2.0 is
 Since [bug 1152](1152-trim-lands-in-part.md), a trim began only when it was clear in all its chunks. The write could not be cancelled, and needed the room that the trim would make.
 
 ## Fix
-When a stalled write cannot be cancelled, the gateway splits each trim that waits for it and could free space in another chunk. Its pieces then go their own ways, as at level 1.
+At first the gateway split such a trim, which let it land in part: [bug 1581](1581-split-trim-lands-in-part.md). It now refuses the trim as a whole, so that reads and other trims of its range go on.
 
 ## Cost
-Such a trim is atomic only within each chunk, which is [bug 1581](1581-split-trim-lands-in-part.md).
+That trim frees nothing, and waits up to 20 s for its `ENOSPC`. The client must trim a range that the stalled write does not hold up.
 
-## Tests
-`a_trim_behind_a_stalled_write_that_stays_makes_room_in_its_other_chunks` and `a_trim_that_would_make_no_room_is_not_split` in `client/tests/volume/full.rs`.
+## Test
+`a_trim_behind_a_stalled_write_that_stays_is_refused_so_that_others_can_make_room` in `client/tests/volume/full.rs`.

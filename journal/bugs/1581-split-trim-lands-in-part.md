@@ -1,16 +1,28 @@
 # 1581. A trim that is split to make room can land in part
 
-**This bug is open.**
-
-## How it shows
-A trim or write-zeroes across a chunk border waits for a stalled write that cannot be cancelled. If it then times out, or its gateway dies or is fenced, only some of its chunks are zeroed.
-A read-only attachment can see that part meanwhile. A trim that is acknowledged is whole. The developer who fixed [bug 1580](1580-trim-frees-nothing.md) knew of this cost.
+## How it showed
+A trim or write-zeroes across a chunk border waited for a stalled write that could not be cancelled. If it then timed out, or its gateway died or was fenced, only some of its chunks were zeroed.
+A read-only attachment could see that part meanwhile. The developer who fixed [bug 1580](1580-trim-frees-nothing.md) knew of this cost.
+It failed about 1 in 250 new seeds of the simulator, such as 2518648000060, 2761925000134, 2761925000387, 2761925000886 and 2761925000892.
 
 ## Cause
-That fix splits the trim. The gateway takes a write for stalled once it has been refused as busy for longer than a failover takes, which mostly means full disks.
+That fix split the trim. Space can be freed only once a trim is committed, and the trim must follow the write (C3), which needs that space.
 
-## What a fix needs
-Space can be freed only once the trim is committed, and the trim must follow the write (C3). So a chunk would have to commit a trim, and later take an earlier write beneath it. That has not been tried.
+## Fix
+No trim is split. One that waits for a write which has been refused for 20 s, and that holds up 1 MiB or more of another chunk, fails with `ENOSPC` before it has sent anything. Other trims of its range then make room.
 
-## Test
-`known_issue_a_trim_that_is_split_to_make_room_lands_in_part` in `client/tests/volume/full.rs`.
+A node's refusal does not say whether it is full, and half a second of refusals also happens in elections. Hence the 20 s, which an outage of the chunk starts again.
+
+These were rejected by reasoning, and not built:
+
+| Instead | Why not |
+|---|---|
+| Commit the trim, and take the rest of the write later | A read between the two needs the write first, and a reader would see them out of order |
+| Let later trims pass the one that waits | It needs no error, but a reader could see two overlapping trims out of order, and reads would still wait |
+| Fail the write | An error for a write takes a database down, and one for a trim does not |
+
+## Cost
+It is an error that 0.2.0 did not give. A stalled write that the refused trim covered has been cancelled for it, and gets `EIO`. Only a client that trims over unanswered writes can meet either.
+
+## Tests
+`a_trim_behind_a_stalled_write_never_lands_in_part` and the four tests before it in `client/tests/volume/full.rs`, and one in `nbd/tests/gateway/full.rs`. The five seeds pass, though the change also leads them elsewhere.

@@ -63,6 +63,7 @@ pub(crate) struct Gateway {
     workload: Workload,
     /// Whether the manager tells it of later owners. If not, only nodes do.
     hears_of_owners: bool,
+    is_short_of_space: bool,
     /// What it takes a snapshot for in its next step.
     wanted_snapshot: Option<SnapshotId>,
     last_cut: Option<SnapshotId>,
@@ -121,6 +122,7 @@ impl Gateway {
             overdue_trims: Vec::new(),
             crossed_chunks: BTreeSet::new(),
             has_io_timeout: io_timeout.is_some(),
+            is_short_of_space: plan.is_short_of_space(),
             is_isolated: false,
             vouches_for_chunks: 0,
             running_since: None,
@@ -459,6 +461,7 @@ impl Gateway {
     ) -> Result<(), Violation> {
         match answer {
             Err(Failure::Refused) if self.is_restored && self.volume.standing_failure().is_some() => Ok(()),
+            Err(Failure::Blocked { .. }) if !self.is_short_of_space => Err(Violation::Refused(turn)),
             // The volume has grown since the snapshot.
             Err(Failure::BeyondEnd) if self.is_restored && turn.range().end() > self.size_bytes() => {
                 history.answer(turn, &Err(Failure::TimedOut { certain: true }))

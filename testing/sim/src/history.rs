@@ -208,10 +208,12 @@ impl History {
                 written.iter().for_each(|&part| shown[places(described, part)].fill(Sector::Explained));
                 self.explain(turn, shown)
             }
-            Err(Failure::Fenced { certain: true } | Failure::TimedOut { certain: true }) => {
-                self.settle(turn, Outcome::Refused)
-            }
-            Err(Failure::Fenced { .. } | Failure::TimedOut { .. }) => Ok(()),
+            Err(
+                Failure::Fenced { certain: true }
+                | Failure::TimedOut { certain: true }
+                | Failure::Blocked { certain: true },
+            ) => self.settle(turn, Outcome::Refused),
+            Err(Failure::Fenced { .. } | Failure::TimedOut { .. } | Failure::Blocked { .. }) => Ok(()),
             Err(
                 Failure::Malformed
                 | Failure::BeyondEnd

@@ -4,14 +4,16 @@
 //! together (C4): a `Prepare` in each chunk but the last, a `Decide` in that one, and a `Resolve` in each of the
 //! others. If a write's `Prepare` or `Decide` is cancelled, the `Resolve` follows.
 //!
-//! Level 1 has no such commands for a trim, whose pieces then go their own ways too. So do those of a trim that is
-//! [split](Job::split) to make room.
+//! Only a later chunk can release an intent, and a trim's may cover whole chunks. So a trim first probes all its chunks,
+//! and can be withdrawn until each has answered (C7).
+//!
+//! Level 1 has no such commands for a trim, whose pieces then go their own ways too.
 
 use std::mem::take;
 
 use parvol_io::Digest;
 use parvol_types::control::Layout;
-use parvol_types::limits::space_for_trim;
+use parvol_types::limits::{MIB, space_for_trim};
 use parvol_types::meters::VolumeMeters;
 use parvol_types::request::{Command, CrossChunkId, Decision, Op, Outcome, RequestError};
 use parvol_types::version::Level;
@@ -26,6 +28,9 @@ use crate::overlap::{Access, Predecessors};
 use crate::router::{Answered, CallId, View};
 use crate::session::{Sessions, WriteKind};
 use crate::{Failure, Reply, Request, RequestId, layout};
+
+/// A trim that holds up less than this in each chunk is not worth an error, and waits as a write would.
+const WITHHELD_BYTES: u64 = MIB;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Kind {
@@ -43,6 +48,10 @@ enum Stage {
     Waiting,
     /// A piece of a cross-chunk change, or of a reader's read, that is clear, and waits for the others.
     Clear,
+    /// A piece of a cross-chunk trim whose chunk has yet to show that it has a majority.
+    Probing(CallId),
+    /// One whose chunk has shown that, and that waits for the others.
+    Probed,
     /// All pieces of a cross-chunk change name the call of its present step.
     Issued(CallId),
     /// The job's [`LiveRead`] makes the calls.
@@ -167,28 +176,40 @@ impl Job {
             Kind::CrossChunkWrite | Kind::CrossChunkZero => {
                 piece.stage = Stage::Clear;
                 if self.pieces.iter().all(|piece| piece.stage == Stage::Clear) {
-                    self.prepare_or_decide(0, sessions);
+                    if self.is_trim() { self.probe(sessions) } else { self.prepare_or_decide(0, sessions) }
                 }
                 return;
             }
         });
     }
 
+    fn probe(&mut self, sessions: &mut Sessions) {
+        let router = &mut sessions.router;
+        for (chunk, piece) in self.chunks().zip(&mut self.pieces) {
+            piece.stage =
+                Stage::Probing(router.call(Some(self.id), chunk, router.ask_probe(), Payload::EMPTY));
+        }
+    }
+
+    fn probe_answered(&mut self, at: usize, refusal: Option<RequestError>, sessions: &mut Sessions) {
+        self.pieces[at].stage = Stage::Probed;
+        if let Some(refusal) = refusal {
+            self.refused(refusal, false);
+        }
+        if let Err(failure) = self.result {
+            self.fail_unissued(failure, sessions);
+        } else if self.pieces.iter().all(|piece| piece.stage == Stage::Probed) {
+            self.prepare_or_decide(0, sessions);
+        }
+    }
+
     /// Whether it is a trim that could free space in one chunk now, but waits for its turn in another.
     pub fn withholds_space(&self) -> bool {
         self.kind == Kind::CrossChunkZero
-            && self.pieces.iter().any(|piece| piece.stage == Stage::Clear && space_for_trim(piece.range) == 0)
-    }
-
-    /// Lets the pieces of such a trim go their own ways. It is then atomic only within each chunk.
-    pub fn split(&mut self, sessions: &mut Sessions) {
-        self.kind = Kind::Zero;
-        for (chunk, piece) in self.chunks().zip(&mut self.pieces) {
-            if piece.stage == Stage::Clear {
-                piece.stage = Stage::Waiting;
-                sessions.recheck(chunk, self.id);
-            }
-        }
+            && self
+                .pieces
+                .iter()
+                .any(|piece| piece.stage == Stage::Clear && piece.range.len >= WITHHELD_BYTES)
     }
 
     fn start_live(&mut self, chunk: usize, sessions: &mut Sessions) {
@@ -224,6 +245,9 @@ impl Job {
                 self.end_live(Ok(Reply::Data(data)), sessions);
             }
             return;
+        }
+        if let Stage::Probing(_) = self.pieces[chunk - self.first_chunk].stage {
+            return self.probe_answered(chunk - self.first_chunk, result.err(), sessions);
         }
         if let (true, RequestBody::Command(command)) = (self.has_two_phases(), &ask) {
             return self.cross_chunk_answered(
@@ -329,10 +353,13 @@ impl Job {
     /// Fails the pieces that have not been issued. The others go on to their true answers.
     pub fn fail_unissued(&mut self, failure: Failure, sessions: &mut Sessions) {
         for at in 0..self.pieces.len() {
-            if matches!(self.pieces[at].stage, Stage::Waiting | Stage::Clear) {
-                self.result = Err(failure);
-                self.end_piece(at, false, sessions);
+            match self.pieces[at].stage {
+                Stage::Waiting | Stage::Clear | Stage::Probed => self.end_piece(at, false, sessions),
+                // It ends with its answer, which the router may hold already.
+                Stage::Probing(_) => {}
+                Stage::Issued(_) | Stage::Live | Stage::Ended { .. } => continue,
             }
+            self.result = Err(failure);
         }
     }
 
@@ -341,10 +368,12 @@ impl Job {
         self.fail_unissued(Failure::TimedOut { certain: true }, sessions);
         self.end_live(Err(Failure::TimedOut { certain: true }), sessions);
         for at in 0..self.pieces.len() {
-            let Stage::Issued(call) = self.pieces[at].stage else { continue };
+            let stage @ (Stage::Issued(call) | Stage::Probing(call)) = self.pieces[at].stage else {
+                continue;
+            };
             if let Some(write_kind) = self.overdue_write_kind() {
                 sessions.begin_overdue(self.first_chunk + at, self.id, write_kind);
-            } else if self.write_kind().is_none() {
+            } else if self.write_kind().is_none() || stage == Stage::Probing(call) {
                 sessions.router.forget(call);
                 self.end_piece(at, false, sessions);
             }
@@ -363,8 +392,8 @@ impl Job {
         for at in 0..self.pieces.len() {
             match self.pieces[at].stage {
                 Stage::Ended { .. } => continue,
-                Stage::Issued(call) => sessions.router.forget(call),
-                Stage::Waiting | Stage::Clear | Stage::Live => {}
+                Stage::Issued(call) | Stage::Probing(call) => sessions.router.forget(call),
+                Stage::Waiting | Stage::Clear | Stage::Probed | Stage::Live => {}
             }
             self.end_piece(at, false, sessions);
         }
@@ -512,6 +541,7 @@ impl Job {
     pub fn into_result(mut self) -> Result<Reply, Failure> {
         match (self.result, self.kind, &mut self.pieces[..]) {
             (Err(Failure::Fenced { .. }), ..) => Err(Failure::Fenced { certain: !self.touched }),
+            (Err(Failure::Blocked { .. }), ..) => Err(Failure::Blocked { certain: !self.touched }),
             (Ok(Reply::Done), Kind::Read, [only]) => Ok(Reply::Data(take(&mut only.data).into_bytes())),
             (Ok(Reply::Done), Kind::Read, [lower, upper]) => {
                 Ok(Reply::Data([&lower.data.bytes()[..], upper.data.bytes()].concat().into()))

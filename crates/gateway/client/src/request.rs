@@ -20,7 +20,8 @@ pub enum Request {
         /// The data.
         data: Bytes,
     },
-    /// Makes them read as zeroes and frees their space, atomically within each chunk. Of any length.
+    /// Makes them read as zeroes and frees their space, all or none (C4). Of any length. At level 1 it is atomic only
+    /// within each chunk.
     Zero(Range),
     /// Asks which of them are written. Of any length, but the reply may stop short.
     Extents(Range),
@@ -97,6 +98,13 @@ pub enum Failure {
     TimedOut {
         /// Whether it certainly changed nothing. If not, it is still being repeated or cancelled,
         /// and overlapping requests wait for its outcome (C5).
+        certain: bool,
+    },
+    /// It is a trim across a border that must follow a write which has long been stalled (C11), or a write that was
+    /// cancelled for such a trim.
+    #[error("a trim overlaps a write that is stalled, most likely by full disks; trim another range first")]
+    Blocked {
+        /// Whether it certainly changed nothing, which holds for the trim.
         certain: bool,
     },
     /// A node holds that a request broke the protocol, or the gateway was restored from a snapshot. The volume's

@@ -239,10 +239,12 @@ impl Router {
         self.answers.pop_front()
     }
 
-    /// An unanswered write or short trim, and the chunk that keeps refusing it. It is returned again after each refusal.
-    pub fn poll_stalled(&mut self) -> Option<(RequestId, usize)> {
-        std::iter::from_fn(|| self.stalled.pop_first())
-            .find_map(|id| self.calls.get(&id).and_then(|call| Some((call.request?, call.chunk()))))
+    /// An unanswered write or short trim, the chunk that keeps refusing it, and for how long that has done so. It is
+    /// returned again after each refusal.
+    pub fn poll_stalled(&mut self) -> Option<(RequestId, usize, Duration)> {
+        std::iter::from_fn(|| self.stalled.pop_first()).find_map(|id| {
+            self.calls.get(&id).and_then(|call| Some((call.request?, call.chunk(), call.refused_for)))
+        })
     }
 
     pub fn deadline(&self) -> Option<Time> {
@@ -263,9 +265,13 @@ impl Router {
         self.calls.range(..self.first_new).next().map_or(Duration::ZERO, |(_, call)| now - call.made)
     }
 
-    /// Asks whether the chunk's first sector is written, which only a leader with a majority answers.
+    /// Asks whether a chunk's first sector is written, which only a leader with a majority answers.
+    pub fn ask_probe(&self) -> RequestBody {
+        self.ask_extents(None, Range::new(0, SECTOR_BYTES))
+    }
+
     pub fn check_health(&mut self, chunk: usize) {
-        let ask = self.ask_extents(None, Range::new(0, SECTOR_BYTES));
+        let ask = self.ask_probe();
         let checks = self.calls.iter().filter(|(_, call)| call.request.is_none() && call.message.ask == ask);
         // Chunks that do not answer must not keep the others from being checked, so the newest check makes room.
         if let Some((&newest, _)) = checks.clone().nth(HEALTH_CHECKS - 1) {
@@ -560,8 +566,7 @@ impl Router {
         self.identify_replicas(now, net, &stalled);
         for (chunk, (made, fencing)) in oldest {
             // Only a leader that a majority confirms answers this, so a deposed one is never chosen.
-            let read = self.ask_extents(None, Range::new(0, SECTOR_BYTES));
-            let ask = if fencing { RequestBody::Fence(self.epoch) } else { read };
+            let ask = if fencing { RequestBody::Fence(self.epoch) } else { self.ask_probe() };
             let expected = self.vouching.expected(chunk);
             let probe =
                 Request { expected, ..Request::new(PROBE_TAG | chunk as u64, self.chunk_id(chunk), ask) };

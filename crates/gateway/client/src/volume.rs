@@ -34,6 +34,10 @@ const DETACH_AFTER: Duration = Duration::from_millis(200);
 /// cancelled, which frees their data, and each chunk is sent few commands at a time. Chunks that answer go on (C7).
 const OVERDUE_LOADS: usize = 2;
 
+/// How long a write is refused before the trims behind it fail. A refusal does not say whether disks are full, so this
+/// is twice the longest stall that any other cause may have beside a sound majority (C7).
+const LASTING_STALL: Duration = Duration::from_secs(20);
+
 /// The choices that an attachment has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Options {
@@ -457,10 +461,10 @@ impl Volume {
         while let Some(answered) = self.sessions.router.poll() {
             self.answered(now, answered);
         }
-        while let Some((id, chunk)) = self.sessions.router.poll_stalled() {
+        while let Some((id, chunk, refused_for)) = self.sessions.router.poll_stalled() {
             self.has_stalled = true;
             self.cuts.note_stalled(id, chunk, &mut self.sessions);
-            self.cancel_if_unneeded(id, chunk);
+            self.cancel_if_unneeded(id, chunk, refused_for);
             self.drop_abandoned_writes();
         }
     }
@@ -560,7 +564,7 @@ impl Volume {
     }
 
     /// A stalled write holds up all that overlaps it, so it is cancelled if its data is not needed (C11).
-    fn cancel_if_unneeded(&mut self, id: RequestId, chunk: usize) {
+    fn cancel_if_unneeded(&mut self, id: RequestId, chunk: usize, refused_for: Duration) {
         if !self.is_needed(id) {
             debug!("cancelling a stalled write that nobody waits for");
         } else if let Some(covers) = self.covers.choose(id, chunk, &self.jobs, &self.sessions) {
@@ -570,18 +574,26 @@ impl Volume {
                 self.covers.add(cover);
             }
         } else {
-            return self.split_trims_behind(id);
+            return self.refuse_trims_behind(id, refused_for);
         }
         self.jobs.get_mut(&id).expect("it was just seen").cancel(chunk, &mut self.sessions);
     }
 
     /// A stalled write that stays may need the very room that a trim behind it would make in other chunks (C11).
-    fn split_trims_behind(&mut self, stalled: RequestId) {
-        let later = self.jobs.range(stalled..);
-        let trims = later.filter(|&(&id, job)| job.withholds_space() && self.waits_for(id, stalled));
+    /// That trim can neither pass it (C3) nor land in part (C4). So it fails, which lets other trims of its range go on.
+    fn refuse_trims_behind(&mut self, stalled: RequestId, refused_for: Duration) {
+        if refused_for < LASTING_STALL {
+            return;
+        }
+        let trims = self.jobs.range(stalled..).filter(|(_, job)| job.withholds_space());
+        // In order, since one may wait for the write only by way of another.
         for id in trims.map(|(&id, _)| id).collect::<Vec<_>>() {
-            debug!("splitting a trim that waits for a stalled write");
-            self.jobs.get_mut(&id).expect("it was just listed").split(&mut self.sessions);
+            if self.waits_for(id, stalled) {
+                debug!("refusing a trim that overlaps a stalled write");
+                let trim = self.jobs.get_mut(&id).expect("only earlier jobs have ended");
+                trim.fail_unissued(Failure::Blocked { certain: true }, &mut self.sessions);
+                self.retire_if_ended(id);
+            }
         }
     }
 

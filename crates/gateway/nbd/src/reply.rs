@@ -55,6 +55,7 @@ impl Error {
             {
                 ENOSPC
             }
+            Self::Volume(Failure::Blocked { certain: true }) => ENOSPC,
             Self::Volume(Failure::BeyondEnd | Failure::Malformed) | Self::Unknown => EINVAL,
             Self::Volume(Failure::Fenced { certain: true } | Failure::ReadOnly)
             | Self::NewerWriter

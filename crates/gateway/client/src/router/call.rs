@@ -48,6 +48,8 @@ pub(super) struct Call {
     sent: Option<Sent>,
     first_refused: Option<Time>,
     last_refused: Time,
+    /// For how long it has been refused without a break, such as an outage of its chunk makes.
+    pub refused_for: Duration,
 }
 
 impl Call {
@@ -71,6 +73,7 @@ impl Call {
             sent: None,
             first_refused: None,
             last_refused: made,
+            refused_for: Duration::ZERO,
         }
     }
 
@@ -102,7 +105,9 @@ impl Call {
     /// it has been refused for longer than a failover takes. The `earlier` calls come latest first.
     pub fn refused<'a>(&mut self, now: Time, earlier: impl Iterator<Item = &'a Self>) -> bool {
         self.recall();
-        self.last_refused = now;
+        let gap = now - std::mem::replace(&mut self.last_refused, now);
+        let goes_on = self.first_refused.is_some() && gap < GIVE_UP;
+        self.refused_for = if goes_on { self.refused_for + gap } else { Duration::ZERO };
         if self.first_refused.is_none() && now - self.made < LONGEST_TRANSIT && self.has_overtaken(earlier) {
             return false;
         }

@@ -516,9 +516,11 @@ fn a_trim_across_a_border_needs_no_room_and_holds_up_only_what_it_overlaps() {
     assert_eq!((rig.ending(covered), rig.ending(across)), (DONE, DONE));
 }
 
-/// Bug 1580. The trim ends inside the write, or a read keeps the write, or another write links the two.
+const BLOCKED: Ending = Err(Failure::Blocked { certain: true });
+
+/// Bugs 1580 and 1581. The trim ends inside the write, or a read keeps the write, or another write links the two.
 #[test]
-fn a_trim_behind_a_stalled_write_that_stays_makes_room_in_its_other_chunks() {
+fn a_trim_behind_a_stalled_write_that_stays_is_refused_so_that_others_can_make_room() {
     let linked = vec![write(2 * CHUNK, 1024, 2), write(2 * CHUNK - 512, 1024, 3)];
     for (earlier, len) in [
         (vec![write(CHUNK, 1024, 2)], CHUNK + 512),
@@ -528,39 +530,67 @@ fn a_trim_behind_a_stalled_write_that_stays_makes_room_in_its_other_chunks() {
         let mut rig = Rig::new(1, 3, None);
         assert_eq!(rig.ask(write(0, 512, 1)), DONE);
         fill(&mut rig, &[0, 1, 2], |_| false);
-        let ids: Vec<_> = earlier.into_iter().chain([trim(0, len)]).map(|it| rig.submit(it)).collect();
-        assert!(is_waiting(&mut rig, &ids));
-        assert!(rig.count(is_trim) > 0, "the trim frees nothing");
+        let ids: Vec<_> = earlier.into_iter().map(|it| rig.submit(it)).collect();
+        let [blocked, reading, other] = [trim(0, len), read(0, 512), trim(0, CHUNK)].map(|it| rig.submit(it));
+        assert_eq!([blocked, reading, other].map(|id| rig.ending(id)), [BLOCKED, data(512, 1), DONE]);
         assert_eq!(rig.ask(read(0, 512)), data(512, 0));
+        assert!(is_waiting(&mut rig, &ids));
 
         fill(&mut rig, &[], |_| false);
         ids.into_iter().for_each(|id| assert!(rig.ending(id).is_ok()));
-        assert_eq!(rig.ask(read(CHUNK, 512)), data(512, 0));
-        assert_eq!(rig.ask(read(len - 512, 512)), data(512, 0));
+        assert_eq!((rig.ask(trim(0, len)), rig.ask(read(len - 512, 512))), (DONE, data(512, 0)));
     }
 }
 
-/// The owner dies while a trim from `start` waits for a stalled write in the next chunk.
-fn assert_trim_behind_a_stalled_write_is_atomic(start: u64) {
+#[test]
+fn a_trim_that_waits_only_for_a_refused_one_is_served() {
+    let mut rig = Rig::new(1, 3, None);
+    fill(&mut rig, &[2], |_| false);
+    rig.submit(write(2 * CHUNK, 1024, 1));
+    let trims = [trim(CHUNK, CHUNK + 512), trim(0, CHUNK + 512)].map(|it| rig.submit(it));
+    assert_eq!(trims.map(|id| rig.ending(id)), [BLOCKED, DONE]);
+}
+
+#[test]
+fn a_covered_write_fails_as_uncertain_if_its_trim_is_refused() {
     let mut rig = Rig::new(1, 2, None);
-    assert_eq!(rig.ask(write(CHUNK - 512, 1024, 7)), DONE);
     fill(&mut rig, &[0, 1], |_| false);
-    let ids = [write(CHUNK, 1024, 2), trim(start, CHUNK + 512 - start)].map(|it| rig.submit(it));
-    assert!(is_waiting(&mut rig, &ids));
-    rig.take_over(2);
-    rig.old = None;
-    rig.until_ready();
-    assert!(rig.ask(read(CHUNK - 512, 512)) == rig.ask(read(CHUNK, 512)), "the trim has landed in part");
+    let [covered, _, trimming] =
+        [write(0, 512, 1), write(CHUNK, 1024, 2), trim(0, CHUNK + 512)].map(|it| rig.submit(it));
+    assert_eq!(rig.ending(trimming), BLOCKED);
+    assert_eq!(rig.ending(covered), Err(Failure::Blocked { certain: false }));
 }
 
+/// The write is refused for a while, both before and after its chunk has no leader.
 #[test]
-fn a_trim_that_would_make_no_room_is_not_split() {
-    assert_trim_behind_a_stalled_write_is_atomic(CHUNK - 512);
+fn no_trim_is_refused_for_an_outage() {
+    let mut rig = Rig::new(1, 2, None);
+    let ids = [write(CHUNK, 1024, 2), trim(0, CHUNK + 512)].map(|it| rig.submit(it));
+    for refusing in [&[1][..], &[], &[], &[1]] {
+        fill(&mut rig, refusing, |_| false);
+        rig.script.leaders[1] = refusing.first().map(|_| NODES[0]);
+        assert!(is_waiting(&mut rig, &ids));
+    }
+    fill(&mut rig, &[], |_| false);
+    assert_eq!(ids.map(|id| rig.ending(id)), [DONE, DONE]);
 }
 
-/// Bug 1581.
+/// Bug 1581. The owner dies while a trim waits for a stalled write in the next chunk, or after it has been refused.
 #[test]
-#[should_panic(expected = "the trim has landed in part")]
-fn known_issue_a_trim_that_is_split_to_make_room_lands_in_part() {
-    assert_trim_behind_a_stalled_write_is_atomic(0);
+fn a_trim_behind_a_stalled_write_never_lands_in_part() {
+    for (start, wait, ending) in [(0, 10_000, None), (0, 60_000, Some(BLOCKED)), (CHUNK - 512, 60_000, None)]
+    {
+        let mut rig = Rig::new(1, 2, None);
+        assert_eq!(rig.ask(write(CHUNK - 512, 1024, 7)), DONE);
+        fill(&mut rig, &[0, 1], |_| false);
+        let [_, trimming] =
+            [write(CHUNK, 1024, 2), trim(start, CHUNK + 512 - start)].map(|it| rig.submit(it));
+        rig.pass(millis(wait));
+        let ended = rig.owner.ended.remove(&trimming);
+        rig.take_over(2);
+        rig.old = None;
+        rig.until_ready();
+        assert!(rig.ask(read(CHUNK - 512, 1024)) == data(1024, 7), "the trim has landed in part");
+        assert_eq!(ended, ending);
+    }
 }

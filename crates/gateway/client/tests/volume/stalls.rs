@@ -214,12 +214,33 @@ fn the_number_of_timed_out_writes_is_bounded_however_many_chunks_stall() {
     rig.until(|rig| rig.owner.volume.is_idle());
 }
 
-/// Bug 1583.
+/// Bug 1583. An intent would also hold up readers, whose reads must learn its fate.
 #[test]
-#[should_panic(expected = "the healthy chunk is held up")]
-fn known_issue_a_trim_that_has_timed_out_holds_up_its_healthy_chunks() {
-    let mut rig = Rig::new(1, 2, Some(millis(1000)));
-    rig.script.leaders[1] = None;
-    assert!(rig.ask(Request::Zero(Range::new(0, CHUNK + 512))).is_err());
-    assert!(rig.ask(read(0, 512)).is_ok(), "the healthy chunk is held up");
+fn a_trim_that_reaches_a_chunk_without_a_majority_leaves_nothing_in_its_healthy_chunks() {
+    for stalled in 0..3 {
+        let mut rig = Rig::new(1, 3, Some(millis(1000)));
+        (0..3).for_each(|chunk| assert_eq!(rig.ask(write(chunk * CHUNK, 512, 1)), DONE));
+        rig.script.leaders[stalled as usize] = None;
+        let ending = rig.ask(Request::Zero(Range::new(0, 2 * CHUNK + 512)));
+        for chunk in (0..3).filter(|&chunk| chunk != stalled) {
+            assert!(rig.ask(read(chunk * CHUNK, 512)) == data(512, 1), "a healthy chunk is held up");
+            assert_eq!(rig.ask(write(chunk * CHUNK, 512, 2)), DONE);
+        }
+        assert_eq!(ending, Err(Failure::TimedOut { certain: true }));
+        assert!(rig.script.chunks.iter().all(|chunk| chunk.intent.is_none()));
+    }
+}
+
+#[test]
+fn a_trim_that_is_fenced_while_it_probes_sends_no_command() {
+    for answering in [0, 1] {
+        let mut rig = Rig::new(1, 2, None);
+        rig.script.hold(move |request| request.chunk.index >= answering);
+        let trimming = rig.submit(Request::Zero(Range::new(0, 2 * CHUNK)));
+        rig.pass(millis(100));
+        rig.owner.volume.set_owner(parvol_types::Epoch::new(2));
+        rig.script.hold(|_| false);
+        assert_eq!(rig.ending(trimming), Err(Failure::Fenced { certain: true }));
+        assert_eq!(rig.count(|request| op_of(request).is_some()), 0);
+    }
 }

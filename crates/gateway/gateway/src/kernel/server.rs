@@ -288,6 +288,7 @@ impl<S: Session> Server<S> {
         let Pending { slot, kind, range, arrived, .. } = self.pending.remove(at);
         let result = result.map_err(|failure| match failure {
             Failure::Malformed | Failure::BeyondEnd => Errno::INVAL,
+            Failure::Blocked { certain: true } => Errno::NOSPC,
             _ => Errno::IO,
         });
         self.session.answer(slot, result);

@@ -10,6 +10,7 @@ use parvol_wire::RequestBody;
 use crate::rig::*;
 use crate::script::{CHUNK, Twist};
 
+const ENOSPC: u32 = 28;
 const SECOND: Duration = Duration::from_secs(1);
 
 /// A gateway whose chunks refuse every payload, and a client that has written 0xA5 to the first sector.
@@ -73,4 +74,14 @@ fn a_close_is_noticed_behind_commands_that_there_is_no_room_for() {
     rig.clients.close(gone);
     reads_the_first_sector_and_trims(&mut rig, other, 512);
     rig.until(|rig| rig.connections() == 1 && rig.gateway.is_idle(&rig.gateway_net));
+}
+
+/// Bug 1581.
+#[test]
+fn a_trim_across_a_border_that_ends_in_a_stalled_write_gets_enospc() {
+    let (mut rig, conn) = full();
+    rig.send(conn, &[write(3, CHUNK, 1024, 1), command(0, TRIM, 4, 0, CHUNK as u32 + 512)].concat());
+    rig.pass(25 * SECOND);
+    assert_eq!(rig.reply(conn), (4, ENOSPC));
+    reads_the_first_sector_and_trims(&mut rig, conn, 0);
 }
