@@ -29,5 +29,5 @@ There are two new commands and a new stored kind of intent. Level 1 keeps the ol
 
 ## Tests
 `a_trim_across_borders_lands_wholly_or_not_at_all` in `client/tests/volume/ownership.rs`, `a_reader_needs_no_owner_to_resolve_a_trim_across_borders` in `sim/tests/readers.rs`, and `a_trim_of_three_chunks_is_whole_or_absent` for the salvage.
-The simulator now judges every trim as one change. The checkers of `make faults` and `make audit` still judge each chunk's part alone.
-The simulator does not check that a reader sees an unanswered trim as a whole, so the readers' test shows only that reads end. That was checked with a script on real processes, with the owner killed during a trim of eight chunks.
+The simulator and the checkers of `make faults` and `make audit` judge a trim as one change, also in a reader's read, unless the cluster began at level 1. The fault runner's check of snapshots does not yet look for part of a trim.
+`a_reader_that_shows_part_of_an_unanswered_trim_is_caught` shows that the readers' test can fail.

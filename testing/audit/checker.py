@@ -61,6 +61,8 @@ class Record:
         self.replaced = {owner: self.first_after("ready", owner) for owner in owners}
         self.challenged = {owner: self.first_after("attaching", owner) for owner in owners}
         self.stopped = defaultdict(lambda: math.inf, {note["owner"]: note["at"] for note in self.notes["told_to_stop"]})
+        # At level 1, a trim is atomic only within each chunk.
+        self.splits_trims = any(note.get("splits_trims") for note in self.notes["attaching"])
         self.slow = [r for r in self.requests if r.error or r.answered - r.sent > 0.5]
 
     def first_after(self, kind, owner):
@@ -118,7 +120,7 @@ class Record:
             if r.kind == nbd.STATUS:
                 lanes[r.lane] += claims_of(r)
             else:
-                lanes[r.lane] += in_each_chunk(r) if r.kind in (nbd.TRIM, nbd.ZEROES) else [r]
+                lanes[r.lane] += in_each_chunk(r) if self.splits_trims and r.kind in (nbd.TRIM, nbd.ZEROES) else [r]
         for lane, requests in lanes.items():
             if impossible := first_impossible(requests):
                 promises = "P4 P12 P50 P58" if lane.startswith("successor") else "P1 P2 P3 P4 P5 P6 P7 P8 P19 P51"
@@ -126,7 +128,7 @@ class Record:
                 yield "{}: no order of whole requests explains {}, where the lane held {}".format(promises, *impossible)
 
     def beside_the_owner(self):
-        changes = views.Changes(self.requests if self.views else [])
+        changes = views.Changes(self.requests if self.views else [], self.splits_trims)
         snapshots = {note["name"]: note for note in self.notes["snapshot"]}
         for view, requests in self.views.items():
             for r in requests:

@@ -81,8 +81,20 @@ CASES = {
         read(3, (B, B + 2), (8, 9), [(B + 2, 0)], owner=2),
         read(3, (B, B + 2), (8, 9), [(B + 2, 1)], owner=2),
     ),
-    "half a trim within a chunk": (
+    "half a trim across a border": (
         takeover(5),
+        [write(1, ACROSS, (0, 1)), request(TRIM, 2, ACROSS, (2, 4), error=LOST)],
+        read(3, ACROSS, (6, 7), [(B, 0), (B + 2, 1)], owner=2),
+        read(3, ACROSS, (6, 7), [(B + 2, 0)], owner=2),
+    ),
+    "a reader sees half a trim across a border": (
+        [],
+        [write(1, ACROSS, (0, 1)), request(TRIM, 2, ACROSS, (2, 4), error=LOST)],
+        beside(READER, 3, ACROSS, (6, 7), [(B, 1), (B + 2, 0)]),
+        beside(READER, 3, ACROSS, (6, 7), [(B + 2, 0)]),
+    ),
+    "half a trim within a chunk, at level 1": (
+        [note | dict(splits_trims=True) for note in takeover(5)],
         [write(1, ACROSS, (0, 1)), request(TRIM, 2, ACROSS, (2, 4), error=LOST)],
         read(3, ACROSS, (6, 7), [(B - 1, 0), (B + 2, 1)], owner=2),
         read(3, ACROSS, (6, 7), [(B, 0), (B + 2, 1)], owner=2),

@@ -9,7 +9,7 @@ import time
 import load
 import nbd
 from checker import LONGEST_WAIT
-from cluster import BYSTANDER, VOLUME
+from cluster import BYSTANDER, FIRST, VOLUME
 from connection import Connection
 
 PATIENCE = 90  # Seconds for whatever is promised to happen by itself, with no time given.
@@ -143,7 +143,8 @@ class Trial:
     def begin_attach(self, timeout=None, shared=True):
         self.owners += 1
         self.say(f"owner {self.owners} attaches")
-        self.record.note("attaching", owner=self.owners, timeout=timeout, one_writer=not shared)
+        splits_trims = self.plan.version == FIRST
+        self.record.note("attaching", owner=self.owners, timeout=timeout, one_writer=not shared, splits_trims=splits_trims)
         if self.gateway:
             self.gateway.may_end = True
         flags = (["--io-timeout", timeout] if timeout else []) + (["--shared"] if shared else [])

@@ -10,7 +10,7 @@ from collections import defaultdict
 
 import nbd
 from order import REFUSED
-from recorder import GARBAGE, ZERO
+from recorder import CHUNK, GARBAGE, ZERO
 
 
 def pieces(read):
@@ -27,7 +27,8 @@ def overlap(request, start, end):
 class Changes:
     """The owners' writes and trims that may have taken effect."""
 
-    def __init__(self, requests):
+    def __init__(self, requests, splits_trims=False):
+        self.splits_trims = splits_trims
         self.lanes, self.trims, self.writes = defaultdict(list), defaultdict(list), {}
         for r in sorted(requests, key=lambda r: r.sent):
             if r.kind in nbd.CHANGES and r.error not in REFUSED:
@@ -58,6 +59,14 @@ class Changes:
                     return change
         return None
 
+    def only_trim(self, lane, sector, made, is_due):
+        """The trim that must have made a sector read as zeroes, in a list that is empty if none must."""
+        there = (r for r in self.latest_first(lane, made) if r.start <= sector < r.end)
+        if not (write := next((r for r in there if r.kind == nbd.WRITE and is_due(r)), None)):
+            return []
+        trims = [r for r in self.trims[lane] if r.start <= sector < r.end and r.sent < made and not r.precedes(write)]
+        return trims if len(trims) == 1 else []
+
     def fault_in(self, reads, asked, made, is_instant):
         """Returns what is wrong with a view, or None."""
         found = [(r.lane, *piece) for r in reads for piece in pieces(r) if piece[2] != GARBAGE]
@@ -72,6 +81,11 @@ class Changes:
 
         def is_due(change):
             return change in held[change.lane] or not change.error and change.answered < horizon
+
+        for lane, start, end, id in () if self.splits_trims else found:
+            for edge, sector in (start, start), (end, end - 1):
+                if id == ZERO and edge % CHUNK == 0:
+                    held[lane].update(self.only_trim(lane, sector, made, is_due))
 
         beneath = defaultdict(set)
         for lane, start, end, id in set(found):

@@ -104,8 +104,10 @@ pub enum Record {
 /// All that one load saw of one volume, which read as zeroes before.
 #[derive(Clone, Debug, Default)]
 pub struct History {
-    /// The size of a chunk, within which a trim is atomic.
+    /// The size of a chunk.
     pub chunk: u64,
+    /// Whether a trim is atomic only within each chunk, as in a cluster that began at level 1.
+    pub splits_trims: bool,
     /// When each owner was first reached.
     pub owners: Vec<Moment>,
     /// In any order.

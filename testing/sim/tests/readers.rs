@@ -37,24 +37,34 @@ fn a_reader_needs_no_owner_to_resolve_a_write_across_a_border() {
     (0..40).for_each(|step| read_after_the_owner_died(plain(step), step * 50).unwrap());
 }
 
-/// Bug 1152. The owner dies at each step of a trim of four chunks.
+/// The owner trims parts of four chunks, and dies so many microseconds later.
+fn read_after_the_owner_died_trimming(plan: Plan, micros: u64) -> Result<(), Violation> {
+    let plan = Plan { volumes: vec![4], ..plan };
+    let chunk_bytes = plan.workload.chunk_bytes;
+    let workload = parvol_sim::Workload { crossing: 0.5, skew: 0.0, ..plan.workload };
+    let mut cluster = Simulation::start(Plan { workload, ..plan })?;
+    (1..4).try_for_each(|chunk| cluster.write(VOLUME, Range::new(chunk * chunk_bytes - 8192, 16384)))?;
+    cluster.demand_answers()?;
+    let range = Range::new(chunk_bytes - 8192, 2 * chunk_bytes + 16384);
+    cluster.submit(VOLUME, parvol_client::Request::Zero(range))?;
+    cluster.run_for(Duration::from_micros(micros))?;
+    cluster.detach(VOLUME);
+    cluster.burst_readers(300);
+    cluster.demand_answers_to_readers()
+}
+
+/// Bug 1152.
 #[test]
 fn a_reader_needs_no_owner_to_resolve_a_trim_across_borders() {
-    let play = |step: u64| {
-        let plan = Plan { volumes: vec![4], ..plain(step) };
-        let chunk_bytes = plan.workload.chunk_bytes;
-        let workload = parvol_sim::Workload { crossing: 0.5, skew: 0.0, ..plan.workload };
-        let mut cluster = Simulation::start(Plan { workload, ..plan })?;
-        (1..4).try_for_each(|chunk| cluster.write(VOLUME, Range::new(chunk * chunk_bytes - 8192, 16384)))?;
-        cluster.demand_answers()?;
-        let range = Range::new(chunk_bytes - 8192, 2 * chunk_bytes + 16384);
-        cluster.submit(VOLUME, parvol_client::Request::Zero(range))?;
-        cluster.run_for(Duration::from_micros(step * 100))?;
-        cluster.detach(VOLUME);
-        cluster.burst_readers(300);
-        cluster.demand_answers_to_readers()
-    };
-    (0..60).for_each(|step| play(step).unwrap());
+    (0..60).for_each(|step| read_after_the_owner_died_trimming(plain(step), step * 100).unwrap());
+}
+
+#[cfg(feature = "planted-faults")]
+#[test]
+fn a_reader_that_shows_part_of_an_unanswered_trim_is_caught() {
+    let plan = |seed| Plan { owner_mistake: Some(parvol_client::Fault::ReaderIgnoresIntents), ..plain(seed) };
+    let mut results = (0..60).map(|step| read_after_the_owner_died_trimming(plan(step), step * 100));
+    assert!(results.any(|result| matches!(result, Err(Violation::Reader { .. }))));
 }
 
 #[test]

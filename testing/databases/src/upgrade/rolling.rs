@@ -57,7 +57,7 @@ fn run(machines: Machines, engine: &dyn Engine, level: u64) -> Result<()> {
     upgrade.try_to_go_back()?;
     upgrade.lose_the_metadata()?;
 
-    let (confirmed, requests) = (upgrade.loaded.crash()?, upgrade.raw.finish()?);
+    let (confirmed, requests) = (upgrade.loaded.crash()?, upgrade.raw.finish(level - 1)?);
     let machines = upgrade.machines;
     let host = Host::mount(site, &machines.dir(Newer), "db", "--force")?;
     let database = Database::start(site, engine, host.path(), Commits::Durable)?;

@@ -3,7 +3,7 @@
 //! A history passes only if the checker finds a single order of its requests in which
 //! - each comes between its sending and its answer, and before the next owner's takeover returned;
 //! - overlapping requests on one connection come as they were sent, unless both are reads;
-//! - a write is one step, however long and across whatever border, and a trim one step in each chunk;
+//! - a change is one step, however long and across whatever border, but at level 1 a trim is one in each chunk;
 //! - a change that was not acknowledged comes in the same way or not at all, and a refused one not at all;
 //! - every read returns just what the steps before it left.
 //!
@@ -14,7 +14,7 @@
 //! | Module | What it does |
 //! |---|---|
 //! | `steps` | decides which requests took effect, and by when |
-//! | `open_trims` | guesses that for each chunk's part of a trim that was not acknowledged |
+//! | `open_trims` | guesses that for each trim that was not acknowledged |
 //! | `sightings` | turns what each read saw into demands on the order |
 //! | `order` | meets the demands, or finds the read that makes that impossible |
 //! | `readers` | says what is different for a read-only attachment |

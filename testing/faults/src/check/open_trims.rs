@@ -1,6 +1,6 @@
 //! Finds out which of the trims that were left open have landed.
 //!
-//! Zeroes do not name their trim, so that takes a search. Each chunk's part of a trim or write-zeroes lands or vanishes
+//! Zeroes do not name their trim, so that takes a search. Each [`Part`] of a trim or write-zeroes lands or vanishes
 //! by itself (C4, C5). All are first taken to have landed, and those near a conflict are tried as having vanished.
 //! No guess can let a wrong history pass: all of it must be put in order, and replayed, under one set of guesses.
 
@@ -13,7 +13,7 @@ use crate::history::{Moment, Verb, overlap};
 /// How many guesses are taken back before the history fails. Each costs a pass over all of it.
 const RETREATS: usize = 200;
 
-/// One chunk's part of a trim that was left open.
+/// What is atomic of a trim that was left open: all of it, or at level 1 one chunk's part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Part {
     sent: Moment,

@@ -1,6 +1,6 @@
 //! What a reader beside the owner is held to (C22).
 //!
-//! Its read is one step in each chunk, and shows no write in part. It does not wait for a change that was left open, so
+//! Its read is one step in each chunk, and shows no change in part. It does not wait for a change that was left open, so
 //! for it such a change may land until the next owner is reached.
 
 use std::collections::HashMap;
@@ -11,7 +11,11 @@ use crate::history::{Answer, Content, Exchange, History, Moment, READER, Request
 /// Only what the owners saw.
 pub fn without_readers(history: &History) -> History {
     let exchanges = history.exchanges.iter().filter(|exchange| exchange.owner != READER).cloned().collect();
-    History { exchanges, owners: history.owners.clone(), chunk: history.chunk, ..History::default() }
+    with_only(history, exchanges)
+}
+
+fn with_only(history: &History, exchanges: Vec<Exchange>) -> History {
+    History { exchanges, owners: history.owners.clone(), snapshots: Vec::new(), ..*history }
 }
 
 /// The history that must be linearizable with the readers' reads in it.
@@ -25,6 +29,7 @@ pub fn with_readers(history: &History) -> Result<History, Violation> {
                 let parts = split(exchange, history.chunk);
                 if parts.len() > 1 {
                     check_whole(history, &writes, exchange)?;
+                    check_trims_whole(history, exchange)?;
                 }
                 exchanges.extend(parts);
             }
@@ -38,7 +43,7 @@ pub fn with_readers(history: &History) -> Result<History, Violation> {
             _ => exchanges.push(exchange.clone()),
         }
     }
-    Ok(History { exchanges, owners: history.owners.clone(), chunk: history.chunk, ..History::default() })
+    Ok(with_only(history, exchanges))
 }
 
 fn split(read: &Exchange, chunk: u64) -> Vec<Exchange> {
@@ -81,4 +86,25 @@ fn check_whole(
         }
     }
     Ok(())
+}
+
+/// Where a write meets zeroes at a border, some trim that may have made those zeroes must have spared the write.
+fn check_trims_whole(history: &History, read: &Exchange) -> Result<(), Violation> {
+    let border = (read.span().end - 1) / history.chunk * history.chunk;
+    let shown = |sector| read.runs().find(|(run, _)| run.contains(&sector)).map(|(_, content)| content);
+    let (zeroed, kept, write) = match (shown(border - 1), shown(border)) {
+        _ if history.splits_trims => return Ok(()),
+        (Some(Content::Zeroes), Some(Content::Of(write))) => (border - 1, border, write),
+        (Some(Content::Of(write)), Some(Content::Zeroes)) => (border, border - 1, write),
+        _ => return Ok(()),
+    };
+    let there = || history.exchanges.iter().filter(|it| it.span().contains(&zeroed) && it.sent < read.ended);
+    let is_in = |it: &&Exchange| it.sent == write || it.answer.is_success() && it.ended < read.sent;
+    let written = there().filter(|it| it.request.0 == Verb::Write).filter(is_in).map(|it| it.sent).max();
+    let is_trim = |it: &&Exchange| matches!(it.request.0, Verb::Trim | Verb::Zero);
+    let trims = Vec::from_iter(there().filter(is_trim).filter(|it| written.is_some_and(|at| at < it.sent)));
+    if trims.is_empty() || trims.iter().any(|trim| trim.sent < write || !trim.span().contains(&kept)) {
+        return Ok(());
+    }
+    Err(Breach::Torn.shown_by("a reader saw it on one side of the border only", [read, trims[0]]))
 }

@@ -58,7 +58,8 @@ pub fn of<'a>(history: &'a History, vanished: &BTreeSet<Part>) -> Result<Vec<Ste
             Verb::Read | Verb::Write => steps.extend(certain.then(|| step(exchange.span()))),
             Verb::Trim | Verb::Zero if barred => {}
             Verb::Trim | Verb::Zero => {
-                let parts = by_chunk(exchange.span(), history.chunk).map(step);
+                let atomic_sectors = if history.splits_trims { history.chunk } else { u64::MAX };
+                let parts = by_chunk(exchange.span(), atomic_sectors).map(step);
                 let is_gone = |step: &Step| {
                     Part::of(step).is_some_and(|part| {
                         vanished.contains(&part) || was_missed(step, &exchanges[position..])

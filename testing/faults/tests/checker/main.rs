@@ -15,7 +15,7 @@ struct Story(History);
 
 impl Story {
     fn new() -> Self {
-        Self(History { chunk: 8, owners: vec![Moment(0)], exchanges: Vec::new(), snapshots: Vec::new() })
+        Self(History { chunk: 8, owners: vec![Moment(0)], ..History::default() })
     }
 
     fn add(mut self, during: Range<u64>, verb: Verb, span: Range<u64>, answer: Answer) -> Self {
@@ -52,6 +52,10 @@ impl Story {
     fn breach(&self) -> Option<Breach> {
         judge(&self.0).err().map(|violation| violation.breach)
     }
+}
+
+fn at_level_1(story: Story) -> Story {
+    Story(History { splits_trims: true, ..story.0 })
 }
 
 const A: Content = Of(Moment(10));
@@ -105,10 +109,11 @@ fn a_torn_write_across_a_border() {
 }
 
 #[test]
-fn a_trim_may_be_torn_only_at_a_border() {
+fn a_trim_may_be_torn_only_at_a_border_and_at_level_1() {
     let story = |seen: &[Content]| Story::new().write(10..11, 6..9).trim(20..99, 6..9).read(30..31, 6, seen);
-    assert_eq!(story(&[Zeroes, Zeroes, A]).breach(), None);
-    assert_eq!(story(&[Zeroes, A, A]).breach(), Some(Breach::Torn));
+    assert_eq!(story(&[Zeroes, Zeroes, A]).breach(), Some(Breach::Torn));
+    assert_eq!(at_level_1(story(&[Zeroes, Zeroes, A])).breach(), None);
+    assert_eq!(at_level_1(story(&[Zeroes, A, A])).breach(), Some(Breach::Torn));
 }
 
 #[test]

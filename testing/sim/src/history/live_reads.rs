@@ -1,13 +1,15 @@
 //! Judges what a reader beside the owner is told (C22).
 //!
 //! Its reads have no turn. Each sector must show the last change that was known to be in when the read began, or a
-//! later one that was not known to be out, and no write may be shown in part. A write that it has seen is in for good.
+//! later one that was not known to be out, and no change may be shown in part. One that it has seen is in for good.
+
+use std::collections::BTreeSet;
 
 use parvol_client::Reply;
 use parvol_types::Range;
 use parvol_types::limits::SECTOR_BYTES;
 
-use super::{History, Outcome, Turn, offsets, places};
+use super::{Change, History, Outcome, Turn, offsets, places};
 use crate::Violation;
 use crate::sectors::{self, Content};
 
@@ -16,6 +18,13 @@ pub struct LiveRead {
     range: Range,
     /// The changes to its range whose outcome was known, in order, and whether each was in.
     known: Vec<(Turn, Range, bool)>,
+}
+
+impl LiveRead {
+    fn was_in(&self, change: &Change) -> Option<bool> {
+        let known = self.known.binary_search_by_key(&(change.turn, change.range), |it| (it.0, it.1));
+        known.ok().map(|at| self.known[at].2)
+    }
 }
 
 impl History {
@@ -36,15 +45,16 @@ impl History {
             why,
         };
         let mut is_explained: Vec<bool> = shown.iter().map(Option::is_none).collect();
-        for change in self.changes.iter().rev().filter(|change| change.range.overlaps(span)) {
-            let known = read.known.binary_search_by_key(&(change.turn, change.range), |it| (it.0, it.1));
-            let was_in = known.ok().map(|at| read.known[at].2);
+        let trims = self.trims_shown(&read, span, &shown);
+        for (at, change) in self.changes.iter().enumerate().rev().filter(|(_, it)| it.range.overlaps(span)) {
+            let was_in = read.was_in(change);
             if was_in == Some(false) {
                 continue;
             }
             // A repeat's contents may be those of its original, which must then be whole in its own place.
             let is_write = change.content != Content::Zeroes && change.original.is_none();
-            let is_shown = is_write && shown[places(span, change.range)].contains(&Some(change.content));
+            let is_shown = is_write && shown[places(span, change.range)].contains(&Some(change.content))
+                || trims.contains(&at);
             for place in places(span, change.range) {
                 is_explained[place] |= shown[place] == Some(change.content);
                 if !is_explained[place] && (is_shown || was_in == Some(true)) {
@@ -66,7 +76,29 @@ impl History {
                 && !repeated.contains(&it.content)
                 && shown[places(span, it.range)].contains(&Some(it.content))
         });
-        seen.try_for_each(|write| write.settle(Outcome::SeenByReader))
+        seen.try_for_each(|write| write.settle(Outcome::SeenByReader))?;
+        trims.into_iter().try_for_each(|at| self.changes[at].settle(Outcome::SeenByReader))
+    }
+
+    /// Zeroes do not name their trim, so one counts as shown if nothing else can have zeroed some sector.
+    fn trims_shown(&self, read: &LiveRead, span: Range, shown: &[Option<Content>]) -> BTreeSet<usize> {
+        // For each sector of zeroes that has at most one explanation so far, that explanation.
+        let mut causes =
+            Vec::from_iter(shown.iter().map(|&it| (it == Some(Content::Zeroes)).then_some(None)));
+        let mut trims = BTreeSet::new();
+        for (at, change) in self.changes.iter().enumerate().rev().filter(|(_, it)| it.range.overlaps(span)) {
+            let was_in = read.was_in(change);
+            for cause in &mut causes[places(span, change.range)] {
+                match (change.content, was_in) {
+                    (_, Some(false)) => {}
+                    (Content::Zeroes, None) if *cause == Some(None) => *cause = Some(Some(at)),
+                    (Content::Zeroes, _) => *cause = None,
+                    (_, Some(true)) => trims.extend(cause.take().flatten()),
+                    (_, None) => {}
+                }
+            }
+        }
+        trims
     }
 
     /// `None` for a sector that is only said to be written.
