@@ -668,12 +668,12 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1464](bugs/1464-vouch-at-a-new-address.md): An owner vouched for a copy of a disk at a new address.
 - [1465](bugs/1465-move-that-ended-unheard.md): Plain trust could revive the old members of a move that had ended unheard.
 - [1466](bugs/1466-older-copies-that-pass.md): Some older copies of a disk are not held to its last report. **Open.**
-- [1610](bugs/1610-move-ends-the-refusal-of-older-copies.md): A repair or a drain ends the refusal of three older copies, and old data is served. **Open.**
-- [1611](bugs/1611-stale-witness-of-two-older-copies.md): Two older copies and a third replica that is behind serve old data with no warning. **Open.**
-- [1612](bugs/1612-earlier-discard-covers-a-later-loss.md): An earlier `node discard-lost-writes` gives up the writes of a later loss too. **Open.**
-- [1613](bugs/1613-remove-gives-up-a-kept-replica.md): `node remove` gives up a replica that was kept after a trust, and `status` advises it. **Open.**
-- [1614](bugs/1614-second-restore-passes-plain-trust.md): `node trust` accepts an older copy of a disk if a still older one has run before it. **Open.**
-- [1615](bugs/1615-kept-replica-blocks-a-repair.md): A replica that was kept after a trust blocks its chunk's repair onto that node. **Open.**
+- [1610](bugs/1610-move-ends-the-refusal-of-older-copies.md): A repair or a drain ends the refusal of three older copies, and old data is served.
+- [1611](bugs/1611-stale-witness-of-two-older-copies.md): Two older copies and a third replica that is behind serve old data with no warning.
+- [1612](bugs/1612-earlier-discard-covers-a-later-loss.md): An earlier `node discard-lost-writes` gives up the writes of a later loss too.
+- [1613](bugs/1613-remove-gives-up-a-kept-replica.md): `node remove` gives up a replica that was kept after a trust, and `status` advises it.
+- [1614](bugs/1614-second-restore-passes-plain-trust.md): `node trust` accepts an older copy of a disk if a still older one has run before it.
+- [1615](bugs/1615-kept-replica-blocks-a-repair.md): A replica that was kept after a trust blocks its chunk's repair onto that node.
 - [1467](bugs/1467-garbled-change-confirmed.md): A change that was garbled on its way to etcd was confirmed.
 - [1468](bugs/1468-hidden-loop-file.md): A loop device whose file could not be followed passed for durable.
 - [1470](bugs/1470-resumes-beyond-the-proof.md): A resume loses writes in cases that its proof does not cover. **Open.**

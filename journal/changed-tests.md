@@ -1095,3 +1095,6 @@ The setup of `replace_after_a_trust` in `manager/tests/repair/lost_writes.rs` is
 |---|---|
 | `drop_a_trim` in `model/tests/scenarios/mending_when_full.rs` | The two tests that used it now drop a trim that ends in a hole, since the stamps now clear their earlier one. That earlier run is a new test, which must pass. |
 | The model's stamps | As on a node, a nearby trim's stamp counts only for a range that has a hole. |
+## Bugs 1126 and 1614
+In `manager/tests/repair/lost_writes.rs`, the leader of `return_after_a_trust` now reports the trust's period before the vouch's. It used to report only the vouch's, so no manager could have seen that the trust took effect.
+The test of bug 1614 in `older_disks.rs` now gives each run the revision that its disk has stored, and lets the first copy report once more. Both keep their assertions.

@@ -74,7 +74,7 @@ the trust was right, and R3 demands that it drops *w*.
 
 *Not covered:*
 - Nearly always, something has heard from B since. The trust is refused if that is the active manager ([1463](bugs/1463-older-disk-not-compared.md)). The rest is open bug [1466](bugs/1466-older-copies-that-pass.md).
-- These are proofs that *w* is lost, and not that nobody can learn of it later. [Bug 1126](bugs/1126-mistaken-trust-goes-unreported.md) has two cases in which A returns with *w*, and nothing says so.
+- These are proofs that *w* is lost, and not that nobody can learn of it later. [Bug 1126](bugs/1126-mistaken-trust-goes-unreported.md) has a case in which A returns with *w*, and nothing says so.
 
 ## 6. A duplicate of a node
 Row 20. In the bad run a copy of B's disk starts while nothing reaches B. In the twin B has crashed at the moment of the copy, and its disk starts again. Refusing it for ever would turn each crash into a lost disk.

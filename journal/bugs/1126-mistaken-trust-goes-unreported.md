@@ -1,6 +1,6 @@
 # 1126. After a mistaken trust, the replica that has the lost writes can go unreported
 
-**This bug is open.** Most of its first case is fixed, and [bug 1463](1463-older-disk-not-compared.md)'s fix refuses most such trusts.
+**This bug is open.** Its first case is fixed, and [bug 1463](1463-older-disk-not-compared.md)'s fix refuses most such trusts.
 
 ## How it showed
 The pages of bugs 282 and [706](706-lost-writes-erased-in-silence.md) listed both cases, and tests now reproduce them. A and B acknowledge writes, B's disk is restored, A is down, and the operator trusts B and C by mistake.
@@ -13,15 +13,13 @@ A should keep the writes when it returns, and `status` should say so.
 A finds out from the term history that a leader offers it. In case 1 no leader does. In case 2 both trusts began the same period, within which A takes it for granted that nothing was dropped.
 
 ## Fix for case 1
-At level 2 the manager keeps a replaced replica whose term is below a floor that a trust began, until `node discard-lost-writes`. `status` names it. Its node cannot be trusted meanwhile, since that word would reach the replaced replica too.
+At level 2 the manager keeps a replaced replica whose term is below the period of the chunk's last trust, until `node discard-lost-writes`. `status` names it. Its node cannot be trusted meanwhile, since that word would reach the replaced replica too.
+The first fix read that period from the floor, which a later vouch hid. The chunk's record now stores it ([bug 1612](1612-earlier-discard-covers-a-later-loss.md)).
 The cost is one more command after a trust that was right, if the absent machine returns after its repair.
 
 ## What is left to try
-These were judged on paper only.
-
-1. The replica is still destroyed if an owner's vouch has followed the trust, since the floor then hides it. A chunk's record would have to store its last trust.
-2. Let the operator's word count only once the manager has stored its period. Each trust would use up several of an era's 64 periods, and it does not help if the metadata is old too.
+For case 2, judged on paper only: let the operator's word count only once the manager has stored its period. Each trust would use up several of an era's 64 periods, and it does not help if the metadata is old too.
 
 ## Tests
-In `manager/tests/repair/lost_writes.rs`, one for the fix and a `known_issue_` test. That in `node/tests/scenarios/mistaken_trust.rs` fails only after it has seen the replicas converge, and a plain test demands that at level 1.
+In `manager/tests/repair/lost_writes.rs`, two for the fix. The `known_issue_` test in `node/tests/scenarios/mistaken_trust.rs` fails only after it has seen the replicas converge, and a plain test demands that at level 1.
 At level 2 that chunk serves, but never comes to rest. That has not been traced.

@@ -7,7 +7,7 @@ It is what the fix of [bug 1463](1463-older-disk-not-compared.md) leaves. The fi
 
 1. The manager has restarted or changed since the original's last report. Positions are only in its memory.
 2. The copy ran and restarted where no manager heard it, and its journal passed the original's. Or it is from before level 2.
-3. Older copies of all three disks serve a gateway that attaches before their first reports, or a reader that is already attached.
+3. Older copies of two or three disks serve a gateway that attaches before their first reports, or a reader that is already attached.
 4. An owner may still vouch for an older copy at its own address. That checks every acknowledged write, and loses some only if the original still runs and [the metadata is then restored](../impossible.md#4-a-copy-of-a-disk-and-old-metadata).
 
 ## What is left to try

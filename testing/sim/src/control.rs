@@ -226,7 +226,7 @@ impl Control {
             }
         }
         // The operator trusts no older copy, so a replica that was replaced meanwhile has nothing to keep.
-        for (node, _) in Vec::from_iter(self.cluster.iter().flat_map(Cluster::holders_of_unexamined)) {
+        for (node, _) in Vec::from_iter(self.cluster.iter().flat_map(|it| it.holders_of_unexamined(now))) {
             assert!(self.has_trusted, "node {node} keeps a replaced replica, although no disk was trusted");
             let running = &machines[node.0 as usize - 1].running;
             let mut replicas = running.iter().flat_map(|running| running.node.report().replicas);

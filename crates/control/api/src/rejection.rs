@@ -229,8 +229,9 @@ pub enum Rejection {
     )]
     MoveMayHaveEnded { node: NodeId, volume: String, chunk: u32 },
     #[error(
-        "{nodes} run on older copies of their disks, and no other node has their chunks; start them on the latest \
-         disks, or run `parvol node trust {ids} --accept-loss`, which gives up the writes since those copies"
+        "{nodes} run on older copies of their disks, and may have been the only holders of some writes; start \
+         them on the latest disks if you can, and run `parvol node trust {ids} --accept-loss`, which gives up the \
+         writes that no running node has"
     )]
     RolledBack { nodes: String, ids: String },
     #[error("node {0}'s disk belongs to another cluster; point it at that cluster's managers, or empty it")]

@@ -121,6 +121,32 @@ fn a_store_that_is_moved_and_given_a_new_address_waits_for_the_operator() {
     qemu_io(&attachment.uri, &["write -P 2 0 64k"]);
 }
 
+/// Bug 1611.
+#[test]
+fn two_restored_disks_beside_a_third_that_was_away_need_accept_loss() {
+    let (mut cluster, attachment) = with_data();
+    cluster.signal("node-3", Signal::KILL);
+    let copy_both = |cluster: &mut Cluster, from: &str, to: &str| {
+        let names = ["node-1", "node-2"];
+        for name in names {
+            cluster.signal(name, Signal::TERM);
+            succeed(Command::new("cp").args([from, to].map(|file| cluster.path(name).join(file))));
+        }
+        names.into_iter().for_each(|name| cluster.restart(name));
+    };
+    copy_both(&mut cluster, "store", "backup");
+    qemu_io(&attachment.uri, &["write -P 2 0 64k"]);
+    drop(attachment);
+    copy_both(&mut cluster, "backup", "store");
+    cluster.restart("node-3");
+    cluster.wait_for_status("both copies are named", |status| {
+        status["problems"].to_string().contains("`parvol node trust 1 2 --accept-loss`")
+            && status["health"] == "degraded"
+    });
+    cluster.run("node trust 1 2 --accept-loss");
+    cluster.wait_healthy();
+}
+
 /// Bug 1463.
 #[test]
 fn a_copy_from_before_the_disks_last_report_cannot_be_trusted() {

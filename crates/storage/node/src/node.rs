@@ -58,6 +58,8 @@ pub struct Node {
     /// Absent until a new disk first obeys orders.
     pub(crate) saved: Option<SavedNode>,
     pub(crate) is_refused: bool,
+    /// The revision of `saved.version` when the store was opened.
+    pub(crate) opened_revision: u64,
     /// The last `saved.version` that is known to be durable, and the save of a later one.
     pub(crate) durable_version: MetadataVersion,
     pub(crate) saving: Option<Ticket>,
@@ -137,6 +139,7 @@ impl Node {
                 effects: Vec::new(),
             },
             replicas: Replicas::default(),
+            opened_revision: saved.as_ref().map_or(0, |saved| saved.version.revision),
             durable_version: saved.as_ref().map(|saved| saved.version).unwrap_or_default(),
             saving: None,
             has_grown: false,

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use parvol_consensus::HardState;
 use parvol_types::access::CredentialId;
 use parvol_types::control::{
-    Assignment, Inventory, Newness, NodeAddress, NodeReport, NodeSpec, ReplicaReport, StoreReport,
+    Assignment, Inventory, JournalSpan, Newness, NodeAddress, NodeReport, NodeSpec, ReplicaReport,
+    StoreReport,
 };
 use parvol_types::limits::{MAX_ASSIGNED_MEMBERS, MAX_CHUNK_BYTES, MAX_RECORD_BYTES, MAX_REVOCATIONS};
 use parvol_types::set_back::{Cookie, Testimony};
@@ -270,7 +271,9 @@ impl Node {
 
     /// What the node has to say of itself, at most a few hundredths of a second old.
     pub fn report(&self) -> NodeReport {
-        let usage = self.context.store.usage();
+        let (usage, span) = (self.context.store.usage(), self.context.store.journal_span());
+        let journal =
+            JournalSpan { opened_at: span.start, durable: span.end, opened_revision: self.opened_revision };
         NodeReport {
             node: self.context.config.id,
             cluster: self.cluster(),
@@ -282,8 +285,7 @@ impl Node {
             is_saving_node_spec: self.saving.is_some() || self.has_grown,
             store: StoreReport {
                 is_volatile: self.context.config.is_volatile,
-                journal: (self.context.store.level() >= Level::SECOND)
-                    .then(|| self.context.store.journal_span()),
+                journal: (self.context.store.level() >= Level::SECOND).then_some(journal),
             },
             capacity_bytes: usage.capacity_bytes,
             used_bytes: usage.used_bytes,

@@ -5,12 +5,12 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use parvol_io::{Buffer, Disk, DiskOp};
 use parvol_types::Time;
-use parvol_types::control::JournalSpan;
 
 use crate::Event;
 use crate::checksum::{Checksum, Key};
@@ -99,8 +99,8 @@ impl Journal {
         self.durable
     }
 
-    pub fn span(&self) -> JournalSpan {
-        JournalSpan { opened_at: self.opened_at.0, durable: self.durable.0 }
+    pub fn span(&self) -> Range<u64> {
+        self.opened_at.0..self.durable.0
     }
 
     /// Where the next commit will begin.

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parvol_io::Disk;
-use parvol_types::control::JournalSpan;
 use parvol_types::limits::{
     MAX_ENTRY_HEADER_BYTES, MAX_REQUEST_BYTES, MAX_STATE_BYTES, SECTOR_BYTES, space_for_trim,
 };
@@ -446,7 +445,7 @@ impl<D: Disk> Store<D> {
     }
 
     /// How far the journal went when it was opened, and goes now. An older copy of the disk shows itself by these.
-    pub fn journal_span(&self) -> JournalSpan {
+    pub fn journal_span(&self) -> std::ops::Range<u64> {
         self.journal.span()
     }
 

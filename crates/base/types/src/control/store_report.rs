@@ -19,6 +19,8 @@ pub struct JournalSpan {
     pub opened_at: u64,
     /// Where it ends now.
     pub durable: u64,
+    /// The revision of the last node spec in it when the store was opened.
+    pub opened_revision: u64,
 }
 
 /// The first two have the bytes of a `bool`.

@@ -20,6 +20,7 @@ use parvol_types::{
 
 use super::fills::Fill;
 use super::older_disks::OlderCopy;
+use super::periods::LastTrust;
 use super::records::{ChunkCopy, Member, NodeCopy};
 use super::snapshots::{SnapshotList, SnapshotRecord, Stage};
 use super::unproved_moves::UnprovedMove;
@@ -87,7 +88,7 @@ layout!([V3] {
         preferred_leader: ReplicaId,
         vouched_successor: Option<ReplicaId>,
         unverified: bool,
-    } without { floor: Term(0) };
+    } without { floor: Term(0), last_trust: LastTrust::default() };
     struct ChunkCopy { volume: VolumeRecord, chunk: ChunkRecord } without { snapshots: SnapshotList::default() };
 });
 
@@ -134,6 +135,7 @@ layout!([V4] {
         leaving: Vec<Member>,
         preferred_leader: ReplicaId,
         vouched_successor: Option<ReplicaId>,
+        last_trust: LastTrust,
         unverified: bool,
         floor: Term,
     };
@@ -158,6 +160,21 @@ impl Codec<V4> for OlderCopy {
 
     fn decode(bytes: &mut &[u8]) -> Option<Self> {
         Some(Self(take_flag(bytes, 2)))
+    }
+}
+
+/// It precedes a `bool`, which is never 2. Without it a chunk's record has the bytes of level 1.
+impl Codec<V4> for LastTrust {
+    fn encode(&self, bytes: &mut Vec<u8>) {
+        if *self != Self::default() {
+            bytes.push(2);
+            Codec::<V4>::encode(&(self.period, self.revision), bytes);
+        }
+    }
+
+    fn decode(bytes: &mut &[u8]) -> Option<Self> {
+        let (period, revision) = if take_flag(bytes, 2) { Codec::<V4>::decode(bytes)? } else { (Term(0), 0) };
+        Some(Self { period, revision })
     }
 }
 

@@ -57,6 +57,7 @@ impl<'a> Founder<'a> {
             leaving: Vec::new(),
             unverified: false,
             floor: Default::default(),
+            last_trust: Default::default(),
         })
     }
 

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use parvol_api::{AdminState, Rejection};
+use parvol_api::Rejection;
 use parvol_types::trust::OperatorsWord;
 use parvol_types::version::Level;
 use parvol_types::vouch::is_operators_period;
@@ -13,6 +13,12 @@ use parvol_types::{ChunkId, NodeId, Term, Time};
 use super::nodes::Node;
 use super::replicas::ReplicaKey;
 use super::{Change, Cluster};
+
+impl Node {
+    fn is_gone(&self, now: Time) -> bool {
+        self.is_removed() && self.live(now).is_none()
+    }
+}
 
 impl Cluster {
     /// [`Self::trust`], also for the replicas that have dropped something which they may have acknowledged.
@@ -33,15 +39,22 @@ impl Cluster {
     pub(super) fn holders_of_lost_writes(&self, now: Time) -> impl Iterator<Item = (NodeId, String)> {
         self.nodes
             .iter()
-            .filter(move |(_, node)| !node.is_removed() || node.live(now).is_some())
+            .filter(move |(_, node)| !node.is_gone(now))
             .filter_map(|(&id, node)| Some((id, self.name_lost_writes(node)?)))
     }
 
     /// A node that is down cannot discard them, and may be gone for good. So it can be removed.
     pub(super) fn check_no_lost_writes(&self, now: Time, id: NodeId) -> Result<(), Rejection> {
         let node = self.node(id)?;
-        let chunks = node.live(now).and_then(|_| self.name_lost_writes(node));
-        chunks.map_or(Ok(()), |chunks| Err(Rejection::KeepsLostWrites { node: id, chunks }))
+        match self.name_lost_writes(node) {
+            _ if node.live(now).is_none() => Ok(()),
+            Some(chunks) => Err(Rejection::KeepsLostWrites { node: id, chunks }),
+            None => self.check_no_unexamined(id),
+        }
+    }
+
+    pub(super) fn may_keep_lost_writes(&self, id: NodeId) -> bool {
+        self.name_lost_writes(&self.nodes[&id]).is_some() || self.name_unexamined(id).is_some()
     }
 
     fn name_lost_writes(&self, node: &Node) -> Option<String> {
@@ -52,21 +65,31 @@ impl Cluster {
     /// offers it a term history any more, so it cannot find out whether that trust lost its writes.
     pub(super) fn is_unexamined(&self, id: NodeId, key: ReplicaKey) -> bool {
         let node = &self.nodes[&id];
-        let is_given_up = node.record.trusted == OperatorsWord::DiscardLostWrites(node.record.trust)
-            || node.record.admin_state == AdminState::Leave;
         let report = node.heard.as_ref().and_then(|heard| heard.replicas.get(&key));
-        let has_missed_trust = self.find_chunk(key.0).zip(report).is_some_and(|(record, report)| {
-            is_operators_period(record.floor)
-                && (Term(1)..record.floor).contains(&report.term)
-                && record.has_retired(key.1)
-        });
-        has_missed_trust && !is_given_up && self.level >= Level::SECOND
+        let Some((record, report)) = self.find_chunk(key.0).zip(report) else { return false };
+        // A floor that was stored at level 1 comes without a last trust.
+        let trusted_in =
+            if is_operators_period(record.floor) { record.floor } else { record.last_trust.period };
+        // The operator cannot have meant a loss that had yet to happen.
+        let is_given_up = node.record.trusted == OperatorsWord::DiscardLostWrites(node.record.trust)
+            && node.record.trusted_at > record.last_trust.revision;
+        (Term(1)..trusted_in).contains(&report.term)
+            && record.has_retired(key.1)
+            && !is_given_up
+            && self.level >= Level::SECOND
     }
 
-    /// Each node that has such replicas, with the words that name their chunks.
-    pub fn holders_of_unexamined(&self) -> impl Iterator<Item = (NodeId, String)> {
+    /// Whether the node keeps a replaced replica of the chunk until the operator's word, and so can take no other.
+    pub(super) fn keeps_replaced(&self, id: NodeId, chunk: ChunkId) -> bool {
+        let held = || self.nodes[&id].heard.iter().flat_map(|heard| heard.replicas.of(chunk));
+        self.strays.contains(&(chunk, id)) && held().any(|replica| self.chunk(chunk).has_retired(replica))
+    }
+
+    /// Each node that has unexamined replicas, unless it is removed and down, with the words that name their chunks.
+    pub fn holders_of_unexamined(&self, now: Time) -> impl Iterator<Item = (NodeId, String)> {
         let holders = BTreeSet::from_iter(self.strays.iter().map(|it| it.1));
-        holders.into_iter().filter_map(|id| Some((id, self.name_unexamined(id)?)))
+        let present = holders.into_iter().filter(move |id| !self.nodes[id].is_gone(now));
+        present.filter_map(|id| Some((id, self.name_unexamined(id)?)))
     }
 
     /// A node gives a trust to every replica that it has, and one that was replaced must never vote again.
@@ -101,6 +124,7 @@ pub(super) fn explain_unexamined((id, chunks): (NodeId, String)) -> String {
     format!(
         "Node {id} keeps a replica of {chunks} that was replaced after other nodes had been trusted without it. If a \
          trusted disk was an older copy, it has the writes that were lost. Once you are sure that none was, or have \
-         checked the database, run `parvol node discard-lost-writes {id}` to free it."
+         checked the database, run `parvol node discard-lost-writes {id}` to free it. Until then that chunk cannot \
+         be rebuilt on this node."
     )
 }

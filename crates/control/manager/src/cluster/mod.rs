@@ -308,7 +308,7 @@ impl Cluster {
             return;
         };
         let old = mem::replace(&mut node.record, record);
-        let has_new_word = (old.trusted, old.admin_state) != (node.record.trusted, node.record.admin_state);
+        let has_new_word = (old.trusted, old.trusted_at) != (node.record.trusted, node.record.trusted_at);
         let has_new_disk = old.disk != node.record.disk;
         let has_moved = (old.cell, node.host, node.rack) != (cell, host, rack);
         (node.changed, node.host, node.rack) = (self.revision, host, rack);

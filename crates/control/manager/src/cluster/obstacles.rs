@@ -54,7 +54,12 @@ impl Cluster {
         for (bytes, chunk, record, member) in replaced {
             let company = placer.company(record, member);
             // A node that holds a leaving member counts too: repair takes that back if there is no other way.
-            let is_eligible = |site: &&Site| site.up && !site.avoided && placer.may_join(site, &company);
+            let is_eligible = |site: &&Site| {
+                site.up
+                    && !site.avoided
+                    && placer.may_join(site, &company)
+                    && !self.keeps_replaced(site.id, chunk)
+            };
             let near = placer.cell(self.nodes[&member.replica.node].record.cell);
             let mut eligible = near.chain(placer.sites()).filter(is_eligible).peekable();
             if eligible.peek().is_none() {

@@ -1,7 +1,8 @@
 //! What the manager knows against a disk that has just started, and so against a plain trust (C9).
 //!
-//! A journal only grows. A disk whose journal opens below what it last reported as durable is an *older copy*. It
-//! catches up like any other, but nothing short of `--accept-loss` lets it count in place of an absent voter.
+//! A journal only grows, and so does the revision of a node's spec. A disk that opens below what it last reported of
+//! either is an *older copy*. It catches up like any other, but nothing short of `--accept-loss` lets it count in place
+//! of an absent voter, or beside a second older copy.
 
 use std::collections::BTreeSet;
 
@@ -23,6 +24,8 @@ pub(super) struct OlderCopy(pub bool);
 #[derive(Clone, Copy, Debug)]
 pub(super) struct LastPosition {
     position: u64,
+    /// The journals of two copies grow apart, so only this tells which of them ran last.
+    revision: u64,
     run: Incarnation,
     /// When that run was first heard.
     since: Time,
@@ -32,14 +35,17 @@ impl Node {
     /// Whether this is a new run on a disk that lacks what an earlier run reported.
     pub(super) fn has_gone_back(&self, beat: &Heartbeat) -> bool {
         let last = self.positions.get(&beat.report.disk).filter(|last| last.run != beat.incarnation);
-        last.zip(beat.report.store.journal).is_some_and(|(last, journal)| journal.opened_at < last.position)
+        last.zip(beat.report.store.journal).is_some_and(|(last, journal)| {
+            journal.opened_at < last.position || journal.opened_revision < last.revision
+        })
     }
 
     pub(super) fn note_position(&mut self, now: Time, beat: &Heartbeat) {
         let Some(journal) = beat.report.store.journal else { return };
         let (disk, run) = (beat.report.disk, beat.incarnation);
         let since = self.positions.get(&disk).filter(|last| last.run == run).map_or(now, |last| last.since);
-        self.positions.insert(disk, LastPosition { position: journal.durable, run, since });
+        let (position, revision) = (journal.durable, beat.report.version.revision);
+        self.positions.insert(disk, LastPosition { position, revision, run, since });
         self.positions.retain(|&it, _| it == disk || self.record.earlier.iter().any(|seen| seen.0 == it));
     }
 }
@@ -54,16 +60,18 @@ impl Cluster {
         OlderCopy((node.has_gone_back(beat) || is_still_older) && !is_accepted)
     }
 
-    /// That it votes is not enough, since older copies of all three disks readmit each other.
+    /// That it votes is not enough, since older copies readmit each other. So every other member must have shown
+    /// that it is none.
     fn has_caught_up(&self, id: NodeId, chunk: ChunkId) -> bool {
         let (node, record) = (&self.nodes[&id], self.chunk(chunk));
         let since = node.positions.get(&node.record.disk).map_or(self.started, |last| last.since);
-        let is_witness = |member: &Member| {
-            let other = &self.nodes[&member.replica.node];
+        let is_current = |other: &Node| {
             !other.record.older_copy.0 && other.heard.as_ref().is_some_and(|heard| heard.at > since)
         };
-        record.members().all(|it| it.replica.node != id || self.is_heard_to_vote(chunk, it))
-            && record.members().any(is_witness)
+        record.members().all(|member| match member.replica.node {
+            own if own == id => self.is_heard_to_vote(chunk, member),
+            other => is_current(&self.nodes[&other]),
+        })
     }
 
     /// Fails unless "no disk was restored" is both believable and enough.
@@ -97,7 +105,16 @@ impl Cluster {
                 .any(|it| it.replica.node == id && !is_newcomer(record, it) && is_untrusted(it))
     }
 
-    /// Fails if a chunk of the volume is left with older copies alone. They need no manager to elect a leader, but
+    /// Whether enough of the chunk's nodes run on older copies to have acknowledged a write that the others missed.
+    pub(super) fn is_rolled_back(&self, record: &ChunkRecord) -> bool {
+        BTreeSet::from_iter(self.older_nodes(record)).len() > REPLICAS / 2
+    }
+
+    fn older_nodes(&self, record: &ChunkRecord) -> impl Iterator<Item = NodeId> {
+        record.members().map(|member| member.replica.node).filter(|id| self.nodes[id].record.older_copy.0)
+    }
+
+    /// Fails if that holds for a chunk of the volume. Its replicas need no manager to elect a leader, but
     /// whoever would read from them does.
     pub fn check_not_rolled_back(&self, volume: VolumeId) -> Result<(), Rejection> {
         self.rolled_back(self.volumes.get(&volume).into_iter().flat_map(|it| &it.chunks)).map_or(Ok(()), Err)
@@ -107,13 +124,19 @@ impl Cluster {
         let older = self.nodes.values().filter(|node| node.record.older_copy.0);
         let rejection =
             self.rolled_back(older.flat_map(|node| node.chunks.keys()).map(|&it| self.chunk(it)))?;
-        Some(format!("Some volumes cannot be attached: {rejection}."))
+        Some(format!("Some volumes cannot be attached or repaired: {rejection}."))
+    }
+
+    /// For a cluster that is otherwise ok, where an operator might go on to restore the next disk.
+    pub(super) fn explain_older_copy(&self) -> Option<String> {
+        let (id, _) =
+            self.nodes.iter().find(|(_, node)| node.record.older_copy.0 && !node.chunks.is_empty())?;
+        Some(format!("Node {id} started on an older copy of its disk, and has yet to be seen to catch up."))
     }
 
     fn rolled_back<'a>(&self, records: impl Iterator<Item = &'a ChunkRecord>) -> Option<Rejection> {
-        let is_older = |member: &Member| self.nodes[&member.replica.node].record.older_copy.0;
-        let members = records.filter(|record| record.members().all(is_older)).flat_map(ChunkRecord::members);
-        let nodes = BTreeSet::from_iter(members.map(|member| member.replica.node));
+        let records = records.filter(|record| self.is_rolled_back(record));
+        let nodes = BTreeSet::from_iter(records.flat_map(|record| self.older_nodes(record)));
         let ids = Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(" ");
         (!nodes.is_empty()).then(|| Rejection::RolledBack { nodes: name_some_nodes(&nodes), ids })
     }

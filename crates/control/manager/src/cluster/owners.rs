@@ -12,7 +12,7 @@ use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::vouch::terms_of;
 use parvol_types::{BootId, ChunkId, Time, VolumeId};
 
-use super::{Change, ChunkRecord, Cluster};
+use super::{Change, Cluster};
 
 /// Beyond this many chunks of a volume, the index is believed that they have no leader, which at worst costs the owner
 /// a check. Every owner asks each second, so assessing them all would keep a manager that has fallen behind from catching up.
@@ -43,7 +43,7 @@ impl Cluster {
         let raise = |(index, floor)| {
             let record = self.volumes[&volume].chunks.get(index as usize)?;
             (record.floor < floor && terms_of(query.epoch).contains(&floor))
-                .then(|| Change::Chunk(ChunkId { volume, index }, ChunkRecord { floor, ..record.clone() }))
+                .then(|| self.raise_floor(ChunkId { volume, index }, floor))
         };
         // A transaction may not name a record twice.
         let floors = BTreeMap::from_iter(query.floors.iter().copied().take(TRANSACTION_OPS));

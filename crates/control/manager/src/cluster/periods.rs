@@ -5,10 +5,20 @@
 
 use parvol_types::control::ReplicaReport;
 use parvol_types::limits::TRANSACTION_OPS;
-use parvol_types::vouch::{period, terms_of};
+use parvol_types::version::Level;
+use parvol_types::vouch::{is_operators_period, period, terms_of};
 use parvol_types::{ChunkId, Term};
 
 use super::{Change, ChunkRecord, Cluster};
+
+/// The last period that a trust began in a chunk, which a later floor would hide. It needs level 2.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct LastTrust {
+    /// Zero if there was none.
+    pub period: Term,
+    /// The metadata's revision when that was stored.
+    pub revision: u64,
+}
 
 impl Cluster {
     pub(super) fn note_periods(&mut self, reports: &[ReplicaReport]) {
@@ -28,9 +38,19 @@ impl Cluster {
     }
 
     pub(super) fn store_periods(&self) -> Vec<Change> {
-        let store =
-            |(&chunk, &floor)| Change::Chunk(chunk, ChunkRecord { floor, ..self.chunk(chunk).clone() });
+        let store = |(&chunk, &floor)| self.raise_floor(chunk, floor);
         self.new_periods.iter().map(store).take(TRANSACTION_OPS).collect()
+    }
+
+    pub(super) fn raise_floor(&self, chunk: ChunkId, floor: Term) -> Change {
+        let record = self.chunk(chunk);
+        let periods = [record.floor, floor].into_iter().chain(self.new_periods.get(&chunk).copied());
+        let is_new_trust = |&it: &Term| is_operators_period(it) && it > record.last_trust.period;
+        let last_trust = match periods.filter(is_new_trust).max() {
+            Some(period) if self.level >= Level::SECOND => LastTrust { period, revision: self.revision + 1 },
+            _ => record.last_trust,
+        };
+        Change::Chunk(chunk, ChunkRecord { floor, last_trust, ..record.clone() })
     }
 
     /// No owner could ask for a floor beyond the terms of its epoch.

@@ -153,14 +153,16 @@ impl<'c> Placer<'c> {
 
     /// The site that would have the fewest replicas for its capacity with one more, of those that `bytes`
     /// more would leave least overfilled. Ties fall differently for each chunk, or the same three nodes
-    /// would always meet, and a lost node would have just two peers to copy from.
+    /// would always meet, and a lost node would have just two peers to copy from. A site that keeps a
+    /// replaced replica of the chunk is never chosen.
     pub fn emptiest<'a>(
         &self,
         chunk: ChunkId,
         bytes: u64,
         sites: impl IntoIterator<Item = &'a Site>,
     ) -> Option<&'a Site> {
-        sites.into_iter().min_by_key(|site| self.burden(chunk, bytes, site))
+        let free = sites.into_iter().filter(|site| !self.cluster.keeps_replaced(site.id, chunk));
+        free.min_by_key(|site| self.burden(chunk, bytes, site))
     }
 
     pub fn rank(&self, chunk: ChunkId, site: &Site) -> Rank {

@@ -11,6 +11,7 @@ use parvol_types::{ChunkId, DiskId, Epoch, MetadataVersion, NodeId, ReplicaId, T
 
 use super::fills::Fill;
 use super::older_disks::OlderCopy;
+use super::periods::LastTrust;
 use super::snapshots::SnapshotList;
 use super::timelines::Timeline;
 use super::unproved_moves::UnprovedMove;
@@ -206,6 +207,7 @@ pub struct ChunkRecord {
     pub(super) unverified: bool,
     /// The term of the last vouch of any owner.
     pub(super) floor: Term,
+    pub(super) last_trust: LastTrust,
 }
 
 /// What a node stores of its own record, for a recovery.
@@ -355,6 +357,7 @@ mod tests {
             vouched_successor: None,
             unverified: true,
             floor: Term(0),
+            last_trust: LastTrust::default(),
         };
         assert!(
             record.explains(1, &[1, 2, 3, 4].map(replica)) && record.explains(1, &[2, 3, 4].map(replica))

@@ -17,6 +17,7 @@ use parvol_types::{
 use serde::Serialize;
 
 use super::fills::Fill;
+use super::periods::LastTrust;
 use super::records::{ChunkCopy, Member, NodeCopy, split_copy};
 use super::registrations::stored_address;
 use super::timelines::Timeline;
@@ -395,6 +396,7 @@ fn chunk_records(
         leaving: Vec::new(),
         unverified: true,
         floor: Default::default(),
+        last_trust: Default::default(),
     };
     let record = |index| {
         let record = known.remove(&index).unwrap_or_else(|| missing.clone());
@@ -414,6 +416,9 @@ fn chunk_record(found: &[Found]) -> ChunkRecord {
         .max_by_key(|it| (it.generation, it.explains(generation, members), Reverse(it.leaving.len())));
     let mut record = latest.expect("a chunk has a replica").clone();
     record.floor = copies().map(|copy| copy.floor).fold(record.floor, Ord::max);
+    // No word of the operator outlives a recovery, so each later one follows this trust.
+    let period = copies().map(|copy| copy.last_trust.period).fold(record.last_trust.period, Ord::max);
+    record.last_trust = LastTrust { period, revision: 0 };
     // A waiver does not raise the generation, so a node that has missed it may have the latest copy.
     let as_new = copies().filter(|copy| copy.generation == record.generation);
     record.vouched_successor = as_new.filter_map(|copy| copy.vouched_successor).max_by_key(|it| it.serial);

@@ -28,6 +28,9 @@ impl Cluster {
                 .map_or(self.deleted.contains_key(&chunk.volume), |it| it.has_retired(replica) && !is_kept)
             {
                 self.strays.insert((chunk, id));
+                if is_kept {
+                    heard.doomed.remove(&(chunk, replica));
+                }
             } else if heard.doomed.insert((chunk, replica)) {
                 self.news.insert(Topic::NodeSpec(id));
             }

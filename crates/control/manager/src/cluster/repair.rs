@@ -107,7 +107,7 @@ impl Cluster {
     /// Retires the members that the group has left behind, if it has, which lets their nodes destroy them.
     fn finish_move(&self, now: Time, chunk: ChunkId) -> Option<(ChunkId, ChunkRecord)> {
         let record = self.chunk(chunk);
-        let reached = self.serving(now, chunk, record)?.has_reached(record);
+        let reached = self.serving(now, chunk, record)?.has_reached(record) && !self.is_rolled_back(record);
         reached.then(|| (chunk, ChunkRecord { leaving: Vec::new(), ..record.clone() }))
     }
 
@@ -199,9 +199,8 @@ impl Cluster {
             return None;
         }
         let company = placer.company(record, need.member);
-        let is_vacant = |site: &Site| !site.is_at_replica_limit() && Placer::is_free_of(site, record);
         let fittest = placer.fittest(&company, |site| {
-            site.is_welcoming() && self.has_room(now, site, need) && is_vacant(site)
+            site.is_welcoming() && self.has_room(now, site, need) && self.is_vacant(site, need.chunk)
         });
         if fittest.is_empty() {
             return self
@@ -215,6 +214,12 @@ impl Cluster {
         Some(placer.replace(record, need.member, need.serving.leader, to, need.bytes))
     }
 
+    fn is_vacant(&self, site: &Site, chunk: ChunkId) -> bool {
+        !site.is_at_replica_limit()
+            && Placer::is_free_of(site, self.chunk(chunk))
+            && !self.keeps_replaced(site.id, chunk)
+    }
+
     fn has_room(&self, now: Time, site: &Site, need: &Need) -> bool {
         site.space.has_room_for_repair(self.room_needed(now, need.chunk, need.member, site.id, need.bytes))
     }
@@ -225,10 +230,9 @@ impl Cluster {
         let may_try = |site: &Site| {
             site.avoided
                 && site.is_open()
-                && !site.is_at_replica_limit()
                 && self.has_room(now, site, need)
                 && site.repairing() < self.policy.copies_per_node
-                && Placer::is_free_of(site, record)
+                && self.is_vacant(site, need.chunk)
         };
         let sites = placer.fittest(&placer.company(record, need.member), may_try);
         let to = sites.first()?.id;

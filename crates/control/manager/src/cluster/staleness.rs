@@ -230,9 +230,10 @@ impl Cluster {
     }
 
     /// The chunk that confirms a volume stays where it is until it has. Otherwise old metadata could move it
-    /// to nodes that know no better.
+    /// to nodes that know no better. So does one that may have been rolled back, or its old data would pass for current.
     pub(super) fn may_retarget(&self, chunk: ChunkId) -> bool {
-        chunk.index > 0 || !self.staleness.unconfirmed.contains_key(&chunk.volume)
+        (chunk.index > 0 || !self.staleness.unconfirmed.contains_key(&chunk.volume))
+            && !self.is_rolled_back(self.chunk(chunk))
     }
 
     /// Ends the withholding of chunks from the nodes' orders: those that growth added, once their volume is

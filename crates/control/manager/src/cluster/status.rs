@@ -28,8 +28,13 @@ impl Cluster {
         let unknown = present().filter(|&(&id, _)| assessment.is_unknown(id)).count();
 
         let mut problems = abridge(self.holders_of_lost_writes(now), lost_writes::explain);
-        problems.extend(self.explain_rolled_back_chunks());
-        problems.extend(abridge(self.holders_of_unexamined(), lost_writes::explain_unexamined));
+        let older_copies = self
+            .explain_rolled_back_chunks()
+            .or_else(|| self.explain_older_copy().filter(|_| findings.health() == Health::Ok));
+        let health =
+            findings.health().max(if older_copies.is_some() { Health::Degraded } else { Health::Ok });
+        problems.extend(older_copies);
+        problems.extend(abridge(self.holders_of_unexamined(now), lost_writes::explain_unexamined));
         problems.extend(abridge(self.explain_forks(now), |sentence| sentence));
         problems.extend(self.explain(&findings));
         if up == 0 && unknown > 0 {
@@ -52,7 +57,7 @@ impl Cluster {
         }
         problems.extend(abridge(self.explain_fills(now, true), |sentence| sentence));
         let mut status = Status {
-            health: findings.health(),
+            health,
             dashboard,
             cluster: self.id,
             level: self.level,
@@ -316,6 +321,10 @@ impl Cluster {
         } else if assessment.is_unknown(id) {
             format!(
                 "Node {id} has not reported for {time} and may be running; check that it reaches the manager."
+            )
+        } else if node.chunks.is_empty() && self.may_keep_lost_writes(id) {
+            format!(
+                "{down}, and may have the last copy of lost writes; start it, or remove it if it is gone for good."
             )
         } else if node.chunks.is_empty() {
             format!("{down} and holds nothing; start it, or run `parvol node remove {id}`.")

@@ -40,13 +40,12 @@ fn a_replica_that_was_replaced_after_a_trust_is_kept_until_the_operator_discards
 
 /// Bug 1126.
 #[test]
-#[should_panic(expected = "is destroyed unexamined")]
-fn known_issue_it_is_destroyed_if_a_vouch_has_followed_that_trust() {
+fn it_is_kept_although_a_vouch_has_followed_that_trust() {
     replace_after_a_trust(Term(1 << 20));
 }
 
 /// Replaces the chunk's first replica after a trust without it, and gives the report with which that one returns.
-/// The chunk last serves in `term`.
+/// The chunk serves in that trust's period, and last in `term`.
 fn return_after_a_trust(world: &mut World, term: Term) -> Heartbeat {
     let [absent, trusted, _] = world.chunks("db")[0].replicas[..] else {
         panic!("a chunk has three replicas")
@@ -58,9 +57,11 @@ fn return_after_a_trust(world: &mut World, term: Term) -> Heartbeat {
     world.pass(2 * REPAIR_WAIT);
     let leads = |it: &Heartbeat| it.report.node != absent && it.report.replicas[0].leading.is_some();
     let mut leader = (1..=4).map(|id| world.heartbeat(NodeId(id))).find(leads).unwrap();
-    leader.report.replicas[0].term = term;
-    ask(world, &leader);
-    world.settle();
+    for term in [period_after(Term(1)), term] {
+        leader.report.replicas[0].term = term;
+        ask(world, &leader);
+        world.settle();
+    }
     ask(world, &beat);
     beat
 }
@@ -77,30 +78,38 @@ fn replace_after_a_trust(term: Term) {
 
 /// Bug 1612.
 #[test]
-#[should_panic(expected = "the earlier command destroys it")]
-fn known_issue_an_earlier_discard_covers_a_later_loss() {
+fn an_earlier_discard_covers_no_later_loss() {
     let mut world = with_volume(4, 1);
     let id = world.chunks("db")[0].replicas[0];
     world.decide(|cluster, now| cluster.discard_lost_writes(now, id)).unwrap();
     return_after_a_trust(&mut world, period_after(Term(1)));
     assert_eq!(world.cluster.node_spec(id, 0).unwrap().removals, [], "the earlier command destroys it");
+    world.decide(|cluster, now| cluster.discard_lost_writes(now, id)).unwrap();
+    assert_eq!(world.cluster.node_spec(id, 0).unwrap().removals.len(), 1);
 }
 
 /// Bug 1613.
 #[test]
-#[should_panic(expected = "its running keeper can be removed")]
-fn known_issue_removing_a_node_gives_up_its_kept_replica() {
+fn removing_a_node_does_not_give_up_its_kept_replica() {
     let mut world = with_volume(4, 1);
-    let id = return_after_a_trust(&mut world, period_after(Term(1))).report.node;
+    let beat = return_after_a_trust(&mut world, period_after(Term(1)));
+    let id = beat.report.node;
     assert_says(&world, &format!("Node {id} keeps a replica"));
     let removal = world.cluster.set_admin_state(id, AdminState::Leave);
     assert!(removal.is_err(), "its running keeper can be removed");
+
+    world.pass(A_WHILE);
+    assert_says(&world, "may have the last copy of lost writes");
+    world.decide(|cluster, _| cluster.set_admin_state(id, AdminState::Leave)).unwrap();
+    assert_eq!(world.status().problems, [""; 0]);
+    ask(&mut world, &beat);
+    assert_says(&world, &format!("Node {id} keeps a replica"));
+    assert_eq!(world.cluster.node_spec(id, 0).unwrap().removals, []);
 }
 
 /// Bug 1615.
 #[test]
-#[should_panic(expected = "the rebuild goes to a node that cannot take it")]
-fn known_issue_a_kept_replica_blocks_a_repair() {
+fn no_chunk_is_rebuilt_on_a_node_that_keeps_a_replica_of_it() {
     let mut world = with_volume(4, 1);
     let beat = return_after_a_trust(&mut world, period_after(Term(1)));
     let (keeper, members) = (beat.report.node, world.chunks("db").remove(0).replicas);
@@ -112,6 +121,11 @@ fn known_issue_a_kept_replica_blocks_a_repair() {
     assert_says(&world, &format!("Node {keeper} keeps a replica"));
     let members = world.chunks("db").remove(0).replicas;
     assert!(!members.contains(&keeper), "the rebuild goes to a node that cannot take it");
+    assert_says(&world, "cannot be rebuilt on this node");
+    assert_says(&world, "no other node can take the replicas");
+    world.decide(|cluster, now| cluster.discard_lost_writes(now, keeper)).unwrap();
+    world.settle();
+    assert!(world.chunks("db")[0].replicas.contains(&keeper));
 }
 
 #[test]

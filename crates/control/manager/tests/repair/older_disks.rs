@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use parvol_api::{Attach, Heartbeat, Owner, Rejection};
+use parvol_api::{AdminState, Attach, Health, Heartbeat, Owner, Rejection};
 use parvol_types::control::JournalSpan;
 use parvol_types::limits::GIB;
 use parvol_types::ownership::OwnerQuery;
@@ -22,10 +22,19 @@ fn with_reported_positions() -> World {
 
 /// Reports a new run of the node, twice.
 fn start(world: &mut World, id: u32, opened_at: u64, durable: u64, untrusted: bool) -> Heartbeat {
+    let opened_revision = stored_revision(world, id);
+    start_with(world, id, JournalSpan { opened_at, durable, opened_revision }, untrusted)
+}
+
+fn stored_revision(world: &World, id: u32) -> u64 {
+    world.heartbeat(NodeId(id)).report.version.revision
+}
+
+fn start_with(world: &mut World, id: u32, journal: JournalSpan, untrusted: bool) -> Heartbeat {
     world.now = world.now + Duration::from_millis(1);
     (world.node(id).trust, world.node(id).untrusted) = (TrustId(world.now.nanos), untrusted);
     let mut beat = Heartbeat { incarnation: Incarnation(world.now.nanos), ..world.heartbeat(NodeId(id)) };
-    beat.report.store.journal = Some(JournalSpan { opened_at, durable });
+    beat.report.store.journal = Some(journal);
     (0..2).for_each(|_| _ = ask(world, &beat));
     beat
 }
@@ -92,8 +101,7 @@ fn is_attach_refused(world: &World) -> bool {
 
 /// Bug 1610.
 #[test]
-#[should_panic(expected = "the repair has ended the refusal")]
-fn known_issue_a_repair_ends_the_refusal_of_three_older_copies() {
+fn no_repair_ends_the_refusal_of_three_older_copies() {
     let mut world = with_reported_positions();
     (1..=3).for_each(|id| _ = start(&mut world, id, 7, 9, false));
     world.add(4, world::location(4, None), 4000 * GIB);
@@ -104,12 +112,55 @@ fn known_issue_a_repair_ends_the_refusal_of_three_older_copies() {
     world.node(1).up = false;
     world.pass(2 * REPAIR_WAIT);
     assert!(is_attach_refused(&world), "the repair has ended the refusal");
+    assert_eq!(world.moves, 0);
+    (2..=3).for_each(|id| world.decide(|cluster, now| cluster.accept_loss(now, NodeId(id))).unwrap());
+    world.settle();
+    assert_eq!((is_attach_refused(&world), world.moves), (false, 1));
+}
+
+/// Bug 1610.
+#[test]
+fn nor_does_a_move_that_had_begun() {
+    let mut world = with_reported_positions();
+    world.add(4, world::location(4, None), 4000 * GIB);
+    world.copying = false;
+    world.decide(|cluster, _| cluster.set_admin_state(NodeId(1), AdminState::Drain)).unwrap();
+    world.settle();
+    assert_eq!(world.moves, 1);
+    (1..=2).for_each(|id| _ = start(&mut world, id, 7, 9, false));
+    world.copying = true;
+    world.pass_slowly(A_WHILE);
+    assert!(is_attach_refused(&world));
+}
+
+#[test]
+fn the_next_disk_can_be_restored_as_soon_as_status_says_ok() {
+    let mut world = with_reported_positions();
+    start(&mut world, 1, 7, 9, false);
+    assert_eq!(world.status().health, Health::Degraded);
+    assert_says(&world, "Node 1 started on an older copy");
+    world.pass(Duration::from_secs(1));
+    assert_eq!(world.status().health, Health::Ok);
+    start(&mut world, 2, 7, 9, false);
+    assert!(!is_attach_refused(&world));
 }
 
 /// Bug 1611.
 #[test]
-#[should_panic(expected = "neither a refusal nor a warning")]
-fn known_issue_a_replica_that_was_away_is_a_witness_for_two_older_copies() {
+fn two_older_copies_are_refused_although_one_votes_before_the_other_reports() {
+    let mut world = with_reported_positions();
+    world.node(2).cut_off = true;
+    start(&mut world, 1, 7, 9, false);
+    world.pass_slowly(A_WHILE);
+    world.node(2).cut_off = false;
+    start(&mut world, 2, 7, 9, false);
+    world.pass_slowly(A_WHILE);
+    assert!(is_attach_refused(&world));
+}
+
+/// Bug 1611.
+#[test]
+fn a_replica_that_was_away_is_no_witness_for_two_older_copies() {
     let mut world = with_reported_positions();
     world.node(3).up = false;
     world.pass(A_WHILE);
@@ -122,20 +173,25 @@ fn known_issue_a_replica_that_was_away_is_a_witness_for_two_older_copies() {
     start(&mut world, 3, REPORTED, REPORTED, true);
     (1..=3).for_each(|id| world.node(id).untrusted = false);
     world.pass_slowly(A_WHILE);
-    let warns = !world.status().problems.is_empty();
-    assert!(is_attach_refused(&world) || warns, "neither a refusal nor a warning");
+    assert!(is_attach_refused(&world));
+    assert_says(&world, "`parvol node trust 1 2 --accept-loss`");
+    assert_eq!(world.status().health, Health::Degraded);
 }
 
 /// Bug 1614.
 #[test]
-#[should_panic(expected = "the second copy is trusted")]
-fn known_issue_an_older_copy_passes_once_a_still_older_one_has_run() {
+fn an_older_copy_is_found_although_a_still_older_one_has_run() {
     let mut world = with_reported_positions();
-    start(&mut world, 2, 7, 9, true);
+    let opened_revision = stored_revision(&world, 2);
+    let later_copy = JournalSpan { opened_at: REPORTED - 1, durable: REPORTED - 1, opened_revision };
+    let mut beat = start(&mut world, 2, 7, 9, true);
     assert_eq!(refusal_of_trust(&world, 2), Some(Rejection::OlderCopy(NodeId(2))));
     world.node(2).untrusted = false;
     world.pass_slowly(A_WHILE);
-    start(&mut world, 2, REPORTED - 1, REPORTED - 1, true);
+    beat.report.version = world.heartbeat(NodeId(2)).report.version;
+    ask(&mut world, &beat);
+    assert_eq!(refusal_of_trust(&world, 2), None);
+    start_with(&mut world, 2, later_copy, true);
     assert!(refusal_of_trust(&world, 2).is_some(), "the second copy is trusted");
 }
 

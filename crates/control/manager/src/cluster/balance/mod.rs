@@ -142,7 +142,11 @@ impl<'a> Balancer<'a> {
             let Some(from) = self.source(chunk, record) else { continue };
             let has_room = |site: &Site| site.accepts_moves() && site.space.has_room(bytes, MOST_FILL);
             let giver = &self.placer[old.replica.node];
-            let fits = |site: &Site| has_room(site) && self.is_within_reach(giver, site, &company);
+            let fits = |site: &Site| {
+                has_room(site)
+                    && self.is_within_reach(giver, site, &company)
+                    && !self.cluster.keeps_replaced(site.id, chunk)
+            };
             let fittest = self.placer.fittest(&company, fits).into_iter();
             let takers = fittest.filter(|site| crowding(site, &company) < worst && self.can_take(site));
             match self.placer.emptiest(chunk, bytes, takers) {

@@ -44,6 +44,7 @@ fn chunk() -> ChunkRecord {
         vouched_successor: Some(replica(4)),
         unverified: true,
         floor: Term(0),
+        last_trust: LastTrust::default(),
     }
 }
 
@@ -170,6 +171,13 @@ fn records_of_a_volume() {
         Change::Chunk(CHUNK, vouched),
         "038080808080808002ac0203c90101ca0102cb0103ad02ae02b40203ca0102b202b302cb0103b202b302cc0104b2\
          02b30201c90101b202b302ca010201cc010401c302",
+    );
+    let last_trust = LastTrust { period: Term(324), revision: 325 };
+    assert_golden(
+        V4,
+        Change::Chunk(CHUNK, ChunkRecord { last_trust, ..chunk() }),
+        "038080808080808002ac0203c90101ca0102cb0103ad02ae02b40203ca0102b202b302cb0103b202b302cc0104b2\
+         02b30201c90101b202b302ca010201cc010402c402c5020100",
     );
     assert_golden_in_both(Change::Deleted(VOLUME, 304), "048080808080808002b002");
 }
