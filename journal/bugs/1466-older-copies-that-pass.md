@@ -13,6 +13,8 @@ It is what the fix of [bug 1463](1463-older-disk-not-compared.md) leaves. The fi
 ## What is left to try
 Have each node's peers store its position now and then. The metadata is a poor place, since each decision makes every node write, which moves its position again.
 
+A manager could also store a node's position once, when it finds that node down. That has no such feedback, and a restore needs the node to stop. It would still miss a node that fails together with its manager. Neither has been tried.
+
 Refusing the vouch of case 4 is one more condition in `may_be_vouched_for`. It was left out: C9 promises that vouch, and the operator's `--accept-loss` that would replace it checks nothing.
 
 ## Test
