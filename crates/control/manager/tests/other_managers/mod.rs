@@ -52,7 +52,7 @@ fn only_a_manager_of_level_1_is_sent_a_report_again_without_the_journals_span() 
                 }
             }
         });
-        beat.report.store.journal = Some(JournalSpan { opened_at: 1, durable: 2 });
+        beat.report.store.journal = Some(JournalSpan { opened_at: 1, durable: 2, opened_revision: 0 });
         let reply = reach(&[&address]).heartbeat(&beat);
         assert_eq!(reply == Ok(HeartbeatReply::SendInventory), is_heard, "{reply:?}");
     }
