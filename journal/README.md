@@ -633,6 +633,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1100](bugs/1100-fork-of-released-entries.md): A chunk waits if each branch of a fork has released a command of its own. **Open.**
 - [1101](bugs/1101-write-and-cancellation-on-two-branches.md): A write on one branch of a fork passes for its cancellation on the other. **Open.**
 - [1102](bugs/1102-forks-that-a-resync-hid.md): Forks that went unseen, or that a resync left in place.
+- [1840](bugs/1840-resync-of-a-merged-layer.md): A resync from a leader that had yet to apply a snapshot's deletion could undo writes on its follower.
 - [1103](bugs/1103-snapshot-in-another-slot.md): A replica that has a snapshot in another slot is erased without a guard. **Open.**
 - [1104](bugs/1104-walks-through-a-fork-that-fail.md): Four walks through a fork fail. **Open.**
 - [1300](bugs/1300-format-misses-foreign-data.md): `node format` overwrote data that it had not looked at.

@@ -52,6 +52,11 @@ pub(crate) fn keep_only(store: &mut Store, chunk: ChunkId, snapshots: &[Index], 
     !deleted.is_empty()
 }
 
+/// Whether a frozen layer ends at this slot.
+pub(crate) fn has(store: &Store, chunk: ChunkId, slot: Index) -> bool {
+    end_of(view(store, chunk, slot)) == slot
+}
+
 /// Whether the layers up to `through` are exactly these.
 pub(crate) fn are(store: &Store, chunk: ChunkId, snapshots: &[Index], through: Index) -> bool {
     frozen(store, chunk).filter(|&slot| slot <= through).eq(snapshots.iter().rev().copied())
@@ -60,5 +65,5 @@ pub(crate) fn are(store: &Store, chunk: ChunkId, snapshots: &[Index], through: I
 /// Whether one of these layers is missing, and can no longer be frozen.
 pub(crate) fn has_skipped(store: &Store, chunk: ChunkId, snapshots: &[Index]) -> bool {
     let newest = newest(store, chunk);
-    snapshots.iter().any(|&slot| slot < newest && end_of(view(store, chunk, slot)) != slot)
+    snapshots.iter().any(|&slot| slot < newest && !has(store, chunk, slot))
 }

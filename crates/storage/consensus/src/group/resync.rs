@@ -56,6 +56,19 @@ impl Group {
         true
     }
 
+    /// The copy that it has just agreed to will set blocks back to the snapshot of this slot, and renew them only later.
+    /// If it has applied more than that, it is log-only until a copy has ended. The host carries out the effects
+    /// before it changes any block.
+    pub fn expect_blocks_of(&mut self, freeze: Index) {
+        if freeze < self.blocks_through()
+            && let Role::Follower(follower) = &mut self.role
+        {
+            follower.owes_ack = true;
+            self.log_only_after = Some(Index(freeze.0.saturating_sub(1)));
+            self.save(true);
+        }
+    }
+
     /// Whether the blocks of the last copy that it agreed to may still be installed.
     pub fn is_receiving_resync(&self) -> bool {
         matches!(&self.role, Role::Follower(follower) if follower.resync.is_some())

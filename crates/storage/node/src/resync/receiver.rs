@@ -71,6 +71,13 @@ impl ResyncReceiver {
         if !is_well_formed || misses_a_layer || !group.begin_resync(pass.from, term, since, through) {
             return ResyncMessage::Refused;
         }
+        // An earlier leader may have had it merge a layer whose deletion this one has yet to apply.
+        let is_merged = |slot: &Index| snapshots.contains(slot) && !layers::has(&context.store, chunk, *slot);
+        let oldest_merged = group.chunk_state().snapshots.slots().find(is_merged);
+        if let Some(freeze) = oldest_merged {
+            group.expect_blocks_of(freeze);
+        }
+        let since = group.resync_since();
         if group.is_mending() {
             tracing::info!(%chunk, %since, "mending a replica that may show a write which an election has dropped");
         }

@@ -11,7 +11,7 @@ use parvol_types::{ChunkId, Range, SnapshotId, VolumeId};
 
 use crate::SECOND;
 use crate::cluster::{Cluster, PAGE};
-use crate::full_and_failed::idle;
+use crate::full_and_failed::{group, idle};
 use crate::restored_machines::{Clock, Snapshot as MachineSnapshot, cut_apart};
 use crate::space::pages;
 
@@ -469,6 +469,58 @@ fn a_repair_that_is_answered_after_its_snapshots_deletion_undoes_no_write() {
         cluster.machines[source].is_paused = false;
         idle(&mut cluster, 2);
         cluster.check();
+    }
+}
+
+/// Machine 2 is isolated and behind. Machine 0 deletes a snapshot, begins a resync of machine 2, and dies before machine 1
+/// knows that the deletion is committed.
+fn delete_as_the_leader_dies(cluster: &mut Cluster, id: SnapshotId) {
+    let holds = |cluster: &Cluster, at| group(cluster, at, 0).chunk_state().snapshots.slot_of(id).is_some();
+    let slot = group(cluster, 1, 0).held_slots().end;
+    delete(cluster, id);
+    cluster.run_until(|cluster| group(cluster, 1, 0).holds(slot));
+    cluster.machines[0].host.cut_to(&cluster.machines[1].host);
+    cluster.run_until(|cluster| !holds(cluster, 0));
+    cluster.machines[1].is_paused = true;
+    cluster.machines[2].host.isolate(false);
+    cluster.run_until(|cluster| group(cluster, 2, 0).is_receiving_resync());
+    assert!(holds(cluster, 1));
+    cluster.kill(0);
+    cluster.machines[1].is_paused = false;
+    cluster.run_until(|cluster| !holds(cluster, 1));
+    cluster.world.heal_net();
+}
+
+/// Bug 1840. With the smaller capacity, the resync is cut short after the deleted layer has been sent.
+#[test]
+fn a_leader_that_has_yet_to_apply_a_deletion_undoes_no_write_on_a_follower() {
+    for (capacity_mib, keeps_one) in [(128, false), (128, true), (32, false), (32, true)] {
+        let mut cluster = Cluster::tuned(1, [128, 128, capacity_mib], |config| {
+            (config.group.retain_entries, config.copy_bytes_per_second) = (16, 1 << 30)
+        });
+        cluster.upgrade();
+        cluster.add_bystander();
+        // Machine 2 does not learn that machine 1 has these writes, so its next resync starts before them.
+        cluster.machines[1].host.isolate(true);
+        cluster.write(pages(60..61));
+        let id = take(&mut cluster, 1).id;
+        cluster.write(pages(60..61));
+        let kept = keeps_one.then(|| take(&mut cluster, 2));
+        idle(&mut cluster, 2);
+        cluster.machines[2].host.isolate(true);
+        cluster.machines[1].host.isolate(false);
+        cluster.write(pages(0..40));
+        idle(&mut cluster, 2);
+
+        delete_as_the_leader_dies(&mut cluster, id);
+        cluster.read_back();
+        cluster.boot(0);
+        idle(&mut cluster, 10);
+        // After a restart its resync is planned anew.
+        cluster.kill(2);
+        cluster.trim(pages(0..40));
+        cluster.boot(2);
+        check_on_the_third(&mut cluster, kept.as_slice());
     }
 }
 
