@@ -11,7 +11,7 @@ use parvol_io::mailbox;
 use rustix::fs::{MemfdFlags, memfd_create};
 
 use crate::filesystem::mount_command;
-use crate::tool::{MKFS, MKFS_BTRFS, MKFS_XFS, SH, Tool, UMOUNT, UNSHARE};
+use crate::tool::{MKFS, MKFS_BTRFS, MKFS_XFS, SH, Tool, UMOUNT, UNSHARE, run};
 use crate::{Device, Driver, MountPoint, check_readable, probe, table};
 
 /// XFS needs 300 MiB. Only what is written takes memory.
@@ -24,9 +24,18 @@ pub fn try_mount(driver: Driver, point: &MountPoint, options: Option<&str>, priv
     let attempt = |kind: &str, mkfs: Tool| {
         let mut mkfs = mkfs.command()?;
         let (connection, export) = driver.open(&private.join(kind))?;
-        serve_blank_disk(driver, connection)?;
+        let disk = File::from(memfd_create("trial", MemfdFlags::CLOEXEC)?);
+        disk.set_len(DISK_BYTES)?;
+        // The files of all mounts' loop devices have one name, so mkfs.btrfs would take the device for a mounted one.
+        let formats_file = kind == "btrfs";
+        if formats_file {
+            run(mkfs.args(["-q", "/proc/self/fd/0"]).stdin(disk.try_clone()?))?;
+        }
+        serve_disk(driver, connection, disk)?;
         let mut device = export.connect(DISK_BYTES)?;
-        device.node().run(mkfs.arg("-q").arg(device.path()))?;
+        if !formats_file {
+            device.node().run(mkfs.arg("-q").arg(device.path()))?;
+        }
         ensure!(probe(&mut *device)?.is_some(), "blkid does not recognise {kind}");
         mount_unseen(&*device, kind, point.path(), options)?;
         check_readable(&mut *device)
@@ -36,9 +45,7 @@ pub fn try_mount(driver: Driver, point: &MountPoint, options: Option<&str>, priv
 }
 
 /// Serves a disk in memory on a thread, until the driver lets go of it.
-fn serve_blank_disk(driver: Driver, connection: Connection) -> Result<()> {
-    let disk = File::from(memfd_create("trial", MemfdFlags::CLOEXEC)?);
-    disk.set_len(DISK_BYTES)?;
+fn serve_disk(driver: Driver, connection: Connection, disk: File) -> Result<()> {
     let serve = match driver {
         Driver::Nbd => serve_scratch_disk::<parvol_nbd::kernel::Session>,
         Driver::Fuse => serve_scratch_disk::<parvol_fuse::Session>,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{fs, thread};
 
-use crate::harness::{as_root, succeed, wait_until};
+use crate::harness::{Cluster, as_root, succeed, wait_until};
 use crate::loss::{WRITE, assert_killed, python, user};
 use crate::{Mount, cluster, cluster_with, issue, signal};
 
@@ -144,4 +144,12 @@ fn a_mount_that_reaches_no_manager_hears_of_its_revocation_from_the_nodes() {
     cluster.run(&format!("tls revoke {id}"));
     assert_killed(&mut writer);
     mount.ends(false, "revoked");
+}
+
+/// Bug 1802.
+#[test]
+fn a_takeover_takes_options_of_btrfs_beside_another_mount() {
+    let (other, cluster) = (cluster(), Cluster::with_file_system("btrfs"));
+    let _beside = Mount::start(&other, "--format");
+    Mount::start(&cluster, "--force -o compress=zstd").save("data", b"kept").unwrap();
 }
