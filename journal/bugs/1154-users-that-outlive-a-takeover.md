@@ -23,5 +23,5 @@ None of these has been built.
 
 If the sentinel alone dies while the lease has expired, readers that have a file open can use the page cache until its successor has found them.
 
-## Test
-`known_issue_a_writer_behind_overlayfs_outlives_a_takeover` in `parvol/tests/mount/lease.rs`, whose `upperdir` is relative.
+## Tests
+`known_issue_a_writer_behind_overlayfs_outlives_a_takeover` in `parvol/tests/mount/lease.rs`, whose `upperdir` is relative, and `known_issue_a_reader_of_an_overlays_second_layer_is_not_suspended`. The other rows have none.

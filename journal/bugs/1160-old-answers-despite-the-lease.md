@@ -20,5 +20,5 @@ Two ways to find such a session were rejected by reasoning, and not built:
 - **Remember who has opened a file.** A shell that once wrote there, or systemd, would freeze in each outage and be killed at a takeover.
 - **Stop each writer's whole cgroup.** That may be a login session, or `cron.service`. The operator would have to name the cgroup, which needs a new option.
 
-## Test
-`known_issue_a_mount_that_reaches_nobody_gives_old_names` in `parvol/tests/mount/lease.rs`.
+## Tests
+`known_issue_a_mount_that_reaches_nobody_gives_old_names` and `known_issue_a_session_whose_memory_has_a_path_is_not_suspended` in `parvol/tests/mount/lease.rs`. The other rows have none.

@@ -9,6 +9,7 @@ Since [bug 1152](1152-trim-lands-in-part.md), the healthy chunks hold intents th
 
 ## Fix
 Each chunk must answer a probe, which takes a majority, before the first `PrepareZero`. Until then a timeout withdraws the trim, and there is no intent for a reader to wait for.
+The chunks now also fail over together. An independent tester had seen a trim of 64 chunks take 8 s when the gateway could not reach one node, and that took 0.7 s afterwards.
 
 ## Cost
 A trim across borders takes one more round trip, to all its chunks at once.

@@ -35,7 +35,7 @@ const DETACH_AFTER: Duration = Duration::from_millis(200);
 const OVERDUE_LOADS: usize = 2;
 
 /// How long a write is refused before the trims behind it fail. A refusal does not say whether disks are full, so this
-/// is twice the longest stall that any other cause may have beside a sound majority (C7).
+/// is twice the longest stall that C7 allows beside a sound majority. A long resync can still exceed it (bug 1780).
 const LASTING_STALL: Duration = Duration::from_secs(20);
 
 /// The choices that an attachment has.

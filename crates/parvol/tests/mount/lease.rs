@@ -248,6 +248,42 @@ fn known_issue_a_mount_that_reaches_nobody_gives_old_names() {
     assert!(link.read_link().is_err(), "the old host still reads links");
 }
 
+/// A user runs `opening` on the volume. The mount is then cut off, and its volume is taken over.
+fn assert_suspended(opening: &str) {
+    let cluster = cluster_with("--tls");
+    let (old, cut_off) = mount_to_cut_off(&cluster, "");
+    let answer = "while os.path.exists(log): print('ready', flush=True); time.sleep(0.01)";
+    let script = format!("os.chdir(at)\n{opening}\n{answer}");
+    let server = user(&cluster, crate::loss::python_in_container(), &old.point, &script);
+    cut_off();
+    let _successor = cluster.attach("db", "--force");
+    // A user that still runs may get no turn for a while on a busy machine.
+    (0..30).for_each(|_| assert_silent(&server));
+}
+
+/// Bug 1154.
+#[test]
+#[should_panic(expected = "the old host still answers")]
+fn known_issue_a_reader_of_an_overlays_second_layer_is_not_suspended() {
+    assert_suspended(
+        r#"assert not os.system('''set -e; mkdir first second all; mount -t tmpfs none first; cp data second
+    mount -t overlay -o "lowerdir=$PWD/first:$PWD/second" none all''')
+file = open('all/data')"#,
+    );
+}
+
+/// Bug 1160. The parent is the writer, and the child is its session.
+#[test]
+#[should_panic(expected = "the old host still answers")]
+fn known_issue_a_session_whose_memory_has_a_path_is_not_suspended() {
+    assert_suspended(&format!(
+        "shared = open(log + '.memory', 'w+'); shared.truncate(4096); cache = mmap.mmap(shared.fileno(), 0)
+{WRITE}
+if os.fork(): os.wait(); os._exit(0)
+file.close(); os.chdir('/')"
+    ));
+}
+
 /// Bug 1161.
 #[test]
 #[should_panic(expected = "it waits for a mount that has gone")]

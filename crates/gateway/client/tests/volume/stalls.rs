@@ -244,3 +244,16 @@ fn a_trim_that_is_fenced_while_it_probes_sends_no_command() {
         assert_eq!(rig.count(|request| op_of(request).is_some()), 0);
     }
 }
+
+/// Bug 1780. A leader answers like this while its only follower is being resynced.
+#[test]
+#[should_panic(expected = "the trim did not wait")]
+fn known_issue_a_trim_is_refused_behind_a_chunk_that_is_only_busy() {
+    let mut rig = Rig::new(1, 2, None);
+    let busy = || crate::script::Twist::ResponseBody(Err(parvol_types::request::RequestError::Busy));
+    rig.script.set_rule(move |_, request| (op_of(request)?.payload_bytes() > 0).then(busy));
+    rig.submit(write(CHUNK, 1024, 1));
+    let trimming = rig.submit(Request::Zero(Range::new(0, CHUNK + 512)));
+    rig.pass(millis(60_000));
+    assert!(!rig.owner.ended.contains_key(&trimming), "the trim did not wait");
+}
