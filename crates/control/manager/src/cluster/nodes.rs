@@ -444,8 +444,14 @@ impl Cluster {
             let volume = self.volumes[&chunk.volume].record.name.clone();
             return Err(Rejection::WrittenOff { node: id, volume, chunk: chunk.index });
         }
+        let is_discard = !word(node.record.trust).trusts(node.record.trust);
         let trust = match node.live(now) {
-            Some(heard) if heard.report.is_isolated => return Err(Rejection::NodeIsolated(id)),
+            // A node whose replicas have all been replaced has no peers left, and must still be able to discard them.
+            Some(heard)
+                if heard.report.is_isolated && !(is_discard && self.check_no_unexamined(id).is_err()) =>
+            {
+                return Err(Rejection::NodeIsolated(id));
+            }
             Some(heard) => heard.report.trust,
             None => node.waiting_move(now).ok_or(Rejection::NodeDown(id))?.trust,
         };

@@ -76,6 +76,20 @@ fn replace_after_a_trust(term: Term) {
     assert_eq!(world.cluster.node_spec(absent, 0).unwrap().removals.len(), 1);
 }
 
+/// Bug 1720. The replaced replica is all that its node holds, so no peer talks to that node.
+#[test]
+fn a_node_without_peers_can_discard_its_replaced_replica() {
+    let mut world = with_volume(4, 1);
+    let mut beat = return_after_a_trust(&mut world, period_after(Term(1)));
+    let id = beat.report.node;
+    beat.report.is_isolated = true;
+    ask(&mut world, &beat);
+    assert_eq!(world.cluster.trust(world.now, id), Err(Rejection::NodeIsolated(id)));
+    assert_eq!(world.cluster.node_spec(id, 0).unwrap().removals, []);
+    world.decide(|cluster, now| cluster.discard_lost_writes(now, id)).unwrap();
+    assert_eq!(world.cluster.node_spec(id, 0).unwrap().removals.len(), 1);
+}
+
 /// Bug 1612.
 #[test]
 fn an_earlier_discard_covers_no_later_loss() {
