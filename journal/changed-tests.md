@@ -1084,6 +1084,9 @@ An independent review compared every test that changed between 73bd13a and e4e52
 | The test of bug 1580 | It demanded that the blocked trim frees its other chunks. It now demands that the trim is refused whole, and that a later one frees them. |
 | The simulator's history | In a seed that is short of space, a trim may be refused as blocked, and must then have changed nothing. A write that was cancelled for it may land or vanish. A reader must see a trim whole and for good. |
 | The checkers of the fault runner and the audit | Stricter: a trim across a border is one change. Their old cases of a trim that lands in one chunk now run at level 1. |
+## The simulator's drain ([bug 1721](bugs/1721-simulator-awaits-a-refused-drain.md))
+
+`demand_drain` ignored a refusal of its command, and then waited for the drain. It now demands that the command is accepted within 60 s. The drain's condition and time are the same.
 
 ## Only rearranged
 

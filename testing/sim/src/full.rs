@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use parvol_api::AdminState;
 use parvol_types::limits::{REPLICAS, STORE_MARGIN_BYTES};
 use parvol_types::{ChunkId, NodeId};
 use rand::Rng as _;
@@ -116,7 +117,10 @@ impl Simulation {
         });
         let Some(chunk) = movable.map(|(&chunk, _)| chunk).choose(&mut self.rng) else { return Ok(()) };
         self.count_if_full_among("drains", Some(chunk), 1);
-        self.inflict(Fault::Drain, drained);
+        // A manager that has just started refuses until it has heard from enough of the other nodes.
+        self.demand_within(TIMEOUT, "`node drain` to work", |simulation| {
+            simulation.control.decide(|cluster| cluster.set_admin_state(drained, AdminState::Drain)).is_some()
+        })?;
         self.demand("a drain", |simulation| {
             // Balancing may first give the last ample node to one of the chunk's other replicas.
             let holders = &simulation.holders()[&chunk];
