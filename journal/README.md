@@ -656,7 +656,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1308](bugs/1308-no-advice-beside-a-hung-follower.md): `status` gave no advice for an untrusted replica beside a hung follower.
 - [1309](bugs/1309-tcp-fence-by-address.md): Over TCP, a replaced NBD client can still win, and a lone one can be locked out.
 - [1480](bugs/1480-growth-confirmed-a-report-late.md): A growth was confirmed one report late.
-- [1481](bugs/1481-restored-gateway-waits-in-a-seed.md): In the simulator, a gateway that was resumed from a snapshot of its memory can leave a write unanswered. **Open.**
+- [1481](bugs/1481-restored-gateway-waits-in-a-seed.md): A gateway kept a dead connection for as long as any disk nearby was busy.
 - [1310](bugs/1310-log-only-replica-is-mended.md): A log-only replica can begin a mend that never ends.
 - [1311](bugs/1311-format-skipped-the-lease.md): `mount --format` did not wait for the old host's lease.
 - [1520](bugs/1520-xfs-refuses-its-own-uuid.md): A takeover of XFS on the same host failed after it had stopped the database.
@@ -696,3 +696,6 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1800](bugs/1800-mount-point-left-at-the-limit-of-tasks.md): A mount near its limit of tasks left the mount point that it had made.
 - [1801](bugs/1801-upgrade-fills-a-node.md): The upgrade's steps did not say that it can make a nearly full node full.
 - [1802](bugs/1802-btrfs-options-beside-another-mount.md): `mount --force` refused options of btrfs beside any other mount.
+- [1525](bugs/1525-seeds-that-fail-after-standby-room.md): A node whose reads hang can be elected again after a trust of the other two. **Open.**
+- [1720](bugs/1720-node-without-peers-cannot-discard.md): A node whose replicas had all been replaced could not discard them.
+- [1721](bugs/1721-simulator-awaits-a-refused-drain.md): The simulator waited for a drain that the manager had refused.

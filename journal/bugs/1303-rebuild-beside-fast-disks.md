@@ -15,10 +15,20 @@ There are two, and the node's scenarios show each.
 ## Fix
 The first is fixed. A needed replica is waited for once it has been behind for 14 s, and has been found too slow before. When it has caught up it is kept in sync by the ordinary rule, so only if it takes an eighth of the writes.
 
-The second is open. What could be tried: have a follower keep a share of its disk for pieces.
+The second is open. A piece waits about a second behind the entries that the disk already has. Shortening that queue helps: in `Scheduler::admit_entry`,
+divide `window_bytes` while the store has background writes queued.
+
+| Divisor | 1 | 2 | 4 | 16 |
+|---|---|---|---|---|
+| MB that the test copies in 5 s | 5.0 | 6.1 | 11.1 | 12.2 |
+
+The test needs 10.5 MB. This was not kept: the margin is thin, it was not tried on real processes, and it holds back every follower's entries during any resync.
+The window follows the disk's recent rate, so on a disk with a high latency it could also shrink itself.
 
 ## What did not work
 Lowering the 2 MiB/s to a quarter for a node that writes that much over all its chunks. The other five replicas were then in sync after 50 s, but the flooded one still had 18 MB left after 75 s, and its requests waited up to 5.8 s.
+
+Letting the store have more background batches in flight, in proportion to its other batches, changed nothing.
 
 ## Tests
 `a_new_replica_with_long_passes_is_soon_waited_for` and `known_issue_a_copy_gets_little_of_a_disk_that_entries_keep_busy` in `node/tests/scenarios/outrun_copies.rs`. `make audit ARGS="--only hot-rebuilds"` still fails.

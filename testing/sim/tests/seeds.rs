@@ -226,17 +226,20 @@ fn storms_with_stutters_and_floods_keep_every_promise() {
     assert!(soak.reached["stutters"] > 0 && soak.reached["floods"] > 0);
 }
 
-/// Bug 1307.
-#[test]
-fn the_seeds_that_once_stalled_beside_a_broken_node_pass() {
-    for seed in [2_667_892_000_107, 2_667_892_000_165] {
+fn play(seeds: &[u64]) {
+    for &seed in seeds {
         run(Plan::draw(seed), false).result.unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }
 }
 
-/// Bug 1481.
+/// Bugs 1307 and 1481.
 #[test]
-#[should_panic(expected = "C7: waited in vain")]
-fn known_issue_a_seed_stalls_after_a_gateway_is_restored() {
-    run(Plan::draw(2_938_789_000_250), false).result.unwrap_or_else(|violation| panic!("{violation}"));
+fn the_seeds_that_once_stalled_beside_a_broken_node_pass() {
+    play(&[2_667_892_000_107, 2_667_892_000_165, 2_938_789_000_250, 2_518_648_000_295]);
+}
+
+/// Bugs 1720 and 1721.
+#[test]
+fn the_seeds_that_once_waited_for_the_operators_command_pass() {
+    play(&[2_518_648_000_175, 2_518_648_000_140, 2_518_648_000_199]);
 }

@@ -3,7 +3,8 @@
 //! A node that owes an answer and says nothing is pinged. Its event loop answers pings at once, so
 //! a slow request never looks like a dead node. A node that owes nothing is sent nothing.
 //!
-//! Pings do not show that data gets through. So a call that waits long has the path to its node checked.
+//! Pings do not show that data gets through. So a call that waits long has the path to its node checked. Its own
+//! connection is pinged too, since one can die while the node's others work.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -77,7 +78,7 @@ struct Link {
     /// Present from the loss of its connections until it is heard again.
     outage: Option<Outage>,
     path: PathCheck,
-    /// Whether the node's last echo said that its answers may be waiting for a disk.
+    /// Whether the node's last echo said that it may be leaving our connections unread.
     is_busy: bool,
 }
 
@@ -95,6 +96,8 @@ struct Connection {
     /// When bytes were last seen to arrive or to leave the queue, and what was queued at the last look.
     moved_at: Time,
     unsent_bytes: usize,
+    /// Whether it has been sent a ping since bytes last arrived.
+    is_pinged: bool,
 }
 
 #[derive(Debug)]
@@ -189,6 +192,16 @@ impl Links {
         self.links.get(&node).is_some_and(|link| link.path.has_failed())
     }
 
+    /// Has a quiet connection show that it works, however long the answers on it take.
+    pub fn ping_if_quiet(&mut self, now: Time, net: &mut impl Transport, conn: Conn) {
+        if let Some(connection) = self.nodes.get_mut(&conn)
+            && now - connection.moved_at >= OVERDUE
+            && !std::mem::replace(&mut connection.is_pinged, true)
+        {
+            wire::send(net, conn, &ping(self.volume));
+        }
+    }
+
     /// Whether nothing has moved on a connection for this long, although its node is not busy and a new
     /// connection may work.
     pub fn is_dead(&mut self, now: Time, net: &mut impl Transport, conn: Conn, timeout: Duration) -> bool {
@@ -252,8 +265,10 @@ impl Links {
                 net.set_class(conn, TrafficClass::Urgent);
             }
             wire::send(net, conn, &self.hello);
-            self.nodes
-                .insert(conn, Connection { node, new_since: Some(now), moved_at: now, unsent_bytes: 0 });
+            self.nodes.insert(
+                conn,
+                Connection { node, new_since: Some(now), moved_at: now, unsent_bytes: 0, is_pinged: false },
+            );
             conn
         };
         let conn = stand_in.unwrap_or_else(|| *link.channels[channel as usize].get_or_insert_with(dial));
@@ -286,7 +301,7 @@ impl Links {
         conn: Conn,
     ) -> Option<(NodeId, Frame<Response>)> {
         let connection = self.nodes.get_mut(&conn)?;
-        connection.moved_at = now;
+        (connection.moved_at, connection.is_pinged) = (now, false);
         let node = connection.node;
         match wire::receive(net, conn) {
             Ok(frame) => {

@@ -39,6 +39,14 @@ enum InboundState {
     Echoed,
 }
 
+/// A connection that is not being read, for lack of room.
+struct Held {
+    /// When it last had its turn. Room goes to the one that has waited longest.
+    since: Time,
+    /// Absent for a peer.
+    volume: Option<VolumeId>,
+}
+
 /// Why a connection is closed.
 #[derive(Debug, thiserror::Error)]
 enum CloseReason {
@@ -64,8 +72,7 @@ pub(crate) struct Inbound {
     /// When each is given up on. The oldest comes first.
     unauthenticated_callers: BTreeMap<Conn, Time>,
     quotas: Quotas,
-    /// When each last had its turn. Room goes to the one that has waited longest.
-    held: BTreeMap<Conn, Time>,
+    held: BTreeMap<Conn, Held>,
     next_warning: Time,
     next_keep_alive: Time,
     next_reader_check: Time,
@@ -110,10 +117,14 @@ impl Inbound {
     ) {
         let Some(inbound_state) = self.connections.get_mut(&conn) else { return };
         turn.context.peers.supplies.on_bytes(conn, turn.context.now);
-        match inbound_state.listen(turn, replicas, cluster, conn) {
+        match inbound_state.listen(turn, replicas, cluster, conn, &self.held) {
             Ok(Flow::Drained) => drop(self.held.remove(&conn)),
-            Ok(Flow::Held { had_turn: true }) => drop(self.held.insert(conn, turn.context.now)),
-            Ok(Flow::Held { had_turn: false }) => drop(self.held.entry(conn).or_insert(turn.context.now)),
+            Ok(Flow::Held { had_turn: false }) if self.held.contains_key(&conn) => {}
+            Ok(Flow::Held { .. }) => {
+                let volume =
+                    if let InboundState::Client(volume, ..) = *inbound_state { Some(volume) } else { None };
+                self.held.insert(conn, Held { since: turn.context.now, volume });
+            }
             Ok(Flow::Introduced(caller)) => {
                 self.unauthenticated_callers.remove(&conn);
                 if let Some(surplus) = self.quotas.enter(conn, turn.net.principal(conn), *caller) {
@@ -151,7 +162,7 @@ impl Inbound {
             self.close(turn, conn);
         }
         self.close_overfull_readers(turn);
-        let mut queue: Vec<_> = self.held.iter().map(|(&conn, &since)| (since, conn)).collect();
+        let mut queue: Vec<_> = self.held.iter().map(|(&conn, held)| (held.since, conn)).collect();
         queue.sort_unstable();
         for (_, conn) in queue {
             self.on_received(turn, replicas, cluster, conn);
@@ -236,6 +247,7 @@ impl InboundState {
         replicas: &mut Replicas,
         cluster: Option<ClusterId>,
         conn: Conn,
+        all_held: &BTreeMap<Conn, Held>,
     ) -> Result<Flow, CloseReason> {
         let mut had_turn = false;
         loop {
@@ -306,7 +318,7 @@ impl InboundState {
                         *held = Some(Box::new(frame));
                         return Ok(Flow::Held { had_turn });
                     }
-                    from_client(turn, replicas, conn, *volume, frame);
+                    from_client(turn, replicas, conn, *volume, frame, all_held);
                 }
                 Self::Echoed => return Ok(Flow::Drained),
             }
@@ -481,13 +493,13 @@ fn from_client(
     conn: Conn,
     volume: VolumeId,
     frame: Frame<Request>,
+    held: &BTreeMap<Conn, Held>,
 ) {
     let Request { tag, chunk, ask, expected, freshness } = frame.header;
     let client =
         Client { conn, tag, asked_at: turn.context.now, term: Term(0), ticks: None, is_untrusted: false };
     if ask == RequestBody::Ping {
-        let is_busy =
-            !frame.payload.is_empty() && (turn.context.is_behind() || turn.context.peers.table.is_any_busy());
+        let is_busy = !frame.payload.is_empty() && explains_silence(turn.context, held, volume);
         let answer = if is_busy { Err(RequestError::Busy) } else { Ok(ResponseBody::Pong) };
         parvol_wire::send_with(turn.net, conn, &client.response(answer), &frame.payload);
     } else if chunk.volume != volume || !access::may_ask(turn.net.principal(conn), &ask) {
@@ -501,4 +513,11 @@ fn from_client(
     } else {
         client.answer(turn, Err(RequestError::NotLeader { leader: None }));
     }
+}
+
+/// Whether a gateway should keep a connection on which nothing moves. It pings on each, so only a connection that is
+/// not being read is silent. A gateway of level 1 may not, and must also be told when its answers wait for a disk.
+fn explains_silence(context: &NodeContext, held: &BTreeMap<Conn, Held>, volume: VolumeId) -> bool {
+    held.values().any(|held| held.volume == Some(volume))
+        || context.store.level() < Level::SECOND && (context.is_behind() || context.peers.table.is_any_busy())
 }

@@ -203,6 +203,7 @@ impl Call {
         links.await_answer(now, sent.node);
         let leader = leader?;
         if self.is_overdue(now) {
+            links.ping_if_quiet(now, net, sent.conn);
             if links.is_dead(now, net, sent.conn, GIVE_UP) && now - sent.first >= GIVE_UP {
                 // Long checks that fail must not prolong themselves.
                 if links.has_passed_path_check(now, leader) {

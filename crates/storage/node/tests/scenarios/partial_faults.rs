@@ -373,3 +373,50 @@ fn a_hung_follower_is_not_reported_as_in_sync_although_the_leader_needs_it() {
     load.run(&mut cluster, SECOND / 4);
     assert_eq!(in_sync(&cluster), Some(2));
 }
+
+/// Bug 1481. Sectors still pass, and keep a follower's slow disk busy.
+#[test]
+fn a_gateways_dead_connection_is_replaced_beside_a_busy_follower() {
+    let mut cluster = Cluster::with_data(2);
+    cluster.upgrade();
+    cluster.machines[2].drive.set_latency(Latency::micros(200_000, 300_000));
+    let mut load = Load::new([Client::writer(1, 512)]);
+    load.run(&mut cluster, 3 * SECOND);
+    cluster.gateway().cut_large_packets_on_open_connections();
+    load.add(Client::writer(0, PAGE).scattered());
+    let stall = load.run(&mut cluster, 20 * SECOND);
+    assert!((SECOND..8 * SECOND).contains(&stall), "a client waited {stall:?}");
+}
+
+/// Bug 1525.
+#[test]
+#[should_panic(expected = "the trusted nodes do not serve")]
+fn known_issue_a_node_whose_reads_hang_is_elected_again_after_a_trust_of_the_others() {
+    let late = Vec::from_iter((4..16).filter(|&seconds| !serves_soon_after_a_trust(seconds * SECOND)));
+    assert!(late.is_empty(), "the trusted nodes do not serve if the trust comes after {late:?} s");
+}
+
+/// Only machine 0 has the last entry when all three restart, and no owner can vouch.
+fn serves_soon_after_a_trust(trust_after: Duration) -> bool {
+    let mut cluster = Cluster::start(1, |config| config.group.retain_entries = 2);
+    cluster.upgrade();
+    cluster.write(0..8);
+    cluster.settle();
+    cluster.gateway_has_manager = false;
+    cluster.kill(2);
+    cluster.write([0]);
+    cluster.run_within(SECOND, |_| false);
+    cluster.machines[1].drive.stall(true);
+    cluster.submit(Request::Write { offset: 0, data: cluster.page(0) });
+    cluster.run_within(SECOND / 10, |_| false);
+    cluster.cut_power(1);
+    cluster.kill(0);
+    cluster.machines[1].drive.heal();
+    (0..3).for_each(|at| cluster.boot(at));
+    cluster.machines[0].drive.hang_reads(true);
+    assert_eq!(cluster.reply_within(trust_after), None);
+
+    cluster.trust(1);
+    cluster.trust(2);
+    cluster.reply_within(10 * SECOND).is_some()
+}
