@@ -699,3 +699,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1525](bugs/1525-seeds-that-fail-after-standby-room.md): A node whose reads hang can be elected again after a trust of the other two. **Open.**
 - [1720](bugs/1720-node-without-peers-cannot-discard.md): A node whose replicas had all been replaced could not discard them.
 - [1721](bugs/1721-simulator-awaits-a-refused-drain.md): The simulator waited for a drain that the manager had refused.
+- [1803](bugs/1803-one-renewal-wakes-a-reader-of-two-mounts.md): One lease's renewal let a reader of two mounts read old data from the other.

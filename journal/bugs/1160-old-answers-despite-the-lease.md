@@ -11,7 +11,7 @@ An independent test of the fix of [789](789-cut-off-host-answers-from-its-cache.
 |---|---|
 | Answers `readlink` and `stat`, and lists a directory that was open already | fanotify cannot hold the first two up, and an open directory does not make a process a user. A shutdown cannot be undone, so every outage would end the mount |
 | Answers until its users are found, if that takes over 4.5 s | The search reads `/proc`, which has no bound. A deadline that the kernel enforces has not been tried |
-| Can run a writer of several mounts for 0.1 s, as one lease is renewed | Until the next sentinel traces it, only SIGSTOP holds it, which any SIGCONT undoes |
+| Can run a user of several mounts for 0.1 s, as one lease is renewed | Until the next sentinel traces it, only SIGSTOP holds it, which any SIGCONT undoes |
 | Runs a session with no file open, if its memory has a path or was not inherited, or no writer maps it | Nothing ties it to the file system |
 | Runs such a session if its only shared memory is System V's, on huge pages or before Linux 5.18 | The segment cannot be [told from all others](1560-system-v-memory-of-another-namespace.md) |
 

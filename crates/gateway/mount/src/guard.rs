@@ -14,9 +14,14 @@ use crate::queue::Setting;
 use crate::tool::{SH, UMOUNT, run};
 
 /// A shell that waits for the end of a pipe. Dropping it closes the pipe, and waits for the shell.
-struct Guard(Child);
+pub(crate) struct Guard(Child);
 
 impl Guard {
+    /// One that sends a process SIGCONT.
+    pub fn continuing(process: u32) -> Result<Self> {
+        Self::start(&mut Self::shell(&format!("kill -CONT {process}"))?)
+    }
+
     /// A shell that runs `script` once its input has ended.
     fn shell(script: &str) -> Result<Command> {
         let mut shell = SH.command()?;

@@ -6,6 +6,7 @@ use parvol_io::Suspension;
 use rustix::process::Signal;
 use tracing::warn;
 
+use crate::guard::Guard;
 use crate::processes::Process;
 
 /// How many calls it takes to undo SIGSTOP, since an ancestor may be about to stop itself.
@@ -21,6 +22,8 @@ pub struct Suspended {
     ancestors: Vec<Process>,
     /// What is left of [`AFTERCARE`].
     aftercare: u32,
+    /// Undoes SIGSTOP if this process ends first.
+    guard: Option<Guard>,
 }
 
 impl Suspended {
@@ -33,6 +36,7 @@ impl Suspended {
             was_refused: false,
             ancestors: Vec::new(),
             aftercare: 0,
+            guard: None,
         }
     }
 
@@ -48,9 +52,12 @@ impl Suspended {
             let Some(error) = self.suspension.add(thread).err().filter(|_| self.process.runs(thread)) else {
                 continue;
             };
-            // A debugger or another mount may be tracing it. SIGSTOP outlasts this process, so it is only for
-            // those that a loss of the volume kills.
-            if self.may_kill {
+            // A debugger or another mount may be tracing it. SIGSTOP outlasts this process, so one that a loss of
+            // the volume does not kill needs a guard.
+            if !self.may_kill && self.guard.is_none() {
+                self.guard = Guard::continuing(self.id()).ok();
+            }
+            if self.may_kill || self.guard.is_some() {
                 self.stop();
             } else if !self.was_refused {
                 warn!("process {} cannot be suspended: {error}", self.id());
@@ -82,6 +89,7 @@ impl Suspended {
     /// Gives whether that is complete.
     fn undo_stop(&mut self) -> bool {
         if self.aftercare == AFTERCARE {
+            self.guard = None;
             self.process.signal(Signal::CONT);
         }
         self.ancestors.iter().filter(|it| it.is_stopped()).for_each(|it| it.signal(Signal::CONT));

@@ -292,29 +292,60 @@ fn runuser_goes_on_with_a_writer_of_two_mounts() {
 /// Bug 1562. The second sentinel sends SIGSTOP, and later becomes the tracer.
 #[test]
 fn a_writer_of_two_mounts_stays_silent_when_only_one_lease_is_renewed() {
+    renew_one_lease_of_two("r+");
+}
+
+/// Bug 1803.
+#[test]
+fn so_does_a_reader_of_two_mounts() {
+    renew_one_lease_of_two("r");
+}
+
+/// Bug 1803. The sentinel that sent SIGSTOP is killed, and its mount is too paused to replace it.
+#[test]
+fn a_reader_of_two_mounts_is_not_left_stopped() {
+    let clusters = [cluster(), cluster()];
+    let mounts = clusters.each_ref().map(|cluster| mount_with_data(cluster, ""));
+    let reader = suspend_by_both(&clusters, &mounts, "r");
+    mounts[1].signal("STOP");
+    kill(&sentinel(&mounts[1]));
+    EVERYBODY.iter().for_each(|name| clusters[0].signal(name, Signal::CONT));
+    await_answer(&reader);
+    EVERYBODY.iter().for_each(|name| clusters[1].signal(name, Signal::CONT));
+    mounts[1].signal("CONT");
+}
+
+/// Cuts both mounts off. Gives a user of both, which the first traces and the second has sent SIGSTOP.
+fn suspend_by_both(clusters: &[Cluster; 2], mounts: &[Mount; 2], mode: &str) -> Process {
+    let second = mounts[1].point.display();
+    let opening = format!("file = open(at + '/data', '{mode}'); second = open('{second}/data', '{mode}')");
+    let user = server(&clusters[0], &mounts[0], &opening);
+    let pending = format!("ShdPnd:\t{:016x}", 1 << (Signal::STOP.as_raw() - 1));
+    for (cluster, state) in clusters.iter().zip(["(tracing stop)", &pending]) {
+        EVERYBODY.iter().for_each(|name| cluster.signal(name, Signal::STOP));
+        await_state(user.pid(), state);
+    }
+    user
+}
+
+fn renew_one_lease_of_two(mode: &str) {
     let clusters = [cluster(), cluster()];
     let mut mounts = clusters.each_ref().map(|cluster| mount_with_data(cluster, ""));
-    let opening = format!("{WRITE}; second = open('{}/data', 'r+')", mounts[1].point.display());
-    let writer = server(&clusters[0], &mounts[0], &opening);
+    let user = suspend_by_both(&clusters, &mounts, mode);
     let signal_all =
         |nth: usize, signal| EVERYBODY.iter().for_each(|name| clusters[nth].signal(name, signal));
-    let pending = format!("ShdPnd:\t{:016x}", 1 << (Signal::STOP.as_raw() - 1));
-    signal_all(0, Signal::STOP);
-    await_state(writer.pid(), "(tracing stop)");
-    signal_all(1, Signal::STOP);
-    await_state(writer.pid(), &pending);
-    let before = writer.log().len();
+    let before = user.log().len();
     signal_all(0, Signal::CONT);
     let threads = sentinel(&mounts[1]).join("task");
     wait_until("the second sentinel traces it", || {
-        let status = fs::read_to_string(format!("/proc/{}/status", writer.pid())).unwrap();
+        let status = fs::read_to_string(format!("/proc/{}/status", user.pid())).unwrap();
         threads.join(status.lines().find_map(|it| it.strip_prefix("TracerPid:\t")).unwrap()).exists()
     });
     take_over_unheard(&clusters[0], &mounts[0]);
     signal_all(1, Signal::CONT);
     mounts[1].await_words("its users go on");
-    assert_silent(&writer);
-    assert_eq!(writer.log().len(), before, "it ran for a moment");
+    assert_silent(&user);
+    assert_eq!(user.log().len(), before, "it ran for a moment");
 }
 
 /// Bug 1164. The evictor waits at its last output, for room in a pipe.
