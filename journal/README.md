@@ -700,3 +700,6 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1720](bugs/1720-node-without-peers-cannot-discard.md): A node whose replicas had all been replaced could not discard them.
 - [1721](bugs/1721-simulator-awaits-a-refused-drain.md): The simulator waited for a drain that the manager had refused.
 - [1803](bugs/1803-one-renewal-wakes-a-reader-of-two-mounts.md): One lease's renewal let a reader of two mounts read old data from the other.
+- [1820](bugs/1820-own-term-forgotten.md): A replica that had shortened its term history seemed to have diverged.
+- [1821](bugs/1821-forgotten-term-beside-a-log-only-replica.md): A very old disk does not rejoin beside a log-only replica. **Open.**
+- [1822](bugs/1822-roll-call-waits-for-unstorable-writes.md): Two full replicas wait for the unanswered writes of a leader that gave way. **Open.**

@@ -42,10 +42,11 @@ fn no_random_walk_breaks_a_promise() {
     }
 }
 
-/// Bugs 574 to 576, 651 and 700.
+/// Bugs 574 to 576, 651, 700 and 1820.
 #[test]
 fn the_walks_that_once_failed_pass() {
-    for seed in [58_227, 78_924, 88_734, 84_976, VOUCHING + 1_705, VOUCHING + 8_397, VOUCHING + 27_577] {
+    let with_vouches = [VOUCHING + 1_705, VOUCHING + 8_397, VOUCHING + 27_577, ROLL_CALLS + 26_303];
+    for seed in [58_227, 78_924, 88_734, 84_976].into_iter().chain(with_vouches) {
         assert_eq!(Walk::new(seed, |_| {}).run().violation, None, "seed {seed}");
     }
 }

@@ -29,6 +29,13 @@ impl World {
         Ok(())
     }
 
+    /// Lets the host that a failed trial left dead start again, if its group still wants it.
+    pub fn revive_voters(&mut self) {
+        for host in &mut self.hosts {
+            host.retired &= !self.targets[host.chunk].voters.contains(&host.id);
+        }
+    }
+
     /// Whether none of the limits applies that `docs/protocol.md` lists for vouching.
     fn is_owed_service(&self, chunk: usize, dead: HostId) -> bool {
         let (owner, target) = (self.owners.latest(), &self.targets[chunk]);

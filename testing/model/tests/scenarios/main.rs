@@ -8,6 +8,7 @@ mod demotion;
 mod forks;
 mod full;
 mod known_issues;
+mod long_walks;
 mod mending;
 mod mending_when_full;
 mod old_terms;

@@ -4,8 +4,8 @@ use std::cell::Cell;
 
 use parvol_consensus::Body;
 use parvol_model::{Envelope, Link, Packet, Promise, Sight, Step, Violation, World};
-use parvol_types::Range;
 use parvol_types::version::Level;
+use parvol_types::{Range, Term};
 
 use super::full::{comes_to_serve, crash_b_and_pause_the_copy_to_c};
 use super::restores::{
@@ -57,6 +57,30 @@ guards!(ResetAnyDiverged, Durable, fn the_only_second_copy_is_mended_and_seals_t
     vouch(&mut world, FIRST, &[A, B])?;
     assert!(serves(&world, A) || serves(&world, B));
 });
+
+/// Bug 1820. Term 3 has no entries, so the next term history does not name it.
+#[test]
+fn one_that_has_shortened_its_term_history_can_still_tell_that_it_has_not_diverged() -> Run {
+    let mut world = attached(|setup| setup.settings.term_history_items = 2)?;
+    for (page, next_term) in [(P, 2), (Q, 3)] {
+        write(&mut world, A, page, &[A, B, C])?;
+        settle(&mut world, &[A, B, C])?;
+        then(&mut world, &[Step::Withdraw(A)], &[])?;
+        world.step(Step::Stand(A, Term(next_term)))?;
+        world.run_if(|it| !matches!(it.body(), Some(Body::Commit(_))))?;
+    }
+    // A saves its shorter term history along with a term that it does not win.
+    then(&mut world, &[Step::Withdraw(A), Step::Stand(A, Term(4))], &[A])?;
+    let recalled_terms = |at| world.group(at).unwrap().recalled_terms();
+    assert!(recalled_terms(A) < recalled_terms(B));
+
+    elect_b_unsealed(&mut world)?;
+    world.run_among(&[A, B])?;
+    assert!(!world.group(A).unwrap().awaits_reset(), "A has the same entries as B");
+    vouch(&mut world, FIRST, &[A, B])?;
+    assert!(serves(&world, A) || serves(&world, B));
+    world.heal()
+}
 
 /// 0.2.0 may then be a peer, or open the disk.
 #[test]

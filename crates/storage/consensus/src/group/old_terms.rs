@@ -10,11 +10,12 @@
 //! all of them. The absent member then needs a copy, which either of those can send. Without a majority of
 //! complete voters, clients' requests wait.
 
-use parvol_types::Index;
+use parvol_types::{Index, Term};
 
 use super::leadership::{Leader, Progress};
 use super::{Group, Role};
 use crate::Stage;
+use crate::vouch::period;
 
 impl Group {
     /// How many terms this replica's term history recalls.
@@ -34,7 +35,10 @@ impl Group {
     }
 
     pub(super) fn forget_old_terms(&mut self) {
-        let base = self.log.base;
+        // The base's own term stays even in the first period. A later term history may not name the terms after it,
+        // if they keep no entries, and after a vouch or a trust this replica would then seem to have diverged.
+        let is_first_period = period(self.log.accepted.term_history.term()) == Term(0);
+        let base = Index(self.log.base.0.saturating_sub(is_first_period.into()));
         match &self.role {
             Role::Leader(_) if planted!(self.settings, ForgetNeededTerm) => {
                 self.log.accepted.term_history.trim(base, self.settings.retain_entries);
