@@ -692,7 +692,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1523](bugs/1523-probe-waits-for-an-intent.md): A trim across borders never ended if a leader changed meanwhile.
 - [1524](bugs/1524-older-recovery-hears-nobody.md): The older program's `manager recover` said that no node had reported.
 - [1525](bugs/1525-seeds-that-fail-after-standby-room.md): A vouched replica gave up a command that only its leader held, and four seeds stall. **Open.**
-- [1780](bugs/1780-trim-refused-beside-a-resync.md): A trim can get ENOSPC although no disk is full. **Open.**
+- [1780](bugs/1780-trim-refused-beside-a-resync.md): A trim can get ENOSPC although no disk is full.
 - [1800](bugs/1800-mount-point-left-at-the-limit-of-tasks.md): A mount near its limit of tasks left the mount point that it had made.
 - [1801](bugs/1801-upgrade-fills-a-node.md): The upgrade's steps did not say that it can make a nearly full node full.
 - [1802](bugs/1802-btrfs-options-beside-another-mount.md): `mount --force` refused options of btrfs beside any other mount.

@@ -12,7 +12,7 @@ That fix split the trim. Space can be freed only once a trim is committed, and t
 ## Fix
 No trim is split. One that waits for a write which has been refused for 20 s, and that holds up 1 MiB or more of another chunk, fails with `ENOSPC` before it has sent anything. Other trims of its range then make room.
 
-A node's refusal does not say whether it is full, and half a second of refusals also happens in elections. Hence the 20 s, which an outage of the chunk starts again.
+The 20 s give freed space time to return, and an outage of the chunk starts them again.
 
 These were rejected by reasoning, and not built:
 
@@ -24,7 +24,8 @@ These were rejected by reasoning, and not built:
 
 ## Cost
 It is an error that 0.2.0 did not give. A stalled write that the refused trim covered has been cancelled for it, and gets `EIO`. Only a client that trims over unanswered writes can meet either.
-A long resync can pass for full disks: [bug 1780](1780-trim-refused-beside-a-resync.md).
+Trims that overlap each other are refused in turn, about two a second.
+At first a long resync could pass for full disks: [bug 1780](1780-trim-refused-beside-a-resync.md).
 
 ## Tests
 `a_trim_behind_a_stalled_write_never_lands_in_part` and the four tests before it in `client/tests/volume/full.rs`, and one in `nbd/tests/gateway/full.rs`. The five seeds pass, though the change also leads them elsewhere.

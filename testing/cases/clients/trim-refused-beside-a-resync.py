@@ -1,4 +1,4 @@
-"""With plenty of room, a trim across a border gets ENOSPC if it overlaps a write that waits for a long resync."""
+"""With plenty of room, a trim across a border must get no ENOSPC if it overlaps a write that waits for a long resync."""
 from kit_clients import *
 import signal
 

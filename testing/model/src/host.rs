@@ -404,7 +404,10 @@ impl Host {
         let (asked, repeated) = (request.asked(), matches!(admission, Ok(Admission::Answered(_))));
         out.sights.note(Sight::Duplicate, repeated && request.command.is_some());
         let is_short = process.links.rooms.iter().any(|&room| room <= HEADROOM);
-        out.sights.note(Sight::NoRoom, is_short && admission == Err(RequestError::Busy));
+        out.sights.note(
+            Sight::NoRoom,
+            is_short && matches!(admission, Err(RequestError::Busy | RequestError::Full)),
+        );
         if let Ok(Admission::Appended(id)) = admission {
             process.arrived.push((id, request.write));
         }

@@ -227,7 +227,9 @@ impl Owners {
             }
             // A chunk forgets a decision once the next cross-chunk write is decided.
             (Some(Op::Decide(..) | Op::Abort(_)), Err(RequestError::Invalid)) if open.is_none() => {}
-            (_, Err(RequestError::Busy | RequestError::NotLeader { .. })) => return Ok(()),
+            (_, Err(RequestError::Busy | RequestError::Full | RequestError::NotLeader { .. })) => {
+                return Ok(());
+            }
             _ => Promise::Invariant.require(false, || format!("{op:?} of {epoch} got {answer:?}"))?,
         }
         if let Some(at) = open {

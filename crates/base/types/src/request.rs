@@ -175,4 +175,6 @@ pub enum RequestError {
     Invalid,
     /// This copy of a command is not [fresh](crate::freshness) enough. Send another at once, with the response's tick.
     Outdated,
+    /// Like `Busy`, for a command that no majority can store while some voter's disk is full. From level 2.
+    Full,
 }

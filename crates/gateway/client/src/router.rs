@@ -239,11 +239,11 @@ impl Router {
         self.answers.pop_front()
     }
 
-    /// An unanswered write or short trim, the chunk that keeps refusing it, and for how long that has done so. It is
+    /// An unanswered write or short trim, the chunk that keeps refusing it, and for how long that has been full. It is
     /// returned again after each refusal.
     pub fn poll_stalled(&mut self) -> Option<(RequestId, usize, Duration)> {
         std::iter::from_fn(|| self.stalled.pop_first()).find_map(|id| {
-            self.calls.get(&id).and_then(|call| Some((call.request?, call.chunk(), call.refused_for)))
+            self.calls.get(&id).and_then(|call| Some((call.request?, call.chunk(), call.full_for())))
         })
     }
 
@@ -413,8 +413,12 @@ impl Router {
         };
         match answer {
             // A refusal of an earlier copy, by a node that is no longer asked, says nothing new.
-            Err(RequestError::NotLeader { .. } | RequestError::Busy | RequestError::Outdated)
-                if call.node() != Some(node) => {}
+            Err(
+                RequestError::NotLeader { .. }
+                | RequestError::Busy
+                | RequestError::Full
+                | RequestError::Outdated,
+            ) if call.node() != Some(node) => {}
             Err(RequestError::Outdated) => {
                 call.recall();
                 route.outdated(tick);
@@ -425,15 +429,7 @@ impl Router {
                 route.disowned(node, leader);
                 self.sweep_by(now);
             }
-            Err(RequestError::Busy) => {
-                let resume_at = route.busy(now, now - call.made, call.payload.len());
-                self.sweep_by(resume_at);
-                let mut latest_first = self.calls.range_mut(..=CallId(tag)).rev().map(|(_, call)| call);
-                let call = latest_first.next().expect("it was just found");
-                if call.refused(now, latest_first.map(|earlier| &**earlier)) {
-                    self.stalled.insert(CallId(tag));
-                }
-            }
+            Err(refusal @ (RequestError::Busy | RequestError::Full)) => self.refused(now, tag, refusal),
             Ok(answer) if !call.accepts(&answer, &payload) => {
                 warn!(%node, "hanging up: a node's answer does not fit the request");
                 self.links.hang_up(now, net, node);
@@ -467,6 +463,20 @@ impl Router {
                 }
             }
         }
+    }
+
+    /// The leader has put a call off.
+    fn refused(&mut self, now: Time, tag: u64, refusal: RequestError) {
+        let mut latest_first = self.calls.range_mut(..=CallId(tag)).rev().map(|(_, call)| call);
+        let call = latest_first.next().expect("a refused call is unanswered");
+        let resume_at = self.routes[call.chunk()].busy(now, now - call.made, call.payload.len());
+        if refusal == RequestError::Full {
+            call.note_full(now);
+        }
+        if call.refused(now, latest_first.map(|earlier| &**earlier)) {
+            self.stalled.insert(CallId(tag));
+        }
+        self.sweep_by(resume_at);
     }
 
     fn probe_answered(

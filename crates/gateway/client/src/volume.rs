@@ -34,8 +34,7 @@ const DETACH_AFTER: Duration = Duration::from_millis(200);
 /// cancelled, which frees their data, and each chunk is sent few commands at a time. Chunks that answer go on (C7).
 const OVERDUE_LOADS: usize = 2;
 
-/// How long a write is refused before the trims behind it fail. A refusal does not say whether disks are full, so this
-/// is twice the longest stall that C7 allows beside a sound majority. A long resync can still exceed it (bug 1780).
+/// How long a write is refused for a full disk before the trims behind it fail. Space that is being freed gets time to return.
 const LASTING_STALL: Duration = Duration::from_secs(20);
 
 /// The choices that an attachment has.
@@ -461,10 +460,10 @@ impl Volume {
         while let Some(answered) = self.sessions.router.poll() {
             self.answered(now, answered);
         }
-        while let Some((id, chunk, refused_for)) = self.sessions.router.poll_stalled() {
+        while let Some((id, chunk, full_for)) = self.sessions.router.poll_stalled() {
             self.has_stalled = true;
             self.cuts.note_stalled(id, chunk, &mut self.sessions);
-            self.cancel_if_unneeded(id, chunk, refused_for);
+            self.cancel_if_unneeded(id, chunk, full_for);
             self.drop_abandoned_writes();
         }
     }
@@ -564,7 +563,7 @@ impl Volume {
     }
 
     /// A stalled write holds up all that overlaps it, so it is cancelled if its data is not needed (C11).
-    fn cancel_if_unneeded(&mut self, id: RequestId, chunk: usize, refused_for: Duration) {
+    fn cancel_if_unneeded(&mut self, id: RequestId, chunk: usize, full_for: Duration) {
         if !self.is_needed(id) {
             debug!("cancelling a stalled write that nobody waits for");
         } else if let Some(covers) = self.covers.choose(id, chunk, &self.jobs, &self.sessions) {
@@ -574,15 +573,15 @@ impl Volume {
                 self.covers.add(cover);
             }
         } else {
-            return self.refuse_trims_behind(id, refused_for);
+            return self.refuse_trims_behind(id, full_for);
         }
         self.jobs.get_mut(&id).expect("it was just seen").cancel(chunk, &mut self.sessions);
     }
 
     /// A stalled write that stays may need the very room that a trim behind it would make in other chunks (C11).
     /// That trim can neither pass it (C3) nor land in part (C4). So it fails, which lets other trims of its range go on.
-    fn refuse_trims_behind(&mut self, stalled: RequestId, refused_for: Duration) {
-        if refused_for < LASTING_STALL {
+    fn refuse_trims_behind(&mut self, stalled: RequestId, full_for: Duration) {
+        if full_for < LASTING_STALL {
             return;
         }
         let trims = self.jobs.range(stalled..).filter(|(_, job)| job.withholds_space());

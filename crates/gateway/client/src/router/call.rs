@@ -48,8 +48,8 @@ pub(super) struct Call {
     sent: Option<Sent>,
     first_refused: Option<Time>,
     last_refused: Time,
-    /// For how long it has been refused without a break, such as an outage of its chunk makes.
-    pub refused_for: Duration,
+    /// When it was first and last refused for a full disk. A long break, such as an outage, starts that again.
+    found_full: Option<(Time, Time)>,
 }
 
 impl Call {
@@ -73,7 +73,7 @@ impl Call {
             sent: None,
             first_refused: None,
             last_refused: made,
-            refused_for: Duration::ZERO,
+            found_full: None,
         }
     }
 
@@ -101,13 +101,22 @@ impl Call {
         self.sent = None;
     }
 
+    pub fn note_full(&mut self, now: Time) {
+        let earlier = self.found_full.filter(|&(_, last)| now - last < GIVE_UP);
+        self.found_full = Some((earlier.map_or(now, |(first, _)| first), now));
+    }
+
+    /// For how long it has been refused for a full disk, if its latest refusal was one of those.
+    pub fn full_for(&self) -> Duration {
+        let present = self.found_full.filter(|&(_, last)| last == self.last_refused);
+        present.map_or(Duration::ZERO, |(first, last)| last - first)
+    }
+
     /// That node has refused it as busy. Returns whether it is a write or short trim that is stalled, which is once
     /// it has been refused for longer than a failover takes. The `earlier` calls come latest first.
     pub fn refused<'a>(&mut self, now: Time, earlier: impl Iterator<Item = &'a Self>) -> bool {
         self.recall();
-        let gap = now - std::mem::replace(&mut self.last_refused, now);
-        let goes_on = self.first_refused.is_some() && gap < GIVE_UP;
-        self.refused_for = if goes_on { self.refused_for + gap } else { Duration::ZERO };
+        self.last_refused = now;
         if self.first_refused.is_none() && now - self.made < LONGEST_TRANSIT && self.has_overtaken(earlier) {
             return false;
         }

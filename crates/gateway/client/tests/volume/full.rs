@@ -33,10 +33,11 @@ fn is_trim(request: &wire::Request) -> bool {
 
 /// Makes some chunks refuse every payload, and keeps back the other requests that `held` picks.
 fn fill(rig: &mut Rig, chunks: &'static [u32], held: fn(&wire::Request) -> bool) {
+    let refusal = if rig.script.level >= Level::SECOND { RequestError::Full } else { RequestError::Busy };
     rig.script.set_rule(move |_, request| {
         let has_payload = op_of(request).is_some_and(|op| op.payload_bytes() > 0);
         if has_payload && chunks.contains(&request.chunk.index) {
-            BUSY
+            Some(Twist::ResponseBody(Err(refusal)))
         } else {
             held(request).then_some(Twist::Hold)
         }

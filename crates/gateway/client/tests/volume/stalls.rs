@@ -247,8 +247,7 @@ fn a_trim_that_is_fenced_while_it_probes_sends_no_command() {
 
 /// Bug 1780. A leader answers like this while its only follower is being resynced.
 #[test]
-#[should_panic(expected = "the trim did not wait")]
-fn known_issue_a_trim_is_refused_behind_a_chunk_that_is_only_busy() {
+fn a_trim_waits_behind_a_chunk_that_is_only_busy() {
     let mut rig = Rig::new(1, 2, None);
     let busy = || crate::script::Twist::ResponseBody(Err(parvol_types::request::RequestError::Busy));
     rig.script.set_rule(move |_, request| (op_of(request)?.payload_bytes() > 0).then(busy));

@@ -21,7 +21,7 @@ fn full() -> (Rig, Conn) {
     rig.script.set_rule(|_, request| {
         let has_payload =
             matches!(&request.ask, RequestBody::Command(command) if command.op.payload_bytes() > 0);
-        has_payload.then_some(Twist::ResponseBody(Err(RequestError::Busy)))
+        has_payload.then_some(Twist::ResponseBody(Err(RequestError::Full)))
     });
     (rig, conn)
 }

@@ -9,6 +9,7 @@
 
 use parvol_types::limits::MAX_COUNTER;
 use parvol_types::request::RequestError;
+use parvol_types::version::Level;
 use parvol_types::{Index, NodeId, ReplicaId};
 
 use super::leadership::{Leader, Progress};
@@ -196,9 +197,12 @@ impl Group {
             return Err(RequestError::Busy);
         }
         let mut able = smallvec::SmallVec::<[ReplicaId; 4]>::new();
+        let mut is_any_full = own == Room::No;
         for peer in leader.voters() {
-            if peer.could_store(demand, &self.log, links) && links.room(peer.id.node, demand) == Room::Yes {
-                able.push(peer.id);
+            match peer.could_store(demand, &self.log, links).then(|| links.room(peer.id.node, demand)) {
+                Some(Room::Yes) => able.push(peer.id),
+                Some(room) => is_any_full |= room == Room::No,
+                None => is_any_full |= peer.log_only_after.is_some() && !peer.resyncing,
             }
         }
         let is_majority = leader.members.majority(|id| id == self.me || able.contains(&id));
@@ -222,7 +226,11 @@ impl Group {
         if let Role::Leader(leader) = &mut self.role {
             leader.was_short = true;
         }
-        Err(RequestError::Busy)
+        Err(if is_any_full && self.settings.level >= Level::SECOND {
+            RequestError::Full
+        } else {
+            RequestError::Busy
+        })
     }
 
     /// Whether writes still wait for a follower that has just become full. Room often comes back as soon as it has

@@ -165,15 +165,17 @@ impl Replica {
             }
             Err(RequestError::NotLeader { leader }) => self.refuse_as_follower(turn, request, leader),
             // It may follow a write that is held. After a refusal, the gateway would delay the log as well.
-            Err(RequestError::Busy)
+            Err(RequestError::Busy | RequestError::Full)
                 if matches!(ask, RequestBody::Command(_)) && self.resync_sender.throttle().is_holding() =>
             {
                 self.requests.parked.hold_or_refuse(turn, request)
             }
-            Err(RequestError::Busy) if is_room_coming(turn.context, &request) => {
+            Err(RequestError::Busy | RequestError::Full) if is_room_coming(turn.context, &request) => {
                 self.requests.parked.hold_or_refuse(turn, request)
             }
-            Err(RequestError::Busy) => self.requests.parked.park_or_refuse(turn, request, RequestError::Busy),
+            Err(refusal @ (RequestError::Busy | RequestError::Full)) => {
+                self.requests.parked.park_or_refuse(turn, request, refusal)
+            }
             Err(refusal) => client.answer(turn, Err(refusal)),
         }
     }
