@@ -703,3 +703,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1820](bugs/1820-own-term-forgotten.md): A replica that had shortened its term history seemed to have diverged.
 - [1821](bugs/1821-forgotten-term-beside-a-log-only-replica.md): A very old disk does not rejoin beside a log-only replica. **Open.**
 - [1822](bugs/1822-roll-call-waits-for-unstorable-writes.md): Two full replicas wait for the unanswered writes of a leader that gave way. **Open.**
+- [1860](bugs/1860-trust-that-no-leader-reported.md): A replica with lost writes was destroyed if no leader had reported the trust.

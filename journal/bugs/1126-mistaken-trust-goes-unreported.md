@@ -15,6 +15,7 @@ A finds out from the term history that a leader offers it. In case 1 no leader d
 ## Fix for case 1
 At level 2 the manager keeps a replaced replica whose term is below the period of the chunk's last trust, until `node discard-lost-writes`. `status` names it. Its node cannot be trusted meanwhile, since that word would reach the replaced replica too.
 The first fix read that period from the floor, which a later vouch hid. The chunk's record now stores it ([bug 1612](1612-earlier-discard-covers-a-later-loss.md)).
+A trust that no leader reported counts too ([bug 1860](1860-trust-that-no-leader-reported.md)), unless the metadata is recovered before the chunk's next floor. That exception is from reading, and has no test.
 The cost is one more command after a trust that was right, if the absent machine returns after its repair.
 
 ## What is left to try

@@ -20,7 +20,7 @@ use parvol_types::{
 
 use super::fills::Fill;
 use super::older_disks::OlderCopy;
-use super::periods::LastTrust;
+use super::periods::{LastTrust, TrustRevision};
 use super::records::{ChunkCopy, Member, NodeCopy};
 use super::snapshots::{SnapshotList, SnapshotRecord, Stage};
 use super::unproved_moves::UnprovedMove;
@@ -79,7 +79,13 @@ layout!([V3] {
         trusted: OperatorsWord; unused (Option<ShutdownMark>, (Vec<Incarnation>, Option<ShutdownMark>)),
         revision: u64,
         earlier: Vec<(DiskId, TrustId)>,
-    } without { trusted_at: 0, program: None, unproved_move: UnprovedMove(false), older_copy: OlderCopy(false) };
+    } without {
+        trusted_at: 0,
+        program: None,
+        unproved_move: UnprovedMove(false),
+        older_copy: OlderCopy(false),
+        trust_revision: TrustRevision(0)
+    };
     struct ChunkRecord {
         initial_config: InitialConfig,
         generation: u64,
@@ -127,6 +133,7 @@ layout!([V4] {
         program: Option<Program>,
         unproved_move: UnprovedMove,
         older_copy: OlderCopy,
+        trust_revision: TrustRevision,
     };
     struct ChunkRecord {
         initial_config: InitialConfig,
@@ -142,7 +149,7 @@ layout!([V4] {
     struct ChunkCopy { volume: VolumeRecord, chunk: ChunkRecord, snapshots: SnapshotList };
 });
 
-/// This and [`OlderCopy`] end a node's record, which without them has the bytes of level 1.
+/// This, [`OlderCopy`] and [`TrustRevision`] end a node's record, which without them has the bytes of level 1.
 impl Codec<V4> for UnprovedMove {
     fn encode(&self, bytes: &mut Vec<u8>) {
         bytes.extend(self.0.then_some(1));
@@ -160,6 +167,19 @@ impl Codec<V4> for OlderCopy {
 
     fn decode(bytes: &mut &[u8]) -> Option<Self> {
         Some(Self(take_flag(bytes, 2)))
+    }
+}
+
+impl Codec<V4> for TrustRevision {
+    fn encode(&self, bytes: &mut Vec<u8>) {
+        if self.0 > 0 {
+            bytes.push(3);
+            Codec::<V4>::encode(&self.0, bytes);
+        }
+    }
+
+    fn decode(bytes: &mut &[u8]) -> Option<Self> {
+        Some(Self(if take_flag(bytes, 3) { Codec::<V4>::decode(bytes)? } else { 0 }))
     }
 }
 

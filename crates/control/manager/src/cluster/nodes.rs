@@ -10,10 +10,12 @@ use parvol_types::limits::{
     MAX_CHUNK_SNAPSHOTS, MAX_NAME_BYTES, NODE_CONNECTIONS, REPLICAS, REPORTED_MEMBERS, REPORTED_REPLICAS,
 };
 use parvol_types::trust::OperatorsWord;
+use parvol_types::version::Level;
 use parvol_types::{ChunkId, DiskId, Incarnation, NodeId, ServerId, Time, TrustId};
 
 use super::claims::Claims;
 use super::older_disks::LastPosition;
+use super::periods::TrustRevision;
 use super::recovery::NO_TRUST;
 use super::registrations::Registration;
 use super::replicas::{ReplicaKey, ReportedReplicas};
@@ -274,7 +276,7 @@ impl Cluster {
         record.revision = if is_same { old.revision } else { self.revision + 1 };
         record.unproved_move = self.unproved_move(id, &record);
         record.older_copy = self.older_copy(beat);
-        record.trusted_at = old.trusted_at;
+        (record.trusted_at, record.trust_revision) = (old.trusted_at, old.trust_revision);
         record.trusted = Some(old.trusted).filter(|word| word.is_about(report.trust)).unwrap_or_default();
         if old.disk != report.disk && old.admin_state == AdminState::Leave {
             return Ok(self.enrol(id, record));
@@ -455,11 +457,14 @@ impl Cluster {
             Some(heard) => heard.report.trust,
             None => node.waiting_move(now).ok_or(Rejection::NodeDown(id))?.trust,
         };
+        let mut record =
+            NodeRecord { trusted: word(trust), trusted_at: self.revision + 1, ..node.record.clone() };
         if word(trust).trusts(trust) {
             self.check_no_unexamined(id)?;
+            if self.level >= Level::SECOND {
+                record.trust_revision = TrustRevision(record.trusted_at);
+            }
         }
-        let record =
-            NodeRecord { trusted: word(trust), trusted_at: self.revision + 1, ..node.record.clone() };
         Ok(vec![Change::Node(id, record)])
     }
 

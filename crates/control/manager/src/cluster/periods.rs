@@ -14,11 +14,15 @@ use super::{Change, ChunkRecord, Cluster};
 /// The last period that a trust began in a chunk, which a later floor would hide. It needs level 2.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct LastTrust {
-    /// Zero if there was none.
+    /// Zero if there was none. If no leader reported it, this is the first floor after the operator's word.
     pub period: Term,
     /// The metadata's revision when that was stored.
     pub revision: u64,
 }
+
+/// The metadata's revision when the operator last trusted a node, or zero. It outlasts that word, and needs level 2.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct TrustRevision(pub u64);
 
 impl Cluster {
     pub(super) fn note_periods(&mut self, reports: &[ReplicaReport]) {
@@ -45,12 +49,22 @@ impl Cluster {
     pub(super) fn raise_floor(&self, chunk: ChunkId, floor: Term) -> Change {
         let record = self.chunk(chunk);
         let periods = [record.floor, floor].into_iter().chain(self.new_periods.get(&chunk).copied());
-        let is_new_trust = |&it: &Term| is_operators_period(it) && it > record.last_trust.period;
+        let follows_trust = self.has_unreported_trust(chunk);
+        let is_new_trust =
+            |&it: &Term| (follows_trust || is_operators_period(it)) && it > record.last_trust.period;
         let last_trust = match periods.filter(is_new_trust).max() {
             Some(period) if self.level >= Level::SECOND => LastTrust { period, revision: self.revision + 1 },
             _ => record.last_trust,
         };
         Change::Chunk(chunk, ChunkRecord { floor, last_trust, ..record.clone() })
+    }
+
+    /// Whether a member's node was trusted after the chunk's last known trust. The chunk may have served on that word,
+    /// in a period that a vouch has ended before any leader reported it.
+    fn has_unreported_trust(&self, chunk: ChunkId) -> bool {
+        let record = self.chunk(chunk);
+        let known = record.last_trust.revision.max(self.volumes[&chunk.volume].record.created);
+        record.members().any(|member| self.nodes[&member.replica.node].record.trust_revision.0 > known)
     }
 
     /// No owner could ask for a floor beyond the terms of its epoch.

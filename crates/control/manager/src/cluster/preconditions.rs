@@ -65,8 +65,9 @@ impl Cluster {
             _ => present.clone(),
         };
         if seen.revision.is_some_and(|seen| seen != present.revision) {
+            let NodeRecord { trusted_at, trust_revision, .. } = *present;
             let is_done =
-                NodeRecord { trusted_at: present.trusted_at, ..wanted } == *present && changes.is_empty();
+                NodeRecord { trusted_at, trust_revision, ..wanted } == *present && changes.is_empty();
             return if is_done { Ok(changes) } else { Err(Rejection::NodeChanged(id)) };
         }
         changes.push(Change::Node(id, NodeRecord { revision: self.revision + 1, ..wanted }));

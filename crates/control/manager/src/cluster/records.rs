@@ -11,7 +11,7 @@ use parvol_types::{ChunkId, DiskId, Epoch, MetadataVersion, NodeId, ReplicaId, T
 
 use super::fills::Fill;
 use super::older_disks::OlderCopy;
-use super::periods::LastTrust;
+use super::periods::{LastTrust, TrustRevision};
 use super::snapshots::SnapshotList;
 use super::timelines::Timeline;
 use super::unproved_moves::UnprovedMove;
@@ -72,6 +72,7 @@ pub struct NodeRecord {
     pub(super) program: Option<Program>,
     pub(super) unproved_move: UnprovedMove,
     pub(super) older_copy: OlderCopy,
+    pub(super) trust_revision: TrustRevision,
 }
 
 impl NodeRecord {
@@ -107,6 +108,7 @@ impl NodeRecord {
             program: Some(report.program),
             unproved_move: UnprovedMove(false),
             older_copy: OlderCopy(false),
+            trust_revision: TrustRevision(0),
         }
     }
 }

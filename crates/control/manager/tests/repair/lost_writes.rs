@@ -3,10 +3,13 @@
 use parvol_api::{AdminState, Heartbeat, Rejection};
 use parvol_types::trust::OperatorsWord;
 use parvol_types::vouch::period_after;
-use parvol_types::{NodeId, Term};
+use parvol_types::{NodeId, Term, TrustId};
 
 use crate::world::{REPAIR_WAIT, World};
 use crate::{A_WHILE, ask, assert_says, with_volume};
+
+/// The first term of a vouch.
+const VOUCH: Term = Term(1 << 20);
 
 #[test]
 fn a_replica_with_lost_writes_is_named_and_not_destroyed_although_it_was_replaced() {
@@ -35,18 +38,51 @@ fn a_replica_with_lost_writes_is_named_and_not_destroyed_although_it_was_replace
 /// Bug 1126. No leader offers it a term history any more, so it cannot find out whether it has lost writes.
 #[test]
 fn a_replica_that_was_replaced_after_a_trust_is_kept_until_the_operator_discards_it() {
-    replace_after_a_trust(period_after(Term(1)));
+    replace_after_a_trust(&[period_after(Term(1))]);
 }
 
 /// Bug 1126.
 #[test]
 fn it_is_kept_although_a_vouch_has_followed_that_trust() {
-    replace_after_a_trust(Term(1 << 20));
+    replace_after_a_trust(&[period_after(Term(1)), VOUCH]);
+}
+
+/// Bug 1860.
+#[test]
+fn it_is_kept_although_no_leader_has_reported_the_period_of_that_trust() {
+    replace_after_a_trust(&[VOUCH]);
+}
+
+/// Bug 1860. A node's restart ends the operator's word.
+#[test]
+fn an_unreported_trust_outlasts_restarts_and_counts_for_one_vouch() {
+    for takes_part_in_first_vouch in [false, true] {
+        let mut world = with_volume(4, 1);
+        let (mut beat, trusted) = trust_without_first_replica(&mut world);
+        let absent = beat.report.node;
+        world.node(trusted.0).trust = TrustId(77);
+        world.settle();
+        assert_eq!(world.cluster.node_spec(trusted, 0).unwrap().trusted.word, OperatorsWord::None);
+        world.restart_manager();
+        replace_and_report(&mut world, absent, &[VOUCH, Term(2 * VOUCH.0)]);
+        beat.report.replicas[0].term = if takes_part_in_first_vouch { VOUCH } else { Term(1) };
+        ask(&mut world, &beat);
+        let removals = world.cluster.node_spec(absent, 0).unwrap().removals;
+        assert_eq!(removals.len(), usize::from(takes_part_in_first_vouch));
+    }
 }
 
 /// Replaces the chunk's first replica after a trust without it, and gives the report with which that one returns.
-/// The chunk serves in that trust's period, and last in `term`.
-fn return_after_a_trust(world: &mut World, term: Term) -> Heartbeat {
+/// The chunk's leader reports these terms meanwhile.
+fn return_after_a_trust(world: &mut World, terms: &[Term]) -> Heartbeat {
+    let (beat, _) = trust_without_first_replica(world);
+    replace_and_report(world, beat.report.node, terms);
+    ask(world, &beat);
+    beat
+}
+
+/// Gives the absent node's report, and the trusted node.
+fn trust_without_first_replica(world: &mut World) -> (Heartbeat, NodeId) {
     let [absent, trusted, _] = world.chunks("db")[0].replicas[..] else {
         panic!("a chunk has three replicas")
     };
@@ -54,21 +90,23 @@ fn return_after_a_trust(world: &mut World, term: Term) -> Heartbeat {
     (beat.report.replicas[0].term, beat.report.replicas[0].leading) = (Term(1), None);
     world.node(absent.0).up = false;
     world.decide(|cluster, now| cluster.trust(now, trusted)).unwrap();
+    (beat, trusted)
+}
+
+fn replace_and_report(world: &mut World, absent: NodeId, terms: &[Term]) {
     world.pass(2 * REPAIR_WAIT);
     let leads = |it: &Heartbeat| it.report.node != absent && it.report.replicas[0].leading.is_some();
     let mut leader = (1..=4).map(|id| world.heartbeat(NodeId(id))).find(leads).unwrap();
-    for term in [period_after(Term(1)), term] {
+    for &term in terms {
         leader.report.replicas[0].term = term;
         ask(world, &leader);
         world.settle();
     }
-    ask(world, &beat);
-    beat
 }
 
-fn replace_after_a_trust(term: Term) {
+fn replace_after_a_trust(terms: &[Term]) {
     let mut world = with_volume(4, 1);
-    let absent = return_after_a_trust(&mut world, term).report.node;
+    let absent = return_after_a_trust(&mut world, terms).report.node;
     assert_eq!(world.cluster.node_spec(absent, 0).unwrap().removals, [], "it is destroyed unexamined");
     assert_says(&world, &format!("`parvol node discard-lost-writes {absent}`"));
     assert!(matches!(world.cluster.trust(world.now, absent), Err(Rejection::KeepsUnexamined { .. })));
@@ -80,7 +118,7 @@ fn replace_after_a_trust(term: Term) {
 #[test]
 fn a_node_without_peers_can_discard_its_replaced_replica() {
     let mut world = with_volume(4, 1);
-    let mut beat = return_after_a_trust(&mut world, period_after(Term(1)));
+    let mut beat = return_after_a_trust(&mut world, &[period_after(Term(1))]);
     let id = beat.report.node;
     beat.report.is_isolated = true;
     ask(&mut world, &beat);
@@ -96,7 +134,7 @@ fn an_earlier_discard_covers_no_later_loss() {
     let mut world = with_volume(4, 1);
     let id = world.chunks("db")[0].replicas[0];
     world.decide(|cluster, now| cluster.discard_lost_writes(now, id)).unwrap();
-    return_after_a_trust(&mut world, period_after(Term(1)));
+    return_after_a_trust(&mut world, &[period_after(Term(1))]);
     assert_eq!(world.cluster.node_spec(id, 0).unwrap().removals, [], "the earlier command destroys it");
     world.decide(|cluster, now| cluster.discard_lost_writes(now, id)).unwrap();
     assert_eq!(world.cluster.node_spec(id, 0).unwrap().removals.len(), 1);
@@ -106,7 +144,7 @@ fn an_earlier_discard_covers_no_later_loss() {
 #[test]
 fn removing_a_node_does_not_give_up_its_kept_replica() {
     let mut world = with_volume(4, 1);
-    let beat = return_after_a_trust(&mut world, period_after(Term(1)));
+    let beat = return_after_a_trust(&mut world, &[period_after(Term(1))]);
     let id = beat.report.node;
     assert_says(&world, &format!("Node {id} keeps a replica"));
     let removal = world.cluster.set_admin_state(id, AdminState::Leave);
@@ -125,7 +163,7 @@ fn removing_a_node_does_not_give_up_its_kept_replica() {
 #[test]
 fn no_chunk_is_rebuilt_on_a_node_that_keeps_a_replica_of_it() {
     let mut world = with_volume(4, 1);
-    let beat = return_after_a_trust(&mut world, period_after(Term(1)));
+    let beat = return_after_a_trust(&mut world, &[period_after(Term(1))]);
     let (keeper, members) = (beat.report.node, world.chunks("db").remove(0).replicas);
     assert!(!members.contains(&keeper));
     world.node(members[0].0).up = false;

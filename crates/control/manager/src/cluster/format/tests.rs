@@ -100,6 +100,7 @@ fn records_of_a_node() {
         trusted: OperatorsWord::Trust(TrustId(317)),
         unproved_move: UnprovedMove(false),
         older_copy: OlderCopy(false),
+        trust_revision: TrustRevision(0),
         trusted_at: 0,
         revision: 318,
         earlier: vec![(DiskId(319), TrustId(320))],
@@ -112,6 +113,11 @@ fn records_of_a_node() {
         Change::Node(NodeId(321), NodeRecord { trusted_at: 322, program, ..node.clone() }),
         "00c102007f000001d9360168010172ba02020180808080808001bb02bc0201bd02be0201bf02c002c202010102030405",
     );
+    // An optional suffix, so a part of the record is a whole one, which `assert_golden` refuses.
+    let mut suffix = Vec::new();
+    Codec::<V4>::encode(&TrustRevision(322), &mut suffix);
+    assert_eq!(suffix, [3, 0xc2, 2]);
+    assert_eq!(Codec::<V4>::decode(&mut &suffix[..]), Some(TrustRevision(322)));
     assert_golden(
         V3,
         Change::Node(NodeId(321), node),
