@@ -704,3 +704,5 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1821](bugs/1821-forgotten-term-beside-a-log-only-replica.md): A very old disk does not rejoin beside a log-only replica. **Open.**
 - [1822](bugs/1822-roll-call-waits-for-unstorable-writes.md): Two full replicas wait for the unanswered writes of a leader that gave way. **Open.**
 - [1860](bugs/1860-trust-that-no-leader-reported.md): A replica with lost writes was destroyed if no leader had reported the trust.
+- [1804](bugs/1804-btrfs-takeover-on-one-host.md): A takeover of btrfs hangs while a busy mount of it on the same host is cut off. **Open.**
+- [1805](bugs/1805-resync-copies-zero-sectors-up.md): A resync can store a snapshot's data twice if single sectors of it were overwritten with zeroes. **Open.**
