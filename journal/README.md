@@ -681,6 +681,8 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1700](bugs/1700-restored-voter-gives-up-its-blocks.md): A restored voter that was vouched for gave up its blocks beside a log-only one.
 - [1701](bugs/1701-resync-stores-a-snapshot-again.md): A resync stored a snapshot's data a second time, and could fill the follower.
 - [1702](bugs/1702-missed-trim-of-written-zeroes.md): A follower that misses a trim of written zeroes can keep their space. **Open.**
+- [1740](bugs/1740-advice-names-a-dead-node.md): The advised trust of two older copies named a node that was down.
+- [1741](bugs/1741-stray-replica-of-a-new-chunk.md): A stray replica of a new chunk panicked the manager.
 - [1570](bugs/1570-successor-that-only-reads.md): A replaced NBD client overwrote a successor that had reconnected and only read.
 - [1571](bugs/1571-silent-successor.md): A replaced NBD client overwrote a successor that was silent.
 - [1572](bugs/1572-lone-client-locked-out.md): A lone NBD client that returns to an earlier address can be locked out. **Open.**

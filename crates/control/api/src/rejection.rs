@@ -229,11 +229,10 @@ pub enum Rejection {
     )]
     MoveMayHaveEnded { node: NodeId, volume: String, chunk: u32 },
     #[error(
-        "{nodes} run on older copies of their disks, and may have been the only holders of some writes; start \
-         them on the latest disks if you can, and run `parvol node trust {ids} --accept-loss`, which gives up the \
-         writes that no running node has"
+        "{nodes} were started on older copies of their disks, and may have been the only holders of some writes; \
+         start them on the latest disks if you can, {remedy}"
     )]
-    RolledBack { nodes: String, ids: String },
+    RolledBack { nodes: String, remedy: String },
     #[error("node {0}'s disk belongs to another cluster; point it at that cluster's managers, or empty it")]
     ForeignDisk(NodeId),
     #[error("a node needs a capacity, and names of 1 to {MAX_NAME_BYTES} bytes for its host and rack")]

@@ -82,7 +82,8 @@ impl Cluster {
     /// Whether the node keeps a replaced replica of the chunk until the operator's word, and so can take no other.
     pub(super) fn keeps_replaced(&self, id: NodeId, chunk: ChunkId) -> bool {
         let held = || self.nodes[&id].heard.iter().flat_map(|heard| heard.replicas.of(chunk));
-        self.strays.contains(&(chunk, id)) && held().any(|replica| self.chunk(chunk).has_retired(replica))
+        self.strays.contains(&(chunk, id))
+            && self.find_chunk(chunk).is_some_and(|record| held().any(|replica| record.has_retired(replica)))
     }
 
     /// Each node that has unexamined replicas, unless it is removed and down, with the words that name their chunks.

@@ -407,8 +407,7 @@ impl Cluster {
         let is_needed = !node.chunks.is_empty()
             || node.record.admin_state == AdminState::Serve && self.nodes.values().any(Node::is_draining);
         // A node that is being repaired away is no place for replicas. Giving one up loses none either.
-        let last_report =
-            self.nodes.values().flat_map(|it| &it.heard).fold(self.started, |last, it| last.max(it.at));
+        let last_report = self.last_report();
         let is_dead = |node: &Node| {
             self.downtime(last_report, node)
                 .is_some_and(|down| down >= self.policy.repair_wait.max(DOWN_AFTER))
@@ -471,6 +470,11 @@ impl Cluster {
     /// Whether this manager is so new that some healthy node may not have found it yet.
     pub fn is_warming_up(&self, now: Time) -> bool {
         now < self.warm_at && self.nodes.values().any(|n| n.heard.is_none() && !n.is_removed())
+    }
+
+    /// When any node last reported. It stands for the present in decisions that are given no time.
+    pub(super) fn last_report(&self) -> Time {
+        self.nodes.values().flat_map(|it| &it.heard).fold(self.started, |last, it| last.max(it.at))
     }
 
     /// How long the node has been silent, if it is down.

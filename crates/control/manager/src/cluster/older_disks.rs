@@ -117,13 +117,14 @@ impl Cluster {
     /// Fails if that holds for a chunk of the volume. Its replicas need no manager to elect a leader, but
     /// whoever would read from them does.
     pub fn check_not_rolled_back(&self, volume: VolumeId) -> Result<(), Rejection> {
-        self.rolled_back(self.volumes.get(&volume).into_iter().flat_map(|it| &it.chunks)).map_or(Ok(()), Err)
+        let nodes = self.rolled_back(self.volumes.get(&volume).into_iter().flat_map(|it| &it.chunks));
+        nodes.map_or(Ok(()), |nodes| Err(self.refusal_of_older_copies(self.last_report(), &nodes)))
     }
 
-    pub(super) fn explain_rolled_back_chunks(&self) -> Option<String> {
+    pub(super) fn explain_rolled_back_chunks(&self, now: Time) -> Option<String> {
         let older = self.nodes.values().filter(|node| node.record.older_copy.0);
-        let rejection =
-            self.rolled_back(older.flat_map(|node| node.chunks.keys()).map(|&it| self.chunk(it)))?;
+        let nodes = self.rolled_back(older.flat_map(|node| node.chunks.keys()).map(|&it| self.chunk(it)))?;
+        let rejection = self.refusal_of_older_copies(now, &nodes);
         Some(format!("Some volumes cannot be attached or repaired: {rejection}."))
     }
 
@@ -134,11 +135,24 @@ impl Cluster {
         Some(format!("Node {id} started on an older copy of its disk, and has yet to be seen to catch up."))
     }
 
-    fn rolled_back<'a>(&self, records: impl Iterator<Item = &'a ChunkRecord>) -> Option<Rejection> {
+    /// The nodes with older copies of those chunks that are rolled back, if there are any.
+    fn rolled_back<'a>(&self, records: impl Iterator<Item = &'a ChunkRecord>) -> Option<BTreeSet<NodeId>> {
         let records = records.filter(|record| self.is_rolled_back(record));
         let nodes = BTreeSet::from_iter(records.flat_map(|record| self.older_nodes(record)));
-        let ids = Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(" ");
-        (!nodes.is_empty()).then(|| Rejection::RolledBack { nodes: name_some_nodes(&nodes), ids })
+        (!nodes.is_empty()).then_some(nodes)
+    }
+
+    /// Only a node that runs can be trusted, so the command names no other.
+    fn refusal_of_older_copies(&self, now: Time, nodes: &BTreeSet<NodeId>) -> Rejection {
+        let runs = |node: &Node| node.live(now).is_some() || node.waiting_move(now).is_some();
+        let running = nodes.iter().filter(|&id| runs(&self.nodes[id]));
+        let remedy = match Vec::from_iter(running.map(NodeId::to_string)).join(" ").as_str() {
+            "" => "or copy what is left with `parvol volume salvage`".into(),
+            ids => format!(
+                "and run `parvol node trust {ids} --accept-loss`, which gives up the writes that no running node has"
+            ),
+        };
+        Rejection::RolledBack { nodes: name_some_nodes(nodes), remedy }
     }
 }
 

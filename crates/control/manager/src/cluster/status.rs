@@ -29,7 +29,7 @@ impl Cluster {
 
         let mut problems = abridge(self.holders_of_lost_writes(now), lost_writes::explain);
         let older_copies = self
-            .explain_rolled_back_chunks()
+            .explain_rolled_back_chunks(now)
             .or_else(|| self.explain_older_copy().filter(|_| findings.health() == Health::Ok));
         let health =
             findings.health().max(if older_copies.is_some() { Health::Degraded } else { Health::Ok });

@@ -244,3 +244,18 @@ fn the_node_whose_log_has_forked_from_both_others_is_named() {
     }
     assert_says(&world, "If this lasts, stop node 2,");
 }
+
+/// Bug 1741.
+#[test]
+fn a_volume_grows_beside_stray_replicas_of_its_next_chunk() {
+    let mut world = with_volume(3, 1);
+    for id in 1..=3 {
+        let mut beat = world.heartbeat(NodeId(id));
+        let mut stray = beat.report.replicas[0].clone();
+        (stray.chunk.index, stray.leading) = (1, None);
+        beat.report.replicas.push(stray);
+        ask(&mut world, &beat);
+    }
+    world.decide(|cluster, now| cluster.resize(now, "db", 20 << 30)).unwrap();
+    assert_eq!(world.chunks("db").len(), 2);
+}

@@ -178,6 +178,55 @@ fn a_replica_that_was_away_is_no_witness_for_two_older_copies() {
     assert_eq!(world.status().health, Health::Degraded);
 }
 
+fn with_two_older_copies() -> World {
+    let mut world = with_reported_positions();
+    (1..=2).for_each(|id| _ = start(&mut world, id, 7, 9, false));
+    world.pass_slowly(A_WHILE);
+    world
+}
+
+/// Both `status` and a refused attachment say this.
+#[track_caller]
+fn assert_advises(world: &World, words: &str) {
+    let refusal = world.cluster.check_not_rolled_back(world.cluster.lookup("db").unwrap()).unwrap_err();
+    assert!(refusal.to_string().contains(words), "{refusal}");
+    assert_says(world, &refusal.to_string());
+}
+
+/// Bug 1740.
+#[test]
+fn the_advised_trust_leaves_out_an_older_copy_that_has_died() {
+    let mut world = with_two_older_copies();
+    world.node(1).up = false;
+    world.pass_slowly(2 * A_WHILE);
+    assert_advises(&world, "`parvol node trust 2 --accept-loss`");
+    world.decide(|cluster, now| cluster.accept_loss(now, NodeId(2))).unwrap();
+    world.settle();
+    assert!(!is_attach_refused(&world));
+}
+
+/// Bug 1740.
+#[test]
+fn a_salvage_is_advised_if_both_older_copies_have_died() {
+    let mut world = with_two_older_copies();
+    (1..=2).for_each(|id| world.node(id).up = false);
+    world.pass_slowly(2 * A_WHILE);
+    assert_advises(&world, "`parvol volume salvage`");
+}
+
+/// The two disks that remain may both lack a write.
+#[test]
+fn an_empty_disk_does_not_end_the_refusal_of_two_older_copies() {
+    let mut world = with_two_older_copies();
+    world.wipe(1);
+    world.pass_slowly(2 * A_WHILE);
+    assert_advises(&world, "node 1 and node 2 were started on older copies");
+    assert_advises(&world, "`parvol node trust 1 2 --accept-loss`");
+    (1..=2).for_each(|id| world.decide(|cluster, now| cluster.accept_loss(now, NodeId(id))).unwrap());
+    world.settle();
+    assert!(!is_attach_refused(&world));
+}
+
 /// Bug 1614.
 #[test]
 fn an_older_copy_is_found_although_a_still_older_one_has_run() {
