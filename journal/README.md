@@ -124,6 +124,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [review-of-proofs.md](review-of-proofs.md): an independent review of those proofs, and of changed tests.
 - [second-review-of-tests.md](second-review-of-tests.md): a second independent review of changed tests, and which of them were made strict again.
 - [checks-with-stricter-limits.md](checks-with-stricter-limits.md): what the fault runner and the audit found once they failed on waits of seconds.
+- [final-check-of-0.3.md](final-check-of-0.3.md): the first result of each long check on 0.3.0, and what its fixes cost.
 - [checks-with-standby-room.md](checks-with-standby-room.md): the scripts of the bugs of 0.2.0, wider rounds of faults, and what standby room cost.
 - [changed-tests.md](changed-tests.md): each test that was changed after it failed, and whether rightly.
 - [audit.md](audit.md): every promise checked from outside, on one machine and on six.
@@ -263,7 +264,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [122](bugs/122-successor-on-an-avoided-node.md): A move that was called off too late did not end while its new voter's node was avoided.
 - [123](bugs/123-short-trims-to-an-incomplete-replica.md): A flood of short trims overran the journal of an incomplete replica.
 - [124](bugs/124-removed-replica-keeps-its-space.md): With no manager, a removed replica keeps its space, even after a trim.
-- [125](bugs/125-suspect-beside-a-full-follower.md): An untrusted replica is not readmitted beside a full follower that lacks undecided writes. **Open** if no owner can vouch.
+- [125](bugs/125-suspect-beside-a-full-follower.md): An untrusted replica is not readmitted beside a full follower that lacks undecided writes. **Open** if no owner can vouch. **Open.**
 - [126](bugs/126-replies-read-during-a-pause.md): A client that read its replies during a pause had its next write counted too early.
 - [127](bugs/127-missed-trims-before-a-seal.md): A seal waited for room on an incomplete follower that held trimmed data.
 - [128](bugs/128-two-tests-on-one-port.md): Two tests could choose the same port.
@@ -552,11 +553,11 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1544](bugs/1544-write-off-blocks-other-trusts.md): After a recovery, one replica that was written off kept `node trust` from its whole disk.
 - [1545](bugs/1545-restart-beside-lost-writes.md): Beside a replica that keeps lost writes, a restart needs a trust. **Open.**
 - [1546](bugs/1546-bad-replica-is-not-rebuilt.md): A replica whose state makes no sense is not rebuilt on its disk. **Open.**
-- [1547](bugs/1547-restart-refused-after-a-new-manager.md): A service's restart is refused after a snapshot and a change of manager. **Open.**
-- [1548](bugs/1548-takeovers-reordered-by-a-new-manager.md): Of two takeovers that wait through a change of manager, the earlier can win. **Open.**
+- [1547](bugs/1547-restart-refused-after-a-new-manager.md): A service's restart is refused after a snapshot and a change of manager.
+- [1548](bugs/1548-takeovers-reordered-by-a-new-manager.md): Of two takeovers that wait through a change of manager, the earlier can win.
 - [1549](bugs/1549-no-room-for-a-name.md): No backup can be deleted from a file system that has no room for another name. **Open.**
-- [1600](bugs/1600-copies-between-two-recoveries.md): Copies of disks are admitted between two recoveries. **Open.**
-- [1601](bugs/1601-finished-fill-reports-a-takeover.md): A finished clone can fail if an attach overtakes its last call. **Open.**
+- [1600](bugs/1600-copies-between-two-recoveries.md): Copies of disks are admitted between two recoveries.
+- [1601](bugs/1601-finished-fill-reports-a-takeover.md): A finished clone can fail if an attach overtakes its last call.
 - [1242](bugs/1242-prune-counts-the-unread-twin.md): `backup prune` could delete the last backup that restores.
 - [1243](bugs/1243-reload-beside-an-old-manager.md): A mount could not reload while the active manager was 0.2.0.
 - [1244](bugs/1244-verify-advises-emptying-the-only-copy.md): `volume verify` advised emptying the only disk that had some writes.
@@ -693,7 +694,6 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1583](bugs/1583-trim-holds-up-healthy-chunks.md): A trim that reaches a chunk without a majority holds up its healthy chunks.
 - [1523](bugs/1523-probe-waits-for-an-intent.md): A trim across borders never ended if a leader changed meanwhile.
 - [1524](bugs/1524-older-recovery-hears-nobody.md): The older program's `manager recover` said that no node had reported.
-- [1525](bugs/1525-seeds-that-fail-after-standby-room.md): A vouched replica gave up a command that only its leader held, and four seeds stall. **Open.**
 - [1780](bugs/1780-trim-refused-beside-a-resync.md): A trim can get ENOSPC although no disk is full.
 - [1800](bugs/1800-mount-point-left-at-the-limit-of-tasks.md): A mount near its limit of tasks left the mount point that it had made.
 - [1801](bugs/1801-upgrade-fills-a-node.md): The upgrade's steps did not say that it can make a nearly full node full.
@@ -708,3 +708,5 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1860](bugs/1860-trust-that-no-leader-reported.md): A replica with lost writes was destroyed if no leader had reported the trust.
 - [1804](bugs/1804-btrfs-takeover-on-one-host.md): A takeover of btrfs hangs while a busy mount of it on the same host is cut off. **Open.**
 - [1805](bugs/1805-resync-copies-zero-sectors-up.md): A resync can store a snapshot's data twice if single sectors of it were overwritten with zeroes. **Open.**
+- [1703](bugs/1703-stalls-of-the-final-soak.md): In the simulator, about 1 seed in 440 stalls after several faults at once. **Open.**
+- [1781](bugs/1781-blocked-trims-fail-in-turn.md): On full disks, many overlapping trims that wait for a stalled write are refused only one at a time. **Open.**

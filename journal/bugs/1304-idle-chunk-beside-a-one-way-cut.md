@@ -9,6 +9,7 @@ A chunk was being moved, since another node had lost large packets until just be
 
 The same part met it again on ced69e96, at a load of 107 on 32 cores, and a client's read waited 19 s. The cut had lasted 2 s and the chunk was serving when the new manager began to move a sound replica, probably the leader.
 The node that could not call was one of the two that were to stay, so an election needed all three others. The chunk lost its leader within a second, and served a second after the cut ended.
+It showed once more on 8406554b, so the audit's default seed on an overloaded machine has met it in two runs of two.
 
 ## Cause
 Not found. `status` changed about every 7 s, which is how long a leader that commits nothing stays. No node logged such a resignation, though.
@@ -20,4 +21,4 @@ Bugs 1202 and 1271 were fixed since, and concern elections beside such faults. I
 - 1,500 runs in which the cut begins at a random instant of a move under load, and 1,500 in which the leader is drained just after the cut, with slow disks and short pauses. None stalled.
 
 ## Test
-It has no expected failure, since nothing reproduces it. `an_idle_chunk_serves_while_it_moves_beside_a_node_that_cannot_call` in `sim/tests/scenarios/moves.rs` has those faults, and passes.
+It has no expected failure, since nothing reproduces it on a quiet machine. `an_idle_chunk_serves_while_it_moves_beside_a_node_that_cannot_call` in `sim/tests/scenarios/moves.rs` has those faults, and passes.

@@ -1,0 +1,22 @@
+# 1703. In the simulator, about 1 seed in 440 stalls after several faults at once
+
+**This bug is open.** It loses nothing.
+
+## How it showed
+The simulator failed 11 of about 4,850 new seeds in the [final check](../final-check-of-0.3.md). `parvol-sim replay SEED` shows each on 8406554b.
+
+| Seed | The stall |
+|---|---|
+| 2692861001147 | One node is out of descriptors, so it votes but stores nothing. Another has restarted, and the manager is stopped. The third wins every 6 s and commits nothing, since a readmission needs every voter. It ends with the faults. |
+| 3388142000242 | A chunk is being moved, one voter is down, the others are untrusted, and the manager has restarted. An attach is refused, with a message that wrongly says that two replicas were not heard. |
+| 3388142000417 | The log forks after two nodes and a gateway are resumed from images of their memory. A takeover still waits when the faults have ended. `status` names the fork and a remedy. |
+| 2692861001521 | Two such resumes leave two of a gateway's connections dead. A change of leader starts its 7 s again, so the answer takes 10.2 s. |
+| 2692861002435, 2692861002856, 2692861003117 | They recover by themselves, 1 to 15 s late. Not traced. |
+| 2692861001987, 3388142000594 | Full disks beside a broken node. Not traced. |
+| 2692861002651, 2692861003311 | Requests wait beside a broken node. Not traced. |
+
+## Fix
+None was tried.
+
+## Test
+None in `make test`.
