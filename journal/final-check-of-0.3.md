@@ -28,7 +28,6 @@ They shared one machine of 32 cores, at a load of 50 to 150. Each ran on the new
 ## Changed tests
 An independent reader found these looser than before, and they are not repaired:
 - The simulator accepts `Blocked` for any request in a seed that is short of space, and repeats a drain after any refusal.
-- The test of bug 1580 repeats its trim before it reads.
 - The tests that unmount a killed mount repeat `umount` after any error, and one test of an empty disk no longer meets an original that has not joined.
 
 ## Cost

@@ -9,7 +9,7 @@ An independent test of the fix of [bug 1581](1581-split-trim-lands-in-part.md) s
 By reading, `refuse_trims_behind` considers a trim only once it withholds space, which the next one does only when it has advanced.
 
 ## What a fix needs
-The refusal must be repeated until no such trim is left. A change that does so was begun, and not tested.
+The refusal must be repeated until no such trim is left. [A patch](1781-blocked-trims-fail-in-turn.patch) does so, and has met neither the simulator nor real faults.
 
 ## Test
-None in `make test`.
+`known_issue_overlapping_trims_behind_a_stalled_write_are_refused_in_turn` in `client/tests/volume/full.rs`.

@@ -243,3 +243,10 @@ fn the_seeds_that_once_stalled_beside_a_broken_node_pass() {
 fn the_seeds_that_once_waited_for_the_operators_command_pass() {
     play(&[2_518_648_000_175, 2_518_648_000_140, 2_518_648_000_199]);
 }
+
+/// Bug 1703.
+#[test]
+#[should_panic(expected = "waited in vain for answers")]
+fn known_issue_a_seed_stalls_beside_a_node_without_descriptors() {
+    run(Plan::draw(2_692_861_001_147), false).result.unwrap_or_else(|violation| panic!("{violation}"));
+}

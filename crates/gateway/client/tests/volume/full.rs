@@ -523,10 +523,10 @@ const BLOCKED: Ending = Err(Failure::Blocked { certain: true });
 #[test]
 fn a_trim_behind_a_stalled_write_that_stays_is_refused_so_that_others_can_make_room() {
     let linked = vec![write(2 * CHUNK, 1024, 2), write(2 * CHUNK - 512, 1024, 3)];
-    for (earlier, len) in [
-        (vec![write(CHUNK, 1024, 2)], CHUNK + 512),
-        (vec![write(CHUNK, 1024, 2), read(CHUNK, 512)], 3 * CHUNK),
-        (linked, 2 * CHUNK),
+    for (earlier, len, written) in [
+        (vec![write(CHUNK, 1024, 2)], CHUNK + 512, vec![(CHUNK, 1024, 2)]),
+        (vec![write(CHUNK, 1024, 2), read(CHUNK, 512)], 3 * CHUNK, vec![(CHUNK, 1024, 2)]),
+        (linked, 2 * CHUNK, vec![(2 * CHUNK - 512, 1024, 3), (2 * CHUNK + 512, 512, 2)]),
     ] {
         let mut rig = Rig::new(1, 3, None);
         assert_eq!(rig.ask(write(0, 512, 1)), DONE);
@@ -539,7 +539,35 @@ fn a_trim_behind_a_stalled_write_that_stays_is_refused_so_that_others_can_make_r
 
         fill(&mut rig, &[], |_| false);
         ids.into_iter().for_each(|id| assert!(rig.ending(id).is_ok()));
-        assert_eq!((rig.ask(trim(0, len)), rig.ask(read(len - 512, 512))), (DONE, data(512, 0)));
+        for (offset, len, byte) in written {
+            assert_eq!(rig.ask(read(offset, len)), data(len, byte));
+        }
+        assert_eq!(rig.ask(trim(0, len)), DONE);
+        assert_eq!(rig.ask(read(CHUNK, 512)), data(512, 0));
+        assert_eq!(rig.ask(read(len - 512, 512)), data(512, 0));
+    }
+}
+
+/// Bug 1781.
+#[test]
+#[should_panic(expected = "it was not refused with the first")]
+fn known_issue_overlapping_trims_behind_a_stalled_write_are_refused_in_turn() {
+    for has_reads in [false, true] {
+        let mut rig = Rig::new(1, 2, None);
+        fill(&mut rig, &[0, 1], |_| false);
+        rig.submit(write(CHUNK, 1024, 2));
+        let [first, others @ ..] = [(); 10].map(|()| {
+            if has_reads {
+                rig.submit(read(0, 512));
+            }
+            rig.submit(trim(0, CHUNK + 512))
+        });
+        let room = rig.submit(trim(0, CHUNK));
+        assert_eq!(rig.ending(first), BLOCKED);
+        for id in others {
+            assert_eq!(rig.owner.ended.remove(&id), Some(BLOCKED), "it was not refused with the first");
+        }
+        assert_eq!(rig.ending(room), DONE);
     }
 }
 
