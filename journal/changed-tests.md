@@ -1102,3 +1102,7 @@ The setup of `replace_after_a_trust` in `manager/tests/repair/lost_writes.rs` is
 In `manager/tests/repair/lost_writes.rs`, the leader of `return_after_a_trust` now reports the trust's period before the vouch's. It used to report only the vouch's, so no manager could have seen that the trust took effect.
 That change hid [bug 1860](bugs/1860-trust-that-no-leader-reported.md). The helper now takes the terms to report, and each order is a test.
 The test of bug 1614 in `older_disks.rs` now gives each run the revision that its disk has stored, and lets the first copy report once more. Both keep their assertions.
+
+## `runuser_goes_on_with_a_writer_of_two_mounts`
+
+It stops a sentinel so that it can see `runuser` stopped. But a mount continues its sentinel within 0.1 s, so the test could look too late, and failed once. It now pauses that mount too. Its assertions are unchanged.

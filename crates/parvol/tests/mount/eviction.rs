@@ -279,12 +279,14 @@ fn runuser_goes_on_with_a_writer_of_two_mounts() {
     await_state(&ids[0], "(tracing stop)");
     signal_all(1, Signal::STOP);
     await_state(&ids[0], &format!("ShdPnd:\t{:016x}", 1 << (Signal::STOP.as_raw() - 1)));
-    // Otherwise it would continue `runuser` before this test has seen that stop.
+    // Otherwise it would continue `runuser` before this test has seen that stop. Its mount would continue it.
     let second = sentinel(&mounts[1]);
+    mounts[1].signal("STOP");
     signal(&second, "STOP");
     signal_all(0, Signal::CONT);
     await_state(&ids[1], "(stopped)");
     signal(&second, "CONT");
+    mounts[1].signal("CONT");
     signal_all(1, Signal::CONT);
     await_state(&ids[1], "(sleeping)");
 }
