@@ -710,3 +710,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1805](bugs/1805-resync-copies-zero-sectors-up.md): A resync can store a snapshot's data twice if single sectors of it were overwritten with zeroes. **Open.**
 - [1703](bugs/1703-stalls-of-the-final-soak.md): In the simulator, about 1 seed in 440 stalls after several faults at once. **Open.**
 - [1781](bugs/1781-blocked-trims-fail-in-turn.md): On full disks, many overlapping trims that wait for a stalled write are refused only one at a time. **Open.**
+- [1806](bugs/1806-stores-outgrow-the-scale-test.md): A store takes more disk space than `make scale` allows, so that check fails. **Open.**

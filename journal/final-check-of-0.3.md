@@ -12,9 +12,9 @@ They shared one machine of 32 cores, at a load of 50 to 150. Each ran on the new
 | `make soak` | **Failed.** 8 of 3,424 seeds stalled, and 3 of 1,422 with snapshots ([1703](bugs/1703-stalls-of-the-final-soak.md)). Neither run ended: the first took 53 GiB and was killed, for a reason that we did not find, and we stopped the second. |
 | `make audit` | **Failed** in 3 of 51 parts, with 13.8 million requests judged. `mixed` showed bug 1304 again, and `hot-rebuilds` bug 1303. In `power` a node had dropped a torn write, so `status` asked for `--accept-loss`, and the trial's plain `node trust` did not end the wait. |
 | `make faults` | **Failed** in 2 of 48 scenarios and rounds. In round 851314702, chunks with a sound majority took 9.6 s to serve after two nodes had failed. In round 851314695 health stayed degraded for 90 s after a disk was emptied, since requests took seconds. Neither was traced; the machine's disk was probably saturated. The databases' faults and upgrades passed. |
+| `make scale` | **Failed** after three nodes ([1806](bugs/1806-stores-outgrow-the-scale-test.md)). |
+| The scripts that need the machine's loop devices | All four held. |
 | Upgrades under load | PostgreSQL and MariaDB passed from 0.1.0 and from 0.2.0. An independent test of ced69e96 checked 1.96 million requests in mixed clusters, opened what both releases had stored, and found bug 1801. |
-
-`make scale`, and the scripts that need the machine to themselves, are not part of this record.
 
 ## The scripts that did not hold
 

@@ -9,11 +9,24 @@ A chunk was being moved, since another node had lost large packets until just be
 
 The same part met it again on ced69e96, at a load of 107 on 32 cores, and a client's read waited 19 s. The cut had lasted 2 s and the chunk was serving when the new manager began to move a sound replica, probably the leader.
 The node that could not call was one of the two that were to stay, so an election needed all three others. The chunk lost its leader within a second, and served a second after the cut ended.
-It showed once more on 8406554b, so the audit's default seed on an overloaded machine has met it in two runs of two.
+
+It showed again on 8406554b. Two of four more runs met it, at a load of 101, with waits of 10 s and 19 s. Their nodes logged every election's messages and timeouts.
 
 ## Cause
-Not found. `status` changed about every 7 s, which is how long a leader that commits nothing stays. No node logged such a resignation, though.
-Bugs 1202 and 1271 were fixed since, and concern elections beside such faults. It is not [1275](1275-candidates-depose-each-other.md), which real nodes cannot show.
+The leaving replica is elected, and at once hands over again. In the run that waited 19 s, the group went through 72 terms.
+
+1. The leader is the voter to be removed, so it hands over (`next_step` in `group/membership.rs`).
+2. Its successor has three of four votes within milliseconds, but its roll call waits for the mute voter. That one answers pings, so it is lost only after seconds.
+3. The successor times out after about 0.3 s and withdraws, since `ask_silent_voters_again` prolongs only a roll call that is `HANG_UP` old.
+4. The leaving replica wins within milliseconds, and hands over to the same successor at once. Hearing that leader has ended the successor's roll call, so its wait begins again.
+
+The pause after a failed transfer, and the turn of the next successor, are part of a leader's state and end with its term.
+
+The logs show all four steps. They do not show why the leaving replica's own roll call ends at once. Probably the mute node's answer, which goes back along the asker's connection (`node/src/roll_call.rs`), reaches it and not the successor.
+
+## Fixes to try
+- A replica remembers its transfer beyond the term. If it is the next to lead, that transfer has failed: it pauses, serves, and then tries another successor.
+- Find out why the mute node's answer does not reach the successor.
 
 ## What was tried
 - The audit's `mixed`, changed to repeat the last two faults and the new manager five times on twelve chunks. Every promise held.
@@ -21,4 +34,4 @@ Bugs 1202 and 1271 were fixed since, and concern elections beside such faults. I
 - 1,500 runs in which the cut begins at a random instant of a move under load, and 1,500 in which the leader is drained just after the cut, with slow disks and short pauses. None stalled.
 
 ## Test
-It has no expected failure, since nothing reproduces it on a quiet machine. `an_idle_chunk_serves_while_it_moves_beside_a_node_that_cannot_call` in `sim/tests/scenarios/moves.rs` has those faults, and passes.
+It has no expected failure, since only the audit on a loaded machine reproduces it, and not every time. `an_idle_chunk_serves_while_it_moves_beside_a_node_that_cannot_call` in `sim/tests/scenarios/moves.rs` has those faults, and passes.

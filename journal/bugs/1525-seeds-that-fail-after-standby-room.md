@@ -31,5 +31,8 @@ Both have passed since the timing changed, and neither was fixed.
 | 2761925001663 | One disk hangs and both other nodes are full. The follower needs a resync that has no room, and holds one entry more than the hung voter had acknowledged. The term is never sealed. This is probably [bug 75](75-full-follower-with-the-second-copy.md). |
 | 2761925000933 | One node is cut off and another is full, so writes wait. The checker holds that the full one should have room. A trim had been split, so this may be bug 1581. It was not traced. |
 
+## A seed beside saturated disks
+In seed 2018178000143 a node is killed, and 71 s later the new replica of one busy chunk is still a learner. Requests are still answered, and no disk is full. It was not traced.
+
 ## Test
 `known_issue_a_node_whose_reads_hang_is_elected_again_after_a_trust_of_the_others` in `node/tests/scenarios/partial_faults.rs`.
