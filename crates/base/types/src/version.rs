@@ -11,12 +11,14 @@ use serde::{Deserialize, Serialize};
 pub struct Level(pub u16);
 
 impl Level {
-    /// The level of all that the release after 0.2.0 adds.
+    /// The level of all that 0.3.0 adds.
     pub const SECOND: Self = Self(2);
+    /// The level of all that the release after 0.3.0 adds.
+    pub const THIRD: Self = Self(3);
     /// The lowest at which this program works. What was stored at a lower one is taken to be at this one.
     pub const OLDEST: Self = Self(1);
     /// The highest at which this program works.
-    pub const NEWEST: Self = Self(2);
+    pub const NEWEST: Self = Self::THIRD;
 }
 
 /// The levels at which one end of a connection can work.
