@@ -14,6 +14,7 @@ pub mod virt;
 
 pub use buffer::{ALIGN_BYTES, Buffer};
 pub use disk::{Completion, Disk, DiskOp, Task, is_out_of_space};
+pub use linux::ResumeSignals;
 pub use linux::{
     AccessGate, AllocationError, Blocks, ByteCount, DetachedSocket, DirectDisk, OpenError, Outbox, Polling,
     Reactor, SharedMemory, SharedWord, Sockets, Suspension, TcpProbe, Volatility, Waker, Watched,

@@ -14,6 +14,7 @@ pub mod ownership;
 mod range;
 pub mod reader;
 pub mod request;
+pub mod resumes;
 pub mod salvage;
 pub mod set_back;
 pub mod text;

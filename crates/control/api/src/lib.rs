@@ -469,6 +469,9 @@ pub struct NodeView {
     pub slow: bool,
     /// Whether it last reported that its store is in memory, and so not durable.
     pub volatile: bool,
+    /// Why it last reported the waived mode. Absent in the safe mode.
+    #[serde(default)]
+    pub waiver: Option<parvol_types::resumes::Waiver>,
     /// What it has done since it started.
     pub counters: NodeCounters,
     /// Changes with every command to it, and with its disk or its trust id. See [`NodeSeen`].

@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use parvol_types::ownership::{OwnerQuery, OwnerReply, SESSION_LAPSE, SessionToken};
+use parvol_types::resumes::ResumeWatch;
 use parvol_types::set_back::has_lost_time;
 use parvol_types::timing::HANG_UP;
 use parvol_types::{BootId, Epoch, Time};
@@ -59,6 +60,7 @@ struct Session {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ManagerSession {
     pub machine: Option<BootId>,
+    pub resumes: ResumeWatch,
     epoch: Epoch,
     session: Option<Session>,
     /// That of all queries since the last reply.
@@ -92,6 +94,13 @@ impl ManagerSession {
         if now - std::mem::replace(&mut self.ran_at, now) >= HANG_UP {
             self.resumed_at = now;
         }
+    }
+
+    /// Returns whether the machine has signalled a resume since the last call. The next reply then begins another session.
+    pub fn end_if_resumed(&mut self) -> bool {
+        let has_resumed = self.resumes.take();
+        self.session.take_if(|_| has_resumed);
+        has_resumed
     }
 
     /// `nonce` must differ between the lives of a restored process.

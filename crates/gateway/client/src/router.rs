@@ -17,6 +17,7 @@ use parvol_types::limits::{HEALTH_CHECKS, SECTOR_BYTES};
 use parvol_types::ownership::OwnerReply;
 use parvol_types::reader::LiveQuery;
 use parvol_types::request::RequestError;
+use parvol_types::resumes::ResumeWatch;
 use parvol_types::timing::{BEAT, MEMORY, OVERDUE, STUCK};
 use parvol_types::vouch::Vouch;
 use parvol_types::{BootId, ChunkId, Epoch, NodeId, Range, SnapshotId, Term, Time, VolumeId};
@@ -77,6 +78,8 @@ pub(crate) struct Router {
     pub held_reads: HeldReads,
     pub record: Option<CommandRecord>,
     pub machine: Option<BootId>,
+    /// Present if no resume of that machine can go unnoticed. It is never reset, so the first resume ends the waiver.
+    pub waiver: Option<ResumeWatch>,
     /// When the latest call that has succeeded was made.
     pub confirmed_at: Time,
     #[cfg(feature = "planted-faults")]
@@ -111,6 +114,7 @@ impl Router {
             held_reads: HeldReads::default(),
             record: None,
             machine: None,
+            waiver: None,
             confirmed_at: Time::default(),
             #[cfg(feature = "planted-faults")]
             planted: None,
@@ -206,7 +210,10 @@ impl Router {
             self.issued[chunk].add(command);
             self.record.iter_mut().for_each(|record| record.add(chunk, command));
         }
-        freshness.iter_mut().for_each(|freshness| freshness.machine = self.machine);
+        if let Some(freshness) = &mut freshness {
+            freshness.machine =
+                self.machine.filter(|_| self.waiver.as_ref().is_none_or(ResumeWatch::has_resumed));
+        }
         let message = Request { freshness, ..Request::new(id.0, self.chunk_id(chunk), ask) };
         self.calls.insert(id, Box::new(Call::new(request, message, payload)));
         id

@@ -10,6 +10,7 @@ use parvol_types::limits::{GATEWAY_DATA_BYTES, GATEWAY_REQUESTS, GATEWAY_WRITES,
 use parvol_types::meters::VolumeMeters;
 use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::request::{Command, Op, Outcome, RequestError};
+use parvol_types::resumes::{ResumeWatch, Waiver};
 use parvol_types::{BootId, Epoch, SnapshotId, Time, TrafficClass};
 use parvol_wire::{RequestBody, ResponseBody, Transport};
 use smallvec::{SmallVec, smallvec};
@@ -244,6 +245,23 @@ impl Volume {
         (self.manager.machine, self.sessions.router.machine) = (machine, machine);
     }
 
+    /// Gives it that machine's signals. After each resume that they show, it vouches for no chunk until that has answered it
+    /// again. With a `waiver` it has forgotten nothing until the first, so a voter on its machine costs no wait (C8).
+    pub fn watch_resumes(&mut self, watch: ResumeWatch, waiver: Option<Waiver>) {
+        self.sessions.router.waiver = waiver.map(|_| watch.clone());
+        self.manager.resumes = watch;
+    }
+
+    /// Call it once news has arrived, and before that is used.
+    fn check_for_resume(&mut self) {
+        if self.manager.end_if_resumed() {
+            tracing::warn!(
+                "this machine has been resumed from an image of its memory, migrated or suspended"
+            );
+            self.sessions.router.vouching.end_session();
+        }
+    }
+
     /// Gives it a source of numbers that differ each time its machine is resumed from one snapshot. Without that, only
     /// the clock tells its commands from those that it has forgotten (C6, C8).
     pub fn set_fresh_seeds(&mut self, fresh_seed: impl Fn() -> u64 + Send + 'static) {
@@ -338,6 +356,7 @@ impl Volume {
 
     /// Takes the reply to the last query, or `None` if the call failed. The volume then needs a step.
     pub fn handle_manager_reply(&mut self, now: Time, reply: Option<OwnerReply>) {
+        self.check_for_resume();
         let continuity = self.manager.answered(now, reply.as_ref());
         if self.is_read_only() {
             self.sessions.router.floors_confirmed(&reply.unwrap_or_default().floors);
@@ -456,6 +475,7 @@ impl Volume {
     /// Takes one piece of news. News of connections that are not the volume's is ignored.
     pub fn handle(&mut self, now: Time, net: &mut impl Transport, event: NetEvent) {
         self.sessions.now = now;
+        self.check_for_resume();
         self.sessions.router.handle(now, net, event);
         while let Some(answered) = self.sessions.router.poll() {
             self.answered(now, answered);

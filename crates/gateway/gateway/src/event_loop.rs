@@ -6,7 +6,7 @@ use std::time::Duration;
 use parvol_api::lease::LEASE_WAIT;
 use parvol_api::{Attachment, GatewayReport};
 use parvol_client::State;
-use parvol_io::{Reactor, now};
+use parvol_io::{Reactor, ResumeSignals, now};
 use parvol_tls::{Credential, Grant};
 use parvol_types::control::IoLimits;
 use parvol_types::ownership::{OwnerQuery, OwnerReply};
@@ -46,6 +46,8 @@ pub(crate) enum Message {
 
 pub(crate) struct EventLoop<F> {
     name: String,
+    /// What the log says of an owner's mode, once it serves.
+    mode: Option<String>,
     epoch: Epoch,
     reserve_bytes: u64,
     reactor: Reactor,
@@ -81,6 +83,8 @@ impl<F: FrontEnd> EventLoop<F> {
     ) -> Self {
         Self {
             name: config.name.clone(),
+            mode: (!data_path.volume.is_read_only())
+                .then(|| ResumeSignals::own().describe(config.is_never_restored)),
             epoch,
             reserve_bytes,
             reactor,
@@ -282,6 +286,7 @@ impl<F: FrontEnd> EventLoop<F> {
         let is_waiting = self.opens_at.is_some() || self.blank_check.is_some();
         if self.state == State::Ready && !is_waiting && self.stop_by.is_none() {
             let uri = self.data_path.front_end.open(&mut self.reactor).map_err(Error::FrontEnd)?;
+            self.mode.take().inspect(|mode| info!("{mode}"));
             let size_bytes = self.data_path.volume.layout().size_bytes;
             tell(Event::Ready {
                 uri,

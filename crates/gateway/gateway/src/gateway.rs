@@ -8,7 +8,7 @@ use parvol_api::remote::Managers;
 use parvol_api::{Attachment, GatewayReport, Owner, OwnerProcess, split_snapshot_name};
 use parvol_client::{Options, Volume};
 use parvol_io::mailbox::{self, Mailbox};
-use parvol_io::{Reactor, SharedMemory};
+use parvol_io::{Reactor, ResumeSignals, SharedMemory};
 use parvol_tls::{Callers, Grant, TlsTransport};
 use parvol_types::access::VolumeKey;
 use parvol_types::control::IoLimits;
@@ -53,6 +53,8 @@ pub struct Config {
     pub succeeds: Option<AttachmentId>,
     /// The lease of the mount that it serves, which it renews.
     pub lease: Option<Lease>,
+    /// The operator's word that this machine never comes back from an image.
+    pub is_never_restored: bool,
     /// Whether to find out if the volume is blank.
     pub checks_blank: bool,
     /// How long a request may take before it fails. `None` waits for ever (C7).
@@ -140,6 +142,7 @@ impl Gateway {
             return self.serve_reader(front_end, tell);
         }
         let Self { managers, config, reactor, mailbox, messages, command_record } = self;
+        let signals = ResumeSignals::own();
         if config.force {
             front_end.check().map_err(Error::FrontEnd)?;
         }
@@ -172,6 +175,7 @@ impl Gateway {
                 let mut volume = Volume::attach(layout, epoch, Options { io_timeout: config.io_timeout })?;
                 volume.set_limits(limits);
                 volume.set_machine(parvol_io::boot_id());
+                volume.watch_resumes(signals.watch(), signals.waiver(config.is_never_restored).ok());
                 volume.set_fresh_seeds(parvol_io::fresh_seed);
                 if let Some(memory) = command_record {
                     volume.record_commands(memory);

@@ -37,6 +37,8 @@ pub const TIMEOUT: Duration = Duration::from_secs(6);
 pub struct Admin {
     pub managers: Managers,
     pub json: bool,
+    /// For a gateway.
+    pub never_restored: bool,
 }
 
 impl Admin {
@@ -46,6 +48,7 @@ impl Admin {
         Ok(Self {
             managers: config::managers(config.managers, credential)?.with_retry_for(TIMEOUT),
             json: global.json,
+            never_restored: config.never_restored,
         })
     }
 

@@ -58,9 +58,13 @@ impl Admin {
                     node.leaders.to_string(),
                     Size(node.used_bytes).roughly(),
                     Size(node.capacity_bytes).roughly(),
+                    node.waiver.map_or("safe".into(), |waiver| format!("waived ({waiver})")),
                 ]
             });
-            table(["ID", "STATE", "ADDRESS", "HOST", "RACK", "REPLICAS", "LEADERS", "USED", "CAPACITY"], rows)
+            table(
+                ["ID", "STATE", "ADDRESS", "HOST", "RACK", "REPLICAS", "LEADERS", "USED", "CAPACITY", "MODE"],
+                rows,
+            )
         })
     }
 

@@ -162,7 +162,11 @@ impl Launcher {
 
     fn client_config(&self) -> ClientConfig {
         let Layout { manager_addresses, admin_credential, .. } = &self.layout;
-        ClientConfig { managers: manager_addresses.clone(), credential: admin_credential.clone() }
+        ClientConfig {
+            managers: manager_addresses.clone(),
+            credential: admin_credential.clone(),
+            never_restored: false,
+        }
     }
 
     /// Gives the volume's URI.

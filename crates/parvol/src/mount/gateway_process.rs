@@ -37,7 +37,7 @@ fn serve(global: &Global, options: &MountGateway) -> Result<()> {
         options.protocol == PROTOCOL,
         "this version of parvol cannot serve a mount that the running one began; unmount, and mount again"
     );
-    let managers = Admin::connect(global)?.managers;
+    let Admin { managers, never_restored, .. } = Admin::connect(global)?;
     if options.check_managers {
         // A read-only credential may ask for a snapshot, but not for a volume's identity.
         match split_snapshot_name(&options.name) {
@@ -67,6 +67,7 @@ fn serve(global: &Global, options: &MountGateway) -> Result<()> {
         succeeds,
         checks_blank,
         lease,
+        is_never_restored: never_restored,
         ..Config::default()
     };
     let stops = std::iter::repeat_with(|| {

@@ -53,7 +53,7 @@ fn serve(
         "{} is a snapshot, which has no owner; leave out --force and --resume",
         options.name
     );
-    let managers = Admin::connect(global)?.managers;
+    let Admin { managers, never_restored, .. } = Admin::connect(global)?;
     options.listen.map(|address| global.check_exposure(address, managers.credential())).transpose()?;
     let _pid_file = options.pid_file.as_deref().map(PidFile::claim).transpose()?;
     let last = LastAttachment::of(&options.name).filter(|_| options.resume);
@@ -67,6 +67,7 @@ fn serve(
         earlier_processes: last.as_ref().map(LastAttachment::note_start).unwrap_or_default(),
         is_read_only: options.read_only,
         io_timeout: options.io_timeout,
+        is_never_restored: never_restored,
         ..Config::default()
     };
     let gateway = prepare(global, managers.clone(), config, options.metrics, stops)?;

@@ -244,7 +244,7 @@ pub enum Occasion {
     Request,
 }
 
-/// What the host knows of other nodes and of the way to them. Only the first four methods affect safety.
+/// What the host knows of other nodes and of the way to them. Only the first five methods affect safety.
 pub trait Links {
     /// A candidate has decided how a term ends. Returns a number for [`is_confirmed`](Self::is_confirmed).
     fn note_decision(&mut self) -> u64 {
@@ -255,6 +255,12 @@ pub trait Links {
     /// that changes. By default no host is ever set back.
     fn is_confirmed(&self, _decision: u64) -> bool {
         true
+    }
+
+    /// Whether no member of a group with these peers can have been resumed unnoticed, and this host was not resumed until
+    /// now. What the replica has decided so far then needs no witness.
+    fn is_wait_waived(&self, _peers: impl Iterator<Item = NodeId>) -> bool {
+        false
     }
 
     /// The time, in any unit, for [`is_lost`](Self::is_lost). It is absent on a host whose restores every peer

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use parvol_consensus::{Ordering, Settings};
 use parvol_types::limits::{DEFAULT_CHUNK_BYTES, MIB, REPLICA_METADATA_BYTES, STANDBY_BYTES};
+use parvol_types::resumes::Waiver;
 use parvol_types::{BootId, NodeId, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +35,8 @@ pub struct Config {
     pub server: Option<ServerId>,
     /// Its machine's, if the times that it is given are those of that machine's clock.
     pub boot: Option<BootId>,
+    /// Why no resume of its machine can go unnoticed by [its watch](crate::Node::watch_resumes), if that is so.
+    pub waiver: Option<Waiver>,
     /// The settings of every group, but for the chunk's size.
     pub group: Settings,
     /// A peer that leaves a ping unanswered this long is taken to be down.
@@ -61,6 +64,7 @@ impl Config {
             host: None,
             server: None,
             boot: None,
+            waiver: None,
             is_volatile: false,
             group: Settings::new(DEFAULT_CHUNK_BYTES, ordering),
             peer_timeout: Duration::from_millis(350),

@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
-use parvol_consensus::Effect;
+use parvol_consensus::{Effect, Group};
 use parvol_io::Disk;
+use parvol_types::resumes::{ResumeWatch, Waiver};
+use parvol_types::version::Level;
 use parvol_types::{ChunkId, DiskId, NodeId, Time, TrustId};
 use parvol_wire::Transport;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
+use crate::continuity::resumes;
 use crate::disk_history::StaleDiskDetector;
 use crate::health::{self, Hang, NodeHealth};
 use crate::links::GroupLinks;
@@ -33,6 +36,7 @@ pub(crate) struct NodeContext {
     pub has_run_replicas: bool,
     pub stale_disk_detector: StaleDiskDetector,
     pub peers: Peers,
+    pub resumes: ResumeWatch,
     pub health: NodeHealth,
     pub scheduler: Scheduler,
     pub space: Space,
@@ -59,6 +63,16 @@ impl NodeContext {
     /// Between `wait` and half as much again from now, so that rivals fall out of step.
     pub fn jittered(&mut self, wait: Duration) -> Time {
         self.now + wait + self.rng.random_range(Duration::ZERO..=wait / 2)
+    }
+
+    /// See [`resumes::waives_wait`].
+    pub fn waives_wait(&self, group: &Group) -> bool {
+        resumes::waives_wait(self, group.peers().map(|peer| peer.node))
+    }
+
+    /// What its peers and the managers are told.
+    pub fn announced_waiver(&self) -> Option<Waiver> {
+        self.config.waiver.filter(|_| self.store.level() >= Level::THIRD)
     }
 
     pub fn is_full(&self) -> bool {

@@ -11,11 +11,13 @@
 //!   Once a peer answers, it draws a number. A manager confirms only one such number, and the connection proves the rest.
 //! - Both ends give up a silent connection, and a node that was itself held up gives up all of them.
 //! - Until a restored node notices, it must write nothing that it has decided (`decisions`).
+//! - A machine that signals its resumes needs no witness for that, and a signal isolates it (`resumes`).
 //! - A peer can also show it that its machine was restored, which the managers must then hear of (`cookies`).
 
 mod cookies;
 mod decisions;
 mod leases;
+pub(crate) mod resumes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -169,14 +171,14 @@ impl Continuity {
         }
     }
 
-    /// Begins a step. Returns whether the process was held up for so long that it must hang up on every peer.
-    pub fn begin_step(&mut self, net: &mut dyn Transport, now: Time) -> bool {
+    /// Begins a step. Returns whether the process was resumed, or held up for so long, that it must hang up on every peer.
+    pub fn begin_step(&mut self, net: &mut dyn Transport, now: Time, was_resumed: bool) -> bool {
         if let State::New(since, _) = &mut self.state
             && now - *since.get_or_insert(now) >= self.leases.length()
         {
             self.state = State::Isolated;
         }
-        let was_held_up = self.step_due.is_some_and(|due| now >= due + self.hang_up_after);
+        let was_held_up = was_resumed || self.step_due.is_some_and(|due| now >= due + self.hang_up_after);
         if was_held_up && planted!(self.settings, ForgiveHoldUp) {
             self.leases = Leases::new(self.leases.length());
             return false;

@@ -98,6 +98,12 @@ impl Inbound {
         self.on_closed(turn, conn);
     }
 
+    pub fn close_all(&mut self, turn: &mut Turn) {
+        while let Some((&conn, _)) = self.connections.first_key_value() {
+            self.close(turn, conn);
+        }
+    }
+
     pub fn on_closed(&mut self, turn: &mut Turn, conn: Conn) {
         self.held.remove(&conn);
         self.unauthenticated_callers.remove(&conn);
@@ -423,6 +429,9 @@ fn from_peer(
                 shown: shown.flatten(),
                 testimony: is_new.then(|| Box::new(context.peers.cookies.testimony(context.now))),
             };
+            if context.announced_waiver().is_some() {
+                parvol_wire::send(turn.net, conn, &PeerMessage::NoticesResumes);
+            }
             parvol_wire::send(turn.net, conn, &PeerMessage::Pong(Box::new(pong)));
         }
         // A peer that has much to read yet asks again.
@@ -455,6 +464,7 @@ fn from_peer(
         }
         PeerMessage::Pong(_)
         | PeerMessage::StandbyGrant(_)
+        | PeerMessage::NoticesResumes
         | PeerMessage::Proved
         | PeerMessage::ChallengeReply(_)
         | PeerMessage::Echo => {

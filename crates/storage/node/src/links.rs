@@ -7,6 +7,7 @@ use parvol_types::{ChunkId, NodeId};
 use parvol_wire::Transport;
 
 use crate::context::NodeContext;
+use crate::continuity::resumes;
 use crate::health::is_disk_slow;
 use crate::resync::CatchUp;
 
@@ -31,6 +32,10 @@ impl Links for GroupLinks<'_> {
 
     fn is_confirmed(&self, decision: u64) -> bool {
         self.context.peers.continuity.is_confirmed(decision)
+    }
+
+    fn is_wait_waived(&self, peers: impl Iterator<Item = NodeId>) -> bool {
+        resumes::waives_wait(self.context, peers)
     }
 
     fn clock(&self) -> Option<u64> {

@@ -60,6 +60,8 @@ pub enum PeerMessage {
     StandbyRequest(StandbyRequest),
     /// Goes with the pong that follows it. From level 2.
     StandbyGrant(StandbyGrant),
+    /// No resume of my machine can go unnoticed. Goes with the pong that follows it. From level 3.
+    NoticesResumes,
 }
 
 /// The answer to a ping.

@@ -9,6 +9,7 @@ use parvol_store::{Event, RecoveredChunk, Ticket};
 use parvol_types::control::Assignment;
 use parvol_types::format::decode_all;
 use parvol_types::limits::NODE_RETAIN_BYTES;
+use parvol_types::resumes::ResumeWatch;
 use parvol_types::timing::BEAT;
 use parvol_types::trust::LossMarks;
 use parvol_types::version::{Level, Levels};
@@ -18,6 +19,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::context::{NodeContext, Store, Turn};
+use crate::continuity::resumes::Gate;
 use crate::disk_history::{self, StaleDiskDetector};
 use crate::health::{DiskEstimate, NodeHealth};
 use crate::inbound::Inbound;
@@ -130,6 +132,7 @@ impl Node {
                 has_run_replicas: false,
                 stale_disk_detector: StaleDiskDetector::new(disks, config.id, found.disk, found.trust),
                 peers: Peers::new(&config, found.trust, now),
+                resumes: ResumeWatch::default(),
                 health: NodeHealth::new(config.disk_timeout),
                 scheduler: Scheduler::new(config.id, config.copy_bytes_per_second, now),
                 space: Space::new(config.standby_bytes),
@@ -203,6 +206,11 @@ impl Node {
         }
     }
 
+    /// Gives it the signals of its machine. Each resume that they show isolates it.
+    pub fn watch_resumes(&mut self, watch: ResumeWatch) {
+        self.context.resumes = watch;
+    }
+
     /// Does all that can be done now. An error means that a write or a sync failed: the disk is
     /// retired, and the node must be dropped.
     ///
@@ -216,8 +224,8 @@ impl Node {
     ) -> io::Result<()> {
         self.context.now = now;
         let cluster = self.cluster();
+        let net = &mut Gate::begin_step(&mut self.context, net, &mut self.inbound, &fresh_seed);
         let turn = &mut Turn { context: &mut self.context, net };
-        turn.context.peers.begin_step(turn.net, now);
 
         // The disk comes first, so that no write that has finished is taken for a stalled one.
         while let Some(event) = turn.context.store.poll() {
@@ -328,6 +336,7 @@ impl Node {
             replicas
                 .deadline()
                 .filter(|_| self.activity.is_running() && !context.store.journal_backlog().is_full()),
+            context.resumes.has_resumed().then_some(context.now),
             context.store.deadline(),
             context.peers.deadline(),
             inbound.deadline(),

@@ -286,6 +286,7 @@ impl Node {
             store: StoreReport {
                 is_volatile: self.context.config.is_volatile,
                 journal: (self.context.store.level() >= Level::SECOND).then_some(journal),
+                waiver: self.context.announced_waiver(),
             },
             capacity_bytes: usage.capacity_bytes,
             used_bytes: usage.used_bytes,

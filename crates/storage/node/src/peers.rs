@@ -88,9 +88,9 @@ impl Peers {
     }
 
     /// Hangs up on every peer if this process has been held up for as long as they wait. It may have been
-    /// restored meanwhile.
-    pub fn begin_step(&mut self, net: &mut dyn Transport, now: Time) {
-        if self.continuity.begin_step(net, now) {
+    /// restored meanwhile. It does the same if it is known to have been.
+    pub fn begin_step(&mut self, net: &mut dyn Transport, now: Time, was_resumed: bool) {
+        if self.continuity.begin_step(net, now, was_resumed) {
             for node in Vec::from_iter(self.table.ids()) {
                 self.hang_up(net, now, node);
             }
@@ -375,6 +375,7 @@ impl Peers {
                 }
                 (Ok(PeerMessage::KeepAlive), Some(peer)) => peer.channels.on_keep_alive(conn),
                 (Ok(PeerMessage::StandbyGrant(grant)), Some(peer)) => peer.standby.on_grant(grant),
+                (Ok(PeerMessage::NoticesResumes), Some(peer)) => peer.has_claimed_waiver = true,
                 (Ok(PeerMessage::Proved), _) => self.continuity.on_proved_by_peer(conn),
                 (Ok(PeerMessage::Pong(pong)), Some(_)) if pong.node == from => {
                     let unnamed = pong.unnamed.filter(|_| pong.recognition != Recognition::Superseded);
@@ -563,6 +564,7 @@ impl Peers {
     fn hang_up(&mut self, net: &mut dyn Transport, now: Time, node: NodeId) {
         let Some(peer) = self.table.get_mut(node) else { return };
         peer.credit = Credit::default();
+        peer.has_claimed_waiver = false;
         peer.pings.on_hang_up(now);
         peer.channels.take_all().for_each(|conn| self.close(net, conn));
         self.continuity.on_hang_up(node);

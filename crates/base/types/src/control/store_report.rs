@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::resumes::Waiver;
+
 /// A part of each [`NodeReport`](super::NodeReport).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "PackedStore", into = "PackedStore")]
@@ -10,6 +12,8 @@ pub struct StoreReport {
     pub is_volatile: bool,
     /// Present from level 2 on.
     pub journal: Option<JournalSpan>,
+    /// Why it cannot come back with its machine's memory unnoticed, if that is so. From level 3.
+    pub waiver: Option<Waiver>,
 }
 
 /// The positions that a journal has passed in this run. Each is durable, so no later run opens it at a lower one.
@@ -29,24 +33,28 @@ enum PackedStore {
     Durable,
     Volatile,
     WithJournal { is_volatile: bool, journal: JournalSpan },
+    Waived { is_volatile: bool, journal: Option<JournalSpan>, waiver: Waiver },
 }
 
 impl From<StoreReport> for PackedStore {
-    fn from(StoreReport { is_volatile, journal }: StoreReport) -> Self {
-        match journal {
-            Some(journal) => Self::WithJournal { is_volatile, journal },
-            None if is_volatile => Self::Volatile,
-            None => Self::Durable,
+    fn from(StoreReport { is_volatile, journal, waiver }: StoreReport) -> Self {
+        match (journal, waiver) {
+            (journal, Some(waiver)) => Self::Waived { is_volatile, journal, waiver },
+            (Some(journal), None) => Self::WithJournal { is_volatile, journal },
+            (None, None) if is_volatile => Self::Volatile,
+            (None, None) => Self::Durable,
         }
     }
 }
 
 impl From<PackedStore> for StoreReport {
     fn from(packed: PackedStore) -> Self {
-        match packed {
-            PackedStore::Durable => Self { is_volatile: false, journal: None },
-            PackedStore::Volatile => Self { is_volatile: true, journal: None },
-            PackedStore::WithJournal { is_volatile, journal } => Self { is_volatile, journal: Some(journal) },
-        }
+        let (is_volatile, journal, waiver) = match packed {
+            PackedStore::Durable => (false, None, None),
+            PackedStore::Volatile => (true, None, None),
+            PackedStore::WithJournal { is_volatile, journal } => (is_volatile, Some(journal), None),
+            PackedStore::Waived { is_volatile, journal, waiver } => (is_volatile, journal, Some(waiver)),
+        };
+        Self { is_volatile, journal, waiver }
     }
 }

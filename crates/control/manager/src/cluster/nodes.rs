@@ -126,6 +126,10 @@ impl Node {
         self.heard.as_ref().is_some_and(|heard| heard.report.store.is_volatile)
     }
 
+    pub fn waiver(&self) -> Option<parvol_types::resumes::Waiver> {
+        self.heard.as_ref()?.report.store.waiver
+    }
+
     /// Why it avoids leading, if it reports and does.
     pub fn slowness(&self, now: Time) -> Option<Slowness> {
         self.live(now)?.report.slowness

@@ -119,6 +119,7 @@ impl Cluster {
             nearly_full: node.nearly_full_percent(now).is_some(),
             slow: node.slowness(now).is_some(),
             volatile: node.is_volatile(),
+            waiver: node.waiver(),
             counters: node.heard.as_ref().map(|heard| heard.report.counters).unwrap_or_default(),
             revision: node.record.revision,
         }

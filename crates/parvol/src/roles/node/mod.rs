@@ -22,7 +22,7 @@ use std::sync::mpsc::Receiver;
 use anyhow::{Context, Result, bail};
 use parvol_api::HeartbeatReply;
 use parvol_api::reporter::Reporter;
-use parvol_io::{Reactor, fresh_seed, now};
+use parvol_io::{Reactor, ResumeSignals, fresh_seed, now};
 use parvol_node::{Node, SpecError};
 use parvol_tls::{Callers, Credential, TlsTransport};
 use parvol_types::Incarnation;
@@ -80,6 +80,7 @@ fn run_node(handle: &NodeHandle, requests: Receiver<Request>) -> Result<()> {
         "node {} listens on {} and holds {replicas} replicas on disk {disk:016x}",
         config.id, config.listen
     );
+    info!("{}", ResumeSignals::own().describe(plan.shared.config.never_restored));
     let control = Control::start(link.clone(), reporter, handle.mailbox())?;
     handle.note_serving();
 

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use parvol_api::HeartbeatReply;
 use parvol_api::remote::Managers;
 use parvol_api::reporter::Reporter;
-use parvol_io::{Disk, Reactor, now};
+use parvol_io::{Disk, Reactor, ResumeSignals, now};
 use parvol_node::{Config, HostId, Node, OpenError};
 use parvol_store::{Label, OpenError as StoreError};
 use tracing::warn;
@@ -61,7 +61,8 @@ fn try_open(plan: &NodePlan, reactor: &mut Reactor, is_last_attempt: bool) -> Re
         OpenError::Store(StoreError::Io(error)) => failed(&error),
         error => error.into(),
     });
-    let node = opened.context(cannot)?;
+    let mut node = opened.context(cannot)?;
+    node.watch_resumes(ResumeSignals::own().watch());
     let store_bytes = node.report().capacity_bytes;
     if store_bytes > config.capacity.0 {
         warn!(
@@ -138,6 +139,7 @@ fn settings(plan: &NodePlan) -> Config {
     settings.address = Some(plan.location.address);
     settings.host = Some(HostId::of(&plan.location.host));
     settings.boot = parvol_io::boot_id();
+    settings.waiver = ResumeSignals::own().waiver(config.never_restored).ok();
     settings.server = Some(plan.shared.id);
     settings.peer_timeout = config.peer_timeout.unwrap_or(settings.peer_timeout);
     settings.disk_timeout = config.disk_timeout.unwrap_or(settings.disk_timeout);

@@ -199,8 +199,11 @@ impl Group {
     }
 
     fn lead_if_confirmed(&mut self, links: &impl Links) {
+        let is_waived = links.is_wait_waived(self.peers().map(|peer| peer.node));
         let Role::Candidate(candidate) = &mut self.role else { return };
-        let Some((_, verdict)) = candidate.decided.take_if(|(number, _)| links.is_confirmed(*number)) else {
+        let Some((_, verdict)) =
+            candidate.decided.take_if(|(number, _)| is_waived || links.is_confirmed(*number))
+        else {
             return;
         };
         let skipped = verdict.skipped.len() as u64;

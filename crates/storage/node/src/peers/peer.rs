@@ -27,6 +27,9 @@ pub(super) struct Peer {
     round_trips: [Duration; 2],
     /// As of its last pong.
     pub boot: Option<BootId>,
+    /// Whether it has said that it notices every resume: with its last pong, and for the next.
+    pub notices_resumes: bool,
+    pub has_claimed_waiver: bool,
     /// Whether it is on this host, so that the link to it says nothing of the network.
     is_local: bool,
     /// Whether its last pong said that it has durably stored this disk's trust id.
@@ -53,6 +56,8 @@ impl Peer {
             standby: Borrower::default(),
             round_trips: Default::default(),
             boot: None,
+            notices_resumes: false,
+            has_claimed_waiver: false,
             is_local: false,
             has_stored_trust_id: false,
             is_asked_for_proof: false,
@@ -111,6 +116,7 @@ impl Peer {
         now: Time,
     ) -> Option<PeerChange> {
         (self.boot, self.is_local) = (pong.boot, pong.host.is_some() && pong.host == own_host);
+        self.notices_resumes = std::mem::take(&mut self.has_claimed_waiver);
         self.health.has_mute_connection =
             now < self.next_keep_alives + OVERDUE && self.channels.is_any_mute(now);
         self.credit.on_grant(pong.grant);

@@ -156,6 +156,11 @@ impl PeerTable {
         self.peers.get(&node)?.boot
     }
 
+    /// Whether a peer said with its last answer that no resume of its machine can go unnoticed.
+    pub fn notices_resumes(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.notices_resumes)
+    }
+
     pub fn is_up(&self, node: NodeId) -> bool {
         self.health(node).is_up()
     }

@@ -55,6 +55,9 @@ impl Replica {
     /// Carries out an effect that no peer's message has caused, so that any entry is of this replica's making.
     fn carry_out_own(&mut self, turn: &mut Turn, effect: Effect, payload: &Payload) {
         match effect {
+            Effect::Append(entry) if self.unconfirmed.is_empty() && turn.context.waives_wait(&self.group) => {
+                super::unconfirmed::append(turn.context, self.chunk, &entry, payload)
+            }
             Effect::Append(entry) => self.unconfirmed.push(turn.context, self.chunk, entry, payload),
             effect => self.carry_out(turn, effect, payload),
         }

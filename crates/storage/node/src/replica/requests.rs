@@ -207,7 +207,9 @@ impl Replica {
         };
         let voters = self.group.counted_voters();
         let beside = voters.iter().filter(|voter| boot(voter.node) == Some(machine)).count();
-        (1..voters.len()).contains(&beside) && !planted!(context.config.group, ServeWithoutFullRound)
+        (1..voters.len()).contains(&beside)
+            && !context.waives_wait(&self.group)
+            && !planted!(context.config.group, ServeWithoutFullRound)
     }
 
     /// A new command waits before it takes a slot. Afterwards it would be the rival of a forgotten one with its number.

@@ -35,6 +35,10 @@ impl UnconfirmedEntries {
         self.0.push(Unconfirmed { decision, entry, payload: payload.clone(), queue });
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn payload(&self, id: EntryId) -> Option<&Payload> {
         self.0.iter().find(|it| it.entry.id == id).map(|it| &it.payload)
     }
