@@ -66,8 +66,7 @@ try-install: ## `cargo install --git`, from a repository made of this tree
 
 other-versions:
 	scripts/need git patch
-	scripts/build-version 0.1.0
-	scripts/build-version 0.2.0
+	scripts/build-version 0.3.0
 	scripts/build-version next
 
 need-test-tools:
@@ -94,14 +93,14 @@ faults: ## Real faults on real processes; without ARGS, the next two too ARGS="-
 faults-databases: need-databases ## PostgreSQL and MariaDB while nodes, gateways and hosts die  ARGS="--engine mariadb"
 	exec target/release/parvol-databases faults $(ARGS)
 
-faults-upgrade: need-databases other-versions ## Both through rolling upgrades, and that from 0.1.0          ARGS="--engine mariadb"
-	target/release/parvol-databases upgrade-from target/versions/parvol-0.1.0 $(ARGS)
-	target/release/parvol-databases roll-from target/versions/parvol-0.2.0 $(ARGS)
+faults-upgrade: need-databases other-versions ## Both through rolling upgrades                               ARGS="--engine mariadb"
+	target/release/parvol-databases roll-from target/versions/parvol-0.3.0 $(ARGS)
 	exec target/release/parvol-databases upgrade-to target/versions/parvol-next $(ARGS)
 
 audit: other-versions ## An independent recorder and checker, through every fault    ARGS="--seed 7"
 	scripts/need e2fsprogs etcd-server iproute2 libfaketime libnbd-bin mount nbdkit nftables python3 util-linux
 	scripts/need fdisk fio qemu-utils xfsprogs
+	scripts/build-version 0.1.0
 	$(RELEASE)
 	exec testing/audit/audit run target/audit $(ARGS)
 

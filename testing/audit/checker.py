@@ -61,7 +61,7 @@ class Record:
         self.replaced = {owner: self.first_after("ready", owner) for owner in owners}
         self.challenged = {owner: self.first_after("attaching", owner) for owner in owners}
         self.stopped = defaultdict(lambda: math.inf, {note["owner"]: note["at"] for note in self.notes["told_to_stop"]})
-        # At level 1, a trim is atomic only within each chunk.
+        # In 0.1.0, a trim is atomic only within each chunk.
         self.splits_trims = any(note.get("splits_trims") for note in self.notes["attaching"])
         self.slow = [r for r in self.requests if r.error or r.answered - r.sent > 0.5]
 

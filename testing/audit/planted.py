@@ -93,7 +93,7 @@ CASES = {
         beside(READER, 3, ACROSS, (6, 7), [(B, 1), (B + 2, 0)]),
         beside(READER, 3, ACROSS, (6, 7), [(B + 2, 0)]),
     ),
-    "half a trim within a chunk, at level 1": (
+    "half a trim within a chunk, in 0.1.0": (
         [note | dict(splits_trims=True) for note in takeover(5)],
         [write(1, ACROSS, (0, 1)), request(TRIM, 2, ACROSS, (2, 4), error=LOST)],
         read(3, ACROSS, (6, 7), [(B - 1, 0), (B + 2, 1)], owner=2),

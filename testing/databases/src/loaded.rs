@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use parvol_testbed::Process;
-use rustix::process::Signal;
 
 use crate::cluster::Host;
 use crate::database::Database;
@@ -44,13 +43,6 @@ impl<'a> Loaded<'a> {
     pub fn crash(mut self) -> Result<Confirmed> {
         self.host.kill();
         self.database.server.kill();
-        self.confirmed()
-    }
-
-    /// Shuts the database down and unmounts it. Gives what the clients were told until then.
-    pub fn stop(mut self) -> Result<Confirmed> {
-        self.database.server.stop(self.database.engine.stop_signal())?;
-        self.host.process.stop(Signal::TERM)?;
         self.confirmed()
     }
 

@@ -47,13 +47,8 @@ enum Task {
     },
     /// The same from the last release to this program
     RollFrom {
-        /// That release's program, from `scripts/build-version 0.2.0`
+        /// That release's program, from `scripts/build-version 0.3.0`
         last: PathBuf,
-    },
-    /// Upgrade from 0.1.0 as the changelog says, with everything stopped
-    UpgradeFrom {
-        /// That release's program, from `scripts/build-version 0.1.0`
-        first: PathBuf,
     },
     /// Measure on a local disk and on a volume, in turn
     Bench(bench::Options),
@@ -134,9 +129,6 @@ fn run(Cli { task, options }: &Cli) -> Result<()> {
         Task::RollFrom { last } => {
             with_each_engine(&|site, engine| upgrade::rolling::from_last(site, engine, last))
         }
-        Task::UpgradeFrom { first } => [false, true].into_iter().try_for_each(|forgets_a_node| {
-            with_each_engine(&|site, engine| upgrade::stopped::run(site, engine, first, forgets_a_node))
-        }),
         Task::Bench(task) => with_each_engine(&|site, engine| bench::run(site, engine, task)),
         Task::Files(task) => on_new_site(options, |site| files::run(site, task)),
         Task::Pages(task) => with_each_engine(&|site, engine| pages::run(site, engine, task)),

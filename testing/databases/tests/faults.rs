@@ -49,12 +49,6 @@ fn postgresql_commits_all_through_a_rolling_upgrade_to_a_further_level() {
 
 #[test]
 fn postgresql_commits_all_through_a_rolling_upgrade_from_the_last_release() {
-    let (passed, said) = databases(&format!("roll-from {}", other_version("0.2.0")));
-    assert!(passed, "{said}");
-}
-
-#[test]
-fn postgresql_keeps_every_commit_through_the_upgrade_from_the_first_release() {
-    let (passed, said) = databases(&format!("upgrade-from {}", other_version("0.1.0")));
+    let (passed, said) = databases(&format!("roll-from {}", other_version("0.3.0")));
     assert!(passed, "{said}");
 }

@@ -106,8 +106,6 @@ pub enum Record {
 pub struct History {
     /// The size of a chunk.
     pub chunk: u64,
-    /// Whether a trim is atomic only within each chunk, as in a cluster that began at level 1.
-    pub splits_trims: bool,
     /// When each owner was first reached.
     pub owners: Vec<Moment>,
     /// In any order.

@@ -104,9 +104,6 @@ enum Command {
         /// The volume was attached with --io-timeout, so errors are no fault
         #[arg(long)]
         io_timeout: bool,
-        /// The cluster was at the level of 0.2.0, so a trim is atomic only within each chunk
-        #[arg(long)]
-        splits_trims: bool,
     },
     #[command(subcommand, hide = true)]
     Inside(Job),
@@ -230,8 +227,8 @@ fn run(command: Command) -> Result<()> {
             sandbox::inside(|| peers::measure(size, cluster, shape))
         }
         Command::Load(options) => load(options),
-        Command::Check { history, io_timeout, splits_trims } => {
-            let history = History { splits_trims, ..History::read(&history)? };
+        Command::Check { history, io_timeout } => {
+            let history = History::read(&history)?;
             let tally = check::judge(&history)?;
             if !io_timeout {
                 check::judge_errors(&history)?;

@@ -47,6 +47,7 @@ pub fn check(options: &Options, placement: &[Disks]) -> Result<()> {
 fn place(options: &Options, servers: &[u32]) -> Result<Vec<Disks>> {
     let (now, mut placement) = (Time::default(), Vec::new());
     let mut cluster = Cluster::new(ClusterId(1), Policy::default(), now);
+    cluster.apply(1, cluster.begin_timeline(parvol_types::TimelineId(1)));
     for id in servers.iter().flat_map(|&server| options.disks_of(server)) {
         let beat = first_heartbeat(options, id);
         cluster.apply(cluster.version().revision + 1, cluster.admit(now, &beat)?);

@@ -33,10 +33,10 @@ pub const ONE_SMALL_DISK: u64 = 2_000_000_000;
 pub const VOUCHING: u64 = 3_000_000_000;
 /// From this seed on, replicas also compare their logs. No peer misses a restore, so they must never find a fork.
 pub const ROLL_CALLS: u64 = 4_000_000_000;
-/// From this seed until the next of these, the cluster is still at level 1.
-pub const LEVEL_1: u64 = 5_000_000_000;
+/// From this seed until the next of these, the cluster is still at the oldest level.
+pub const OLDEST_LEVEL: u64 = 5_000_000_000;
 /// From this seed on, no disk is restored or damaged, and leaders often crash so that they must be mended. Every other
-/// four seeds are at level 1.
+/// four seeds are at the oldest level.
 pub const MENDING: u64 = 6_000_000_000;
 /// From this seed on, a peer misses a restore, and the log may fork. Replicas retain as many entries as those that ship.
 pub const FORKS: u64 = 7_000_000_000;
@@ -216,7 +216,7 @@ impl Walk {
             }
             setup.capacities[small] = capacity;
         }
-        if (LEVEL_1..FORKS).contains(&seed) && (seed < MENDING || seed % 8 < 4) {
+        if (OLDEST_LEVEL..FORKS).contains(&seed) && (seed < MENDING || seed % 8 < 4) {
             setup.settings.level = Level::OLDEST;
         }
 

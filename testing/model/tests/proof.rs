@@ -2,8 +2,8 @@
 
 use parvol_model::search::quick;
 use parvol_model::walk::{
-    FORKS, FORKS_OF_SHORT_LOGS, LEVEL_1, MENDING, ONE_SMALL_DISK, ROLL_CALLS, SHORT_OF_SPACE, VOUCHING, Walk,
-    walk_all,
+    FORKS, FORKS_OF_SHORT_LOGS, MENDING, OLDEST_LEVEL, ONE_SMALL_DISK, ROLL_CALLS, SHORT_OF_SPACE, VOUCHING,
+    Walk, walk_all,
 };
 use parvol_model::{Promise, Sight, threads};
 
@@ -55,7 +55,7 @@ fn the_walks_that_once_failed_pass() {
 #[test]
 #[should_panic(expected = "these walks stall")]
 fn known_issue_no_walk_at_level_1_or_with_many_mends_stalls() {
-    let seeds = [LEVEL_1..LEVEL_1 + 1_000, MENDING..MENDING + 2_000];
+    let seeds = [OLDEST_LEVEL..OLDEST_LEVEL + 1_000, MENDING..MENDING + 2_000];
     let mut stalled = Vec::new();
     for walk in seeds.map(|seeds| walk_all(seeds, threads(), |_| {}, |_| false)).concat() {
         let Some(violation) = walk.violation else { continue };

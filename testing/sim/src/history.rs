@@ -15,7 +15,6 @@ use std::fmt;
 
 use parvol_client::{Failure, Reply, Request};
 use parvol_types::limits::SECTOR_BYTES;
-use parvol_types::version::Level;
 use parvol_types::{Epoch, Range, SnapshotId, VolumeId};
 
 pub use self::live_reads::LiveRead;
@@ -78,7 +77,7 @@ impl fmt::Display for Outcome {
     }
 }
 
-/// What is atomic: a write or a trim. At level 1 it is one chunk's part of a trim.
+/// What is atomic: a write or a trim.
 #[derive(Clone)]
 struct Change {
     turn: Turn,
@@ -117,7 +116,6 @@ enum Sector {
 pub struct History {
     volume: VolumeId,
     chunk_bytes: u64,
-    level: Level,
     /// In the order of their turns.
     changes: Vec<Change>,
     issued: u64,
@@ -132,17 +130,11 @@ impl History {
         Self {
             volume,
             chunk_bytes,
-            level: Level::OLDEST,
             changes: Vec::new(),
             issued: 0,
             owner: Epoch::new(0),
             cuts: BTreeMap::new(),
         }
-    }
-
-    /// Demands what this level promises, and not only what the oldest does.
-    pub fn at_level(self, level: Level) -> Self {
-        Self { level, ..self }
     }
 
     /// A takeover has returned.
@@ -176,15 +168,7 @@ impl History {
             Request::Write { .. } => {
                 self.changes.insert(at, change(turn.range, Content::Written(WriteId(turn.number))));
             }
-            Request::Zero(range) if self.level >= Level::SECOND => {
-                self.changes.insert(at, change(range, Content::Zeroes))
-            }
-            Request::Zero(range) => {
-                let chunks = range.offset / self.chunk_bytes..range.end().div_ceil(self.chunk_bytes);
-                let parts =
-                    chunks.map(|chunk| common(range, Range::new(chunk * self.chunk_bytes, self.chunk_bytes)));
-                self.changes.splice(at..at, parts.map(|part| change(part, Content::Zeroes)));
-            }
+            Request::Zero(range) => self.changes.insert(at, change(range, Content::Zeroes)),
             Request::Read(_) | Request::Extents(_) | Request::Changes { .. } => {}
         }
         turn

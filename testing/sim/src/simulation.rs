@@ -288,10 +288,7 @@ impl Simulation {
         // There are none, unless a planted mistake has repeated the id.
         self.detach(volume);
         self.readers.retain(|reader| reader.id != volume);
-        self.histories.insert(
-            volume,
-            History::new(volume, self.plan.workload.chunk_bytes).at_level(self.plan.node.group.level),
-        );
+        self.histories.insert(volume, History::new(volume, self.plan.workload.chunk_bytes));
         if self.plan.has_readers {
             self.attach_reader(volume);
         }

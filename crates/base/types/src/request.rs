@@ -44,7 +44,7 @@ pub struct Applied {
 /// a `Resolve` in the lower one. All writes across one border overlap, so they go one at a time, and
 /// a chunk needs room for just one intent and one decision.
 ///
-/// From level 2, a trim across borders is a `PrepareZero` in each chunk but its last, then a `DecideZero` in that one,
+/// A trim across borders is a `PrepareZero` in each chunk but its last, then a `DecideZero` in that one,
 /// then a `Resolve` in each of the others, from the top down.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Op {
@@ -175,6 +175,6 @@ pub enum RequestError {
     Invalid,
     /// This copy of a command is not [fresh](crate::freshness) enough. Send another at once, with the response's tick.
     Outdated,
-    /// Like `Busy`, for a command that no majority can store while some voter's disk is full. From level 2.
+    /// Like `Busy`, for a command that no majority can store while some voter's disk is full.
     Full,
 }

@@ -32,7 +32,7 @@ impl OperatorsWord {
     }
 }
 
-/// The operator's word as a node is told it. Without exceptions it has the bytes of that word, and they need level 2.
+/// The operator's word as a node is told it. Without exceptions it has the bytes of that word.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "PackedWord", into = "PackedWord")]
 pub struct ScopedWord {
@@ -81,7 +81,7 @@ impl From<PackedWord> for ScopedWord {
     }
 }
 
-/// What a replica has found out about lost writes. None is set below level 2.
+/// What a replica has found out about lost writes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LossMarks {
     /// Since it last voted, it has dropped entries that it may have acknowledged.

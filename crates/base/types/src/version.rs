@@ -11,12 +11,12 @@ use serde::{Deserialize, Serialize};
 pub struct Level(pub u16);
 
 impl Level {
-    /// The level of all that 0.3.0 adds.
-    pub const SECOND: Self = Self(2);
+    /// The level of 0.2.0, and of what names none. This program opens what was stored at it, and works at [`Self::OLDEST`].
+    pub const FIRST: Self = Self(1);
     /// The level of all that the release after 0.3.0 adds.
     pub const THIRD: Self = Self(3);
-    /// The lowest at which this program works. What was stored at a lower one is taken to be at this one.
-    pub const OLDEST: Self = Self(1);
+    /// The lowest at which this program works, which is that of 0.3.0.
+    pub const OLDEST: Self = Self(2);
     /// The highest at which this program works.
     pub const NEWEST: Self = Self::THIRD;
 }

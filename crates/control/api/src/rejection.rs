@@ -191,6 +191,13 @@ pub enum Rejection {
         Program::OWN.version
     )]
     OtherLevel { level: Level, program: Program },
+    #[error(
+        "the cluster is at level 1, at which the manager's parvol {} does not work; run 0.3.0 on the managers again, \
+         raise the level with `parvol cluster upgrade`, and upgrade after that, or else stop everything and start this \
+         version on the nodes too",
+        Program::OWN.version
+    )]
+    FirstLevel,
     #[error("there is no node {0}; `parvol node list` shows those that exist")]
     NoSuchNode(NodeId),
     #[error("node {0} is not reporting; start it and try again")]

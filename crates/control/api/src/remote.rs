@@ -1,6 +1,5 @@
 //! Calling the managers, from an ordinary thread. It needs no runtime, so an idle node stays small.
 
-use std::borrow::Cow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread;
@@ -8,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use parvol_tls::{Credential, Grant};
 use parvol_types::access::CredentialId;
-use parvol_types::control::{Inventory, NodeReport};
+use parvol_types::control::Inventory;
 use parvol_types::limits::{MAX_CONTROL_BYTES, MAX_MESSAGE_BYTES};
 use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::text::printable;
@@ -301,14 +300,7 @@ impl Managers {
     /// Says that a snapshot has been backed up.
     pub fn note_backup(&self, snapshot: &SnapshotView) -> Result<(), CallError> {
         let SnapshotView { volume, volume_id, name, id, .. } = snapshot;
-        let path = format!("{}/backup?id={volume_id}", snapshot_path(volume, name)?);
-        match self.post(&format!("{path}&snapshot_id={id}"), &()) {
-            // A manager of 0.2.0 knows a snapshot here by its name alone.
-            Err(CallError::Rejected(why)) if why.contains("no parameter `snapshot_id`") => {
-                self.post(&path, &())
-            }
-            result => result,
-        }
+        self.post(&format!("{}/backup?id={volume_id}&snapshot_id={id}", snapshot_path(volume, name)?), &())
     }
 
     /// Reports as a reader.
@@ -369,17 +361,9 @@ impl Managers {
         report: Option<&GatewayReport>,
     ) -> Result<(OwnerReply, Option<u32>), CallError> {
         let path = format!("layouts/{volume}/resumable-session");
-        match self.post_packed::<(_, _, Option<u64>)>(&path, &(query, report, query.nonce)) {
-            Ok((reply, unseen_chunk, clock)) => Ok((
-                OwnerReply { clock: clock.map(|nanos| parvol_types::Time { nanos }), ..reply },
-                unseen_chunk,
-            )),
-            // A manager of 0.2.0 lacks that call.
-            Err(CallError::Rejected(_)) => {
-                self.post_packed(&format!("layouts/{volume}/session"), &(query, report))
-            }
-            Err(error) => Err(error),
-        }
+        let (reply, unseen_chunk, clock): (_, _, Option<u64>) =
+            self.post_packed(&path, &(query, report, query.nonce))?;
+        Ok((OwnerReply { clock: clock.map(|nanos| parvol_types::Time { nanos }), ..reply }, unseen_chunk))
     }
 
     /// The floors of these chunks, from a manager that is active after this call has begun.
@@ -388,18 +372,7 @@ impl Managers {
         volume: VolumeId,
         chunks: &[u32],
     ) -> Result<Vec<(u32, parvol_types::Term)>, CallError> {
-        match self.post_packed(&format!("layouts/{volume}/floors"), &chunks) {
-            // A manager of 0.2.0 lacks that call.
-            Err(CallError::Rejected(_)) => {
-                let floors =
-                    self.layout(volume, WatchCursor::default())?.ok_or_else(garbled)?.1.layout.floors;
-                let of = |&chunk| {
-                    floors.iter().copied().find(|it| it.0 == chunk).unwrap_or((chunk, Default::default()))
-                };
-                Ok(chunks.iter().map(of).collect())
-            }
-            answer => answer,
-        }
+        self.post_packed(&format!("layouts/{volume}/floors"), &chunks)
     }
 
     /// Every node.
@@ -450,7 +423,7 @@ impl Managers {
 
     /// Reports as a node.
     pub fn heartbeat(&self, beat: &Heartbeat) -> Result<HeartbeatReply, CallError> {
-        let send = |path: &str| self.post_report(path, beat, |it| &mut it.report);
+        let send = |path: &str| self.post_packed(path, beat);
         let mut heard = send("heartbeats")?;
         for _ in 1..RACES {
             let HeartbeatReply::Repeat(revision) = heard else { return Ok(heard) };
@@ -461,7 +434,7 @@ impl Managers {
 
     /// Answers [`HeartbeatReply::SendInventory`].
     pub fn send_inventory(&self, location: &Location, inventory: &Inventory) -> Result<(), CallError> {
-        self.post_report("inventories", &(location, Cow::Borrowed(inventory)), |it| &mut it.1.to_mut().report)
+        self.post_packed("inventories", &(location, inventory))
     }
 
     /// Waits a while for orders other than those `seen`. The default tag gets some at once.
@@ -486,12 +459,7 @@ impl Managers {
 
     /// Fails if the managers could not record an attachment of this volume now. It changes nothing.
     pub fn check_attachable(&self, name: &str) -> Result<(), CallError> {
-        match self.get(&format!("{}/identity?to_attach=true", volume_path(name)?)) {
-            // A manager of 0.2.0 lacks that parameter.
-            Err(CallError::Rejected(why)) if why.contains("no parameter `to_attach`") => self.identify(name),
-            answer => answer,
-        }
-        .map(drop)
+        self.get::<VolumeIdentity>(&format!("{}/identity?to_attach=true", volume_path(name)?)).map(drop)
     }
 
     fn command_node(&self, node: NodeId, command: &str, body: &impl Serialize) -> Result<(), CallError> {
@@ -508,31 +476,8 @@ impl Managers {
     }
 
     fn post_packed<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, CallError> {
-        unpack(&body_of(self.exchange_packed(path, body)?)?)
-    }
-
-    /// Posts a body that has a node's report in it. A manager of level 1 cannot read a journal's span, so it is sent the
-    /// report again without. It must still learn from the report that the cluster has been upgraded.
-    fn post_report<Body: Clone + Serialize, T: DeserializeOwned>(
-        &self,
-        path: &str,
-        body: &Body,
-        report: impl Fn(&mut Body) -> &mut NodeReport,
-    ) -> Result<T, CallError> {
-        let response = self.exchange_packed(path, body)?;
-        if response.status() == StatusCode::BAD_REQUEST
-            && program_of(response.headers()).is_some_and(|it| it.levels.newest < Level::SECOND)
-            && let mut older = body.clone()
-            && report(&mut older).store.journal.take().is_some()
-        {
-            return self.post_packed(path, &older);
-        }
-        unpack(&body_of(response)?)
-    }
-
-    fn exchange_packed(&self, path: &str, body: &impl Serialize) -> Result<Response<Vec<u8>>, CallError> {
         let body = postcard::to_stdvec(body).expect("requests serialise");
-        self.exchange(&Method::POST, &format!("/v1/{path}"), Some(("application/octet-stream", &body)))
+        unpack(&self.call(&Method::POST, path, Some(("application/octet-stream", &body)))?)
     }
 
     fn post_batch<T: DeserializeOwned>(

@@ -504,7 +504,7 @@ fn a_node_of_the_version_before_shows_that_the_metadata_was_lost() {
     let report = |beat: &Heartbeat| {
         let (name, body) = (version_header::NAME, postcard::to_stdvec(beat).unwrap());
         let head = format!(
-            "POST /v1/heartbeats HTTP/1.1\r\nhost: localhost\r\n{name}: 0.2.0 1-1\r\ncontent-length: {}\r\n\r\n",
+            "POST /v1/heartbeats HTTP/1.1\r\nhost: localhost\r\n{name}: 0.3.0 1-2\r\ncontent-length: {}\r\n\r\n",
             body.len()
         );
         let answer = late_requests::relay::send(&address, &[head.as_bytes(), &body].concat());

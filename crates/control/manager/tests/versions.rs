@@ -150,36 +150,20 @@ fn a_silent_node_may_have_gone_back() {
     assert_eq!(check(&mut world), Err(Rejection::VersionUnknown(NodeId(1))));
 }
 
-/// Bug 1074.
 #[test]
-fn status_names_the_upgrade_for_a_chunk_that_elects_nobody_at_level_1() {
-    for level in [Level::OLDEST, Level::SECOND] {
-        let mut world = World::new(3);
-        world.decide(|_, _| Ok(vec![Change::Level(level)])).unwrap();
-        world.create("db", 1).unwrap();
-        world.settle();
-        world.now = world.now + 2 * GATEWAY_SILENCE;
-        for id in 1..=3 {
-            let mut beat = world.heartbeat(NodeId(id));
-            beat.report.replicas[0].leading = None;
-            world.cluster.hear(world.now, beat);
-        }
-        let problem = &world.status().problems[0];
-        assert!(problem.contains("waiting for a leader"), "{problem}");
-        assert_eq!(problem.contains("`parvol cluster upgrade`"), level == Level::OLDEST, "{problem}");
-    }
-}
+fn metadata_at_level_1_is_left_alone_until_a_node_of_this_version_reports() {
+    let (mut world, _) = upgraded();
+    world.decide(|_, _| Ok(vec![Change::Level(Level::FIRST)])).unwrap();
+    let levels = Levels { oldest: Level::FIRST, newest: Level::OLDEST };
+    let old = beat(&mut world, 1, Program { version: Version([0, 3, 0]), levels }, Level::FIRST);
+    assert_eq!(world.cluster.leave_first_level(&old.report), []);
+    assert_eq!(world.cluster.admit(world.now, &old), Err(Rejection::FirstLevel));
+    assert_eq!(world.cluster.check_metadata(world.now), Err(Rejection::FirstLevel));
+    assert!(world.status().problems[0].contains("`parvol cluster upgrade`"));
 
-/// A manager of 0.2.0 would take that record for damage.
-#[test]
-fn the_notes_on_epochs_are_stored_only_from_level_2() {
-    let mut world = World::new(3);
-    world.create("db", 1).unwrap();
-    let id = world.cluster.lookup("db").unwrap();
-    let decision = [Change::Snapshots(id, Default::default()), Change::EpochNotes(id, Default::default())];
-    for (level, stored) in [(Level::OLDEST, 1), (Level::SECOND, 2)] {
-        let mut cluster = Cluster::new(world.cluster.id(), Default::default(), world.now);
-        cluster.apply(1, [Change::Level(level)]);
-        assert_eq!(*cluster.storable(&decision), decision[..stored]);
-    }
+    let new = beat(&mut world, 1, Program::OWN, Level::OLDEST);
+    world.decide(|cluster, _| Ok(cluster.leave_first_level(&new.report))).unwrap();
+    assert_eq!(world.cluster.level(), Level::OLDEST);
+    assert!(world.cluster.admit(world.now, &new).is_ok());
+    assert_eq!(world.cluster.leave_first_level(&new.report), []);
 }

@@ -6,8 +6,6 @@
 //!
 //! Only a later chunk can release an intent, and a trim's may cover whole chunks. So a trim first probes all its chunks,
 //! and can be withdrawn until each has answered (C7).
-//!
-//! Level 1 has no such commands for a trim, whose pieces then go their own ways too.
 
 use std::mem::take;
 
@@ -16,7 +14,6 @@ use parvol_types::control::Layout;
 use parvol_types::limits::{MIB, space_for_trim};
 use parvol_types::meters::VolumeMeters;
 use parvol_types::request::{Command, CrossChunkId, Decision, Op, Outcome, RequestError};
-use parvol_types::version::Level;
 use parvol_types::{Range, Seq, SnapshotId, Time, TrafficClass};
 use parvol_wire::{Payload, RequestBody, ResponseBody};
 use smallvec::SmallVec;
@@ -108,7 +105,7 @@ impl Job {
         request: Request,
         digest: Digest,
         class: TrafficClass,
-        &Layout { chunk_bytes, level, .. }: &Layout,
+        &Layout { chunk_bytes, .. }: &Layout,
         now: Time,
         sessions: &mut Sessions,
     ) -> Self {
@@ -119,9 +116,7 @@ impl Job {
             Request::Read(_) => (Kind::Read, Access::Read, None),
             Request::Extents(_) => (Kind::Extents(None), Access::Read, None),
             Request::Changes { since, .. } => (Kind::Extents(Some(since)), Access::Read, None),
-            Request::Zero(_) if crosses && level >= Level::SECOND => {
-                (Kind::CrossChunkZero, Access::Exclusive, None)
-            }
+            Request::Zero(_) if crosses => (Kind::CrossChunkZero, Access::Exclusive, None),
             Request::Zero(_) => (Kind::Zero, Access::Trim, None),
             Request::Write { data, .. } if crosses => (Kind::CrossChunkWrite, Access::Exclusive, Some(data)),
             Request::Write { data, .. } => (Kind::Write, Access::Change, Some(data)),

@@ -20,8 +20,7 @@ pub enum Request {
         /// The data.
         data: Bytes,
     },
-    /// Makes them read as zeroes and frees their space, all or none (C4). Of any length. At level 1 it is atomic only
-    /// within each chunk.
+    /// Makes them read as zeroes and frees their space, all or none (C4). Of any length.
     Zero(Range),
     /// Asks which of them are written. Of any length, but the reply may stop short.
     Extents(Range),

@@ -77,7 +77,6 @@ assert call("get", "/v1/layouts/{volume}", volume=volume)["attachment"]["epoch"]
 call("post", "/v1/layouts/{volume}/grant", owner, volume=volume)
 call("post", "/v1/layouts/{volume}/report", b"", 400, volume=volume)
 call("post", "/v1/layouts/{volume}/floors", b"", 400, volume=volume)
-call("post", "/v1/layouts/{volume}/session", b"", 400, volume=volume)
 call("post", "/v1/layouts/{volume}/resumable-session", b"", 400, volume=volume)
 call("post", "/v1/layouts/{volume}/release", {"epoch": epoch}, volume=volume)
 assert call("post", "/v1/volumes/{name}/detach", name="db")["owner"] is None

@@ -75,9 +75,9 @@ pub enum Body {
     Supersede(Box<Supersede>),
     /// Since level 2, in place of `Diverged`. If either follows an ack that says `Joining`, a resync would remove the doubt.
     DivergedHolding(Voter, Holding),
-    /// Since level 2: the log has forked, and yours lacks this command of this owner. It changes nobody's term.
+    /// The log has forked, and yours lacks this command of this owner. It changes nobody's term.
     Adopt(Epoch, Entry),
-    /// Since level 2: my host is short of space, so have I been removed? It changes nobody's term, nor does the next.
+    /// My host is short of space, so have I been removed? It changes nobody's term, nor does the next.
     AskRemoved,
     /// From the leader: by this slot you have, and a majority of complete voters holds everything through it.
     Removed(Index),

@@ -9,7 +9,7 @@ use parvol_io::Conn;
 use parvol_types::limits::{NODE_CONNECTIONS, SMALL_WRITE_BYTES, UNAUTHENTICATED_CALLERS};
 use parvol_types::request::RequestError;
 use parvol_types::timing::SILENCE;
-use parvol_types::version::{Level, Levels};
+use parvol_types::version::Levels;
 use parvol_types::{ClusterId, DiskId, Epoch, NodeId, ReplicaId, Term, Time, TrustId, VolumeId};
 use parvol_wire::{Caller, DiskIdentity, Frame, FrameError, Request, RequestBody, ResponseBody, Transport};
 
@@ -491,7 +491,7 @@ fn grant_room(
     let is_needed = standby.lent_bytes > 0
         || standby.kept_bytes > grant.standby_bytes
         || standby.kept_bytes > 0 && context.is_full();
-    if is_needed && context.store.level() >= Level::SECOND {
+    if is_needed {
         parvol_wire::send(net, conn, &PeerMessage::StandbyGrant(standby));
     }
     grant
@@ -509,7 +509,7 @@ fn from_client(
     let client =
         Client { conn, tag, asked_at: turn.context.now, term: Term(0), ticks: None, is_untrusted: false };
     if ask == RequestBody::Ping {
-        let is_busy = !frame.payload.is_empty() && explains_silence(turn.context, held, volume);
+        let is_busy = !frame.payload.is_empty() && explains_silence(held, volume);
         let answer = if is_busy { Err(RequestError::Busy) } else { Ok(ResponseBody::Pong) };
         parvol_wire::send_with(turn.net, conn, &client.response(answer), &frame.payload);
     } else if chunk.volume != volume || !access::may_ask(turn.net.principal(conn), &ask) {
@@ -526,8 +526,7 @@ fn from_client(
 }
 
 /// Whether a gateway should keep a connection on which nothing moves. It pings on each, so only a connection that is
-/// not being read is silent. A gateway of level 1 may not, and must also be told when its answers wait for a disk.
-fn explains_silence(context: &NodeContext, held: &BTreeMap<Conn, Held>, volume: VolumeId) -> bool {
+/// not being read is silent.
+fn explains_silence(held: &BTreeMap<Conn, Held>, volume: VolumeId) -> bool {
     held.values().any(|held| held.volume == Some(volume))
-        || context.store.level() < Level::SECOND && (context.is_behind() || context.peers.table.is_any_busy())
 }

@@ -2,7 +2,6 @@
 
 use parvol_consensus::{Demand, Links, RollCall, Room};
 use parvol_types::limits::{EXTENT_BYTES, QUEUE_SHARE_BYTES, space_for_entry};
-use parvol_types::version::Level;
 use parvol_types::{ChunkId, NodeId};
 use parvol_wire::Transport;
 
@@ -102,7 +101,6 @@ impl Links for GroupLinks<'_> {
 
     fn has_standby_room(&mut self, node: NodeId, debt_bytes: u64, write_bytes: u64) -> bool {
         let (chunk, is_up) = (self.chunk, self.is_up(node));
-        let can_ask = is_up && self.context.store.level() >= Level::SECOND;
         let NodeContext { now, peers, reservations, scheduler, space, .. } = &mut *self.context;
         reservations.forget_stalled_debts(*now);
         let all_bytes = debt_bytes + reservations.debt_bytes_except(node, chunk);
@@ -112,9 +110,9 @@ impl Links for GroupLinks<'_> {
                 || debt_bytes == 0 && write_bytes <= SHORT_WRITE_BYTES
             {
                 true
-            } else if can_ask && standby.could_lend(credit.spare_bytes(), write_bytes, *now) {
+            } else if is_up && standby.could_lend(credit.spare_bytes(), write_bytes, *now) {
                 standby.borrow(chunk, all_bytes, write_bytes, *now) && write_bytes <= credit.spare_bytes()
-            } else if !can_ask && write_bytes <= standby.kept_bytes() {
+            } else if !is_up && write_bytes <= standby.kept_bytes() {
                 standby.borrow_unasked(chunk, all_bytes, write_bytes, *now)
             } else {
                 // No wait would bring the room, and writes go on while two replicas have some (C11).

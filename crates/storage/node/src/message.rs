@@ -56,9 +56,9 @@ pub enum PeerMessage {
     ChallengeReply(u64),
     /// From the caller: does this connection still carry anything? From the other end: it does, or I am holding it back.
     KeepAlive,
-    /// Goes with the ping that follows it. From level 2.
+    /// Goes with the ping that follows it.
     StandbyRequest(StandbyRequest),
-    /// Goes with the pong that follows it. From level 2.
+    /// Goes with the pong that follows it.
     StandbyGrant(StandbyGrant),
     /// No resume of my machine can go unnoticed. Goes with the pong that follows it. From level 3.
     NoticesResumes,
@@ -325,7 +325,7 @@ pub enum ResyncMessage {
     IntentPart(u64),
     /// The follower keeps a part of this length until the end.
     GotIntentPart(u64),
-    /// From the leader, at level 2: what have you changed in one layer?
+    /// From the leader: what have you changed in one layer?
     ListChanges {
         /// That of `Ready`.
         since: Index,

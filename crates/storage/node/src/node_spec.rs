@@ -10,7 +10,7 @@ use parvol_types::control::{
 };
 use parvol_types::limits::{MAX_ASSIGNED_MEMBERS, MAX_CHUNK_BYTES, MAX_RECORD_BYTES, MAX_REVOCATIONS};
 use parvol_types::set_back::{Cookie, Testimony};
-use parvol_types::version::{LaterLevel, Level, Program};
+use parvol_types::version::{LaterLevel, Program};
 use parvol_types::{ReplicaId, Time};
 
 use crate::Node;
@@ -263,9 +263,8 @@ impl Node {
             true => self.deferred.contains_key(&report.chunk),
             false => !records::any_fits(store, report.chunk),
         };
-        report.marks.may_lack_record = report.chunk.index == 0
-            && store.level() >= Level::SECOND
-            && (replica.has_unsaved_metadata() || may_be_deferred());
+        report.marks.may_lack_record =
+            report.chunk.index == 0 && (replica.has_unsaved_metadata() || may_be_deferred());
         report
     }
 
@@ -285,7 +284,7 @@ impl Node {
             is_saving_node_spec: self.saving.is_some() || self.has_grown,
             store: StoreReport {
                 is_volatile: self.context.config.is_volatile,
-                journal: (self.context.store.level() >= Level::SECOND).then_some(journal),
+                journal: Some(journal),
                 waiver: self.context.announced_waiver(),
             },
             capacity_bytes: usage.capacity_bytes,

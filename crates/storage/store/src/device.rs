@@ -57,16 +57,6 @@ impl Blocks {
     }
 }
 
-/// Which unreadable blocks recovery may take for bad sectors.
-#[derive(Clone, Copy)]
-pub enum Skippable {
-    Nothing,
-    /// Those near a block that can be read.
-    SingleBlocks,
-    /// Also whole runs, if a superblock can be read.
-    Runs,
-}
-
 pub fn probe_op(copy: usize) -> DiskOp {
     DiskOp::Read { offset: COPIES[copy], buffer: Buffer::to_fill(BLOCK_BYTES as usize) }
 }
@@ -75,7 +65,8 @@ pub struct Device<D> {
     pub disk: D,
     /// What an unreadable block is filled with. No client may be able to guess it.
     pub filler: u64,
-    pub skippable: Skippable,
+    /// Whether recovery may take unreadable blocks for bad sectors, if a block near them or a superblock can be read.
+    pub skips_bad_sectors: bool,
     next_token: u64,
     in_flight: BTreeMap<u64, Purpose>,
     pub waits: Waits,
@@ -124,7 +115,7 @@ impl<D: Disk> Device<D> {
         Self {
             disk,
             filler: u64::MAX,
-            skippable: Skippable::Nothing,
+            skips_bad_sectors: false,
             next_token: 0,
             in_flight: BTreeMap::new(),
             waits: Waits::default(),
@@ -253,10 +244,10 @@ impl<D: Disk> Device<D> {
         let near = (run.start..run.end()).find(|block| !failed.contains(block));
         let mut fails_alone = |block| {
             self.run(read_op(Run::block(block))).is_err()
-                && match (self.skippable, near) {
-                    (Skippable::Nothing, _) | (Skippable::SingleBlocks, None) => false,
-                    (_, Some(near)) => self.run(read_op(Run::block(near))).is_ok(),
-                    (Skippable::Runs, None) => (0..COPIES.len()).any(|copy| self.run(probe_op(copy)).is_ok()),
+                && self.skips_bad_sectors
+                && match near {
+                    Some(near) => self.run(read_op(Run::block(near))).is_ok(),
+                    None => (0..COPIES.len()).any(|copy| self.run(probe_op(copy)).is_ok()),
                 }
         };
         found.are_errors_damage = !failed.is_empty()

@@ -93,7 +93,7 @@ pub struct Options {
     pub secret: [u8; 16],
     /// Recorded in a new store, as [`Label::node`].
     pub node: NodeId,
-    /// From level 2 on, a recovery appends this to the state of each chunk from which it drops something that may
+    /// A recovery appends this to the state of each chunk from which it drops something that may
     /// have been durable. That is in the commit which makes the drop final. If the journal was cut, the node's own
     /// state gets it too.
     pub loss_mark: &'static [u8],

@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::checkpoint::Checkpoints;
 use crate::checksum::Key;
-use crate::device::{Device, Skippable};
+use crate::device::Device;
 use crate::format::{FIRST_PAGE, erase, is_blank};
 use crate::journal::Journal;
 use crate::layout::{BLOCK_BYTES, LEAST_BLOCKS, Piece, Run, SEGMENT_BLOCKS, UNUSED_BLOCK};
@@ -116,10 +116,7 @@ impl<D: Disk> Store<D> {
             failed: false,
             set_aside_blocks: [0; 4],
         };
-        store.begin_session(
-            salvage,
-            if superblock.level >= Level::SECOND { options.loss_mark } else { &[] },
-        )?;
+        store.begin_session(salvage, options.loss_mark)?;
         store.recall_hidden_leaves()?;
         let chunks = store.recovered_chunks(&key)?;
         let node_state = store.state.node.clone();
@@ -256,12 +253,7 @@ fn recover(
 ) -> Result<Found, OpenError> {
     let key = Key::new(superblock.secret);
     device.filler = random(options, superblock.disk.0).random();
-    device.skippable = match options.skips_bad_sectors {
-        false => Skippable::Nothing,
-        // Only from this level on can it record that appends may have been lost.
-        true if superblock.level >= Level::SECOND => Skippable::Runs,
-        true => Skippable::SingleBlocks,
-    };
+    device.skips_bad_sectors = options.skips_bad_sectors;
     let replayed = replay(&superblock, &key, device)?;
     let last = &replayed.last;
     let salvage = salvage(&key, last, margins::blocks_between(&device.disk), device)?;

@@ -59,7 +59,7 @@ pub fn for_each_release(name: &str, test: impl Fn(Image) -> Result<()>) {
 }
 
 impl Image {
-    fn unpack(archive: &Path) -> Result<Self> {
+    pub fn unpack(archive: &Path) -> Result<Self> {
         let dir = memory_dir("compat")?;
         run(Command::new("tar").arg("-xf").arg(archive).current_dir(&dir))?;
         let manifest: Manifest = serde_json::from_slice(&fs::read(dir.path().join("manifest.json"))?)?;
@@ -84,15 +84,19 @@ impl Image {
             .finish()
     }
 
-    fn ask(&self, arguments: &str) -> Result<Value> {
+    pub fn ask(&self, arguments: &str) -> Result<Value> {
         Ok(serde_json::from_str(&self.run(&format!("{arguments} --json"))?)?)
+    }
+
+    pub fn manager_address(&self) -> String {
+        format!("{}:7000", self.manifest.ip)
     }
 
     /// Calls with this credential, if the cluster has any.
     pub fn managers(&self, credential: &str) -> Result<Managers> {
         let dir = self.path("tls");
         let credential = dir.exists().then(|| Credential::load(&dir.join(credential))).transpose()?;
-        let managers = Managers::new(vec![format!("{}:7000", self.manifest.ip)]);
+        let managers = Managers::new(vec![self.manager_address()]);
         Ok(managers.with_credential(credential).with_retry_for(TEST_TIMEOUT))
     }
 
@@ -102,12 +106,21 @@ impl Image {
         Ok(())
     }
 
+    pub fn start_manager(&self) -> Result<Process> {
+        self.cluster.start_one(Process::spawn, "manager", &self.path("manager.log"))
+    }
+
     /// Starts no manager, which would replace the records that the nodes hold.
     pub fn start_nodes(&self) -> Result<Vec<Process>> {
+        self.start_nodes_of(&self.cluster)
+    }
+
+    /// The same with that directory's program.
+    pub fn start_nodes_of(&self, cluster: &DevDir) -> Result<Vec<Process>> {
         let start = |node: &Value| {
             let name = format!("node-{}", node["id"]);
             self.allow_volatile_store(&name)?;
-            self.cluster.start_one(Process::spawn, &name, &self.path(&format!("{name}.log")))
+            cluster.start_one(Process::spawn, &name, &self.path(&format!("{name}.log")))
         };
         self.manifest.nodes.iter().map(start).collect()
     }

@@ -3,6 +3,7 @@
 //! These tests run the `parvol` that is built beside them, so build it too: `cargo test -p parvol -p parvol-compat`.
 
 mod contents;
+mod first_level;
 mod image;
 mod later_formats;
 mod stores;

@@ -3,4 +3,3 @@
 mod machines;
 mod raw_volume;
 pub mod rolling;
-pub mod stopped;

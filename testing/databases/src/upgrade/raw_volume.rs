@@ -64,12 +64,12 @@ impl RawVolume {
     }
 
     /// Reads everything back and checks the history. Gives how many requests that has.
-    pub fn finish(mut self, first_level: u64) -> Result<usize> {
+    pub fn finish(mut self) -> Result<usize> {
         self.load.set_rate(0);
         self.load.sweep()?;
         self.load.stop()?;
         self.writer.stop(Signal::TERM)?;
-        let history = History { splits_trims: first_level == 1, ..History::read(&self.history)? };
+        let history = History::read(&self.history)?;
         check::judge(&history)?;
         check::judge_errors(&history)?;
         Ok(history.exchanges.len())

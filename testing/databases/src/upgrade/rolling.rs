@@ -17,7 +17,7 @@ use crate::engine::{Commits, Engine};
 use crate::loaded::{Loaded, check_receipts};
 use crate::site::Site;
 
-const OWN_LEVEL: u64 = 2;
+const OWN_LEVEL: u64 = 3;
 /// The patched program logs this when it opens a store that holds what only its new message brings.
 const HAS_NEW_STATE: &str = "the fullest peer used";
 
@@ -57,7 +57,7 @@ fn run(machines: Machines, engine: &dyn Engine, level: u64) -> Result<()> {
     upgrade.try_to_go_back()?;
     upgrade.lose_the_metadata()?;
 
-    let (confirmed, requests) = (upgrade.loaded.crash()?, upgrade.raw.finish(level - 1)?);
+    let (confirmed, requests) = (upgrade.loaded.crash()?, upgrade.raw.finish()?);
     let machines = upgrade.machines;
     let host = Host::mount(site, &machines.dir(Newer), "db", "--force")?;
     let database = Database::start(site, engine, host.path(), Commits::Durable)?;
@@ -103,7 +103,7 @@ impl Upgrade<'_> {
         MANAGERS.into_iter().try_for_each(|manager| self.restart_manager(manager, Newer))?;
         self.use_commands()?;
         if self.has_patch() {
-            self.machines.refuses(Newer, "cluster note early", "that needs level 3")?;
+            self.machines.refuses(Newer, "cluster note early", "that needs level 4")?;
         }
 
         self.restart_node("node-1", Older)?;

@@ -3,7 +3,7 @@
 //! A history passes only if the checker finds a single order of its requests in which
 //! - each comes between its sending and its answer, and before the next owner's takeover returned;
 //! - overlapping requests on one connection come as they were sent, unless both are reads;
-//! - a change is one step, however long and across whatever border, but at level 1 a trim is one in each chunk;
+//! - a change is one step, however long and across whatever border;
 //! - a change that was not acknowledged comes in the same way or not at all, and a refused one not at all;
 //! - every read returns just what the steps before it left.
 //!
@@ -33,7 +33,7 @@ mod steps;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use self::open_trims::Part;
+use self::open_trims::OpenTrim;
 use crate::Tally;
 use crate::history::{Answer, Exchange, History, Moment, READER, Verb};
 use crate::nbd::{EIO, ENOSPC};
@@ -82,7 +82,7 @@ pub struct Violation {
     /// For a person to read.
     pub evidence: String,
     /// The parts of open trims without which there might be no breach, likeliest first.
-    suspects: Vec<Part>,
+    suspects: Vec<OpenTrim>,
 }
 
 impl Breach {
@@ -115,7 +115,7 @@ fn judge_order(history: &History) -> Result<Tally, Violation> {
     open_trims::search(|vanished| judge_without(history, vanished))
 }
 
-fn judge_without(history: &History, vanished: &BTreeSet<Part>) -> Result<Tally, Violation> {
+fn judge_without(history: &History, vanished: &BTreeSet<OpenTrim>) -> Result<Tally, Violation> {
     let steps = steps::of(history, vanished)?;
     let mut order = order::Order::new(&steps);
     let demands = sightings::collect(&steps, &mut order)?;

@@ -93,7 +93,6 @@ fn check_trims_whole(history: &History, read: &Exchange) -> Result<(), Violation
     let border = (read.span().end - 1) / history.chunk * history.chunk;
     let shown = |sector| read.runs().find(|(run, _)| run.contains(&sector)).map(|(_, content)| content);
     let (zeroed, kept, write) = match (shown(border - 1), shown(border)) {
-        _ if history.splits_trims => return Ok(()),
         (Some(Content::Zeroes), Some(Content::Of(write))) => (border - 1, border, write),
         (Some(Content::Of(write)), Some(Content::Zeroes)) => (border, border - 1, write),
         _ => return Ok(()),

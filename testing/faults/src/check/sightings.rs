@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use super::open_trims::Part;
+use super::open_trims::OpenTrim;
 use super::order::{Demand, Gap, Order};
 use super::sectors::Sectors;
 use super::steps::{Step, StepId};
@@ -43,7 +43,7 @@ pub fn collect(steps: &[Step], order: &mut Order) -> Result<Vec<Demand>, Violati
             if !first.exchange.shares_connection(step.exchange) {
                 let race =
                     Breach::Unjudgeable.shown_by("two connections raced", [first.exchange, step.exchange]);
-                let suspects = [first, step].into_iter().filter_map(Part::of).collect();
+                let suspects = [first, step].into_iter().filter_map(OpenTrim::of).collect();
                 return Err(Violation { suspects, ..race });
             }
             order.link(earlier, id);

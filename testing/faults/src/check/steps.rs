@@ -6,7 +6,7 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ops::Range;
 
-use super::open_trims::Part;
+use super::open_trims::OpenTrim;
 use super::{Breach, Violation};
 use crate::history::{Answer, Content, Exchange, History, Moment, Verb, overlap};
 
@@ -36,7 +36,7 @@ impl Step<'_> {
 }
 
 /// `vanished` names the parts of open trims that are taken not to have landed.
-pub fn of<'a>(history: &'a History, vanished: &BTreeSet<Part>) -> Result<Vec<Step<'a>>, Violation> {
+pub fn of<'a>(history: &'a History, vanished: &BTreeSet<OpenTrim>) -> Result<Vec<Step<'a>>, Violation> {
     let mut exchanges: Vec<_> = history.exchanges.iter().collect();
     exchanges.sort_unstable_by_key(|exchange| exchange.sent);
     let seen = writes_seen(&exchanges)?;
@@ -58,14 +58,10 @@ pub fn of<'a>(history: &'a History, vanished: &BTreeSet<Part>) -> Result<Vec<Ste
             Verb::Read | Verb::Write => steps.extend(certain.then(|| step(exchange.span()))),
             Verb::Trim | Verb::Zero if barred => {}
             Verb::Trim | Verb::Zero => {
-                let atomic_sectors = if history.splits_trims { history.chunk } else { u64::MAX };
-                let parts = by_chunk(exchange.span(), atomic_sectors).map(step);
-                let is_gone = |step: &Step| {
-                    Part::of(step).is_some_and(|part| {
-                        vanished.contains(&part) || was_missed(step, &exchanges[position..])
-                    })
-                };
-                steps.extend(parts.filter(|part| !is_gone(part)));
+                let trim = step(exchange.span());
+                let is_gone = OpenTrim::of(&trim)
+                    .is_some_and(|it| vanished.contains(&it) || was_missed(&trim, &exchanges[position..]));
+                steps.extend((!is_gone).then_some(trim));
             }
         }
     }

@@ -130,14 +130,14 @@ fn draw_with_open_trims(rng: &mut impl Rng) -> History {
         }
         past.push(volume);
     }
-    History { chunk: 2, splits_trims: true, owners: vec![Moment(0)], exchanges, snapshots: Vec::new() }
+    History { chunk: 2, owners: vec![Moment(0)], exchanges, snapshots: Vec::new() }
 }
 
 fn is_trim(exchange: &Exchange) -> bool {
     matches!(exchange.request.0, Verb::Trim | Verb::Zero)
 }
 
-/// What is atomic of a request, if chunk 1 begins at sector 2.
+/// The parts into which a trim may be torn, if chunk 1 begins at sector 2.
 fn parts(exchange: &Exchange) -> Vec<Exchange> {
     let Request(verb, span) = &exchange.request;
     let part = |span| Exchange { request: Request(*verb, span), ..exchange.clone() };
@@ -150,16 +150,11 @@ fn parts(exchange: &Exchange) -> Vec<Exchange> {
 
 #[test]
 fn the_checker_agrees_on_trims_that_were_left_open_across_a_border() {
-    [false, true].into_iter().for_each(compare_on_open_trims);
-}
-
-fn compare_on_open_trims(splits_trims: bool) {
     let (mut rng, mut verdicts) = (ChaCha8Rng::seed_from_u64(0), [0; 2]);
     let mut wrong = Vec::new();
     for _ in 0..50_000 {
-        let history = History { splits_trims, ..draw_with_open_trims(&mut rng) };
-        let parts: Vec<_> = history.exchanges.iter().flat_map(parts).collect();
-        let explained = is_explained::<4>(if splits_trims { &parts } else { &history.exchanges });
+        let history = draw_with_open_trims(&mut rng);
+        let explained = is_explained::<4>(&history.exchanges);
         if judge(&history).is_ok() != explained {
             assert!(explained, "a wrong history passed: {history:#?}");
             wrong.push(history);

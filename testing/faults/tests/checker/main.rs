@@ -54,10 +54,6 @@ impl Story {
     }
 }
 
-fn at_level_1(story: Story) -> Story {
-    Story(History { splits_trims: true, ..story.0 })
-}
-
 const A: Content = Of(Moment(10));
 const B: Content = Of(Moment(20));
 
@@ -109,11 +105,10 @@ fn a_torn_write_across_a_border() {
 }
 
 #[test]
-fn a_trim_may_be_torn_only_at_a_border_and_at_level_1() {
+fn a_trim_is_not_torn_at_a_border_or_elsewhere() {
     let story = |seen: &[Content]| Story::new().write(10..11, 6..9).trim(20..99, 6..9).read(30..31, 6, seen);
     assert_eq!(story(&[Zeroes, Zeroes, A]).breach(), Some(Breach::Torn));
-    assert_eq!(at_level_1(story(&[Zeroes, Zeroes, A])).breach(), None);
-    assert_eq!(at_level_1(story(&[Zeroes, A, A])).breach(), Some(Breach::Torn));
+    assert_eq!(story(&[Zeroes, A, A]).breach(), Some(Breach::Torn));
 }
 
 #[test]

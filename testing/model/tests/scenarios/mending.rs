@@ -82,21 +82,6 @@ fn one_that_has_shortened_its_term_history_can_still_tell_that_it_has_not_diverg
     world.heal()
 }
 
-/// 0.2.0 may then be a peer, or open the disk.
-#[test]
-fn at_level_1_it_is_mended_without_any_new_message() -> Run {
-    let mut world = attached(|setup| setup.settings.level = Level::OLDEST)?;
-    write(&mut world, A, P, &[A, B])?;
-    apply_past_an_orphan(&mut world, 2)?;
-    elect_b_unsealed(&mut world)?;
-    world.run_if(|it| {
-        assert!(!matches!(it.body(), Some(Body::DivergedHolding(..))));
-        it.to != C
-    })?;
-    assert!(world.sights().contains(Sight::Mended) && !world.sights().contains(Sight::Reset));
-    world.heal()
-}
-
 /// A has checkpointed a write that B has forgotten. Both have an acknowledged one that C lacks, and C is down.
 fn diverge_beside_a_dead_voter(world: &mut World) -> Run {
     write(world, A, P, &[A, B])?;
@@ -219,14 +204,14 @@ fn serves_after_two_leaders_died_in_turn(level: Level) -> Result<bool, Violation
 /// Bug 1074.
 #[test]
 fn two_that_may_have_diverged_are_mended_at_either_level() {
-    assert!(serves_after_two_leaders_died_in_turn(Level::SECOND).unwrap());
+    assert!(serves_after_two_leaders_died_in_turn(Level::NEWEST).unwrap());
     let serves = serves_after_two_leaders_died_in_turn(Level::OLDEST).unwrap();
     assert!(serves, "no leader serves with all three voters up");
 }
 
 /// Bug 1075.
 #[test]
-fn at_level_1_one_that_may_have_diverged_serves_without_the_third_voter() {
+fn at_the_oldest_level_one_that_may_have_diverged_serves_without_the_third_voter() {
     let mut world = attached(|setup| setup.settings.level = Level::OLDEST).unwrap();
     write(&mut world, A, P, &[A, B]).unwrap();
     apply_past_an_orphan(&mut world, 2).unwrap();

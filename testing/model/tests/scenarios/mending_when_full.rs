@@ -81,7 +81,7 @@ fn serve_without_a(world: &mut World) -> Run {
 /// Bug 1310.
 #[test]
 fn a_log_only_replica_that_was_sent_blocks_past_a_dropped_write_stands_in() -> Run {
-    for level in [Level::SECOND, Level::OLDEST] {
+    for level in [Level::NEWEST, Level::OLDEST] {
         let mut world = beside_log_only_c(level)?;
         die_past_an_orphan(&mut world, 1, Job::Write(sector(5)))?;
         serve_without_a(&mut world)?;
@@ -93,7 +93,7 @@ fn a_log_only_replica_that_was_sent_blocks_past_a_dropped_write_stands_in() -> R
 /// Bug 1420. C takes a checkpoint before it joins, and may crash after any of its saves.
 #[test]
 fn a_checkpoint_past_a_dropped_write_is_not_taken_to_show_it() -> Run {
-    let mut world = beside_log_only_c(Level::SECOND)?;
+    let mut world = beside_log_only_c(Level::NEWEST)?;
     let (orphan, first_term) = world.group(A).map(|it| (it.held_slots().end, it.term())).unwrap();
     die_past_an_orphan(&mut world, 1, Job::Write(sector(5)))?;
     restart(&mut world, B)?;
@@ -129,7 +129,7 @@ fn a_checkpoint_past_a_dropped_write_is_not_taken_to_show_it() -> Run {
 /// Bug 1034.
 #[test]
 fn a_mend_that_finds_no_room_is_cut_short() -> Run {
-    let mut world = written_without_c(Level::SECOND)?;
+    let mut world = written_without_c(Level::NEWEST)?;
     die_past_an_orphan(&mut world, 0, Job::Write(sector(5)))?;
     assert!(!world.group(C).unwrap().is_log_only());
     serve_without_a(&mut world)?;
@@ -138,7 +138,7 @@ fn a_mend_that_finds_no_room_is_cut_short() -> Run {
 
 #[test]
 fn a_dropped_trim_that_outlasts_such_a_mend_goes_when_the_replica_is_completed() -> Run {
-    let mut world = written_without_c(Level::SECOND)?;
+    let mut world = written_without_c(Level::NEWEST)?;
     let unheard = [Step::Issue(FIRST, Job::Zero(sector(0))), Step::SubmitUnheard(WRITTEN as usize, A)];
     world.step(Step::Backup(B))?;
     then(&mut world, &unheard, &[A, B])?;
@@ -167,7 +167,7 @@ fn serve_without_b(world: &mut World) -> Run {
 /// Bug 984.
 #[test]
 fn the_stamp_of_a_nearby_trim_casts_no_doubt_on_a_dropped_write() -> Run {
-    let mut world = beside_log_only_c(Level::SECOND)?;
+    let mut world = beside_log_only_c(Level::NEWEST)?;
     die_past_an_orphan(&mut world, 1, Job::Write(sector(5)))?;
     serve_without_a(&mut world)?;
     serve_without_b(&mut world)
@@ -177,7 +177,7 @@ fn the_stamp_of_a_nearby_trim_casts_no_doubt_on_a_dropped_write() -> Run {
 const PARTLY_WRITTEN: Range = sectors(WRITTEN - 1, 2);
 
 fn drop_a_trim(range: Range) -> Result<World, Violation> {
-    let mut world = beside_log_only_c(Level::SECOND)?;
+    let mut world = beside_log_only_c(Level::NEWEST)?;
     die_past_an_orphan(&mut world, 1, Job::Zero(range))?;
     serve_without_a(&mut world)?;
     Ok(world)

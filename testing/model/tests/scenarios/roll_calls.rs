@@ -3,7 +3,6 @@
 use parvol_consensus::Body;
 use parvol_model::{Envelope, Job, Link, Setup, Sight, Step, Violation, World};
 use parvol_types::Term;
-use parvol_types::version::Level;
 
 use super::restores::{FIRST, Run, attached, guards, take_over, then, write};
 use super::{A, B, C, D, P, Q, carries, serves, voters};
@@ -273,16 +272,6 @@ fn two_replicas_join_their_branches_without_the_third() -> Run {
     [B, C, B, C].into_iter().try_for_each(|at| then(&mut world, &[Step::Timeout(at)], &[B, C]))?;
     assert_eq!([B, C].map(|at| world.blocks(at)), [[1, 2]; 2]);
     world.heal()
-}
-
-#[test]
-fn at_level_1_nothing_is_adopted_but_a_branch_with_every_command_prevails() -> Run {
-    let mut world = attached(|setup| setup.settings.level = Level::OLDEST)?;
-    fork(&mut world, &[Step::SubmitUnheard(0, A)], &[Step::SubmitLate(1, A)])?;
-    then(&mut world, &[Step::Announce(B)], &ALL)?;
-    world.heal()?;
-    assert!(world.sights().contains(Sight::Overtook) && !world.sights().contains(Sight::Adopted));
-    Ok(())
 }
 
 #[test]

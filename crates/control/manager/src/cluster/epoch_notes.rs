@@ -1,11 +1,8 @@
 //! What a volume's past epochs were for, and who waits for its next one.
 //!
 //! A request that outlasts a change of manager needs these notes to get the same answer. Losing them at worst makes it
-//! fail, so nodes keep no copy, and below level 2 they are kept only in memory.
+//! fail, so nodes keep no copy.
 
-use std::borrow::Cow;
-
-use parvol_types::version::Level;
 use parvol_types::{Epoch, VolumeId};
 
 use super::{Change, Cluster};
@@ -29,15 +26,6 @@ impl EpochNotes {
 }
 
 impl Cluster {
-    /// The part of a decision that the cluster's level allows in the store. All of it is applied.
-    pub fn storable<'a>(&self, changes: &'a [Change]) -> Cow<'a, [Change]> {
-        let is_allowed = |it: &Change| self.level >= Level::SECOND || !matches!(it, Change::EpochNotes(..));
-        match changes.iter().all(is_allowed) {
-            true => changes.into(),
-            false => changes.iter().filter(|it| is_allowed(it)).cloned().collect(),
-        }
-    }
-
     pub(super) fn edit_epoch_notes(&self, id: VolumeId, edit: impl FnOnce(&mut EpochNotes)) -> Change {
         let mut notes = self.volumes[&id].notes.clone();
         edit(&mut notes);

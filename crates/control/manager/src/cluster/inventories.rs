@@ -6,7 +6,6 @@
 
 use parvol_api::Rejection;
 use parvol_types::control::{Inventory, NodeReport};
-use parvol_types::version::Level;
 use parvol_types::{ChunkId, Time, VolumeId};
 
 use super::records::ChunkCopy;
@@ -29,8 +28,7 @@ impl Cluster {
         }
         // A node spec is about to overwrite that version, and the next manager may need it for an unmade replica.
         let NodeReport { disk, version, .. } = inventory.report;
-        let is_kept = self.level >= Level::SECOND
-            && self.timelines.precedes_recovery(version)
+        let is_kept = self.timelines.precedes_recovery(version)
             && self.nodes.contains_key(&node)
             && !self.staleness.compared.contains_key(&node);
         Ok(Vec::from_iter(is_kept.then_some(Change::Compared(node, disk, version))))

@@ -1,12 +1,9 @@
 //! The replicas that know of lost writes, and the two words by which the operator gives writes up (C9).
-//!
-//! Below level 2 no replica knows of any, so neither word is stored.
 
 use std::collections::BTreeSet;
 
 use parvol_api::Rejection;
 use parvol_types::trust::OperatorsWord;
-use parvol_types::version::Level;
 use parvol_types::vouch::is_operators_period;
 use parvol_types::{ChunkId, NodeId, Term, Time};
 
@@ -23,16 +20,12 @@ impl Node {
 impl Cluster {
     /// [`Self::trust`], also for the replicas that have dropped something which they may have acknowledged.
     pub fn accept_loss(&self, now: Time, id: NodeId) -> Result<Vec<Change>, Rejection> {
-        match self.level >= Level::SECOND {
-            true => self.record_word(now, id, OperatorsWord::AcceptLoss),
-            false => self.record_word(now, id, OperatorsWord::Trust),
-        }
+        self.record_word(now, id, OperatorsWord::AcceptLoss)
     }
 
     /// Lets a node's replicas give up the writes that their chunks have lost.
     pub fn discard_lost_writes(&self, now: Time, id: NodeId) -> Result<Vec<Change>, Rejection> {
-        let changes = self.record_word(now, id, OperatorsWord::DiscardLostWrites)?;
-        Ok(if self.level >= Level::SECOND { changes } else { Vec::new() })
+        self.record_word(now, id, OperatorsWord::DiscardLostWrites)
     }
 
     /// Each node that last reported such writes, unless it is removed and down, with the words that name their chunks.
@@ -73,10 +66,7 @@ impl Cluster {
         // The operator cannot have meant a loss that had yet to happen.
         let is_given_up = node.record.trusted == OperatorsWord::DiscardLostWrites(node.record.trust)
             && node.record.trusted_at > record.last_trust.revision;
-        (Term(1)..trusted_in).contains(&report.term)
-            && record.has_retired(key.1)
-            && !is_given_up
-            && self.level >= Level::SECOND
+        (Term(1)..trusted_in).contains(&report.term) && record.has_retired(key.1) && !is_given_up
     }
 
     /// Whether the node keeps a replaced replica of the chunk until the operator's word, and so can take no other.

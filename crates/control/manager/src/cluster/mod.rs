@@ -222,7 +222,7 @@ impl Cluster {
             handovers: Handovers::default(),
             audit_log: AuditLog::default(),
             revocations: RevocationList::default(),
-            level: Level::OLDEST,
+            level: Level::FIRST,
             managers: Default::default(),
             deleted: BTreeMap::new(),
             moved: 0,

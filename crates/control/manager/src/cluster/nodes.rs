@@ -10,7 +10,6 @@ use parvol_types::limits::{
     MAX_CHUNK_SNAPSHOTS, MAX_NAME_BYTES, NODE_CONNECTIONS, REPLICAS, REPORTED_MEMBERS, REPORTED_REPLICAS,
 };
 use parvol_types::trust::OperatorsWord;
-use parvol_types::version::Level;
 use parvol_types::{ChunkId, DiskId, Incarnation, NodeId, ServerId, Time, TrustId};
 
 use super::claims::Claims;
@@ -249,7 +248,9 @@ impl Cluster {
         let id = report.node;
         if report.cluster.is_some_and(|cluster| cluster != self.id) {
             return Err(Rejection::ForeignDisk(id));
-        } else if !report.program.levels.contains(self.level) {
+        }
+        self.check_level()?;
+        if !report.program.levels.contains(self.level) {
             return Err(Rejection::OtherLevel { level: self.level, program: report.program });
         }
         let mut names = location.rack.iter().chain([&location.host]);
@@ -267,7 +268,7 @@ impl Cluster {
         let Some(node) = self.nodes.get(&id) else {
             if self.awaits_inventory(report) {
                 // The recovery has missed it. It is recorded like a node that was silent, and is not yet admitted.
-                (record.trust, record.unproved_move) = (NO_TRUST, UnprovedMove::after_recovery(self.level));
+                (record.trust, record.unproved_move) = (NO_TRUST, UnprovedMove::AFTER_RECOVERY);
             }
             return Ok(self.enrol(id, record));
         };
@@ -464,9 +465,7 @@ impl Cluster {
             NodeRecord { trusted: word(trust), trusted_at: self.revision + 1, ..node.record.clone() };
         if word(trust).trusts(trust) {
             self.check_no_unexamined(id)?;
-            if self.level >= Level::SECOND {
-                record.trust_revision = TrustRevision(record.trusted_at);
-            }
+            record.trust_revision = TrustRevision(record.trusted_at);
         }
         Ok(vec![Change::Node(id, record)])
     }

@@ -16,7 +16,7 @@ use super::records::Member;
 use super::status::name_some_nodes;
 use super::{ChunkRecord, Cluster};
 
-/// Whether the node has started on an older copy of its disk, and has not caught up since. It needs level 2.
+/// Whether the node has started on an older copy of its disk, and has not caught up since.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct OlderCopy(pub bool);
 

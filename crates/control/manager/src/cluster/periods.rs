@@ -5,13 +5,12 @@
 
 use parvol_types::control::ReplicaReport;
 use parvol_types::limits::TRANSACTION_OPS;
-use parvol_types::version::Level;
 use parvol_types::vouch::{is_operators_period, period, terms_of};
 use parvol_types::{ChunkId, Term};
 
 use super::{Change, ChunkRecord, Cluster};
 
-/// The last period that a trust began in a chunk, which a later floor would hide. It needs level 2.
+/// The last period that a trust began in a chunk, which a later floor would hide.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct LastTrust {
     /// Zero if there was none. If no leader reported it, this is the first floor after the operator's word.
@@ -20,7 +19,7 @@ pub(super) struct LastTrust {
     pub revision: u64,
 }
 
-/// The metadata's revision when the operator last trusted a node, or zero. It outlasts that word, and needs level 2.
+/// The metadata's revision when the operator last trusted a node, or zero. It outlasts that word.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct TrustRevision(pub u64);
 
@@ -53,8 +52,8 @@ impl Cluster {
         let is_new_trust =
             |&it: &Term| (follows_trust || is_operators_period(it)) && it > record.last_trust.period;
         let last_trust = match periods.filter(is_new_trust).max() {
-            Some(period) if self.level >= Level::SECOND => LastTrust { period, revision: self.revision + 1 },
-            _ => record.last_trust,
+            Some(period) => LastTrust { period, revision: self.revision + 1 },
+            None => record.last_trust,
         };
         Change::Chunk(chunk, ChunkRecord { floor, last_trust, ..record.clone() })
     }

@@ -34,13 +34,13 @@ pub enum Change {
     Deleted(VolumeId, u64),
     /// A volume's snapshots are different.
     Snapshots(VolumeId, SnapshotList),
-    /// The notes on a volume's epochs are different. They are stored since level 2.
+    /// The notes on a volume's epochs are different.
     EpochNotes(VolumeId, EpochNotes),
     /// A manager has loaded the metadata.
     Timeline(Timeline),
     /// This node has seen a decision that the metadata lacks. No decision follows this one.
     Outdated(NodeId),
-    /// Since level 2: a node's disk had this version from before the recovery, and nothing that the metadata lacks.
+    /// A node's disk had this version from before the recovery, and nothing that the metadata lacks.
     Compared(NodeId, DiskId, MetadataVersion),
     /// Who asked for this decision, and how many events of that kind came before.
     Audited(u64, AuditEvent),

@@ -141,7 +141,7 @@ impl Survey {
 
     /// The highest level that a node has stored.
     pub fn level(&self) -> Level {
-        self.members().map(|(_, inventory)| inventory.report.level).fold(Level::OLDEST, Ord::max)
+        self.members().map(|(_, inventory)| inventory.report.level).fold(Level::FIRST, Ord::max)
     }
 
     /// Whether this metadata already has all that the nodes know.
@@ -164,8 +164,8 @@ impl Survey {
         let deleted = old.map(|old| old.deleted.clone()).unwrap_or_default();
         let mut volumes = self.volumes();
         volumes.retain(|id, _| !deleted.contains_key(id));
-        let level = old.map_or(Level::OLDEST, Cluster::level).max(self.level());
-        let nodes = self.nodes(&volumes, level);
+        let level = old.map_or(Level::FIRST, Cluster::level).max(self.level());
+        let nodes = self.nodes(&volumes);
         let highest = self.members().map(|(_, inventory)| inventory.report.version.revision).max()?;
         let revision = highest.saturating_add(REVISION_GAP);
 
@@ -265,7 +265,7 @@ impl Survey {
     /// A recovery admits no move, since it cannot tell one from a copy. A disk keeps its admission only if it has itself
     /// stored its present address, and no peer has since been told another. Otherwise it is recorded at that other address,
     /// and must ask the next manager.
-    fn nodes(&self, volumes: &BTreeMap<VolumeId, Chunks>, level: Level) -> BTreeMap<NodeId, NodeRecord> {
+    fn nodes(&self, volumes: &BTreeMap<VolumeId, Chunks>) -> BTreeMap<NodeId, NodeRecord> {
         let mut by_age: Vec<_> = self.members().map(|(_, inventory)| inventory).collect();
         by_age.sort_by_key(|inventory| Reverse(inventory.report.version.revision));
         // Each address that is stored for a node, with the revision of the disk that has it, the latest first.
@@ -279,7 +279,7 @@ impl Survey {
         for (location, inventory @ Inventory { report, record, .. }) in self.members() {
             let NodeCopy { cell, admin_state } =
                 NodeCopy::decode(record).unwrap_or(NodeCopy { cell: 0, admin_state: AdminState::Serve });
-            let unproved_move = UnprovedMove::after_recovery(level);
+            let unproved_move = UnprovedMove::AFTER_RECOVERY;
             let mut record =
                 NodeRecord { cell, admin_state, unproved_move, ..NodeRecord::new(location, report) };
             let own = stored_address(inventory, report.node);

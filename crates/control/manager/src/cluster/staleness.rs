@@ -58,6 +58,7 @@ impl Cluster {
     /// Fails if the metadata is known to be old or lost. The manager then must not store a decision,
     /// give orders or describe a volume.
     pub fn check_metadata(&self, now: Time) -> Result<(), Rejection> {
+        self.check_level()?;
         if let Some(node) = self.staleness.outdated {
             return Err(Rejection::Outdated(node));
         }

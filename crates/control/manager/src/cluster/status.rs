@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use parvol_api::{AdminState, GatewayState, HEARTBEAT, Health, Location, NodeCounts, Reserve, Status};
 use parvol_types::limits::REPLICAS;
-use parvol_types::version::Level;
 use parvol_types::{DiskId, NodeId, Time, VolumeId};
 
 use super::health::{Affected, Assessment, Fault, Findings};
@@ -144,10 +143,6 @@ impl Cluster {
             Fault::NoRoom(nodes) => {
                 format!("{which} stalled for writes, for lack of room on {}.", name_nodes(nodes))
             }
-            Fault::Electing { .. } if self.level < Level::SECOND => format!(
-                "{which} waiting for a leader to be elected. If that lasts, a replica may need level 2 to rejoin after a \
-                 crash; finish the upgrade of every machine, and run `parvol cluster upgrade`."
-            ),
             Fault::Electing { has_untrusted: true } if !has_command => format!(
                 "{which} waiting for a leader to be elected. That needs all three nodes, since one cannot prove that \
                  nothing was forgotten. If this lasts, repair the network between them, or run \

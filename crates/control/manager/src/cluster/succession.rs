@@ -8,7 +8,6 @@ use parvol_api::Rejection;
 use parvol_types::control::Newest;
 use parvol_types::limits::TRANSACTION_OPS;
 use parvol_types::trust::{OperatorsWord, ScopedWord};
-use parvol_types::version::Level;
 use parvol_types::{ChunkId, NodeId, Time};
 
 use super::records::Member;
@@ -90,12 +89,12 @@ impl Cluster {
             .collect()
     }
 
-    /// One of those, if it keeps every word from the node: a word has no exceptions below level 2, and is useless if
+    /// One of those, if it keeps every word from the node: a word is useless if
     /// they are all the replicas that wait for one.
     pub(super) fn unannounced_write_off(&self, id: NodeId) -> Option<ChunkId> {
         let (chunks, replicas) = (self.unverified_write_offs(id), &self.nodes[&id].heard.as_ref()?.replicas);
         let helps_another = || replicas.keys().any(|key| replicas[key].untrusted && !chunks.contains(&key.0));
-        chunks.first().copied().filter(|_| self.level < Level::SECOND || !helps_another())
+        chunks.first().copied().filter(|_| !helps_another())
     }
 
     /// [`Self::word_for`], with the replicas that it must not reach.

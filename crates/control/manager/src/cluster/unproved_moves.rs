@@ -9,7 +9,6 @@
 use std::collections::BTreeSet;
 
 use parvol_api::Heartbeat;
-use parvol_types::version::Level;
 use parvol_types::{ChunkId, NodeId, Time, TrustId};
 
 use super::nodes::{DOWN_AFTER, Hearing, Node};
@@ -18,15 +17,13 @@ use super::recovery::NO_TRUST;
 use super::status::name_some_nodes;
 use super::{Cluster, NodeRecord};
 
-/// Whether the node has changed its address, and has had a member that does not vote ever since. It needs level 2.
+/// Whether the node has changed its address, and has had a member that does not vote ever since.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct UnprovedMove(pub bool);
 
 impl UnprovedMove {
     /// A recovery cannot know which nodes have moved, so each counts as one until it is heard to vote.
-    pub fn after_recovery(level: Level) -> Self {
-        Self(level >= Level::SECOND)
-    }
+    pub const AFTER_RECOVERY: Self = Self(true);
 }
 
 /// A process that must wait at a new address.
@@ -75,9 +72,7 @@ impl Cluster {
         let is_proved = |&chunk: &ChunkId| {
             self.chunk(chunk).members().all(|it| it.replica.node != id || self.is_heard_to_vote(chunk, it))
         };
-        UnprovedMove(
-            moves && self.level >= Level::SECOND || old.unproved_move.0 && !node.chunks.keys().all(is_proved),
-        )
+        UnprovedMove(moves || old.unproved_move.0 && !node.chunks.keys().all(is_proved))
     }
 
     /// Whether a disk that may be a copy would be the second such among some chunk's members.

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use parvol_api::{ClusterMember, GATEWAY_SILENCE, MemberRole, ProgramCount, Rejection, Versions};
+use parvol_types::control::NodeReport;
 use parvol_types::limits::{MAX_NAME_BYTES, STANDBY_MANAGERS};
 use parvol_types::text::printable;
 use parvol_types::version::{Level, Program};
@@ -49,6 +50,18 @@ impl Cluster {
         self.level
     }
 
+    /// Fails while the metadata is at a level at which this program does not work. The cluster may be running at that
+    /// level, so nothing is changed until [a node shows](Self::leave_first_level) that it was stopped and upgraded whole.
+    pub(super) fn check_level(&self) -> Result<(), Rejection> {
+        if self.revision > 0 && self.level < Level::OLDEST { Err(Rejection::FirstLevel) } else { Ok(()) }
+    }
+
+    /// Raises such metadata to the oldest level, if this node cannot work below that either.
+    pub fn leave_first_level(&self, report: &NodeReport) -> Vec<Change> {
+        let is_upgraded = report.cluster == Some(self.id) && report.program.levels.oldest >= Level::OLDEST;
+        Vec::from_iter((self.check_level().is_err() && is_upgraded).then_some(Change::Level(Level::OLDEST)))
+    }
+
     /// Says where others reach this manager.
     pub fn set_address(&mut self, address: &str) {
         self.managers.own = address.into();
@@ -73,7 +86,7 @@ impl Cluster {
     /// The nodes that are not known to have stored the cluster's level.
     pub fn nodes_without_level(&self) -> Vec<NodeId> {
         let lacking = self.nodes.iter().filter(|(_, node)| {
-            let stored = node.heard.as_ref().map_or(Level::OLDEST, |heard| heard.report.level);
+            let stored = node.heard.as_ref().map_or(Level::FIRST, |heard| heard.report.level);
             !node.is_removed() && stored < self.level
         });
         lacking.map(|(&id, _)| id).collect()
@@ -107,7 +120,7 @@ impl Cluster {
     }
 
     pub(super) fn put_level(&mut self, level: Level) {
-        self.level = level.max(Level::OLDEST);
+        self.level = level;
         self.news.extend(self.nodes.keys().copied().map(Topic::NodeSpec));
         self.announce_layouts();
     }

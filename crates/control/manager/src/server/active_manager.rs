@@ -148,8 +148,7 @@ impl ActiveManager {
         if !changes.is_empty() {
             // After a transaction in doubt, memory may differ from the store. Taking the seat anew settles it.
             let start = Instant::now();
-            let storable = self.read(|cluster, _| cluster.storable(&changes));
-            let committed = stored.commit(&*self.store, self.manager_lock.guard(), &storable);
+            let committed = stored.commit(&*self.store, self.manager_lock.guard(), &changes);
             lock(&self.watch.decisions).record(start.elapsed());
             let revision = self.or_end(committed)?;
             if let [Change::Outdated(node)] = changes[..] {
@@ -191,6 +190,7 @@ impl ActiveManager {
         beat: &Heartbeat,
         seen: NodeSeen,
     ) -> Result<HeartbeatReply, Denial> {
+        self.carry_out(|cluster, _| Ok(cluster.leave_first_level(&beat.report)), |_, _| Ok(()))?;
         let challenge = Cell::new(None);
         self.carry_out_for_node(
             caller,

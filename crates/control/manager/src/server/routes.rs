@@ -318,7 +318,11 @@ impl IntoResponse for Denial {
                 StatusCode::PRECONDITION_FAILED
             }
             Self::Rejected(
-                ForeignDisk(_) | EmptyMetadata(_) | VolumeUnknown | Rejection::OtherLevel { .. },
+                ForeignDisk(_)
+                | EmptyMetadata(_)
+                | VolumeUnknown
+                | Rejection::OtherLevel { .. }
+                | Rejection::FirstLevel,
             ) => StatusCode::MISDIRECTED_REQUEST,
             Self::Rejected(_) => StatusCode::CONFLICT,
             Self::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,

@@ -6,7 +6,6 @@ use std::thread;
 
 use parvol_api::remote::CallError;
 use parvol_api::{HeartbeatReply, checksum};
-use parvol_types::control::JournalSpan;
 
 use crate::late_requests::Rig;
 use crate::late_requests::relay::{Relay, read_message, send};
@@ -32,29 +31,6 @@ fn no_change_is_sent_to_a_manager_of_another_version() {
                 matches!(error, Some(CallError::Rejected(why)) if why.contains("versions cannot be mixed"))
             );
         }
-    }
-}
-
-/// Bug 1524. A manager that knows spans must not be left without one, whatever it answers.
-#[test]
-fn only_a_manager_of_level_1_is_sent_a_report_again_without_the_journals_span() {
-    for (levels, is_heard) in [("1-1", true), ("1-2", false)] {
-        let ((listener, address), mut beat) = (listen(), heartbeat(1));
-        let readable = postcard::to_stdvec(&beat).unwrap();
-        thread::spawn(move || {
-            let body = postcard::to_stdvec(&HeartbeatReply::SendInventory).unwrap();
-            let headers = format!("parvol-version: 0.2.0 {levels}\r\ncontent-length: {}", body.len());
-            for mut caller in listener.incoming().flatten().map(BufReader::new) {
-                while let Some(request) = read_message(&mut caller) {
-                    let status = if request.ends_with(&readable) { "200 OK" } else { "400 Bad Request" };
-                    let head = format!("HTTP/1.1 {status}\r\n{headers}\r\n\r\n");
-                    caller.get_mut().write_all(&[head.as_bytes(), &body].concat()).ok();
-                }
-            }
-        });
-        beat.report.store.journal = Some(JournalSpan { opened_at: 1, durable: 2, opened_revision: 0 });
-        let reply = reach(&[&address]).heartbeat(&beat);
-        assert_eq!(reply == Ok(HeartbeatReply::SendInventory), is_heard, "{reply:?}");
     }
 }
 
@@ -141,28 +117,4 @@ fn a_proxy_whose_manager_is_down_is_not_taken_for_another_version() {
     });
     let error = parvol_api::remote::Managers::new(vec![proxy]).status().unwrap_err();
     assert!(matches!(&error, CallError::Unreachable(why) if why.contains("502")), "{error}");
-}
-
-/// Bug 1243.
-#[test]
-fn a_manager_that_lacks_a_parameter_is_asked_without_it() {
-    let (rig, (listener, address)) = (Rig::new(), listen());
-    create(&rig.direct, "db", 1).unwrap();
-    let manager = rig.address.clone();
-    thread::spawn(move || {
-        for mut caller in listener.incoming().flatten().map(BufReader::new) {
-            while let Some(request) = read_message(&mut caller) {
-                let mut answer = send(&manager, &request);
-                if String::from_utf8_lossy(&request).contains("to_attach") {
-                    let body = r#"{"error":"this call has no parameter `to_attach`"}"#;
-                    let head = "HTTP/1.1 400 Bad Request\r\nparvol-version: 0.2.0 1-1";
-                    answer = format!("{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len()).into();
-                }
-                caller.get_mut().write_all(&answer).ok();
-            }
-        }
-    });
-    let managers = reach(&[&address]);
-    managers.check_attachable("db").unwrap();
-    assert!(matches!(managers.check_attachable("other"), Err(CallError::NotFound(_))));
 }

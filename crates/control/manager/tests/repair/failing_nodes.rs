@@ -133,6 +133,7 @@ fn with_a_useless_node_and_a_short_repair_wait() -> World {
     let mut world = World::new(0);
     let policy = Policy { repair_wait: A_WHILE / 2, copies_per_node: 16, ..Policy::default() };
     world.cluster = parvol_manager::cluster::Cluster::new(world.cluster.id(), policy, world.now);
+    world.decide(|cluster, _| Ok(cluster.begin_timeline(parvol_types::TimelineId(1)))).unwrap();
     (1..=4).for_each(|id| world.add(id, world::location(id, None), 4000 * GIB));
     world.create("db", 8).unwrap();
     world.settle();

@@ -311,7 +311,6 @@ fn a_replica_that_was_written_off_keeps_no_trust_from_the_others_on_its_disk() {
     world.pass(2 * REPAIR_WAIT);
     world.nodes.values_mut().for_each(|node| (node.up, node.untrusted) = (true, true));
     world.recover_from(NodeId(4), 1, target(&world, NodeId(4)));
-    world.decide(|_, _| Ok(vec![Change::Level(parvol_types::version::Level::SECOND)])).unwrap();
     assert!(matches!(world.cluster.trust(world.now, id), Err(Rejection::WrittenOff { .. })));
 
     let mut beat = world.heartbeat(id);
@@ -356,9 +355,6 @@ fn is_made_after_a_recovery(was_down: bool, late: u32, manager_restarts: bool) -
             managers[0].hear(now, beat);
         }
     };
-    if manager_restarts {
-        store(vec![Change::Level(world.cluster.level())], &mut managers);
-    }
     early.iter().for_each(|&id| report(&mut managers, id, false));
     if manager_restarts {
         managers.swap(0, 1);

@@ -285,7 +285,7 @@ impl World {
             };
             self.changed_on_stale_report.extend(dead.flat_map(|(_, (_, led))| led).filter(is_changed));
             self.serial += 1;
-            self.stored.extend_from_slice(&self.cluster.storable(&changes));
+            self.stored.extend_from_slice(&changes);
             self.cluster.apply(self.serial, changes);
             self.check_step();
         }
@@ -550,7 +550,11 @@ impl World {
             members: target.voters.clone(),
         };
         let replicas = self.nodes[&id].disk.replicas.values().map(copy).collect();
-        Inventory { report, record: Vec::new(), peers: Vec::new(), revoked: Vec::new(), replicas }
+        let peers = self
+            .nodes
+            .iter()
+            .map(|(&node, it)| parvol_types::control::NodeAddress { node, address: it.location.address });
+        Inventory { report, record: Vec::new(), peers: peers.collect(), revoked: Vec::new(), replicas }
     }
 
     pub fn report(&mut self, id: NodeId) {

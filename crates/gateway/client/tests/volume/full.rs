@@ -33,11 +33,10 @@ fn is_trim(request: &wire::Request) -> bool {
 
 /// Makes some chunks refuse every payload, and keeps back the other requests that `held` picks.
 fn fill(rig: &mut Rig, chunks: &'static [u32], held: fn(&wire::Request) -> bool) {
-    let refusal = if rig.script.level >= Level::SECOND { RequestError::Full } else { RequestError::Busy };
     rig.script.set_rule(move |_, request| {
         let has_payload = op_of(request).is_some_and(|op| op.payload_bytes() > 0);
         if has_payload && chunks.contains(&request.chunk.index) {
-            Some(Twist::ResponseBody(Err(refusal)))
+            Some(Twist::ResponseBody(Err(RequestError::Full)))
         } else {
             held(request).then_some(Twist::Hold)
         }
@@ -106,17 +105,6 @@ fn nor_is_it_if_the_trim_has_yet_to_meet_what_holds_it_up() {
         assert_eq!(rig.ending(within), DONE);
         assert!(is_waiting(&mut rig, &[trim]));
     }
-}
-
-#[test]
-fn a_covered_write_is_answered_only_after_its_own_chunks_part_of_the_trim() {
-    let mut rig = Rig::at_level(Level::OLDEST, 1, 2, None);
-    fill(&mut rig, &[0], is_trim);
-    let (covered, trimming) = (rig.submit(write(0, 512, 1)), rig.submit(trim(0, 2 * CHUNK)));
-    assert!(is_waiting(&mut rig, &[covered]) && rig.count(is_cancellation) > 0);
-    fill(&mut rig, &[0], |request| request.chunk.index == 1);
-    assert_eq!(rig.ending(covered), DONE);
-    assert!(is_waiting(&mut rig, &[trimming]));
 }
 
 #[test]
@@ -380,9 +368,9 @@ fn use_up_headroom(rig: &mut Rig, held: fn(&wire::Request) -> bool) {
 
 #[test]
 fn the_stalled_short_trims_of_a_caller_that_has_gone_hold_up_nothing() {
-    let mut rig = Rig::at_level(Level::OLDEST, 1, 2, None);
+    let mut rig = Rig::new(1, 2, None);
     use_up_headroom(&mut rig, |_| false);
-    let shorts = (0..64).map(|at| trim(at * 512, 1024)).chain([trim(CHUNK - 512, 1024)]);
+    let shorts = (0..64).map(|at| trim(at * 512, 1024));
     let shorts: Vec<_> = shorts.map(|request| rig.submit(request)).collect();
     assert!(is_waiting(&mut rig, &shorts) && rig.count(is_cancellation) == 0);
     shorts.into_iter().for_each(|id| rig.owner.volume.abandon(id));
@@ -393,7 +381,7 @@ fn the_stalled_short_trims_of_a_caller_that_has_gone_hold_up_nothing() {
 #[test]
 fn a_cancelled_short_trim_and_the_write_under_it_end_with_the_trim_that_covers_both() {
     for (is_abandoned, is_fenced) in [(false, false), (false, true), (true, false), (true, true)] {
-        let mut rig = Rig::at_level(Level::OLDEST, 1, 2, None);
+        let mut rig = Rig::new(1, 2, None);
         use_up_headroom(&mut rig, is_trim);
         let (covered, short) = (rig.submit(write(0, 512, 1)), rig.submit(trim(0, 1024)));
         // Only its second piece is short.
@@ -410,7 +398,9 @@ fn a_cancelled_short_trim_and_the_write_under_it_end_with_the_trim_that_covers_b
         use_up_headroom(&mut rig, |_| false);
         assert_eq!(rig.ending(long).is_err(), is_fenced);
         let ending = if is_fenced { Err(Failure::Fenced { certain: false }) } else { DONE };
-        assert_eq!((rig.ending(covered), rig.ending(across)), (ending.clone(), ending));
+        assert_eq!(rig.ending(covered), ending);
+        // No chunk has decided it, so it is certain not to have landed.
+        assert_eq!(rig.ending(across), if is_fenced { Err(Failure::Fenced { certain: true }) } else { DONE });
         rig.until(|rig| rig.owner.volume.is_idle());
     }
 }

@@ -16,10 +16,10 @@ use crate::script::{CHUNK, NODES};
 
 #[test]
 fn a_stalled_chunk_waits_for_ever_and_holds_up_no_other() {
-    let mut rig = Rig::at_level(Level::OLDEST, 1, 2, None);
+    let mut rig = Rig::new(1, 2, None);
     rig.script.leaders[0] = None;
     let stalled = rig.submit(write(0, 512, 1));
-    let zeroing = rig.submit(Request::Zero(Range::new(512, CHUNK)));
+    let zeroing = rig.submit(Request::Zero(Range::new(512, CHUNK - 512)));
     assert_eq!(rig.ask(write(CHUNK, 512, 2)), DONE);
     rig.pass(millis(600_000));
     assert_eq!(rig.owner.volume.stalled_chunks(rig.now(), millis(1000)), [0]);

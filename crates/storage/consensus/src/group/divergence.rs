@@ -13,7 +13,6 @@
 //! | entries that another replica applied, after a copy or a repair | `foreign`, which is saved before the blocks |
 
 use parvol_types::limits::MAX_INDEX_SET_SPAN;
-use parvol_types::version::Level;
 use parvol_types::{Incarnation, Index, ReplicaId, Term};
 
 use super::apply::is_unblocked;
@@ -166,13 +165,11 @@ impl Group {
     }
 
     /// Whether it is log-only, and `term_history` drops at most some writes and trims of `foreign` that the chunk state
-    /// does not show. Nothing reads its blocks until a resync has replaced all that changed in them. A leader of 0.2.0
-    /// may leave such changes in a snapshot's layer.
+    /// does not show. Nothing reads its blocks until a resync has replaced all that changed in them.
     fn may_ignore_holes_in(&self, foreign: Provenance, term_history: &TermHistory) -> bool {
         let accepted = &self.log.accepted.term_history;
         let is_kept = |slot| accepted.entry_at(slot).is_some_and(|id| term_history.keeps(id));
         self.is_log_only()
-            && self.settings.level >= Level::SECOND
             && accepted.continues(foreign)
             && self.chunk_state.ahead.slots().chain([foreign.last.index]).all(is_kept)
     }
@@ -211,10 +208,7 @@ impl Group {
 
     /// Says that it has diverged.
     pub(super) fn refusal_of(&self, offered: &TermHistory) -> Body {
-        match self.settings.level >= Level::SECOND {
-            true => Body::DivergedHolding(self.as_voter(), self.holding_of(offered)),
-            false => Body::Diverged(self.as_voter()),
-        }
+        Body::DivergedHolding(self.as_voter(), self.holding_of(offered))
     }
 
     fn holding_of(&self, offered: &TermHistory) -> Holding {
@@ -307,7 +301,7 @@ impl Group {
     pub(super) fn start_again_from(&mut self, reset: Reset) {
         // After a crash between these steps nothing reads its blocks, and it still knows that it has diverged.
         (self.untrusted, self.log_only_after) = (true, Some(Index(0)));
-        self.marks.may_have_forgotten = self.settings.level >= Level::SECOND;
+        self.marks.may_have_forgotten = true;
         self.save(false);
         self.effects.push(Effect::Erase);
 

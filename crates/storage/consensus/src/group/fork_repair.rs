@@ -7,7 +7,6 @@
 //! The others are then merely behind. They elect it and get a resync, so none of them erases anything.
 
 use parvol_types::limits::{MAX_COUNTER, MAX_INDEX_SET_SPAN, MIB, space_for_entry};
-use parvol_types::version::Level;
 use parvol_types::{EntryId, Epoch, Index, ReplicaId, Term};
 
 use super::Group;
@@ -97,8 +96,7 @@ impl Group {
     /// The entries of the commands that they lack, if it can send them all.
     fn entries_to_offer(&self, mine: &Commands, theirs: &Commands) -> Option<Vec<&Entry>> {
         let is_wanted = |(seq, entry): &(_, &Entry)| {
-            self.settings.level >= Level::SECOND
-                && !theirs.numbers.contains(*seq)
+            !theirs.numbers.contains(*seq)
                 && !self.log.is_damaged(entry.id)
                 && !planted!(self.settings, AdoptNothing)
         };

@@ -5,7 +5,6 @@
 //! acknowledged writes. So it is neither mended nor reset, and does not join.
 
 use parvol_types::trust::LossMarks;
-use parvol_types::version::Level;
 use parvol_types::{EntryId, Term};
 
 use super::Group;
@@ -15,8 +14,7 @@ use crate::vouch::{is_operators_period, period};
 impl Group {
     /// What it knows of lost writes.
     pub fn marks(&self) -> LossMarks {
-        let rival = self.rivals().min().filter(|_| self.settings.level >= Level::SECOND);
-        LossMarks { forked_from: rival.map(|rival| rival.node), ..self.marks }
+        LossMarks { forked_from: self.rivals().min().map(|rival| rival.node), ..self.marks }
     }
 
     /// The operator gives up the writes that it keeps, if any.
@@ -31,8 +29,7 @@ impl Group {
     pub(super) fn look_for_lost_writes(&mut self, offered: &TermHistory) {
         let is_by_mistake =
             |term: Term| offered.first_term_after(period(term)).is_some_and(is_operators_period);
-        if self.settings.level >= Level::SECOND
-            && !self.marks.has_lost_writes
+        if !self.marks.has_lost_writes
             && !self.may_discard
             && self.applied_and_dropped(offered).any(|id| is_by_mistake(id.term))
         {

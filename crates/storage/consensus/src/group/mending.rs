@@ -3,7 +3,7 @@
 //! It takes the offered term history, and says both `Joining` and `Diverged`. It applies nothing and does not join
 //! until a resync has replaced all that it changed after that prefix. Meanwhile it keeps its blocks, its entries
 //! and its accepted term history, so it is still a copy of everything that it has acknowledged.
-//! A leader of 0.2.0 resets it instead. The mend is called off if its stamps or the offered log remove the doubt.
+//! The mend is called off if its stamps or the offered log remove the doubt.
 //! One that finds no room may be cut short (see `redundancy`).
 
 use parvol_types::limits::{MAX_INDEX_SET_SPAN, REPLICAS};

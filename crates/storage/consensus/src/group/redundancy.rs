@@ -27,13 +27,12 @@
 //! One that an owner has vouched for counts as trusted here, or a full one could never join. But if it holds less
 //! than it once reported, a silent voter counts only if it is known to have lacked nothing.
 
-use parvol_types::version::Level;
 use parvol_types::{Index, ReplicaId};
 
 use super::leadership::{Leader, Progress};
 use super::{Group, Role};
 use crate::log::Log;
-use crate::{Checkpoint, ChunkState, CommitInfo, IndexSet, Links, PeerCopies, Stage};
+use crate::{Checkpoint, CommitInfo, IndexSet, Links, PeerCopies, Stage};
 
 impl Progress {
     /// The slot through which it is known to have synced everything. An untrusted replica's acks are good for this,
@@ -145,13 +144,6 @@ impl Group {
             || planted!(self.settings, ResetAnyDiverged)
     }
 
-    /// Whether a later resync is sure to replace a follower's doubtful blocks, if it takes this checkpoint without a mend.
-    /// A leader trusts blocks that reach its last checkpoint, and one of 0.2.0 may leave some in a snapshot's layer.
-    fn may_put_off_mend(&self, blocks_through: Index, checkpoint: Index, chunk_state: &ChunkState) -> bool {
-        blocks_through < checkpoint
-            && (self.settings.level >= Level::SECOND || chunk_state.snapshots.held.is_empty())
-    }
-
     /// Whether a follower's mend may be cut short like any other resync.
     pub(super) fn may_cut_mend_short(
         &self,
@@ -163,7 +155,8 @@ impl Group {
         let is_alone =
             leader.voters().all(|it| it.id == follower.id || it.diverged.is_none() && !it.resyncing);
         let blocks_through = follower.log_only_after.unwrap_or(follower.applied);
-        self.may_put_off_mend(blocks_through, self.log.applied.prefix(), &self.chunk_state)
+        // A leader trusts blocks that reach its last checkpoint, so a later resync would not replace those.
+        blocks_through < self.log.applied.prefix()
             && (follower.log_only_after.is_some()
                 || is_alone && leader.has_complete_majority_without(follower, links))
     }
@@ -186,9 +179,9 @@ impl Group {
         checkpoint: &Checkpoint,
         held_twice_through: Index,
     ) -> bool {
-        let (chunk_state, checkpoint) = (&checkpoint.chunk_state, checkpoint.index);
+        let checkpoint = checkpoint.index;
         // The leader may not have heard yet that this is a mend.
-        if self.is_mending() && !self.may_put_off_mend(self.blocks_through(), checkpoint, chunk_state) {
+        if self.is_mending() && self.blocks_through() >= checkpoint {
             return false;
         }
         let in_blocks = if self.is_log_only() { Index(0) } else { self.log.applied.prefix() };

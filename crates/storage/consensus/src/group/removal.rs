@@ -5,7 +5,6 @@
 //! again from the assignment, with no memory of its votes.
 
 use parvol_types::limits::REPLICAS;
-use parvol_types::version::Level;
 use parvol_types::{Index, ReplicaId, Term};
 
 use super::{Group, Role};
@@ -15,8 +14,7 @@ use crate::{Body, Effect, Links};
 impl Group {
     /// Whether it has blocks, and a manager has ordered its removal.
     pub fn may_be_removed(&self) -> bool {
-        self.settings.level >= Level::SECOND
-            && self.target.as_ref().is_some_and(|target| !target.voters.contains(&self.me))
+        self.target.as_ref().is_some_and(|target| !target.voters.contains(&self.me))
             && matches!(self.role, Role::Follower(_))
             && self.blocks_through() > Index(0)
             && !self.marks.has_lost_writes

@@ -3,11 +3,10 @@
 //! The host moves the blocks. They show only entries that are applied on the leader, and so final.
 //! A half-received copy therefore leaves the follower's old checkpoint valid, and it stays a voter.
 
-use parvol_types::version::Level;
 use parvol_types::{EntryId, Index, ReplicaId, Term};
 
 use super::{Group, Role};
-use crate::{Checkpoint, CommitInfo, IndexSet, IntentKind, Reset, Stage};
+use crate::{Checkpoint, CommitInfo, IndexSet, Reset, Stage};
 
 impl Group {
     /// The slot after which a resync must bring this replica every change. Entries that some voter lacks may be on
@@ -106,8 +105,6 @@ impl Group {
         let Role::Follower(follower) = &mut self.role else { return false };
         if follower.resync.take() != Some(checkpoint.index)
             || !checkpoint.is_well_formed(self.settings.chunk_bytes)
-            || self.settings.level < Level::SECOND
-                && checkpoint.chunk_state.intent.is_some_and(|it| it.kind != IntentKind::Write)
         {
             return false;
         }

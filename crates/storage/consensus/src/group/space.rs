@@ -9,7 +9,6 @@
 
 use parvol_types::limits::MAX_COUNTER;
 use parvol_types::request::RequestError;
-use parvol_types::version::Level;
 use parvol_types::{Index, NodeId, ReplicaId};
 
 use super::leadership::{Leader, Progress};
@@ -226,11 +225,7 @@ impl Group {
         if let Role::Leader(leader) = &mut self.role {
             leader.was_short = true;
         }
-        Err(if is_any_full && self.settings.level >= Level::SECOND {
-            RequestError::Full
-        } else {
-            RequestError::Busy
-        })
+        Err(if is_any_full { RequestError::Full } else { RequestError::Busy })
     }
 
     /// Whether writes still wait for a follower that has just become full. Room often comes back as soon as it has

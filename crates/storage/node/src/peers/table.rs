@@ -173,10 +173,6 @@ impl PeerTable {
         self.health(node).is_reachable()
     }
 
-    pub fn is_any_busy(&self) -> bool {
-        self.peers.values().any(|peer| peer.health.is_up() && peer.health.is_busy())
-    }
-
     /// Starts to check the path to a peer, unless that has just been done.
     pub fn check_path(&mut self, node: NodeId, now: Time) {
         if let Some(peer) = self.peers.get_mut(&node).filter(|peer| peer.health.is_reachable()) {

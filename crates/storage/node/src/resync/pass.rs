@@ -10,7 +10,6 @@ use bytes::Bytes;
 use parvol_consensus::{Checkpoint, Group, planted};
 use parvol_types::limits::{COPY_WINDOW_PIECES, EXTENT_BYTES, MIN_CHUNK_BYTES, REPAIR_PIECE_BYTES};
 use parvol_types::timing::{BEAT, OVERDUE, TICK};
-use parvol_types::version::Level;
 use parvol_types::{Index, Range, ReplicaId, Time};
 use parvol_wire::Payload;
 use rand::Rng;
@@ -685,7 +684,7 @@ impl Pass {
         if planted!(context.config.group, ResyncIgnoresLayers) {
             self.plan.skip_to(self.checkpoint.index.next());
         }
-        self.asks_by_layer = context.store.level() >= Level::SECOND && !self.plan.is_at_top();
+        self.asks_by_layer = !self.plan.is_at_top();
         let earlier = self.earlier.take().filter(|earlier| earlier.after <= since);
         self.record = shared.interrupted.resume(self.to, since, overwritten, self.replica.chunk_bytes);
         if let Some(record) = &self.record {

@@ -4,7 +4,6 @@ use std::ops::RangeInclusive;
 
 use parvol_consensus::{Checkpoint, Group};
 use parvol_types::limits::{MAX_CHUNK_SNAPSHOTS, MAX_COUNTER, MAX_PAYLOAD_BYTES, REPAIR_PIECE_BYTES};
-use parvol_types::version::Level;
 use parvol_types::{Index, NodeId, Range, ReplicaId, Term, Time};
 use parvol_wire::Payload;
 
@@ -96,9 +95,8 @@ impl ResyncReceiver {
         if overwritten.is_none() {
             self.record = Some(ReceivedRecord::new(pass.from, pass.id));
         }
-        // What it was sent counts among its changes. An older leader needs those too, if it has deleted that layer.
-        let record = self.record.as_ref().filter(|_| context.store.level() >= Level::SECOND);
-        let sent_layer = record.map_or(Index(0), |record| record.layer);
+        // What it was sent counts among its changes.
+        let sent_layer = self.record.as_ref().map_or(Index(0), |record| record.layer);
         let changed = match group.resyncs_own_changes() {
             true => own_changes::list(&mut context.store, &self.replica, since, sent_layer, layers::TOP),
             false => Vec::new(),

@@ -8,7 +8,6 @@ use parvol_consensus::{Action, Entry, Group, Intent, IntentKind};
 use parvol_types::Index;
 use parvol_types::limits::{RESERVED_ENTRIES, space_for_entry};
 use parvol_types::request::{Decision, Op, RequestError};
-use parvol_types::version::Level;
 
 use super::spare_bytes;
 use crate::context::{NodeContext, Turn};
@@ -23,9 +22,6 @@ pub(crate) fn check_next_entry(
     action: &Action,
 ) -> Result<(), RequestError> {
     let next = group.held_slots().end;
-    if !suits_level(turn.context, action) {
-        return Err(RequestError::Busy);
-    }
     let may_hold = action.demand().is_some()
         || !group.is_serving()
         || may_apply(turn.context, replica, group, action)
@@ -35,21 +31,12 @@ pub(crate) fn check_next_entry(
 
 /// Whether to store an entry that a peer has sent. One that is dropped is sent again.
 pub(crate) fn may_accept(turn: &mut Turn, replica: &ReplicaInfo, group: &mut Group, entry: &Entry) -> bool {
-    if !suits_level(turn.context, &entry.action) {
-        return false;
-    }
     // A replica that has yet to join its leader, or is log-only, cannot release the entries that it has to
     // make room for more. It may use the first part of the journal's reserve instead.
     entry.action.demand().is_some()
         || may_apply(turn.context, replica, group, &entry.action)
             && may_hold(turn, replica, group, entry.id.index, RESERVED_ENTRIES)
         || !group.releases_as_it_applies() && turn.context.store.has_room_for_state()
-}
-
-/// A gateway or a peer can learn of a new level before this node's store has it.
-fn suits_level(context: &NodeContext, action: &Action) -> bool {
-    !matches!(action, Action::Command(_, Op::PrepareZero(..) | Op::DecideZero(..), _))
-        || context.store.level() >= Level::SECOND
 }
 
 fn may_apply(context: &mut NodeContext, replica: &ReplicaInfo, group: &Group, action: &Action) -> bool {

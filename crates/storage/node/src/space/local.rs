@@ -23,7 +23,6 @@ use parvol_types::limits::{
     HEADROOM_BYTES, HEADROOM_DIVISOR, SECTOR_BYTES, STANDBY_DIVISOR, STANDING_CREDIT_BYTES, reserve_bytes,
     space_for_entry,
 };
-use parvol_types::version::Level;
 use parvol_types::{NodeId, Time};
 
 use super::FAILOVER;
@@ -64,8 +63,6 @@ pub(crate) struct Space {
     /// Whether the file has that room allocated. It is then kept although the file system fills.
     is_standby_allocated: bool,
     is_reserve_released: bool,
-    /// Whether the cluster's level has the messages for a loan.
-    can_lend: bool,
     promises: BTreeMap<NodeId, Promise>,
     /// The sum of the promises.
     promised_bytes: u64,
@@ -89,7 +86,6 @@ impl Space {
     /// Has the file grow ahead of the promises and the standby room. One that starts smaller than that room is meant to
     /// stay thin, and has it only once its ordinary margin is that large.
     pub fn allocate(&mut self, store: &mut Store) {
-        self.can_lend = store.level() >= Level::SECOND;
         self.is_standby_allocated |=
             store.initial_bytes() >= self.standby_bytes && self.standby_of(store.attainable_bytes()) > 0;
         if self.has_standby_room(store) {
@@ -114,10 +110,7 @@ impl Space {
 
     fn write_floor_of(&self, capacity_bytes: u64) -> u64 {
         let reserve_bytes = if self.is_reserve_released { 0 } else { reserve_bytes(capacity_bytes) };
-        // A store that filled under a release without standby room must still get all of its reserve.
-        let is_standby_released = self.is_reserve_released && !self.can_lend;
-        let standby_bytes = if is_standby_released { 0 } else { self.standby_of(capacity_bytes) };
-        reserve_bytes + headroom_of(capacity_bytes) + standby_bytes
+        reserve_bytes + headroom_of(capacity_bytes) + self.standby_of(capacity_bytes)
     }
 
     /// The room for writes, whether or not it is promised.

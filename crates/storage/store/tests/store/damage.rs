@@ -4,7 +4,6 @@ use bytes::Bytes;
 use parvol_io::virt::Failure;
 use parvol_store::{Damage, OpenError};
 use parvol_types::limits::MIB;
-use parvol_types::version::Level;
 use parvol_types::{Index, Range};
 
 use crate::rig::{BLOCK, CHUNK, PAGE, Rig, SECTOR, payload};
@@ -167,6 +166,8 @@ fn a_read_error_at_a_start_refuses_the_store_and_destroys_nothing() {
             _ => copies(&bytes[..32]),
         };
         ranges.into_iter().for_each(|range| rig.drive.fail(Failure::BadSectors(range)));
+        // Otherwise a long run counts as bad sectors, as in the test of bug 720 below.
+        rig.options.skips_bad_sectors = part != "batch";
         let refusal = rig.try_open().err().map(|error| error.to_string());
         rig.drive.heal();
         let found = rig.reopen().chunks.remove(0);
@@ -196,7 +197,6 @@ fn a_passing_error_of_one_block_loses_nothing_unless_bad_sectors_may_be_skipped(
 #[test]
 fn a_store_opens_past_a_long_run_of_bad_sectors_and_records_that_it_may_have_lost_appends() {
     let (mut rig, _) = Rig::new(4 * MIB);
-    rig.store().raise_level(Level::SECOND);
     rig.store().save(CHUNK, "state".into(), true);
     rig.settle();
     let (id, bytes) = rig.append(PAGE);
@@ -234,7 +234,6 @@ fn known_issue_damage_to_both_copies_of_the_last_page_goes_unnoticed() {
 /// A store that appends "!" to the state of a chunk that may have lost something.
 fn marking_rig() -> Rig {
     let (mut rig, _) = Rig::new(4 * MIB);
-    rig.store().raise_level(Level::SECOND);
     rig.store().save(CHUNK, "state".into(), true);
     rig.settle();
     rig.options.loss_mark = b"!";

@@ -41,7 +41,6 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(renew_grant))
         .routes(routes!(release))
         .routes(routes!(report))
-        .routes(routes!(session))
         .routes(routes!(floors))
         .routes(routes!(resumable_session))
 }
@@ -410,27 +409,7 @@ async fn floors(
 /// Continue an owner's session, in postcard
 ///
 /// The answer names the latest epoch and the targets of the chunks asked about. An owner needs them to end its
-/// takeover and to vouch for replicas. A report may come with the query.
-#[utoipa::path(post, path = "/v1/layouts/{volume}/session", tag = "gateways", params(("volume" = VolumeId, Path)),
-    request_body(content_type = "application/octet-stream"),
-    responses((status = OK, content_type = "application/octet-stream")))]
-async fn session(
-    active: Active,
-    State(manager): State<Arc<Manager>>,
-    Extension(caller): Extension<Caller>,
-    Path(volume): Path<VolumeId>,
-    body: Packed,
-) -> Answer {
-    caller.check_volume(active.0.manager_lock.cluster, volume)?;
-    let Some((query, report)) = body.unpack::<(_, Option<_>)>() else { return Ok(garbled()) };
-    // The query may wait for the metadata, and the gateway sends later reports meanwhile.
-    let unseen_chunk = report.and_then(|report| hear_report(&active, volume, report));
-    pack((continue_session(&active, &manager, volume, query).await?, unseen_chunk))
-}
-
-/// Continue an owner's session with a query that may be repeated, in postcard
-///
-/// The same, with the query's nonce and the manager's clock.
+/// takeover and to vouch for replicas. A report may come with the query, which may be repeated.
 #[utoipa::path(post, path = "/v1/layouts/{volume}/resumable-session", tag = "gateways", params(("volume" = VolumeId, Path)),
     request_body(content_type = "application/octet-stream"),
     responses((status = OK, content_type = "application/octet-stream")))]
@@ -443,6 +422,7 @@ async fn resumable_session(
 ) -> Answer {
     caller.check_volume(active.0.manager_lock.cluster, volume)?;
     let Some((query, report, nonce)) = body.unpack::<(_, Option<_>, _)>() else { return Ok(garbled()) };
+    // The query may wait for the metadata, and the gateway sends later reports meanwhile.
     let unseen_chunk = report.and_then(|report| hear_report(&active, volume, report));
     let reply = continue_session(&active, &manager, volume, OwnerQuery { nonce, ..query }).await?;
     pack((&reply, unseen_chunk, reply.clock.map(|clock| clock.nanos)))
