@@ -31,6 +31,7 @@ mod stored_commands;
 mod term_history;
 mod v3;
 mod v4;
+mod v5;
 
 pub use applied_ahead::AppliedAhead;
 pub use chunk_state::{Checkpoint, ChunkState};
@@ -58,4 +59,5 @@ pub use snapshots::Snapshots;
 pub use term_history::TermHistory;
 pub use v3::V3;
 pub use v4::V4;
+pub use v5::V5;
 pub use vouch::{ChunkStatus, Expected, Identity, Receipts, Vouch};

@@ -8,13 +8,13 @@ use parvol_types::{EntryId, Epoch, Index, Range, ReplicaId, Seq, SnapshotId, Ter
 
 use crate::{
     Action, Checkpoint, ChunkState, Entry, HardState, IndexSet, Intent, LookBehind, Members, PeerCopies,
-    TermHistory, V4,
+    TermHistory, V4, V5,
 };
 
 /// Version 3 of what a node stores beside payloads.
 pub struct V3;
 
-layout!([V3, V4] {
+layout!([V3, V4, V5] {
     struct LookBehind { depth: u16, overlaps: [u16; 3] };
     enum Op {
         0 => Write(range: Range),

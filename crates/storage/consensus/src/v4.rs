@@ -10,13 +10,13 @@ use smallvec::SmallVec;
 use crate::intent::EncodedIntent;
 use crate::{
     Action, Checkpoint, ChunkState, Entry, HardState, Intent, LookBehind, Members, PeerCopies, Preconditions,
-    Provenance, Snapshots, TermHistory, stored_commands,
+    Provenance, Snapshots, TermHistory, V5, stored_commands,
 };
 
 /// Version 4 of what a node stores beside payloads.
 pub struct V4;
 
-layout!([V4] {
+layout!([V4, V5] {
     struct Entry { id: EntryId, look_behind: LookBehind, action: Action, preconditions: Option<Preconditions> };
     struct Preconditions { epoch: u64, commands: SmallVec<[Seq; 2]>, members: Option<Index> };
     enum Action {
@@ -26,7 +26,10 @@ layout!([V4] {
         3 => DeleteSnapshot(id: SnapshotId),
     };
     struct Fingerprint { 0: u64 };
+    struct Provenance { last: EntryId, term_history: Term };
+});
 
+layout!([V4] {
     struct HardState {
         term: Term,
         untrusted: bool,
@@ -38,7 +41,6 @@ layout!([V4] {
         foreign: Option<Provenance>,
         unforked_through: Option<Index>,
     } without { marks: Default::default() };
-    struct Provenance { last: EntryId, term_history: Term };
     struct Intent { border: CrossChunkId, range: Range, entry: EntryId, fingerprint: Fingerprint } without {
         kind: Default::default()
     };

@@ -47,7 +47,8 @@ impl Node {
     fn set_refused(&mut self, is_refused: bool) {
         self.is_refused = is_refused;
         let prefix = if is_refused { saved::REFUSED } else { &[] };
-        let state = self.saved.as_ref().map(saved::encode).unwrap_or_default();
+        let state =
+            self.saved.as_ref().map(|it| saved::encode(it, self.context.store.level())).unwrap_or_default();
         self.context.store.save_node([prefix, &state].concat().into(), true);
     }
 }

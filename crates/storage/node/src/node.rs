@@ -303,7 +303,8 @@ impl Node {
         // A manager takes a reported version to mean that the size is durable too, since a recovery reads
         // it from the replicas. They have saved it only now, so the report waits for a later save.
         if let Some(saved) = self.saved.as_ref().filter(|_| std::mem::take(&mut self.has_grown)) {
-            self.saving = Some(turn.context.store.save_node(saved::encode(saved), true));
+            self.saving =
+                Some(turn.context.store.save_node(saved::encode(saved, turn.context.store.level()), true));
         }
 
         // The longer way starts first. For a read that is the disk, and for a write a follower's copy.
@@ -456,7 +457,7 @@ fn save_disk_history(context: &mut NodeContext, saved: &mut SavedNode) -> Option
         stale_disk_detector.shrink(|node| peers.table.knows(node));
         saved.disks = stale_disk_detector.history.clone();
         stale_disk_detector.is_saving = true;
-        store.save_node(saved::encode(saved), true)
+        store.save_node(saved::encode(saved, store.level()), true)
     })
 }
 

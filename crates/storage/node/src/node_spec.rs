@@ -69,7 +69,8 @@ impl Node {
         };
         if self.saved.as_ref() != Some(&saved) {
             // The store keeps changes in order, so the version is durable before anything below is.
-            self.saving = Some(self.context.store.save_node(saved::encode(&saved), true));
+            self.saving =
+                Some(self.context.store.save_node(saved::encode(&saved, self.context.store.level()), true));
             let has_new_peers = self.saved.as_ref().is_none_or(|old| old.peers != saved.peers);
             self.saved = Some(saved);
             if has_new_peers {
@@ -186,7 +187,7 @@ impl Node {
             {
                 return tracing::error!(%chunk, "ignoring a malformed assignment");
             }
-            self.context.store.save(chunk, saved::encode(&saved), false);
+            self.context.store.save(chunk, saved::encode(&saved, self.context.store.level()), false);
             let mut replica = Replica::open(&mut self.context, chunk, saved, Vec::new());
             if preferred_leader == Some(id) && target.generation == 0 {
                 replica.wake();

@@ -52,7 +52,9 @@ impl Activity {
                 turn.context.peers.continuity.decisions.abandon();
                 turn.context.has_run_replicas = true;
                 turn.context.peers.close_all_data_channels(turn.net);
-                Self::Stopping(turn.context.store.save_node(saved::encode(saved), true))
+                Self::Stopping(
+                    turn.context.store.save_node(saved::encode(saved, turn.context.store.level()), true),
+                )
             }
             Self::Running if continuity.has_made_contact() => {
                 let number = fresh_seed() ^ turn.context.trust.0;

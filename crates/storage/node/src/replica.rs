@@ -151,7 +151,7 @@ impl Replica {
             let found = context.store.contents(self.chunk).expect("a replica has a chunk in the store");
             let stored = saved::decode(&found.state).expect("it has been read or written by this process");
             let saved = SavedReplica { metadata: self.metadata().clone(), ..stored };
-            context.store.save(self.chunk, saved::encode(&saved), false);
+            context.store.save(self.chunk, saved::encode(&saved, context.store.level()), false);
         }
     }
 

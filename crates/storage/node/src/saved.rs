@@ -5,20 +5,21 @@ mod v3;
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use parvol_consensus::{Entry, HardState, Recovered, V3, V4};
+use parvol_consensus::{Entry, HardState, Recovered, V3, V4, V5};
 use parvol_store::RecoveredChunk;
 use parvol_types::access::CredentialId;
 use parvol_types::control::NodeAddress;
 use parvol_types::format::{Codec, decode_all, encode_after};
 use parvol_types::limits::MAX_CHUNK_BYTES;
 use parvol_types::trust::LossMarks;
+use parvol_types::version::Level;
 use parvol_types::{ClusterId, MetadataVersion, NodeId, ReplicaId, TrustId};
 
 use crate::disk_history::DiskHistory;
 use crate::schedule::ScrubProgress;
 
 /// A new one needs a new level, at which the store is refused. This one is read only after the clean mark is used up and the disk is written.
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 /// Goes before the node's state, or stands alone, on a disk that a manager has refused as a duplicate.
 pub(crate) const REFUSED: &[u8] = &[u8::MAX];
 
@@ -61,15 +62,21 @@ pub(crate) struct SavedReplica {
     pub metadata: MetadataCopy,
 }
 
-pub(crate) fn encode(value: &impl Codec<V4>) -> Bytes {
+/// Uses the newest version that a store of this level may hold.
+pub(crate) fn encode<T: Codec<V4> + Codec<V5>>(value: &T, level: Level) -> Bytes {
+    let bytes = match level >= Level::THIRD {
+        true => encode_after::<V5, T>(&[VERSION], value),
+        false => encode_after::<V4, T>(&[4], value),
+    };
     // `Bytes` would need a second allocation to remember spare capacity.
-    encode_after(&[VERSION], value).into_boxed_slice().into()
+    bytes.into_boxed_slice().into()
 }
 
-pub(crate) fn decode<T: Codec<V3> + Codec<V4>>(bytes: &[u8]) -> Option<T> {
+pub(crate) fn decode<T: Codec<V3> + Codec<V4> + Codec<V5>>(bytes: &[u8]) -> Option<T> {
     match bytes.split_first()? {
         (3, rest) => decode_all::<V3, T>(rest),
-        (&VERSION, rest) => decode_all::<V4, T>(rest),
+        (4, rest) => decode_all::<V4, T>(rest),
+        (&VERSION, rest) => decode_all::<V5, T>(rest),
         _ => None,
     }
 }
@@ -80,8 +87,8 @@ pub(crate) fn is_later(bytes: &[u8]) -> bool {
 }
 
 /// Panics if the state would not open again. The node then starts from the one before it.
-pub(crate) fn encode_replica(saved: &SavedReplica) -> Bytes {
-    let bytes = encode(saved);
+pub(crate) fn encode_replica(saved: &SavedReplica, level: Level) -> Bytes {
+    let bytes = encode(saved, level);
     assert!(decode_state(&bytes).is_some(), "a save would not open again");
     bytes
 }

@@ -106,7 +106,7 @@ impl Replica {
                     state: *state,
                     metadata: self.spec.metadata().clone(),
                 };
-                let ticket = store.save(chunk, saved::encode_replica(&saved), urgent);
+                let ticket = store.save(chunk, saved::encode_replica(&saved, store.level()), urgent);
                 self.urgent_saves.extend(urgent.then_some(ticket));
                 if drop_deleted_layers(turn.context, chunk, &saved.state.checkpoint) {
                     self.resync_sender.on_snapshot_deleted();

@@ -81,7 +81,7 @@ pub(super) fn append(context: &mut NodeContext, chunk: ChunkId, entry: &Entry, p
         payload.class(),
         chunk,
         entry.id,
-        saved::encode(entry),
+        saved::encode(entry, context.store.level()),
         payload.bytes(),
         payload.digest(),
     );

@@ -1,12 +1,12 @@
-//! The layout of a node's state and of a replica's, in versions 3 and 4. That of a group's own part is with [`V3`]
-//! and [`V4`].
+//! The layout of a node's state and of a replica's, in versions 3 to 5. That of a group's own part is with [`V3`],
+//! [`V4`] and [`V5`].
 //!
 //! It is frozen: see [`parvol_types::format`].
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use parvol_consensus::{HardState, V3, V4};
+use parvol_consensus::{HardState, V3, V4, V5};
 use parvol_types::access::CredentialId;
 use parvol_types::control::NodeAddress;
 use parvol_types::format::Codec;
@@ -29,7 +29,7 @@ layout!([V3] {
     } without { scrub: ScrubProgress::default(), revoked: Vec::new(), marks: LossMarks::default() };
 });
 
-layout!([V4] {
+layout!([V4, V5] {
     struct SavedNode {
         id: NodeId,
         cluster: ClusterId,
@@ -45,7 +45,7 @@ layout!([V4] {
     enum ScrubProgress { 0 => Pausing { seconds: u64 }, 1 => Reading { chunk: ChunkId, offset: u64 } };
 });
 
-layout!([V3, V4] {
+layout!([V3, V4, V5] {
     struct DiskHistory { 0: BTreeMap<NodeId, Vec<(DiskId, TrustId)>> };
 
     struct MetadataCopy { volume_bytes: u64, record: Vec<u8>, members: Vec<ReplicaId> };

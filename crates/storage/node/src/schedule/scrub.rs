@@ -99,7 +99,7 @@ impl Scrub {
                 offset: if self.is_at_top { self.offset } else { self.start },
             },
         };
-        context.store.save_node(saved::encode(saved), false);
+        context.store.save_node(saved::encode(saved, context.store.level()), false);
     }
 
     pub fn advance(&mut self, context: &mut NodeContext, replicas: &Replicas) {
