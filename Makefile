@@ -112,22 +112,20 @@ prove: ## The model check's deep searches and long walks              ARGS="--li
 	cargo run --release --package parvol-model --example prove --locked -- $(ARGS)
 
 ##@ Measure it
-.PHONY: bench bench-databases bench-files trace-databases failover scale scale-peers scale-managers need-databases need-compiler
+.PHONY: bench bench-databases trace-databases failover scale scale-peers scale-managers need-databases need-compiler
 
 # docs/performance.md has the command for each figure.
 # Beside Ceph, with a plot: make bench ARGS="--ceph --save target/all.json", then ARGS="--draw target/all.json"
 # Beside neighbours, rebuilds and slow nodes: make bench ARGS=--trouble. Parallel against strict ordering: ARGS=--blocking
-bench: ## The headline run, against a local disk and the floor        ARGS="--full", or ARGS="--help"
-	scripts/need ethtool fio iproute2 iptables libnbd-bin mount nftables util-linux
+bench: ## The headline run: with a disk each, and on one disk         ARGS="steady", or ARGS="--help"
+	scripts/need e2fsprogs ethtool fio iproute2 iptables libnbd-bin mount nftables util-linux
 	$(if $(filter --ceph,$(ARGS)),scripts/need python3 && scripts/unpack ceph ceph-common ceph-mon ceph-osd)
 	$(RELEASE) --package parvol-bench
 	exec target/release/parvol-bench $(ARGS)
+	$(if $(ARGS),,exec target/release/parvol-bench --disks one)
 
 bench-databases: need-databases ## PostgreSQL and MariaDB against a local disk                 ARGS="--engine mariadb --rounds 5"
-	exec target/release/parvol-databases bench $(ARGS)
-
-bench-files: need-databases ## A log beside page writes, on files of a mount                   ARGS="--mib 3072"
-	exec target/release/parvol-databases files $(ARGS)
+	exec target/release/parvol-databases bench $(if $(findstring --clients,$(ARGS)),,--clients 16) $(ARGS)
 
 trace-databases: need-databases ## Record their requests to a volume, in target/*.csv          ARGS="--clients 16"
 	exec target/release/parvol-databases trace $(ARGS)

@@ -14,7 +14,8 @@ use serde_json::Value;
 
 use crate::cluster::{Cpu, cpu_seconds};
 
-const OSDS: u64 = 3;
+pub const OSD_DIRS: [&str; 3] = ["osd-0", "osd-1", "osd-2"];
+const OSDS: u64 = OSD_DIRS.len() as u64;
 /// What each OSD gets beyond the image's size, for RocksDB and for copies on write.
 const SPARE_BYTES: u64 = 4 << 30;
 const POOL: &str = "rbd";
@@ -46,8 +47,8 @@ impl Ceph {
         tools.run(&format!("ceph-mon --id a --mkfs --monmap {}", map.display()))?;
         let _monitor = tools.start("ceph-mon --id a --foreground", "mon")?;
         let mut ceph = Self { tools, osds: Vec::new(), _monitor };
-        for osd in 0..OSDS {
-            ceph.add_osd(osd, &data.join(format!("osd-{osd}")), size_bytes + SPARE_BYTES)?;
+        for (osd, dir) in (0..).zip(OSD_DIRS) {
+            ceph.add_osd(osd, &data.join(dir), size_bytes + SPARE_BYTES)?;
         }
         wait_until("Ceph's OSDs are up", || ceph.is_whole())?;
 
@@ -60,7 +61,6 @@ impl Ceph {
     }
 
     fn add_osd(&mut self, osd: u64, dir: &Path, bytes: u64) -> Result<()> {
-        fs::create_dir(dir)?;
         // Written once, like the local file, so that Ceph never waits for the file system to allocate.
         let mut fio = Command::new("fio");
         fio.current_dir(dir).arg(format!("--size={bytes}"));

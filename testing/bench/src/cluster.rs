@@ -1,22 +1,21 @@
-//! A cluster with one volume attached, started as a user would.
+//! A cluster with one volume attached or mounted, started as a user would.
 
 use std::fs;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::Duration;
 
-use anyhow::Result;
-use parvol_testbed::{Dev, Process, run, usage, wait_until, wait_within};
+use anyhow::{Context, Result};
+use parvol_testbed::{Dev, Process, run, usage, wait_until};
 use rustix::process::{Pid, Signal};
 use serde::{Deserialize, Serialize};
 
 use crate::device::LoopDevice;
-use crate::options::Options;
-use crate::own_disks::OwnDisks;
+use crate::mounted;
+use crate::options::{Build, Options, Through};
 
 pub const VOLUME: &str = "bench";
-const RESYNC_LIMIT: Duration = Duration::from_secs(600);
+pub const NODE_DIRS: [&str; 3] = ["node-1", "node-2", "node-3"];
 
 /// Processor time.
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
@@ -27,11 +26,16 @@ pub struct Cpu {
 }
 
 impl Cpu {
-    /// From two readings in seconds to microseconds for each request.
-    pub fn per_request_since(self, earlier: Self, requests: u64) -> Self {
+    /// Each part with its like.
+    pub fn combine(self, other: Self, how: impl Fn(f64, f64) -> f64) -> Self {
+        let gateway = self.gateway.zip(other.gateway).map(|(ours, theirs)| how(ours, theirs));
+        Self { nodes: how(self.nodes, other.nodes), gateway }
+    }
+
+    /// From seconds.
+    pub fn micros_per_request(self, requests: u64) -> Self {
         let each = |seconds: f64| seconds * 1e6 / requests as f64;
-        let gateway = self.gateway.zip(earlier.gateway).map(|(now, earlier)| each(now - earlier));
-        Self { nodes: each(self.nodes - earlier.nodes), gateway }
+        Self { nodes: each(self.nodes), gateway: self.gateway.map(each) }
     }
 }
 
@@ -43,23 +47,19 @@ pub struct Group {
 }
 
 pub struct Cluster {
+    /// The volume's NBD URI, or the path of a file on its mount.
     pub uri: String,
     scratch: PathBuf,
+    gateway_pid: Pid,
     // Stopped in this order.
-    gateway: Process,
-    own_disks: Option<OwnDisks>,
+    _attachment: Process,
     pub dev: Dev,
     _devices: Vec<LoopDevice>,
 }
 
 impl Cluster {
-    pub fn start(
-        options: &Options,
-        binary: PathBuf,
-        tls: bool,
-        data: PathBuf,
-        scratch: PathBuf,
-    ) -> Result<Self> {
+    pub fn start(options: &Options, build: &Build, data: PathBuf, scratch: PathBuf) -> Result<Self> {
+        let Build { binary, tls, through, machines, .. } = build.clone();
         fs::create_dir(&scratch)?;
         let (capacity, tls) = (options.node_capacity(), if tls { "--tls" } else { "" });
         let (nodes, ordering) = (options.nodes(), &options.ordering);
@@ -67,12 +67,14 @@ impl Cluster {
         let on_devices = (1..=3).filter(|_| options.devices);
         let devices = on_devices.map(|node| put_on_device(node, capacity, &binary, &data));
         let _devices = devices.collect::<Result<_>>()?;
-        let dir = if options.own_disks { scratch.join("nodes") } else { data.clone() };
-        let dev = Dev::start(binary, &arguments, dir, &scratch)?;
-        let (uri, gateway) = create_and_attach(&dev, VOLUME, options, &scratch)?;
-        let mut cluster = Self { uri, scratch, gateway, own_disks: None, dev, _devices };
-        cluster.own_disks = options.own_disks.then(|| OwnDisks::arrange(&cluster, &data)).transpose()?;
-        Ok(cluster)
+        let mut dev = Dev::start(binary, &arguments, data, &scratch)?;
+        dev.spread_over(machines)?;
+        let (uri, attachment) = match through {
+            Through::Nbd => create_and_attach(&dev, VOLUME, options, &scratch)?,
+            Through::Mount => mounted::create_file(&dev, VOLUME, options.size, &scratch)?,
+        };
+        let gateway_pid = if through == Through::Mount { gateway_of_mount(&dev)? } else { attachment.pid() };
+        Ok(Self { uri, scratch, gateway_pid, _attachment: attachment, dev, _devices })
     }
 
     /// A second volume like the first: its URI, and its gateway.
@@ -87,35 +89,21 @@ impl Cluster {
     /// In seconds. An error if a process has died, since two nodes would flatter the figures.
     pub fn cpu(&self) -> Result<Cpu> {
         let nodes = (1..=3).map(|node| cpu_seconds(self.dev.node_pid(node)?));
-        Ok(Cpu { nodes: nodes.sum::<Result<_>>()?, gateway: Some(cpu_seconds(self.gateway.pid())?) })
+        Ok(Cpu { nodes: nodes.sum::<Result<_>>()?, gateway: Some(cpu_seconds(self.gateway_pid)?) })
     }
 
-    /// What a node has sent to its disk, as the mean of those that have one. The kernel counts it, so it is the same
+    /// What a node has sent to its disk, as the mean of the three. The kernel counts it, so it is the same
     /// measure for every version of parvol. It leaves out what a file system adds.
     pub fn written_bytes(&self) -> Option<f64> {
         let of_node = |node| {
             let counters = fs::read_to_string(format!("/proc/{}/io", self.dev.node_pid(node).ok()?)).ok()?;
             counters.lines().find_map(|line| line.strip_prefix("write_bytes: "))?.parse::<f64>().ok()
         };
-        let on_disks = if self.own_disks.is_some() { 1.0 } else { 3.0 };
-        Some((1..=3).map(of_node).sum::<Option<f64>>()? / on_disks)
-    }
-
-    /// That of the first chunk.
-    pub fn group(&self) -> Result<Group> {
-        self.group_of(0)
+        Some((1..=3).map(of_node).sum::<Option<f64>>()? / 3.0)
     }
 
     pub fn group_of(&self, chunk: usize) -> Result<Group> {
         Ok(serde_json::from_value(self.dev.ask(&format!("volume show {VOLUME}"))?["chunks"][chunk].take())?)
-    }
-
-    pub fn await_whole_group(&self) -> Result<()> {
-        wait_until("all three replicas are in sync", || Ok(self.group()?.in_sync.len() == 3))
-    }
-
-    pub fn await_missed(&self, node: u32) -> Result<()> {
-        wait_until("the node is missed", || Ok(!self.group()?.in_sync.contains(&node)))
     }
 
     pub fn store(&self, node: u32) -> PathBuf {
@@ -136,19 +124,18 @@ impl Cluster {
         wait_until("the node has stopped", || Ok(cpu_seconds(pid).is_err()))
     }
 
-    pub fn start_node(&self, node: u32) -> Result<Process> {
-        Ok(self.dev.restart(node, &self.scratch.join(format!("node-{node}.log")))?.with_grace())
-    }
-
     pub fn compare_replicas(&self) -> Result<()> {
-        if let Some(own_disks) = &self.own_disks {
-            own_disks.resume();
-            wait_within(RESYNC_LIMIT, "the paused node has caught up", || {
-                Ok(self.dev.ask("status")?["health"] == "ok")
-            })?;
-        }
         self.dev.verify(VOLUME)
     }
+}
+
+fn gateway_of_mount(dev: &Dev) -> Result<Pid> {
+    let mut pid = None;
+    wait_until("the gateway reports", || {
+        pid = dev.ask(&format!("volume show {VOLUME}"))?["gateway_pid"].as_i64();
+        Ok(pid.is_some())
+    })?;
+    pid.and_then(|pid| Pid::from_raw(pid as i32)).context("the gateway has no process id")
 }
 
 fn create_and_attach(dev: &Dev, name: &str, options: &Options, scratch: &Path) -> Result<(String, Process)> {

@@ -9,10 +9,9 @@ use anyhow::{Context, Result, ensure};
 use parvol_testbed::Process;
 use serde_json::Value;
 
-use crate::report::Figures;
 use crate::target::Target;
+use crate::turn::{Sample, Timed, Turn};
 use crate::verify::Issued;
-use crate::windows::Windows;
 use crate::workload::{Job, Stream, log_offset};
 
 /// Every 4 KiB written is new random data under a header that names its place and its write, and
@@ -23,82 +22,84 @@ const COMMON: &str = "--thread --output-format=json --eta=never --randrepeat=0 -
 /// The slowest target that is not taken to hang.
 const LEAST_BYTES_PER_SECOND: u64 = 10 << 20;
 
-#[derive(Clone, Copy)]
-pub enum Length {
-    Seconds(u64),
-    Bytes(u64),
-}
+/// More than one thread of fio's makes. It would pause to enlarge a log, so each gets room for this at once.
+const MOST_PER_SECOND: f64 = 250_000.0;
 
 #[derive(Clone, Copy)]
 pub struct Fio<'a> {
     pub scratch: &'a Path,
     pub size_bytes: u64,
-    pub length: Length,
-    /// Names its logs. They last until the next run with the same label.
-    pub label: &'static str,
-    /// If a run holds two windows of this length or more, log appends are also reported by window.
-    pub window_seconds: Option<u64>,
     /// How many threads share the depth and the range of a run's only job, which writes pages flat out.
     pub writers: u32,
 }
 
-impl<'a> Fio<'a> {
-    pub fn new(scratch: &'a Path, size_bytes: u64, seconds: u64) -> Self {
-        Self {
-            scratch,
-            size_bytes,
-            length: Length::Seconds(seconds),
-            label: "run",
-            window_seconds: None,
-            writers: 1,
-        }
-    }
-
-    pub fn lasting(self, length: Length) -> Self {
-        Self { length, ..self }
-    }
-
+impl Fio<'_> {
     /// Writes everything once, since first writes to a file are far slower than a database's overwrites.
     pub fn fill(&self, target: &Target) -> Result<()> {
         let job =
             format!("--name=fill --rw=write --bs=1M --iodepth=8 --do_verify=0 --size={}", self.size_bytes);
-        self.invoke(target, &job, self.size_bytes / LEAST_BYTES_PER_SECOND).map(drop)
+        self.invoke(target, &job, self.size_bytes / LEAST_BYTES_PER_SECOND)
     }
 
-    pub fn run(&self, target: &Target, jobs: &[Job]) -> Result<Vec<Figures>> {
-        // First writes last until there is no unwritten page left.
+    /// Writes so many bytes, unmeasured.
+    pub fn write(&self, target: &Target, jobs: &[Job], bytes: u64) -> Result<()> {
+        self.start(target, jobs, &format!("--io_size={bytes}"), bytes / LEAST_BYTES_PER_SECOND, None)
+    }
+
+    /// A sample for each job. First writes last until there is no unwritten page left, however long the turn is.
+    pub fn take_turn(&self, target: &Target, jobs: &[Job], mut turn: Turn) -> Result<Vec<Sample>> {
         let is_first = jobs[0].stream == Stream::First;
-        let (mut arguments, seconds) =
-            match if is_first { Length::Bytes(self.size_bytes) } else { self.length } {
-                Length::Bytes(bytes) => (format!("--io_size={bytes}"), bytes / LEAST_BYTES_PER_SECOND),
-                Length::Seconds(seconds) => (format!("--time_based --runtime={seconds}"), seconds),
-            };
-        let window =
-            self.window_seconds.filter(|window| jobs[0].stream == Stream::Log && seconds / window >= 2);
-        if self.writers > 1 {
-            arguments += " --group_reporting";
-        }
+        let (length, entries, seconds) = match is_first {
+            true => {
+                let bytes = self.size_bytes;
+                (format!("--io_size={bytes}"), bytes / 4096, bytes / LEAST_BYTES_PER_SECOND)
+            }
+            false => {
+                let (length, end) =
+                    (format!("--time_based --runtime={}ms", turn.end().as_millis()), turn.end());
+                (length, (end.as_secs_f64() * MOST_PER_SECOND) as u64, end.as_secs())
+            }
+        };
+        let options =
+            format!("{length} --per_job_logs=0 --log_entries={entries} --disable_clat=1 --disable_slat=1");
+        self.start(target, jobs, &options, seconds, Some(turn))?;
+        let sample = |job: &Job| {
+            let mut requests = Vec::new();
+            for writer in 0..self.writers {
+                let log = self.waits_log(job.stream, writer);
+                requests.extend(parse_waits(&fs::read_to_string(&log)?)?);
+                fs::remove_file(log)?;
+            }
+            // A job that checks its reads ends once it has read everything, whatever time is left.
+            let last = requests.iter().map(|it| it.at).max().unwrap_or_default();
+            if is_first || job.stream.is_read() && job.per_second.is_none() && last < turn.end().mul_f64(0.99)
+            {
+                (turn.ramp, turn.length) = (Duration::ZERO, last + Duration::from_millis(1));
+            }
+            let offered = job.per_second.map(|rate| f64::from(rate) * turn.length.as_secs_f64());
+            Ok(Sample::new(job.stream, turn, &requests, offered))
+        };
+        jobs.iter().map(sample).collect()
+    }
+
+    fn start(
+        &self,
+        target: &Target,
+        jobs: &[Job],
+        options: &str,
+        seconds: u64,
+        turn: Option<Turn>,
+    ) -> Result<()> {
+        let mut arguments = options.to_owned();
         for (job, writer) in self.threads(jobs) {
             // fio would append to it.
             let _ = fs::remove_file(self.log(job.stream, writer));
-            arguments += &self.describe(job, writer);
-            if window.is_some() && job.stream == Stream::Log {
-                // fio pauses a job to enlarge its log, so it gets room for all entries at once.
-                let entries = seconds * u64::from(job.per_second.unwrap_or(20_000)) + 1000;
-                let prefix = self.scratch.join("waits");
-                arguments += &format!(" --write_lat_log={} --log_entries={entries}", prefix.display());
+            arguments += &self.describe(job, writer, turn.map_or(0, |turn| turn.number));
+            if turn.is_some() {
+                arguments += &format!(" --write_lat_log={}", self.log(job.stream, writer).display());
             }
         }
-        let output = self.invoke(target, &arguments, seconds)?;
-        let figures = jobs.iter().enumerate().map(|(at, &job)| figures(job, &output["jobs"][at]));
-        let mut figures: Vec<_> = figures
-            .collect::<Option<_>>()
-            .context("fio completed nothing, or its report has an unknown form")?;
-        if let Some(window) = window {
-            let log = fs::read_to_string(self.scratch.join("waits_clat.1.log"))?;
-            figures[0].windows = Some(Windows::from_log(&log, window, seconds / window)?);
-        }
-        Ok(figures)
+        self.invoke(target, &arguments, seconds)
     }
 
     /// The writes of the last run, as fio logged them.
@@ -115,13 +116,19 @@ impl<'a> Fio<'a> {
     }
 
     fn log(&self, stream: Stream, writer: u32) -> PathBuf {
-        self.scratch.join(format!("{}-{stream}-{writer}.iolog", self.label))
+        self.scratch.join(format!("{stream}-{writer}"))
+    }
+
+    /// fio names it after the prefix that it is given.
+    fn waits_log(&self, stream: Stream, writer: u32) -> PathBuf {
+        self.scratch.join(format!("{stream}-{writer}_lat.log"))
     }
 
     fn describe(
         &self,
         Job { stream, depth, per_second, is_even, kib: (least, most) }: Job,
         writer: u32,
+        turn: u32,
     ) -> String {
         let depth = (depth + writer) / self.writers;
         let part_of = |bytes: u64| {
@@ -133,11 +140,14 @@ impl<'a> Fio<'a> {
             format!("--offset={} --size={}", bound(writer), bound(writer + 1) - bound(writer))
         };
         let (pages, log) = (log_offset(self.size_bytes), self.size_bytes / 8);
+        // Each turn's log begins elsewhere, or an earlier turn's append could pass for one that was lost.
+        let skipped = (u64::from(turn) << 20) % (log / 2);
+        let log_at = |start: u64| format!("--offset={} --size={}", start + skipped, log - skipped);
         let mut text = format!(" --name={stream} --iodepth={depth} --bsrange={least}k-{most}k ");
         text += &match stream {
-            Stream::Log => format!("--rw=write --offset={pages} --size={log}"),
-            Stream::SecondLog => format!("--rw=write --offset={} --size={log}", pages + log),
-            Stream::StripedLog => format!("--rw=write:252k --offset={pages} --size={log}"),
+            Stream::Log => format!("--rw=write {}", log_at(pages)),
+            Stream::SecondLog => format!("--rw=write {}", log_at(pages + log)),
+            Stream::StripedLog => format!("--rw=write:252k {}", log_at(pages)),
             Stream::Pages => format!("--rw=randwrite {} --random_distribution=zipf:0.9", part_of(pages)),
             // With its map fio would write every page once in each pass, which is kind to a cleaner.
             Stream::Uniform => format!("--rw=randwrite {} --norandommap", part_of(pages)),
@@ -155,7 +165,7 @@ impl<'a> Fio<'a> {
         text
     }
 
-    fn invoke(&self, target: &Target, jobs: &str, seconds: u64) -> Result<Value> {
+    fn invoke(&self, target: &Target, jobs: &str, seconds: u64) -> Result<()> {
         let mut command = Command::new("fio");
         command.envs(target.fio_environment());
         command.args(COMMON.split_whitespace()).args(&target.fio_arguments).args(jobs.split_whitespace());
@@ -166,24 +176,16 @@ impl<'a> Fio<'a> {
             .with_context(|| format!("fio said: {output}"))?;
         let failed = report["jobs"].as_array().into_iter().flatten().any(|job| job["error"] != 0);
         ensure!(!failed, "fio met an error: {output}");
-        Ok(report)
+        Ok(())
     }
 }
 
-fn figures(job: Job, report: &Value) -> Option<Figures> {
-    let side = &report[if job.stream.is_read() { "read" } else { "write" }];
-    let micros = |nanos: &Value| nanos.as_f64().map(|nanos| nanos / 1e3);
-    let percentile = |key| micros(&side["clat_ns"]["percentile"][key]);
-    Some(Figures {
-        stream: job.stream,
-        requests: side["total_ios"].as_u64().filter(|&count| count > 0)?,
-        bytes: side["io_bytes"].as_u64()?,
-        offered_per_second: job.per_second,
-        per_second: side["iops"].as_f64()?,
-        p50_us: percentile("50.000000")?,
-        p99_us: percentile("99.000000")?,
-        p999_us: percentile("99.900000")?,
-        max_us: micros(&side["clat_ns"]["max"])?,
-        windows: None,
-    })
+/// Each line of fio's log of latencies begins `MILLISECONDS, NANOSECONDS, DIRECTION, BYTES`.
+fn parse_waits(log: &str) -> Result<Vec<Timed>> {
+    let parse = |line: &str| {
+        let mut fields = line.split(',').map(|field| field.trim().parse::<u64>().ok());
+        let (at, waited, bytes) = (fields.next()??, fields.next()??, fields.nth(1)??);
+        Some(Timed { at: Duration::from_millis(at), waited: Duration::from_nanos(waited), bytes })
+    };
+    log.lines().map(parse).collect::<Option<_>>().context("fio's log of latencies has an unknown form")
 }

@@ -1,4 +1,4 @@
-//! Runs database workloads through fio on a written local file, on the floor and on a volume, in turn,
+//! Runs database workloads through fio on a written local file, on the floor and on a volume, in short turns,
 //! so that all meet the disk in the same state. Without arguments it does the headline run.
 
 mod blocking;
@@ -8,8 +8,10 @@ mod device;
 mod direct;
 mod fio;
 mod floor;
+mod groups;
+mod measurement;
+mod mounted;
 mod options;
-mod own_disks;
 mod plot;
 mod probe;
 mod replay;
@@ -18,6 +20,7 @@ mod rounds;
 mod summary;
 mod target;
 mod trouble;
+mod turn;
 mod verify;
 mod windows;
 mod workload;
@@ -28,14 +31,12 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
+use parvol_testbed::{DiskLayout, Disks, memory_dir};
 
-use crate::ceph::Ceph;
-use crate::fio::Fio;
 use crate::options::Options;
-use crate::report::Report;
+use crate::report::{Report, Run};
 use crate::rounds::Rounds;
 use crate::summary::Summary;
-use crate::workload::Workload;
 
 fn main() -> ExitCode {
     let options = Options::parse();
@@ -65,33 +66,31 @@ fn draw(file: &Path) -> Result<()> {
 fn bench(options: &Options) -> Result<()> {
     let has_trace = options.workloads.iter().any(|workload| workload.trace().is_some());
     ensure!(!(options.ceph && has_trace), "a trace cannot be replayed to Ceph");
-    if options.blocking.is_wanted || options.trouble.is_wanted() {
-        trouble::network::isolate()?;
-    }
+    ensure!(
+        options.disks() == DiskLayout::One || !options.needs_one_disk(),
+        "--devices, --trouble, --blocking and --snapshots work only with --disks one"
+    );
+    trouble::network::isolate(options.blocking.is_wanted || options.trouble.is_wanted())?;
     parvol_testbed::catch_signals()?;
     fs::create_dir_all(&options.dir).with_context(|| format!("cannot make {}", options.dir.display()))?;
-    let durable = check_directory(options)?;
-    let data = tempfile::Builder::new().prefix("bench").tempdir_in(std::path::absolute(&options.dir)?)?;
+    let durable = options.disks() == DiskLayout::One && parvol_io::volatile_backing(&options.dir).is_none();
     // Sockets need short paths, and fio's logs must not disturb the disk.
-    let scratch = tempfile::Builder::new().prefix("parvol-bench").tempdir_in("/dev/shm")?;
-    if options.blocking.is_wanted {
-        return blocking::bench(options, data.path(), scratch.path(), durable);
-    }
-    if options.trouble.is_wanted() {
-        return trouble::bench(options, data.path(), scratch.path(), durable);
-    }
-    if options.trouble.snapshots {
-        return trouble::snapshot_costs::bench(options, data.path(), scratch.path(), durable);
+    let scratch = memory_dir("bench")?;
+    if options.is_special() {
+        return disturb(options, scratch.path(), durable);
     }
 
-    let fio = Fio::new(scratch.path(), options.size, options.seconds);
-    let runs = Rounds::run(options, fio, data.path(), durable)?;
+    let mut runs = Vec::new();
+    for (group, plans) in groups::form(options)?.iter().enumerate() {
+        runs.extend(Rounds::run(options, plans, scratch.path())?.into_iter().map(|run| Run { group, ..run }));
+    }
     let report = Report { durable, settings: options.describe(), runs };
     let json = serde_json::to_string(&report)?;
     if options.json {
         println!("{json}");
     } else if options.brief {
         println!("{}", Summary::from(&report));
+        report.slow_runs().for_each(|line| println!("{line}"));
     } else {
         println!("{report}");
     }
@@ -100,37 +99,15 @@ fn bench(options: &Options) -> Result<()> {
     options.save.as_deref().map_or(Ok(()), save)
 }
 
-/// Whether what is written there is durable.
-fn check_directory(options: &Options) -> Result<bool> {
-    let found = rustix::fs::statfs(&options.dir)?;
-    let free = found.f_bavail * found.f_bsize as u64;
-    let needed = disk_bytes(options);
-    ensure!(
-        free >= needed + needed / 16,
-        "{} has {} GiB free and this needs {} GiB: choose another --dir or a smaller --size",
-        options.dir.display(),
-        free >> 30,
-        (needed + needed / 16).div_ceil(1 << 30)
-    );
-    Ok(parvol_io::volatile_backing(&options.dir).is_none())
-}
-
-/// The most that the targets take at one time.
-fn disk_bytes(options: &Options) -> u64 {
-    let only_if = |condition, bytes| if condition { bytes } else { 0 };
-    let cluster = if options.own_disks { 1 } else { options.nodes().into() } * options.node_capacity();
-    if options.blocking.is_wanted {
-        return 2 * cluster;
-    }
-    if options.trouble.is_wanted() {
-        return cluster * options.builds().len() as u64;
-    }
-    if options.trouble.snapshots {
-        return cluster;
-    }
-    let own = only_if(!options.volume_only, options.size) + cluster * options.builds().len() as u64;
-    let temporary =
-        only_if(options.workloads.contains(&Workload::First), own).max(only_if(options.new, cluster));
-    let floor = only_if(!options.volume_only, cluster);
-    own + temporary + floor + only_if(options.ceph, Ceph::disk_bytes(options.size))
+/// The runs that disturb a cluster.
+fn disturb(options: &Options, scratch: &Path, durable: bool) -> Result<()> {
+    let (clusters, run): (_, fn(&Options, &Path, &Path, bool) -> _) = if options.blocking.is_wanted {
+        (2, blocking::bench)
+    } else if options.trouble.is_wanted() {
+        (options.builds().len() as u64, trouble::bench)
+    } else {
+        (1, trouble::snapshot_costs::bench)
+    };
+    groups::check_room(&options.dir, clusters * u64::from(options.nodes()) * options.node_capacity())?;
+    run(options, Disks::new(DiskLayout::One, &options.dir)?.local(), scratch, durable)
 }

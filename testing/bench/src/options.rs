@@ -1,11 +1,13 @@
 //! The command line. Its comments are the help text.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
-use clap::Parser;
 use clap::builder::ArgPredicate::IsPresent;
+use clap::{Parser, ValueEnum};
+use parvol_testbed::{DiskLayout, Machines};
 
-use crate::target::{PARVOL, TLS, numbered};
+use crate::target::{MOUNT, PARVOL, TLS, VM, numbered};
 use crate::workload::Workload;
 
 /// Runs database workloads through fio on a local file, the floor and a three-node volume, in turn
@@ -14,20 +16,33 @@ use crate::workload::Workload;
 #[derive(Clone, Debug, Parser)]
 pub struct Options {
     /// Which workloads
-    #[arg(default_values = ["steady", "pages"])]
+    #[arg(default_values = ["commit", "steady", "pages"])]
     pub workloads: Vec<Workload>,
-    /// A directory on the disk to measure; what is put there is removed afterwards
+    /// Where the copies lie [default: each; one with --devices, --trouble, --blocking or --snapshots]
+    #[arg(long)]
+    disks: Option<DiskLayout>,
+    /// How the load reaches a volume. Each way has clusters of its own [default: nbd,mount]
+    #[arg(long, value_delimiter = ',', conflicts_with_all = ["trouble", "is_wanted", "snapshots"])]
+    through: Vec<Through>,
+    /// What the nodes take their machines for. Each kind has clusters of its own [default: metal,vm; one with --trouble,
+    /// --blocking or --snapshots]
+    #[arg(long, value_delimiter = ',')]
+    machines: Vec<Machines>,
+    /// A directory on the disk to measure with --disks one; what is put there is removed afterwards
     #[arg(long, default_value = "target")]
     pub dir: PathBuf,
     /// How often each workload runs on each target
-    #[arg(long, default_value_t = 5, default_value_if("is_wanted", "true", "3"), default_value_if("trouble", IsPresent, "3"), value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     pub rounds: u32,
-    /// How long each run lasts
-    #[arg(long, default_value_t = 10, default_value_if("is_wanted", "true", "5"), value_parser = clap::value_parser!(u64).range(1..))]
+    /// How long it is measured each time, in all its turns together
+    #[arg(long, default_value_t = 4, default_value_if("is_wanted", "true", "5"), default_value_if("trouble", IsPresent, "10"), default_value_if("snapshots", "true", "10"), value_parser = clap::value_parser!(u64).range(1..))]
     pub seconds: u64,
-    /// Seconds of unmeasured load on each target just before each run that overwrites pages
-    #[arg(long, default_value_t = 15, value_name = "SECONDS")]
-    pub ramp: u64,
+    /// How long each turn is measured
+    #[arg(long, default_value = "0.5", value_name = "SECONDS", value_parser = seconds)]
+    turn: Duration,
+    /// How long the load runs before that, unmeasured
+    #[arg(long, default_value = "0.05", value_name = "SECONDS", value_parser = seconds)]
+    pub ramp: Duration,
     /// A run of twice this many seconds or more also reports the log's p99 in its worst and median window
     #[arg(long, default_value_t = 10, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..))]
     pub window: u64,
@@ -41,9 +56,6 @@ pub struct Options {
     /// Put each node on a raw block device: a loop device with direct I/O in --dir. Takes root or sudo
     #[arg(long)]
     pub devices: bool,
-    /// As if each replica had a disk to itself: one follower is on the disk, and every write waits for it
-    #[arg(long, conflicts_with_all = ["devices", "ceph", "is_wanted"])]
-    pub own_disks: bool,
     /// How many page writes are in flight in the workloads that run flat out
     #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u32).range(1..=1024))]
     pub depth: u32,
@@ -55,9 +67,9 @@ pub struct Options {
     #[arg(long)]
     pub volume_only: bool,
     /// The size of the volume and of the file: three quarters for pages, the rest for the log
-    #[arg(long, default_value = "4G", default_value_if("is_wanted", "true", "512M"), default_value_if("trouble", IsPresent, "1G"), value_parser = size)]
+    #[arg(long, default_value = "1G", default_value_if("is_wanted", "true", "512M"), default_value_if("snapshots", "true", "4G"), value_parser = size)]
     pub size: u64,
-    /// The volume's chunk size: 10G puts all the load on one group, 64M spreads it over many
+    /// The chunk size of a volume that is reached through nbd: 10G puts all the load on one group, 64M spreads it over many
     #[arg(long, default_value = "10G", default_value_if("trouble", IsPresent, "64M"), value_parser = size, value_name = "SIZE")]
     pub chunk_size: u64,
     /// The most that each node may store [default: twice the size of the volumes]
@@ -69,7 +81,7 @@ pub struct Options {
     /// The binary to measure; give several to compare them [default: the one beside this program]
     #[arg(long, value_name = "PATH")]
     parvol: Vec<PathBuf>,
-    /// Also measure a second cluster of each binary, with mutual TLS
+    /// Also measure a second cluster, with mutual TLS, beside each that is reached through nbd
     #[arg(long)]
     pub tls: bool,
     /// Measure this NBD export, OVERWRITING its first --size bytes; starts no cluster without --parvol
@@ -102,14 +114,45 @@ pub struct Options {
     pub blocking: crate::blocking::Settings,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Through {
+    /// A Unix socket of `parvol attach`, without TLS, like the floor
+    Nbd,
+    /// A file on `parvol mount` that lies in 200 chunks, with TLS, as users run it
+    Mount,
+}
+
 /// One way to run parvol.
+#[derive(Clone)]
 pub struct Build {
     pub name: String,
     pub binary: PathBuf,
     pub tls: bool,
+    pub through: Through,
+    pub machines: Machines,
 }
 
 impl Options {
+    /// Whether it is one of the runs that disturb a cluster, and compare no targets in turns.
+    pub fn is_special(&self) -> bool {
+        self.blocking.is_wanted || self.trouble.is_wanted() || self.trouble.snapshots
+    }
+
+    pub fn disks(&self) -> DiskLayout {
+        self.disks.unwrap_or(if self.needs_one_disk() { DiskLayout::One } else { DiskLayout::Each })
+    }
+
+    pub fn needs_one_disk(&self) -> bool {
+        self.devices || self.is_special()
+    }
+
+    /// How many turns a target has in a round, and how long each is measured.
+    pub fn turns(&self) -> (u32, Duration) {
+        let total = Duration::from_secs(self.seconds);
+        let count = (total.div_duration_f64(self.turn.max(Duration::from_millis(10))).round() as u32).max(1);
+        (count, total / count)
+    }
+
     pub fn node_capacity(&self) -> u64 {
         let stored = if self.trouble.is_wanted() || self.trouble.snapshots { 2 } else { 1 } * self.size;
         self.node_capacity.unwrap_or(if self.full { stored / 4 * 5 } else { 2 * stored })
@@ -130,11 +173,26 @@ impl Options {
     }
 
     pub fn builds(&self) -> Vec<Build> {
+        let (ways, kinds): (&[_], &[_]) = match self.is_special() {
+            true => (&[Through::Nbd], &[Machines::One]),
+            false => (&[Through::Nbd, Through::Mount], &[Machines::Metal, Machines::Vm]),
+        };
+        let ways = if self.through.is_empty() { ways } else { &self.through };
+        let kinds = if self.machines.is_empty() { kinds } else { &self.machines };
         let mut builds = Vec::new();
-        for (name, binary) in numbered(PARVOL, self.binaries()) {
-            let with_tls =
-                self.tls.then(|| Build { name: format!("{name}{TLS}"), binary: binary.clone(), tls: true });
-            builds.extend([Build { name, binary, tls: false }].into_iter().chain(with_tls));
+        for (&through, &machines) in ways.iter().flat_map(|way| kinds.iter().map(move |kind| (way, kind))) {
+            let is_mount = through == Through::Mount;
+            let kind = match machines {
+                Machines::Vm => VM,
+                Machines::One if kinds.len() > 1 => "-one",
+                _ => "",
+            };
+            for (name, binary) in numbered(PARVOL, self.binaries()) {
+                let name = format!("{name}{}{kind}", if is_mount { MOUNT } else { "" });
+                let build = Build { name, binary, tls: is_mount, through, machines };
+                let with_tls = Build { name: format!("{}{TLS}", build.name), tls: true, ..build.clone() };
+                builds.extend([build].into_iter().chain((self.tls && !is_mount).then_some(with_tls)));
+            }
         }
         builds
     }
@@ -149,7 +207,8 @@ impl Options {
     pub fn describe(&self) -> String {
         let Self { rounds, seconds, size, chunk_size, ordering, .. } = self;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let mut text = format!("{rounds} rounds of {seconds} s on {} MiB, {cores} cores", size >> 20);
+        let mut text =
+            format!("{rounds} rounds of {seconds} s on {} MiB, {cores} cores, {}", size >> 20, self.disks());
         if !self.binaries().is_empty() {
             let (chunk, capacity) = (chunk_size >> 20, self.node_capacity() >> 20);
             text += &format!("; chunks of {chunk} MiB, nodes of {capacity} MiB, {ordering} ordering");
@@ -157,16 +216,24 @@ impl Options {
         if self.devices {
             text += ", on loop devices";
         }
-        if self.own_disks {
-            text += ", as if on a disk each";
-        }
-        if !self.blocking.is_wanted && !self.trouble.is_wanted() && !self.trouble.snapshots {
-            text += &format!("; {} pages in flight when flat out", self.depth);
-            text +=
-                &format!("; aged with {} MiB of {}, ramp {} s", self.age() >> 20, self.ageing(), self.ramp);
+        if !self.is_special() {
+            let ((count, length), age) = (self.turns(), self.age() >> 20);
+            text += &format!("; {count} turns of {length:?} after a ramp of {:?}", self.ramp);
+            text += &format!(
+                "; {} pages in flight when flat out; aged with {age} MiB of {}",
+                self.depth,
+                self.ageing()
+            );
         }
         text
     }
+}
+
+fn seconds(text: &str) -> Result<Duration, &'static str> {
+    text.parse()
+        .ok()
+        .and_then(|it| Duration::try_from_secs_f64(it).ok())
+        .ok_or("write seconds like 0.5 or 10")
 }
 
 fn size_or_zero(text: &str) -> Result<u64, &'static str> {

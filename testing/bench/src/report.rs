@@ -9,7 +9,7 @@ use comfy_table::{CellAlignment, Table, presets};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::Cpu;
-use crate::target::{CEPH, FLOOR, LOCAL, NEW, PARVOL, TLS};
+use crate::target::{CEPH, FLOOR, LOCAL, MOUNT, NEW, PARVOL, TLS, VM};
 use crate::windows::Windows;
 use crate::workload::{Stream, Workload};
 
@@ -73,9 +73,15 @@ pub struct Run {
     pub cpu_us: Option<Cpu>,
     /// The bytes that a node wrote to its disk for each byte that it was given to store.
     pub write_amplification: Option<f64>,
-    /// Whether the run began although the disk had not calmed down.
+    /// Whether it began although the disk had not calmed down, or the local file was slow in the same turns.
     #[serde(default)]
     pub disk_was_slow: bool,
+    /// Whether a later run took its place for that reason.
+    #[serde(default)]
+    pub was_repeated: bool,
+    /// Names the targets that took turns with each other.
+    #[serde(default)]
+    pub group: usize,
 }
 
 impl Run {
@@ -87,6 +93,8 @@ impl Run {
             cpu_us: None,
             write_amplification: None,
             disk_was_slow: false,
+            was_repeated: false,
+            group: 0,
         }
     }
 
@@ -112,7 +120,7 @@ impl fmt::Display for Run {
         let rate = self.per_second();
         write!(
             f,
-            "{:7} {:10} {rate:6.0}/s, {stream} p50 {p50_us:.0} us, p99 {p99_us:.0} us",
+            "{:7} {:15} {rate:6.0}/s, {stream} p50 {p50_us:.0} us, p99 {p99_us:.0} us",
             self.workload, self.target
         )
     }
@@ -194,15 +202,43 @@ impl Report {
 
     /// What a target's ratios are to: the local file, the floor, and the cluster that it is a variant of.
     fn references(&self, target: &str) -> Vec<&str> {
-        let first = format!("{PARVOL}-1");
-        let variant_of = target.strip_suffix(NEW).or(target.strip_suffix(TLS));
-        let variant_of = variant_of.or(target.starts_with(PARVOL).then_some(&first));
+        let first = target.strip_prefix(PARVOL).and_then(|rest| rest.strip_prefix('-')).and_then(|rest| {
+            let shape = rest.strip_prefix(|it| matches!(it, '2'..='9'))?;
+            Some(format!("{PARVOL}-1{shape}"))
+        });
+        let simpler = || [NEW, TLS, VM].into_iter().find_map(|suffix| target.strip_suffix(suffix));
+        let variant_of = first.as_deref().or_else(simpler);
         let earlier = self.targets().into_iter().take_while(|&other| other != target);
         earlier.filter(|&other| other == LOCAL || other == FLOOR || Some(other) == variant_of).collect()
     }
 
     pub fn runs(&self, workload: Workload, target: &str) -> impl Iterator<Item = &Run> {
-        self.runs.iter().filter(move |run| run.workload == workload && run.target == target)
+        self.runs
+            .iter()
+            .filter(move |run| run.workload == workload && run.target == target && !run.was_repeated)
+    }
+
+    /// Of the medians. It is to those of the reference's runs that took turns with the target, if any did.
+    pub fn ratio(
+        &self,
+        workload: Workload,
+        [target, reference]: [&str; 2],
+        value: impl Fn(&Run) -> Option<f64>,
+    ) -> Option<f64> {
+        let group = self.runs(workload, target).next()?.group;
+        let theirs = || self.runs(workload, reference);
+        let beside = Spread::of(theirs().filter(|run| run.group == group).filter_map(&value));
+        let theirs = beside.or_else(|| Spread::of(theirs().filter_map(&value)))?;
+        Some(Spread::of(self.runs(workload, target).filter_map(&value))?.median / theirs.median)
+    }
+
+    /// A line for each run on a slow disk.
+    pub fn slow_runs(&self) -> impl Iterator<Item = String> {
+        self.runs.iter().filter(|run| run.disk_was_slow).map(|run| {
+            let Run { workload, target, streams, was_repeated, .. } = run;
+            let fate = if *was_repeated { "was repeated" } else { "counts" };
+            format!("! {workload} {target}: p99 {:.0} on a slow disk; it {fate}.", streams[0].p99_us)
+        })
     }
 
     fn shortfalls(&self, workload: Workload, target: &str) -> impl Iterator<Item = f64> {
@@ -217,9 +253,9 @@ impl Report {
             _ => format!("{median:.decimals$} ({least:.decimals$}-{most:.decimals$})"),
         };
         let ratio = |reference| {
-            let (ours, theirs) = spread(target).zip(spread(reference)).filter(|_| row.has_ratios)?;
+            let ratio = self.ratio(workload, [target, reference], &row.value).filter(|_| row.has_ratios)?;
             let short = [target, reference].iter().any(|it| self.shortfalls(workload, it).next().is_some());
-            Some(format!("{:.2}{}", ours.median / theirs.median, if short { "!" } else { "" }))
+            Some(format!("{ratio:.2}{}", if short { "!" } else { "" }))
         };
         let ratios = self.references(target).into_iter().map(ratio);
         [spread(target).map(show)].into_iter().chain(ratios).map(Option::unwrap_or_default).collect()
@@ -257,9 +293,7 @@ impl fmt::Display for Report {
                 writeln!(f, "! {workload}: {target} {what}, so these waits do not count.")?;
             }
         }
-        for Run { workload, target, .. } in self.runs.iter().filter(|run| run.disk_was_slow) {
-            writeln!(f, "! {workload}: a round on {target} began before the disk had calmed down.")?;
-        }
+        self.slow_runs().try_for_each(|line| writeln!(f, "{line}"))?;
         for target in targets() {
             let rate = |workload| Spread::of(self.runs(workload, target).map(Run::per_second));
             if let Some((first, pages)) = rate(Workload::First).zip(rate(Workload::Pages)) {
@@ -270,19 +304,19 @@ impl fmt::Display for Report {
                 )?;
             }
         }
-        if all.contains(&CEPH) {
+        if all.iter().any(|&it| it == CEPH || it.contains(MOUNT)) {
             writeln!(
                 f,
-                "Ceph may reorder overlapping writes, so any of a run's writes counted as its last."
+                "Ceph and a file may reorder overlapping pages, so any of a round's counted as their last."
             )?;
         }
         if !self.durable {
-            writeln!(
-                f,
-                "! The directory is in memory: NOTHING WAS DURABLE. This shows only what the software adds."
-            )?;
+            writeln!(f, "! The disks are in memory: NOTHING WAS DURABLE.")?;
         }
-        write!(f, "After each run that wrote to a volume, every block was read back and held its last write.")
+        write!(
+            f,
+            "After each round that wrote to a volume, every block was read back and held its last write."
+        )
     }
 }
 

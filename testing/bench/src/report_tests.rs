@@ -67,9 +67,31 @@ fn a_summary_reads_back_from_its_lines_and_from_json() {
     ];
     let report = Report { settings: "3 rounds".into(), durable: true, runs };
     let text = Summary::from(&report).to_string();
-    assert_eq!(text.lines().last(), Some("steady parvol 13000 97.9 1 500 900 1 1 - 400-900"));
+    assert_eq!(text.lines().last(), Some("steady parvol 13000 97.9 1 500 900 1 1 - 400-900 -"));
     for saved in [format!("filling local\n{text}"), serde_json::to_string(&report).unwrap()] {
         assert_eq!(saved.parse::<Summary>().unwrap().to_string(), text);
     }
     assert!("steady parvol 13000".parse::<Summary>().is_err());
+}
+
+#[test]
+fn a_ratio_is_to_the_local_file_of_the_same_turns_and_leaves_out_repeated_rounds() {
+    let run = |target, p99_us, group, was_repeated| Run {
+        group,
+        was_repeated,
+        disk_was_slow: was_repeated,
+        ..steady(target, p99_us, 12_000.0)
+    };
+    let runs = vec![
+        run(LOCAL, 100.0, 0, false),
+        run(FLOOR, 150.0, 0, false),
+        run(LOCAL, 2000.0, 1, true),
+        run("parvol", 9000.0, 1, true),
+        run(LOCAL, 300.0, 1, false),
+        run("parvol", 600.0, 1, false),
+    ];
+    let report = Report { settings: String::new(), durable: true, runs };
+    let ratio = |pair| report.ratio(Workload::Steady, pair, |run| Some(run.streams[0].p99_us));
+    assert_eq!([["parvol", LOCAL], [FLOOR, LOCAL], ["parvol", FLOOR]].map(ratio), [2.0, 1.5, 4.0].map(Some));
+    assert!(report.to_string().contains("steady parvol: p99 9000 on a slow disk; it was repeated"));
 }

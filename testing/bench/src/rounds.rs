@@ -1,49 +1,77 @@
-//! The order of a benchmark: fill and age the targets, then run each workload on each of them in turn.
+//! The order of a benchmark: fill and age some targets, then have them take short turns at each workload.
 
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
+use parvol_testbed::{Disks, memory_dir};
+use rand::seq::SliceRandom;
 
-use crate::fio::{Fio, Length};
+use crate::fio::Fio;
+use crate::measurement::Measurement;
 use crate::options::Options;
 use crate::probe::Probe;
-use crate::replay::Replay;
 use crate::report::Run;
-use crate::target::Target;
+use crate::target::{LOCAL, Plan, Target};
+use crate::turn::Turn;
 use crate::verify::Issued;
 use crate::workload::Workload;
 
+/// A local append with a longer p99 than this shows that the machine was disturbed, so the round is repeated.
+const CALM_LOCAL_P99_US: f64 = 1000.0;
+const ATTEMPTS: u32 = 3;
+
 pub struct Rounds<'a> {
     options: &'a Options,
+    plans: &'a [Plan],
     fio: Fio<'a>,
-    data: &'a Path,
-    durable: bool,
     probe: Probe,
-    runs: Vec<Run>,
+}
+
+/// Dropping it stops the targets, and then removes their files.
+struct Started {
+    targets: Vec<Target>,
+    _scratch: tempfile::TempDir,
+    _disks: Disks,
+}
+
+impl Started {
+    fn new(plans: &[Plan], options: &Options) -> Result<Self> {
+        let (disks, scratch) = (Disks::new(options.disks(), &options.dir)?, memory_dir("targets")?);
+        let targets = plans.iter().map(|plan| Target::start(plan, options, &disks, scratch.path()));
+        Ok(Self { targets: targets.collect::<Result<_>>()?, _scratch: scratch, _disks: disks })
+    }
+
+    fn finish(self) -> Result<()> {
+        self.targets.iter().try_for_each(Target::compare_replicas)
+    }
 }
 
 impl<'a> Rounds<'a> {
-    pub fn run(options: &'a Options, fio: Fio<'a>, data: &'a Path, durable: bool) -> Result<Vec<Run>> {
-        let probe = Probe::calibrate(&data.join("probe"))?;
-        let mut rounds = Self { options, fio, data, durable, probe, runs: Vec::new() };
-        let mut targets = Target::all(options, data, fio.scratch, durable)?;
-        for target in &mut targets {
+    pub fn run(options: &'a Options, plans: &'a [Plan], scratch: &'a Path) -> Result<Vec<Run>> {
+        let probed = Disks::new(options.disks(), &options.dir)?;
+        let probe = Probe::calibrate(&probed.local().join("probe"))?;
+        let rounds =
+            Self { options, plans, fio: Fio { scratch, size_bytes: options.size, writers: 1 }, probe };
+        let (mut started, mut runs) = (Started::new(plans, options)?, Vec::new());
+        for target in &mut started.targets {
             rounds.prepare(target).with_context(|| format!("preparing {}", target.name))?;
         }
         for round in 1..=options.rounds {
+            let earlier = runs.len();
             for &workload in &options.workloads {
                 if workload == Workload::First {
-                    rounds.first_writes(round)?;
+                    runs.extend(rounds.first_writes()?);
                     continue;
                 }
-                rounds.take_turns(round, workload, &mut targets)?;
+                runs.extend(rounds.take_turns_until_calm(workload, &mut started.targets)?);
                 if options.new && !workload.has_reads() {
-                    rounds.on_new_clusters(round, workload)?;
+                    runs.extend(rounds.on_new_clusters(workload)?);
                 }
             }
+            runs[earlier..].iter().for_each(|run| eprintln!("round {round} of {}: {run}", options.rounds));
         }
-        targets.iter().try_for_each(Target::compare_replicas)?;
-        Ok(rounds.runs)
+        started.finish().map(|()| runs)
     }
 
     /// Writes everything once. A volume is then aged: overwritten, so that the rounds reuse freed space.
@@ -55,97 +83,68 @@ impl<'a> Rounds<'a> {
         }
         if target.is_volume() && self.options.age() > 0 {
             eprintln!("ageing {}", target.name);
-            let (fio, jobs) =
-                (self.fio.lasting(Length::Bytes(self.options.age())), self.options.ageing().jobs());
-            fio.run(target, &jobs)?;
-            target.check(&fio.issued(&jobs)?)?;
+            let jobs = self.options.ageing().jobs();
+            self.fio.write(target, &jobs, self.options.age())?;
+            target.check(&self.fio.issued(&jobs)?)?;
         }
         Ok(())
     }
 
-    fn take_turns(&mut self, round: u32, workload: Workload, targets: &mut [Target]) -> Result<()> {
-        for turn in 0..targets.len() {
-            // So that nobody always goes first.
-            let target = &mut targets[(turn + round as usize - 1) % targets.len()];
-            if !workload.has_reads() || target.is_readable() {
-                let is_calm = self.probe.await_calm()?;
-                let ramp = if workload.has_ramp() { self.options.ramp } else { 0 };
-                self.record(round, workload, target, ramp, is_calm)?;
+    fn take_turns_until_calm(&self, workload: Workload, targets: &mut [Target]) -> Result<Vec<Run>> {
+        let is_judged = matches!(workload, Workload::Commit | Workload::Steady);
+        let is_disturbed = |run: &Run| run.target == LOCAL && run.streams[0].p99_us > CALM_LOCAL_P99_US;
+        let mut all = Vec::new();
+        for attempt in 1..=ATTEMPTS {
+            let runs = self.take_turns(workload, targets, self.options.turns(), self.options.ramp)?;
+            let was_slow = is_judged && runs.iter().any(is_disturbed);
+            let was_repeated = was_slow && attempt < ATTEMPTS;
+            let mark = |run: Run| Run { disk_was_slow: run.disk_was_slow || was_slow, was_repeated, ..run };
+            all.extend(runs.into_iter().map(mark));
+            if !was_repeated {
+                break;
             }
         }
-        Ok(())
+        Ok(all)
     }
 
-    fn first_writes(&mut self, round: u32) -> Result<()> {
-        let (data, scratch) = (tempfile::tempdir_in(self.data)?, tempfile::tempdir_in(self.fio.scratch)?);
-        let mut unwritten = Target::own(self.options, data.path(), scratch.path(), self.durable)?;
-        self.take_turns(round, Workload::First, &mut unwritten)?;
-        unwritten.iter().try_for_each(Target::compare_replicas)
-    }
-
-    /// The load starts as soon as the volume is attached, so the nodes get no time to prepare for it.
-    fn on_new_clusters(&mut self, round: u32, workload: Workload) -> Result<()> {
-        for build in self.options.builds() {
-            let (data, scratch) = (tempfile::tempdir_in(self.data)?, tempfile::tempdir_in(self.fio.scratch)?);
-            let is_calm = self.probe.await_calm()?;
-            let mut target = Target::parvol(self.options, build, data.path(), scratch.path())?.unfilled();
-            self.record(round, workload, &mut target, 0, is_calm)?;
-            target.compare_replicas()?;
-        }
-        Ok(())
-    }
-
-    fn record(
-        &mut self,
-        round: u32,
+    /// The order is drawn anew for each turn, so that whatever the machine does meets all targets alike.
+    fn take_turns(
+        &self,
         workload: Workload,
-        target: &mut Target,
-        ramp: u64,
-        is_calm: bool,
-    ) -> Result<()> {
-        let run =
-            self.measure(workload, target, ramp).with_context(|| format!("{workload} on {}", target.name))?;
-        eprintln!("round {round} of {}: {run}", self.options.rounds);
-        self.runs.push(Run { disk_was_slow: !is_calm, ..run });
-        Ok(())
+        targets: &mut [Target],
+        (count, length): (u32, Duration),
+        ramp: Duration,
+    ) -> Result<Vec<Run>> {
+        let disk_was_slow = !self.probe.await_calm()?;
+        let able = targets.iter_mut().filter(|target| !workload.has_reads() || target.is_readable());
+        let begin = |target| Measurement::new(self.options, self.fio, workload, target);
+        let mut measurements = able.map(begin).collect::<Result<Vec<_>>>()?;
+        for number in 0..count {
+            measurements.shuffle(&mut rand::rng());
+            measurements.iter_mut().try_for_each(|it| it.take_turn(Turn { number, ramp, length }))?;
+        }
+        measurements.into_iter().map(|it| Ok(Run { disk_was_slow, ..it.finish()? })).collect()
     }
 
-    /// The ramp is the same load, unmeasured. It uses up whatever the target prepared while it was idle,
-    /// so nothing slow may come between it and the run. Every target gets it, since a disk too can be faster
-    /// in its first seconds.
-    fn measure(&self, workload: Workload, target: &mut Target, ramp_seconds: u64) -> Result<Run> {
-        let jobs = workload.jobs_at_depth(self.options.depth);
-        let writers =
-            if workload.writes_pages_flat_out() { self.options.writers.min(self.options.depth) } else { 1 };
-        let fio = Fio { writers, ..self.fio };
-        let ramp = (ramp_seconds > 0 && !jobs.is_empty())
-            .then(|| Fio { label: "ramp", ..fio.lasting(Length::Seconds(ramp_seconds)) });
-        if let Some(ramp) = ramp {
-            ramp.run(target, &jobs)?;
-        }
-        let mut replay = workload.trace().map(|trace| Replay::new(trace, self.options.size)).transpose()?;
-        if let Some(replay) = replay.as_mut().filter(|_| ramp_seconds > 0) {
-            replay.run(&target.destination()?, ramp_seconds, None)?;
-        }
-        let (cpu_before, written_before) = (target.cpu()?, target.written_bytes());
-        let window_seconds = Some(self.options.window);
-        let streams = match &mut replay {
-            Some(replay) => replay.run(&target.destination()?, self.options.seconds, window_seconds)?,
-            None => Fio { window_seconds, ..fio }.run(target, &jobs)?,
-        };
-        let (cpu, written) = (cpu_before.zip(target.cpu()?), written_before.zip(target.written_bytes()));
+    /// Each target's one turn lasts until it is full.
+    fn first_writes(&self) -> Result<Vec<Run>> {
+        let plans = self.plans.iter().filter(|plan| matches!(plan, Plan::Local | Plan::Parvol(_)));
+        let mut unwritten = Started::new(&Vec::from_iter(plans.cloned()), self.options)?;
+        let runs =
+            self.take_turns(Workload::First, &mut unwritten.targets, (1, Duration::ZERO), Duration::ZERO)?;
+        unwritten.finish().map(|()| runs)
+    }
 
-        let requests: u64 = streams.iter().map(|it| it.requests).sum();
-        let bytes: u64 = streams.iter().filter(|it| !it.stream.is_read()).map(|it| it.bytes).sum();
-        let cpu_us = cpu.map(|(before, after)| after.per_request_since(before, requests));
-        let mut run = Run { cpu_us, ..Run::new(workload, &target.name, streams) };
-        if bytes > 0 {
-            let written = written.filter(|_| self.durable);
-            run.write_amplification = written.map(|(before, after)| (after - before) / bytes as f64);
-            let issued = ramp.map(|ramp| ramp.issued(&jobs)).transpose()?.unwrap_or_default();
-            let later = replay.map_or_else(|| fio.issued(&jobs), |replay| Ok(replay.issued))?;
-            target.check(&issued.followed_by(later))?;
+    /// The load runs in one turn, as soon as the volume is attached, so the nodes get no time to prepare for it.
+    fn on_new_clusters(&self, workload: Workload) -> Result<Vec<Run>> {
+        let (length, mut runs) = (Duration::from_secs(self.options.seconds), Vec::new());
+        for plan in self.plans.iter().filter(|plan| matches!(plan, Plan::Parvol(_))) {
+            self.probe.await_calm()?;
+            let mut new = Started::new(std::slice::from_ref(plan), self.options)?;
+            new.targets.iter_mut().for_each(Target::leave_unfilled);
+            runs.extend(self.take_turns(workload, &mut new.targets, (1, length), Duration::ZERO)?);
+            new.finish()?;
         }
-        Ok(run)
+        Ok(runs)
     }
 }

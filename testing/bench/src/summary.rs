@@ -8,9 +8,10 @@ use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use clap::ValueEnum;
 
 use crate::report::{Report, Run, Spread};
+use crate::target::LOCAL;
 use crate::workload::Workload;
 
-const HEADER: &str = "workload target per_s delivered% p50_us p99 worst_p99 p99.9 max cpu_us range";
+const HEADER: &str = "workload target per_s delivered% p50_us p99 worst_p99 p99.9 max cpu_us range x_local";
 
 /// The figure by which a workload is judged.
 #[derive(Clone, Copy)]
@@ -62,6 +63,8 @@ pub struct Line {
     cpu_us: String,
     /// Of the headline.
     range: (f64, f64),
+    /// Of the headline, or a dash.
+    to_local: String,
 }
 
 impl Line {
@@ -69,11 +72,14 @@ impl Line {
         let spread = |value: fn(&Run) -> f64| Spread::of(report.runs(workload, target).map(value));
         let (rate, p50) = (spread(Run::per_second)?, spread(|run| run.streams[0].p50_us)?);
         let p99 = spread(|run| run.streams[0].p99_us)?;
-        let headline = match Headline::of(workload) {
-            Headline::Rate => rate,
-            Headline::P50 => p50,
-            Headline::P99 => p99,
+        let figure: fn(&Run) -> f64 = match Headline::of(workload) {
+            Headline::Rate => Run::per_second,
+            Headline::P50 => |run| run.streams[0].p50_us,
+            Headline::P99 => |run| run.streams[0].p99_us,
         };
+        let headline = spread(figure)?;
+        let to_local =
+            report.ratio(workload, [target, LOCAL], |run| Some(figure(run))).filter(|_| target != LOCAL);
         let cpu = || report.runs(workload, target).filter_map(|run| run.cpu_us);
         let parts = [Spread::of(cpu().map(|it| it.nodes)), Spread::of(cpu().filter_map(|it| it.gateway))];
         let parts: Vec<_> = parts.iter().flatten().map(|it| format!("{:.0}", it.median)).collect();
@@ -89,6 +95,7 @@ impl Line {
             max_us: spread(|run| run.streams[0].max_us)?.most,
             cpu_us: if parts.is_empty() { "-".into() } else { parts.join("+") },
             range: (headline.least, headline.most),
+            to_local: to_local.map_or("-".into(), |ratio| format!("{ratio:.2}")),
         })
     }
 
@@ -102,7 +109,8 @@ impl Line {
     }
 
     fn parse(workload: Workload, words: &[&str]) -> Result<Self> {
-        let &[target, rate, percent, p50, p99, worst_p99, p999, max, cpu, range] = words else {
+        let &[target, rate, percent, p50, p99, worst_p99, p999, max, cpu, range, ref to_local @ ..] = words
+        else {
             bail!("a line has these fields: {HEADER}");
         };
         let (least, most) = range.split_once('-').context("a range is written like 80-120")?;
@@ -118,6 +126,7 @@ impl Line {
             max_us: max.parse()?,
             cpu_us: cpu.into(),
             range: (least.parse()?, most.parse()?),
+            to_local: to_local.first().unwrap_or(&"-").to_string(),
         })
     }
 }
@@ -131,7 +140,11 @@ impl fmt::Display for Line {
             f,
             "{workload} {target} {per_second:.0} {percent} {p50_us:.0} {p99_us:.0} {worst_p99_us:.0} "
         )?;
-        write!(f, "{p999_us:.0} {max_us:.0} {} {:.0}-{:.0}", self.cpu_us, self.range.0, self.range.1)
+        write!(
+            f,
+            "{p999_us:.0} {max_us:.0} {} {:.0}-{:.0} {}",
+            self.cpu_us, self.range.0, self.range.1, self.to_local
+        )
     }
 }
 

@@ -14,6 +14,8 @@ use crc_fast::CrcAlgorithm;
 use parvol_testbed::Process;
 use zerocopy::{FromBytes, Immutable, KnownLayout};
 
+use crate::workload::log_offset;
+
 const BLOCK_BYTES: usize = 4096;
 pub const SECTOR_BYTES: usize = 512;
 
@@ -93,14 +95,15 @@ enum Fingerprint {
 #[derive(Clone)]
 pub struct Contents {
     blocks: Vec<Option<Fingerprint>>,
-    is_ordered: bool,
+    /// From this byte on, overlapping writes keep their order.
+    ordered_from: u64,
     /// Whether a block that was never written must hold zeroes.
     began_blank: bool,
 }
 
 impl Contents {
     pub fn unknown(size_bytes: u64) -> Self {
-        Self { blocks: vec![None; size_bytes as usize / BLOCK_BYTES], is_ordered: true, began_blank: false }
+        Self { blocks: vec![None; size_bytes as usize / BLOCK_BYTES], ordered_from: 0, began_blank: false }
     }
 
     /// For a new volume that is not filled first.
@@ -108,9 +111,10 @@ impl Contents {
         self.began_blank = true;
     }
 
-    /// For a device that promises no order among overlapping writes: any write of the run may have won.
+    /// For a device that promises no order among overlapping writes: any of a round's pages may have won. No two
+    /// overlapping appends are ever in flight.
     pub fn unordered(self) -> Self {
-        Self { is_ordered: false, ..self }
+        Self { ordered_from: log_offset((self.blocks.len() * BLOCK_BYTES) as u64), ..self }
     }
 
     /// Reads it all back from what `reader` prints, given all the writes since the last check.
@@ -134,9 +138,13 @@ impl Contents {
             }
             let found = match sectors {
                 Some(sectors) => check_sectors(&block, sectors),
-                None => {
-                    check_block(&block, offset, *known, issued.numbers.get(&offset).copied(), self.is_ordered)
-                }
+                None => check_block(
+                    &block,
+                    offset,
+                    *known,
+                    issued.numbers.get(&offset).copied(),
+                    offset >= self.ordered_from,
+                ),
             };
             *known = Some(found.with_context(|| format!("WRONG DATA at byte {offset}"))?);
         }

@@ -15,17 +15,8 @@ pub struct Windows {
 }
 
 impl Windows {
-    /// From fio's log of latencies, whose lines begin `MILLISECONDS, NANOSECONDS,`. Only the first `count`
+    /// From the millisecond in which each append completed, and the nanoseconds that it waited. Only the first `count`
     /// windows are whole.
-    pub fn from_log(log: &str, window_seconds: u64, count: u64) -> Result<Self> {
-        let parse = |line: &str| {
-            let mut fields = line.split(',').map(|field| field.trim().parse::<u64>().ok());
-            fields.next().flatten().zip(fields.next().flatten()).context("a bad latency log")
-        };
-        Self::new(&log.lines().map(parse).collect::<Result<Vec<_>>>()?, window_seconds, count)
-    }
-
-    /// From the millisecond in which each append completed, and the nanoseconds that it waited.
     pub fn new(appends: &[(u64, u64)], window_seconds: u64, count: u64) -> Result<Self> {
         let mut windows = vec![Vec::new(); count as usize];
         for &(millis, nanos) in appends {
@@ -54,13 +45,13 @@ mod tests {
 
     /// Three seconds of 100 appends each, which wait 1 to 100 µs times that second's factor.
     fn windows(factors: [Option<u64>; 3]) -> Windows {
-        let mut log = String::new();
+        let mut appends = vec![(3000, 999_999_999)];
         for (second, factor) in (0..).zip(factors) {
             for (append, factor) in (1..=100).filter_map(|append| Some((append, factor?))) {
-                log += &format!("{}, {}, 1, 4096, 0\n", second * 1000 + append, append * factor * 1000);
+                appends.push((second * 1000 + append, append * factor * 1000));
             }
         }
-        Windows::from_log(&(log + "3000, 999999999, 1, 4096, 0\n"), 1, 3).unwrap()
+        Windows::new(&appends, 1, 3).unwrap()
     }
 
     #[test]

@@ -94,11 +94,6 @@ pub fn log_offset(size_bytes: u64) -> u64 {
 }
 
 impl Workload {
-    /// Whether it overwrites pages, and so is faster while a store has space that it freed when idle.
-    pub fn has_ramp(self) -> bool {
-        !matches!(self, Self::Commit | Self::First | Self::Read | Self::LargeReads)
-    }
-
     pub fn has_reads(self) -> bool {
         self.streams().into_iter().any(Stream::is_read)
     }

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, Result};
-use parvol_testbed::{Dev, DevDir, Process, run, wait_until};
+use parvol_testbed::{Dev, DevDir, Disks, Machines, Process, run, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::site::{MountPoint, Site};
@@ -26,16 +26,26 @@ pub struct Host {
 
 impl<'a> Cluster<'a> {
     pub fn start(site: &'a Site, chunk_size: &str) -> Result<Self> {
-        Self::with_node_capacity(site, chunk_size, site.disk_mib())
+        let (mib, dir) = (site.disk_mib(), site.disk.path().join("cluster"));
+        let dev =
+            Dev::start(site.options.binary()?, &format!("--node-capacity {mib}M"), dir, site.scratch.path())?;
+        Self::with_volume(site, dev, &format!("--size {mib}M --chunk-size {chunk_size}"))
     }
 
-    pub fn with_node_capacity(site: &'a Site, chunk_size: &str, node_mib: u64) -> Result<Self> {
-        let binary = site.options.binary()?;
-        let (mib, dir) = (site.disk_mib(), site.disk.path().join("cluster"));
-        let dev = Dev::start(binary, &format!("--node-capacity {node_mib}M"), dir, site.scratch.path())?;
-        let cluster = Self { site, restarted: Vec::new(), dev };
-        cluster.dev.ask(&format!("volume create db --size {mib}M --chunk-size {chunk_size}"))?;
-        Ok(cluster)
+    /// As users run it: with TLS, and a volume of 200 chunks.
+    pub fn deploy(site: &'a Site, disks: &Disks, machines: Machines) -> Result<Self> {
+        // A mount may hold a 64th of a node in dirty pages. With small nodes the kernel would throttle the database as it
+        // does on no real cluster. A node's file grows only as far as it needs to.
+        let arguments = format!("--tls --node-capacity {}M", site.disk_mib().max(64 << 10));
+        let dir = disks.spread("cluster", ["node-1", "node-2", "node-3"])?;
+        let mut dev = Dev::start(site.options.binary()?, &arguments, dir, site.scratch.path())?;
+        dev.spread_over(machines)?;
+        Self::with_volume(site, dev, "--size 2000G")
+    }
+
+    fn with_volume(site: &'a Site, dev: Dev, arguments: &str) -> Result<Self> {
+        dev.ask(&format!("volume create db {arguments}"))?;
+        Ok(Self { site, restarted: Vec::new(), dev })
     }
 
     /// Always through FUSE, which every kernel has, so that figures from different machines compare.

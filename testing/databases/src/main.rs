@@ -6,7 +6,6 @@ mod database;
 mod engine;
 mod extents;
 mod faults;
-mod files;
 mod loaded;
 mod pages;
 mod probe;
@@ -52,8 +51,6 @@ enum Task {
     },
     /// Measure on a local disk and on a volume, in turn
     Bench(bench::Options),
-    /// The same with no database: fio appends to a log beside page writes, on files
-    Files(bench::Options),
     /// Count the pages that reach the gateway in more than one request
     Pages(pages::Options),
     /// Record the requests that reach the volume under a steady load
@@ -129,8 +126,9 @@ fn run(Cli { task, options }: &Cli) -> Result<()> {
         Task::RollFrom { last } => {
             with_each_engine(&|site, engine| upgrade::rolling::from_last(site, engine, last))
         }
-        Task::Bench(task) => with_each_engine(&|site, engine| bench::run(site, engine, task)),
-        Task::Files(task) => on_new_site(options, |site| files::run(site, task)),
+        Task::Bench(task) => task
+            .shapes()
+            .try_for_each(|shape| with_each_engine(&|site, engine| bench::run(site, engine, task, shape))),
         Task::Pages(task) => with_each_engine(&|site, engine| pages::run(site, engine, task)),
         Task::Trace(task) => with_each_engine(&|site, engine| trace::run(site, engine, task)),
     }

@@ -55,10 +55,24 @@ impl DevDir {
     /// Starts one process again, as an operator would, and waits until it runs.
     pub fn start_one(&self, spawn: Spawn, name: &str, log: &Path) -> Result<Process> {
         let role = name.split('-').next().unwrap_or(name);
-        let mut command = self.command(&format!("{role} run --config"));
+        let boot_id = self.path(&format!("{name}.boot"));
+        let mut command = Command::new(&self.binary);
+        if boot_id.exists() {
+            command = Command::new("unshare");
+            command.args(["--mount", "--propagation", "slave", "sh", "-ec"]);
+            command.arg(r#"mount --bind "$0" /proc/sys/kernel/random/boot_id; exec "$@""#);
+            command.arg(boot_id).arg(&self.binary);
+        }
+        command.args([role, "run", "--config"]);
         let mut process = spawn(command.arg(self.path(&format!("{name}.toml"))), log)?;
         process.await_that(&format!("{name} runs"), |it| self.pid(name) == Some(it.pid()))?;
         Ok(process)
+    }
+
+    /// From its next [start](Self::start_one), which then needs root, the process has a boot id of its own. That is how
+    /// parvol tells machines apart.
+    pub fn give_own_machine(&self, name: &str) -> Result<()> {
+        Ok(fs::write(self.path(&format!("{name}.boot")), fs::read("/proc/sys/kernel/random/uuid")?)?)
     }
 
     /// A process, while it lives. It holds a lock on its pid file.
@@ -72,7 +86,9 @@ impl DevDir {
 /// A benchmark's running cluster. Dropping it stops it.
 pub struct Dev {
     dir: DevDir,
-    scratch: PathBuf,
+    pub(crate) scratch: PathBuf,
+    // Stopped in this order.
+    pub(crate) restarted: Vec<Process>,
     _process: Process,
 }
 
@@ -89,7 +105,7 @@ impl Dev {
     pub fn start(binary: PathBuf, arguments: &str, dir: PathBuf, scratch: &Path) -> Result<Self> {
         let dir = DevDir::new(binary, dir);
         let process = dir.start_all(Process::start, arguments, &scratch.join("dev.log"))?.with_grace();
-        Ok(Self { dir, scratch: scratch.to_owned(), _process: process })
+        Ok(Self { dir, scratch: scratch.to_owned(), restarted: Vec::new(), _process: process })
     }
 
     /// Runs a command that must succeed, and gives its report.

@@ -3,8 +3,10 @@
 //! It knows parvol only by its command line, so it can test or measure any build of it.
 
 mod dev;
+mod disks;
 mod etcd;
 pub mod golden;
+mod machines;
 pub mod ports;
 mod process;
 mod s3;
@@ -12,7 +14,9 @@ pub mod usage;
 mod wait;
 
 pub use dev::{Dev, DevDir};
+pub use disks::{DiskLayout, Disks};
 pub use etcd::{Etcd, EtcdConfig};
+pub use machines::Machines;
 pub use process::{Process, run, tail};
 pub use s3::S3Server;
 pub use wait::{TEST_TIMEOUT, catch_signals, interrupt, pass, wait_until, wait_within};

@@ -53,8 +53,7 @@ pub fn bench(options: &Options, data: &Path, scratch: &Path, durable: bool) -> R
     let start = |ordering: &str, data: &Path, scratch: &Path| {
         let mut options = options.clone();
         options.ordering = ordering.into();
-        let build =
-            Build { name: ordering.into(), binary: options.binaries().swap_remove(0), tls: options.tls };
+        let build = Build { name: ordering.into(), tls: options.tls, ..options.builds().swap_remove(0) };
         Subject::start(&options, build, data, scratch, durable)
     };
 

@@ -18,8 +18,8 @@ use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::Path;
 use std::process::Command;
 use std::sync::Barrier;
+use std::thread;
 use std::time::Duration;
-use std::{fs, thread};
 
 use anyhow::Result;
 use parvol_testbed::{Process, wait_within};
@@ -27,6 +27,7 @@ use parvol_testbed::{Process, wait_within};
 use self::files::NodeFiles;
 use self::link::Link;
 use self::log::Log;
+use crate::cluster::NODE_DIRS;
 use crate::options::Options;
 use crate::workload::log_offset;
 
@@ -47,7 +48,6 @@ impl Floor {
         command.arg("--serve-floor").arg(&socket).arg("--dir").arg(data);
         command.arg(format!("--size={}M", options.size >> 20));
         command.arg(format!("--node-capacity={}M", options.node_capacity() >> 20));
-        command.args(options.own_disks.then_some("--own-disks"));
         let mut process = Process::start(&mut command, &scratch.join("floor.log"))?;
         wait_within(START_LIMIT, "the floor listens", || process.ensure_running().map(|()| socket.exists()))?;
         Ok(Self { uri: format!("nbd+unix:///?socket={}", socket.display()), process })
@@ -61,15 +61,9 @@ impl Floor {
 /// Serves until the process is killed. Any failure ends the process, since two copies would be faster.
 ///
 /// A node's files are as large as a store may be, since some disks are slower the more of them is written.
-/// With `--own-disks` only the last is on the disk, and all three copies are awaited.
 pub fn serve(socket: &Path, options: &Options) -> Result<()> {
-    fs::create_dir_all(&options.dir)?;
-    let create = |node| {
-        let (name, is_in_memory) = (format!("floor-{node}"), options.own_disks && node < NODES);
-        let path = if is_in_memory { socket.with_file_name(name) } else { options.dir.join(name) };
-        NodeFiles::create(&path, options.node_capacity())
-    };
-    let files = &(1..=NODES).map(create).collect::<Result<Vec<_>>>()?;
+    let create = |node| NodeFiles::create(&options.dir.join(node).join("floor"), options.node_capacity());
+    let files = &NODE_DIRS.into_iter().map(create).collect::<Result<Vec<_>>>()?;
     let listener = UnixListener::bind(socket)?;
     thread::scope(|scope| {
         loop {
@@ -80,7 +74,7 @@ pub fn serve(socket: &Path, options: &Options) -> Result<()> {
 }
 
 fn serve_client(client: UnixStream, files: &[NodeFiles], options: &Options) -> Result<()> {
-    let quorum = if options.own_disks { NODES } else { NODES / 2 + 1 };
+    let quorum = NODES / 2 + 1;
     let (to_leader, from_gateway) = Link::tcp_pair()?;
     let ((to_first, first), (to_second, second)) = (Link::tcp_pair()?, Link::tcp_pair()?);
     let links = [(from_gateway, vec![to_first, to_second]), (first, Vec::new()), (second, Vec::new())];

@@ -1,3 +1,4 @@
+use std::fs;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parvol_testbed::wait_until;

@@ -17,27 +17,23 @@ use anyhow::Result;
 use parvol_testbed::wait_within;
 
 pub use self::queue::Destination;
-use self::queue::{Completion, Payload, Queue};
-use self::trace::Schedule;
-use crate::report::Figures;
+use self::queue::{Payload, Queue};
+use self::trace::{Schedule, Write};
+use crate::turn::{Sample, Timed, Turn};
 use crate::verify::Issued;
-use crate::windows::Windows;
-use crate::workload::Stream;
 
 /// How long after a run's end its last writes are taken to hang.
 const GRACE: Duration = Duration::from_secs(120);
 
 pub struct Replay {
     schedules: [Schedule; 2],
-    /// The writes of all runs so far.
+    /// The writes of all turns so far.
     pub issued: Issued,
 }
 
-/// What one stream did in one run.
-#[derive(Default)]
+/// What one stream did in one turn.
 struct Outcome {
-    completions: Vec<Completion>,
-    bytes: u64,
+    requests: Vec<Timed>,
     issued: Issued,
 }
 
@@ -46,66 +42,51 @@ impl Replay {
         Ok(Self { schedules: trace::parse(trace, size_bytes)?, issued: Issued::default() })
     }
 
-    /// Starts from the beginning of the trace, and repeats it if need be. The log's figures come first.
-    pub fn run(
-        &mut self,
-        to: &Destination,
-        seconds: u64,
-        window_seconds: Option<u64>,
-    ) -> Result<Vec<Figures>> {
+    /// Each turn goes on where the one before ended, and the trace is repeated if need be. The log comes first.
+    pub fn take_turn(&mut self, to: &Destination, turn: Turn) -> Result<Vec<Sample>> {
         let queues = self.schedules.iter().map(|schedule| Queue::open(to, schedule.greatest_depth()));
         let queues: Vec<_> = queues.collect::<Result<_>>()?;
-        let (start, length) = (Instant::now(), Duration::from_secs(seconds));
-        let spawn = |(schedule, queue)| thread::spawn(move || play(&schedule, queue, start, length));
-        let players: Vec<_> = self.schedules.iter().cloned().zip(queues).map(spawn).collect();
-        wait_within(length + GRACE, "the replay ends", || Ok(players.iter().all(|it| it.is_finished())))?;
+        let parts = self.schedules.each_ref().map(|it| it.part(turn.end() * turn.number, turn.end()));
+        let start = Instant::now();
+        let spawn =
+            |(writes, queue): (Vec<_>, _)| thread::spawn(move || play(&writes, queue, start, turn.end()));
+        let players: Vec<_> = parts.iter().cloned().zip(queues).map(spawn).collect();
+        wait_within(turn.end() + GRACE, "the replay ends", || Ok(players.iter().all(|it| it.is_finished())))?;
 
-        let mut streams = Vec::new();
-        for (schedule, player) in self.schedules.iter().zip(players) {
+        let mut samples = Vec::new();
+        for ((schedule, writes), player) in self.schedules.iter().zip(parts).zip(players) {
             let outcome = player.join().expect("a player does not panic")?;
-            let mut figures = figures(schedule, &outcome, length)?;
-            if let Some(window) =
-                window_seconds.filter(|it| schedule.stream == Stream::Log && seconds / it >= 2)
-            {
-                let entry =
-                    |it: &Completion| ((it.at - start).as_millis() as u64, it.waited.as_nanos() as u64);
-                let appends: Vec<_> = outcome.completions.iter().map(entry).collect();
-                figures.windows = Some(Windows::new(&appends, window, seconds / window)?);
-            }
-            streams.push(figures);
+            let offered = writes.iter().filter(|write| write.due >= turn.ramp).count();
+            samples.push(Sample::new(schedule.stream, turn, &outcome.requests, Some(offered as f64)));
             self.issued = std::mem::take(&mut self.issued).followed_by(outcome.issued);
         }
-        Ok(streams)
+        Ok(samples)
     }
 }
 
-fn play(schedule: &Schedule, mut queue: Queue, start: Instant, length: Duration) -> Result<Outcome> {
-    let (mut outcome, mut in_flight) = (Outcome::default(), 0);
-    for write in schedule.within(length) {
+fn play(writes: &[Write], mut queue: Queue, start: Instant, length: Duration) -> Result<Outcome> {
+    let (mut issued, mut completions, mut lengths) = (Issued::default(), Vec::new(), Vec::new());
+    for write in writes {
         // Made before the write is due, so that making it delays nothing.
         let payload = Payload::random(write.len);
-        while in_flight >= write.depth {
-            outcome.completions.push(queue.await_completion()?);
-            in_flight -= 1;
+        while lengths.len() - completions.len() >= write.depth {
+            completions.push(queue.await_completion()?);
         }
         if start.elapsed() >= length {
             break;
         }
-        outcome.issued.add_replayed(write.offset, payload.data());
+        issued.add_replayed(write.offset, payload.data());
         thread::sleep(write.due.saturating_sub(start.elapsed()));
         queue.submit(write.offset, payload)?;
-        outcome.bytes += write.len as u64;
-        in_flight += 1;
+        lengths.push(write.len as u64);
     }
-    for _ in 0..in_flight {
-        outcome.completions.push(queue.await_completion()?);
+    while completions.len() < lengths.len() {
+        completions.push(queue.await_completion()?);
     }
-    Ok(outcome)
-}
-
-fn figures(schedule: &Schedule, outcome: &Outcome, length: Duration) -> Result<Figures> {
-    let waits = outcome.completions.iter().map(|it| it.waited).collect();
-    Figures::of_waits(schedule.stream, waits, outcome.bytes, Some(schedule.within(length).count()), length)
+    // Writes may be answered out of order, so only the sum of their bytes is exact.
+    let requests = completions.iter().zip(lengths);
+    let requests = requests.map(|(it, bytes)| Timed { at: it.at - start, waited: it.waited, bytes });
+    Ok(Outcome { requests: requests.collect(), issued })
 }
 
 #[cfg(test)]

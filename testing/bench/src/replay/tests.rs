@@ -2,7 +2,6 @@ use std::process::Command;
 
 use clap::ValueEnum;
 
-use super::trace::Write;
 use super::*;
 use crate::verify::Contents;
 use crate::workload::{Workload, log_offset};
@@ -20,8 +19,9 @@ fn a_trace_is_fitted_to_the_target_and_repeated() {
         write(200, start + 1536, 1024, 1),
         write(300, start + 512, 1536, 1),
     ];
-    assert_eq!(log.within(length).collect::<Vec<_>>(), appends);
-    assert_eq!(others.within(length).collect::<Vec<_>>(), [write(150, start - 8192, 8192, 2)]);
+    assert_eq!(log.part(Duration::ZERO, length), appends);
+    assert_eq!(others.part(Duration::ZERO, length), [write(150, start - 8192, 8192, 2)]);
+    assert_eq!(log.part(Duration::from_millis(150), length / 3), [write(50, start + 1536, 1024, 1)]);
 }
 
 #[test]
@@ -41,12 +41,16 @@ fn a_file_holds_what_was_replayed_and_not_what_an_earlier_run_wrote() {
         contents.expect_zeroes();
         contents.check(Command::new("cat").arg(file.path()), issued)
     };
-    let streams = replay.run(&to, 1, None).unwrap();
-    assert_eq!(streams.iter().map(|it| it.offered_per_second).collect::<Vec<_>>(), [Some(9), Some(5)]);
+    let turn = Turn { number: 0, ramp: Duration::ZERO, length: Duration::from_secs(1) };
+    let samples = replay.take_turn(&to, turn).unwrap();
+    assert_eq!(
+        Vec::from_iter(samples.iter().map(|it| it.figures(1).unwrap().offered_per_second)),
+        [Some(9), Some(5)]
+    );
     check(&replay.issued).unwrap();
 
     let earlier = std::mem::take(&mut replay.issued);
-    replay.run(&to, 1, None).unwrap();
+    replay.take_turn(&to, turn).unwrap();
     assert!(check(&earlier).is_err());
     check(&earlier.followed_by(replay.issued)).unwrap();
 }

@@ -27,10 +27,11 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    pub fn within(&self, length: Duration) -> impl Iterator<Item = Write> {
-        let pass =
-            move |at| self.writes.iter().map(move |&it| Write { due: self.period * at + it.due, ..it });
-        (0..).flat_map(pass).take_while(move |write| write.due < length)
+    /// The writes that are due in this part of the time, with their times counted from its start.
+    pub fn part(&self, from: Duration, length: Duration) -> Vec<Write> {
+        let pass = |at| self.writes.iter().map(move |&it| Write { due: self.period * at + it.due, ..it });
+        let writes = (0..).flat_map(pass).take_while(|write| write.due < from + length);
+        writes.filter_map(|it| Some(Write { due: it.due.checked_sub(from)?, ..it })).collect()
     }
 
     pub fn greatest_depth(&self) -> usize {

@@ -39,7 +39,7 @@ pub struct Settings {
     ///
     /// The defaults are then 3 rounds, and two volumes of 1G in chunks of 64M.
     #[arg(long, num_args = 0.., value_delimiter = ',', value_name = "CONDITIONS")]
-    #[arg(conflicts_with_all = ["workloads", "uri", "ramp", "new", "devices", "own_disks", "ceph", "save"])]
+    #[arg(conflicts_with_all = ["workloads", "uri", "ramp", "new", "devices", "ceph", "save"])]
     trouble: Option<Vec<Condition>>,
     /// Instead, time snapshots, reads through 200 of them, a backup to memory, its restore and a clone
     #[arg(long, conflicts_with_all = ["trouble", "is_wanted", "workloads", "uri", "ceph", "save", "json"])]

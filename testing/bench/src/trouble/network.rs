@@ -12,14 +12,18 @@ const ISOLATED: &str = "PARVOL_BENCH_ISOLATED";
 
 /// Starts this program again as root in namespaces of its own, unless that is done. So it never
 /// touches the machine's firewall, and its mounts end with it.
-pub fn isolate() -> Result<()> {
+pub fn isolate(has_own_network: bool) -> Result<()> {
     if env::var_os(ISOLATED).is_some() {
+        if !has_own_network {
+            return Ok(());
+        }
         let is_new = run("ip", &["-o", "link", "show", "up"])?.is_empty();
         ensure!(is_new, "this is not a new network namespace: unset {ISOLATED}");
         return run("ip", &["link", "set", "lo", "up"]).map(drop);
     }
     let mut command = Command::new(if rustix::process::geteuid().is_root() { "env" } else { "sudo" });
-    command.args(["unshare", "--net", "--mount", "env", &format!("{ISOLATED}=1")]);
+    command.arg("unshare").args(has_own_network.then_some("--net"));
+    command.args(["--mount", "env", &format!("{ISOLATED}=1")]);
     Err(command.arg(env::current_exe()?).args(env::args_os().skip(1)).exec()).context("cannot become root")
 }
 

@@ -10,7 +10,7 @@ use super::load::{Running, Volume, Window};
 use super::results::{footer, table};
 use super::subject::{RAMP, mb_per_second, watch};
 use crate::cluster::{Cluster, VOLUME};
-use crate::options::{Build, Options};
+use crate::options::Options;
 use crate::report::Spread;
 use crate::workload::Workload;
 
@@ -24,9 +24,10 @@ type Figure = (String, f64);
 pub fn bench(options: &Options, data: &Path, scratch: &Path, durable: bool) -> Result<()> {
     let mut rows = Vec::<([String; 2], Vec<f64>)>::new();
     for round in 1..=options.rounds {
-        for Build { name, binary, tls } in options.builds() {
+        for build in options.builds() {
+            let name = &build.name;
             let (data, scratch) = (tempfile::tempdir_in(data)?, tempfile::tempdir_in(scratch)?);
-            let cluster = Cluster::start(options, binary, tls, data.path().into(), scratch.path().join("c"))?;
+            let cluster = Cluster::start(options, &build, data.path().into(), scratch.path().join("c"))?;
             let volume = Volume::fill(&cluster.uri, options.size)?;
             volume.age(Workload::Pages.jobs()[0], options.age())?;
             for (what, value) in (Round { options, cluster, volume }).run(scratch.path())? {

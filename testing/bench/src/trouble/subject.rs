@@ -87,11 +87,11 @@ impl Subject {
         scratch: &Path,
         durable: bool,
     ) -> Result<Self> {
-        let (Build { name, binary, tls }, size_bytes) = (build, options.size);
+        let (name, size_bytes) = (build.name.clone(), options.size);
         let (scratch, chunk_bytes) = (scratch.join(&name), options.chunk_size.min(size_bytes));
         ensure!(size_bytes >= 64 << 20, "--size must be 64M or more");
         ensure!(size_bytes.is_multiple_of(chunk_bytes), "--size must be a whole number of chunks");
-        let cluster = Cluster::start(options, binary, tls, data.join(&name), scratch.clone())?;
+        let cluster = Cluster::start(options, &build, data.join(&name), scratch.clone())?;
         eprintln!("filling {name}");
         let volume = Volume::fill(&cluster.uri, size_bytes)?;
         let mut neighbour = None;
