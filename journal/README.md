@@ -711,3 +711,5 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1703](bugs/1703-stalls-of-the-final-soak.md): In the simulator, about 1 seed in 440 stalls after several faults at once. **Open.**
 - [1781](bugs/1781-blocked-trims-fail-in-turn.md): On full disks, many overlapping trims that wait for a stalled write are refused only one at a time. **Open.**
 - [1806](bugs/1806-stores-outgrow-the-scale-test.md): A store takes more disk space than `make scale` allows, so that check fails. **Open.**
+- [1900](bugs/1900-displaced-ids-hide-a-peers-own.md): A peer did not name a clone's latest run if it was first told of two others.
+- [1901](bugs/1901-released-reserve-frees-no-write.md): Stores that filled without standby room gain no write from their reserve. **Open.**

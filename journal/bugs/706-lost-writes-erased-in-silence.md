@@ -25,4 +25,4 @@ Another node's restart then needs an owner's vouch or `node trust`, as beside a 
 No command yet reads a volume from the kept replica while the chunk serves.
 
 ## Test
-`at_level_2_it_keeps_what_was_lost_until_the_operator_discards_that` in `node/tests/scenarios/mistaken_trust.rs`, and `manager/tests/repair/lost_writes.rs`.
+`it_keeps_what_was_lost_until_the_operator_discards_that` in `node/tests/scenarios/mistaken_trust.rs`, and `manager/tests/repair/lost_writes.rs`.

@@ -45,14 +45,18 @@ impl DiskHistory {
     /// down for as long as one of them was in use. Those that it knows keep their places, or the past of a
     /// restored image would displace the runs that followed the image.
     fn add(&mut self, node: NodeId, identity: &DiskIdentity) {
+        // They stay the last of other copies, or the ids that other peers have named would keep them from being named.
+        let others = Vec::from_iter(self.last_of_other_copies(node, identity));
         let seen = self.0.entry(node).or_default();
         for trust in past_of(identity) {
             if !seen.contains(&(identity.disk, trust)) {
                 seen.push((identity.disk, trust));
             }
         }
-        seen.retain(|&pair| pair != (identity.disk, identity.trust));
-        seen.push((identity.disk, identity.trust));
+        for trust in others.into_iter().rev().chain([identity.trust]) {
+            seen.retain(|&pair| pair != (identity.disk, trust));
+            seen.push((identity.disk, trust));
+        }
         seen.drain(..seen.len().saturating_sub(PEER_TRUST_IDS));
     }
 
@@ -62,11 +66,14 @@ impl DiskHistory {
             && identity.displaced.iter().flatten().all(|&it| self.is_superseded(node, identity.disk, it))
     }
 
-    /// Only the last two of other copies count. Older ones would take the room that another peer's latest needs.
     fn latest_unnamed(&self, node: NodeId, identity: &DiskIdentity) -> Option<TrustId> {
+        self.last_of_other_copies(node, identity).find(|&trust| !identity.displaced.contains(&Some(trust)))
+    }
+
+    /// Only the last two count, newest first. Older ones would take the room that another peer's latest needs.
+    fn last_of_other_copies(&self, node: NodeId, identity: &DiskIdentity) -> impl Iterator<Item = TrustId> {
         let is_own = |&trust: &TrustId| trust == identity.trust || identity.earlier.contains(&Some(trust));
-        let others = self.trust_ids(node, identity.disk).rev().filter(|trust| !is_own(trust));
-        others.take(2).find(|&trust| !identity.displaced.contains(&Some(trust)))
+        self.trust_ids(node, identity.disk).rev().filter(move |trust| !is_own(trust)).take(2)
     }
 
     fn is_too_long(&self) -> bool {

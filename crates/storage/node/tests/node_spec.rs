@@ -11,7 +11,7 @@ fn node_spec(node: &Node, version: (u64, u64), ancestor: (u64, u64)) -> NodeSpec
     let [version, ancestor] = [version, ancestor]
         .map(|(timeline, revision)| MetadataVersion { timeline: TimelineId(timeline), revision });
     NodeSpec {
-        level: Level::OLDEST,
+        level: Level::NEWEST,
         cluster: ClusterId(1),
         disk: node.report().disk,
         version,

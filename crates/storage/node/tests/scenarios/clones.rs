@@ -9,6 +9,7 @@ use parvol_types::vouch::terms_of;
 use parvol_types::{ChunkId, Epoch, Range, VolumeId};
 
 use crate::cluster::{Cluster, PAGE};
+use crate::seeds::under_seeds;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -126,35 +127,47 @@ fn nor_does_one_that_had_run_before() {
 /// Bug 283. Three bystanders each name two runs of the clone, and the one that a voter names does not fit.
 #[test]
 fn an_original_is_not_readmitted_while_it_has_no_room_to_disown_a_run_of_its_clone() {
-    let mut cluster = written();
-    let (voters, bystanders) = ([0, 2], [3, 4, 5]);
-    bystanders.iter().for_each(|_| cluster.add_bystander());
-    cluster.kill(1);
-    let aside = cluster.start_clone(1);
-    for witness in [3, 3, 4, 4, 5, 5, 2] {
+    under_seeds(|| {
+        let mut cluster = written();
+        let (voters, bystanders) = ([0, 2], [3, 4, 5]);
+        bystanders.iter().for_each(|_| cluster.add_bystander());
         cluster.kill(1);
-        cluster.world.heal_net();
-        cut(&cluster, &[1], &Vec::from_iter([0, 2, 3, 4, 5].into_iter().filter(|&at| at != witness)));
+        let aside = cluster.start_clone(1);
+        for witness in [3, 3, 4, 4, 5, 5, 2] {
+            cluster.kill(1);
+            cluster.world.heal_net();
+            cut(&cluster, &[1], &Vec::from_iter([0, 2, 3, 4, 5].into_iter().filter(|&at| at != witness)));
+            cluster.boot(1);
+            cluster.run_within(SECOND, |_| false);
+        }
+        cluster.kill(1);
+        cluster.switch_copies(1, aside);
+        cluster.machines[1].gets_node_spec = true;
+        // The bystanders name two runs each in turn, which fill its six places before machine 2 names the seventh.
+        // The clone's host stays cut off, or its last call would still reach machine 0.
+        cut(&cluster, &[1], &[0, 2, 3, 4, 5]);
+        let meet = |cluster: &Cluster, at: usize| {
+            let (original, peer) = (&cluster.machines[1].host, &cluster.machines[at].host);
+            original.reconnect_to(peer);
+            peer.reconnect_to(original);
+        };
         cluster.boot(1);
-        cluster.run_within(SECOND, |_| false);
-    }
-    cluster.kill(1);
-    cluster.switch_copies(1, aside);
-    cluster.machines[1].gets_node_spec = true;
-    cut(&cluster, &[1], &voters);
-    cluster.boot(1);
-    cluster.run_within(3 * SECOND, |_| false);
-    cluster.world.heal_net();
-    let is_readmitted = |cluster: &mut Cluster| !group(cluster, 1).is_untrusted();
-    assert!(
-        !cluster.run_within(20 * SECOND, is_readmitted),
-        "machine 0 would take the clone for the latest copy"
-    );
+        for at in bystanders {
+            meet(&cluster, at);
+            cluster.run_within(3 * SECOND, |_| false);
+        }
+        voters.into_iter().for_each(|at| meet(&cluster, at));
+        let is_readmitted = |cluster: &mut Cluster| !group(cluster, 1).is_untrusted();
+        assert!(
+            !cluster.run_within(20 * SECOND, is_readmitted),
+            "machine 0 would take the clone for the latest copy"
+        );
 
-    [1, 3, 4, 5].into_iter().for_each(|at| cluster.kill(at));
-    cluster.boot(1);
-    cluster.run_until(is_readmitted);
-    cluster.check();
+        [1, 3, 4, 5].into_iter().for_each(|at| cluster.kill(at));
+        cluster.boot(1);
+        cluster.run_until(is_readmitted);
+        cluster.check();
+    });
 }
 
 fn readmit_the_original_of_a_vouched_clone(earlier_runs: usize) {

@@ -1,4 +1,6 @@
 //! Three nodes and one volume on virtual hardware, with the orders written by hand.
+//!
+//! With `SCENARIO_TRACE=1` a scenario prints what its nodes log.
 
 mod gateway;
 mod manager;
@@ -18,6 +20,8 @@ use parvol_types::version::Level;
 use parvol_types::{BootId, ClusterId, Epoch, NodeId, ReplicaId, SnapshotId, Term, Time, TrustId, VolumeId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+
+use crate::seeds;
 
 pub const PAGE: u64 = 16 << 10;
 pub const PORT: u16 = 7000;
@@ -93,6 +97,8 @@ impl Machine {
     fn step(&mut self, world: &World) {
         let (now, fresh_seed) = (self.clock(world), world.now().nanos);
         if let Some(node) = &mut self.running {
+            let _span =
+                tracing::error_span!("", ms = fresh_seed / 1_000_000, node = self.member.node.0).entered();
             node.call(move |node, net| node.step(now, net, || fresh_seed)).unwrap();
             node.check_invariants();
         }
@@ -156,7 +162,14 @@ impl Cluster {
 
     /// The same before any time has passed.
     pub fn new(chunks: u32, tune: impl FnOnce(&mut Config)) -> Self {
-        Self::build(chunks, [512; 3], tune)
+        Self::build(chunks, [512; 3], Level::NEWEST, tune)
+    }
+
+    /// As [`Self::start`], in a cluster that has yet to be [upgraded](Self::upgrade).
+    pub fn start_at(level: Level, chunks: u32, tune: impl FnOnce(&mut Config)) -> Self {
+        let mut cluster = Self::build(chunks, [512; 3], level, tune);
+        cluster.settle();
+        cluster
     }
 
     pub fn with_capacities(chunks: u32, capacities_mib: [u64; 3]) -> Self {
@@ -164,7 +177,7 @@ impl Cluster {
     }
 
     pub fn tuned(chunks: u32, capacities_mib: [u64; 3], tune: impl FnOnce(&mut Config)) -> Self {
-        let mut cluster = Self::build(chunks, capacities_mib, tune);
+        let mut cluster = Self::build(chunks, capacities_mib, Level::NEWEST, tune);
         cluster.settle();
         cluster
     }
@@ -172,14 +185,14 @@ impl Cluster {
     /// Each of the first machines leads a chunk of its own. The last two hold every chunk, and the very last has
     /// the given capacity.
     pub fn with_leaders(leaders: u32, capacity_mib: u64) -> Self {
-        let world = World::new(1);
+        let world = World::new(seeds::current());
         let machine = |at: u32| {
             let mib = if at > leaders { capacity_mib } else { 1024 };
             let chunks = if at < leaders { at..at + 1 } else { 0..u32::MAX };
             Machine { chunks, ..Machine::new(&world, at as usize, mib * MIB) }
         };
         let machines = (0..leaders + 2).map(machine).collect();
-        let mut cluster = Self::assemble(world, machines, leaders, |_| {});
+        let mut cluster = Self::assemble(world, machines, leaders, Level::NEWEST, |_| {});
         cluster.run_within(Duration::from_secs(5), |_| false);
         cluster
     }
@@ -213,17 +226,28 @@ impl Cluster {
         self.run_within(Duration::from_secs(1), |_| false);
     }
 
-    fn build(chunks: u32, capacities_mib: [u64; 3], tune: impl FnOnce(&mut Config)) -> Self {
-        let world = World::new(1);
+    fn build(chunks: u32, capacities_mib: [u64; 3], level: Level, tune: impl FnOnce(&mut Config)) -> Self {
+        let world = World::new(seeds::current());
         let machines = (0..3).map(|at| Machine::new(&world, at, capacities_mib[at] * MIB)).collect();
-        Self::assemble(world, machines, chunks, tune)
+        Self::assemble(world, machines, chunks, level, tune)
     }
 
-    fn assemble(world: World, machines: Vec<Machine>, chunks: u32, tune: impl FnOnce(&mut Config)) -> Self {
+    fn assemble(
+        world: World,
+        machines: Vec<Machine>,
+        chunks: u32,
+        level: Level,
+        tune: impl FnOnce(&mut Config),
+    ) -> Self {
+        if std::env::var_os("SCENARIO_TRACE").is_some() {
+            let log = tracing_subscriber::fmt().with_max_level(tracing::Level::DEBUG).with_test_writer();
+            log.without_time().with_target(false).with_ansi(false).try_init().ok();
+        }
         let mut config = Config::new(NodeId(0), Ordering::Parallel);
         tune(&mut config);
         let mut cluster = Self {
-            volume: Volume::attach(layout(&machines, chunks), Epoch::new(1), Default::default()).unwrap(),
+            volume: Volume::attach(layout(&machines, chunks, level), Epoch::new(1), Default::default())
+                .unwrap(),
             net: world.host([10, 0, 1, 1]).start(),
             world,
             machines,
@@ -231,7 +255,7 @@ impl Cluster {
             has_manager: true,
             gateway_has_manager: true,
             is_reserve_released: false,
-            level: Level::OLDEST,
+            level,
             vouched_successor: None,
             deleted_snapshots: Vec::new(),
             snapshot_outcome: None,
@@ -244,7 +268,7 @@ impl Cluster {
             gateway_lag: Duration::ZERO,
             takes_snapshots: false,
             floors: BTreeMap::new(),
-            rng: ChaCha8Rng::seed_from_u64(2),
+            rng: ChaCha8Rng::seed_from_u64(seeds::current().wrapping_add(1)),
             pages: BTreeMap::new(),
         };
         (0..cluster.machines.len()).for_each(|at| cluster.boot(at));
@@ -403,6 +427,19 @@ impl Cluster {
         );
     }
 
+    /// Runs until the cluster is in the state that the scenario is about. One that misses it proves nothing, and fails.
+    #[track_caller]
+    pub fn reach(&mut self, state: &str, condition: impl FnMut(&mut Self) -> bool) {
+        assert!(self.run_within(TIMEOUT, condition), "the scenario did not reach its state: {state}");
+    }
+
+    /// Runs until no running machine has an operation on its way to the drive, so that a kill tears nothing.
+    pub fn finish_disk_writes(&mut self) {
+        self.reach("idle drives", |cluster| {
+            cluster.machines.iter().all(|it| it.running.is_none() || it.drive.in_flight() == 0)
+        });
+    }
+
     /// Whether machine 0 leads every chunk with exactly the present members, all in sync.
     pub fn is_whole(&self) -> bool {
         self.report(0).replicas.iter().all(|replica| {
@@ -428,13 +465,13 @@ fn holders(machines: &[Machine], index: u32) -> impl Iterator<Item = &Machine> {
     machines.iter().filter(move |machine| machine.chunks.contains(&index))
 }
 
-fn layout(machines: &[Machine], chunks: u32) -> Layout {
+fn layout(machines: &[Machine], chunks: u32, level: Level) -> Layout {
     let address =
         |machine: &Machine| NodeAddress { node: machine.member.node, address: machine.host.address(PORT) };
     // A clone comes before its original, and hides it.
     let nodes: BTreeMap<_, _> = machines.iter().rev().map(|it| (it.member.node, address(it))).collect();
     Layout {
-        level: Level::OLDEST,
+        level,
         cluster: ClusterId(1),
         volume: VolumeId(1),
         size_bytes: u64::from(chunks) * MIN_CHUNK_BYTES,

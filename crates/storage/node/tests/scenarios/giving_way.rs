@@ -9,6 +9,7 @@ use crate::SECOND;
 use crate::cluster::{Cluster, PAGE};
 use crate::full_and_failed::{group, idle};
 use crate::load::{Client, Load};
+use crate::seeds::under_seeds;
 
 /// Machine 2 is down, and will need a copy of the first chunk.
 fn with_a_voter_behind(chunks: u32) -> Cluster {
@@ -110,20 +111,24 @@ fn followers_replace_a_hung_leader_as_soon_as_they_reach_each_other() {
 
 #[test]
 fn followers_replace_a_hung_leader_as_soon_as_the_untrusted_replica_is_trusted() {
-    for seconds in 4..14 {
-        let mut cluster = Cluster::start(1, |_| {});
-        cluster.write([0]);
-        cluster.gateway_has_manager = false;
-        cluster.kill(1);
-        cluster.machines[0].drive.stall(true);
-        cluster.boot(1);
-        let mut load = Load::new([Client::reader(0, PAGE)]);
-        load.run(&mut cluster, seconds * SECOND);
-        assert!(group(&cluster, 1, 0).is_untrusted());
-        cluster.trust(1);
-        let is_replaced = |cluster: &Cluster| (1..3).any(|at| group(cluster, at, 0).is_serving());
-        assert!(load.run_until(&mut cluster, 2 * SECOND, is_replaced), "it stayed after {seconds} s");
-    }
+    under_seeds(|| {
+        for seconds in 4..14 {
+            let mut cluster = Cluster::start(1, |_| {});
+            cluster.write([0]);
+            // Plain trust does not cover a replica that was killed amid a write.
+            cluster.settle();
+            cluster.gateway_has_manager = false;
+            cluster.kill(1);
+            cluster.machines[0].drive.stall(true);
+            cluster.boot(1);
+            let mut load = Load::new([Client::reader(0, PAGE)]);
+            load.run(&mut cluster, seconds * SECOND);
+            assert!(group(&cluster, 1, 0).is_untrusted());
+            cluster.trust(1);
+            let is_replaced = |cluster: &Cluster| (1..3).any(|at| group(cluster, at, 0).is_serving());
+            assert!(load.run_until(&mut cluster, 2 * SECOND, is_replaced), "it stayed after {seconds} s");
+        }
+    });
 }
 
 #[test]

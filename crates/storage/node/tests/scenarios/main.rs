@@ -25,6 +25,7 @@ mod restored_machines;
 mod restored_owners;
 mod roll_calls;
 mod scrub;
+mod seeds;
 mod shared_machines;
 mod sharing;
 mod slow_disks;
@@ -37,6 +38,7 @@ mod split_votes;
 mod stalls;
 mod standby;
 mod untrusted_and_full;
+mod upgrades;
 mod vouches;
 mod written_zeroes;
 

@@ -12,6 +12,7 @@ use crate::SECOND;
 use crate::cluster::{Cluster, PAGE};
 use crate::full_and_failed::{answers, group, idle};
 use crate::restored_machines::cut_apart;
+use crate::seeds::under_seeds;
 
 const A: usize = 0;
 const B: usize = 1;
@@ -24,16 +25,12 @@ enum Forgotten {
     Elections,
     AnEarlierTrust,
     /// The same, and no manager stores the period that it began.
-    AnUnheardTrust {
-        at_level_2: bool,
-    },
+    AnUnheardTrust,
 }
 
 /// Pages 0 to 7 are written before B's backup, and pages 0 to 3 again after the mistake.
 fn trust_an_old_disk(forgotten: Forgotten, later_writes: u64, tune: fn(&mut Config)) {
     let mut cluster = Cluster::start(1, tune);
-    let must_report = matches!(forgotten, Forgotten::AnUnheardTrust { at_level_2: true });
-    must_report.then(|| cluster.upgrade());
     cluster.gateway_has_manager = false;
     cluster.write(0..8);
     cluster.settle();
@@ -47,7 +44,7 @@ fn trust_an_old_disk(forgotten: Forgotten, later_writes: u64, tune: fn(&mut Conf
                 cluster.run_until(|cluster| group(cluster, at, 0).is_serving());
             }
         }
-        Forgotten::AnEarlierTrust | Forgotten::AnUnheardTrust { .. } => {
+        Forgotten::AnEarlierTrust | Forgotten::AnUnheardTrust => {
             cluster.kill(B);
             cluster.boot_trusted(B);
             idle(&mut cluster, 1);
@@ -59,7 +56,7 @@ fn trust_an_old_disk(forgotten: Forgotten, later_writes: u64, tune: fn(&mut Conf
         answers(&mut cluster, Request::Write { offset: page * PAGE, data }, "a write that will be lost");
     }
     idle(&mut cluster, 5);
-    if !matches!(forgotten, Forgotten::AnUnheardTrust { .. }) {
+    if !matches!(forgotten, Forgotten::AnUnheardTrust) {
         cluster.store_floors(&[(0, period(group(&cluster, A, 0).term()))]);
     }
 
@@ -71,12 +68,14 @@ fn trust_an_old_disk(forgotten: Forgotten, later_writes: u64, tune: fn(&mut Conf
     cluster.read_back();
     cluster.boot(A);
     idle(&mut cluster, 10);
-    if must_report && group(&cluster, A, 0).marks().has_lost_writes {
-        return;
+    let is_reported = group(&cluster, A, 0).marks().has_lost_writes;
+    if is_reported {
+        cluster.say(A, OperatorsWord::DiscardLostWrites);
+        idle(&mut cluster, 10);
     }
     cluster.compare_replicas();
     cluster.read_back();
-    assert!(!must_report, "the replicas have converged, but the loss goes unreported");
+    assert!(is_reported, "the replicas have converged, but the loss goes unreported");
     cluster.check();
     cluster.submit(Request::Read(Range::new(9 * PAGE, PAGE)));
     assert!(
@@ -87,11 +86,13 @@ fn trust_an_old_disk(forgotten: Forgotten, later_writes: u64, tune: fn(&mut Conf
 
 #[test]
 fn the_replica_that_returns_after_the_mistake_gives_up_what_was_lost() {
-    for forgotten in [Forgotten::Nothing, Forgotten::Elections, Forgotten::AnEarlierTrust] {
-        for later_writes in [0, 4, 200] {
-            trust_an_old_disk(forgotten, later_writes, |config| config.group.retain_entries = 64);
+    under_seeds(|| {
+        for forgotten in [Forgotten::Nothing, Forgotten::Elections, Forgotten::AnEarlierTrust] {
+            for later_writes in [0, 4, 200] {
+                trust_an_old_disk(forgotten, later_writes, |config| config.group.retain_entries = 64);
+            }
         }
-    }
+    });
 }
 
 #[test]
@@ -108,12 +109,7 @@ fn without_a_new_period_it_keeps_other_blocks() {
 #[test]
 #[should_panic(expected = "the loss goes unreported")]
 fn known_issue_a_loss_goes_unreported_if_the_disk_has_forgotten_a_trust_whose_leader_no_manager_heard() {
-    trust_an_old_disk(Forgotten::AnUnheardTrust { at_level_2: true }, 4, |_| {});
-}
-
-#[test]
-fn at_level_1_the_replicas_converge_after_such_a_trust() {
-    trust_an_old_disk(Forgotten::AnUnheardTrust { at_level_2: false }, 4, |_| {});
+    trust_an_old_disk(Forgotten::AnUnheardTrust, 4, |_| {});
 }
 
 #[test]
@@ -132,9 +128,9 @@ fn after_a_trust_that_was_right_it_needs_no_copy() {
 
 /// Bug 706. A is killed before or after a checkpoint has the writes.
 #[test]
-fn at_level_2_it_keeps_what_was_lost_until_the_operator_discards_that() {
+fn it_keeps_what_was_lost_until_the_operator_discards_that() {
     for idle_seconds in [0, 5] {
-        let mut cluster = upgraded_with_eight_pages();
+        let mut cluster = with_eight_pages();
         let backup = cluster.machines[B].drive.snapshot();
         cluster.kill(C);
         for page in 8..72 {
@@ -171,7 +167,7 @@ fn at_level_2_it_keeps_what_was_lost_until_the_operator_discards_that() {
 #[test]
 fn plain_trust_does_not_cover_a_replica_that_dropped_a_damaged_write() {
     for accepts_loss in [false, true] {
-        let mut cluster = upgraded_with_eight_pages();
+        let mut cluster = with_eight_pages();
         cluster.kill(C);
         idle(&mut cluster, 5);
         cluster.write([8]);
@@ -198,7 +194,7 @@ fn plain_trust_does_not_cover_a_replica_that_dropped_a_damaged_write() {
 /// Bug 1125. The damage takes all that B wrote while it made its replica of chunk 1.
 #[test]
 fn nor_does_it_cover_a_replica_that_is_made_again_because_the_journal_has_lost_it() {
-    let mut cluster = upgraded_with_eight_pages();
+    let mut cluster = with_eight_pages();
     idle(&mut cluster, 5);
     let before = cluster.machines[B].drive.snapshot();
     cluster.grow();
@@ -234,7 +230,7 @@ fn nor_does_it_cover_a_replica_that_is_made_again_because_the_journal_has_lost_i
 /// Bug 1123. C is cut off while it is replaced, and stays trusted. B's backup is from before that move.
 #[test]
 fn a_disk_that_has_forgotten_a_move_is_no_majority_with_the_voter_that_was_removed() {
-    let mut cluster = upgraded_with_eight_pages();
+    let mut cluster = with_eight_pages();
     cluster.add_bystander();
     let (backup, newcomer) = (cluster.machines[B].drive.snapshot(), cluster.machines.len());
     cluster.machines[C].gets_node_spec = false;
@@ -261,10 +257,9 @@ fn a_disk_that_has_forgotten_a_move_is_no_majority_with_the_voter_that_was_remov
     cluster.run_until(|cluster| group(cluster, B, 0).chunk_state().members.has_voter(member));
 }
 
-fn upgraded_with_eight_pages() -> Cluster {
+fn with_eight_pages() -> Cluster {
     let mut cluster = Cluster::start(1, |_| {});
     cluster.gateway_has_manager = false;
-    cluster.upgrade();
     cluster.write(0..8);
     cluster.settle();
     cluster
@@ -274,7 +269,7 @@ fn upgraded_with_eight_pages() -> Cluster {
 #[test]
 #[should_panic(expected = "the chunk waits for a trust")]
 fn known_issue_a_restart_beside_the_keeper_of_lost_writes_needs_a_trust() {
-    let mut cluster = upgraded_with_eight_pages();
+    let mut cluster = with_eight_pages();
     cluster.gateway_has_manager = false;
     let backup = cluster.machines[B].drive.snapshot();
     cluster.kill(C);

@@ -5,6 +5,7 @@ use parvol_io::virt::{Drive, Image, Inputs, Recorded};
 use parvol_node::Node;
 use parvol_types::Range;
 use parvol_types::limits::PEER_TRUST_IDS;
+use parvol_types::trust::OperatorsWord;
 
 use crate::SECOND;
 use crate::cluster::{Cluster, PAGE, PORT};
@@ -157,6 +158,10 @@ fn a_replica_that_returns_with_abandoned_writes_does_not_unseat_the_leader() {
     let term = |cluster: &Cluster| cluster.node(1).group(chunk).unwrap().term();
     let before = term(&cluster);
     cluster.boot(0);
+    cluster.run_within(30 * SECOND, |_| false);
+    assert_eq!(term(&cluster), before);
+    assert!(cluster.report(0).replicas[0].marks.has_lost_writes);
+    cluster.say(0, OperatorsWord::DiscardLostWrites);
     cluster.run_within(30 * SECOND, |_| false);
     assert_eq!(term(&cluster), before);
     cluster.write([0]);

@@ -378,7 +378,6 @@ fn a_hung_follower_is_not_reported_as_in_sync_although_the_leader_needs_it() {
 #[test]
 fn a_gateways_dead_connection_is_replaced_beside_a_busy_follower() {
     let mut cluster = Cluster::with_data(2);
-    cluster.upgrade();
     cluster.machines[2].drive.set_latency(Latency::micros(200_000, 300_000));
     let mut load = Load::new([Client::writer(1, 512)]);
     load.run(&mut cluster, 3 * SECOND);
@@ -399,7 +398,6 @@ fn known_issue_a_node_whose_reads_hang_is_elected_again_after_a_trust_of_the_oth
 /// Only machine 0 has the last entry when all three restart, and no owner can vouch.
 fn serves_soon_after_a_trust(trust_after: Duration) -> bool {
     let mut cluster = Cluster::start(1, |config| config.group.retain_entries = 2);
-    cluster.upgrade();
     cluster.write(0..8);
     cluster.settle();
     cluster.gateway_has_manager = false;

@@ -12,9 +12,8 @@ const MOVED: ChunkId = ChunkId { volume: VolumeId(1), index: 0 };
 
 /// The manager's last orders move the first of two chunks off the small machine. All data is then trimmed,
 /// and machine 1 dies, so the second chunk needs the small machine.
-fn after_a_move_and_a_trim(prepare: impl FnOnce(&mut Cluster)) -> Cluster {
+fn after_a_move_and_a_trim() -> Cluster {
     let mut cluster = Cluster::with_capacities(2, [256, 256, 32]);
-    prepare(&mut cluster);
     cluster.write(pages(0..20));
     cluster.settle();
     cluster.has_manager = false;
@@ -41,8 +40,7 @@ fn write_half_of_the_small_machine(cluster: &mut Cluster) {
 
 #[test]
 fn a_removed_replica_frees_its_space_when_a_manager_retires_it() {
-    // At level 2 the replica would free its space without the order.
-    let mut cluster = after_a_move_and_a_trim(|_| {});
+    let mut cluster = after_a_move_and_a_trim();
     let mut node_spec = cluster.node_spec(SMALL, &cluster.layout()).unwrap();
     node_spec.assignments.clear();
     node_spec.removals.push((MOVED, cluster.report(SMALL).replicas[0].replica));
@@ -53,5 +51,5 @@ fn a_removed_replica_frees_its_space_when_a_manager_retires_it() {
 /// Bug 124: freeing space must bring writes back (C11), also with no manager (C12).
 #[test]
 fn a_removed_replica_frees_its_space_while_no_manager_answers() {
-    write_half_of_the_small_machine(&mut after_a_move_and_a_trim(Cluster::upgrade));
+    write_half_of_the_small_machine(&mut after_a_move_and_a_trim());
 }

@@ -93,7 +93,6 @@ fn a_restored_leader_that_fills_its_slots_again_with_another_peer_loses_no_write
 /// A's first life takes a long write, whose answer is lost. Its second answers a short one, and then the owner goes.
 fn take_a_write_in_each_life(tune: Tune) {
     let mut cluster = with_a_page(tune);
-    cluster.upgrade();
     let writes = [Range::new(8 * MIB, 16 * PAGE), Range::new(9 * MIB, 512)];
     let submit = |cluster: &mut Cluster, range: Range, byte: u8| {
         cluster.submit(Request::Write { offset: range.offset, data: vec![byte; range.len as usize].into() });

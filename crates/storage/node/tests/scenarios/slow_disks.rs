@@ -11,6 +11,7 @@ use crate::SECOND;
 use crate::cluster::{Cluster, PAGE, PAIRS};
 use crate::full_and_failed::group;
 use crate::load::{Client, Load};
+use crate::seeds::under_seeds;
 
 fn is_in_sync(cluster: &Cluster, chunk: usize) -> bool {
     cluster.report(0).replicas[chunk].leading.as_ref().is_some_and(|leading| leading.in_sync.len() == 3)
@@ -208,6 +209,8 @@ fn stop_and_read(behind: Option<usize>) -> Cluster {
     let mut cluster = Cluster::start(1, |_| {});
     behind.into_iter().for_each(|at| cluster.kill(at));
     cluster.write([0]);
+    // Plain trust does not cover a replica that was killed amid a write.
+    cluster.finish_disk_writes();
     cluster.gateway_has_manager = false;
     (0..3).for_each(|at| cluster.kill(at));
     cluster.submit(Request::Read(Range::new(0, PAGE)));
@@ -236,15 +239,17 @@ fn an_election_beside_a_hung_voter_ends_once_the_untrusted_replica_is_trusted() 
 /// Bug 291. Each announces its trust while the other saves its own.
 #[test]
 fn an_election_beside_a_hung_voter_ends_once_both_others_are_trusted_at_once() {
-    for hung in 0..3 {
-        let mut cluster = stop_and_read(None);
-        cluster.gateway_has_manager = false;
-        (0..3).for_each(|at| cluster.boot(at));
-        cluster.machines[hung].drive.stall(true);
-        assert!(cluster.reply_within(200 * SECOND).is_none());
-        (0..3).filter(|&at| at != hung).for_each(|at| cluster.trust(at));
-        assert!(cluster.reply_within(15 * SECOND).is_some(), "no leader with {hung} hung");
-    }
+    under_seeds(|| {
+        for hung in 0..3 {
+            let mut cluster = stop_and_read(None);
+            cluster.gateway_has_manager = false;
+            (0..3).for_each(|at| cluster.boot(at));
+            cluster.machines[hung].drive.stall(true);
+            assert!(cluster.reply_within(200 * SECOND).is_none());
+            (0..3).filter(|&at| at != hung).for_each(|at| cluster.trust(at));
+            assert!(cluster.reply_within(15 * SECOND).is_some(), "no leader with {hung} hung");
+        }
+    });
 }
 
 /// The voter that returns has the longest log, and cannot vote for the former untrusted replica.

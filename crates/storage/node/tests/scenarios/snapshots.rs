@@ -13,6 +13,7 @@ use crate::SECOND;
 use crate::cluster::{Cluster, PAGE};
 use crate::full_and_failed::{group, idle};
 use crate::restored_machines::{Clock, Snapshot as MachineSnapshot, cut_apart};
+use crate::seeds::under_seeds;
 use crate::space::pages;
 
 const CHUNK: ChunkId = ChunkId { volume: VolumeId(1), index: 0 };
@@ -163,30 +164,37 @@ fn an_empty_disk_is_sent_each_block_once_and_shares_it_as_the_leader_does() {
 
 #[test]
 fn a_resync_ends_although_snapshots_come_and_go_and_it_is_interrupted() {
-    let mut cluster = with_short_log(2 * MIB);
-    let mut snapshots = write_three_snapshots(&mut cluster);
-    cluster.kill(2);
-    cluster.wipe(2);
-    cluster.boot(2);
-    let before = cluster.counters(0).copy_bytes;
-    for round in 4.. {
-        assert!(round < 30, "the new replica never caught up");
-        for write in 0..20 {
-            cluster.write([(write * 37 + round) % 320]);
-            cluster.run_within(SECOND / 50, |_| false);
+    under_seeds(|| {
+        let mut cluster = with_short_log(2 * MIB);
+        let mut snapshots = write_three_snapshots(&mut cluster);
+        // A resync that the chunk waits for is not paced, so the other follower must be in sync.
+        cluster.settle();
+        cluster.kill(2);
+        cluster.wipe(2);
+        cluster.boot(2);
+        let before = cluster.counters(0).copy_bytes;
+        for round in 4.. {
+            assert!(round < 30, "the new replica never caught up");
+            for write in 0..20 {
+                cluster.write([(write * 37 + round) % 320]);
+                cluster.run_within(SECOND / 50, |_| false);
+            }
+            cluster.trim(round * 7..round * 7 + 3);
+            snapshots.push(take(&mut cluster, round));
+            if round % 2 == 0 {
+                delete(&mut cluster, snapshots.remove(round as usize / 2 % snapshots.len()).id);
+            }
+            if cluster.is_whole() {
+                assert!(round > 6, "the resync was over too soon to meet them");
+                break;
+            }
         }
-        cluster.trim(round * 7..round * 7 + 3);
-        snapshots.push(take(&mut cluster, round));
-        if round % 2 == 0 {
-            delete(&mut cluster, snapshots.remove(round as usize / 2 % snapshots.len()).id);
-        }
-        if cluster.is_whole() {
-            assert!(round > 6, "the resync was over too soon to meet them");
-            break;
-        }
-    }
-    check_on_the_third(&mut cluster, &snapshots);
-    assert!(cluster.counters(0).copy_bytes - before < 2 * data_bytes(&cluster, 0), "it kept starting again");
+        check_on_the_third(&mut cluster, &snapshots);
+        assert!(
+            cluster.counters(0).copy_bytes - before < 2 * data_bytes(&cluster, 0),
+            "it kept starting again"
+        );
+    });
 }
 
 #[test]
@@ -498,7 +506,6 @@ fn a_leader_that_has_yet_to_apply_a_deletion_undoes_no_write_on_a_follower() {
         let mut cluster = Cluster::tuned(1, [128, 128, capacity_mib], |config| {
             (config.group.retain_entries, config.copy_bytes_per_second) = (16, 1 << 30)
         });
-        cluster.upgrade();
         cluster.add_bystander();
         // Machine 2 does not learn that machine 1 has these writes, so its next resync starts before them.
         cluster.machines[1].host.isolate(true);
@@ -547,7 +554,6 @@ fn copy_more(cluster: &mut Cluster, bytes: u64) {
 fn a_rebuild_keeps_its_progress_while_snapshots_are_rotated() {
     for is_restarted in [false, true] {
         let mut cluster = with_short_log(1 << 30);
-        cluster.upgrade();
         cluster.write(0..1024);
         let mut kept = vec![take(&mut cluster, 1), take(&mut cluster, 2)];
         begin_rebuild(&mut cluster, 8 * MIB);
@@ -572,7 +578,6 @@ fn a_rebuild_keeps_its_progress_while_snapshots_are_rotated() {
 #[test]
 fn a_follower_that_restarts_in_a_rebuild_stores_no_zeroes_over_holes() {
     let mut cluster = with_short_log(1 << 30);
-    cluster.upgrade();
     cluster.write((0..4096).step_by(8));
     let snapshots = Vec::from_iter((1..=40).map(|number| take(&mut cluster, number)));
     begin_rebuild(&mut cluster, 6 * MIB);
@@ -589,7 +594,6 @@ fn a_follower_that_restarts_in_a_rebuild_stores_no_zeroes_over_holes() {
 #[test]
 fn a_resumed_rebuild_does_not_go_over_its_first_layer_again_in_every_other() {
     let mut cluster = with_short_log(1 << 30);
-    cluster.upgrade();
     cluster.write((0..4096).step_by(8));
     let snapshots = Vec::from_iter((1..=200).map(|number| take(&mut cluster, number)));
     begin_rebuild(&mut cluster, 6 * MIB);
@@ -608,7 +612,6 @@ fn a_resumed_rebuild_does_not_go_over_its_first_layer_again_in_every_other() {
 #[test]
 fn a_rebuild_that_starts_again_goes_over_a_large_layer_only_once() {
     let mut cluster = with_short_log(1 << 30);
-    cluster.upgrade();
     let mut snapshots = Vec::from_iter((1..=30).map(|number| take(&mut cluster, number)));
     cluster.write((0..4096).step_by(8));
     snapshots.extend((31..=60).map(|number| take(&mut cluster, number)));

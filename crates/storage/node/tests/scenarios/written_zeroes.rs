@@ -13,7 +13,6 @@ const PAGES: u64 = 256;
 /// Every page has zeroes in these bytes. Machine 1 got them by a resync, and leads.
 fn under_a_leader_with_holes(zeroes: std::ops::Range<u64>) -> Cluster {
     let mut cluster = with_short_log(1 << 30);
-    cluster.upgrade();
     let data = Bytes::from_iter((0..PAGE).map(|at| u8::from(!zeroes.contains(&at))));
     cluster.kill(1);
     for offset in (0..PAGES).map(|page| page * PAGE) {

@@ -112,7 +112,7 @@ impl Cluster {
 
     /// Does what `parvol volume verify` does, and expects no finding.
     pub fn compare_replicas(&mut self) {
-        let mut verifier = Verifier::new(layout(&self.machines, self.chunks)).unwrap();
+        let mut verifier = Verifier::new(layout(&self.machines, self.chunks, self.level)).unwrap();
         let mut net = self.world.host([10, 0, 1, 2]).start();
         self.run_until(|cluster| {
             verifier.step(cluster.world.now(), &mut net);

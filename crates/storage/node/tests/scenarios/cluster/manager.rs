@@ -63,6 +63,7 @@ impl Cluster {
     pub fn upgrade(&mut self) {
         self.level = Level::NEWEST;
         self.give_node_spec();
+        self.volume.set_layout(self.layout()).unwrap();
     }
 
     pub fn say(&mut self, at: usize, word: fn(parvol_types::TrustId) -> OperatorsWord) {
@@ -141,7 +142,10 @@ impl Cluster {
     }
 
     pub fn layout(&self) -> Layout {
-        Layout { floors: Vec::from_iter(self.floors.clone()), ..layout(&self.machines, self.chunks) }
+        Layout {
+            floors: Vec::from_iter(self.floors.clone()),
+            ..layout(&self.machines, self.chunks, self.level)
+        }
     }
 
     /// The orders that make a machine hold a volume, if it runs.

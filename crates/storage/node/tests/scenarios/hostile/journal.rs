@@ -107,7 +107,6 @@ fn a_full_node_takes_longer_records_only_when_it_has_room() {
     };
     assert_eq!(longest_records(&owner.cluster), 0);
     // Bug 1543.
-    owner.cluster.upgrade();
     owner.cluster.reconcile(2, node_spec.clone());
     owner.wait(SECOND);
     let admits_lack =
