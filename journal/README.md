@@ -19,6 +19,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [ending-a-fork.md](ending-a-fork.md): why the branches of a fork are joined, and not [prevented](two-echoes.patch).
 - [full-rounds.md](full-rounds.md): why a gateway on a voter's machine waits for all three replicas, and what that costs.
 - [restore-review.md](restore-review.md): an independent review of the rule for restored disks, and why a manager stores each vouch's term.
+- [watermarks.md](watermarks.md): an owner hands on which writes were answered, and when a manager calls an owner gone.
 - [look-behind.md](look-behind.md): how an entry says which earlier ones it must wait for.
 - [snapshots.md](snapshots.md): a layer is named by the slot of its freeze, and the owner cuts each chunk without waiting for the others.
 
@@ -678,7 +679,8 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1615](bugs/1615-kept-replica-blocks-a-repair.md): A replica that was kept after a trust blocks its chunk's repair onto that node.
 - [1467](bugs/1467-garbled-change-confirmed.md): A change that was garbled on its way to etcd was confirmed.
 - [1468](bugs/1468-hidden-loop-file.md): A loop device whose file could not be followed passed for durable.
-- [1470](bugs/1470-resumes-beyond-the-proof.md): A resume loses writes in cases that its proof does not cover. **Open.**
+- [1470](bugs/1470-resumes-beyond-the-proof.md): A resume loses writes in cases that its proof does not cover.
+- [1960](bugs/1960-detach-fences-an-owner-that-reaches-the-nodes.md): A plain detach fenced an owner that still reached the nodes.
 - [1700](bugs/1700-restored-voter-gives-up-its-blocks.md): A restored voter that was vouched for gave up its blocks beside a log-only one.
 - [1701](bugs/1701-resync-stores-a-snapshot-again.md): A resync stored a snapshot's data a second time, and could fill the follower.
 - [1702](bugs/1702-missed-trim-of-written-zeroes.md): A follower that misses a trim of written zeroes can keep their space. **Open.**

@@ -15,9 +15,11 @@ use parvol_node::PeerMessage;
 use parvol_testbed::golden::{assert_file, json_samples, samples};
 use parvol_testbed::{TEST_TIMEOUT, memory_dir};
 use parvol_tls::Grant;
+use parvol_types::Term;
 use parvol_types::TrafficClass;
 use parvol_types::control::Inventory;
 use parvol_types::ownership::{OwnerQuery, OwnerReply};
+use parvol_types::watermark::{Handover, OwnerGone, OwnerQuestion, Watermarks};
 use parvol_wire::{Hello, Payload, Request, Response, encode_head};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -73,6 +75,10 @@ fn golden_bodies_of_calls() {
         packed::<(OwnerReply, Option<u32>)>("its answer"),
         packed::<(OwnerQuery, Option<GatewayReport>, Option<u64>)>("owner's resumable session"),
         packed::<(OwnerReply, Option<u32>, Option<u64>)>("its answer"),
+        packed::<Handover>("handover"),
+        packed::<(Vec<(u32, Term)>, Option<Watermarks>)>("floors for a reader"),
+        packed::<OwnerQuestion>("question about an owner"),
+        packed::<OwnerGone>("its answer"),
         json_samples::<Attach>("attach"),
         json_samples::<Edition>("layout"),
         json_samples::<ReaderReport>("reader"),

@@ -395,6 +395,9 @@ impl Host {
     /// Takes a request. The answer, now or later, reaches the owner only if it is `heard`.
     pub fn submit(&mut self, request: &Request, expected: &Expected, heard: bool, out: &mut Outbox) {
         let Some(process) = &mut self.process else { return };
+        if process.group.is_short_of(expected.watermark.as_deref()) {
+            return;
+        }
         let admission =
             process.group.check_owner(request.epoch, expected).and_then(|()| match &request.command {
                 Some(command) => process.group.submit(command, &mut process.links),

@@ -143,6 +143,8 @@ pub enum Step {
     Identify(Epoch, HostId),
     /// An owner asks the manager about a chunk, and makes a vouch for the hosts that it has identified if it may.
     AskManager(Epoch, usize),
+    /// An owner gives the manager what each chunk has answered it. Later fences carry that.
+    HandOver(Epoch),
     /// One of the [vouches](World::vouches) reaches a host.
     Vouch(usize, HostId),
     /// An entry's payload rots, which shows when it is next read.
@@ -382,6 +384,7 @@ impl World {
             | Step::RestoreMetadata
             | Step::Identify(..)
             | Step::AskManager(..)
+            | Step::HandOver(_)
             | Step::Vouch(..) => {
                 return self.take_vouching_step(step);
             }

@@ -329,6 +329,14 @@ impl Control {
                 let clock = running.process.clock(now);
                 running.node.call(move |node, _| node.keep_cookie(clock, cookie));
             }
+            let questions = running.node.owner_questions();
+            if let Some(Ok(answers)) =
+                self.cluster.as_mut().map(|it| it.answer_owner_questions(now, machine.id, &questions))
+                && !answers.is_empty()
+            {
+                running.node.call(move |node, _| node.on_owners_gone(answers));
+                running.process.wake();
+            }
             running.is_superseded |= heard == Some(HeartbeatReply::Superseded);
             let is_refused = matches!(heard, Some(HeartbeatReply::Duplicate(_) | HeartbeatReply::Wait(_)));
             assert!(!is_refused, "node {} has one address, so it is no duplicate", machine.id);

@@ -13,6 +13,7 @@ use crate::meters::NodeMeters;
 use crate::set_back::Testimony;
 use crate::trust::{LossMarks, ScopedWord};
 use crate::version::{Level, Program};
+use crate::watermark::Watermarks;
 use crate::{
     ChunkId, ClusterId, DiskId, Epoch, Index, MetadataVersion, NodeId, ReplicaId, ServerId, SnapshotId, Term,
     TrustId, VolumeId,
@@ -50,6 +51,10 @@ pub struct Layout {
     /// Each chunk that an owner has vouched for, and the term of the last vouch. No answer from a lower term counts.
     #[cfg_attr(feature = "schema", schema(value_type = Vec<Vec<u64>>))]
     pub floors: Vec<(u32, Term)>,
+    /// What earlier owners have handed on, for all chunks. It is absent below level 3, and if the receiver has it already.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[cfg_attr(feature = "schema", schema(value_type = Option<Object>))]
+    pub watermarks: Option<Watermarks>,
 }
 
 /// The most that a volume's gateway sends in a second, reads and writes together. Zero is no limit.

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::marker::PhantomData;
 
-use serde::{Deserialize, Deserializer, Serialize, de};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use smallvec::SmallVec;
 
 use crate::format::Codec;
@@ -13,13 +13,12 @@ type Words = SmallVec<[u64; 2]>;
 
 /// A set of indexes or command numbers. Its size follows the distance from its first hole to its
 /// last member, never the numbers themselves. It always contains 0.
-#[derive(Clone, PartialEq, Eq, Hash, Serialize)]
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub struct IndexSet<T> {
     /// Bit `n - 1` stands for `n`. This many words of ones come before `words`.
     full: u64,
     /// Never starts with a full word or ends with an empty one, so equal sets are equal values.
     words: Words,
-    #[serde(skip)]
     of: PhantomData<T>,
 }
 
@@ -150,6 +149,12 @@ impl<T: Copy + From<u64> + Into<u64>> IndexSet<T> {
 impl<T> Default for IndexSet<T> {
     fn default() -> Self {
         Self { full: 0, words: Words::new(), of: PhantomData }
+    }
+}
+
+impl<T> Serialize for IndexSet<T> {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        (self.full, &self.words).serialize(to)
     }
 }
 

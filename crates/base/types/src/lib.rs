@@ -24,6 +24,7 @@ mod traffic;
 pub mod trust;
 pub mod version;
 pub mod vouch;
+pub mod watermark;
 
 pub use deque_map::{DequeMap, Numbered};
 pub use histogram::Histogram;

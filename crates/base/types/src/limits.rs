@@ -328,6 +328,9 @@ pub const MAX_MESSAGE_BYTES: usize = 2048;
 pub const MAX_RECORD_BYTES: usize = 48 << 10;
 /// The most members that an assignment names, leaving ones included. A record has no room for more.
 pub const MAX_ASSIGNED_MEMBERS: usize = 1024;
+/// The most that one volume's watermarks spend on what was answered beyond a stalled command. That is enough for 32 chunks
+/// whose sessions are full, and keeps the largest volume's record under 700 KiB.
+pub const WATERMARK_BITMAP_BYTES: usize = 128 << 10;
 /// The most records that one decision changes: etcd's default limit on a transaction, less one for the head.
 pub const TRANSACTION_OPS: usize = 127;
 /// The most keys and values in one metadata transaction: etcd's default, less room for framing.

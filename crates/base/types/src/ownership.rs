@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 pub use self::sessions::Sessions;
 use crate::control::Target;
 use crate::set_back::Testimony;
+use crate::watermark::Watermarks;
 use crate::{BootId, Epoch, SnapshotId, Term, Time};
 
 /// If two exchanges in a row span this long by either clock, one side could have been snapshotted and restored in between.
@@ -98,6 +99,9 @@ pub struct OwnerReply {
     /// The manager's, as it answered. It travels beside the reply, since 0.2.0 has none.
     #[serde(skip)]
     pub clock: Option<Time>,
+    /// For a reader, from level 3: those of the chunks that have floors here. They too travel beside the reply.
+    #[serde(skip)]
+    pub watermarks: Option<Watermarks>,
 }
 
 impl OwnerReply {

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::control::Target;
 use crate::limits::{MAX_COUNTER, MAX_INDEX_SET_SPAN, REPLICAS};
+use crate::watermark::Watermark;
 use crate::{Epoch, Incarnation, IndexSet, NodeId, ReplicaId, Seq, Term};
 
 /// Terms are divided into *eras* of this many. Each vouch starts one.
@@ -121,6 +122,9 @@ pub struct Expected {
     pub floor: Term,
     /// The commands that it knows to be done.
     pub acked: IndexSet<Seq>,
+    /// With a fence or a reader's read: what earlier owners have handed on. It travels in the request's body.
+    #[serde(skip)]
+    pub watermark: Option<Box<Watermark>>,
 }
 
 /// What a leader adds to the answer of a read, for an owner that cannot be sure of its own memory or its manager's.
@@ -150,7 +154,7 @@ pub struct Receipts {
 impl Receipts {
     /// `floor` is the term of the last vouch that the manager has stored for the chunk, by any earlier owner.
     pub fn new(floor: Term) -> Self {
-        Self { expected: Expected { floor, acked: IndexSet::default() }, ..Self::default() }
+        Self { expected: Expected { floor, ..Expected::default() }, ..Self::default() }
     }
 
     /// What to send with a request.
@@ -206,7 +210,7 @@ impl Receipts {
     ) -> Option<Vouch> {
         let identities = choose_helpful(identities, target, earlier).filter(|_| self.heard > Term(0))?;
         let replicas: Vec<_> = identities.iter().map(|it| (it.replica, it.incarnation)).collect();
-        let Expected { floor, acked } = self.expected();
+        let Expected { floor, acked, .. } = self.expected();
         let highest = identities.iter().map(|it| it.term).fold(self.heard.max(floor), Term::max);
         // Those that have run since the last vouch have forgotten no later term. A vouch that names no fourth
         // replica promises that none counts in its era.

@@ -13,7 +13,9 @@ mod transport;
 pub use frame::{
     Decoded, Frame, FrameError, PREFIX_BYTES, RawFrame, VERSION, decode, encode_head, payload_digester,
 };
-pub use message::{Caller, DiskIdentity, Hello, Request, RequestBody, Response, ResponseBody, SnapshotQuery};
+pub use message::{
+    Caller, DiskIdentity, FenceOrLive, Hello, Request, RequestBody, Response, ResponseBody, SnapshotQuery,
+};
 pub use path_check::PathCheck;
 pub use payload::{Payload, crc32c};
 pub use transport::{Transport, receive, receive_hello, send, send_with};

@@ -10,6 +10,7 @@ use parvol_types::salvage::{Holdings, Patch, SalvageRequest};
 use parvol_types::set_back::Testimony;
 use parvol_types::version::Levels;
 use parvol_types::vouch::{ChunkStatus, Expected, Identity, Vouch};
+use parvol_types::watermark::Watermark;
 use parvol_types::{
     ChunkId, ClusterId, DiskId, Epoch, Index, NodeId, Range, ReplicaId, SnapshotId, Term, TrustId, VolumeId,
 };
@@ -94,6 +95,28 @@ impl Request {
     pub fn new(tag: u64, chunk: ChunkId, ask: RequestBody) -> Self {
         Self { tag, chunk, ask, expected: Expected::default(), freshness: None }
     }
+
+    /// What to send in its place, if it is of a kind that carries a watermark, and has one.
+    pub fn packed(&self) -> Option<Self> {
+        let watermark = self.expected.watermark.as_ref()?;
+        let ask = match self.ask {
+            RequestBody::Fence(epoch) => FenceOrLive::Fence(epoch),
+            RequestBody::Live(query) => FenceOrLive::Live(query),
+            _ => return None,
+        };
+        Some(Self { ask: RequestBody::WithWatermark(watermark.clone(), ask), ..self.clone() })
+    }
+
+    /// Undoes that. A node calls it before it looks at a request.
+    pub fn unpack(&mut self) {
+        if let RequestBody::WithWatermark(watermark, ask) = &mut self.ask {
+            self.expected.watermark = Some(std::mem::take(watermark));
+            self.ask = match *ask {
+                FenceOrLive::Fence(epoch) => RequestBody::Fence(epoch),
+                FenceOrLive::Live(query) => RequestBody::Live(query),
+            };
+        }
+    }
 }
 
 /// What a client wants. The chunk's leader serves it, unless it says otherwise.
@@ -143,6 +166,17 @@ pub enum RequestBody {
     Live(LiveQuery),
     /// A question about a snapshot, which needs no epoch. It may be answered by [`ResponseBody::NoSuchSnapshot`].
     Snapshot(SnapshotId, SnapshotQuery),
+    /// From level 3, and only on the wire: see [`Request::packed`].
+    WithWatermark(Box<Watermark>, FenceOrLive),
+}
+
+/// The requests that carry a watermark.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FenceOrLive {
+    /// See [`RequestBody::Fence`].
+    Fence(Epoch),
+    /// See [`RequestBody::Live`].
+    Live(LiveQuery),
 }
 
 /// What a client wants of a snapshot.
@@ -191,6 +225,7 @@ impl RequestBody {
             | Self::Snapshot(..)
             | Self::Salvage(_)
             | Self::Live(_)
+            | Self::WithWatermark(..)
             | Self::Ping
             | Self::Lead
             | Self::Identify => None,

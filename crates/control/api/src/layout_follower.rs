@@ -56,6 +56,7 @@ fn complete(layout: &mut Layout, changed: &[u32], last: Layout) -> Option<()> {
     layout.nodes = named.into_iter().map(|node| addresses.get(node).copied()).collect::<Option<_>>()?;
     layout.floors.extend(last.floors.into_iter().filter(|(index, _)| !changed.contains(index)));
     layout.floors.sort();
+    layout.watermarks = layout.watermarks.take().or(last.watermarks);
     Some(())
 }
 

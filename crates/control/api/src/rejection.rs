@@ -122,6 +122,21 @@ pub enum Rejection {
     #[error("the owner does not report, and is watched for {} s before it is fenced", crate::GATEWAY_SILENCE.as_secs())]
     OwnerWatched,
     #[error(
+        "the owner of {volume} ({owner}) does not reach the managers, but it is running, and node {node} hears it; stop \
+         it, or pass --force to fence it"
+    )]
+    OwnerReachesNodes { volume: String, owner: String, node: NodeId },
+    #[error(
+        "the owner does not report, but neither does node {0}, which may be running and serving it; repair that, or pass \
+         --force to fence the owner"
+    )]
+    OwnerHidden(NodeId),
+    #[error(
+        "the owner is fenced, and was a mount, whose lease is given {} s to run out",
+        crate::lease::LEASE_WAIT.as_secs()
+    )]
+    LeaseRuns,
+    #[error(
         "some chunks have yet to shut the owner out, and the manager keeps asking them; `parvol volume show {0}` names \
          those that do not serve, and otherwise check that the manager reaches the nodes' ports"
     )]

@@ -12,6 +12,7 @@ use parvol_types::limits::{MAX_CONTROL_BYTES, MAX_MESSAGE_BYTES};
 use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::text::printable;
 use parvol_types::version::{Level, Levels, Program};
+use parvol_types::watermark::{Handover, OwnerGone, OwnerQuestion};
 use parvol_types::{ClusterId, Epoch, NodeId, VolumeId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -323,6 +324,21 @@ impl Managers {
         self.post(&format!("layouts/{volume}/release"), &Release { epoch })
     }
 
+    /// Hands on what an owner knows.
+    pub fn hand_over(&self, volume: VolumeId, handover: &Handover) -> Result<(), CallError> {
+        let path = format!("layouts/{volume}/handover");
+        handover.clone().split().iter().try_for_each(|part| self.post_packed(&path, part))
+    }
+
+    /// Asks as a node, with [few enough](parvol_types::watermark::in_batches) questions for one request.
+    pub fn ask_about_owners(
+        &self,
+        node: NodeId,
+        questions: &[OwnerQuestion],
+    ) -> Result<Vec<OwnerGone>, CallError> {
+        self.post_packed(&format!("nodes/{node}/owner-questions"), &questions)
+    }
+
     /// Waits a while for a layout other than the one `seen`. The default tag gets one at once.
     pub fn layout(
         &self,
@@ -366,13 +382,18 @@ impl Managers {
         Ok((OwnerReply { clock: clock.map(|nanos| parvol_types::Time { nanos }), ..reply }, unseen_chunk))
     }
 
-    /// The floors of these chunks, from a manager that is active after this call has begun.
-    pub fn floors(
-        &self,
-        volume: VolumeId,
-        chunks: &[u32],
-    ) -> Result<Vec<(u32, parvol_types::Term)>, CallError> {
-        self.post_packed(&format!("layouts/{volume}/floors"), &chunks)
+    /// The floors and the watermarks of these chunks, from a manager that is active after this call has begun.
+    pub fn floors(&self, volume: VolumeId, chunks: &[u32]) -> Result<OwnerReply, CallError> {
+        let request = postcard::to_stdvec(chunks).expect("requests serialise");
+        let body = self.call(
+            &Method::POST,
+            &format!("layouts/{volume}/floors"),
+            Some(("application/octet-stream", &request)),
+        )?;
+        let (floors, rest) = postcard::take_from_bytes(&body).map_err(|_| garbled())?;
+        // A manager of 0.3.0 appends nothing.
+        let watermarks = if rest.is_empty() { None } else { unpack(rest)? };
+        Ok(OwnerReply { floors, watermarks, ..OwnerReply::default() })
     }
 
     /// Every node.

@@ -61,6 +61,7 @@ impl Salvage {
             chunk_bytes: volume.summary.chunk_size,
             chunks: members.map(Iterator::collect).collect(),
             floors: volume.chunks.iter().map(|chunk| (chunk.index, chunk.floor)).collect(),
+            watermarks: None,
             nodes: addresses,
         };
         let nodes = Nodes::connect(&layout, managers.credential().cloned())?;

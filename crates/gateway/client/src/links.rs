@@ -272,7 +272,7 @@ impl Links {
             conn
         };
         let conn = stand_in.unwrap_or_else(|| *link.channels[channel as usize].get_or_insert_with(dial));
-        wire::send_with(net, conn, request, payload);
+        wire::send_with(net, conn, request.packed().as_ref().unwrap_or(request), payload);
         conn
     }
 

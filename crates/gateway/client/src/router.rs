@@ -20,13 +20,14 @@ use parvol_types::request::RequestError;
 use parvol_types::resumes::ResumeWatch;
 use parvol_types::timing::{BEAT, MEMORY, OVERDUE, STUCK};
 use parvol_types::vouch::Vouch;
-use parvol_types::{BootId, ChunkId, Epoch, NodeId, Range, SnapshotId, Term, Time, VolumeId};
+use parvol_types::{BootId, ChunkId, Epoch, NodeId, Range, SnapshotId, Time, VolumeId};
 use parvol_wire::{Frame, Payload, Request, RequestBody, Response, ResponseBody, SnapshotQuery, Transport};
 use tracing::warn;
 
 use self::call::Call;
 use self::held_reads::{HeldRead, HeldReads};
 use self::route::Route;
+pub(crate) use self::watermarks::CarriedWatermarks;
 use crate::RequestId;
 use crate::command_record::CommandRecord;
 use crate::issued::{Issued, Origin};
@@ -37,6 +38,7 @@ use crate::vouching::Vouching;
 mod call;
 mod held_reads;
 mod route;
+mod watermarks;
 
 /// Marks the tag of a probe. The other bits are its chunk.
 const PROBE_TAG: u64 = 1 << 63;
@@ -187,6 +189,9 @@ impl Router {
                 }
             }
         }
+        if let Some(watermarks) = &layout.watermarks {
+            self.vouching.watermarks.set(0..layout.chunks.len(), watermarks);
+        }
         if self.is_read_only() {
             floors.iter().for_each(|(&chunk, &floor)| self.vouching.raise_floor(chunk as usize, floor));
         }
@@ -306,13 +311,18 @@ impl Router {
         self.make_checks();
     }
 
-    /// Takes the manager's reply to a reader. A read that was answered from below a floor is made again. So is one
-    /// that got no floor, since the lost voter may return before a manager does.
-    pub fn floors_confirmed(&mut self, floors: &[(u32, Term)]) {
-        let floors = BTreeMap::from_iter(floors.iter().copied());
+    /// Takes the manager's reply to a reader. A read that was answered from below a floor, or carried another watermark, is
+    /// made again. So is one that got no floor, since the lost voter may return before a manager does.
+    pub fn floors_confirmed(&mut self, OwnerReply { floors, watermarks, .. }: OwnerReply) {
+        let floors = BTreeMap::from_iter(floors);
+        if let Some(watermarks) = &watermarks {
+            self.vouching.watermarks.set(floors.keys().map(|&chunk| chunk as usize), watermarks);
+        }
         floors.iter().for_each(|(&chunk, &floor)| self.vouching.raise_floor(chunk as usize, floor));
-        for (id, HeldRead { mut call, term, answer }) in self.held_reads.end_query() {
-            if floors.get(&(call.chunk() as u32)).is_some_and(|&floor| term >= floor) {
+        for (id, HeldRead { mut call, term, watermark_version, answer }) in self.held_reads.end_query() {
+            if floors.get(&(call.chunk() as u32)).is_some_and(|&floor| term >= floor)
+                && watermark_version == self.vouching.watermarks.version(call.chunk())
+            {
                 self.answers.push_back(answer);
             } else {
                 call.recall();
@@ -389,6 +399,7 @@ impl Router {
             };
             return self.vouching.identified((tag & !IDENTIFY_TAG) as usize, node, identity);
         }
+        let (tag, watermark_version) = CarriedWatermarks::split_tag(tag);
         let Some(call) = self.calls.get_mut(&CallId(tag)) else { return };
         let route = &mut self.routes[call.chunk()];
         route.hear(tick);
@@ -464,7 +475,7 @@ impl Router {
                     self.view == View::Live && is_untrusted && request.is_some() && result.is_ok();
                 let answer = Answered { request, chunk, ask, result, shows_restore, landed_earlier, payload };
                 if needs_floor && !planted!(self, ReaderAsksNoManager) {
-                    self.held_reads.hold(CallId(tag), HeldRead { call, term, answer });
+                    self.held_reads.hold(CallId(tag), HeldRead { call, term, watermark_version, answer });
                 } else {
                     self.answers.push_back(answer);
                 }

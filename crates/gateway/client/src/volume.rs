@@ -11,6 +11,8 @@ use parvol_types::meters::VolumeMeters;
 use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::request::{Command, Op, Outcome, RequestError};
 use parvol_types::resumes::{ResumeWatch, Waiver};
+use parvol_types::version::Level;
+use parvol_types::watermark::Handover;
 use parvol_types::{BootId, Epoch, SnapshotId, Time, TrafficClass};
 use parvol_wire::{RequestBody, ResponseBody, Transport};
 use smallvec::{SmallVec, smallvec};
@@ -340,6 +342,17 @@ impl Volume {
         }
     }
 
+    /// What to tell the manager before a release, and once the volume has been lost, unless there is nothing to tell.
+    /// Requests in progress may add to it.
+    pub fn handover(&self, is_last: bool) -> Option<Handover> {
+        let (epoch, acked) = (self.sessions.epoch(), self.sessions.router.vouching.acked());
+        (self.layout.level >= Level::THIRD && !self.is_read_only()).then_some(Handover {
+            epoch,
+            acked,
+            is_last,
+        })
+    }
+
     /// What to ask the manager, if that is due. Each query needs one call of
     /// [`handle_manager_reply`](Self::handle_manager_reply) before there is another. Call this at least once a second,
     /// or the attachment takes itself to have been paused.
@@ -359,7 +372,7 @@ impl Volume {
         self.check_for_resume();
         let continuity = self.manager.answered(now, reply.as_ref());
         if self.is_read_only() {
-            self.sessions.router.floors_confirmed(&reply.unwrap_or_default().floors);
+            self.sessions.router.floors_confirmed(reply.unwrap_or_default());
             while let Some(answered) = self.sessions.router.poll() {
                 self.answered(now, answered);
             }

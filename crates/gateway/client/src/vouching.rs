@@ -24,11 +24,13 @@ use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::set_back::Testimony;
 use parvol_types::timing::OVERDUE;
 use parvol_types::vouch::{Expected, Identity, Receipts, Vouch};
+use parvol_types::watermark::Acked;
 use parvol_types::{Epoch, NodeId, Term, Time};
 use parvol_wire::{RequestBody, ResponseBody};
 use tracing::debug;
 
 use self::selection::Selection;
+use crate::router::CarriedWatermarks;
 
 /// A query takes no further chunk once it has this many. They then fill at most half of what a manager reads of a request.
 const QUERY_TESTIMONIES: usize = 200;
@@ -71,6 +73,7 @@ enum Stage {
 
 #[derive(Debug)]
 pub(crate) struct Vouching {
+    pub watermarks: CarriedWatermarks,
     epoch: Epoch,
     chunks: Vec<Chunk>,
     /// The number of the session with the manager, while there is one, and how many there have been.
@@ -89,6 +92,7 @@ pub(crate) struct Vouching {
 impl Vouching {
     pub fn new(epoch: Epoch) -> Self {
         Self {
+            watermarks: CarriedWatermarks::default(),
             epoch,
             chunks: Vec::new(),
             session: None,
@@ -107,7 +111,15 @@ impl Vouching {
 
     /// What a leader must hold to serve this owner.
     pub fn expected(&self, chunk: usize) -> Expected {
-        self.chunks[chunk].receipts.expected()
+        let Chunk { receipts, is_fenced, .. } = &self.chunks[chunk];
+        let watermark = if *is_fenced { None } else { self.watermarks.of(chunk) };
+        Expected { watermark, ..receipts.expected() }
+    }
+
+    /// What there is to hand on.
+    pub fn acked(&self) -> Acked {
+        let fenced = (0..).zip(&self.chunks).filter(|(_, chunk)| chunk.is_fenced);
+        fenced.map(|(index, chunk)| (index, chunk.receipts.expected().acked)).collect()
     }
 
     /// Whether an answer from this term counts. After vouching, none from an earlier term does.

@@ -11,6 +11,7 @@ use parvol_tls::{Credential, Grant};
 use parvol_types::control::IoLimits;
 use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::version::Program;
+use parvol_types::watermark::Handover;
 use parvol_types::{Epoch, Time};
 use parvol_workers::ThreadedTransport;
 use tracing::{info, warn};
@@ -70,6 +71,9 @@ pub(crate) struct EventLoop<F> {
     next_check: Time,
     stop_by: Option<Time>,
     was_ready: bool,
+    /// Where to hand over once the volume is lost, until the last handover has gone there.
+    handovers: Option<Sender<Handover>>,
+    has_handed_over: bool,
 }
 
 impl<F: FrontEnd> EventLoop<F> {
@@ -103,6 +107,8 @@ impl<F: FrontEnd> EventLoop<F> {
             next_check: now() + CHECK_EVERY,
             stop_by: None,
             was_ready: false,
+            handovers: None,
+            has_handed_over: false,
         }
     }
 
@@ -114,6 +120,26 @@ impl<F: FrontEnd> EventLoop<F> {
     /// Whether every earlier owner has been fenced, and has no lease left.
     pub fn was_ready(&self) -> bool {
         self.was_ready
+    }
+
+    pub fn hand_over_to(&mut self, handovers: Sender<Handover>) {
+        self.handovers = Some(handovers);
+    }
+
+    /// For after [`Self::run`].
+    pub fn last_handover(&self) -> Option<Handover> {
+        self.data_path.volume.handover(true)
+    }
+
+    /// Hands over at once, and again when the requests in progress have had their answers.
+    fn hand_over_lost_volume(&mut self) {
+        let is_last = self.data_path.volume.is_idle();
+        if (!std::mem::replace(&mut self.has_handed_over, true) || is_last)
+            && let Some(handovers) = &self.handovers
+        {
+            self.data_path.volume.handover(is_last).map(|handover| handovers.send(handover));
+            self.handovers.take_if(|_| is_last);
+        }
     }
 
     pub fn run(
@@ -148,8 +174,9 @@ impl<F: FrontEnd> EventLoop<F> {
             // Clients of a lost volume get errors for as long as they stay.
             match self.loss() {
                 Some(loss) if stopped || self.data_path.front_end.clients() == 0 => return Err(loss.into()),
+                Some(_) => self.hand_over_lost_volume(),
                 None if stopped => return Ok(()),
-                _ => {}
+                None => {}
             }
             let due = self.data_path.deadline();
             let deadlines = [

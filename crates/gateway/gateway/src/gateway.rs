@@ -10,9 +10,11 @@ use parvol_client::{Options, Volume};
 use parvol_io::mailbox::{self, Mailbox};
 use parvol_io::{Reactor, ResumeSignals, SharedMemory};
 use parvol_tls::{Callers, Grant, TlsTransport};
+use parvol_types::VolumeId;
 use parvol_types::access::VolumeKey;
 use parvol_types::control::IoLimits;
 use parvol_types::ownership::OwnerQuery;
+use parvol_types::watermark::Handover;
 use parvol_workers::{Policy, ThreadedTransport};
 use tracing::warn;
 
@@ -168,7 +170,7 @@ impl Gateway {
         managers.credential().inspect(|credential| credential.revocations().extend(&revoked));
         let transport = transport(&managers, Callers::UsersOf(key), grant, &front_end);
         // An earlier owner may go on working until every chunk is fenced, so the volume must not be left with none.
-        let mut may_release = !is_takeover;
+        let (mut may_release, mut handover) = (!is_takeover, None);
         let served =
             start_threads(&managers, config.name.clone(), key, owner, mailbox.clone()).and_then(|queries| {
                 let size_queries = size_queries::start(&managers, Some(config.name.clone()), &mailbox)?;
@@ -186,16 +188,19 @@ impl Gateway {
                 if is_leased {
                     event_loop.outlast_lease();
                 }
+                event_loop.hand_over_to(start_handovers(&managers, key.volume)?);
                 let served = event_loop.run(&messages, queries, size_queries, tell);
+                handover = event_loop.last_handover();
                 may_release |= event_loop.was_ready();
                 served
             });
         if !may_release {
+            handover.inspect(|it| ownership::hand_over(&managers, key.volume, it, || true));
             warn!(
                 "the takeover did not finish and the old owner may still be working, so the next attach will need --force"
             );
         } else if let Err(error) =
-            ownership::release(&managers, key.volume, epoch, || served.is_err() || is_stopped())
+            ownership::release(&managers, (key.volume, epoch), handover, || served.is_err() || is_stopped())
         {
             warn!("the volume was not released, so the next attach will need --force: {error}");
         }
@@ -246,6 +251,14 @@ fn transport(
     let callers = if front_end.requires_tls() { callers } else { Callers::Anyone };
     let tls = TlsTransport::new(managers.credential().cloned(), grant, callers);
     ThreadedTransport::new(tls, Policy::for_this_machine()).with_digester(Arc::new(front_end.digester()))
+}
+
+/// Starts the thread that hands over while the clients of a lost volume are still connected.
+fn start_handovers(managers: &Managers, volume: VolumeId) -> Result<Sender<Handover>, Error> {
+    let (managers, (handovers, received)) = (managers.clone(), mpsc::channel());
+    let carry = move || received.iter().for_each(|it| ownership::hand_over(&managers, volume, &it, || false));
+    mailbox::spawn("handover", carry).map_err(Error::Start)?;
+    Ok(handovers)
 }
 
 /// Starts the threads that talk to the managers. Each ends when it finds that the event loop has gone.

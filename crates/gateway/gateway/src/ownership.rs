@@ -10,6 +10,7 @@ use parvol_api::remote::{CallError, Managers};
 use parvol_api::{Attach, Attachment, Owner, VolumeIdentity, WatchCursor};
 use parvol_io::now;
 use parvol_tls::Credential;
+use parvol_types::watermark::Handover;
 use parvol_types::{ClusterId, Epoch, SnapshotId, Time, VolumeId};
 use serde::{Deserialize, Serialize};
 use tracing::{info, warn};
@@ -205,16 +206,43 @@ fn succeed(
     }
 }
 
-/// Outlasts a change of the active manager, unless told to stop. It does not wait if no manager runs that could take over.
+/// Hands over first, if there is anything to hand over.
 pub(crate) fn release(
     managers: &Managers,
-    volume: VolumeId,
-    epoch: Epoch,
+    (volume, epoch): (VolumeId, Epoch),
+    handover: Option<Handover>,
     is_stopped: impl Fn() -> bool,
+) -> Result<(), CallError> {
+    persist(managers, is_stopped, |managers| {
+        match handover.as_ref().map_or(Ok(()), |handover| managers.hand_over(volume, handover)) {
+            Err(error @ CallError::Unreachable(_)) => Err(error),
+            // Whatever else refuses the handover, the release has the more useful answer.
+            _ => managers.release(volume, epoch),
+        }
+    })
+}
+
+/// Tells the managers what the chunks have answered, and keeps the volume.
+pub(crate) fn hand_over(
+    managers: &Managers,
+    volume: VolumeId,
+    handover: &Handover,
+    is_stopped: impl Fn() -> bool,
+) {
+    if let Err(error) = persist(managers, is_stopped, |managers| managers.hand_over(volume, handover)) {
+        warn!("the next owner cannot be told which writes were acknowledged: {error}");
+    }
+}
+
+/// Outlasts a change of the active manager, unless told to stop. It does not wait if no manager runs that could take over.
+fn persist(
+    managers: &Managers,
+    is_stopped: impl Fn() -> bool,
+    call: impl Fn(&Managers) -> Result<(), CallError>,
 ) -> Result<(), CallError> {
     let (deadline, mut has_warned) = (now() + RELEASE_TIMEOUT, false);
     loop {
-        match try_release(managers, volume, epoch) {
+        match try_with_any_credential(managers, &call) {
             Err(CallError::Unreachable(_))
                 if now() < deadline && !is_stopped() && managers.is_any_running() =>
             {
@@ -224,7 +252,7 @@ pub(crate) fn release(
                     );
                 }
             }
-            released => return released,
+            answer => return answer,
         }
     }
 }
@@ -241,16 +269,18 @@ pub fn release_abandoned(
         Some(owner) => succeed(managers, name, last, &Attach { owner, force: true })??.epoch,
         None => last.epoch,
     };
-    Ok(release(managers, last.volume, epoch, || false)?)
+    Ok(release(managers, (last.volume, epoch), None, || false)?)
 }
 
 /// The credential that the gateway began with may have expired, or its authority may have been replaced.
-fn try_release(managers: &Managers, volume: VolumeId, epoch: Epoch) -> Result<(), CallError> {
-    let release =
-        |managers: &Managers| managers.with_retry_for(Duration::from_secs(2)).release(volume, epoch);
+fn try_with_any_credential(
+    managers: &Managers,
+    call: impl Fn(&Managers) -> Result<(), CallError>,
+) -> Result<(), CallError> {
+    let call = |managers: &Managers| call(&managers.with_retry_for(Duration::from_secs(2)));
     match managers.credential().and_then(Credential::renewed) {
-        Some(renewed) => release(&managers.with_credential(Some(renewed))).or_else(|_| release(managers)),
-        None => release(managers),
+        Some(renewed) => call(&managers.with_credential(Some(renewed))).or_else(|_| call(managers)),
+        None => call(managers),
     }
 }
 

@@ -7,7 +7,7 @@ use parvol_api::remote::{CallError, Managers};
 use parvol_api::{Attachment, Rejection, SnapshotState, SnapshotView, WatchCursor, split_snapshot_name};
 use parvol_io::mailbox::Mailbox;
 use parvol_types::VolumeId;
-use parvol_types::ownership::{OwnerQuery, OwnerReply};
+use parvol_types::ownership::OwnerQuery;
 use tracing::warn;
 
 use crate::event_loop::Message;
@@ -78,8 +78,6 @@ pub(crate) fn carry_queries(
         if let (false, Err(error)) = (std::mem::replace(&mut has_failed, floors.is_err()), &floors) {
             warn!("reads wait for a manager, since a replica does not answer: {error}");
         }
-        mailbox.send(Message::ManagerReply(
-            floors.ok().map(|floors| OwnerReply { floors, ..OwnerReply::default() }),
-        ));
+        mailbox.send(Message::ManagerReply(floors.ok()));
     }
 }

@@ -41,6 +41,7 @@ mod succession;
 mod transfer;
 mod vouching;
 mod waiting;
+mod watermarks;
 
 use parvol_types::control::Target;
 use parvol_types::trust::LossMarks;

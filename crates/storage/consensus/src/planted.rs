@@ -39,6 +39,8 @@ pub enum Fault {
     CutShortWithoutOtherVoter,
     /// A leader forgets a term as soon as it has released that term's entries itself.
     ForgetNeededTerm,
+    /// A leader serves a fence or a reader although it lacks what an earlier owner has handed on.
+    ServeBelowWatermark,
     /// A vouched candidate wins although it lacks a command that the owner was promised.
     VouchWithoutAcked,
     /// A vouched candidate wins on an earlier term history than one that has answered the owner.

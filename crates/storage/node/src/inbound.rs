@@ -317,7 +317,8 @@ impl InboundState {
                 }
                 Self::Client(volume, held, checked) => {
                     let Some(mut frame) = next_frame(turn, conn, held)? else { return Ok(Flow::Drained) };
-                    if let RequestBody::Extents { epoch, .. } = frame.header.ask {
+                    frame.header.unpack();
+                    if let Some(epoch) = frame.header.ask.epoch() {
                         *checked = Some((turn.context.now, epoch));
                     }
                     if !admission::admit_from_client(turn, replicas, (conn, *volume), &mut frame) {

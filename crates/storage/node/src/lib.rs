@@ -24,6 +24,7 @@ mod message;
 mod meters;
 mod node;
 mod node_spec;
+mod owner_questions;
 mod peers;
 mod reopen;
 mod replica;

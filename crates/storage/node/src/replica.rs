@@ -22,6 +22,7 @@ mod spec;
 mod stamps;
 mod timer;
 mod unconfirmed;
+mod watermarks;
 
 use std::collections::VecDeque;
 
@@ -75,6 +76,8 @@ pub(crate) struct Replica {
     quorum: QuorumWatch,
     watchdog: Watchdog,
     leader_choice: LeaderChoice,
+    /// When it last refused a request for its watermark.
+    fell_short_at: Option<Time>,
 }
 
 impl Replica {
@@ -107,6 +110,7 @@ impl Replica {
             era: era(group.term()),
             group,
             timer: Default::default(),
+            fell_short_at: None,
             fresh: Vec::new(),
             unconfirmed: Default::default(),
             urgent_saves: VecDeque::new(),

@@ -8,6 +8,7 @@ use parvol_consensus::{Asked, ChunkStatus, Expected, Identity, Receipts, Vouch};
 use parvol_types::control::Target;
 use parvol_types::request::{Outcome, RequestError};
 use parvol_types::vouch::{MAX_EARLIER_TARGETS, terms_of};
+use parvol_types::watermark::Watermark;
 use parvol_types::{Epoch, Term};
 
 use super::{HostId, Step, World};
@@ -35,6 +36,7 @@ struct Metadata {
     targets: Option<Vec<Target>>,
     /// The term of each chunk's last vouch.
     floors: [Term; 2],
+    watermarks: [Option<Box<Watermark>>; 2],
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -73,7 +75,12 @@ impl World {
             vouches: Vec::new(),
             after_rollback: BTreeMap::new(),
             blocks_before_joining: BTreeMap::new(),
-            metadata: Metadata { owner: self.owners.latest(), targets: None, floors: Default::default() },
+            metadata: Metadata {
+                owner: self.owners.latest(),
+                targets: None,
+                floors: Default::default(),
+                watermarks: Default::default(),
+            },
             backup: None,
             earlier_targets: Default::default(),
             session: 0,
@@ -97,13 +104,26 @@ impl World {
                 vouching.of(epoch, self.hosts[at].chunk).identities.extend(identity.map(|it| (at, it)));
             }
             Step::AskManager(epoch, chunk) => self.ask_manager(epoch, chunk),
+            Step::HandOver(epoch) if self.owners.is_attached(epoch) => {
+                for chunk in 0..self.setup.chunks {
+                    let acked = vouching.of(epoch, chunk).receipts.expected().acked;
+                    let (handed, stored) = (
+                        Watermark { epoch, acked, voter_serial: 0 },
+                        &mut vouching.metadata.watermarks[chunk],
+                    );
+                    if stored.as_ref().is_none_or(|stored| handed.reaches(stored)) {
+                        *stored = Some(Box::new(handed));
+                    }
+                }
+            }
+            Step::HandOver(_) => {}
             Step::Vouch(n, at) => {
                 let vouch = vouching.vouches[n].1.clone();
                 return self.on_process(at, |process| process.group.vouch(vouch).expect("it is well formed"));
             }
             Step::BackUpMetadata => {
                 let targets = vouching.metadata.targets.clone().or_else(|| Some(self.targets.to_vec()));
-                vouching.backup = Some(Metadata { targets, ..vouching.metadata });
+                vouching.backup = Some(Metadata { targets, ..vouching.metadata.clone() });
             }
             Step::RestoreMetadata => {
                 if let Some(backup) = vouching.backup.take() {
@@ -218,7 +238,9 @@ impl World {
     /// What an owner would send with a request now.
     pub(super) fn expected(&self, epoch: Epoch, chunk: usize) -> Expected {
         let knowledge = self.vouching.as_ref().and_then(|vouching| vouching.knowledge.get(&(epoch, chunk)));
-        knowledge.map(|knowledge| knowledge.receipts.expected()).unwrap_or_default()
+        let stored = self.vouching.as_ref().and_then(|vouching| vouching.metadata.watermarks[chunk].clone());
+        let watermark = stored.filter(|_| !self.owners.is_attached(epoch));
+        Expected { watermark, ..knowledge.map(|knowledge| knowledge.receipts.expected()).unwrap_or_default() }
     }
 
     /// Whether an owner takes an answer of this term.

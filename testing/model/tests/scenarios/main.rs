@@ -19,6 +19,7 @@ mod roll_calls;
 mod stalled_peers;
 mod standby;
 mod two_copies;
+mod watermarks;
 
 use parvol_consensus::{Ack, Body, Ordering, Settings, Stage};
 use parvol_model::{Envelope, Link, Packet, Setup, Sight, Step, Violation, World, sectors};

@@ -2,6 +2,7 @@
 //!
 //! It is frozen: see [`parvol_types::format`]. The versions differ in the records of volumes, nodes and chunks.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use parvol_api::{
@@ -14,8 +15,8 @@ use parvol_types::ownership::SnapshotFailure;
 use parvol_types::trust::OperatorsWord;
 use parvol_types::version::{Level, Program};
 use parvol_types::{
-    ChunkId, ClusterId, DiskId, Epoch, Incarnation, MetadataVersion, NodeId, ReplicaId, SnapshotId, Term,
-    TimelineId, TrustId, VolumeId, layout,
+    ChunkId, ClusterId, DiskId, Epoch, Incarnation, IndexSet, MetadataVersion, NodeId, ReplicaId, Seq,
+    SnapshotId, Term, TimelineId, TrustId, VolumeId, layout,
 };
 
 use super::fills::Fill;
@@ -24,7 +25,9 @@ use super::periods::{LastTrust, TrustRevision};
 use super::records::{ChunkCopy, Member, NodeCopy};
 use super::snapshots::{SnapshotList, SnapshotRecord, Stage};
 use super::unproved_moves::UnprovedMove;
-use super::{Change, ChunkRecord, EpochNotes, NodeRecord, RevocationList, Timeline, VolumeRecord};
+use super::{
+    Change, ChunkRecord, EpochNotes, NodeRecord, RevocationList, Timeline, VolumeRecord, WatermarkRecord,
+};
 use crate::metadata::schema::{Head, Holder};
 
 /// The oldest version that is read.
@@ -223,6 +226,7 @@ layout!([V3, V4] {
         10 => Level(level: Level),
         11 => Compared(node: NodeId, disk: DiskId, version: MetadataVersion),
         12 => EpochNotes(id: VolumeId, notes: EpochNotes),
+        13 => Watermarks(id: VolumeId, record: WatermarkRecord),
     };
     struct AuditEvent {
         id: u64,
@@ -257,6 +261,8 @@ layout!([V3, V4] {
     struct NodeCopy { cell: u32, admin_state: AdminState };
 
     struct EpochNotes { snapshot: Option<(Epoch, Epoch)>, filled_in: Option<Epoch>, takeovers: Vec<u64> };
+
+    struct WatermarkRecord { acked: BTreeMap<u32, (Epoch, IndexSet<Seq>)>, given_up: BTreeMap<u32, (Epoch, u32)> };
 
     struct SnapshotList { revision: u64, records: Vec<SnapshotRecord> };
     struct SnapshotRecord { id: SnapshotId, name: String, token: u64, unix_seconds: u64, size_bytes: u64, stage: Stage };

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use parvol_api::{GATEWAY_SILENCE, GatewayReport, GatewayState, HEARTBEAT};
+use parvol_api::{GATEWAY_SILENCE, GatewayReport, GatewayState};
 use parvol_types::meters::VolumeMeters;
 use parvol_types::version::Program;
 use parvol_types::{Epoch, Time, VolumeId};
@@ -137,14 +137,14 @@ impl Cluster {
         self.gateway_silence(now, volume).is_some_and(|silence| silence < GATEWAY_SILENCE)
     }
 
-    /// For how long the volume's owner has been silent, if it is and no node hears from it either.
+    /// For how long the volume's owner has been silent, if it is and no node is known to hear it either.
     pub(super) fn owner_silence(&self, now: Time, volume: VolumeId) -> Option<Duration> {
-        let silence = self.gateway_silence(now, volume)?;
-        let owner = (volume, self.latest_epoch(volume)?);
-        // The node may have died together with the owner.
-        let mut fresh =
-            self.nodes.values().filter_map(|node| node.live(now)).filter(|it| now - it.at < 2 * HEARTBEAT);
-        (!fresh.any(|it| it.report.running_owners.contains(&owner))).then_some(silence)
+        self.gateway_silence(now, volume).filter(|_| self.node_that_hears_owner(now, volume).is_none())
+    }
+
+    /// When the owner of this epoch last reported, if it has to this manager.
+    pub(super) fn last_gateway_report(&self, volume: VolumeId, epoch: Epoch) -> Option<Time> {
+        self.gateways.0.get(&volume).filter(|last| last.epoch == epoch).map(|last| last.at)
     }
 
     /// The state of the volume's owner, if it has one, and for how long it has been silent or its oldest

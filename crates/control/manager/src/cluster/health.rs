@@ -39,6 +39,8 @@ pub(super) enum Fault {
         lost: Vec<(NodeId, DiskId)>,
         down: Vec<NodeId>,
     },
+    /// The replica on this node leads or stands, and lacks something that the chunk is known to have had (C8).
+    ShortOfWatermark(NodeId),
     /// A majority is up, but not a majority that may vote (C9).
     Untrusted(Wait),
     Down(Vec<NodeId>),
@@ -153,7 +155,10 @@ impl<'a> Assessment<'a> {
     /// The volume's chunks of which there may be anything to say.
     pub fn doubtful_chunks(&self, volume: VolumeId) -> impl Iterator<Item = ChunkId> {
         let is_troubled = |node: &NodeId| self.troubled.contains(node);
-        self.cluster.doubtful_chunks(volume, (!self.troubled.is_empty()).then_some(is_troubled))
+        let short = BTreeSet::from_iter(self.cluster.chunks_with_shortfall(volume));
+        let indexed =
+            self.cluster.doubtful_chunks(volume, (!self.troubled.is_empty()).then_some(is_troubled));
+        short.clone().into_iter().chain(indexed.filter(move |chunk| !short.contains(chunk)))
     }
 
     pub fn findings(&self, volumes: impl IntoIterator<Item = VolumeId>) -> Findings {
@@ -185,7 +190,9 @@ impl<'a> Assessment<'a> {
         let serving = cluster.serving(now, chunk, record);
         let reports = record.members().map(|member| cluster.nodes[&member.replica.node].live(now));
         let is_withheld = chunk.index >= cluster.volumes[&chunk.volume].record.assigned_chunks;
+        let short = cluster.short_of_watermark(now, chunk).map(Fault::ShortOfWatermark);
         let fault = match serving {
+            _ if short.is_some() => short,
             None if is_withheld && !record.unverified => Some(Fault::Unassigned),
             None if self.may_serve_unseen(chunk, record) => Some(Fault::Unseen),
             None if record.is_unknown() => Some(Fault::NotFound),

@@ -27,6 +27,7 @@ mod node_spec;
 mod nodes;
 mod obstacles;
 mod older_disks;
+mod owner_presence;
 mod owners;
 mod periods;
 mod placement;
@@ -61,6 +62,7 @@ mod views;
 mod volumes;
 mod waiting;
 mod warnings;
+mod watermarks;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -82,6 +84,7 @@ pub use self::epoch_notes::EpochNotes;
 use self::gateways::Gateways;
 use self::handovers::Handovers;
 use self::nodes::{Node, WARM_UP};
+pub use self::owner_presence::OwnerPresence;
 pub use self::planner::Planner;
 use self::presence::Presence;
 use self::recent::Recent;
@@ -94,6 +97,7 @@ pub(crate) use self::status::{plural, roughly};
 pub use self::timelines::Timeline;
 use self::timelines::Timelines;
 use self::usage::Usage;
+pub use self::watermarks::WatermarkRecord;
 
 /// The operator's settings.
 #[derive(Clone, Copy, Debug)]
@@ -138,6 +142,7 @@ struct Volume {
     chunks: Vec<ChunkRecord>,
     snapshots: SnapshotList,
     notes: EpochNotes,
+    watermarks: WatermarkRecord,
     /// The latest epoch that any of its replicas has reported. It is not stored.
     reported_epoch: Epoch,
     usage: Usage,
@@ -169,6 +174,7 @@ pub struct Cluster {
     strays: BTreeSet<(ChunkId, NodeId)>,
     names: BTreeMap<String, VolumeId>,
     gateways: Gateways,
+    listening: owner_presence::Listening,
     readers: readers::Readers,
     machine: Option<BootId>,
     owner_sessions: Sessions,
@@ -216,6 +222,7 @@ impl Cluster {
             strays: BTreeSet::new(),
             names: BTreeMap::new(),
             gateways: Gateways::default(),
+            listening: Default::default(),
             readers: Default::default(),
             machine: None,
             owner_sessions: Sessions::new(Default::default(), None, now),
@@ -248,6 +255,7 @@ impl Cluster {
                 Change::Deleted(id, token) => self.drop_volume(id, token),
                 Change::Snapshots(id, list) => self.put_snapshots(id, list),
                 Change::EpochNotes(id, notes) => self.volumes[&id].notes = notes,
+                Change::Watermarks(id, record) => self.put_watermarks(id, record),
                 Change::Timeline(timeline) => self.timelines.push(timeline),
                 Change::Outdated(node) => self.staleness.outdated = Some(node),
                 Change::Compared(node, disk, version) => {
@@ -333,10 +341,10 @@ impl Cluster {
         let was_confirmed = self.volumes.contains_key(&id) && self.check_confirmed(id).is_ok();
         self.news.insert(Topic::Layout(id));
         let Some(old) = self.volumes.get_mut(&id) else {
-            let (chunks, snapshots, notes, reported_epoch, usage, recent) = Default::default();
+            let (chunks, snapshots, notes, watermarks, reported_epoch, usage, recent) = Default::default();
             self.volumes.insert_sorted(
                 id,
-                Volume { record, chunks, snapshots, notes, reported_epoch, usage, recent },
+                Volume { record, chunks, snapshots, notes, watermarks, reported_epoch, usage, recent },
             );
             return;
         };

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use parvol_api::{Attachment, Rejection, Reserve};
 use parvol_types::control::{Assignment, Layout, NodeAddress, NodeSpec};
+use parvol_types::watermark::Watermarks;
 use parvol_types::{ChunkId, MetadataVersion, NodeId, Term, Time, VolumeId};
 
 use super::Cluster;
@@ -89,7 +90,7 @@ impl Cluster {
     /// A volume's layout and its latest epoch.
     pub fn attachment(&self, now: Time, id: VolumeId) -> Result<Attachment, Rejection> {
         let chunks = self.volumes.get(&id).map_or(0, |volume| volume.chunks.len() as u32);
-        self.attachment_of(now, id, 0..chunks)
+        self.attachment_of(now, id, 0..chunks, self.all_watermarks(id))
     }
 
     /// [`Self::confirmed_attachment`] for a caller that has `kept` the layout of this revision and size. If that leaves
@@ -107,7 +108,9 @@ impl Cluster {
             && self.check_confirmed(id).is_ok()
         {
             let changed = volume.recent.changed_chunks.iter().filter(|it| *it.1 > since).map(|it| *it.0);
-            return Ok((self.attachment_of(now, id, changed.clone())?, Some(changed.collect())));
+            let watermarks =
+                (volume.recent.watermarks_changed > since).then(|| self.all_watermarks(id)).flatten();
+            return Ok((self.attachment_of(now, id, changed.clone(), watermarks)?, Some(changed.collect())));
         }
         Ok((self.confirmed_attachment(now, id)?, None))
     }
@@ -117,6 +120,7 @@ impl Cluster {
         now: Time,
         id: VolumeId,
         indexes: impl Iterator<Item = u32> + Clone,
+        watermarks: Option<Watermarks>,
     ) -> Result<Attachment, Rejection> {
         let missing =
             if self.deleted.contains_key(&id) { Rejection::VolumeGone } else { Rejection::VolumeUnknown };
@@ -144,6 +148,7 @@ impl Cluster {
             nodes: self.addresses(chunks.iter().flatten().copied().collect::<BTreeSet<_>>()),
             chunks,
             floors: floors.filter(|&(_, floor)| floor > Term(0)).collect(),
+            watermarks,
         };
         Ok(Attachment {
             epoch: volume.epoch,

@@ -386,6 +386,7 @@ impl Cluster {
         let mut heard =
             Hearing { at: now, first_at, edition, synced_at, stopped, noted_space, report, replicas, doomed };
         self.note_epochs(id, &changed);
+        self.note_running_owners(now, &heard.report);
         self.note_periods(&changed);
         self.note_usage(id, &changed);
         let with_news = if is_complete { heard.replace(changed) } else { heard.update(&gone, changed) };

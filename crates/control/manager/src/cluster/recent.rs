@@ -5,11 +5,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use parvol_types::Time;
 use parvol_types::control::Target;
 use parvol_types::vouch::MAX_EARLIER_TARGETS;
+use parvol_types::{Epoch, NodeId, Time};
 
 use super::ChunkRecord;
+use super::watermarks::Shortfall;
 
 #[derive(Debug, Default)]
 pub(super) struct Recent {
@@ -23,6 +24,13 @@ pub(super) struct Recent {
     pub read_without_a_voter: BTreeSet<u32>,
     /// When each waiting takeover last asked this manager, by its token.
     pub takeovers: BTreeMap<u64, Time>,
+    /// The last owner that a node has reported to hear, that node, and when it did.
+    pub owner_heard: Option<(Epoch, NodeId, Time)>,
+    /// The last owner that has said that it has no more to hand on.
+    pub handed_over_by: Option<Epoch>,
+    /// The revision at which the watermarks last changed, if they have under this manager.
+    pub watermarks_changed: u64,
+    pub shortfalls: BTreeMap<u32, Shortfall>,
 }
 
 impl Recent {

@@ -15,7 +15,7 @@ use super::periods::{LastTrust, TrustRevision};
 use super::snapshots::SnapshotList;
 use super::timelines::Timeline;
 use super::unproved_moves::UnprovedMove;
-use super::{EpochNotes, RevocationList, format};
+use super::{EpochNotes, RevocationList, WatermarkRecord, format};
 
 /// One step of a decision. A decision's changes are stored together or not at all.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,6 +36,8 @@ pub enum Change {
     Snapshots(VolumeId, SnapshotList),
     /// The notes on a volume's epochs are different.
     EpochNotes(VolumeId, EpochNotes),
+    /// Since level 3: what a volume's owners have handed on is different.
+    Watermarks(VolumeId, WatermarkRecord),
     /// A manager has loaded the metadata.
     Timeline(Timeline),
     /// This node has seen a decision that the metadata lacks. No decision follows this one.

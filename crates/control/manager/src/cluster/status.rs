@@ -35,7 +35,7 @@ impl Cluster {
         problems.extend(older_copies);
         problems.extend(abridge(self.holders_of_unexamined(now), lost_writes::explain_unexamined));
         problems.extend(abridge(self.explain_forks(now), |sentence| sentence));
-        problems.extend(self.explain(&findings));
+        problems.extend(self.explain(now, &findings));
         if up == 0 && unknown > 0 {
             problems
                 .push("No node reports. Either all are down, or the manager is cut off from them.".into());
@@ -84,7 +84,7 @@ impl Cluster {
     }
 
     /// A sentence for each of the worst findings, the worst first.
-    pub(super) fn explain(&self, findings: &Findings) -> Vec<String> {
+    pub(super) fn explain(&self, now: Time, findings: &Findings) -> Vec<String> {
         let waiting = waiting::explain(findings);
         let mut sentences = Vec::from_iter(
             waiting.map(|(chunks, clause)| format!("{} stalled: {clause}.", self.subject(chunks))),
@@ -97,7 +97,8 @@ impl Cluster {
             let faults = faults.filter_map(|(fault, &chunks)| self.explain_fault(fault, chunks, has_command));
             sentences.extend(abridge(faults, |sentence| sentence));
             let gateways = gateways.iter().filter(|(_, state, _)| state.health() == health);
-            sentences.extend(abridge(gateways, |&(id, state, time)| self.explain_gateway(id, state, time)));
+            sentences
+                .extend(abridge(gateways, |&(id, state, time)| self.explain_gateway(now, id, state, time)));
         }
         sentences
     }
@@ -130,6 +131,11 @@ impl Cluster {
                 "{which} stalled without a majority, waiting for {}, or for {}, which runs on another disk now.",
                 name_nodes(down),
                 name_disks(lost)
+            ),
+            Fault::ShortOfWatermark(node) => format!(
+                "{which} stalled: node {node} lacks writes that an earlier owner was promised, or a finished move, so a \
+                 machine or a disk has gone back in time. Bring back every node that has held the chunk. If you cannot, \
+                 `parvol node trust {node} --accept-loss` goes on, and loses those writes."
             ),
             Fault::Untrusted(_) => return None,
             Fault::Isolated(nodes) => format!(
@@ -170,7 +176,7 @@ impl Cluster {
         })
     }
 
-    fn explain_gateway(&self, volume: VolumeId, state: GatewayState, time: Duration) -> String {
+    fn explain_gateway(&self, now: Time, volume: VolumeId, state: GatewayState, time: Duration) -> String {
         let record = self.with_reported_owner(volume);
         let (name, owner) = (&record.name, record.owner.as_ref().map_or("", |owner| &owner.name));
         let time = roughly(time);
@@ -178,6 +184,14 @@ impl Cluster {
             GatewayState::Serving => format!("Volume {name} serves."),
             GatewayState::Slow => format!("Volume {name} is slow: requests wait for seconds, or time out."),
             GatewayState::Failing => format!("Requests to volume {name} keep failing or timing out."),
+            GatewayState::Silent
+                if matches!(self.owner_presence(now, volume), super::OwnerPresence::HeardBy(_)) =>
+            {
+                format!(
+                    "The owner of volume {name} ({owner}) has not reported for {time}, but the nodes hear it; check that it \
+                 reaches the managers."
+                )
+            }
             GatewayState::Silent => format!(
                 "The owner of volume {name} ({owner}) has not reported for {time}; if it is dead, take the volume \
                  over with --force, or run `parvol volume detach {name}`."

@@ -64,7 +64,7 @@ impl Cluster {
         let record = self.with_reported_owner(id);
         let findings = assessment.findings([id]);
         let (health, problems) = match self.check_metadata(assessment.now) {
-            Ok(()) => (findings.health(), self.explain(&findings)),
+            Ok(()) => (findings.health(), self.explain(assessment.now, &findings)),
             Err(rejection) => (Health::Unknown, vec![format!("This manager refuses to act: {rejection}.")]),
         };
         VolumeSummary {

@@ -120,7 +120,9 @@ fn allows(role: &Role, method: &Method, route: &str, node: Option<NodeId>) -> bo
         ("/v1/heartbeats" | "/v1/inventories" | "/v1/batch/heartbeats" | "/v1/batch/orders", role) => {
             matches!(role, Role::Node(_))
         }
-        ("/v1/nodes/{id}/orders", role) => node.is_some_and(|node| role.may_be(node)),
+        ("/v1/nodes/{id}/orders" | "/v1/nodes/{id}/owner-questions", role) => {
+            node.is_some_and(|node| role.may_be(node))
+        }
         (_, Role::Admin) => true,
         ("/v1/volumes/{name}/snapshots/{snapshot}/backup", Role::Client(_) | Role::Reader(_)) => true,
         (

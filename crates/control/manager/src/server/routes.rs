@@ -11,6 +11,7 @@ mod snapshots;
 mod status_routes;
 mod versions;
 mod volumes;
+mod watermarks;
 
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -80,6 +81,7 @@ pub(super) fn router(manager: Arc<Manager>, on_loopback: bool) -> Router {
         volumes::routes(),
         snapshots::routes(),
         detach::routes(),
+        watermarks::routes(),
         nodes::routes(),
         node_calls::routes(),
         credentials::routes(),
@@ -308,6 +310,8 @@ impl IntoResponse for Denial {
                 | Rejection::NodeIsolated(_)
                 | Rejection::LaterTakeoverWaits
                 | Rejection::OwnerWatched
+                | Rejection::OwnerHidden(_)
+                | Rejection::LeaseRuns
                 | Rejection::OwnerNotYetHeard
                 | Rejection::MembersNotYetHeard
                 | Rejection::VersionUnknown(_)

@@ -172,8 +172,12 @@ impl Call {
         self.message.freshness.iter_mut().for_each(|freshness| freshness.heard = route.tick());
         // Behind a stalled write this takes kilobytes, so no call keeps it.
         self.message.expected = vouching.expected(self.chunk());
+        let tag = self.message.tag;
+        if matches!(self.message.ask, RequestBody::Live(_)) {
+            self.message.tag = vouching.watermarks.tag(self.chunk(), tag);
+        }
         let conn = links.send(now, net, (node, self.channel), &self.message, &self.payload);
-        self.message.expected = Default::default();
+        (self.message.tag, self.message.expected) = (tag, Default::default());
         let (first, earlier) = self.sent.map_or((now, 0), |sent| (sent.first, sent.copies));
         let wait = if self.is_small() && self.copies < QUICK_COPIES {
             route.small_timeout() * self.copies.max(1)

@@ -1,7 +1,8 @@
 //! A reader's answers that wait for a manager's word (C22).
 //!
 //! A leader that has done without a voter may be one of the replicas that an owner's vouch has left behind. The manager
-//! stores each vouch's term before it is used, so a floor that it gives after the answer tells.
+//! stores each vouch's term before it is used, so a floor that it gives after the answer tells. So does the chunk's
+//! watermark, if the leader has forgotten what an owner that has left was promised.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,6 +16,7 @@ use super::{Answered, CallId};
 pub(super) struct HeldRead {
     pub call: Box<Call>,
     pub term: Term,
+    pub watermark_version: u8,
     pub answer: Answered,
 }
 

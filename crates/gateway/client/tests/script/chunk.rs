@@ -89,6 +89,7 @@ impl Chunk {
             },
             RequestBody::Digest { .. }
             | RequestBody::Salvage(_)
+            | RequestBody::WithWatermark(..)
             | RequestBody::Live(_)
             | RequestBody::Ping
             | RequestBody::Lead

@@ -89,6 +89,7 @@ impl Script {
         Layout {
             level: self.level,
             floors: Vec::new(),
+            watermarks: None,
             cluster: ClusterId(1),
             volume: VolumeId(1),
             size_bytes: chunks as u64 * CHUNK,

@@ -1,11 +1,11 @@
-//! A node's two threads that speak to the managers: one reports, and one waits for node specs.
+//! A node's threads that speak to the managers: one reports, one waits for node specs, and one asks about owners.
 //!
 //! Each report is asked of the event loop, so a loop that is stuck falls silent and is seen to be down.
 
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender, TryRecvError};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender, TryRecvError};
 use std::thread;
 use std::time::Duration;
 
@@ -18,6 +18,7 @@ use parvol_io::mailbox::{self, Mailbox};
 use parvol_types::NodeId;
 use parvol_types::control::{Inventory, NodeReport, NodeSpec};
 use parvol_types::set_back::Cookie;
+use parvol_types::watermark::{OwnerGone, OwnerQuestion, in_batches};
 use tracing::{Span, info, warn};
 
 /// The least pause between two reports, in which changes gather.
@@ -36,6 +37,8 @@ pub enum Request {
     Measure(SyncSender<NodeReport>),
     /// The manager's reply had this.
     Keep(Cookie),
+    /// The manager has said this in answer to [`Control::ask`].
+    OwnersGone(Vec<OwnerGone>),
     /// For a recovery of the metadata.
     Inventory(SyncSender<Inventory>),
     /// The manager knows another copy of this disk as the node. Stop at once.
@@ -48,18 +51,28 @@ pub enum Request {
 pub struct Control {
     changed: SyncSender<()>,
     reports: SyncSender<NodeReport>,
+    questions: Sender<(NodeId, Vec<OwnerQuestion>)>,
 }
 
 impl Control {
     pub fn start(link: Arc<NodeLink>, reporter: Reporter, mailbox: Mailbox<Request>) -> Result<Self> {
         let ((changed, changes), (reports, delivered)) = (mpsc::sync_channel(1), mpsc::sync_channel(1));
+        let ((questions, asked), callee, told) = (mpsc::channel(), link.clone(), mailbox.clone());
+        spawn("owners", move || ask_about_owners(&callee, &asked, &told))?;
         spawn("report", move || report(&link, reporter, &mailbox, &changes, &delivered))?;
-        Ok(Self { changed, reports })
+        Ok(Self { changed, reports, questions })
     }
 
     /// Says that the report has news.
     pub fn announce(&self) {
         self.changed.try_send(()).ok();
+    }
+
+    /// Goes with each report, so a question that gets no answer is asked again.
+    pub fn ask(&self, node: NodeId, questions: Vec<OwnerQuestion>) {
+        if !questions.is_empty() {
+            self.questions.send((node, questions)).ok();
+        }
     }
 
     pub fn deliver(&self, report: NodeReport) {
@@ -150,6 +163,21 @@ fn report(
         thread::sleep(PAUSE);
         if changes.recv_timeout(link.until_next_heartbeat()) == Err(RecvTimeoutError::Disconnected) {
             return;
+        }
+    }
+}
+
+/// An answer waits for the metadata, which must not hold up a report.
+fn ask_about_owners(
+    link: &NodeLink,
+    asked: &Receiver<(NodeId, Vec<OwnerQuestion>)>,
+    mailbox: &Mailbox<Request>,
+) {
+    while let Ok(oldest) = asked.recv() {
+        let (node, questions) = asked.try_iter().last().unwrap_or(oldest);
+        for batch in in_batches(questions) {
+            let Ok(answers) = link.managers().ask_about_owners(node, &batch) else { break };
+            mailbox.send(Request::OwnersGone(answers));
         }
     }
 }

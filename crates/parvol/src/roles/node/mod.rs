@@ -128,7 +128,12 @@ fn serve(
         while let Ok(request) = requests.try_recv() {
             match request {
                 Request::Reconcile(node_spec, sender) => pending_node_spec = Some((node_spec, sender)),
-                Request::Report => control.deliver(node.report()),
+                Request::Report => {
+                    let report = node.report();
+                    control.ask(report.node, node.owner_questions());
+                    control.deliver(report);
+                }
+                Request::OwnersGone(answers) => node.on_owners_gone(answers),
                 Request::Measure(reply) => measurements.push(reply),
                 Request::Keep(cookie) => node.keep_cookie(now(), cookie),
                 Request::Inventory(reply) => _ = reply.send(node.inventory()),

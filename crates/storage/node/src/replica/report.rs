@@ -9,21 +9,24 @@ use crate::context::NodeContext;
 use crate::health::Watchdog;
 use crate::resync::ResyncSender;
 
-/// The part of the report whose changes a manager must hear of at once.
-pub(super) struct ReportCache(ReplicaReport);
+/// The part of the report whose changes a manager must hear of at once, and the same of its question about the owner.
+pub(super) struct ReportCache(ReplicaReport, Option<u64>);
 
 impl ReportCache {
     pub fn new(chunk: ChunkId, group: &Group, spec: &ReplicaSpec) -> Self {
-        Self(ReplicaReport {
-            chunk,
-            replica: group.id(),
-            term: group.term(),
-            untrusted: group.is_untrusted(),
-            marks: group.marks(),
-            data_bytes: 0,
-            leading: None,
-            newest: spec.newest(group),
-        })
+        Self(
+            ReplicaReport {
+                chunk,
+                replica: group.id(),
+                term: group.term(),
+                untrusted: group.is_untrusted(),
+                marks: group.marks(),
+                data_bytes: 0,
+                leading: None,
+                newest: spec.newest(group),
+            },
+            None,
+        )
     }
 
     /// Returns whether it has changed.
@@ -53,7 +56,9 @@ impl ReportCache {
         if new.marks.has_lost_writes && !old.marks.has_lost_writes {
             tracing::error!(chunk = %old.chunk, "this replica has writes that its chunk has lost, and keeps them; see `parvol status`");
         }
-        std::mem::replace(old, new) != *old
+        let has_new_question =
+            std::mem::replace(&mut self.1, group.owner_question()) != self.1 && self.1.is_some();
+        std::mem::replace(old, new) != *old || has_new_question
     }
 
     /// The whole report, with the figures that change all the time.

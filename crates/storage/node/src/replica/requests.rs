@@ -92,9 +92,7 @@ impl Replica {
         {
             return self.requests.parked.hold_or_refuse(turn, request);
         }
-        if ask.is_readers()
-            && let Err(refusal) = self.check_reader(turn.context, ask, expected)
-        {
+        if let Err(refusal) = self.check_caller(turn.context, ask, expected) {
             return client.answer(turn, Err(refusal));
         }
         turn.context.space.has_deferred_write = false;
@@ -139,7 +137,7 @@ impl Replica {
                 self.group.watch_round();
                 Ok(Some(started))
             }
-            RequestBody::Salvage(_) => unreachable!("the node answers it"),
+            RequestBody::Salvage(_) | RequestBody::WithWatermark(..) => unreachable!("the node sees to it"),
             RequestBody::Check(epoch) => {
                 self.requests.reads.start_check(turn.context, &info, &mut self.group, epoch).map(Some)
             }
@@ -222,6 +220,16 @@ impl Replica {
             request.full_round = self.group.start_full_round().ok().map(|round| (term, round));
         }
         request.full_round.is_some_and(|(_, round)| !self.group.has_confirmed(round))
+    }
+
+    fn check_caller(
+        &mut self,
+        context: &NodeContext,
+        ask: &RequestBody,
+        expected: &Expected,
+    ) -> Result<(), RequestError> {
+        self.check_watermark(context.now, expected)?;
+        if ask.is_readers() { self.check_reader(context, ask, expected) } else { Ok(()) }
     }
 
     /// A reader never takes a place or memory that the owner needs, and never forces an election (C22).

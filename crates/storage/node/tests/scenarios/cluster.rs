@@ -4,6 +4,7 @@
 
 mod gateway;
 mod manager;
+mod watermarks;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -141,6 +142,9 @@ pub struct Cluster {
     takes_snapshots: bool,
     /// The term of each chunk's last vouch.
     floors: BTreeMap<u32, Term>,
+    pub watermarks: BTreeMap<u32, parvol_types::watermark::Watermark>,
+    /// Whether the manager tells replicas that nobody hears the owner.
+    pub is_owner_gone: bool,
     pub volume: Volume,
     net: VirtNet,
     rng: ChaCha8Rng,
@@ -268,6 +272,8 @@ impl Cluster {
             gateway_lag: Duration::ZERO,
             takes_snapshots: false,
             floors: BTreeMap::new(),
+            watermarks: BTreeMap::new(),
+            is_owner_gone: false,
             rng: ChaCha8Rng::seed_from_u64(seeds::current().wrapping_add(1)),
             pages: BTreeMap::new(),
         };
@@ -380,6 +386,7 @@ impl Cluster {
         }
         for at in 0..self.machines.len() {
             self.hear_report(at);
+            self.answer_owner_questions(at);
             let machine = &self.machines[at];
             if machine.awaits_trust && machine.running.is_some() && !self.report(at).is_isolated {
                 self.trust(at);
@@ -481,5 +488,6 @@ fn layout(machines: &[Machine], chunks: u32, level: Level) -> Layout {
             .collect(),
         nodes: nodes.into_values().collect(),
         floors: Vec::new(),
+        watermarks: None,
     }
 }

@@ -40,6 +40,7 @@ mod standby;
 mod untrusted_and_full;
 mod upgrades;
 mod vouches;
+mod watermarks;
 mod written_zeroes;
 
 use std::time::Duration;

@@ -138,16 +138,6 @@ fn with_a_forgetful_leader(tune: Tune) -> Cluster {
     cluster
 }
 
-/// Bug 1470.
-#[test]
-#[should_panic(expected = "a stale page was read")]
-fn known_issue_the_next_owner_is_not_told_what_the_last_was_promised() {
-    let mut cluster = with_a_forgetful_leader(|_| {});
-    cluster.kill(B);
-    cluster.take_over();
-    assert_recovers(cluster);
-}
-
 /// B has just forgotten a write that only A holds, and C hears nothing from A for a while yet.
 fn with_a_forgetful_follower(tune: Tune) -> Cluster {
     let mut cluster = with_a_page(tune);

@@ -69,6 +69,9 @@ fn records_of_the_cluster() {
         takeovers: vec![3, 4],
     };
     assert_golden(V4, Change::EpochNotes(VolumeId(2), notes), "0c0201ad02ae02000001ad02ae02020304");
+    let acked = [(1, (Epoch::new(3), IndexSet::through(Seq(66))))].into();
+    let record = WatermarkRecord { acked, given_up: [(4, (Epoch::new(5), 6))].into() };
+    assert_golden(V4, Change::Watermarks(VolumeId(2), record), "0d02010103000101030104050006");
 }
 
 #[test]

@@ -13,14 +13,14 @@ use std::time::{Duration, Instant};
 use axum::Extension;
 use axum::extract::{Path, Query, State};
 use parvol_api::lease::{LEASE_WAIT, may_be_leased, successor_name};
-use parvol_api::{Attach, Attachment, Detach, GATEWAY_SILENCE, Owner, Rejection, VolumeSeen, VolumeView};
+use parvol_api::{Attach, Attachment, Detach, Owner, Rejection, VolumeSeen, VolumeView};
 use parvol_client::Volume;
 use parvol_types::{Epoch, Time, VolumeId};
 use tokio::runtime::Handle;
 use utoipa_axum::routes;
 
 use super::{Active, Answer, Routes, json, own_attachment};
-use crate::cluster::{Change, Cluster};
+use crate::cluster::{Change, Cluster, OwnerPresence};
 use crate::server::Manager;
 use crate::server::access::Caller;
 use crate::server::active_manager::{Denial, lock};
@@ -28,8 +28,6 @@ use crate::server::active_manager::{Denial, lock};
 /// Owns a volume while it is fenced. Anyone may replace it, so a detach that a failover has cut short can be repeated.
 const OWNER: &str = "a manager that is detaching it";
 const DEFAULT_WAIT_SECONDS: u16 = 60;
-/// A watch that began longer ago says nothing of the present.
-const WATCH_LAPSES: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(100);
 
 /// The detaches that this manager has begun, each with the epoch that it is about.
@@ -38,10 +36,9 @@ pub struct Detaches(Mutex<BTreeMap<VolumeId, (Epoch, Stage)>>);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
-    /// The owner has been watched since then. One look is not enough: to a manager that has just started or was
-    /// cut off, every owner is silent.
-    Watching(Time),
     Fencing,
+    /// Every chunk is fenced, and a mount may still have its lease.
+    OutlastingLease,
 }
 
 pub(super) fn routes() -> Routes {
@@ -50,7 +47,7 @@ pub(super) fn routes() -> Routes {
 
 /// Fence a volume's owner, and leave the volume with none
 ///
-/// Without `force`, the owner must stay silent for four seconds. After a 425, repeat the call.
+/// Without `force`, the owner must be gone: for four seconds the manager has not heard it, and no node hears it. After a 425, repeat the call.
 #[utoipa::path(post, path = "/v1/volumes/{name}/detach", tag = "volumes",
     params(Detach, VolumeSeen), responses((status = OK, body = VolumeView)))]
 async fn detach(
@@ -74,7 +71,11 @@ async fn detach(
         let job = job.clone();
         match active.block(move |_| job.advance()).await {
             Err(Denial::Rejected(
-                Rejection::OwnerWatched | Rejection::StillFencing(_) | Rejection::Unconfirmed,
+                Rejection::OwnerWatched
+                | Rejection::OwnerHidden(_)
+                | Rejection::StillFencing(_)
+                | Rejection::LeaseRuns
+                | Rejection::Unconfirmed,
             )) if Instant::now() < deadline => tokio::time::sleep(POLL).await,
             outcome => return json(outcome?),
         }
@@ -103,11 +104,18 @@ impl Job {
                     self.start_fencing(cluster.attachment(now, volume)?);
                 }
                 match cluster.owner(volume) {
+                    Some((epoch, _)) if self.stage(volume, epoch) == Some(Stage::OutlastingLease) => {
+                        Err(Rejection::LeaseRuns)
+                    }
                     Some(_) => Err(Rejection::StillFencing(self.name.clone())),
                     None => cluster.volume_view(now, &self.name),
                 }
             },
         )
+    }
+
+    fn stage(&self, volume: VolumeId, epoch: Epoch) -> Option<Stage> {
+        lock(&self.active.0.detaches.0).get(&volume).filter(|(of, _)| *of == epoch).map(|&(_, stage)| stage)
     }
 
     fn take_over(&self, cluster: &Cluster, now: Time) -> Result<Vec<Change>, Rejection> {
@@ -116,24 +124,22 @@ impl Job {
         cluster.check_confirmed(volume)?;
         let Some((epoch, owner)) = cluster.owner(volume) else { return Ok(Vec::new()) };
         let is_repeat = owner.starts_with(OWNER);
-        let mut detaches = lock(&self.active.0.detaches.0);
-        let stage = detaches.get(&volume).filter(|(of, _)| *of == epoch).map(|&(_, stage)| stage);
-        if stage == Some(Stage::Fencing) {
+        if self.stage(volume, epoch).is_some() {
             return Ok(Vec::new());
         } else if !is_repeat {
             cluster.check_same_volume(name, self.seen)?;
         }
         if !is_repeat && !self.force {
-            let silence = cluster.gateway_silence(now, volume);
-            let silence =
-                silence.ok_or(Rejection::OwnerRuns { volume: name.clone(), owner: owner.clone() })?;
-            let since = match stage {
-                Some(Stage::Watching(since)) if now - since <= silence.min(WATCH_LAPSES) => since,
-                _ => now,
-            };
-            detaches.insert(volume, (epoch, Stage::Watching(since)));
-            if now - since < GATEWAY_SILENCE {
-                return Err(Rejection::OwnerWatched);
+            let (volume, presence, owner) =
+                (name.clone(), cluster.owner_presence(now, volume), owner.clone());
+            match presence {
+                OwnerPresence::Reporting => return Err(Rejection::OwnerRuns { volume, owner }),
+                OwnerPresence::HeardBy(node) => {
+                    return Err(Rejection::OwnerReachesNodes { volume, owner, node });
+                }
+                OwnerPresence::Unwatched => return Err(Rejection::OwnerWatched),
+                OwnerPresence::HiddenBy(node) => return Err(Rejection::OwnerHidden(node)),
+                OwnerPresence::None | OwnerPresence::Gone(_) => {}
             }
         }
         let successor = Owner {
@@ -170,8 +176,17 @@ impl Job {
         let is_leased = attachment.owner.as_deref().is_some_and(may_be_leased);
         let mut fenced_at = None;
         let is_fenced = |volume: &mut Volume| {
+            let begin_wait = || {
+                let mut detaches = lock(&self.active.0.detaches.0);
+                detaches
+                    .get_mut(&id)
+                    .filter(|it| it.0 == epoch)
+                    .into_iter()
+                    .for_each(|it| it.1 = Stage::OutlastingLease);
+                Instant::now()
+            };
             volume.state() == parvol_client::State::Ready
-                && (!is_leased || fenced_at.get_or_insert_with(Instant::now).elapsed() >= LEASE_WAIT)
+                && (!is_leased || fenced_at.get_or_insert_with(begin_wait).elapsed() >= LEASE_WAIT)
         };
         if own_attachment::run(&self.active, &self.manager, attachment, runtime, is_fenced)? {
             self.active.0.decide(|cluster, _| Ok(cluster.release(id, epoch)), |_, _| Ok(()))?;

@@ -170,6 +170,13 @@ async fn accept_loss(
     Query(seen): Query<NodeSeen>,
 ) -> Answer {
     let event = caller.did("trust", &format!("node {id}"), "accepting a loss");
+    let give_up = move |cluster: &Cluster, now| {
+        cluster.command_node(id, seen, cluster.accept_loss(now, id)?)?;
+        cluster.give_up_watermarks(now, id)
+    };
+    while !active.clone().informed()?.0.read(give_up)?.is_empty() {
+        active.clone().decide(give_up).await?;
+    }
     command(active.informed()?, id, seen, event, move |cluster, now| cluster.accept_loss(now, id)).await
 }
 

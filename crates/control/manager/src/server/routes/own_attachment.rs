@@ -10,8 +10,8 @@ use parvol_tls::{Callers, Credential, Grant, TlsTransport};
 use parvol_types::access::VolumeKey;
 use tokio::runtime::Handle;
 
-use super::Active;
 use super::volumes::continue_session;
+use super::{Active, watermarks};
 use crate::server::Manager;
 use crate::server::active_manager::ActiveManager;
 
@@ -55,7 +55,10 @@ pub(super) fn run(
         }
         volume.step(parvol_io::now(), &mut tls.over(reactor.net()));
         match volume.state() {
-            State::Attaching | State::Ready if is_done(&mut volume) => return Ok(true),
+            State::Attaching | State::Ready if is_done(&mut volume) => {
+                volume.handover(true).map(|it| watermarks::store(active_manager, id, &it)).transpose()?;
+                return Ok(true);
+            }
             State::Attaching | State::Ready => {}
             State::Fenced { .. } => return Ok(false),
             _ => return Err("a chunk refused the takeover".into()),

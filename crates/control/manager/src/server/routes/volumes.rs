@@ -16,7 +16,7 @@ use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::{Epoch, Time, VolumeId};
 use utoipa_axum::routes;
 
-use super::{Active, Answer, Routes, garbled, json, pack};
+use super::{Active, Answer, Routes, garbled, json, pack, watermarks};
 use crate::cluster::{Change, Cluster, Topic};
 use crate::server::Manager;
 use crate::server::access::Caller;
@@ -232,6 +232,9 @@ async fn attach(
     if let Ok(volume) = volume {
         await_confirmation(&active.0, volume).await;
     }
+    let replaced = volume.as_ref().ok().and_then(|&volume| {
+        active.0.read(|cluster, now| cluster.owner_that_hands_over(now, volume, request.owner.process))
+    });
     let attach = move |active_manager: &ActiveManager| {
         let answer = active_manager.decide(
             |cluster, now| {
@@ -267,7 +270,11 @@ async fn attach(
         attachment.grant = grant(&manager, &caller, volume, attachment.epoch);
         Ok(attachment)
     };
-    json(active.informed()?.block(attach).await?)
+    let mut attachment = active.clone().informed()?.block(attach).await?;
+    if let Some(replaced) = replaced.filter(|&it| it < attachment.epoch) {
+        watermarks::await_handover(&active.0, &mut attachment, replaced).await;
+    }
+    json(attachment)
 }
 
 /// After a growth or a change of manager, the nodes' next reports usually confirm the volume.
@@ -388,7 +395,7 @@ fn hear_report(active: &Active, volume: VolumeId, report: GatewayReport) -> Opti
     unseen_chunk
 }
 
-/// Confirm the floors of some chunks, in postcard
+/// Confirm the floors and the watermarks of some chunks, in postcard
 ///
 /// A reader needs them before it uses an answer to which some voter has not agreed.
 #[utoipa::path(post, path = "/v1/layouts/{volume}/floors", tag = "gateways", params(("volume" = VolumeId, Path)),
@@ -403,7 +410,9 @@ async fn floors(
     caller.check_volume(active.0.manager_lock.cluster, volume)?;
     let Some(chunks) = body.unpack::<Vec<u32>>() else { return Ok(garbled()) };
     active.block(ActiveManager::confirm).await?;
-    pack(active.0.update(|cluster, now| cluster.floors(now, volume, &chunks))?)
+    pack(active.0.update(|cluster, now| {
+        Ok::<_, Rejection>((cluster.floors(now, volume, &chunks)?, cluster.watermarks(volume, chunks)))
+    })?)
 }
 
 /// Continue an owner's session, in postcard

@@ -144,6 +144,7 @@ impl Cluster {
     pub fn layout(&self) -> Layout {
         Layout {
             floors: Vec::from_iter(self.floors.clone()),
+            watermarks: self.all_watermarks(),
             ..layout(&self.machines, self.chunks, self.level)
         }
     }
@@ -203,7 +204,11 @@ impl Cluster {
 
     pub fn answer_reader(&self, query: &OwnerQuery) -> OwnerReply {
         let floor = |&chunk| (chunk, self.floors.get(&chunk).copied().unwrap_or_default());
-        OwnerReply { floors: query.chunks.iter().map(floor).collect(), ..OwnerReply::default() }
+        OwnerReply {
+            floors: query.chunks.iter().map(floor).collect(),
+            watermarks: self.all_watermarks(),
+            ..OwnerReply::default()
+        }
     }
 
     /// What a manager that hears every running node tells a gateway.

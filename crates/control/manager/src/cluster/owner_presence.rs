@@ -1,0 +1,95 @@
+//! Whether a volume's owner is gone: neither this manager nor any node hears it.
+//!
+//! An owner needs no manager (C12), so its silence here proves nothing. But it asks some chunk's leader several times a
+//! second, and nodes report whom they hear. A wrong verdict harms no data, since whoever acts on it fences the owner (C6).
+
+use std::time::Duration;
+
+use parvol_api::{GATEWAY_SILENCE, HEARTBEAT};
+use parvol_types::control::NodeReport;
+use parvol_types::{NodeId, Time, VolumeId};
+
+use super::health::Assessment;
+use super::{Cluster, all_chunks};
+
+/// A node's report names the owners that it has heard for at least this long.
+const REPORT_COVERS: Duration = HEARTBEAT.saturating_mul(2);
+
+/// What a manager can say of a volume's owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OwnerPresence {
+    /// There is none.
+    None,
+    /// It reports to this manager.
+    Reporting,
+    /// It does not, but this node hears it.
+    HeardBy(NodeId),
+    /// It does not report, and it is too early to say more.
+    Unwatched,
+    /// Nobody is known to hear it, but this node may be running, and does not say whom it hears.
+    HiddenBy(NodeId),
+    /// Nobody has heard it for this long.
+    Gone(Duration),
+}
+
+/// The present run of nodes' reports without a break. A manager that has started, or was paused or cut off, has missed owners too.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Listening {
+    since: Time,
+    last_at: Option<Time>,
+}
+
+impl Cluster {
+    /// Takes the owners that a node's report names. It is believed only about the volumes that it holds.
+    pub(super) fn note_running_owners(&mut self, now: Time, report: &NodeReport) {
+        if self.listening.last_at.replace(now).is_none_or(|last| now - last >= REPORT_COVERS) {
+            self.listening.since = now;
+        }
+        for &(volume, epoch) in &report.running_owners {
+            if self.latest_epoch(volume) == Some(epoch) && self.holds_part_of(report.node, volume) {
+                self.volumes[&volume].recent.owner_heard = Some((epoch, report.node, now));
+            }
+        }
+    }
+
+    fn holds_part_of(&self, node: NodeId, volume: VolumeId) -> bool {
+        self.nodes[&node].chunks.range(all_chunks(volume)).next().is_some()
+    }
+
+    pub(super) fn node_that_hears_owner(&self, now: Time, volume: VolumeId) -> Option<NodeId> {
+        let (epoch, node, at) = self.volumes[&volume].recent.owner_heard?;
+        (Some(epoch) == self.latest_epoch(volume) && now - at < REPORT_COVERS).then_some(node)
+    }
+
+    /// Of a volume that exists.
+    pub fn owner_presence(&self, now: Time, volume: VolumeId) -> OwnerPresence {
+        let Some((epoch, _)) = self.owner(volume) else { return OwnerPresence::None };
+        let reported_at = self.last_gateway_report(volume, epoch).unwrap_or(self.started);
+        let heard = self.volumes[&volume].recent.owner_heard.filter(|it| it.0 == epoch);
+        if now - reported_at < GATEWAY_SILENCE {
+            let is_known = self.last_gateway_report(volume, epoch).is_some();
+            return if is_known { OwnerPresence::Reporting } else { OwnerPresence::Unwatched };
+        } else if let Some(node) = self.node_that_hears_owner(now, volume) {
+            // Reports go on naming an owner for a while after its death.
+            let has_outlived_its_reports = now - reported_at >= GATEWAY_SILENCE + REPORT_COVERS;
+            return if has_outlived_its_reports {
+                OwnerPresence::HeardBy(node)
+            } else {
+                OwnerPresence::Unwatched
+            };
+        }
+        let assessment = Assessment::new(self, now);
+        let may_hide = |&(&id, node): &(&NodeId, &super::Node)| {
+            let is_late = node.live(now).is_some_and(|it| now - it.at >= REPORT_COVERS);
+            (is_late || assessment.is_unknown(id)) && self.holds_part_of(id, volume)
+        };
+        let Listening { since, last_at } = self.listening;
+        match self.nodes.iter().find(may_hide) {
+            Some((&id, _)) => OwnerPresence::HiddenBy(id),
+            None if last_at.is_none_or(|at| now - at >= REPORT_COVERS) || now - since < GATEWAY_SILENCE => {
+                OwnerPresence::Unwatched
+            }
+            None => OwnerPresence::Gone(now - reported_at.max(since).max(heard.map_or(since, |it| it.2))),
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! What owners hand on, and when one is gone (C8, C18).
+
+mod world;
+
+use std::time::Duration;
+
+use parvol_api::{AdminState, Attach, GATEWAY_SILENCE, GatewayReport, HEARTBEAT, Health, Owner};
+use parvol_manager::cluster::OwnerPresence;
+use parvol_types::limits::{MAX_API_REQUEST_BYTES, MAX_COUNTER, MAX_VOLUME_CHUNKS, SESSION_COMMANDS};
+use parvol_types::watermark::{Handover, OwnerQuestion, Watermark};
+use parvol_types::{ChunkId, Epoch, IndexSet, NodeId, Seq, TimelineId};
+use world::World;
+
+/// The volume `db` has an owner that has just reported. Gives its first chunk.
+fn attached(nodes: u32, chunks: u64) -> (World, ChunkId, Epoch) {
+    let mut world = World::new(nodes);
+    world.decide(|cluster, _| Ok(cluster.begin_timeline(TimelineId(u64::MAX / 2)))).unwrap();
+    world
+        .decide(|_, _| Ok(vec![parvol_manager::cluster::Change::Level(parvol_types::version::Level::NEWEST)]))
+        .unwrap();
+    let request = parvol_api::Create { name: "db".into(), size: chunks << 26, chunk_size: 1 << 26, token: 1 };
+    world.decide(|cluster, now| cluster.create(now, &request)).unwrap();
+    world.settle();
+    let volume = world.cluster.lookup("db").unwrap();
+    let epoch = take_over(&mut world);
+    (world, ChunkId { volume, index: 0 }, epoch)
+}
+
+fn take_over(world: &mut World) -> Epoch {
+    let volume = world.cluster.lookup("db").unwrap();
+    let token = world.cluster.latest_epoch(volume).unwrap().number + 1;
+    let request = Attach { owner: Owner { name: "gateway".into(), token, process: None }, force: true };
+    world.decide(|cluster, _| cluster.attach("db", &request)).unwrap();
+    let epoch = world.cluster.latest_epoch(volume).unwrap();
+    world.cluster.hear_gateway(world.now, volume, &GatewayReport { epoch, ..Default::default() });
+    epoch
+}
+
+fn hand_over(world: &mut World, chunk: ChunkId, epoch: Epoch, last: u64) {
+    let handover =
+        Handover { epoch, acked: vec![(chunk.index, IndexSet::through(Seq(last)))], is_last: true };
+    world.decide(|cluster, _| Ok(cluster.hand_over(chunk.volume, &handover))).unwrap();
+}
+
+fn through(epoch: Epoch, last: u64) -> Watermark {
+    Watermark { epoch, acked: IndexSet::through(Seq(last)), voter_serial: 0 }
+}
+
+/// Gives the watermark if the owner is gone.
+fn ask(world: &mut World, node: NodeId, chunk: ChunkId, reached: Watermark) -> Option<Watermark> {
+    let question = OwnerQuestion { chunk, id: Some(7), reached };
+    world.cluster.answer_owner_questions(world.now, node, &[question]).unwrap().pop().map(|it| it.watermark)
+}
+
+/// These nodes report each second, and the first of them names `owners`.
+fn report_for(world: &mut World, seconds: u32, nodes: &[u32], owners: &[(ChunkId, Epoch)]) {
+    for _ in 0..seconds {
+        world.now = world.now + HEARTBEAT;
+        for &id in nodes {
+            let mut beat = world.heartbeat(NodeId(id));
+            let heard = owners.iter().filter(|_| id == nodes[0]);
+            beat.report.running_owners = heard.map(|&(chunk, epoch)| (chunk.volume, epoch)).collect();
+            world.cluster.hear(world.now, beat);
+        }
+    }
+}
+
+#[test]
+fn a_watermark_never_goes_back_and_outlasts_the_manager() {
+    let (mut world, chunk, first) = attached(3, 2);
+    hand_over(&mut world, chunk, first, 9);
+    hand_over(&mut world, chunk, first, 5);
+    hand_over(&mut world, chunk, first.next(), 1);
+    assert_eq!(world.cluster.watermark(chunk), through(first, 9), "that epoch has not been issued");
+
+    let (second, other) = (take_over(&mut world), ChunkId { index: 1, ..chunk });
+    hand_over(&mut world, other, second, 2);
+    hand_over(&mut world, other, first, 70);
+    world.restart_manager();
+    let layout = world.cluster.attachment(world.now, chunk.volume).unwrap().layout;
+    assert_eq!(
+        layout.watermarks.unwrap().by_chunk(),
+        [(0, through(first, 9)), (1, through(second, 2))].into()
+    );
+}
+
+#[test]
+fn it_names_the_newcomer_of_a_move_only_once_that_has_finished() {
+    let (mut world, chunk, _) = attached(4, 1);
+    let leaver = world.chunks("db")[0].replicas[0];
+    world.decide(|cluster, _| cluster.set_admin_state(leaver, AdminState::Drain)).unwrap();
+    world.decide(|cluster, now| Ok(cluster.repair(now))).unwrap();
+    assert_eq!((world.chunks("db")[0].leaving.len(), world.cluster.watermark(chunk).voter_serial), (1, 0));
+    world.settle();
+    assert_eq!(world.cluster.watermark(chunk).voter_serial, 4);
+}
+
+#[test]
+fn the_largest_volume_hands_over_in_requests_that_fit() {
+    let (mut world, chunk, epoch) = attached(30, MAX_VOLUME_CHUNKS);
+    let stalled = |index| {
+        let mut acked = IndexSet::through(Seq(MAX_COUNTER / 2 - 1));
+        let holes = if index < 200 { SESSION_COMMANDS } else { 0 };
+        (0..holes / 2).for_each(|nth| acked.insert(Seq(MAX_COUNTER / 2 + 1 + 2 * nth)));
+        (index, acked)
+    };
+    let acked = Vec::from_iter((0..MAX_VOLUME_CHUNKS as u32).map(stalled));
+    for part in (Handover { epoch, acked: acked.clone(), is_last: true }).split() {
+        assert!(postcard::to_stdvec(&part).unwrap().len() <= MAX_API_REQUEST_BYTES);
+        world.decide(|cluster, _| Ok(cluster.hand_over(chunk.volume, &part))).unwrap();
+    }
+    for (index, acked) in acked {
+        let kept = world.cluster.watermark(ChunkId { index, ..chunk }).acked;
+        assert!(acked.includes(&kept) && kept.prefix() == acked.prefix() && (index >= 32 || kept == acked));
+    }
+}
+
+#[test]
+fn status_names_a_leader_that_falls_short_until_its_loss_is_accepted() {
+    let (mut world, chunk, epoch) = attached(3, 2);
+    let other = ChunkId { index: 1, ..chunk };
+    [chunk, other].into_iter().for_each(|chunk| hand_over(&mut world, chunk, epoch, 9));
+    let leader = world.chunks("db")[0].leader.unwrap();
+    ask(&mut world, leader, chunk, through(epoch, 9));
+    assert_eq!(world.status().health, Health::Ok, "a client has made a watermark up");
+
+    ask(&mut world, leader, chunk, through(epoch, 8));
+    let status = world.status();
+    assert_eq!((status.health, status.chunks.leaderless), (Health::Unavailable, 1));
+    assert!(
+        status.problems[0].contains(&format!("`parvol node trust {leader} --accept-loss`")),
+        "{status:?}"
+    );
+
+    world.decide(|cluster, now| cluster.give_up_watermarks(now, leader)).unwrap();
+    hand_over(&mut world, chunk, epoch, 10);
+    assert_eq!(world.status().health, Health::Ok);
+    assert_eq!(
+        [chunk, other].map(|it| world.cluster.watermark(it)),
+        [Watermark::default(), through(epoch, 9)]
+    );
+    let next = take_over(&mut world);
+    hand_over(&mut world, chunk, next, 1);
+    assert_eq!(world.cluster.watermark(chunk), through(next, 1));
+}
+
+#[test]
+fn an_owner_is_gone_only_when_no_manager_and_no_node_can_be_hearing_it() {
+    let (mut world, chunk, epoch) = attached(3, 1);
+    hand_over(&mut world, chunk, epoch, 9);
+    let look = |world: &mut World| {
+        let presence = world.cluster.owner_presence(world.now, chunk.volume);
+        let answer = ask(world, NodeId(1), chunk, through(epoch, 9));
+        assert_eq!(answer, matches!(presence, OwnerPresence::Gone(_)).then(|| through(epoch, 9)));
+        presence
+    };
+    assert_eq!(look(&mut world), OwnerPresence::Reporting);
+    report_for(&mut world, 30, &[2, 1, 3], &[(chunk, epoch)]);
+    assert_eq!(look(&mut world), OwnerPresence::HeardBy(NodeId(2)));
+    assert!(!world.status().problems.concat().contains("detach"));
+
+    // Its peers still reach node 2.
+    report_for(&mut world, 30, &[1, 3], &[]);
+    assert_eq!(look(&mut world), OwnerPresence::HiddenBy(NodeId(2)));
+    report_for(&mut world, 1, &[1, 2, 3], &[]);
+    assert!(matches!(look(&mut world), OwnerPresence::Gone(_)));
+
+    // The manager itself is paused.
+    world.now = world.now + Duration::from_secs(30);
+    report_for(&mut world, GATEWAY_SILENCE.as_secs() as u32, &[1, 2, 3], &[]);
+    assert_eq!(look(&mut world), OwnerPresence::Unwatched);
+    report_for(&mut world, 1, &[1, 2, 3], &[]);
+    assert_eq!(look(&mut world), OwnerPresence::Gone(GATEWAY_SILENCE));
+}

@@ -1,0 +1,84 @@
+//! What an owner hands on, from its gateway to the next owner's fence (C8, bug 1470).
+
+mod harness;
+
+use std::fs;
+
+use harness::{Attachment, Cluster, Process, Signal, qemu_io};
+use parvol_api::remote::Managers;
+use parvol_types::watermark::{Handover, Watermark};
+use parvol_types::{Epoch, IndexSet, Seq, VolumeId};
+
+/// The owner of `db` has made three writes to chunk 0, and none to chunk 1.
+fn with_three_writes() -> (Cluster, Managers, VolumeId, Epoch, Attachment) {
+    let cluster = Cluster::start("");
+    cluster.run("volume create db --size 128M --chunk-size 64M");
+    let owner = cluster.attach("db", "");
+    qemu_io(&owner.uri, &["write -P 1 0 4k", "write -P 2 0 4k", "write -P 3 0 4k"]);
+    let config = fs::read_to_string(cluster.path("client.toml")).unwrap();
+    let managers = Managers::new(vec![config.split('"').nth(1).unwrap().into()]);
+    let volume = managers.volume("db").unwrap().summary;
+    (cluster, managers, volume.id, volume.epoch, owner)
+}
+
+fn has_watermarks(managers: &Managers, volume: VolumeId, epoch: Epoch) -> bool {
+    let through = |last| Watermark { epoch, acked: IndexSet::through(Seq(last)), voter_serial: 0 };
+    managers.floors(volume, &[0, 1]).unwrap().watermarks.unwrap().by_chunk()
+        == [(0, through(3)), (1, through(0))].into()
+}
+
+#[test]
+fn a_release_hands_on_the_answered_writes_and_the_next_manager_has_them() {
+    let (mut cluster, managers, volume, epoch, mut owner) = with_three_writes();
+    assert!(!has_watermarks(&managers, volume, epoch));
+    owner.process.stop();
+    cluster.signal("manager", Signal::KILL);
+    cluster.restart("manager");
+    cluster.wait_healthy();
+    assert!(has_watermarks(&managers, volume, epoch));
+}
+
+#[test]
+fn so_does_an_owner_that_is_replaced_whether_or_not_a_client_stays() {
+    for has_client in [false, true] {
+        let (cluster, managers, volume, epoch, owner) = with_three_writes();
+        let _client = has_client.then(|| {
+            let mut command = std::process::Command::new("qemu-io");
+            command.args(["-f", "raw", "-c", "read 0 4k", "-c", "sleep 600000", &owner.uri]);
+            let client = Process::spawn(&mut command, cluster.path("client.log"));
+            let reads = || {
+                cluster
+                    .json("node list")
+                    .as_array()
+                    .unwrap()
+                    .iter()
+                    .any(|it| it["counters"]["read_bytes"] != 0)
+            };
+            cluster.wait_for_status("the client is connected", |_| reads());
+            client
+        });
+        let _next = cluster.attach("db", "--force");
+        cluster.wait_for_status("the handover", |_| has_watermarks(&managers, volume, epoch));
+    }
+}
+
+#[test]
+fn the_next_owner_waits_for_a_write_that_no_replica_has_until_its_loss_is_accepted() {
+    let (cluster, managers, volume, epoch, mut owner) = with_three_writes();
+    owner.process.stop();
+    // To the nodes this is a fourth write that they have all forgotten.
+    let acked = vec![(0, IndexSet::through(Seq(4)))];
+    managers.hand_over(volume, &Handover { epoch, acked, is_last: true }).unwrap();
+
+    let mut next = cluster.begin_attach("db", "");
+    cluster.wait_for_status("the wait is named", |status| {
+        assert!(!next.is_ready(), "the next owner is served without the last write");
+        status["health"] == "unavailable"
+            && status["problems"].to_string().contains("an earlier owner was promised")
+    });
+    cluster.run(&format!("node trust {} --accept-loss", cluster.first_leader("db")));
+    next.wait_ready();
+    qemu_io(&next.uri, &["read -P 3 0 4k", "write -P 5 0 4k"]);
+    next.process.stop();
+    qemu_io(&cluster.attach("db", "").uri, &["read -P 5 0 4k"]);
+}

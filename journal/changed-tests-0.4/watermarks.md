@@ -1,0 +1,5 @@
+# Tests that changed with watermarks
+
+| Test | Change | Why, and what replaces it |
+|---|---|---|
+| `known_issue_the_next_owner_is_not_told_what_the_last_was_promised` in `node/tests/scenarios/roll_calls.rs` | deleted | Its owner was dropped without a handover, which is the run that no fix can cover, and it never started the holder again. `scenarios/watermarks.rs` has the same loss after a handover. It demands no answer for 20 s, and the right one once the holder is back. |

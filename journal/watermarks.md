@@ -1,0 +1,27 @@
+# An owner hands on what it knows
+
+## The problem
+Two replicas and the owner know of an answered write. If one replica is resumed from an image and the other is lost, the owner refuses the old data. Its successor did not ([1470](bugs/1470-resumes-beyond-the-proof.md)).
+
+## Choices
+| Question | Chosen | Instead of |
+|---|---|---|
+| Where it is stored | One record for each volume, which nodes do not copy | Each chunk's record: a release of the largest volume would take 65 transactions, and rewrite a copy on 24,576 replicas |
+| What is stored | The exact set, within 128 KiB of bitmaps for each volume | The prefix alone, which misses all that was answered beside a stalled write. Exact sets without a bound could reach 32 MiB, and etcd takes 1.5 |
+| How it reaches a leader | With the fence or the read | In assignments: a resumed node has the old one |
+| How a move is shown | A voter's serial | The members' generation. A resumed leader that is sent the present target logs that generation at once, by adding a learner |
+| What a leader that falls short does | It refuses, and tells the manager how far it has got | Becoming untrusted, which would have reused that advice in `status`. But any reader could then stop a chunk |
+| How long a takeover waits for the handover | At most 0.2 s, and only for an owner that has reported in the last 4 s | Until it comes or the owner is silent, which would add 4 s to each takeover after a crash |
+| How the operator gets out | `--accept-loss` gives up every epoch so far, in the chunks that do not serve | Deleting the watermark. An owner that is still attached would hand the lost writes on later, and the operator would be asked twice |
+
+The leader's check is in the model as a scripted run with its planted fault. It is in no exhaustive search.
+
+## When an owner is gone
+A node's report already named the owners that it hears, and `--resume` used that. The detach did not ([1960](bugs/1960-detach-fences-an-owner-that-reaches-the-nodes.md)). Two things were missing from a verdict that could be shared:
+
+- A node that runs and does not report may be the one that hears the owner. That is now a state of its own, in which a detach waits.
+- A manager that was paused finds every owner silent. The detach covered that by watching for 4 s each time. The manager now notes since when it has heard nodes without a break, so an owner that is long gone needs no watch.
+
+A replica asks for the verdict and is not sent it, since an image would hold an old one.
+
+A detach still waits 7 s for a mount's lease. The mount may return between the verdict and the fence, and renew the lease at a leader that then dies before it reports. So no silence proves that the lease has run out.
