@@ -78,6 +78,7 @@ need-test-tools:
 	scripts/need chromium chromium-driver python3-jsonschema
 	scripts/unpack prometheus prometheus
 	scripts/unpack guest linux-image-cloud-amd64 nbd-client
+	scripts/unpack guest-vmgenid linux-image-6.12-cloud-amd64 nbd-client || scripts/unpack guest-vmgenid linux-image-cloud-amd64 nbd-client
 	scripts/image systemd systemd udev nbd-client libnbd-bin e2fsprogs mount psmisc postgresql mariadb-server
 	scripts/unpack postgresql postgresql postgresql-client
 

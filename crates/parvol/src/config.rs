@@ -26,8 +26,7 @@ pub struct ClientConfig {
     /// A directory from `parvol tls issue`, if the cluster uses TLS.
     pub credential: Option<PathBuf>,
     /// See [`ServerConfig::never_restored`].
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub never_restored: bool,
+    pub never_restored: Option<bool>,
 }
 
 /// A server, which runs a node for each of its disks. The first may be described here, without a `[[disk]]`.
@@ -47,9 +46,9 @@ pub struct ServerConfig {
     /// Whether a directory `data` may be on a file system other than ext4 or XFS. `allow_volatile_store` implies it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_any_file_system: bool,
-    /// The operator's word that this machine's disks and memory never come back from an image.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub never_restored: bool,
+    /// The operator's word that this machine's disks and memory never come back from an image, or that they may
+    /// without a signal. By default the machine is asked.
+    pub never_restored: Option<bool>,
     /// Also of each `[[disk]]` that gives none.
     pub capacity: Option<Size>,
     /// The size of a new store. As it grows, it keeps at least a quarter of this free.

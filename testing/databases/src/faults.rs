@@ -4,7 +4,7 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use clap::Args;
+use clap::{Args, ValueEnum};
 use parvol_testbed::pass;
 use rustix::process::Signal;
 
@@ -26,12 +26,25 @@ pub struct Options {
     /// Let the database confirm commits before it writes them, to see the check fail
     #[arg(long)]
     careless: bool,
+    /// All rounds run in each of these modes
+    #[arg(long, value_delimiter = ',', default_value = "safe,waived")]
+    pub mode: Vec<Mode>,
 }
 
-pub fn run(site: &Site, engine: &dyn Engine, options: &Options) -> Result<()> {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Mode {
+    Safe,
+    Waived,
+}
+
+pub fn run(site: &Site, engine: &dyn Engine, options: &Options, mode: Mode) -> Result<()> {
+    println!("{}: in the {} mode", engine.name(), format!("{mode:?}").to_lowercase());
     let commits = if options.careless { Commits::Careless } else { Commits::Durable };
     // Small chunks, so that every node leads some and that writes cross borders.
     let mut cluster = Cluster::start(site, "64M")?;
+    if mode == Mode::Safe {
+        cluster.enter_safe_mode()?;
+    }
     let mut host = cluster.mount("--format")?;
     Database::create(site, engine, host.path())?;
     let mut database = Database::start(site, engine, host.path(), commits)?;

@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use parvol_faults::figures::{Effort, Figure};
 use parvol_faults::history::History;
+use parvol_faults::lab::machine::Mode;
 use parvol_faults::lab::{self, sandbox};
 use parvol_faults::load::{FLAT_OUT, Load, Mix, Workload};
 use parvol_faults::partial::{self, PartialFault};
@@ -47,6 +48,9 @@ enum Command {
         /// The brief scenarios and a few faults of a fixed seed, as in `make test`
         #[arg(long, conflicts_with_all = ["faults", "partial_rounds", "seed"])]
         short: bool,
+        /// All of it runs in each of these modes
+        #[arg(long, value_delimiter = ',', default_value = "safe,waived")]
+        mode: Vec<Mode>,
         /// How many clusters run at once [default: one for every eight cores]
         #[arg(long)]
         jobs: Option<usize>,
@@ -57,6 +61,9 @@ enum Command {
     Figures {
         /// Which [default: all]
         figures: Vec<Figure>,
+        /// Each is measured in each of these modes
+        #[arg(long, value_delimiter = ',', default_value = "safe")]
+        mode: Vec<Mode>,
         #[command(flatten)]
         effort: Effort,
         #[command(flatten)]
@@ -105,8 +112,12 @@ enum Command {
         #[arg(long)]
         io_timeout: bool,
     },
-    #[command(subcommand, hide = true)]
-    Inside(Job),
+    #[command(hide = true)]
+    Inside {
+        mode: Mode,
+        #[command(subcommand)]
+        job: Job,
+    },
     #[command(hide = true)]
     InsideScale { nodes: u32 },
     #[command(hide = true)]
@@ -185,7 +196,7 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> Result<()> {
     match command {
-        Command::Run { faults, partial_rounds, partial, seed, only, short, jobs, place } => {
+        Command::Run { faults, partial_rounds, partial, seed, only, short, mode, jobs, place } => {
             only.iter().filter(|&name| name != "none").try_for_each(|name| scenario(name).map(drop))?;
             let chosen =
                 scenarios::ALL.iter().filter(|it| only.is_empty() || only.iter().any(|name| name == it.name));
@@ -202,14 +213,17 @@ fn run(command: Command) -> Result<()> {
             let at_once = jobs.unwrap_or(thread::available_parallelism()?.get() / 8).max(1);
             let all: Vec<_> =
                 if short { rounds.chain(stories).collect() } else { stories.chain(rounds).collect() };
-            place.run_all(&all, at_once)
+            place.run_all(&all, &mode, at_once)
         }
-        Command::Figures { figures, effort: Effort { repeats, calm_seconds, restart_gib }, place } => {
+        Command::Figures { figures, mode, effort: Effort { repeats, calm_seconds, restart_gib }, place } => {
             let effort =
                 format!("--repeats {repeats} --calm-seconds {calm_seconds} --restart-gib {restart_gib}");
             let figures = if figures.is_empty() { Figure::value_variants() } else { &figures };
-            place
-                .run_all(&names(figures).map(|name| format!("figure {name} {effort}")).collect::<Vec<_>>(), 1)
+            place.run_all(
+                &names(figures).map(|name| format!("figure {name} {effort}")).collect::<Vec<_>>(),
+                &mode,
+                1,
+            )
         }
         Command::Scale { dense: Some(rate), place, .. } => place.run_dense(rate),
         Command::Scale { nodes, place, .. } => place.run_scale(&nodes),
@@ -237,12 +251,19 @@ fn run(command: Command) -> Result<()> {
             println!("{tally}The history keeps every promise.");
             Ok(())
         }
-        Command::Inside(job) => sandbox::inside(|| match job {
-            Job::Scenario { name } => (scenario(&name)?.run)().context(name),
-            Job::Round { seed, faults } => nemesis::round(seed, faults).context(format!("seed {seed}")),
-            Job::Partial { seed, faults } => partial::round(seed, &faults).context(format!("seed {seed}")),
-            Job::Figure { figure, effort } => figure.measure(effort),
-        }),
+        Command::Inside { mode, job } => sandbox::inside(|| job.run(mode)),
+    }
+}
+
+impl Job {
+    fn run(self, mode: Mode) -> Result<Tally> {
+        mode.choose();
+        match self {
+            Self::Scenario { name } => (scenario(&name)?.run)().context(name),
+            Self::Round { seed, faults } => nemesis::round(seed, faults).context(format!("seed {seed}")),
+            Self::Partial { seed, faults } => partial::round(seed, &faults).context(format!("seed {seed}")),
+            Self::Figure { figure, effort } => figure.measure(effort),
+        }
     }
 }
 
@@ -297,7 +318,9 @@ impl Place {
         Ok(())
     }
 
-    fn run_all(&self, jobs: &[String], at_once: usize) -> Result<()> {
+    fn run_all(&self, jobs: &[String], modes: &[Mode], at_once: usize) -> Result<()> {
+        let jobs: Vec<_> =
+            jobs.iter().flat_map(|job| names(modes).map(move |mode| format!("{mode} {job}"))).collect();
         let ((dir, parvol), stop) = (self.enter()?, stop_flag()?);
         let (queue, outcomes) = (Mutex::new(jobs.iter()), Mutex::new(Vec::new()));
         let next = || queue.lock().unwrap().next().filter(|_| !stop.load(Ordering::Relaxed));
@@ -320,11 +343,12 @@ impl Place {
 
 fn run_one(job: &str, dir: &Path, parvol: &Path, stop: &AtomicBool) -> Option<Tally> {
     let (words, began): (Vec<_>, _) = (job.split(' ').map(str::to_owned).collect(), Instant::now());
-    let dir = dir.join(format!("{}-{}-{}", words[0], words[1], std::process::id()));
+    let dir = dir.join(format!("{}-{}", words[..3].join("-"), std::process::id()));
+    let name = format!("{} {}, {} mode", words[1], words[2], words[0]);
     let outcome = sandbox::run(&dir, parvol, &[&["inside".to_owned()], &words[..]].concat(), stop);
     match &outcome {
-        Ok(_) => println!("ok      {} {} ({} s)", words[0], words[1], began.elapsed().as_secs()),
-        Err(error) => println!("FAILED  {} {}: {error:#}", words[0], words[1]),
+        Ok(_) => println!("ok      {name} ({} s)", began.elapsed().as_secs()),
+        Err(error) => println!("FAILED  {name}: {error:#}"),
     }
     outcome.ok()
 }

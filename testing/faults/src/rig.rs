@@ -14,7 +14,7 @@ use crate::history::{History, Moment, Request, Verb};
 use crate::lab::cluster::{Cluster, Plan};
 use crate::lab::network::Host;
 use crate::lab::process::{Process, binary, spawn, start_on};
-use crate::lab::{admin, pass, wait_for};
+use crate::lab::{admin, machine, pass, wait_for};
 use crate::load::{FLAT_OUT, Load, Mix, Tickets, Workload};
 use crate::{Address, MIB, PAGE, Tally, check};
 
@@ -134,9 +134,10 @@ impl Rig {
     /// Attaches the volume read-only as well, for the rest of the run. It shares the faults of the first gateway host.
     pub fn attach_reader(&mut self) -> Result<()> {
         let command = format!("attach {VOLUME} --config client.toml --socket reader.sock --read-only");
-        let reader = self
-            .reader
-            .insert(spawn("reader", Host::Gateway(0).enter().arg(binary()?).args(command.split(' ')))?);
+        let reader = self.reader.insert(spawn(
+            "reader",
+            machine::enter(Host::Gateway(0))?.arg(binary()?).args(command.split(' ')),
+        )?);
         let address = format!("nbd+unix:///{VOLUME}?socket=reader.sock").parse()?;
         wait_for("the reader is attached", || {
             reader.ensure_running().map(|()| self.load.add_reader(&address).is_ok())

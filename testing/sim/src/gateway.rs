@@ -20,7 +20,7 @@ use self::snapshot::Snapshot;
 use crate::process::Process;
 use crate::recorder::{act_as, count};
 use crate::workload::cost;
-use crate::{History, Plan, Rng, Turn, Violation, Workload, fill};
+use crate::{History, Mode, Plan, Rng, Turn, Violation, Workload, fill};
 
 /// How long a gateway that has stopped waits for the answers to its requests.
 const DRAIN: Duration = Duration::from_secs(5);
@@ -49,6 +49,7 @@ pub(crate) struct Gateway {
     volume: Recorded<Volume>,
     attached_with: (Attachment, Options),
     server: Option<Server>,
+    mode: Mode,
     /// Whether that has lost power.
     is_off: bool,
     snapshot: Option<Snapshot>,
@@ -130,6 +131,7 @@ impl Gateway {
             volume,
             attached_with,
             server: None,
+            mode: plan.mode,
             is_off: false,
             snapshot: None,
             resume_at: None,

@@ -52,7 +52,7 @@ pub use fault::Fault;
 pub use history::{History, LiveRead, Turn};
 pub use metadata::MetadataMistake;
 pub use partial_failure::PartialFailure;
-pub use plan::Plan;
+pub use plan::{Mode, Plan};
 pub use probe::Probe;
 pub use recorder::{Reached, record};
 pub use rollback::Rollback;

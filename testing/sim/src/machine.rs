@@ -138,6 +138,7 @@ impl Machine {
         let group = plan.witnessed_settings.filter(|_| was_witnessed).unwrap_or(plan.node.group);
         let config =
             Config { id: self.id, group, boot: plan.has_shared_machines.then_some(self.boot), ..plan.node };
+        let config = Config { waiver: plan.mode.waiver(Some(self.id)), ..config };
         let errors = self.drive.counts().errors;
         let (inputs, clock) = (Inputs::new(plan.restores_memory()), process.clock(now));
         let opened = Node::open(config, inputs.disk(self.drive.open()), options, clock);

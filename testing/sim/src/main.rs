@@ -39,6 +39,9 @@ enum Command {
         /// Play only the seeds that begin with a rollback.
         #[arg(long, conflicts_with_all = ["short_of_space", "partial_failures"])]
         rollbacks: bool,
+        /// Play every seed in this mode. New seeds take turns otherwise.
+        #[arg(long, conflicts_with = "from", value_parser = ["safe", "waived"])]
+        mode: Option<String>,
     },
     /// Plays one seed again, exactly, and tells all that happens.
     Replay {
@@ -67,7 +70,13 @@ fn main() -> ExitCode {
             short_of_space,
             partial_failures,
             rollbacks,
+            mode,
         } => {
+            let is_waived = move |seed: u64| match mode.as_deref() {
+                // Odd and even would tie the mode to what else the last bits decide.
+                None => from.is_none() && seed.count_ones() % 2 == 1,
+                Some(mode) => mode == "waived",
+            };
             let from = from
                 .unwrap_or_else(|| Plan::FIRST_WITH_CROWDING + rand::random_range(1..1_000_000) * 1_000_000);
             let is_wanted = |plan: &Plan| {
@@ -76,7 +85,13 @@ fn main() -> ExitCode {
                     && (!rollbacks || plan.rollback.is_some() || plan.has_unnoticed_restore)
             };
             let from = from + if snapshots { Plan::FIRST_WITH_SNAPSHOTS } else { 0 };
-            soak(from..from + seeds, or_all_cores(threads), most_failures, is_wanted)
+            println!(
+                "playing {seeds} seeds from {from}; those of the waived mode are {} or more",
+                Plan::FIRST_WAIVED
+            );
+            let seeds =
+                (from..from + seeds).map(|seed| seed + u64::from(is_waived(seed)) * Plan::FIRST_WAIVED);
+            soak(seeds, or_all_cores(threads), most_failures, is_wanted)
         }
         Command::Replay { seed } => {
             let plan = Plan::draw(seed);
@@ -101,12 +116,11 @@ fn or_all_cores(threads: Option<NonZero<usize>>) -> usize {
 }
 
 fn soak(
-    seeds: std::ops::Range<u64>,
+    seeds: impl Iterator<Item = u64> + Send,
     threads: usize,
     most_failures: usize,
     is_wanted: impl Fn(&Plan) -> bool + Send,
 ) -> bool {
-    println!("playing seeds {seeds:?} on {threads} threads");
     let (began, mut told, mut shown) = (Instant::now(), Instant::now(), 0);
     let summary = |soak: &Soak| {
         let (passed, failed, hours) =

@@ -11,6 +11,7 @@ use parvol_types::limits::{
     DEFAULT_CHUNK_BYTES, KIB, MAX_CHUNK_BYTES, MAX_REQUEST_BYTES, MAX_SNAPSHOTS, MIB, MIN_CHUNK_BYTES,
     REPLICAS, space_for_entry,
 };
+use parvol_types::resumes::Waiver;
 use rand::{Rng as _, SeedableRng};
 
 use crate::{Capacity, Fault, MetadataMistake, PartialFailure, Rng, Rollback, Workload};
@@ -76,6 +77,8 @@ pub struct Plan {
     pub damages_several_disks: bool,
     /// Whether most gateways run on storage servers.
     pub has_shared_machines: bool,
+    /// How the cluster guards against a machine that is resumed from an image.
+    pub mode: Mode,
     /// Planted by a test.
     pub metadata_mistake: Option<MetadataMistake>,
     /// Planted by a test, in every gateway.
@@ -85,7 +88,28 @@ pub struct Plan {
     pub witnessed_settings: Option<Settings>,
 }
 
+/// Which machines signal each of their resumes, and so have a waiver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    /// None.
+    Safe,
+    /// All.
+    Waived,
+    /// All but that of node 1.
+    Mixed,
+}
+
+impl Mode {
+    /// That of a node's machine, or of one without a node.
+    pub(crate) fn waiver(self, node: Option<NodeId>) -> Option<Waiver> {
+        let is_waived = self == Self::Waived || self == Self::Mixed && node != Some(NodeId(1));
+        is_waived.then_some(Waiver::Vmclock)
+    }
+}
+
 impl Plan {
+    /// From here on the seeds begin again, in the waived mode or a mixed one.
+    pub const FIRST_WAIVED: u64 = 4_000_000_000_000;
     /// This seed and as many again take snapshots of volumes.
     pub const FIRST_WITH_SNAPSHOTS: u64 = 1_000_000_000_000;
     /// Tests rely on what the seeds below this one reach.
@@ -151,6 +175,11 @@ impl Plan {
             trusts_damage: seed % 7 == 1,
             damages_several_disks: seed % 13 < 9,
             has_shared_machines: seed % 5 == 2,
+            mode: match seed {
+                ..Self::FIRST_WAIVED => Mode::Safe,
+                _ if seed % 17 < 4 => Mode::Mixed,
+                _ => Mode::Waived,
+            },
             metadata_mistake: None,
             #[cfg(feature = "planted-faults")]
             owner_mistake: None,
@@ -268,6 +297,7 @@ impl Plan {
             trusts_damage: false,
             damages_several_disks: false,
             has_shared_machines: false,
+            mode: Mode::Safe,
             sets_metadata_back: false,
             takes_snapshots: false,
             chain_length: 0,

@@ -6,13 +6,14 @@ use parvol_api::reporter::Reporter;
 use parvol_io::virt::{Inputs, Recording, SuspendedDrive, SuspendedNet};
 use parvol_node::{Config, Node, StoreOptions};
 use parvol_types::control::NodeSpec;
+use parvol_types::resumes::ResumeWatch;
 use parvol_types::{BootId, Time};
 use rand::Rng as _;
 
 use crate::Rng;
 use crate::machine::{Machine, Running};
 use crate::process::Process;
-use crate::recorder::silently;
+use crate::recorder::{count, silently};
 
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
@@ -56,10 +57,10 @@ impl Machine {
     }
 
     /// C8 excepts a restore that a peer cannot notice: one after which a connection on which the node pings
-    /// that peer goes on as if nothing had happened. The machine stays off for exactly as long as that is so.
+    /// that peer goes on as if nothing had happened. A machine that gives no signal stays off for exactly as long as that is so.
     pub fn resume_once_noticeable(&mut self, now: Time, rng: &mut Rng) {
         let snapshot = self.snapshot.as_ref().expect("it is being restored");
-        if self.host.has_intact_call(&snapshot.net) {
+        if snapshot.opened_with.0.waiver.is_none() && self.host.has_intact_call(&snapshot.net) {
             self.start_at = Some(now + RETRY_AFTER);
         } else {
             self.resume(now, rng.random_ratio(3, 4));
@@ -77,7 +78,11 @@ impl Machine {
         let open = |inputs: &Inputs| {
             Node::open(config, inputs.disk(disk), options, clock).expect("it opened before")
         };
-        let node = silently(|| snapshot.node.replay(self.host.resume(&snapshot.net), open));
+        let mut node = silently(|| snapshot.node.replay(self.host.resume(&snapshot.net), open));
+        if config.waiver.is_some() {
+            count("resumes of nodes that were signalled", 1);
+            node.call(move |node, _| node.watch_resumes(ResumeWatch::new(move || now.nanos)));
+        }
         let mut process = snapshot.process.clone();
         process.is_paused = false;
         if sets_clock_back {

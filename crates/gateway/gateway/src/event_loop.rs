@@ -88,7 +88,7 @@ impl<F: FrontEnd> EventLoop<F> {
         Self {
             name: config.name.clone(),
             mode: (!data_path.volume.is_read_only())
-                .then(|| ResumeSignals::own().describe(config.is_never_restored)),
+                .then(|| ResumeSignals::own().describe(config.never_restored)),
             epoch,
             reserve_bytes,
             reactor,

@@ -55,8 +55,8 @@ pub struct Config {
     pub succeeds: Option<AttachmentId>,
     /// The lease of the mount that it serves, which it renews.
     pub lease: Option<Lease>,
-    /// The operator's word that this machine never comes back from an image.
-    pub is_never_restored: bool,
+    /// The operator's word on whether this machine never comes back from an image.
+    pub never_restored: Option<bool>,
     /// Whether to find out if the volume is blank.
     pub checks_blank: bool,
     /// How long a request may take before it fails. `None` waits for ever (C7).
@@ -177,7 +177,7 @@ impl Gateway {
                 let mut volume = Volume::attach(layout, epoch, Options { io_timeout: config.io_timeout })?;
                 volume.set_limits(limits);
                 volume.set_machine(parvol_io::boot_id());
-                volume.watch_resumes(signals.watch(), signals.waiver(config.is_never_restored).ok());
+                volume.watch_resumes(signals.watch(), signals.waiver(config.never_restored).ok());
                 volume.set_fresh_seeds(parvol_io::fresh_seed);
                 if let Some(memory) = command_record {
                     volume.record_commands(memory);

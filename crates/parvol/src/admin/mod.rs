@@ -38,7 +38,7 @@ pub struct Admin {
     pub managers: Managers,
     pub json: bool,
     /// For a gateway.
-    pub never_restored: bool,
+    pub never_restored: Option<bool>,
 }
 
 impl Admin {

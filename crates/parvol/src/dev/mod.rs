@@ -165,7 +165,7 @@ impl Launcher {
         ClientConfig {
             managers: manager_addresses.clone(),
             credential: admin_credential.clone(),
-            never_restored: false,
+            never_restored: None,
         }
     }
 

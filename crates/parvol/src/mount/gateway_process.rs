@@ -67,7 +67,7 @@ fn serve(global: &Global, options: &MountGateway) -> Result<()> {
         succeeds,
         checks_blank,
         lease,
-        is_never_restored: never_restored,
+        never_restored,
         ..Config::default()
     };
     let stops = std::iter::repeat_with(|| {

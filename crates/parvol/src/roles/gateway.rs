@@ -67,7 +67,7 @@ fn serve(
         earlier_processes: last.as_ref().map(LastAttachment::note_start).unwrap_or_default(),
         is_read_only: options.read_only,
         io_timeout: options.io_timeout,
-        is_never_restored: never_restored,
+        never_restored,
         ..Config::default()
     };
     let gateway = prepare(global, managers.clone(), config, options.metrics, stops)?;

@@ -48,8 +48,33 @@ impl Guest {
         wait_until("its power is off", || !self.qemu.is_running());
     }
 
+    /// Its kernel has the `vmgenid` driver. The options are QEMU's, and are split at spaces.
+    pub fn boot_with_vmgenid(cluster: &Cluster, options: &str) -> Self {
+        let mut guest = Self::launch(cluster, "guest-vmgenid", None, options, &[]);
+        guest.answer();
+        guest
+    }
+
+    /// The same from an image of its memory.
+    pub fn resume_with_vmgenid(cluster: &Cluster, options: &str, image: &Path) -> Self {
+        let options = format!("{options} -incoming exec:cat<{}", image.display());
+        Self::launch(cluster, "guest-vmgenid", None, &options, &[])
+    }
+
     fn start(cluster: &Cluster, drive: Option<String>, size: &str, disks: &[(&str, &Path)]) -> Self {
-        let packages = Path::new(HERE).join("../../target/debian/guest");
+        let mut guest = Self::launch(cluster, "guest", drive, size, disks);
+        guest.answer();
+        guest
+    }
+
+    fn launch(
+        cluster: &Cluster,
+        packages: &str,
+        drive: Option<String>,
+        size: &str,
+        disks: &[(&str, &Path)],
+    ) -> Self {
+        let packages = Path::new(HERE).join("../../target/debian").join(packages);
         let packages = packages.canonicalize().expect("`make test` unpacks the guest's kernel");
         let mut boot = fs::read_dir(packages.join("boot")).unwrap().map(|entry| entry.unwrap().path());
         let kernel = boot.find(|path| path.to_string_lossy().contains("vmlinuz")).unwrap();
@@ -86,9 +111,7 @@ impl Guest {
         });
         let serial = serial.unwrap();
         serial.set_read_timeout(Some(LIMIT)).unwrap();
-        let mut guest = Self { serial: BufReader::new(serial), qemu };
-        guest.answer();
-        guest
+        Self { serial: BufReader::new(serial), qemu }
     }
 
     /// Runs a line of shell that must succeed, and gives what it printed.

@@ -7,6 +7,7 @@ mod harness;
 mod machine;
 mod package;
 mod postgresql;
+mod resumes;
 mod units;
 
 use harness::{Cluster, Signal, wait_until};

@@ -36,6 +36,7 @@ pub struct Node {
     #[serde(rename = "suspects")]
     pub untrusted_replicas: usize,
     pub full: bool,
+    pub waiver: Option<String>,
     /// Since its process started.
     counters: BTreeMap<String, serde_json::Value>,
 }

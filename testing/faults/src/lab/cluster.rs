@@ -9,6 +9,7 @@ use rustix::process::Signal;
 
 use super::control::Control;
 use super::disk::Disk;
+use super::machine::Mode;
 use super::network::{Host, Network};
 use super::process::{Process, shell, start_on};
 use super::throttle::{Limits, Throttle};
@@ -68,7 +69,8 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn start(plan: &Plan) -> Result<Self> {
-        shell("mkdir memory; mount -t tmpfs -o mode=700 memory memory")?;
+        // The sandbox's mounts are private to it, so this shares them only with its hosts.
+        shell("mount --make-rshared /; mkdir memory; mount -t tmpfs -o mode=700 memory memory")?;
         admin::run("tls init ca")?;
         let control = Control::configure(plan)?;
         let others = control.hosts().chain([0, 1].map(Host::Gateway));
@@ -76,14 +78,15 @@ impl Cluster {
         let managers = format!("managers = {:?}\n", control.hosts().map(Host::address).collect::<Vec<_>>());
         let mut cluster = Self { network, control, nodes: BTreeMap::new(), disks: BTreeMap::new() };
 
-        fs::write("client.toml", plan.credential("admin")? + &managers)?;
+        let mode = Mode::chosen().setting();
+        fs::write("client.toml", plan.credential("admin")? + &managers + mode)?;
         cluster.start_manager()?;
 
         for id in 1..=plan.nodes {
             let disk = Disk::make(id, plan.breakable_disks.then_some(plan.capacity_mib * 5 / 4 + 64))?;
             let (host, rack) = (Host::Node(id), (id - 1) % plan.racks.unwrap_or(plan.nodes) + 1);
             let settings = format!(
-                "allow_volatile_store = true\n\
+                "allow_volatile_store = true\n{mode}\
                  id = {id}\nlisten = '{}'\n{managers}data = '{}'\ncapacity = '{}M'\nhost = '{host}'\n\
                  rack = 'rack-{rack}'\n{}",
                 host.address(),
@@ -96,6 +99,9 @@ impl Cluster {
             cluster.start_node(id)?;
         }
         cluster.wait_until_whole()?;
+        wait_for("every node is in the chosen mode", || {
+            Ok(admin::nodes()?.iter().all(|node| node.waiver.is_some() == (Mode::chosen() == Mode::Waived)))
+        })?;
         Ok(cluster)
     }
 

@@ -6,6 +6,7 @@ pub(crate) mod admin;
 pub(crate) mod cluster;
 pub(crate) mod control;
 pub(crate) mod disk;
+pub mod machine;
 pub(crate) mod network;
 pub(crate) mod process;
 pub mod sandbox;

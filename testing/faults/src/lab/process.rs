@@ -5,6 +5,7 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result, ensure};
 pub use parvol_testbed::Process;
 
+use super::machine;
 use super::network::Host;
 
 /// The variable that names the program under test.
@@ -27,7 +28,7 @@ pub fn binary() -> Result<String> {
 
 /// Starts a `parvol` on a host of the lab's network.
 pub fn start_on(host: Host, arguments: &str) -> Result<Process> {
-    spawn(&host.to_string(), host.enter().arg(binary()?).args(arguments.split_whitespace()))
+    spawn(&host.to_string(), machine::enter(host)?.arg(binary()?).args(arguments.split_whitespace()))
 }
 
 /// Starts a `parvol` on the sandbox's own loopback.

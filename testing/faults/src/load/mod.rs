@@ -131,15 +131,12 @@ impl Load {
 
     /// Sends these requests to the newest owner, in order.
     pub fn submit(&self, requests: impl IntoIterator<Item = Request>) -> Result<Tickets> {
-        let (session, (waiter, answers), mut count) = (self.newest()?, mpsc::channel(), 0);
-        for request in requests {
-            wait_for("the request can be sent", || {
-                ensure!(!session.is_over(), "the gateway has gone");
-                Ok(session.issue(&request, CONNECTIONS, Some(&waiter)))
-            })?;
-            count += 1;
-        }
-        Ok(Tickets { answers, count, ended: Vec::new() })
+        self.owner()?.submit(requests)
+    }
+
+    /// The newest owner, which can then be sent requests after a takeover too.
+    pub fn owner(&self) -> Result<Owner> {
+        self.newest().map(Owner)
     }
 
     /// Has these requests served, a few at a time. One that fails is repeated; the history keeps the error.
@@ -183,6 +180,24 @@ impl Load {
 
     fn newest(&self) -> Result<Arc<Session>> {
         self.shared.sessions.lock().unwrap().last().cloned().context("the volume is not attached")
+    }
+}
+
+/// One attachment's connections.
+pub struct Owner(Arc<Session>);
+
+impl Owner {
+    /// Sends these requests, in order.
+    pub fn submit(&self, requests: impl IntoIterator<Item = Request>) -> Result<Tickets> {
+        let (session, (waiter, answers), mut count) = (&self.0, mpsc::channel(), 0);
+        for request in requests {
+            wait_for("the request can be sent", || {
+                ensure!(!session.is_over(), "the gateway has gone");
+                Ok(session.issue(&request, CONNECTIONS, Some(&waiter)))
+            })?;
+            count += 1;
+        }
+        Ok(Tickets { answers, count, ended: Vec::new() })
     }
 }
 

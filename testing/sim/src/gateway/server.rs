@@ -22,6 +22,9 @@ impl Gateway {
         self.read_clock_of(machine);
         let boot = machine.boot;
         self.volume.call(move |volume, _| volume.set_machine(Some(boot)));
+        if let waiver @ Some(_) = self.mode.waiver(Some(machine.id)) {
+            self.volume.call(move |volume, _| volume.watch_resumes(Default::default(), waiver));
+        }
     }
 
     pub fn server(&self) -> Option<NodeId> {

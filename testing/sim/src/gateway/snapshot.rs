@@ -6,6 +6,7 @@ use parvol_api::Attachment;
 use parvol_client::{Options, RequestId, Volume};
 use parvol_io::virt::{Inputs, Recorded, Recording, SuspendedNet};
 use parvol_types::ownership::{OwnerReply, SESSION_LAPSE};
+use parvol_types::resumes::ResumeWatch;
 use parvol_types::{Range, SnapshotId, Time};
 use rand::Rng as _;
 
@@ -48,10 +49,11 @@ impl Gateway {
     }
 
     /// Turns it off, to go on from its snapshot if it has one. C8 excepts a restore that the manager cannot
-    /// notice, so it stays off for exactly as long as its session would go on.
+    /// notice, so one that gets no signal stays off for exactly as long as its session would go on.
     pub fn restore_memory(&mut self, now: Time) {
         let Some(snapshot) = &self.snapshot else { return };
-        let resume_at = if snapshot.is_token_used { now } else { snapshot.taken_at + SESSION_LAPSE };
+        let is_noticed = snapshot.is_token_used || self.mode.waiver(self.server()).is_some();
+        let resume_at = if is_noticed { now } else { snapshot.taken_at + SESSION_LAPSE };
         self.lose_power();
         self.resume_at = Some(resume_at);
     }
@@ -80,6 +82,11 @@ impl Gateway {
         let net = self.host.resume(&snapshot.net);
         self.volume = silently(|| snapshot.volume.replay(net, |_| attach(&self.attached_with)));
         self.volume.call(move |volume, _| volume.set_fresh_seeds(move || now.nanos));
+        if let waiver @ Some(_) = self.mode.waiver(self.server()) {
+            count("resumes of gateways that were signalled", 1);
+            self.volume
+                .call(move |volume, _| volume.watch_resumes(ResumeWatch::new(move || now.nanos), waiver));
+        }
         let last = std::mem::replace(&mut self.process, snapshot.process.clone());
         self.process.is_paused = false;
         if self.server.is_some() {

@@ -51,16 +51,20 @@ impl ResumeSignals {
         Self { vmclock: vmclock.ok(), sleep: Sleep::new(), kernel_log, waiver }
     }
 
-    /// Why no resume can go unnoticed, or else why one may. `is_never_restored` is the operator's word.
-    pub fn waiver(&self, is_never_restored: bool) -> Result<Waiver, &'static str> {
-        if is_never_restored { Ok(Waiver::NeverRestored) } else { self.waiver }
+    /// Why no resume can go unnoticed, or else why one may. The operator's word, either way, overrules the machine.
+    pub fn waiver(&self, never_restored: Option<bool>) -> Result<Waiver, &'static str> {
+        match never_restored {
+            Some(true) => Ok(Waiver::NeverRestored),
+            Some(false) => Err("its configuration has `never_restored = false`"),
+            None => self.waiver,
+        }
     }
 
     /// The mode and its reason, for the log.
-    pub fn describe(&self, is_never_restored: bool) -> String {
+    pub fn describe(&self, never_restored: Option<bool>) -> String {
         let unread = "; without CAP_SYSLOG it cannot see a new VM generation id in /dev/kmsg";
         let unread = if self.kernel_log.is_some() { "" } else { unread };
-        match self.waiver(is_never_restored) {
+        match self.waiver(never_restored) {
             Ok(waiver) => format!("running in the waived mode ({waiver})"),
             Err(doubt) => format!("running in the safe mode, since {doubt}{unread}"),
         }

@@ -65,7 +65,8 @@ impl Root {
 
 #[test]
 fn any_doubt_about_bare_metal_waives_nothing() {
-    assert_eq!(Root::bare_metal().signals().waiver(false), Ok(Waiver::BareMetal));
+    assert_eq!(Root::bare_metal().signals().waiver(None), Ok(Waiver::BareMetal));
+    assert!(Root::bare_metal().signals().waiver(Some(false)).is_err());
     type Doubt = (&'static str, fn(&Root));
     let doubts: [Doubt; 13] = [
         ("a hypervisor", |it| it.write(CPUINFO, "flags\t\t: aperfmperf hypervisor\n")),
@@ -85,22 +86,22 @@ fn any_doubt_about_bare_metal_waives_nothing() {
     for (name, arrange) in doubts {
         let root = Root::bare_metal();
         arrange(&root);
-        assert!(root.signals().waiver(false).is_err(), "{name}");
-        assert_eq!(root.signals().waiver(true), Ok(Waiver::NeverRestored), "{name}");
+        assert!(root.signals().waiver(None).is_err(), "{name}");
+        assert_eq!(root.signals().waiver(Some(true)), Ok(Waiver::NeverRestored), "{name}");
     }
 }
 
 #[test]
 fn vmclock_waives_only_if_it_counts_resumes() {
-    assert!(Root::with_vmclock(0xff).0.signals().waiver(false).is_err());
+    assert!(Root::with_vmclock(0xff).0.signals().waiver(None).is_err());
     let (root, _) = Root::with_vmclock(1 << 8);
-    assert_eq!(root.signals().waiver(false), Ok(Waiver::Vmclock));
+    assert_eq!(root.signals().waiver(None), Ok(Waiver::Vmclock));
     root.enter_pid_namespace(4_026_532_201);
-    assert!(root.signals().waiver(false).is_err());
+    assert!(root.signals().waiver(None).is_err());
     for (name, offset, bytes) in [("magic", 0, b"XX"), ("size", 4, b"\x68\0"), ("version", 8, b"\x02\0")] {
         let (root, device) = Root::with_vmclock(1 << 8);
         device.write_all_at(bytes, offset).unwrap();
-        assert!(root.signals().waiver(false).is_err(), "{name}");
+        assert!(root.signals().waiver(None).is_err(), "{name}");
     }
 }
 

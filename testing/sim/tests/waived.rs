@@ -1,0 +1,38 @@
+//! Fixed seeds in the waived mode, whose machines are resumed at any moment and signal that.
+
+use std::num::NonZero;
+use std::thread::available_parallelism;
+
+use parvol_sim::{Mode, Plan, Soak, soak};
+
+fn plans() -> impl Iterator<Item = Plan> + Send {
+    (Plan::FIRST_WAIVED..).map(Plan::draw)
+}
+
+fn play(plans: impl Iterator<Item = Plan> + Send) -> Soak {
+    let threads = available_parallelism().map_or(1, NonZero::get).min(4);
+    let soak = soak(plans, threads, |soak| soak.failed.is_empty());
+    assert!(soak.failed.is_empty(), "{}", soak.failed[0]);
+    soak
+}
+
+#[test]
+fn the_fixed_seeds_keep_every_promise() {
+    assert!(plans().take(100).any(|plan| plan.mode == Mode::Mixed));
+    play(plans().take(100));
+}
+
+#[test]
+fn signalled_resumes_keep_every_promise() {
+    let soak =
+        play(plans().skip(100).filter(|plan| plan.has_unnoticed_restore || plan.rollback.is_some()).take(60));
+    for what in [
+        "resumes of nodes that were signalled",
+        "resumes of gateways that were signalled",
+        "gateways restored with a node",
+        "restores that a peer did not notice",
+        "logged: this machine has been resumed from an image of its memory, migrated or suspended",
+    ] {
+        assert!(soak.reached.get(what).is_some_and(|&times| times > 0), "never reached: {what}");
+    }
+}
