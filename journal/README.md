@@ -18,6 +18,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [roll-calls.md](roll-calls.md): why elections and fences ask all three replicas, and how forked logs are repaired.
 - [ending-a-fork.md](ending-a-fork.md): why the branches of a fork are joined, and not [prevented](two-echoes.patch).
 - [full-rounds.md](full-rounds.md): why a gateway on a voter's machine waits for all three replicas, and what that costs.
+- [waiver.md](waiver.md): which machines need no witness against a resume, and where their signals are read.
 - [restore-review.md](restore-review.md): an independent review of the rule for restored disks, and why a manager stores each vouch's term.
 - [watermarks.md](watermarks.md): an owner hands on which writes were answered, and when a manager calls an owner gone.
 - [look-behind.md](look-behind.md): how an entry says which earlier ones it must wait for.

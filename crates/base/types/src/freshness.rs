@@ -14,6 +14,11 @@ pub struct Tick {
     pub count: u64,
 }
 
+impl BootId {
+    /// Named by a gateway that knows that it was resumed, as any voter may have been at the same time. From level 3.
+    pub const ANY: Self = Self(u64::MAX);
+}
+
 /// What a gateway knew of the leader's work when it sent a copy of a request.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Freshness {

@@ -38,6 +38,7 @@ mod live_read;
 mod manager_session;
 mod nonce;
 mod overlap;
+mod own_machine;
 mod replica_calls;
 mod request;
 mod router;

@@ -17,10 +17,9 @@ use parvol_types::limits::{HEALTH_CHECKS, SECTOR_BYTES};
 use parvol_types::ownership::OwnerReply;
 use parvol_types::reader::LiveQuery;
 use parvol_types::request::RequestError;
-use parvol_types::resumes::ResumeWatch;
 use parvol_types::timing::{BEAT, MEMORY, OVERDUE, STUCK};
 use parvol_types::vouch::Vouch;
-use parvol_types::{BootId, ChunkId, Epoch, NodeId, Range, SnapshotId, Time, VolumeId};
+use parvol_types::{ChunkId, Epoch, NodeId, Range, SnapshotId, Time, VolumeId};
 use parvol_wire::{Frame, Payload, Request, RequestBody, Response, ResponseBody, SnapshotQuery, Transport};
 use tracing::warn;
 
@@ -33,6 +32,7 @@ use crate::command_record::CommandRecord;
 use crate::issued::{Issued, Origin};
 use crate::links::{Channel, IGNORED_TAG, Links};
 use crate::manager_session::Continuity;
+use crate::own_machine::OwnMachine;
 use crate::vouching::Vouching;
 
 mod call;
@@ -79,9 +79,7 @@ pub(crate) struct Router {
     pub vouching: Vouching,
     pub held_reads: HeldReads,
     pub record: Option<CommandRecord>,
-    pub machine: Option<BootId>,
-    /// Present if no resume of that machine can go unnoticed. It is never reset, so the first resume ends the waiver.
-    pub waiver: Option<ResumeWatch>,
+    pub machine: OwnMachine,
     /// When the latest call that has succeeded was made.
     pub confirmed_at: Time,
     #[cfg(feature = "planted-faults")]
@@ -115,8 +113,7 @@ impl Router {
             vouching: Vouching::new(epoch),
             held_reads: HeldReads::default(),
             record: None,
-            machine: None,
-            waiver: None,
+            machine: OwnMachine::default(),
             confirmed_at: Time::default(),
             #[cfg(feature = "planted-faults")]
             planted: None,
@@ -178,6 +175,7 @@ impl Router {
 
     pub fn set_layout(&mut self, layout: &Layout) {
         self.links.set_layout(layout);
+        self.machine.level = Some(layout.level);
         let floors = BTreeMap::from_iter(layout.floors.iter().copied());
         for (chunk, replicas) in layout.chunks.iter().enumerate() {
             match self.routes.get_mut(chunk) {
@@ -215,10 +213,7 @@ impl Router {
             self.issued[chunk].add(command);
             self.record.iter_mut().for_each(|record| record.add(chunk, command));
         }
-        if let Some(freshness) = &mut freshness {
-            freshness.machine =
-                self.machine.filter(|_| self.waiver.as_ref().is_none_or(ResumeWatch::has_resumed));
-        }
+        freshness.iter_mut().for_each(|freshness| freshness.machine = self.machine.name_in(id, chunk));
         let message = Request { freshness, ..Request::new(id.0, self.chunk_id(chunk), ask) };
         self.calls.insert(id, Box::new(Call::new(request, message, payload)));
         id
@@ -457,6 +452,9 @@ impl Router {
                 let call = self.calls.remove(&CallId(tag)).expect("it was just found");
                 let (request, chunk) = (call.request, call.chunk());
                 self.vouching.answered(chunk, &call.message.ask, result.as_ref().ok());
+                if result.is_ok() && call.message.freshness.is_some() {
+                    self.machine.on_served(CallId(tag), chunk);
+                }
                 result.iter().for_each(|_| self.confirmed_at = self.confirmed_at.max(call.made));
                 // A reader knows of no acknowledged write, but never goes back to an earlier leader.
                 if self.view == View::Live && result.is_ok() {

@@ -244,13 +244,13 @@ impl Volume {
     /// Names the machine that it runs on. If a node there learns of a set-back, this attachment vouches for no chunk
     /// until that chunk has answered it again. And a chunk with a voter there asks all its voters before it serves (C8).
     pub fn set_machine(&mut self, machine: Option<BootId>) {
-        (self.manager.machine, self.sessions.router.machine) = (machine, machine);
+        (self.manager.machine, self.sessions.router.machine.boot) = (machine, machine);
     }
 
-    /// Gives it that machine's signals. After each resume that they show, it vouches for no chunk until that has answered it
-    /// again. With a `waiver` it has forgotten nothing until the first, so a voter on its machine costs no wait (C8).
+    /// Gives it that machine's signals. After each resume that they show, each chunk asks all its voters before it serves,
+    /// and is not vouched for until it has answered. With a `waiver`, a voter on its machine costs no wait otherwise (C8).
     pub fn watch_resumes(&mut self, watch: ResumeWatch, waiver: Option<Waiver>) {
-        self.sessions.router.waiver = waiver.map(|_| watch.clone());
+        self.sessions.router.machine.watch(watch.clone(), waiver.is_some());
         self.manager.resumes = watch;
     }
 

@@ -204,7 +204,10 @@ impl Replica {
             if node == context.config.id { context.config.boot } else { context.peers.table.boot(node) }
         };
         let voters = self.group.counted_voters();
-        let beside = voters.iter().filter(|voter| boot(voter.node) == Some(machine)).count();
+        let beside = match machine {
+            parvol_types::BootId::ANY => 1,
+            _ => voters.iter().filter(|voter| boot(voter.node) == Some(machine)).count(),
+        };
         (1..voters.len()).contains(&beside)
             && !context.waives_wait(&self.group)
             && !planted!(context.config.group, ServeWithoutFullRound)

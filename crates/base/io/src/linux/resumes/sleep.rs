@@ -6,14 +6,16 @@ use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 
 use rustix::time::{ClockId, clock_gettime};
 
-/// Writing and reading an image takes far longer. The coarse clock lags by a tick, which is far less.
+/// Writing and reading an image takes far longer.
 const LEAST_SLEEP_NANOS: i64 = 100_000_000;
 const PRECISION_NANOS: i64 = 1_000_000;
 
 pub(super) struct Sleep {
-    slept_nanos: AtomicI64,
+    /// How far the time of day was ahead of the monotonic clock, before the last measurement. Only sleep and setting the
+    /// time change that, and both clocks have a coarse form that is much cheaper to read.
+    offset_nanos: AtomicI64,
+    slept_nanos: Mutex<i64>,
     count: AtomicU64,
-    measuring: Mutex<()>,
 }
 
 impl Sleep {
@@ -26,27 +28,27 @@ impl Sleep {
     }
 
     pub(super) fn by(clock: impl Fn(ClockId) -> i64) -> Self {
-        Self { slept_nanos: measure(clock).into(), count: 0.into(), measuring: Mutex::new(()) }
+        Self { offset_nanos: i64::MIN.into(), slept_nanos: measure(clock).into(), count: 0.into() }
     }
 
     pub(super) fn count_by(&self, clock: impl Fn(ClockId) -> i64) -> u64 {
-        let is_new =
-            |slept_nanos| slept_nanos - self.slept_nanos.load(Ordering::Acquire) >= LEAST_SLEEP_NANOS;
-        // In this order, a delay between the readings can only make the difference greater.
+        // In this order, a delay between the readings can only make the offset greater, as sleep does.
         let awake_nanos = clock(ClockId::MonotonicCoarse);
-        if is_new(clock(ClockId::Boottime) - awake_nanos) {
-            let _alone = self.measuring.lock().expect("measuring does not panic");
+        let offset_nanos = clock(ClockId::RealtimeCoarse) - awake_nanos;
+        if offset_nanos != self.offset_nanos.load(Ordering::Acquire) {
+            let mut known_nanos = self.slept_nanos.lock().expect("measuring does not panic");
             let slept_nanos = measure(clock);
-            if is_new(slept_nanos) {
+            if slept_nanos - *known_nanos >= LEAST_SLEEP_NANOS {
                 self.count.fetch_add(1, Ordering::Relaxed);
-                self.slept_nanos.store(slept_nanos, Ordering::Release);
+                *known_nanos = slept_nanos;
             }
+            self.offset_nanos.store(offset_nanos, Ordering::Release);
         }
         self.count.load(Ordering::Relaxed)
     }
 }
 
-/// The difference between the two clocks, from readings that nothing has delayed.
+/// The difference between `CLOCK_BOOTTIME` and `CLOCK_MONOTONIC`, from readings that nothing has delayed.
 fn measure(clock: impl Fn(ClockId) -> i64) -> i64 {
     loop {
         let [before, boot, after] = [ClockId::Monotonic, ClockId::Boottime, ClockId::Monotonic].map(&clock);

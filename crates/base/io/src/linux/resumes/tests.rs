@@ -120,16 +120,22 @@ fn each_of_vmclocks_counters_is_a_signal_and_its_time_is_not() {
 }
 
 #[test]
-fn sleep_is_a_signal_and_a_delay_between_readings_is_not() {
+fn sleep_is_a_signal_and_neither_a_delay_between_readings_nor_setting_the_time_is() {
     const SECOND: i64 = 1_000_000_000;
     let (awake, asleep, delays) = (Cell::new(SECOND), Cell::new(5 * SECOND), Cell::new(0_u32));
+    let boot_time = Cell::new(1000 * SECOND);
     let clock = |id| {
         // Each bit holds the thread up before one reading.
         awake.set(awake.get() + i64::from(delays.replace(delays.get() >> 1) & 1) * SECOND);
-        awake.get() + if id == ClockId::Boottime { asleep.get() } else { 0 }
+        match id {
+            ClockId::Boottime => awake.get() + asleep.get(),
+            ClockId::RealtimeCoarse => awake.get() + asleep.get() + boot_time.get(),
+            _ => awake.get(),
+        }
     };
     let sleep = Sleep::by(clock);
     for pattern in 0..256 {
+        boot_time.set(boot_time.get() - SECOND / 3);
         delays.set(pattern);
         assert_eq!(sleep.count_by(clock), u64::from(pattern));
         asleep.set(asleep.get() + SECOND / 2);
