@@ -48,17 +48,9 @@ impl<'a> Cluster<'a> {
         Ok(Self { site, restarted: Vec::new(), dev })
     }
 
-    /// Restarts each node as a machine of its own, in the safe mode. Replicas that share one are always waived.
-    pub fn enter_safe_mode(&mut self) -> Result<()> {
-        for node in 1..=3 {
-            let name = format!("node-{node}");
-            let file = self.dev.path(&format!("{name}.toml"));
-            fs::write(&file, format!("never_restored = false\n{}", fs::read_to_string(&file)?))?;
-            self.dev.give_own_machine(&name)?;
-            self.signal(node, Signal::TERM)?;
-            wait_until("the node has stopped", || Ok(self.dev.pid(&name).is_none()))?;
-            self.restart(node)?;
-        }
+    /// See [`Dev::spread_over`].
+    pub fn spread_over(&mut self, machines: Machines) -> Result<()> {
+        self.dev.spread_over(machines)?;
         self.await_health()
     }
 

@@ -4,8 +4,8 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use clap::{Args, ValueEnum};
-use parvol_testbed::pass;
+use clap::Args;
+use parvol_testbed::{Machines, pass};
 use rustix::process::Signal;
 
 use crate::cluster::Cluster;
@@ -26,25 +26,17 @@ pub struct Options {
     /// Let the database confirm commits before it writes them, to see the check fail
     #[arg(long)]
     careless: bool,
-    /// All rounds run in each of these modes
-    #[arg(long, value_delimiter = ',', default_value = "safe,waived")]
-    pub mode: Vec<Mode>,
+    /// What the nodes take their machines for. All rounds run on each
+    #[arg(long, value_delimiter = ',', default_value = "metal,vm")]
+    pub machines: Vec<Machines>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-pub enum Mode {
-    Safe,
-    Waived,
-}
-
-pub fn run(site: &Site, engine: &dyn Engine, options: &Options, mode: Mode) -> Result<()> {
-    println!("{}: in the {} mode", engine.name(), format!("{mode:?}").to_lowercase());
+pub fn run(site: &Site, engine: &dyn Engine, options: &Options, machines: Machines) -> Result<()> {
+    println!("{}: on {machines}", engine.name());
     let commits = if options.careless { Commits::Careless } else { Commits::Durable };
     // Small chunks, so that every node leads some and that writes cross borders.
     let mut cluster = Cluster::start(site, "64M")?;
-    if mode == Mode::Safe {
-        cluster.enter_safe_mode()?;
-    }
+    cluster.spread_over(machines)?;
     let mut host = cluster.mount("--format")?;
     Database::create(site, engine, host.path())?;
     let mut database = Database::start(site, engine, host.path(), commits)?;

@@ -118,10 +118,9 @@ fn run(Cli { task, options }: &Cli) -> Result<()> {
         })
     };
     match task {
-        Task::Faults(task) => task
-            .mode
-            .iter()
-            .try_for_each(|&mode| with_each_engine(&|site, engine| faults::run(site, engine, task, mode))),
+        Task::Faults(task) => task.machines.iter().try_for_each(|&machines| {
+            with_each_engine(&|site, engine| faults::run(site, engine, task, machines))
+        }),
         Task::Snapshot => with_each_engine(&faults::start_from_snapshot),
         Task::UpgradeTo { next } => {
             with_each_engine(&|site, engine| upgrade::rolling::to_next(site, engine, next))
