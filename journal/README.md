@@ -117,6 +117,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [protocol-review.md](protocol-review.md): what an independent reading of the protocol found.
 - [reading-the-manual.md](reading-the-manual.md): what an independent reading of the manual, without the code, could not follow.
 - [simulator.md](simulator.md): a whole cluster under one seed, and its bugs.
+- [tests-and-luck.md](tests-and-luck.md): seeds for scenarios, and recorded stalls.
 - [finite-space.md](finite-space.md): nodes that fill up in the simulator and the model, and which stalls a checker may excuse.
 - [fault-tests.md](fault-tests.md): real faults on real processes, the judge of their histories, and the counts.
 - [separate-machines.md](separate-machines.md): the cluster on thirty machines, and through power cuts.

@@ -12,3 +12,5 @@ The node's scenarios, and their gateway, now start at the newest level, so their
 | `a_resync_ends_although_snapshots_come_and_go_and_it_is_interrupted` | The cluster settles before the wipe. Four seeds. | If the other follower was still being resynced, the rebuild was over in the first round. |
 | `stores_that_filled_without_standby_room_still_get_their_reserve` | **Now an expected failure** | [Bug 1901](../bugs/1901-released-reserve-frees-no-write.md). It passed only at level 1. |
 | `a_removed_replica_frees_its_space_when_a_manager_retires_it` | **Weaker:** the replica has freed its space before the order comes | Only at level 1 did it wait for the order. |
+| The simulator's fixed sets in `seeds.rs`, `readers.rs` and `snapshots.rs` | A seed that only stalls may be recorded in `known-stalls.txt`, four to a set at most. It is then healed and audited. | [Why](../tests-and-luck.md). |
+| `assert_caught` in the simulator's `snapshots.rs` | Some seed must give a wrong answer, not the first that fails | An unrelated stall could come first. |

@@ -155,6 +155,14 @@ impl Simulation {
         Ok(())
     }
 
+    /// A stall must not hide a wrong answer, so the faults end and the audit is made all the same.
+    pub(crate) fn look_past(&mut self, violation: Violation) -> Violation {
+        if !matches!(violation, Violation::Stuck { .. }) {
+            return violation;
+        }
+        self.heal().and_then(|()| self.audit()).err().filter(Violation::is_wrong_answer).unwrap_or(violation)
+    }
+
     /// Runs a cluster without faults until it is whole, and its owners have long been in touch with the manager.
     pub fn settle(&mut self) -> Result<(), Violation> {
         self.demand_convergence()?;

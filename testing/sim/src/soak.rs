@@ -27,7 +27,7 @@ fn run_unless(is_cancelled: Arc<AtomicBool>, plan: Plan, prints: bool) -> Run {
     let play = || {
         let mut simulation = Simulation::start(plan)?;
         simulation.is_cancelled = is_cancelled;
-        simulation.play()?;
+        simulation.play().map_err(|violation| simulation.look_past(violation))?;
         Ok((simulation.fingerprint(), Duration::from_nanos(simulation.now().nanos)))
     };
     let (result, reached) = record(prints, || catch_unwind(AssertUnwindSafe(play)));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use parvol_sim::{Plan, Simulation, Violation, soak};
+use parvol_sim::{Plan, Simulation, Violation, demand_promises};
 use parvol_types::{Range, VolumeId};
 
 const VOLUME: VolumeId = VolumeId(1);
@@ -77,8 +77,7 @@ fn reads_across_a_border_end_while_writes_across_it_never_do() {
 #[test]
 fn storms_with_readers_keep_every_promise() {
     let plans = (Plan::FIRST_WITH_READERS..).map(Plan::draw).filter(|plan| plan.has_readers).take(60);
-    let soak = soak(plans, 4, |soak| soak.failed.is_empty());
-    soak.failed.first().inspect(|failed| panic!("{failed}"));
+    let soak = demand_promises("readers", plans, 4);
     assert!(soak.reached["answers to readers"] > 10_000);
     assert!(
         soak.reached["outages that readers outlasted"] > 0 && soak.reached["readers paused or cut off"] > 0

@@ -3,7 +3,7 @@
 use std::num::NonZero;
 use std::thread::available_parallelism;
 
-use parvol_sim::{Fault, PartialFailure, Plan, run, soak};
+use parvol_sim::{Fault, PartialFailure, Plan, demand_promises, run, soak};
 
 const SEEDS: u64 = 400;
 
@@ -77,8 +77,7 @@ fn threads() -> usize {
 
 #[test]
 fn the_fixed_seeds_keep_every_promise() {
-    let soak = soak((0..SEEDS).map(Plan::draw), threads(), |soak| soak.failed.is_empty());
-    assert!(soak.failed.is_empty(), "{}", soak.failed[0]);
+    let soak = demand_promises("fixed", (0..SEEDS).map(Plan::draw), threads());
     for &what in MUST_REACH {
         assert!(soak.reached.get(what).is_some_and(|&times| times > 0), "never reached: {what}");
     }
@@ -157,9 +156,7 @@ fn endure(failure: PartialFailure, seeds: usize) {
 
 fn endure_from(first: u64, failure: PartialFailure, seeds: usize) {
     let plans = (first..).map(Plan::draw).filter(|plan| plan.partial_failure == Some(failure)).take(seeds);
-    let soak = soak(plans.map(|plan| Plan { rounds: 0, ..plan }), threads(), |_| true);
-    let failures: Vec<String> = soak.failed.iter().map(ToString::to_string).collect();
-    assert!(failures.is_empty(), "{} of {seeds} failed\n{}", failures.len(), failures.join("\n"));
+    demand_promises(&format!("{failure:?}"), plans.map(|plan| Plan { rounds: 0, ..plan }), threads());
 }
 
 #[test]
@@ -219,10 +216,7 @@ fn a_slower_follower_stays_in_sync_under_a_flood() {
 fn storms_with_stutters_and_floods_keep_every_promise() {
     let has_both = |plan: &Plan| [Fault::Stutter, Fault::Flood].iter().all(|it| plan.faults.contains(it));
     let plans = (Plan::FIRST_WITH_CROWDING..).map(Plan::draw).filter(has_both).take(24);
-    let soak = soak(plans, threads(), |soak| soak.failed.is_empty());
-    if let Some(failed) = soak.failed.first() {
-        panic!("{failed}");
-    }
+    let soak = demand_promises("crowding", plans, threads());
     assert!(soak.reached["stutters"] > 0 && soak.reached["floods"] > 0);
 }
 

@@ -1,6 +1,6 @@
 //! Snapshots of volumes among the faults (C21).
 
-use parvol_sim::{Plan, soak};
+use parvol_sim::{Plan, demand_promises};
 use parvol_types::limits::MAX_SNAPSHOTS;
 
 const SEEDS: u64 = 60;
@@ -13,10 +13,7 @@ fn plans() -> impl Iterator<Item = Plan> + Send {
 #[test]
 fn the_fixed_seeds_with_snapshots_keep_every_promise() {
     let longest = (Plan::FIRST_WITH_SNAPSHOTS..).map(Plan::draw).find(|it| it.chain_length == MAX_SNAPSHOTS);
-    let soak = soak(longest.into_iter().chain(plans()), THREADS, |soak| soak.failed.is_empty());
-    if let Some(failed) = soak.failed.first() {
-        panic!("{failed}");
-    }
+    let soak = demand_promises("snapshots", longest.into_iter().chain(plans()), THREADS);
     for what in [
         "snapshots made",
         "snapshots given up",
@@ -33,13 +30,13 @@ fn the_fixed_seeds_with_snapshots_keep_every_promise() {
 
 #[cfg(feature = "planted-faults")]
 fn assert_caught(plant: fn(&mut Plan)) {
+    let is_caught = |soak: &parvol_sim::Soak| soak.failed.iter().any(|it| it.1.is_wrong_answer());
     let planted = plans().map(|mut plan| {
         plant(&mut plan);
         plan
     });
-    let soak = soak(planted, THREADS, |soak| soak.failed.is_empty());
-    let failed = soak.failed.first().expect("no seed noticed");
-    assert!(failed.1.is_wrong_answer(), "{failed}");
+    let soak = parvol_sim::soak(planted, THREADS, |soak| !is_caught(soak));
+    assert!(is_caught(&soak), "no seed gave a wrong answer: {:?}", soak.failed);
 }
 
 #[cfg(feature = "planted-faults")]

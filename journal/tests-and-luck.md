@@ -1,0 +1,16 @@
+# Tests must not pass by luck
+
+## The problem
+The node's scenarios ran at level 1 and under one seed. Another seed broke up to 8 of the 258 quickest, and such scenarios held back the fix of bug 1462.
+At the newest level 14 of 373 failed. Two of those that were traced, by level or by seed, hid bugs: [1900](bugs/1900-displaced-ids-hide-a-peers-own.md) and [1901](bugs/1901-released-reserve-frees-no-write.md).
+
+The simulator's 400 fixed seeds had to pass, while 1 new seed in 440 stalls. So a change of timing failed that test with a chance of about 60%.
+
+## What was chosen
+- A scenario sets its state up by holding messages or disks, and `reach` fails if it misses that state. `under_seeds` plays it four times. `SCENARIO_SEED` picks the first seed, and `SCENARIO_TRACE=1` prints the logs.
+- A fixed seed that only stalls is recorded in `sim/known-stalls.txt` with its page. The test prints the line, and fails again when it is out of date. A run that stalls is healed and audited, so that it hides no wrong answer.
+
+## What was not
+- **`cov-mark`.** It puts marks in shipping code, and the states at issue could all be read from the groups.
+- **Skipping a seed that misses its state.** A scenario could then decay unnoticed.
+- **Four seeds for every scenario.** One seed takes 37 minutes of CPU time. Only the scenarios that were rewritten use four, and the others have not all been tried under further seeds.
