@@ -52,6 +52,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [one-writer.md](one-writer.md): one NBD connection writes at a time, since the kernel keeps no order across sockets.
 - [gateway-library.md](gateway-library.md): the gateway owns the volume and the loop, and lends the volume to a front end.
 - [mounting-a-volume.md](mounting-a-volume.md): from an NBD export to a file system, and databases on it.
+- [stopping-the-old-host.md](stopping-the-old-host.md): a mount freezes the cgroups that it was given, and one that has none is asked to release its volume.
 - [kernel-nbd-socket.md](kernel-nbd-socket.md): a mount through the NBD driver outlives its gateway, without a reconnection.
 - [online-growth.md](online-growth.md): how a device and its file system follow their volume's size.
 - [resume.md](resume.md): how a host recognises its own dead attachment.
@@ -599,8 +600,11 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1151](bugs/1151-sentinel-keeps-the-mount-busy.md): `umount` could find a killed mount busy, with no user left.
 - [1152](bugs/1152-trim-lands-in-part.md): A trim across a chunk border can land in part.
 - [1153](bugs/1153-cut-off-leaves-writers.md): A second signal left the database answering.
-- [1154](bugs/1154-users-that-outlive-a-takeover.md): A database that its mount does not kill answers from its cache. **Open.**
-- [1160](bugs/1160-old-answers-despite-the-lease.md): A host that is cut off can give old answers despite its lease. **Open.**
+- [1154](bugs/1154-users-that-outlive-a-takeover.md): A database that its mount does not kill answers from its cache.
+- [1160](bugs/1160-old-answers-despite-the-lease.md): A host that is cut off can give old answers despite its lease.
+- [2020](bugs/2020-stop-of-a-frozen-file-system.md): A stop never ended if the file system was left frozen.
+- [2021](bugs/2021-the-search-for-users-harms-the-host.md): In an outage, the search for a mount's users starved the host, and their suspension failed their calls.
+- [2022](bugs/2022-unmount-on-a-closed-nbd-connection.md): With the NBD driver, a mount that lost its volume while it unmounted never ended.
 - [1161](bugs/1161-needless-stops-and-waits-of-the-lease.md): A mount's lease causes needless waits. **Open.**
 - [1162](bugs/1162-session-with-no-file-open.md): A session with no file open answered after a takeover.
 - [1163](bugs/1163-sentinel-suspends-the-evictor.md): The sentinel held up the shutdown of its file system.

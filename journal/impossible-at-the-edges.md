@@ -16,7 +16,7 @@ The takeover of run 2 must be served: to the cluster the paused host is a dead o
 Until that next message, the host's memory, clocks and input are the same in both runs. Run 1 is every ordinary instant, so the database must be running in it. It therefore runs in run 2, and answers, with no call to the file system or the device.
 
 This covers only the time until the host can know: its next exchange with the cluster, or the rest of its lease if it reaches nobody.
-If its clock does count the pause, the scheduler may still run the database before the sentinel, or the answer may already be in a socket's buffer. That lasts until the sentinel's next look, and is not shown to be unavoidable. Nor is a starved host's delay: [bug 1160](bugs/1160-old-answers-despite-the-lease.md).
+If its clock does count the pause, the scheduler may still run the database before the mount freezes it, or the answer may already be in a socket's buffer. That lasts for one turn of the scheduler, and is not shown to be unavoidable.
 
 ## Row 13: a process that parvol may not stop
 
@@ -27,7 +27,7 @@ A process has read some data. It is an NBD client on a machine where parvol does
 
 It makes no further call to the volume in either run, so parvol sees the same in both.
 
-This does not cover a process on the mount's host that has closed its files, which is bug 1160, or one that keeps a file open, which a mount can find. That is [bug 1154](bugs/1154-users-that-outlive-a-takeover.md), and so is `--on-fence wait`.
+The same holds for a process on the mount's host that has closed its files, unless the operator has [put it in one of the mount's cgroups](stopping-the-old-host.md).
 
 ## Row 14: a late write on a shared export
 

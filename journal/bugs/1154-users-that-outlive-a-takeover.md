@@ -1,12 +1,12 @@
 # 1154. A database that its mount does not kill answers from its cache
 
-**This bug is open.**
+Fixed in 0.4.0. [The decision](../stopping-the-old-host.md) has the design, and what is left.
 
 ## How it showed
 It is what remains of a limit of 0.2.0 after the fix of [789](789-cut-off-host-answers-from-its-cache.md).
 
 ## Cause and what could be tried
-None of these has been built.
+None of these was built.
 
 | The database | Why it runs on | What could be tried |
 |---|---|---|
@@ -23,5 +23,9 @@ None of these has been built.
 
 If the sentinel alone dies while the lease has expired, readers that have a file open can use the page cache until its successor has found them.
 
+## The fix
+A mount now kills the cgroups that it was given, whatever their processes have open. One that has none keeps its volume until the kernel has released the device, which counts overlays, loop devices, other namespaces and readers.
+A database that is the first process of the mount's PID namespace, which SIGKILL from inside does not reach, belongs to the same kind. It stays frozen, or the takeover waits for it.
+
 ## Tests
-`known_issue_a_writer_behind_overlayfs_outlives_a_takeover` in `parvol/tests/mount/lease.rs`, whose `upperdir` is relative, and `known_issue_a_reader_of_an_overlays_second_layer_is_not_suspended`. The other rows have none.
+`a_takeover_that_is_heard_kills_all_in_the_cgroup_and_leaves_it_fit_for_use` in `parvol/tests/mount/lease.rs`, `a_takeover_waits_for_each_user_that_keeps_the_device` and its neighbours in `plain.rs`, and `command.rs`.

@@ -10,6 +10,8 @@ In an independent test of the fix of [789](789-cut-off-host-answers-from-its-cac
 
 A takeover that wrongly skips the wait gives old data, so the owner's age is no substitute: it may have been paused before it had fenced every chunk.
 
+Since 0.4.0 a takeover from a mount that has no cgroup and releases its volume on request waits for no lease, and passes none on.
+
 The same test found [1507](1507-runuser-stays-stopped.md), which is fixed.
 
 ## Test

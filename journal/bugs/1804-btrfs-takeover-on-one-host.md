@@ -9,6 +9,8 @@ Mounts of other btrfs file systems waited too. ext4 and an idle btrfs are not af
 ## Cause
 `mount` waits in the kernel's `btrfs_get_tree`, probably for the old file system, which has the same UUID and a stalled request. A whole host that is cut off cannot show this.
 
+Since 0.4.0 it needs a mount that has a cgroup, or `--host-is-off` although the host is this one. `--force` alone is refused.
+
 ## What a fix needs
 The new mount would have to end the old one's device first, or refuse. Neither has been tried.
 

@@ -5,9 +5,11 @@ the page cache with a sync after each write. So the audit itself never waits in 
 """
 
 import asyncio
+import contextlib
 import itertools
 import math
 import signal
+import uuid
 from pathlib import Path
 
 import load
@@ -22,6 +24,7 @@ from trial import Trial
 BLOCK = 8
 BLOCKS = 256  # The most in one request.
 PAGES = [load.Lane(f"pages-{n}", n * MIB, (n + 1) * MIB) for n in range(8)]
+CGROUPS = next(path for path in map(Path, ["/sys/fs/cgroup/unified", "/sys/fs/cgroup"]) if path.exists())
 LOG = [load.Lane(f"log-{n}", n * MIB, (n + 1) * MIB) for n in range(8, 40)]
 
 
@@ -64,7 +67,8 @@ class MountedTrial(Trial):
 
     def __init__(self, *arguments):
         super().__init__(*arguments)
-        self.mount, self.appends = None, appends()
+        self.mount, self.appends, self.cgroups = None, appends(), []
+        self.has_cgroups = self.plan.file_system == "xfs"  # So that both kinds of mount are tried.
 
     async def connect(self, unruly=False, structured=False, gateway=None):
         gateway = gateway or self.gateway
@@ -75,8 +79,14 @@ class MountedTrial(Trial):
         c = self.cluster
         point = Path(f"mount-{len(c.processes)}").resolve()
         named = "unshare", "--uts", "sh", "-c", f'hostname host-{host}; exec "$@"', "sh"
+        entering = ()
+        if self.has_cgroups:
+            self.cgroups.append(CGROUPS / f"parvol-audit-{uuid.uuid4()}")
+            self.cgroups[-1].mkdir()
+            flags += (f"--cgroup={self.cgroups[-1]}",)
+            entering = "sh", "-ec", 'echo 0 >"$0/cgroup.procs"; exec "$@"', self.cgroups[-1]
         mount = c.spawn(point.name, host, *named, c.binary, "mount", name, point, "--config=gateway.toml", *flags)
-        mount.point, mount.owner, mount.users = point, 0, []
+        mount.point, mount.owner, mount.users, mount.entering = point, 0, [], entering
         return mount
 
     async def is_mounted(self, promises, mount):
@@ -88,7 +98,7 @@ class MountedTrial(Trial):
     async def serve_file(self, mount, *flags):
         address = f"/run/file-{len(self.cluster.processes)}.sock"
         command = "qemu-nbd", "--format=raw", "--persistent", "--shared=0", f"--socket={address}", *flags
-        user = self.cluster.spawn("qemu-nbd", CLIENT, *command, mount.point / "file")
+        user = self.cluster.spawn("qemu-nbd", CLIENT, *mount.entering, *command, mount.point / "file")
         user.owner, user.address, user.view = mount.owner, address, mount.view
         mount.users.append(user)
         return await self.listens("P68", "the file can be opened", user)
@@ -106,7 +116,7 @@ class MountedTrial(Trial):
         for user in self.mount.users if self.mount else ():
             user.may_end = True
         options = ["-onouuid"] * (self.plan.file_system == "xfs")  # The hosts share a kernel, which takes each XFS once.
-        mount = self.start_mount(host or self.other_host(), VOLUME, how, *options)
+        mount = self.start_mount(host or self.other_host(), VOLUME, *how.split(), *options)
         mount.owner = self.owners
         return mount
 
@@ -147,4 +157,11 @@ class MountedTrial(Trial):
         """A mount that ends with the namespaces would leave its loop device attached."""
         if self.mount and self.mount.running():
             await asyncio.wait([asyncio.create_task(self.unmount("P42", self.mount))])
-        await super().finish()
+        try:
+            await super().finish()
+        finally:
+            for cgroup in self.cgroups:
+                with contextlib.suppress(OSError):
+                    (cgroup / "cgroup.kill").write_text("1")
+                    await asyncio.sleep(0.1)
+                    cgroup.rmdir()

@@ -1,5 +1,6 @@
 //! The command line. Its comments are the help text.
 
+use std::ffi::OsString;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -77,6 +78,12 @@ pub enum Command {
     Attach(Attach),
     /// Own a volume and mount its file system, in the foreground; a signal unmounts it
     Mount(Mount),
+    /// Tell a running mount which processes use it
+    #[command(subcommand)]
+    Cgroup(CgroupCommand),
+    /// Be the first process of the PID namespace of a mount's command
+    #[command(hide = true)]
+    MountInit(MountInit),
     /// Carry the I/O of a mount, which runs this in a child process
     #[command(hide = true)]
     MountGateway(MountGateway),
@@ -209,6 +216,9 @@ pub struct Attach {
     /// Take the volume from its present owner, whose reads and writes are refused from then on
     #[arg(long)]
     pub force: bool,
+    /// With --force: a mount that has no cgroup and does not answer may be replaced, since you know that its host is off
+    #[arg(long, requires = "force")]
+    pub host_is_off: bool,
     /// Take the volume back if its owner was a process of this host and is dead, as after a power cut
     #[arg(long, conflicts_with = "force")]
     pub resume: bool,
@@ -241,6 +251,9 @@ pub struct Mount {
     /// Take the volume from its present owner, whose reads and writes are refused from then on
     #[arg(long)]
     pub force: bool,
+    /// With --force: a mount that has no cgroup and does not answer may be replaced, since you know that its host is off
+    #[arg(long, requires = "force")]
+    pub host_is_off: bool,
     /// Take the volume back if its owner was a process of this host and is dead, as after a power cut
     #[arg(long, conflicts_with = "force")]
     pub resume: bool,
@@ -250,7 +263,7 @@ pub struct Mount {
     /// Options for the file system, as for `mount -o`
     #[arg(long, short, value_name = "LIST")]
     pub options: Option<String>,
-    /// What becomes of the file system's users when the volume is taken over, or lost in another way
+    /// What becomes of writers outside the mount's cgroups when the volume is taken over, or lost in another way
     #[arg(long, default_value = "stop", value_name = "ACTION")]
     pub on_fence: OnFence,
     /// How the kernel reaches the volume [default: nbd if the kernel has it]
@@ -262,6 +275,47 @@ pub struct Mount {
     /// Write this process's id to a file
     #[arg(long, value_name = "FILE")]
     pub pid_file: Option<PathBuf>,
+    /// A cgroup that the database runs in; it is frozen while the mount may not own the volume, and killed at a loss
+    #[arg(long, value_name = "PATH")]
+    pub cgroup: Vec<PathBuf>,
+    /// Run the database in a cgroup of its own once the volume is mounted, and unmount when it ends
+    #[arg(last = true, value_name = "COMMAND")]
+    pub command: Vec<OsString>,
+}
+
+#[derive(Debug, Subcommand)]
+pub enum CgroupCommand {
+    /// Give a running mount a further cgroup, as `mount --cgroup` does
+    Add(AddCgroup),
+}
+
+#[derive(Debug, Args)]
+#[command(group(ArgGroup::new("which").required(true)))]
+pub struct AddCgroup {
+    /// Where the volume is mounted
+    pub mountpoint: PathBuf,
+    /// The cgroup's directory, or its path as /proc/PID/cgroup shows it
+    #[arg(group = "which")]
+    pub cgroup: Option<PathBuf>,
+    /// The cgroup that this command runs in, as in a unit's ExecStartPre
+    #[arg(long, group = "which")]
+    pub own: bool,
+}
+
+#[derive(Debug, Args)]
+pub struct MountInit {
+    /// The command's cgroup
+    #[arg(long)]
+    pub cgroup: PathBuf,
+    /// Its umask
+    #[arg(long)]
+    pub umask: u32,
+    /// Its soft limit of open files [default: none]
+    #[arg(long)]
+    pub files: Option<u64>,
+    /// The program and its arguments
+    #[arg(last = true, required = true)]
+    pub command: Vec<OsString>,
 }
 
 #[derive(Debug, Args)]
@@ -394,6 +448,9 @@ pub enum VolumeCommand {
         /// Even if the owner is running; its reads and writes are refused from then on
         #[arg(long)]
         force: bool,
+        /// Even if the owner is a mount that has no cgroup and does not answer, since you know that its host is off
+        #[arg(long)]
+        host_is_off: bool,
     },
     /// Delete a volume and all its data
     Delete {

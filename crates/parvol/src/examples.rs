@@ -77,10 +77,13 @@ const EXAMPLES: &[(&str, &[&str])] = &[
         "mount",
         &[
             "parvol mount db /var/lib/db --format",
-            "parvol mount db /var/lib/db --force",
+            "parvol mount db /srv/db -- setpriv --reuid postgres --regid postgres --init-groups postgres -D /srv/db/data",
+            "parvol mount db /var/lib/db --cgroup /sys/fs/cgroup/db --force",
+            "parvol mount db /var/lib/db --force --host-is-off",
             "parvol mount db@monday /mnt/monday",
         ],
     ),
+    ("cgroup add", &["parvol cgroup add /srv/db /sys/fs/cgroup/db", "parvol cgroup add /srv/db --own"]),
     ("node run", &["parvol node run --config node-7.toml"]),
     (
         "node format",

@@ -32,14 +32,18 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("parvol: {error:#}");
-            error.downcast_ref().map_or(ExitCode::FAILURE, admin::Unhealthy::exit_code)
+            let of_command = error.downcast_ref().map(mount::command::CommandFailed::exit_code);
+            of_command.or(error.downcast_ref().map(admin::Unhealthy::exit_code)).unwrap_or(ExitCode::FAILURE)
         }
     }
 }
 
 fn run(cli: &Cli) -> Result<()> {
     let global = &cli.global;
-    process::prepare(global)?;
+    // It must have only one thread.
+    if !matches!(cli.command, Command::MountInit(_)) {
+        process::prepare(global)?;
+    }
     if cli.command.is_role() {
         process::survive_hang_ups()?;
     }
@@ -49,6 +53,8 @@ fn run(cli: &Cli) -> Result<()> {
         Command::Attach(options) => roles::gateway::run(global, options),
         Command::Mount(options) => mount::run(global, options),
         Command::MountEvict(options) => mount::evict(options),
+        Command::MountInit(options) => mount::command::init(options),
+        Command::Cgroup(cli::CgroupCommand::Add(options)) => mount::cgroups::add(global, options),
         Command::MountSentinel => mount::sentinel::run(),
         Command::MountGateway(options) => mount::gateway_process::run(global, options),
         Command::Status { check: true, .. } => admin::check_health(admin()),
@@ -67,7 +73,7 @@ fn run(cli: &Cli) -> Result<()> {
             VolumeCommand::Set { name, iops, bandwidth } => admin()?.set_limits(name, *iops, *bandwidth),
             VolumeCommand::Clone { name, new, bandwidth } => admin()?.clone_snapshot(name, new, *bandwidth),
             VolumeCommand::Salvage { name, new, yes } => admin()?.salvage(name, new, *yes),
-            VolumeCommand::Detach { name, force } => admin()?.detach(name, *force),
+            VolumeCommand::Detach { name, force, host_is_off } => admin()?.detach(name, *force, *host_is_off),
             VolumeCommand::Delete { name, force, yes } => admin()?.delete(name, *force, *yes),
         },
         Command::Snapshot(command) => admin()?.snapshot(command),

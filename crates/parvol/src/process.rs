@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::panic::{self, AssertUnwindSafe};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -21,17 +21,25 @@ use crate::log;
 /// How long a process that was just killed may take to let go of its pid file.
 const HANDOVER: Duration = Duration::from_secs(3);
 
+static INHERITED: OnceLock<(Mode, Option<u64>)> = OnceLock::new();
+
 pub fn prepare(global: &Global) -> Result<()> {
     log::start(global.log)?;
     // Sockets, configurations, metadata and logs are all private to their owner.
-    rustix::process::umask(Mode::RWXG | Mode::RWXO);
+    let umask = rustix::process::umask(Mode::RWXG | Mode::RWXO);
     // A manager has two connections for each node, and the usual soft limit is 1,024.
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).ok();
+    INHERITED.get_or_init(|| (umask, files.current));
     if global.supervised {
         signal_hook::flag::register(SIGINT, Arc::default())?;
     }
     Ok(())
+}
+
+/// The umask and the soft limit of open files that this process had before [`prepare`].
+pub fn inherited() -> (Mode, Option<u64>) {
+    *INHERITED.get().expect("the process is prepared first")
 }
 
 /// The signals that ask this process to stop. From now on they no longer kill it.

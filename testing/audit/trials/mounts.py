@@ -103,7 +103,12 @@ async def takeovers(t):
         elif "gateway" in how:
             old.send(signal.SIGSTOP)
             os.kill(gateway, signal.SIGKILL)
-        await t.attach()
+        if how == "lives" or t.has_cgroups:
+            await t.attach()
+        else:
+            refused = t.start_mount(t.other_host(), VOLUME, "--force")
+            await t.ends("P68", f"--force alone is refused for a mount that has no cgroup and {how}", refused, 1)
+            await t.attach(t.begin_attach("--force --host-is-off"))
         await t.serving("P68", "after a takeover", 1)
         if "leaves" in how:
             await t.unmount("P42", t.mount)

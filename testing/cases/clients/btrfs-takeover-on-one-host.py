@@ -15,9 +15,9 @@ def test():
         if "--idle" in sys.argv:
             os.killpg(busy.pid, 9), sh(f"sleep 1; sync -f {old.at}")
         if "--uncut" not in sys.argv:
-            cut(4242), within(10, lambda: "nobody confirms" in old.log()) if "--early" not in sys.argv else time.sleep(1)
+            cut(4242), time.sleep(1 if "--early" in sys.argv else 5)
         apart = ["unshare", "--mount", "sh", "-c", f'umount -lc {old.at}; exec "$@"', "sh"] * ("--apart" in sys.argv)
-        new = mount(c, "v", "new", "--force", wait=False, pre=apart)
+        new = mount(c, "v", "new", "--force", "--host-is-off", wait=False, pre=apart)
         is_mounted = within(18, lambda: "is mounted at" in new.log() or new.poll() is not None) and new.poll() is None
         print(sh("grep btrfs /proc/self/mountinfo; true"))
         sh("nft flush ruleset")

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use parvol_testbed::{Dev, DevDir, Disks, Machines, Process, run, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::site::{MountPoint, Site};
+use crate::site::{Cgroup, MountPoint, Site};
 
 pub struct Cluster<'a> {
     site: &'a Site,
@@ -22,6 +22,7 @@ pub struct Cluster<'a> {
 pub struct Host {
     pub process: Process,
     pub point: MountPoint,
+    pub cgroup: Option<Cgroup>,
 }
 
 impl<'a> Cluster<'a> {
@@ -57,6 +58,20 @@ impl<'a> Cluster<'a> {
     /// Always through FUSE, which every kernel has, so that figures from different machines compare.
     pub fn mount(&self, arguments: &str) -> Result<Host> {
         self.mount_named("db", arguments)
+    }
+
+    /// The same with a cgroup for the database.
+    pub fn mount_with_cgroup(&self, arguments: &str) -> Result<Host> {
+        let cgroup = Cgroup::new(self.site)?;
+        let mut host = self.mount(&format!("{arguments} --cgroup {}", cgroup.0.display()))?;
+        host.cgroup = Some(cgroup);
+        Ok(host)
+    }
+
+    /// Signals the manager and every node.
+    pub fn signal_all(&self, signal: Signal) -> Result<()> {
+        kill_process(self.dev.pid("manager").context("the manager has ended")?, signal)?;
+        (1..=3).try_for_each(|node| self.signal(node, signal))
     }
 
     /// Takes a snapshot, and gives its whole name.
@@ -150,7 +165,7 @@ impl Host {
         // The gateway ends with the mount, and the other child must live to free the loop device.
         let mut process = Process::start(mount.arg(&point.0), &site.fresh("mount.log"))?.sparing_children();
         process.await_that("the volume is mounted", |it| it.log().contains("is mounted at"))?;
-        Ok(Self { process, point })
+        Ok(Self { process, point, cgroup: None })
     }
 
     pub fn kill(&mut self) {

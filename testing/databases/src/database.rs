@@ -5,8 +5,9 @@ use std::path::Path;
 use anyhow::Result;
 use parvol_testbed::{Process, run};
 
+use crate::cluster::Host;
 use crate::engine::{Commits, Engine, Home};
-use crate::site::{Site, make_home};
+use crate::site::{Cgroup, Site, make_home};
 
 /// Every recorded transaction leaves a row here.
 const RECEIPTS: &str =
@@ -33,8 +34,25 @@ impl<'a> Database<'a> {
 
     /// Returns when it has recovered and answers.
     pub fn start(site: &Site, engine: &'a dyn Engine, root: &Path, commits: Commits) -> Result<Self> {
+        Self::start_in(site, engine, root, commits, None)
+    }
+
+    /// The same on a mount, and in its cgroup if it has one.
+    pub fn start_on(site: &Site, engine: &'a dyn Engine, host: &Host, commits: Commits) -> Result<Self> {
+        Self::start_in(site, engine, host.path(), commits, host.cgroup.as_ref())
+    }
+
+    fn start_in(
+        site: &Site,
+        engine: &'a dyn Engine,
+        root: &Path,
+        commits: Commits,
+        cgroup: Option<&Cgroup>,
+    ) -> Result<Self> {
         let home = home(site, root)?;
-        let mut server = Process::start(&mut engine.server(&home, commits), &site.fresh("database.log"))?;
+        let command = engine.server(&home, commits);
+        let mut command = cgroup.map(|cgroup| cgroup.unprivileged(&command)).unwrap_or(command);
+        let mut server = Process::start(&mut command, &site.fresh("database.log"))?;
         server.await_that("the database answers", |_| run(&mut engine.query(&home, "SELECT 1")).is_ok())?;
         Ok(Self { engine, home, server })
     }

@@ -1,4 +1,5 @@
-//! Rounds of: commit, lose each node for a while, lose the gateway, lose the database's host, and start again on another.
+//! Rounds of: commit, lose each node for a while, lose the gateway, lose the whole cluster for longer than a lease, lose
+//! the database's host, and start again on another.
 
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -17,6 +18,9 @@ use crate::site::{Site, make_home};
 
 /// How long a database that was fenced is left to confirm what it must not.
 const AFTERLIFE: Duration = Duration::from_secs(1);
+
+/// Longer than a mount may take to freeze it.
+const FROZEN_FOR: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
 pub struct Options {
@@ -37,9 +41,9 @@ pub fn run(site: &Site, engine: &dyn Engine, options: &Options, machines: Machin
     // Small chunks, so that every node leads some and that writes cross borders.
     let mut cluster = Cluster::start(site, "64M")?;
     cluster.spread_over(machines)?;
-    let mut host = cluster.mount("--format")?;
+    let mut host = cluster.mount_with_cgroup("--format")?;
     Database::create(site, engine, host.path())?;
-    let mut database = Database::start(site, engine, host.path(), commits)?;
+    let mut database = Database::start_on(site, engine, &host, commits)?;
     let mut history = Vec::new();
 
     for round in 0..options.rounds {
@@ -55,16 +59,21 @@ pub fn run(site: &Site, engine: &dyn Engine, options: &Options, machines: Machin
             engine.name(),
             loaded.goes_on()?
         );
+        outlast_lease(&cluster, &mut loaded)?;
 
-        let successor = if round % 2 == 0 { None } else { Some(cluster.mount("--force")?) };
+        let successor = if round % 2 == 0 { None } else { Some(cluster.mount_with_cgroup("--force")?) };
+        ensure!(
+            successor.is_none() || !loaded.database.server.is_running(),
+            "the takeover has returned, and the old database runs"
+        );
         let fate = successor.as_ref().map_or(Ok("crashed"), |_| pass(AFTERLIFE).map(|()| "was fenced"))?;
         let confirmed = loaded.crash()?;
         ensure!(confirmed.len() > site.options.clients as usize, "only {confirmed:?} committed");
         let (count, start) = (confirmed.values().sum::<u64>(), Instant::now());
         history.push(confirmed);
 
-        host = successor.map_or_else(|| cluster.mount("--force"), Ok)?;
-        database = Database::start(site, engine, host.path(), commits)?;
+        host = successor.map_or_else(|| cluster.mount_with_cgroup("--force"), Ok)?;
+        database = Database::start_on(site, engine, &host, commits)?;
         let back = start.elapsed();
         (0..).zip(&history).try_for_each(|(round, confirmed)| check_receipts(&database, round, confirmed))?;
         database.check()?;
@@ -117,6 +126,19 @@ pub fn start_from_snapshot(site: &Site, engine: &dyn Engine) -> Result<()> {
         engine.name()
     );
     Ok(())
+}
+
+fn outlast_lease(cluster: &Cluster, loaded: &mut Loaded) -> Result<()> {
+    cluster.signal_all(Signal::STOP)?;
+    let frozen =
+        loaded.host.process.await_that("the database is frozen", |it| it.log().contains("are frozen"));
+    let waited = frozen.and_then(|()| pass(FROZEN_FOR));
+    cluster.signal_all(Signal::CONT).and(waited)?;
+    let (name, longest) = (loaded.database.engine.name(), loaded.goes_on()?);
+    println!(
+        "{name}: it was frozen while the whole cluster was paused; the longest commit took {longest:.0?}"
+    );
+    cluster.await_health()
 }
 
 fn lose_node(cluster: &mut Cluster, loaded: &mut Loaded, node: u32, stop: Signal) -> Result<()> {

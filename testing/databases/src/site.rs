@@ -70,6 +70,37 @@ pub fn unprivileged(mut command: Command) -> Command {
     command
 }
 
+/// A cgroup for a mount's database. Dropping it removes it.
+pub struct Cgroup(pub PathBuf);
+
+impl Cgroup {
+    pub fn new(site: &Site) -> Result<Self> {
+        let name = site.fresh("cgroup").strip_prefix("/dev/shm")?.to_string_lossy().replace('/', "-");
+        let path = parvol_testbed::cgroup_hierarchy().join(name);
+        fs::create_dir(&path).context("cannot make a cgroup")?;
+        Ok(Self(path))
+    }
+
+    /// Runs it there, as the databases' user.
+    pub fn unprivileged(&self, command: &Command) -> Command {
+        let script = format!(
+            r#"echo 0 >"$0/cgroup.procs"; exec setpriv --reuid {NOBODY} --regid {NOBODY} --clear-groups "$@""#
+        );
+        let mut shell = Command::new("sh");
+        shell.args(["-ec", &script]).arg(&self.0).arg(command.get_program()).args(command.get_args());
+        shell.current_dir("/").envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        shell
+    }
+}
+
+impl Drop for Cgroup {
+    fn drop(&mut self) {
+        fs::write(self.0.join("cgroup.kill"), "1").ok();
+        let has_gone = || Ok(fs::remove_dir(&self.0).is_ok());
+        parvol_testbed::wait_within(std::time::Duration::from_secs(10), "the cgroup is empty", has_gone).ok();
+    }
+}
+
 /// A directory that something is mounted on. Dropping it unmounts whatever is still there.
 pub struct MountPoint(pub PathBuf);
 

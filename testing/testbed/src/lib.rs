@@ -25,3 +25,9 @@ pub use wait::{TEST_TIMEOUT, catch_signals, interrupt, pass, wait_until, wait_wi
 pub fn memory_dir(purpose: &str) -> std::io::Result<tempfile::TempDir> {
     tempfile::Builder::new().prefix(&format!("parvol-{purpose}-")).tempdir_in("/dev/shm")
 }
+
+/// The top of the cgroups of version 2, which a host may have beside those of version 1.
+pub fn cgroup_hierarchy() -> &'static std::path::Path {
+    let beside = std::path::Path::new("/sys/fs/cgroup/unified");
+    if beside.exists() { beside } else { "/sys/fs/cgroup".as_ref() }
+}

@@ -137,6 +137,11 @@ pub enum Rejection {
     )]
     LeaseRuns,
     #[error(
+        "the users of {0} are not known to have stopped; stop that mount, or use parvol 0.4.0 or later, which asks it to \
+         release the volume"
+    )]
+    UsersMayRun(String),
+    #[error(
         "some chunks have yet to shut the owner out, and the manager keeps asking them; `parvol volume show {0}` names \
          those that do not serve, and otherwise check that the manager reaches the nodes' ports"
     )]

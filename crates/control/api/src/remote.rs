@@ -18,6 +18,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use ureq::http::{HeaderMap, Method, Request, Response, StatusCode, header};
 
+use crate::lease::{ReleaseProgress, RequestRelease};
 use crate::server_link::{NewNodeSpec, NodeSpecPoll};
 use crate::{
     AdminState, Attach, Attachment, AuditEvent, AuditQuery, BeginFill, CUT_OFF, Create, CreateSnapshot,
@@ -268,6 +269,24 @@ impl Managers {
     pub fn detach(&self, name: &str, seen: VolumeIdentity, force: bool) -> Result<VolumeView, CallError> {
         let VolumeIdentity { id, epoch } = seen;
         self.post(&format!("{}/detach?id={id}&epoch={epoch}&force={force}&wait=1", volume_path(name)?), &())
+    }
+
+    /// Asks the plain mount that was `seen` to release the volume.
+    pub fn request_release(
+        &self,
+        name: &str,
+        seen: VolumeIdentity,
+        request: RequestRelease,
+    ) -> Result<ReleaseProgress, CallError> {
+        self.post(
+            &format!("{}/request-release?id={}&epoch={}", volume_path(name)?, seen.id, seen.epoch),
+            &request,
+        )
+    }
+
+    /// Reports as a plain mount, and gives whether that is to release the volume.
+    pub fn report_mount(&self, volume: VolumeId, process: crate::OwnerProcess) -> Result<bool, CallError> {
+        self.post(&format!("layouts/{volume}/mount"), &process)
     }
 
     /// The snapshots of one volume or of all, oldest first.

@@ -315,6 +315,7 @@ impl<F: FrontEnd> EventLoop<F> {
             let uri = self.data_path.front_end.open(&mut self.reactor).map_err(Error::FrontEnd)?;
             self.mode.take().inspect(|mode| info!("{mode}"));
             let size_bytes = self.data_path.volume.layout().size_bytes;
+            self.lease.iter().for_each(|lease| lease.renew(self.data_path.volume.confirmed_at()));
             tell(Event::Ready {
                 uri,
                 size_bytes,

@@ -1,6 +1,7 @@
 //! One attachment from start to end: take the volume, serve it, and release it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
@@ -44,6 +45,10 @@ pub struct Config {
     pub read_limits: IoLimits,
     /// Whether to take the volume from its present owner.
     pub force: bool,
+    /// With `force`: the operator's word that the users of a silent mount have stopped.
+    pub host_is_off: bool,
+    /// While this is set, the volume is not released at the end. A mount's users may outlive its gateway.
+    pub withholds_release: Arc<AtomicBool>,
     /// Whether to take it from an owner that was a process of this host, and is dead.
     pub resume: bool,
     /// With `resume`, this must be the volume's latest attachment, whether it was released or not.
@@ -199,6 +204,8 @@ impl Gateway {
             warn!(
                 "the takeover did not finish and the old owner may still be working, so the next attach will need --force"
             );
+        } else if config.withholds_release.load(Ordering::SeqCst) {
+            handover.inspect(|it| ownership::hand_over(&managers, key.volume, it, || true));
         } else if let Err(error) =
             ownership::release(&managers, (key.volume, epoch), handover, || served.is_err() || is_stopped())
         {

@@ -30,19 +30,14 @@ impl Lease {
         Ok(Self(Arc::new(SharedWord::map(descriptor)?)))
     }
 
-    /// Whether another owner may be serving, or soon will be.
-    pub fn has_expired(&self) -> bool {
-        self.age() >= LEASE
-    }
-
-    /// Whether half of it has passed.
-    pub fn may_expire_soon(&self) -> bool {
-        self.age() >= LEASE / 2
+    /// When it expires, unless it is renewed. From then on another owner may be serving, or soon will be.
+    pub fn end(&self) -> Time {
+        self.renewed_at() + LEASE
     }
 
     /// Whether other means than the gateway's checks should be used to renew it.
     pub(crate) fn is_overdue(&self) -> bool {
-        self.age() >= OVERDUE
+        now() - self.renewed_at() >= OVERDUE
     }
 
     /// A chunk or a manager has confirmed the owner, in answer to a request that was made at this time.
@@ -50,9 +45,8 @@ impl Lease {
         self.0.fetch_max(asked_at.nanos, Ordering::Relaxed);
     }
 
-    fn age(&self) -> Duration {
-        let renewed_at = Time { nanos: self.0.load(Ordering::Relaxed) };
-        now() - renewed_at
+    fn renewed_at(&self) -> Time {
+        Time { nanos: self.0.load(Ordering::Relaxed) }
     }
 }
 

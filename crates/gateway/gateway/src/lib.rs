@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `gateway` | [`Gateway`]: one attachment from start to end, and the [`Handle`] that other threads use |
 //! | `ownership` | takes an epoch from the managers, and releases it |
+//! | `plain_owner` | gets the volume from a mount that has no cgroup |
 //! | `resume` | decides whether the volume's owner is a dead attachment of this host |
 //! | `reader` | finds the snapshot or the volume for an attachment that owns nothing |
 //! | `identity` | names this host and its processes |
@@ -33,6 +34,7 @@ mod layout_watcher;
 mod lease;
 mod manager_session;
 mod ownership;
+mod plain_owner;
 mod reader;
 mod reporter;
 mod resume;
@@ -49,5 +51,6 @@ pub use gateway::{Config, Event, Gateway, Handle};
 pub use identity::this_process;
 pub use lease::Lease;
 pub use ownership::{AttachmentId, release_abandoned};
+pub use plain_owner::{await_plain_owner, device_label, is_claimed};
 pub use resume::ResumeError;
 pub use takeover_watch::{Observation, TakeoverWatch};

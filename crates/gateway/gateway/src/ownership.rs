@@ -5,7 +5,7 @@ use std::mem::discriminant;
 use std::thread;
 use std::time::Duration;
 
-use parvol_api::lease::{may_be_leased, successor_name};
+use parvol_api::lease::{is_plain_mount, may_be_leased, successor_name};
 use parvol_api::remote::{CallError, Managers};
 use parvol_api::{Attach, Attachment, Owner, VolumeIdentity, WatchCursor};
 use parvol_io::now;
@@ -15,6 +15,7 @@ use parvol_types::{ClusterId, Epoch, SnapshotId, Time, VolumeId};
 use serde::{Deserialize, Serialize};
 use tracing::{info, warn};
 
+use crate::plain_owner::await_plain_owner;
 use crate::resume::{OwnerWatch, Verdict};
 use crate::{Config, Error, Loss};
 
@@ -38,6 +39,7 @@ pub(crate) const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(60);
 /// It covers an election in etcd and then a change of manager, and is well within systemd's 90 s for a stop.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(30);
 const OWNER_POLL: Duration = Duration::from_millis(500);
+const RELEASE_POLL: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
 pub(crate) struct Taken {
@@ -70,9 +72,25 @@ pub(crate) fn take(
             let name = successor_name(&owner.name, is_leased.get());
             Attach { owner: Owner { name, ..owner.clone() }, force }
         };
+        let replace = |seen| {
+            let volume = managers.volume(&config.name)?;
+            // The answer to an earlier request of this process may have been lost.
+            let is_own = config.process.is_some() && volume.owner_process == config.process;
+            if !is_own {
+                let is_silent = await_plain_owner(managers, &volume, seen, config.host_is_off)
+                    .inspect_err(|_| thread::sleep(RELEASE_POLL))?;
+                // This answer may be from a manager that is no longer active.
+                let is_outdated = volume.summary.epoch.number < seen.epoch;
+                let other = volume.summary.owner.filter(|owner| !is_plain_mount(owner));
+                is_leased.update(|it| {
+                    it || is_silent || is_outdated || other.as_deref().is_some_and(may_be_leased)
+                });
+            }
+            managers.attach_exactly(&config.name, seen, &request())
+        };
         let answer = match (config.succeeds, replaces) {
             (Some(last), _) => succeed(managers, &config.name, last, &request())?,
-            (None, Some(seen)) => managers.attach_exactly(&config.name, seen, &request()),
+            (None, Some(seen)) => replace(seen),
             (None, None) if config.resume => match look_at_owner(managers, config, &mut watch)? {
                 Ok(Verdict::Free(seen)) => match managers.attach_exactly(&config.name, seen, &request()) {
                     Err(CallError::Changed(_)) => continue,
@@ -82,26 +100,14 @@ pub(crate) fn take(
                     thread::sleep(OWNER_POLL);
                     continue;
                 }
-                Ok(Verdict::Dead(seen, owner)) => {
-                    is_leased.set(may_be_leased(&owner));
+                Ok(Verdict::Dead(seen)) => {
                     info!("resuming {}, whose owner was a process of this host and is dead", config.name);
                     (replaces, force) = (Some(seen), true);
                     continue;
                 }
                 Err(error) => Err(error),
             },
-            (None, None) if config.force => takeover.ask(
-                || {
-                    let (latest, volume) =
-                        (managers.identify(&config.name)?, managers.volume(&config.name)?.summary);
-                    // The second answer may be from a manager that is no longer active.
-                    let is_outdated = volume.epoch.number < latest.epoch;
-                    is_leased
-                        .update(|it| it || is_outdated || volume.owner.as_deref().is_some_and(may_be_leased));
-                    Ok(latest)
-                },
-                |seen| managers.attach_exactly(&config.name, seen, &request()),
-            )?,
+            (None, None) if config.force => takeover.ask(|| managers.identify(&config.name), replace)?,
             (None, None) => managers.attach(&config.name, &request()),
         };
         if let Err(CallError::TooEarly(_)) = answer {
@@ -109,7 +115,11 @@ pub(crate) fn take(
         }
         match answer {
             Err(reason @ (CallError::TooEarly(_) | CallError::Unreachable(_))) => {
-                if warned_of.replace(discriminant(&reason)) != warned_of {
+                let told = (
+                    discriminant(&reason),
+                    matches!(reason, CallError::TooEarly(_)).then(|| reason.to_string()),
+                );
+                if warned_of.replace(told) != warned_of {
                     warn!("the attachment waits: {reason}");
                 }
             }

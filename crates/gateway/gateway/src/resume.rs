@@ -32,8 +32,8 @@ pub(crate) enum Verdict {
     Free(VolumeIdentity),
     /// Look again.
     Unsure,
-    /// With its name.
-    Dead(VolumeIdentity, String),
+    /// The process has ended.
+    Dead(VolumeIdentity),
 }
 
 /// One look is not enough: an owner is also silent until its first report, and seems to report for a while after its death.
@@ -68,7 +68,7 @@ impl OwnerWatch {
             _ if identity::is_running_here(owner) => ResumeError::RunsHere,
             None => ResumeError::RunsOnClone,
             Some(seconds) if seconds >= enough.as_secs() && watched >= GATEWAY_SILENCE => {
-                return Ok(Verdict::Dead(seen, volume.summary.owner.clone().unwrap_or_default()));
+                return Ok(Verdict::Dead(seen));
             }
             Some(_) => return Ok(Verdict::Unsure),
         };

@@ -3,10 +3,9 @@
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use parvol_gateway::kernel::Connection;
-use rustix::fs::{Mode, OFlags};
-use rustix::io::Errno;
+use parvol_gateway::{device_label, is_claimed, this_process};
 use serde::{Deserialize, Serialize};
 
 use crate::tool::{BLKID, DD, MOUNT, SH, UMOUNT};
@@ -47,6 +46,13 @@ impl Driver {
         })
     }
 
+    /// Like [`Device::disconnect`], for another thread than the one that has the device.
+    pub fn disconnect(self, device: &DeviceNode) {
+        if self == Self::Nbd {
+            kernel::disconnect(device);
+        }
+    }
+
     /// Whoever keeps the connection calls this before it sends [`Message::Grown`](crate::Message::Grown). It never waits.
     pub fn grow_export(self, connection: &Connection, size_bytes: u64) {
         if self == Self::Fuse {
@@ -67,9 +73,10 @@ pub enum Export {
 impl Export {
     /// It may wait for the connection's server. Afterwards no path is needed.
     pub fn connect(self, size_bytes: u64) -> Result<Box<dyn Device>> {
+        let label = device_label(this_process().context("a mount needs /proc")?);
         Ok(match self {
-            Self::Nbd(socket) => Box::new(kernel::Nbd::connect(socket, size_bytes)?),
-            Self::Fuse(file) => Box::new(fuse::Loop::connect(&file)?),
+            Self::Nbd(socket) => Box::new(kernel::Nbd::connect(socket, size_bytes, label)?),
+            Self::Fuse(file) => Box::new(fuse::Loop::connect(&file, label)?),
         })
     }
 }
@@ -98,10 +105,4 @@ pub trait Device {
 
     /// Fails all its requests, also those in progress, once the gateway has closed its connection.
     fn disconnect(&mut self);
-}
-
-/// Whether a file system, or anything else, has the device to itself.
-pub(crate) fn is_claimed(device: &Path) -> bool {
-    let flags = OFlags::RDONLY | OFlags::EXCL | OFlags::CLOEXEC;
-    rustix::fs::open(device, flags, Mode::empty()).err() == Some(Errno::BUSY)
 }

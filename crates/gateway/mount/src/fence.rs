@@ -7,7 +7,6 @@
 
 use std::cell::Cell;
 use std::io::{self, Read};
-use std::os::fd::BorrowedFd;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::sync::{Mutex, MutexGuard};
@@ -18,7 +17,7 @@ use rustix::io::retry_on_intr;
 use tracing::warn;
 
 use crate::eviction::Eviction;
-use crate::gate::{SharedGate, closed_gate};
+use crate::freezer::Freezer;
 use crate::identity::FileSystemId;
 
 /// A child that can start no thread waits for the device itself, once it has marked the file system as shut down.
@@ -31,7 +30,7 @@ const DONE: [u8; 1] = *b"\n";
 /// Shared by all who may close the kernel's connection, or disconnect the device.
 pub struct Fence {
     state: Mutex<State>,
-    gate: SharedGate,
+    freezer: Freezer,
 }
 
 #[derive(Default)]
@@ -44,14 +43,14 @@ struct State {
 }
 
 impl Fence {
-    /// `gate` is that of the mount's lease.
-    pub fn new(gate: SharedGate) -> Self {
-        Self { state: Mutex::default(), gate }
+    /// `freezer` has the cgroups to kill.
+    pub fn new(freezer: Freezer) -> Self {
+        Self { state: Mutex::default(), freezer }
     }
 
-    /// The gate of the mount's lease.
-    pub fn gate(&self) -> &SharedGate {
-        &self.gate
+    /// The mount's cgroups.
+    pub fn freezer(&self) -> &Freezer {
+        &self.freezer
     }
 
     /// Names the file system once it is mounted, and `None` before its device is given back.
@@ -72,7 +71,8 @@ impl Fence {
     pub fn shut_down(&self, kills_writers: bool) {
         let mut state = self.state();
         if let Some(target) = state.target.take() {
-            match run_child(&target, &self.gate, kills_writers) {
+            self.freezer.kill();
+            match run_child(&target, kills_writers) {
                 Ok(child) => state.child = Some(child),
                 Err(error) => warn!("{} fails before it has been shut down: {error}", target.point.display()),
             }
@@ -82,13 +82,6 @@ impl Fence {
 
     fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("a panic ends the process")
-    }
-}
-
-impl Drop for Fence {
-    fn drop(&mut self) {
-        // A child that can start no thread may be waiting at the gate itself.
-        self.gate.open();
     }
 }
 
@@ -108,12 +101,12 @@ impl Drop for State {
 }
 
 /// Returns when the child has done its rounds, or seems to wait for the device.
-fn run_child(target: &FileSystemId, gate: &SharedGate, kills_writers: bool) -> io::Result<Child> {
+fn run_child(target: &FileSystemId, kills_writers: bool) -> io::Result<Child> {
     let mut command = Command::new("/proc/self/exe");
     command.arg0("parvol").args(["mount-evict", "--on-fence", if kills_writers { "stop" } else { "wait" }]);
     command.arg(format!("--number={}", target.number)).arg("--device").args([&target.device, &target.point]);
     parvol_io::block_stop_signals(&mut command);
-    let mut child = command.stdin(gate.receiver().try_clone_to_owned()?).stdout(Stdio::piped()).spawn()?;
+    let mut child = command.stdin(Stdio::null()).stdout(Stdio::piped()).spawn()?;
     let output = child.stdout.as_mut().expect("it is piped");
     let mut said = [0];
     while said != DONE
@@ -124,13 +117,12 @@ fn run_child(target: &FileSystemId, gate: &SharedGate, kills_writers: bool) -> i
     Ok(child)
 }
 
-/// Shuts the file system down, kills its writers if asked to, and then ends a line of output. `gate` is the standard input
-/// that a [`Fence`] gives its child.
-pub fn evict(target: &FileSystemId, gate: Option<BorrowedFd>, kills_writers: bool) {
+/// Shuts the file system down, kills its writers if asked to, and then ends a line of output.
+pub fn evict(target: &FileSystemId, kills_writers: bool) {
     // This may outlast the mount, and the device's number must not go to another file system meanwhile.
     let _reserved = crate::node::reserve(target.device.clone());
     let (mut eviction, printed_at) = (Eviction::new(target, kills_writers), Cell::new(Instant::now()));
-    eviction.become_evictor();
+    crate::tasks::raise_priority();
     // The mount may have stopped waiting, and ended.
     let print = |text: &[u8]| _ = rustix::io::write(io::stdout(), text);
     let on_progress = || {
@@ -141,7 +133,7 @@ pub fn evict(target: &FileSystemId, gate: Option<BorrowedFd>, kills_writers: boo
     };
     // A writer may fork during the first.
     for _ in 0..2 {
-        eviction.run_round(gate.and_then(closed_gate), &on_progress);
+        eviction.run_round(&on_progress);
     }
     print(&DONE);
     // The shutdown may be waiting for the device, which fails next, before it can thaw a frozen file system.

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail};
 use crate::identity::{FileSystemId, Mounts};
 use crate::processes::Process;
 use crate::table::Entry;
-use crate::tool::{self, BLKID, DD, MKFS, MOUNT, SYNC, UMOUNT, run};
+use crate::tool::{self, BLKID, DD, FSFREEZE, MKFS, MOUNT, SH, SYNC, UMOUNT, UNSHARE, run};
 use crate::{Device, DeviceNode, table};
 
 /// The type of the device's file system. Anything else that is recognised, such as a partition table,
@@ -89,6 +89,8 @@ pub fn mount_command(
 pub struct Mount {
     id: FileSystemId,
     entry: Entry,
+    kind: String,
+    options: Option<String>,
 }
 
 impl Mount {
@@ -98,7 +100,12 @@ impl Mount {
         // Propagation may have made copies of it in this namespace.
         let mounts = table::own()?.into_iter().filter(|mount| mount.source == device.path());
         let entry = mounts.max_by_key(|mount| mount.point == point).context("it was unmounted at once")?;
-        Ok(Self { id: FileSystemId::of(&entry)?, entry })
+        Ok(Self {
+            id: FileSystemId::of(&entry)?,
+            entry,
+            kind: kind.into(),
+            options: options.map(String::from),
+        })
     }
 
     /// Which file system it is.
@@ -112,6 +119,25 @@ impl Mount {
         let Ok(table) = table::own() else { return Some(self.entry.point.clone()) };
         let is_this = |it: &Entry| *it == Entry { point: it.point.clone(), ..self.entry.clone() };
         table.into_iter().find(is_this).map(|mount| mount.point)
+    }
+
+    /// Whether a shutdown makes it refuse even what the page cache could serve.
+    pub(crate) fn can_shut_down(&self) -> bool {
+        matches!(self.kind.as_str(), "ext4" | "xfs")
+    }
+
+    /// Undoes `fsfreeze`. Linux unmounts a frozen file system, but that keeps its device, so one that has no mount point any
+    /// more is mounted again out of sight. It fails if it was not frozen.
+    pub(crate) fn thaw(&self, device: &dyn Device) -> Result<()> {
+        const SCRIPT: &str =
+            r#"umount=$1; shift; "$@" && { "$0" --unfreeze /run; "$umount" --no-mtab /run; }"#;
+        if let Some(point) = self.present_point() {
+            return run(FSFREEZE.command()?.arg("--unfreeze").arg(point)).map(drop);
+        }
+        let mount = mount_command(device, &self.kind, Path::new("/run"), self.options.as_deref())?;
+        let mut unshare = UNSHARE.command()?;
+        unshare.arg("--mount").arg(SH.find()?).args(["-c", SCRIPT]).args([FSFREEZE.find()?, UMOUNT.find()?]);
+        device.node().run(unshare.arg(mount.get_program()).arg("--no-mtab").args(mount.get_args())).map(drop)
     }
 
     /// Writes everything out and unmounts. It fails, and nothing changes, while the mount is busy.

@@ -50,11 +50,11 @@ pub fn resize(device: &DeviceNode) -> Result<()> {
 pub struct Loop(Reservation);
 
 impl Loop {
-    pub fn connect(file: &Path) -> Result<Self> {
+    pub fn connect(file: &Path, label: u64) -> Result<Self> {
         free_abandoned_devices();
         let mut detach = LOSETUP.command()?;
-        let path =
-            PathBuf::from(run(LOSETUP.command()?.args(["--find", "--show", "--direct-io=on"]).arg(file))?);
+        let options = ["--find", "--show", "--direct-io=on", &format!("--sizelimit={label}")];
+        let path = PathBuf::from(run(LOSETUP.command()?.args(options).arg(file))?);
         detach.arg("--detach").arg(&path);
         let device = Self(Reservation::new(path, detach)?);
         // From now on only the device keeps the file.

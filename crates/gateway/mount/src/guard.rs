@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use tempfile::TempDir;
 
 use crate::DeviceNode;
+use crate::cgroup::{self, COMMAND_PREFIX, Cgroup};
 use crate::queue::Setting;
 use crate::tool::{SH, UMOUNT, run};
 
@@ -17,9 +18,31 @@ use crate::tool::{SH, UMOUNT, run};
 pub(crate) struct Guard(Child);
 
 impl Guard {
-    /// One that sends a process SIGCONT.
-    pub fn continuing(process: u32) -> Result<Self> {
-        Self::start(&mut Self::shell(&format!("kill -CONT {process}"))?)
+    /// One that freezes and kills these cgroups. It thaws each that it sees empty, and removes a command's.
+    pub fn killing(cgroups: &[Cgroup]) -> Result<Self> {
+        let mut shell = Self::shell(&format!(
+            r#"for it; do echo 1 >"$it/cgroup.freeze"; echo 1 >"$it/cgroup.kill"; done
+            for it; do
+                tries=600; while read -r _ full <"$it/cgroup.events" && [ $full = 1 ]; do
+                    [ $((tries -= 1)) -gt 0 ] || continue 2; sleep 0.1
+                done
+                echo 0 >"$it/cgroup.freeze"; case ${{it##*/}} in {COMMAND_PREFIX}*) rmdir "$it"; esac
+            done"#
+        ))?;
+        let guard = Self::start(shell.arg("guard").args(cgroups.iter().map(Cgroup::path)))?;
+        // There it outlives whatever kills or freezes the mount's own cgroup. A container's top may take no processes.
+        std::fs::write(cgroup::hierarchy()?.join("cgroup.procs"), guard.0.id().to_string()).ok();
+        Ok(guard)
+    }
+
+    /// Whether somebody has killed it.
+    pub fn has_ended(&mut self) -> bool {
+        !matches!(self.0.try_wait(), Ok(None))
+    }
+
+    /// Ends it before it has run its script.
+    pub fn dismiss(mut self) {
+        self.0.kill().ok();
     }
 
     /// A shell that runs `script` once its input has ended.
@@ -70,6 +93,11 @@ impl PrivateDirectory {
     }
 }
 
+/// Where the mount that has this device takes requests.
+pub fn socket_path(device: &Path) -> PathBuf {
+    format!("/run/parvol-{}.sock", device.file_name().unwrap_or_default().display()).into()
+}
+
 /// A device that has a volume's [settings](Setting), and that the kernel gives to nobody else until they are undone.
 /// The next user of a device that was left write-through would lose its flushes.
 ///
@@ -90,11 +118,12 @@ impl Reservation {
     fn hold(path: &Path, release: &Command) -> Result<Self> {
         // The release comes first: changing a setting waits for the requests in flight, which only the release fails.
         let mut shell = Guard::shell(
-            r#"(until [ "$1" = -- ]; do shift 2; done; shift; "$@")
+            r#"rm -f "$0"
+            (until [ "$1" = -- ]; do shift 2; done; shift; "$@")
             until [ "$1" = -- ]; do echo "$2" >"$1"; shift 2; done"#,
         )?;
         let settings = Setting::all(path);
-        shell.arg("sh");
+        shell.arg(socket_path(path));
         for setting in &settings {
             shell.arg(&setting.file).arg(&setting.before);
         }
@@ -119,7 +148,7 @@ impl Reservation {
     /// Fails if somebody has killed the guard.
     pub fn check(&mut self) -> Result<()> {
         ensure!(
-            matches!(self.guard.0.try_wait(), Ok(None)),
+            !self.guard.has_ended(),
             "the process that holds {} open has ended",
             self.node.path().display()
         );

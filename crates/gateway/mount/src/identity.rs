@@ -4,29 +4,21 @@
 //! mount decides. After `umount --lazy` that mount is in no table, and the file system's device number decides.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
+use std::fs;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use parvol_gateway::is_claimed;
 use rustix::fs::{AtFlags, CWD, Dev, FileType, Mode, OFlags, StatxFlags, inotify, makedev};
 use rustix::io::Errno;
 
-use crate::device::is_claimed;
 use crate::processes::{Descriptor, Mapping, Process};
-use crate::stacked::Stacked;
 use crate::table::{self, Entry};
 
 /// How many of one process's files are tried as ways into the file system.
 const WAYS_IN: usize = 4;
-
-/// What a process can do with a file that it has open or mapped.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Access {
-    Read,
-    Write,
-}
 
 /// What tells a file system from all others, for as long as it exists.
 #[derive(Clone)]
@@ -62,6 +54,11 @@ impl FileSystemId {
             .transpose()
     }
 
+    /// Such as `/dev/loop0`.
+    pub fn device(&self) -> &Path {
+        &self.device
+    }
+
     pub(crate) fn of(mount: &Entry) -> Result<Self> {
         Self::new(&mount.point, &mount.source, mount.file_system)
     }
@@ -73,32 +70,28 @@ pub struct Mounts {
     /// The target's mounts by their ids, each with a path that leads to it from this process.
     pub of_target: BTreeMap<u64, PathBuf>,
     of_others: BTreeSet<u64>,
-    stacked: Stacked,
 }
 
 impl Mounts {
     pub fn read(target: &FileSystemId) -> Self {
         let (mut of_target, mut of_others, mut views) = (BTreeMap::new(), BTreeSet::new(), BTreeSet::new());
-        let mut stacked = Stacked::default();
         let others = Process::all().flatten().map(|process| process.directory().to_owned());
         for process in std::iter::once(PathBuf::from("/proc/self")).chain(others) {
             if !views.insert(["ns/mnt", "root"].map(|link| fs::read_link(process.join(link)).ok())) {
                 continue;
             }
-            let table = table::of(&process);
-            for &Entry { id, file_system, ref point, ref source, .. } in &table {
+            for Entry { id, file_system, point, source } in table::of(&process) {
                 // A number that is not the block device's may go to any other file system as soon as this one has gone.
-                let has_source = file_system == target.block_device || *source == target.device;
+                let has_source = file_system == target.block_device || source == target.device;
                 if file_system == target.number && has_source {
-                    let path = process.join("root").join(point.strip_prefix("/").unwrap_or(point));
+                    let path = process.join("root").join(point.strip_prefix("/").unwrap_or(&point));
                     of_target.entry(id).or_insert(path);
                 } else {
                     of_others.insert(id);
                 }
             }
-            stacked.add_table(&table, &process.join("root"), |it| of_target.contains_key(&it.id));
         }
-        Self { target: target.clone(), of_target, of_others, stacked }
+        Self { target: target.clone(), of_target, of_others }
     }
 
     /// [`Self::holds_file`] for certain, since an id may have gone to another mount meanwhile. Reading the tables again
@@ -113,37 +106,16 @@ impl Mounts {
             || ["cwd", "root", "exe"].iter().any(|link| self.holds_link(&process.directory().join(link)))
     }
 
-    /// The most that it can do with the files that it has open on the target, or on what is [`Stacked`] on that.
-    pub fn access_by_files(&self, process: &Process) -> Option<Access> {
-        // A directory does not count, and whoever shuts the file system down has one open.
-        let is_regular = |file: &Descriptor| {
-            rustix::fs::statx(CWD, &file.link, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE)
-                .is_ok_and(|it| FileType::from_raw_mode(it.stx_mode.into()).is_file())
-        };
-        let mut access = None;
-        for file in process.files() {
-            let is_stacked = || self.is_stacked(process, |it| it.id == file.mount);
-            if file.is_writable && (self.confirms(&file) || is_stacked()) {
-                return Some(Access::Write);
-            } else if access.is_none() && (self.holds_file(&file) || is_stacked()) && is_regular(&file) {
-                access = Some(Access::Read);
-            }
-        }
-        access
+    /// Whether it has a file on the target open for writing.
+    pub fn writes_file(&self, process: &Process) -> bool {
+        process.files().any(|file| file.is_writable && self.confirms(&file))
     }
 
-    /// The same for mapped files.
-    pub fn access_by_mappings(&self, process: &Process, mappings: &[Mapping]) -> Option<Access> {
-        let mut numbers = BTreeSet::from_iter(mappings.iter().map(|it| it.file_system));
-        numbers.retain(|&number| {
-            self.is_target(number) || self.is_stacked(process, |it| it.file_system == number)
-        });
-        let of_target = mappings.iter().filter(|it| numbers.contains(&it.file_system));
-        of_target.map(|it| if it.is_writable { Access::Write } else { Access::Read }).max()
-    }
-
-    fn is_stacked(&self, process: &Process, matches: impl Fn(&Entry) -> bool) -> bool {
-        self.stacked.any(process, matches, |path| self.holds_link(path))
+    /// Whether one of these is of a file on the target, shared and writable.
+    pub fn writes_mapping(&self, mappings: &[Mapping]) -> bool {
+        let numbers =
+            BTreeSet::from_iter(mappings.iter().filter(|it| it.is_writable).map(|it| it.file_system));
+        numbers.into_iter().any(|number| self.is_target(number))
     }
 
     /// Gives `act` a path to the file, if that proves to be the target's once it is held.
@@ -161,14 +133,6 @@ impl Mounts {
         let directory = Some(process.directory().join("cwd")).filter(|it| self.holds_link(it));
         let files = process.files().filter(|file| self.holds_file(file)).map(|file| file.link);
         directory.into_iter().chain(files).take(WAYS_IN).find_map(|path| self.enter(&path, &act))
-    }
-
-    /// Gives `act` a copy of one of the process's descriptors. That opens nothing, so an expired lease does not hold it up.
-    pub fn borrow_from(&self, process: &Process, act: impl Fn(&File) -> Option<()>) -> Option<()> {
-        process.files().filter(|file| self.holds_file(file)).take(WAYS_IN).find_map(|file| {
-            let copy = process.duplicate(&file)?;
-            self.enter(format!("/proc/self/fd/{}", copy.as_raw_fd()).as_ref(), |_| act(&copy))
-        })
     }
 
     pub fn holds_file(&self, file: &Descriptor) -> bool {

@@ -25,6 +25,7 @@ const ATTR_BLOCK_SIZE_BYTES: u16 = 3;
 const ATTR_TIMEOUT: u16 = 4;
 const ATTR_SERVER_FLAGS: u16 = 5;
 const ATTR_SOCKETS: u16 = 7;
+const ATTR_BACKEND_IDENTIFIER: u16 = 10;
 const SOCK_ITEM: u16 = 1;
 const SOCK_FD: u16 = 1;
 
@@ -39,7 +40,10 @@ pub fn check() -> Result<()> {
 
 pub fn resize(device: &Path, size_bytes: u64) -> Result<()> {
     let index: u32 = device.to_string_lossy().trim_start_matches(PATH_PREFIX).parse()?;
+    // The driver demands the label that the device was connected with.
+    let label = std::fs::read_to_string(crate::queue::sysfs(device).join("backend")).unwrap_or_default();
     let request = Attributes::default()
+        .with(ATTR_BACKEND_IDENTIFIER, format!("{}\0", label.trim()))
         .with(ATTR_INDEX, index.to_ne_bytes())
         .with(ATTR_SIZE_BYTES, size_bytes.to_ne_bytes());
     netlink::call(FAMILY, CMD_RECONFIGURE, request).map(drop).context("the NBD driver refused the new size")
@@ -53,12 +57,13 @@ pub struct Nbd {
 }
 
 impl Nbd {
-    pub fn connect(socket: OwnedFd, size_bytes: u64) -> Result<Self> {
+    pub fn connect(socket: OwnedFd, size_bytes: u64, label: u64) -> Result<Self> {
         // Only with one connection and no timeout does the driver wait for a late answer. With a second
         // connection it gives up after 30 s, whatever timeout was asked for.
         let item = Attributes::default().with(SOCK_FD, socket.as_raw_fd().to_ne_bytes());
         let request = Attributes::default()
             .with_nested(ATTR_SOCKETS, Attributes::default().with_nested(SOCK_ITEM, item))
+            .with(ATTR_BACKEND_IDENTIFIER, format!("{label}\0"))
             .with(ATTR_TIMEOUT, 0_u64.to_ne_bytes())
             .with(ATTR_SIZE_BYTES, size_bytes.to_ne_bytes())
             .with(ATTR_BLOCK_SIZE_BYTES, 512_u64.to_ne_bytes())
@@ -86,12 +91,16 @@ impl Device for Nbd {
     }
 
     fn disconnect(&mut self) {
-        if std::mem::take(&mut self.is_connected)
-            && let Err(error) =
-                disconnect_command(self.path()).and_then(|mut command| self.node().run(&mut command))
-        {
-            warn!("{error}; free the device with `nbd-client -d {}`", self.path().display());
+        if std::mem::take(&mut self.is_connected) {
+            disconnect(self.node());
         }
+    }
+}
+
+/// The driver keeps the requests of a closed connection waiting until this.
+pub fn disconnect(device: &DeviceNode) {
+    if let Err(error) = disconnect_command(device.path()).and_then(|mut command| device.run(&mut command)) {
+        warn!("{error}; free the device with `nbd-client -d {}`", device.path().display());
     }
 }
 

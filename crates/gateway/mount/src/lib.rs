@@ -3,14 +3,14 @@
 //! Whatever waits for the device's I/O runs as another process. If a thread of the process that keeps the kernel's
 //! connection open waited in the kernel, that process could not be killed: the connection would never close.
 
+mod cgroup;
 mod device;
 mod dirty;
 mod eviction;
-mod expiry;
 mod fence;
 mod filesystem;
+mod freezer;
 mod fuse;
-mod gate;
 mod growth;
 mod guard;
 mod identity;
@@ -23,24 +23,22 @@ mod queue;
 mod reclaim;
 mod shutdown;
 pub mod signatures;
-mod stacked;
 mod supervisor;
-mod suspended;
 mod table;
 mod tasks;
 mod tool;
 mod trial;
-mod users;
+mod writers;
 
+pub use crate::cgroup::Cgroup;
 pub use crate::device::{Device, Driver, Export};
 pub use crate::dirty::DirtyLimit;
 pub use crate::eviction::check_privileges;
-pub use crate::expiry::enforce_lease;
 pub use crate::fence::{Fence, evict};
 pub use crate::filesystem::{Mount, check_formatter, check_readable, flush, format, is_read_only, probe};
-pub use crate::gate::SharedGate;
+pub use crate::freezer::Freezer;
 pub use crate::growth::Growth;
-pub use crate::guard::PrivateDirectory;
+pub use crate::guard::{PrivateDirectory, socket_path};
 pub use crate::identity::FileSystemId;
 pub use crate::node::DeviceNode;
 pub use crate::point::MountPoint;

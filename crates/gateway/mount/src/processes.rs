@@ -2,13 +2,12 @@
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use rustix::fs::{Dev, OFlags};
-use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal, pidfd_getfd, pidfd_open, pidfd_send_signal};
+use rustix::process::{Signal, pidfd_send_signal};
 
 use crate::table;
 
@@ -144,7 +143,7 @@ impl Process {
         self.id
     }
 
-    pub fn name(&self) -> Vec<u8> {
+    fn name(&self) -> Vec<u8> {
         fs::read(format!("/proc/{}/comm", self.id)).unwrap_or_default().trim_ascii().to_owned()
     }
 
@@ -152,40 +151,9 @@ impl Process {
         self.status("PPid:")?.parse().ok()
     }
 
-    pub fn parent(&self) -> Option<Self> {
-        Self::open(format!("/proc/{}", self.parent_id()?).as_ref())?.ok()
-    }
-
-    /// Whether a signal has stopped it.
-    pub fn is_stopped(&self) -> bool {
-        self.status("State:").is_some_and(|state| state.starts_with('T'))
-    }
-
     fn status(&self, field: &str) -> Option<String> {
         let status = String::from_utf8_lossy(&fs::read(self.thread.join("status")).ok()?).into_owned();
         Some(status.lines().find_map(|line| line.strip_prefix(field))?.trim().into())
-    }
-
-    /// Copies one of its descriptors, which may stand for another file by now.
-    pub fn duplicate(&self, file: &Descriptor) -> Option<File> {
-        let process = pidfd_open(Pid::from_raw(self.id.try_into().ok()?)?, PidfdFlags::empty()).ok()?;
-        let number = file.link.file_name()?.to_str()?.parse().ok()?;
-        pidfd_getfd(process, number, PidfdGetfdFlags::empty()).ok().map(File::from)
-    }
-
-    /// Their ids. There are none once it has ended, even if another process has its id.
-    pub fn threads(&self) -> Vec<i32> {
-        let tasks = PathBuf::from(format!("/proc/self/fd/{}/task", self.handle.as_raw_fd()));
-        entries(&tasks).filter_map(|task| task.file_name()?.to_str()?.parse().ok()).collect()
-    }
-
-    /// Whether this thread of it has yet to end.
-    pub fn runs(&self, thread: i32) -> bool {
-        fs::read_link(format!("/proc/{}/task/{thread}/exe", self.id)).is_ok()
-    }
-
-    pub fn signal(&self, signal: Signal) {
-        pidfd_send_signal(&self.handle, signal).ok();
     }
 
     /// Gives its id and name, unless it had ended.

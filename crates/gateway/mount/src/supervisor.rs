@@ -7,7 +7,6 @@ use anyhow::{Context, Error, Result, anyhow, ensure};
 use tracing::{error, warn};
 
 use crate::eviction::{Eviction, check_privileges};
-use crate::gate::closed_gate;
 use crate::{Device, DirtyLimit, Fence, Growth, Mount, MountPoint, check_readable};
 
 /// How often the mount is looked at.
@@ -19,6 +18,10 @@ pub const SIGNAL_ECHO: Duration = Duration::from_secs(1);
 pub enum Message {
     /// Unmount as soon as nothing uses the file system.
     Stop,
+    /// The mount's command has been told to stop.
+    CommandStopping,
+    /// It has ended, so unmount as for [`Message::Stop`].
+    CommandEnded,
     /// The gateway has been told to stop, whatever uses it.
     CutOff,
     /// The gateway fails all requests from now on, for this reason.
@@ -66,8 +69,12 @@ impl Supervisor<'_> {
                 )),
                 Ok(Message::CutOff) => return Err(self.cut_off(&mut eviction)),
                 Ok(Message::Stop) if loss.is_some() => break,
-                Ok(Message::Stop) => {
-                    stopping = true;
+                Ok(message @ (Message::Stop | Message::CommandEnded | Message::CommandStopping)) => {
+                    stopping |= !matches!(message, Message::CommandStopping);
+                    // Its users could not stop while their writes wait.
+                    if loss.is_none() && self.mount.present_point().is_some() {
+                        self.mount.thaw(self.device).ok();
+                    }
                     None
                 }
                 Ok(Message::Grown(size_bytes)) => {
@@ -102,6 +109,12 @@ impl Supervisor<'_> {
             // The advice comes only when another signal would count.
             if !advised && busy_since.get_or_insert_with(Instant::now).elapsed() >= SIGNAL_ECHO {
                 advised = true;
+                if loss.is_none() && !self.device.is_unused() {
+                    self.mount.thaw(self.device).ok();
+                    if self.device.is_unused() {
+                        continue;
+                    }
+                }
                 warn!(
                     "{point} is busy and will be unmounted once it is free: stop what uses it (`fuser -vm {}` \
                      lists that; a container may hold it too), or send another signal to cut it off as a crash would",
@@ -128,14 +141,12 @@ impl Supervisor<'_> {
     fn evict(&mut self, eviction: &mut Eviction) {
         self.fence.shut_down(self.kills_writers);
         self.device.disconnect();
-        // The evictor may have failed.
-        if let Some(gate) = closed_gate(self.fence.gate().receiver()) {
-            eviction.refuse_opens(gate);
-            self.fence.gate().open();
-        }
         // Otherwise the device's number may be another file system's by now.
         if self.device.check().is_ok() || self.mount.present_point().is_some() {
-            eviction.run_round(None, &|| ());
+            eviction.run_round(&|| ());
+        }
+        if self.mount.can_shut_down() {
+            self.fence.freezer().let_go();
         }
     }
 

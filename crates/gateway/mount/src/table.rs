@@ -17,8 +17,6 @@ pub struct Entry {
     pub file_system: Dev,
     pub point: PathBuf,
     pub source: PathBuf,
-    /// An overlay's upper directory, or else its first lower one, as it was given.
-    pub top_layer: Option<PathBuf>,
 }
 
 /// The mounts that this process sees, oldest first.
@@ -42,13 +40,7 @@ fn parse_line(line: &[u8]) -> Option<Entry> {
         file_system: parse_device_number(str::from_utf8(fields.nth(1)?).ok()?, 10)?,
         point: unescape(fields.nth(1)?),
         source: unescape(fields.by_ref().skip_while(|field| *field != b"-").nth(2)?),
-        top_layer: fields.next().and_then(top_layer),
     })
-}
-
-fn top_layer(options: &[u8]) -> Option<PathBuf> {
-    let option = |name: &[u8]| options.split(|&byte| byte == b',').find_map(|it| it.strip_prefix(name));
-    option(b"upperdir=").or_else(|| option(b"lowerdir=")?.split(|&byte| byte == b':').next()).map(unescape)
 }
 
 /// Parses `MAJOR:MINOR`.

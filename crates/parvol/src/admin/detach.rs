@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use parvol_api::Rejection;
 use parvol_api::remote::CallError;
 use serde_json::json;
 
@@ -12,10 +13,26 @@ use crate::output::report;
 const RETRY: Duration = Duration::from_millis(100);
 
 impl Admin {
-    pub fn detach(&self, name: &str, force: bool) -> Result<()> {
+    pub fn detach(&self, name: &str, force: bool, host_is_off: bool) -> Result<()> {
         let (seen, managers) = (self.managers.identify(name)?, self.managers.with_retry_for(Duration::ZERO));
         let (mut told, mut answered) = (String::new(), Instant::now());
-        while let Err(error) = managers.detach(name, seen, force) {
+        let detach = || {
+            let answer = managers.detach(name, seen, force);
+            let Err(CallError::TooEarly(reason)) = &answer else { return answer };
+            // A plain mount is asked to stop only once the manager would otherwise fence it.
+            let volume = managers.volume(name)?;
+            if volume
+                .summary
+                .owner
+                .clone()
+                .is_some_and(|it| *reason == Rejection::UsersMayRun(it).to_string())
+            {
+                parvol_gateway::await_plain_owner(&managers, &volume, seen, host_is_off)?;
+                return managers.detach(name, seen, force);
+            }
+            answer
+        };
+        while let Err(error) = detach() {
             match error {
                 CallError::TooEarly(reason) => {
                     if reason != told {

@@ -34,6 +34,8 @@ pub enum Command {
     Stop,
     /// Comes just before `Start`, with the descriptor of the mount's [`parvol_gateway::Lease`].
     Lease,
+    /// Comes just before `Stop` if the file system has gone. See [`Start::withholds_release`].
+    AllowRelease,
 }
 
 /// How to attach. The fields are those of [`parvol_gateway::Config`].
@@ -51,6 +53,11 @@ pub struct Start {
     /// See [`parvol_gateway::kernel::Server::withholding_refusals`].
     #[serde(default)]
     pub withholds_refusals: bool,
+    /// The volume is released only after [`Command::AllowRelease`].
+    #[serde(default)]
+    pub withholds_release: bool,
+    #[serde(default)]
+    pub host_is_off: bool,
 }
 
 /// From the gateway.

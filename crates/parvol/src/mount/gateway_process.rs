@@ -2,6 +2,8 @@
 
 use std::io::stdin;
 use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use parvol_api::split_snapshot_name;
@@ -51,11 +53,22 @@ fn serve(global: &Global, options: &MountGateway) -> Result<()> {
         match control::receive(stdin()) {
             Some((Command::Lease, mut sent)) => lease = sent.pop().map(Lease::from_descriptor).transpose()?,
             Some((Command::Start(start), descriptors)) => break (start, descriptors),
-            Some((Command::Stop, _)) | None => return Ok(()),
+            Some((Command::Stop | Command::AllowRelease, _)) | None => return Ok(()),
         }
     };
-    let Start { owner, token, process, force, resume, succeeds, checks_blank, driver, withholds_refusals } =
-        start;
+    let Start {
+        owner,
+        token,
+        process,
+        force,
+        resume,
+        succeeds,
+        checks_blank,
+        driver,
+        withholds_refusals,
+        ..
+    } = start;
+    let withholds_release = Arc::new(AtomicBool::new(start.withholds_release));
     let name = options.name.clone();
     let config = Config {
         name,
@@ -68,12 +81,18 @@ fn serve(global: &Global, options: &MountGateway) -> Result<()> {
         checks_blank,
         lease,
         never_restored,
+        host_is_off: start.host_is_off,
+        withholds_release: withholds_release.clone(),
         ..Config::default()
     };
-    let stops = std::iter::repeat_with(|| {
-        // Nobody would stop the file system's users at a takeover. The volume is not released, since they still run.
-        if control::receive::<Command>(stdin()).is_none() {
-            std::process::exit(1);
+    let stops = std::iter::repeat_with(move || {
+        loop {
+            match control::receive(stdin()) {
+                Some((Command::AllowRelease, _)) => withholds_release.store(false, Ordering::SeqCst),
+                Some(_) => break,
+                // Nobody would stop the file system's users at a takeover. The volume is not released, since they still run.
+                None => std::process::exit(1),
+            }
         }
     });
     let mut gateway = gateway::prepare(global, managers, config, options.metrics, stops)?;

@@ -7,15 +7,18 @@
 //!   token, and the manager gives it the same, unused epoch.
 //! - So a chunk whose epoch is later than all that have been reported has another owner. A [`TakeoverWatch`] finds that out
 //!   whatever state the gateway is in.
+//! - A plain mount that is given a cgroup replaces its gateway, since only an attachment changes the owner's name.
 
 use std::fs::File;
 use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
 use parvol_api::Owner;
-use parvol_api::lease::mount_name;
+use parvol_api::lease::{is_plain_mount, mount_name};
 use parvol_client::COMMAND_RECORD_BYTES;
 use parvol_gateway::kernel::{Connection, Overlay};
 use parvol_gateway::{AttachmentId, Lease, Loss, Observation, TakeoverWatch};
@@ -26,6 +29,7 @@ use tracing::{info, warn};
 
 use super::control::{Command, Ready, Report, Start};
 use super::launcher::{GatewayProcess, Launcher, Program};
+use super::release::{self, Unreleased};
 use crate::admin::Admin;
 use crate::cli::{self, Global, OnFence};
 use crate::roles::gateway;
@@ -38,9 +42,14 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 const ABORT_GRACE: Duration = Duration::from_secs(5);
 
 enum Input {
-    Stop,
+    Stop {
+        may_release: bool,
+    },
     Abort,
     Reload,
+    Rename,
+    /// Somebody wants the volume of this plain mount.
+    Wanted,
     Observed(Observation),
     /// From the process with this id. `None` is its end.
     Report(u32, Option<Report>),
@@ -51,14 +60,19 @@ enum Input {
 pub struct Handle(Sender<Input>);
 
 impl Handle {
-    /// Ends the requests in progress, and releases the volume.
-    pub fn stop(&self) {
-        self.0.send(Input::Stop).ok();
+    /// Ends the requests in progress, and then releases the volume if it may.
+    pub fn stop(&self, may_release: bool) {
+        self.0.send(Input::Stop { may_release }).ok();
     }
 
-    /// Closes the kernel's end without waiting for them, and releases the volume.
+    /// Closes the kernel's end without waiting for them.
     pub fn abort(&self) {
         self.0.send(Input::Abort).ok();
+    }
+
+    /// The mount has been given a cgroup.
+    pub fn note_cgroup(&self) {
+        self.0.send(Input::Rename).ok();
     }
 
     /// Replaces the gateway with the installed program, if that can start.
@@ -92,6 +106,11 @@ pub struct Gateways<'a> {
     /// The latest epoch that is known to have been used, or to be another owner's.
     latest_epoch: Epoch,
     has_served: bool,
+    /// Whether the managers know this mount as one that has no cgroup.
+    is_plain: Arc<AtomicBool>,
+    is_wanted: bool,
+    /// Whether a ready gateway has been told to release the volume.
+    is_releasing: bool,
     /// The largest that a gateway has reported.
     size_bytes: u64,
     pause: Duration,
@@ -110,7 +129,10 @@ impl<'a> Gateways<'a> {
         lease: Lease,
     ) -> Result<Self> {
         let start = Start {
-            owner: mount_name(&gateway::owner_name()),
+            owner: mount_name(
+                &gateway::owner_name(),
+                !(options.cgroup.is_empty() && options.command.is_empty()),
+            ),
             token: rand::random(),
             process: parvol_gateway::this_process(),
             force: options.force,
@@ -119,6 +141,8 @@ impl<'a> Gateways<'a> {
             checks_blank: options.format,
             driver,
             withholds_refusals: true,
+            withholds_release: true,
+            host_is_off: options.host_is_off,
         };
         let memory = overlay.map_or_else(new_command_record, |overlay| overlay.0.try_clone())?;
         let (sender, inputs) = mpsc::channel();
@@ -140,6 +164,9 @@ impl<'a> Gateways<'a> {
             watch: None,
             latest_epoch: Epoch::default(),
             has_served: false,
+            is_plain: Arc::default(),
+            is_wanted: false,
+            is_releasing: false,
             size_bytes: 0,
             pause: Duration::ZERO,
             deadline: None,
@@ -151,13 +178,36 @@ impl<'a> Gateways<'a> {
     }
 
     /// Returns when the last gateway has ended. `on_ready` is called when the first one serves.
-    pub fn run(mut self, on_ready: &dyn Fn(Ready), supervisor: &Sender<Message>) -> Result<()> {
+    pub fn run(
+        mut self,
+        on_ready: &dyn Fn(Ready),
+        supervisor: &Sender<Message>,
+    ) -> (Result<()>, Option<Unreleased>) {
+        let mut served = self.serve(on_ready, supervisor);
+        let last =
+            self.start.succeeds.filter(|last| last.snapshot.is_none() && self.latest_epoch <= last.epoch);
+        let unreleased = last.filter(|_| !self.is_releasing).map(|last| Unreleased {
+            name: self.name.into(),
+            last,
+            attaching: self.is_attaching.then(|| self.owner()),
+            has_served: self.has_served,
+            is_owned: served.is_ok() && self.has_served,
+        });
+        if self.is_wanted {
+            served = served.and(Err(anyhow!(self.why_wanted())));
+        }
+        (served, unreleased)
+    }
+
+    fn serve(&mut self, on_ready: &dyn Fn(Ready), supervisor: &Sender<Message>) -> Result<()> {
         self.launch(Program::Proven)?;
         while self.kernel_end.is_some() || self.active.is_some() {
             let wait = self.deadline.map_or(Duration::MAX, |at| at.saturating_duration_since(Instant::now()));
             match self.inputs.recv_timeout(wait) {
-                Ok(Input::Stop) if self.can_replace() && !self.is_active_ready() => return self.release(),
-                Ok(Input::Stop) => self.stop(),
+                Ok(Input::Stop { .. }) if self.can_replace() && !self.is_active_ready() => return Ok(()),
+                Ok(Input::Stop { may_release }) => self.stop(may_release),
+                Ok(Input::Rename) => self.rename(),
+                Ok(Input::Wanted) => self.give_way(supervisor),
                 Ok(Input::Abort) => self.abort(),
                 Ok(Input::Reload) => self.reload(),
                 Ok(Input::Report(id, Some(report))) => self.hear(id, report, on_ready, supervisor)?,
@@ -184,20 +234,27 @@ impl<'a> Gateways<'a> {
         Owner { name: self.start.owner.clone(), token: self.start.token, process: self.start.process }
     }
 
-    /// Ends a mount that has no ready gateway to release its volume.
-    fn release(mut self) -> Result<()> {
-        self.close_kernel_end();
-        self.active = None;
-        if let Some(last) = self.start.succeeds.filter(|last| last.snapshot.is_none()) {
-            let attaching = self.is_attaching.then(|| self.owner());
-            let released = Admin::connect(self.global).and_then(|admin| {
-                Ok(parvol_gateway::release_abandoned(&admin.managers, self.name, last, attaching)?)
-            });
-            if let Err(error) = released {
-                warn!("the volume was not released, so the next attach will need --force: {error:#}");
-            }
+    fn needs_new_name(&self) -> bool {
+        is_plain_mount(&self.start.owner) && !self.is_attaching && self.fence.freezer().has_cgroup()
+    }
+
+    /// If this fails, it is tried again when a manager next answers.
+    fn rename(&mut self) {
+        if self.needs_new_name() && self.can_replace() && self.is_active_ready() && self.successor.is_none() {
+            self.launch(Program::ProvenAndChecked).ok();
         }
-        Ok(())
+    }
+
+    fn give_way(&mut self, supervisor: &Sender<Message>) {
+        if self.kernel_end.is_some() {
+            self.is_wanted = true;
+            self.announce_loss(&self.why_wanted(), supervisor);
+            self.abort();
+        }
+    }
+
+    fn why_wanted(&self) -> String {
+        format!("this mount was fenced: {} is being taken over", self.name)
     }
 
     fn launch(&mut self, program: Program) -> Result<()> {
@@ -214,6 +271,9 @@ impl<'a> Gateways<'a> {
         if let Some(active) = &mut self.active {
             return active.kill();
         }
+        if self.needs_new_name() {
+            self.start.owner = mount_name(&gateway::owner_name(), true);
+        }
         let Connection { device, requests } =
             self.kernel_end.as_ref().expect("closing it ends the successor");
         successor.send(&Command::Lease, &[self.lease.as_fd()]);
@@ -229,20 +289,19 @@ impl<'a> Gateways<'a> {
         (self.kernel_end, self.successor) = (None, None);
     }
 
-    fn stop(&mut self) {
-        self.close_kernel_end();
-        match &self.active {
-            Some(active) => active.send(&Command::Stop, &[]),
-            None if self.has_served => {
-                warn!("the volume was not released, so the next attach will need --force")
-            }
-            None => {}
+    fn stop(&mut self, may_release: bool) {
+        // After an abort, the gateway may be past the point at which it would release the volume.
+        if let Some(active) = self.active.as_ref().filter(|_| may_release && self.kernel_end.is_some()) {
+            active.send(&Command::AllowRelease, &[]);
+            self.is_releasing = active.is_ready();
         }
+        self.close_kernel_end();
+        self.active.iter().for_each(|active| active.send(&Command::Stop, &[]));
     }
 
     fn abort(&mut self) {
         self.fence.shut_down(self.kills_writers);
-        self.stop();
+        self.stop(false);
         self.active.iter().for_each(|active| active.send(&Command::Stop, &[]));
         self.deadline.get_or_insert(Instant::now() + ABORT_GRACE);
     }
@@ -298,15 +357,30 @@ impl<'a> Gateways<'a> {
         let owner = self.owner();
         (self.start.succeeds, self.start.token) = (Some(attachment), rand::random());
         (self.start.force, self.start.checks_blank, self.is_attaching) = (false, false, false);
+        self.is_plain.store(is_plain_mount(&owner.name), Ordering::SeqCst);
         if let Some(watch) = &self.watch {
             watch.note_attachment(attachment.epoch, owner);
         } else if attachment.snapshot.is_none() {
+            self.start_reports(attachment)?;
             let (global, Handle(inputs)) = (self.global.clone(), self.handle());
             let connect = move || Some(Admin::connect(&global).ok()?.managers.with_retry_for(Duration::ZERO));
             let tell = move |observation| _ = inputs.send(Input::Observed(observation));
             self.watch = Some(TakeoverWatch::start(attachment, owner, self.lease.clone(), connect, tell)?);
         }
         Ok(())
+    }
+
+    /// They go on after the last gateway, so that a takeover waits for as long as the file system is busy.
+    fn start_reports(&self, attachment: AttachmentId) -> Result<()> {
+        let (Handle(inputs), is_plain) = (self.handle(), self.is_plain.clone());
+        let Some(process) = self.start.process.filter(|_| is_plain.load(Ordering::SeqCst)) else {
+            return Ok(());
+        };
+        let hear = move |is_wanted| {
+            inputs.send(if is_wanted { Input::Wanted } else { Input::Rename }).ok();
+            is_plain.load(Ordering::SeqCst)
+        };
+        Ok(release::start_reports(self.global.clone(), attachment, process, hear)?)
     }
 
     /// Fails if the mount cannot go on, which ends its gateway.

@@ -21,6 +21,8 @@ use crate::cli::{self, Global};
 pub enum Program {
     /// The last one that served, even if its file has been replaced or deleted. A crash is no time for an upgrade.
     Proven,
+    /// The same, if it can reach a manager.
+    ProvenAndChecked,
     /// The one that is now at the path by which the mount was started.
     Installed,
 }
@@ -55,13 +57,13 @@ impl Launcher {
     ) -> Result<GatewayProcess> {
         let cannot_run = || format!("cannot run {}", self.installed.display());
         let mut arguments = self.arguments.clone();
+        if which != Program::Proven {
+            // Without a manager it could not succeed the running gateway, which needs none.
+            arguments.insert(1, "--check-managers".into());
+        }
         let program = match which {
-            Program::Proven => self.proven.clone(),
-            Program::Installed => {
-                // Without a manager it could not succeed the running gateway, which needs none.
-                arguments.insert(1, "--check-managers".into());
-                Arc::new(File::open(&self.installed).with_context(cannot_run)?)
-            }
+            Program::Proven | Program::ProvenAndChecked => self.proven.clone(),
+            Program::Installed => Arc::new(File::open(&self.installed).with_context(cannot_run)?),
         };
         let (socket, theirs) = control::pair()?;
         let reports = socket.try_clone()?;

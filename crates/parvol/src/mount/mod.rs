@@ -4,35 +4,39 @@
 //! The gateway serves until the file system has let go of it, whoever asks it to stop: only a
 //! repeated signal takes the disk from under a running database.
 
+pub mod cgroups;
+pub mod command;
 mod control;
 pub mod gateway_process;
 mod gateways;
 mod launcher;
+mod mounting;
+mod release;
 pub mod sentinel;
 mod signals;
 mod snapshot;
 
-use std::io::stdin;
-use std::os::fd::AsFd;
 use std::path::Path;
-use std::sync::mpsc;
+use std::sync::{Mutex, mpsc};
 use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result, anyhow, ensure};
 use parvol_gateway::Lease;
 use parvol_mount::{
-    Device, DirtyLimit, Driver, Fence, FileSystemId, Growth, Message, Mount, MountPoint, PrivateDirectory,
-    SharedGate, Supervisor,
+    Cgroup, Device, Driver, Fence, FileSystemId, Freezer, Message, MountPoint, PrivateDirectory,
 };
-use serde_json::json;
-use tracing::info;
+use tracing::warn;
 
-use self::control::Ready;
+use self::command::Command;
 use self::gateways::Gateways;
+use self::mounting::Mounting;
 use self::sentinel::Sentinel;
 use crate::cli::{self, Global, OnFence};
 use crate::process::PidFile;
-use crate::{output, systemd};
+
+/// How long killed writers have to let go of the device, after a mount was cut off.
+const EXIT_WAIT: Duration = Duration::from_secs(1);
 
 pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
     let overlay = snapshot::prepare(options)?;
@@ -49,6 +53,10 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
     if options.format {
         parvol_mount::check_formatter()?;
     }
+    let mut cgroups = Result::<Vec<_>>::from_iter(options.cgroup.iter().map(|path| Cgroup::at(path)))?;
+    cgroups.iter().try_for_each(Cgroup::check)?;
+    let command = Command::prepare(&options.command, cgroups.first(), &options.mountpoint)?;
+    cgroups.extend(command.as_ref().map(|command| command.cgroup.clone()));
     let point = MountPoint::prepare(&options.mountpoint)?;
     let directory = PrivateDirectory::new()?;
     if options.force {
@@ -59,10 +67,11 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
     }
     let _pid_file = options.pid_file.as_deref().map(PidFile::claim).transpose()?;
     let (connection, export) = driver.open(&directory.path().join("volume"))?;
-    let fence = &Fence::new(SharedGate::new()?);
     let lease = Lease::new()?;
     // A snapshot never changes.
-    let sentinel = Sentinel::start(&connection, overlay.is_none().then_some(&lease), fence)?;
+    let freezer = Freezer::new(overlay.is_none().then(|| lease.clone()));
+    let fence = &Fence::new(freezer.clone());
+    let sentinel = Sentinel::start(&connection, fence)?;
     let gateways = Gateways::new(global, options, driver, connection, overlay.as_ref(), fence, lease)?;
     let handle = gateways.handle();
 
@@ -70,52 +79,75 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
     // It gets `None` if the volume will never be ready.
     let (readiness, ready) = mpsc::channel();
     let give_up = readiness.clone();
-    signals::forward(signals, supervisor.clone(), move || _ = give_up.send(None), handle.clone())?;
-    let on_loss = &|reason: &Error| {
-        handle.abort();
-        systemd::stopping(reason);
+    signals::forward(
+        signals,
+        supervisor.clone(),
+        move || _ = give_up.send(None),
+        handle.clone(),
+        command.as_ref().map(Command::handle),
+    )?;
+    let mounting = Mounting {
+        global,
+        options,
+        driver,
+        is_read_only,
+        point: &point,
+        overlay: overlay.as_ref(),
+        cgroups: &cgroups,
+        command: command.as_ref(),
+        fence,
+        sentinel: &sentinel,
+        gateways: &handle,
+        supervisor: supervisor.clone(),
+        messages,
     };
+
+    let connected = Mutex::new(None);
+    let connected = &|| connected.lock().expect("a panic ends the process");
 
     thread::scope(|scope| {
         let gateways = scope.spawn(move || {
-            let served = gateways.run(&|ready| _ = readiness.send(Some(ready)), &supervisor);
+            let (served, unreleased) = gateways.run(&|ready| _ = readiness.send(Some(ready)), &supervisor);
             fence.shut_down(kills_writers);
+            // The other thread may be waiting for a tool, such as `umount`, that waits for the device.
+            connected().iter().for_each(|device| driver.disconnect(device));
             readiness.send(None).ok();
             supervisor.send(Message::Lost(anyhow!("the gateway has stopped"))).ok();
-            served.map_err(|error| if is_read_only { without_advice_to_force(error) } else { error })
+            (
+                served.map_err(|error| if is_read_only { without_advice_to_force(error) } else { error }),
+                unreleased,
+            )
         });
+        let mut have_users_stopped = true;
         let mounted = ready.recv().ok().flatten().map_or(Ok(()), |ready| {
-            let Ready { size_bytes, reserve_bytes, is_blank } = ready;
-            let device = &mut *export.connect(size_bytes)?;
-            let kind = file_system(options, device, is_blank)?;
-            let limit = DirtyLimit::new(device, reserve_bytes);
-            // A database that did not wait for the mount may have started in the directory meanwhile.
-            point.check()?;
-            let of_snapshot = overlay.as_ref().map(|_| snapshot::mount_options(options.options.as_deref()));
-            let mount = &Mount::new(
-                device,
-                &kind,
-                point.path(),
-                of_snapshot.as_deref().or(options.options.as_deref()),
-            )?;
-            overlay.iter().try_for_each(|overlay| snapshot::end_replay(overlay, device))?;
-            drop(directory);
-            let may_grow = !options.no_grow && !is_read_only;
-            fence.set_target(Some(mount.id()));
-            sentinel.watch(mount.id(), device, kills_writers)?;
-            let growth = Growth::begin(driver, device, point.path(), may_grow.then_some(kind));
-            announce(global, options, device, point.path());
-            let (point, limit) = (&point, limit.as_ref());
-            let supervised =
-                Supervisor { mount, device, point, limit, growth, fence, kills_writers, on_loss }
-                    .run(&messages);
-            fence.set_target(None);
-            supervised
+            let device = &mut *export.connect(ready.size_bytes)?;
+            *connected() = Some(device.node().clone());
+            let mounted = mounting.run(device, ready, directory);
+            have_users_stopped = mounted.is_ok() || freezer.has_cgroup() || await_unused(device);
+            *connected() = None;
+            mounted
         });
-        handle.stop();
+        freezer.close();
+        handle.stop(have_users_stopped);
+        let (served, unreleased) = gateways.join().expect("a panic ends the process");
+        match unreleased {
+            Some(volume) if have_users_stopped => volume.release(global),
+            Some(_) => warn!(
+                "the volume was not released, since its file system is still in use; stop that, and mount again with --resume"
+            ),
+            None => {}
+        }
         // If the gateway failed, that is the reason for whatever else did.
-        gateways.join().expect("a panic ends the process").and(mounted)
+        served.and(mounted).and_then(|()| command.iter().try_for_each(Command::outcome))
     })
+}
+
+fn await_unused(device: &dyn Device) -> bool {
+    let deadline = Instant::now() + EXIT_WAIT;
+    while !device.is_unused() && Instant::now() < deadline {
+        thread::sleep(EXIT_WAIT / 50);
+    }
+    device.is_unused()
 }
 
 /// `parvol mount-evict`. A mount runs it when it loses its volume, and the mount's unit does after a kill.
@@ -124,10 +156,7 @@ pub fn evict(options: &cli::MountEvict) -> Result<()> {
         Some((device, number)) => Some(FileSystemId::new(&options.mountpoint, device, number)?),
         None => FileSystemId::at(&options.mountpoint)?,
     };
-    // Only a mount or its sentinel names the device.
-    let input = options.device.is_some().then(stdin);
-    let gate = input.as_ref().map(AsFd::as_fd);
-    target.iter().for_each(|target| parvol_mount::evict(target, gate, options.on_fence == OnFence::Stop));
+    target.iter().for_each(|target| parvol_mount::evict(target, options.on_fence == OnFence::Stop));
     Ok(())
 }
 
@@ -155,29 +184,4 @@ fn without_advice_to_force(error: Error) -> Error {
         }
         _ => error,
     }
-}
-
-/// The type of the volume's file system, which is made first if that is allowed.
-fn file_system(options: &cli::Mount, device: &mut dyn Device, is_blank: bool) -> Result<String> {
-    let name = &options.name;
-    if let Some(kind) = parvol_mount::probe(device)? {
-        return Ok(kind);
-    }
-    ensure!(!name.contains('@'), "{name} has no file system; look at it through `parvol attach`");
-    ensure!(options.format, "{name} has no file system; if it is new, add --format to make one");
-    // That no signature was found proves nothing: a raw database has none.
-    ensure!(
-        is_blank,
-        "{name} has no file system but is not blank, so it was not formatted; look at it through `parvol \
-         attach`, or if its first format was interrupted, use a new volume"
-    );
-    info!("making ext4 on {name}");
-    parvol_mount::format(device)?;
-    Ok("ext4".into())
-}
-
-fn announce(global: &Global, options: &cli::Mount, device: &dyn Device, point: &Path) {
-    let (name, device, point) = (&options.name, device.path().to_string_lossy(), point.to_string_lossy());
-    let sentence = format!("{name} is mounted at {point} from {device}");
-    output::announce(global.json, &json!({ "name": name, "mountpoint": point, "device": device }), &sentence);
 }

@@ -1,7 +1,7 @@
 //! `parvol mount-sentinel`: a child process that stops a file system's users when its mount cannot.
 //!
-//! It suspends them while the lease has expired. If the mount is killed, it keeps the device from failing until it has
-//! shut the file system down, for the reason that [`Fence`] gives, and ends the writers.
+//! If the mount is killed, it keeps the device from failing until it has shut the file system down, for the reason that
+//! [`Fence`] gives, and ends the writers.
 
 use std::ffi::OsString;
 use std::io::{self, stdin};
@@ -13,10 +13,9 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use parvol_gateway::Lease;
 use parvol_gateway::kernel::Connection;
 use parvol_io::mailbox;
-use parvol_mount::{Device, DeviceNode, Fence, FileSystemId, SharedGate};
+use parvol_mount::{Device, DeviceNode, Fence, FileSystemId, Freezer};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
@@ -31,8 +30,6 @@ const POLL: Duration = Duration::from_millis(100);
 enum Message {
     /// The kernel's connection, to keep open.
     Connection,
-    Lease,
-    Gate,
     /// With the device's lifeline, to keep open.
     Mounted(Target),
 }
@@ -58,14 +55,12 @@ struct Running {
 }
 
 impl Sentinel {
-    pub fn start(connection: &Connection, lease: Option<&Lease>, fence: &Fence) -> Result<Self> {
+    pub fn start(connection: &Connection, fence: &Fence) -> Result<Self> {
         let (child, socket) = spawn().context("cannot start the mount's sentinel")?;
         let sentinel = Self(Arc::new(Mutex::new(Some(Running { child, socket, sent: Vec::new() }))));
         let (ended, kept) = (sentinel.clone(), sentinel.clone());
         fence.set_sentinel(move || *ended.running() = None);
         sentinel.send(Message::Connection, &[connection.device.as_fd(), connection.requests.as_fd()])?;
-        sentinel.send(Message::Gate, &fence.gate().descriptors())?;
-        lease.map(|lease| sentinel.send(Message::Lease, &[lease.as_fd()])).transpose()?;
         mailbox::spawn("keep sentinel", move || {
             while kept.running().as_mut().map(Running::revive).is_some() {
                 thread::sleep(POLL);
@@ -128,31 +123,19 @@ fn spawn() -> io::Result<(Child, OwnedFd)> {
 
 pub fn run() -> Result<()> {
     rustix::thread::set_name(c"parvol-sentinel")?;
-    let (mut target, mut lease, mut gate, mut held) = (None, None, None, Vec::new());
-    while let Some((message, mut descriptors)) = control::receive(stdin()) {
-        match message {
-            Message::Connection => {}
-            Message::Lease => lease = descriptors.pop().map(Lease::from_descriptor).transpose()?,
-            Message::Gate => {
-                gate = std::mem::take(&mut descriptors).try_into().ok().map(SharedGate::from_descriptors)
-            }
-            Message::Mounted(mounted) => {
-                let &mut Target { ref point, ref device, number, kills_writers } = target.insert(mounted);
-                if let Some((lease, gate)) = lease.take().zip(gate.clone()) {
-                    let id = FileSystemId::new(point.as_ref(), device.path(), number)?;
-                    parvol_mount::enforce_lease(id, lease, gate, kills_writers)?;
-                }
-            }
+    let (mut target, mut held) = (None, Vec::new());
+    while let Some((message, descriptors)) = control::receive(stdin()) {
+        if let Message::Mounted(mounted) = message {
+            target = Some(mounted);
         }
         held.extend(descriptors);
     }
-    let Some((Target { point, device, number, kills_writers }, gate)) = target.zip(gate) else {
-        return Ok(());
-    };
+    let Some(Target { point, device, number, kills_writers }) = target else { return Ok(()) };
     // So that its number does not become another file system's meanwhile.
     let _reserved = device.reserve()?;
     warn!("the mount of {} has died; shutting the file system down", point.display());
-    let (fence, target) = (Fence::new(gate), FileSystemId::new(point.as_ref(), device.path(), number)?);
+    let (fence, target) =
+        (Fence::new(Freezer::new(None)), FileSystemId::new(point.as_ref(), device.path(), number)?);
     fence.set_target(Some(&target));
     fence.shut_down(kills_writers);
     // The device's last close waits for I/O, which only this fails.

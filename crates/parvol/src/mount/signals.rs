@@ -1,5 +1,5 @@
-//! What signals do to a mount: the first unmounts it once it is free, and a later one cuts it off. SIGUSR1
-//! replaces its gateway.
+//! What signals do to a mount: the first goes to its command if it has one, and unmounts it once it is free, and
+//! a later one cuts it off. SIGUSR1 replaces its gateway.
 
 use std::sync::mpsc::Sender;
 use std::thread;
@@ -11,7 +11,7 @@ use signal_hook::consts::SIGUSR1;
 use signal_hook::iterator::Signals;
 use tracing::warn;
 
-use super::gateways;
+use super::{command, gateways};
 use crate::process;
 
 /// How long stopping may take before the operator is told how to end the wait.
@@ -36,6 +36,7 @@ pub fn forward(
     supervisor: Sender<Message>,
     stop_waiting: impl Fn() + Send + 'static,
     gateways: gateways::Handle,
+    command: Option<command::Handle>,
 ) -> Result<()> {
     thread::Builder::new().name("signals".into()).spawn(move || {
         let mut first = None;
@@ -52,7 +53,8 @@ pub fn forward(
                 });
             }
             if first.get_or_insert_with(Instant::now).elapsed() < SIGNAL_ECHO {
-                supervisor.send(Message::Stop).ok();
+                let has_command = command.as_ref().is_some_and(|command| command.stop(signal));
+                supervisor.send(if has_command { Message::CommandStopping } else { Message::Stop }).ok();
                 stop_waiting();
             } else {
                 supervisor.send(Message::CutOff).ok();

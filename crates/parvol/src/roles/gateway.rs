@@ -62,6 +62,7 @@ fn serve(
         owner: owner_name(),
         process: parvol_gateway::this_process(),
         force: options.force,
+        host_is_off: options.host_is_off,
         resume: options.resume,
         resumes_only: last.as_ref().map_or(Ok(None), LastAttachment::read)?,
         earlier_processes: last.as_ref().map(LastAttachment::note_start).unwrap_or_default(),

@@ -56,10 +56,46 @@ fn the_kernels_nbd_driver_carries_a_mount_through_a_stall_and_a_takeover() {
 
     mount(&mut guest, "--format");
     guest.run("cmp /data /mnt/stalled && cmp /data /mnt/unsynced && cd /mnt");
-    let _usurper = cluster.attach("db", "--force");
+    let mut usurper = cluster.begin_attach("db", "--force");
     guest.await_that("grep -q 'was fenced' /tmp/log");
     guest.fail("dd if=/data of=refused bs=16k conv=fsync");
+    assert!(!usurper.is_ready(), "this shell still uses the file system");
     guest.fail("cd /; wait $mount");
+    usurper.wait_ready();
+    assert_nothing_is_left(&mut guest);
+}
+
+/// Bug 2022.
+#[test]
+fn a_takeover_ends_a_mount_on_the_nbd_driver_whose_unmount_waits() {
+    let cluster = cluster();
+    let mut guest = Guest::boot(&cluster, None);
+    mount(&mut guest, "--format");
+    guest.run("echo 100 >/mnt/unsynced; kill -STOP $(pidof parvol-gateway); kill $mount");
+    guest.await_that("pidof umount && grep -q '[1-9]' /sys/block/nbd*/inflight");
+    let _successor = cluster.attach("db", "--force");
+    guest.fail("wait $mount");
+    assert_nothing_is_left(&mut guest);
+}
+
+/// The driver's label shows the next mount that the dead one's file system is still there.
+#[test]
+fn a_dead_mount_on_the_nbd_driver_is_resumed_once_it_is_free_and_a_command_ends_with_its_mount() {
+    let cluster = cluster();
+    let mut guest = Guest::boot(&cluster, None);
+    mount(&mut guest, "--format");
+    guest.run("echo 100 >/mnt/balance; sync; sleep 1000 </mnt/balance & reader=$!");
+    guest.await_that("ls -l /proc/$reader/fd | grep -q balance");
+    guest.fail("kill -KILL $mount; wait $mount");
+    guest.run("mount -t cgroup2 none /sys/fs/cgroup");
+    guest.run("parvol mount db /second --resume -- sh -c 'cat /second/balance; sleep 1000' >/tmp/log 2>&1 & mount=$!");
+    guest.await_that("grep -q 'its file system is still in use' /tmp/log");
+    guest.run("kill $reader");
+    guest.await_that("grep -qx 100 /tmp/log");
+    let _successor = cluster.attach("db", "--force");
+    guest.await_that("grep -q '^parvol: .*was fenced' /tmp/log");
+    guest.fail("wait $mount");
+    guest.fail("pidof sleep || ls -d /sys/fs/cgroup/parvol*");
     assert_nothing_is_left(&mut guest);
 }
 
@@ -77,8 +113,9 @@ fn a_mount_notices_the_loss_of_its_nbd_device() {
     guest.run("wait $writer; [ $? = 137 ]");
     guest.fail("cat balance");
     // Although this shell keeps the mount busy, the volume must not go on looking as if it were served.
-    wait_until("the volume is released", || cluster.json("volume show db")["owner"].is_null());
+    wait_until("its gateway is missed", || cluster.json("volume show db")["gateway"] == "silent");
     guest.fail("cd /; wait $mount");
+    assert!(cluster.json("volume show db")["owner"].is_null());
     assert_nothing_is_left(&mut guest);
 
     let mut owner = cluster.attach("db", "");

@@ -78,7 +78,8 @@ fn no_commit_is_lost_to_dead_nodes_and_gateways_a_resize_a_power_cut_or_a_takeov
         host.assert_commits();
     }
     host.0.run("systemctl reload parvol-mount@$volume");
-    host.0.await_that("[ $(journalctl -u parvol-mount@$volume | grep -c 'is the gateway now') = 4 ]");
+    // The first came with the database's cgroup.
+    host.0.await_that("[ $(journalctl -u parvol-mount@$volume | grep -c 'is the gateway now') = 5 ]");
     host.assert_commits();
 
     cluster.run(&format!("volume resize {volume} --size 1G"));

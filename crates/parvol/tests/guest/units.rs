@@ -1,6 +1,6 @@
 //! The units in deploy/, with Debian's own for PostgreSQL and MariaDB, under systemd.
 
-use crate::harness::{Cluster, Signal};
+use crate::harness::{Cluster, Signal, wait_until};
 use crate::machine::Guest;
 
 struct Database {
@@ -15,7 +15,7 @@ struct Database {
     process: &'static str,
 }
 
-/// Moves the database to a volume, and takes it through a slow start, a stop, a takeover, a crash and a shutdown.
+/// Moves the database to a volume, and takes it through a slow start, an outage, a stop, a takeover, a crash and a shutdown.
 fn exercise(cluster: &Cluster, mut guest: Guest, database: &Database) {
     let Database { unit, volume, local_data, configure, client, process } = database;
     let mount = format!("parvol-mount@{volume}");
@@ -40,6 +40,20 @@ fn exercise(cluster: &Cluster, mut guest: Guest, database: &Database) {
     guest.run(&format!("systemctl start {unit}"));
     guest.run(&format!("{client} 'create table account as select 100 as balance'"));
 
+    let owner = || cluster.json(&format!("volume show {volume}"))["owner"].to_string();
+    wait_until("the drop-in has given the mount its cgroup", || owner().contains("with a cgroup"));
+    let signal_all =
+        |signal| ["manager", "node-1", "node-2", "node-3"].map(|name| cluster.signal(name, signal));
+    let freeze = format!("/sys/fs/cgroup$(systemctl show --value -p ControlGroup {unit})/cgroup.freeze");
+    // The second time, systemd has made the cgroup anew.
+    for start in ["start", "restart"] {
+        guest.run(&format!("systemctl {start} {unit} && {balance}"));
+        signal_all(Signal::STOP);
+        guest.await_that(&format!("grep -q 1 {freeze}"));
+        signal_all(Signal::CONT);
+        assert_eq!(guest.run(&balance), "100");
+    }
+
     // The mount would wait for ever if the database were not stopped first.
     guest.run(&format!("systemctl stop {mount}"));
     assert_eq!(guest.fail(&format!("systemctl is-active {unit} {mount}")), "inactive\ninactive");
@@ -47,6 +61,7 @@ fn exercise(cluster: &Cluster, mut guest: Guest, database: &Database) {
 
     // This shell keeps the mount from ending, and the database must stop all the same.
     assert_eq!(guest.run(&format!("systemctl start {unit} && cd /srv/{volume} && {balance}")), "100");
+    wait_until("the drop-in has given the mount its cgroup", || owner().contains("with a cgroup"));
     let mut successor = cluster.attach(volume, "--force");
     guest.await_that(&has_stopped);
     guest.fail(&find_process);

@@ -110,7 +110,9 @@ fn through_nbd(case: fn(&Disk)) {
 
 fn through_fuse(case: fn(&Disk)) {
     let cluster = &cluster();
-    let (mount, waiting) = crate::Mount::begin_until("blkid", cluster, "");
+    // A plain mount would keep its volume for as long as this holds up its tool.
+    let cgroup = crate::cgroups::Cgroup::new();
+    let (mount, waiting) = crate::Mount::begin_until("blkid", cluster, &cgroup.option());
     wait_until("it has a device", || waiting.exists());
     let file =
         serde_json::json!({ "driver": "host_device", "filename": mount.device().path, "locking": "off" });

@@ -6,6 +6,7 @@ use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::Command;
 
+use crate::cgroups::Cgroup;
 use crate::harness::{Cluster, PARVOL, Process, Signal, as_root, succeed, wait_until};
 use crate::{Mount, cluster, signal};
 
@@ -82,7 +83,7 @@ fn a_takeover_kills_every_writer_and_nothing_else() {
                  file = open(at + '/data', 'w')",
             ),
         ];
-        let _successor = cluster.attach("db", "--force");
+        let _successor = cluster.begin_attach("db", "--force");
         writers.iter_mut().for_each(assert_killed);
         mount.await_words("is busy");
         assert!(bystanders.iter_mut().all(|it| it.is_running()), "{kind}: {}", mount.process.log());
@@ -113,7 +114,7 @@ fn a_fenced_mount_that_waits_kills_nothing_and_serves_nothing_from_the_page_cach
         mount.save("data", b"100").unwrap();
         let mut writer = user(&cluster, python(), &mount.point, WRITE);
         let mut open = File::open(mount.point.join("data")).unwrap();
-        let _successor = cluster.attach("db", "--force");
+        let _successor = cluster.begin_attach("db", "--force");
         mount.await_words("is busy");
         open.read(&mut [0; 3]).unwrap_err();
         File::open(mount.point.join("data")).unwrap_err();
@@ -149,7 +150,8 @@ fn a_takeover_accepts_the_options_of_another_file_system_than_ext4() {
 #[test]
 fn xfs_is_taken_over_on_the_host_where_its_old_mount_is_still_busy() {
     let cluster = Cluster::with_file_system("xfs");
-    let mut old = Mount::start(&cluster, "");
+    let cgroup = Cgroup::new();
+    let mut old = Mount::start(&cluster, &cgroup.option());
     old.save("data", b"kept").unwrap();
     let _shell = user(&cluster, python(), &old.point, "os.chdir(at)");
     assert_eq!(Mount::start(&cluster, "--force").load("data"), b"kept");
@@ -217,7 +219,7 @@ fn no_direct_write_succeeds_on_a_fenced_mount() {
     for kind in ["xfs", "ext4"] {
         let said = write_directly_after(kind, |cluster, mount| {
             mount.signal("STOP");
-            let _successor = cluster.attach("db", "--force");
+            let _successor = cluster.attach("db", "--force --host-is-off");
             signal(&mount.gateway(), "CONT");
             // Nothing is meant to happen in this time, so there is no condition to wait for.
             std::thread::sleep(std::time::Duration::from_secs(1));
@@ -319,7 +321,7 @@ fn a_file_system_is_shut_down_although_another_mount_hides_it() {
     let mut reader =
         Process::spawn(nsenter.args(["sh", "-ec", script]).arg(&mount.point), cluster.path("reader.log"));
     wait_until("it reads", || reader.log().contains("ready"));
-    let _successor = cluster.attach("db", "--force");
+    let _successor = cluster.begin_attach("db", "--force");
     reader.assert_succeeds();
 }
 

@@ -1,5 +1,7 @@
 //! `parvol mount` on this machine, through FUSE. It needs root, or sudo without a password.
 
+mod cgroups;
+mod command;
 mod conformance;
 mod device;
 mod eviction;
@@ -11,6 +13,7 @@ mod lease;
 mod limits;
 mod loss;
 mod memory;
+mod plain;
 mod restart;
 mod snapshots;
 mod start;
@@ -63,16 +66,22 @@ impl Mount {
         Self::begin_named(command, cluster, "db", arguments)
     }
 
+    /// What follows ` -- ` in the arguments is its command: a script, whose `$0` is the mount point.
     fn begin_named(mut command: Command, cluster: &Cluster, volume: &str, arguments: &str) -> Self {
         let name = format!("mount {:08x}", rand::random::<u32>());
         let (point, pid_file) = (cluster.path(&name), cluster.path(&format!("{name}.id")));
         // If root made it, only root could read it.
         File::create(&pid_file).unwrap();
+        let (arguments, script) =
+            arguments.split_once(" -- ").map_or((arguments, None), |(a, b)| (a, Some(b)));
         command.args(["mount", volume, "--driver=fuse"]).arg(&point).args(arguments.split_whitespace());
         if !arguments.contains("--config") {
             command.arg("--config").arg(cluster.path("client.toml"));
         }
         command.arg("--pid-file").arg(&pid_file);
+        if let Some(script) = script {
+            command.args(["--", "sh", "-c", script]).arg(&point);
+        }
         Self { process: Process::spawn(&mut command, cluster.path(&format!("{name}.log"))), point, pid_file }
     }
 
@@ -148,6 +157,12 @@ impl Mount {
 
     fn load(&self, name: &str) -> Vec<u8> {
         fs::read(self.point.join(name)).unwrap()
+    }
+
+    #[track_caller]
+    fn stop(&mut self) {
+        self.signal("TERM");
+        self.ends(true, "");
     }
 
     /// Waits for it to end as expected, with nothing left mounted.
@@ -294,12 +309,13 @@ fn a_mount_that_is_taken_over_or_killed_loses_nothing_that_was_synced() {
     // The writer is this process.
     let mut first = Mount::start(&cluster, "--format --on-fence wait");
     let open = first.save("first", &data).unwrap();
-    let mut second = Mount::start(&cluster, "--force");
+    let mut second = Mount::begin(&cluster, "--force");
     first.await_words("was fenced");
     first.save("refused", &data).unwrap_err();
     drop(open);
     first.ends(false, "was fenced");
 
+    second.await_mount();
     second.save("second", &data).unwrap();
     let (gateway, device) = (second.gateway(), second.device());
     second.signal("KILL");

@@ -42,7 +42,7 @@ fn a_new_gateway_never_takes_the_volume_back_from_a_later_owner() {
         let mut mount = Mount::start(&cluster, "--format");
         mount.signal("STOP");
         kill(&mount.gateway());
-        let mut owner = cluster.attach("db", "--force");
+        let mut owner = cluster.attach("db", "--force --host-is-off");
         if has_left {
             owner.process.stop();
         }

@@ -64,7 +64,7 @@ fn an_idle_mount_stops_after_a_directory_above_it_was_renamed() {
 }
 
 /// The control group that limits this process's tasks, and the one under which another can be made.
-pub fn own_group() -> (String, String) {
+fn own_group() -> (String, String) {
     let groups = fs::read_to_string("/proc/self/cgroup").unwrap();
     let find = |key| groups.lines().find_map(|line| Some(line.split_once(key)?.1));
     match find(":pids:") {
@@ -78,7 +78,7 @@ pub fn own_group() -> (String, String) {
 }
 
 /// Moves the mount's process to a new control group. Gives a shell in which `$0` is that group, and `$1` the test's.
-fn new_group(mount: &Mount) -> impl Fn(&str) + use<> {
+pub fn new_group(mount: &Mount) -> impl Fn(&str) + use<> {
     let ((own, parent), pid_file) = (own_group(), mount.pid_file.clone());
     let group = format!("{parent}/parvol-{:08x}", rand::random::<u32>());
     let shell = move |script: &str| {
@@ -180,4 +180,30 @@ fn a_mount_can_be_killed_while_it_removes_its_mount_point_in_a_stall() {
     mount.process.wait();
     majority(Signal::CONT);
     Mount::start(&cluster, "--resume");
+}
+
+/// A backup's hook has died between `fsfreeze -f` and `-u`.
+#[test]
+fn a_stop_ends_although_the_file_system_was_left_frozen() {
+    for kind in ["ext4", "xfs"] {
+        let cluster = Cluster::with_file_system(kind);
+        let writes = r#" -- trap 'echo >"$0/last"; exit' TERM; sleep 600 & echo ready; wait"#;
+        for (arguments, is_by_umount) in [("", false), ("", true), (writes, false)] {
+            let mut mount = Mount::start(&cluster, arguments);
+            mount.await_words(if arguments.is_empty() { "is mounted" } else { "ready" });
+            let (data, device) = (noise(), mount.device());
+            fs::write(mount.point.join("unsynced"), &data).unwrap();
+            succeed(as_root("fsfreeze").arg("--freeze").arg(&mount.point));
+            if is_by_umount {
+                succeed(as_root("umount").arg(&mount.point));
+            } else {
+                mount.signal("TERM");
+            }
+            mount.ends(true, "");
+            device.await_release();
+            let mut next = Mount::start(&cluster, "");
+            assert!(next.load("unsynced") == data);
+            next.stop();
+        }
+    }
 }

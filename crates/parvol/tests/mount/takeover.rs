@@ -64,7 +64,7 @@ fn an_idle_mount_notices_a_takeover_while_its_managers_hang() {
     }
     hung.store(true, Ordering::SeqCst);
     wait_until("its reports are missed", || cluster.json("volume show db")["gateway"] == "silent");
-    let _successor = cluster.attach("db", "--force");
+    let _successor = cluster.attach("db", "--force --host-is-off");
     assert_killed(&mut writer);
 }
 
@@ -86,7 +86,7 @@ fn a_mount_notices_a_takeover_while_its_gateway_is_paused_or_waits() {
         let mut writer = user(&cluster, python(), &mount.point, WRITE);
         hung.store(managers_hang, Ordering::SeqCst);
         signal(&mount.gateway(), fault);
-        let _successor = cluster.attach("db", "--force");
+        let _successor = cluster.attach("db", "--force --host-is-off");
         assert_killed(&mut writer);
         mount.ends(false, "was fenced");
     }
@@ -106,7 +106,7 @@ fn a_revocation_stops_the_writers_unless_there_is_a_new_credential() {
     assert!(writer.is_running());
 
     cluster.run(&format!("tls revoke {second}"));
-    let _successor = cluster.attach("db", "--force");
+    let _successor = cluster.attach("db", "--force --host-is-off");
     assert_killed(&mut writer);
     mount.ends(false, "");
 }

@@ -31,6 +31,7 @@ mod owner_presence;
 mod owners;
 mod periods;
 mod placement;
+mod plain_mounts;
 mod planner;
 mod preconditions;
 mod presence;

@@ -147,7 +147,8 @@ impl Cluster {
             Some(owner) if !request.force && record.fill.is_none() => {
                 Err(Rejection::Owned { volume: name.into(), owner: owner.name.clone() })
             }
-            _ => {
+            last => {
+                last.iter().try_for_each(|last| self.check_users_stopped(id, last, &request.owner))?;
                 let epoch = Epoch { timeline: self.timelines.current(), ..record.epoch.next() };
                 let owner = Some(request.owner.clone());
                 let fill = record.fill.clone().map(|fill| Fill { epoch, ..fill });

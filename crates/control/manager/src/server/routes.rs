@@ -7,6 +7,7 @@ mod detach;
 mod node_calls;
 mod nodes;
 mod own_attachment;
+mod plain_mounts;
 mod snapshots;
 mod status_routes;
 mod versions;
@@ -82,6 +83,7 @@ pub(super) fn router(manager: Arc<Manager>, on_loopback: bool) -> Router {
         snapshots::routes(),
         detach::routes(),
         watermarks::routes(),
+        plain_mounts::routes(),
         nodes::routes(),
         node_calls::routes(),
         credentials::routes(),
@@ -312,6 +314,7 @@ impl IntoResponse for Denial {
                 | Rejection::OwnerWatched
                 | Rejection::OwnerHidden(_)
                 | Rejection::LeaseRuns
+                | Rejection::UsersMayRun(_)
                 | Rejection::OwnerNotYetHeard
                 | Rejection::MembersNotYetHeard
                 | Rejection::VersionUnknown(_)

@@ -242,7 +242,10 @@ async fn attach(
                 cluster.check_takeover_order(now, &name, &request.owner)?;
                 cluster.check_same_epoch(&name, seen, &request.owner)?;
                 let changes = cluster.attach(&name, &request)?;
-                let Some((_, last)) = cluster.owner(cluster.lookup(&name)?) else { return Ok(changes) };
+                let id = cluster.lookup(&name)?;
+                let last =
+                    cluster.owner(id).map(|(_, last)| last).or_else(|| cluster.requested_mount(now, id));
+                let Some(last) = last else { return Ok(changes) };
                 let detail = format!("from {last} to {}", request.owner.name);
                 Ok(cluster.audited(changes, caller.did("takeover", &name, &detail)))
             },

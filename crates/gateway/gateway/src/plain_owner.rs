@@ -1,0 +1,101 @@
+//! Gets a volume from a mount that has no cgroup, once its users are known to have stopped (C6).
+//!
+//! [`parvol_api::lease`] has the terms.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use parvol_api::lease::{ReleaseProgress, RequestRelease, is_plain_mount};
+use parvol_api::remote::{CallError, Managers};
+use parvol_api::{OwnerProcess, VolumeIdentity, VolumeView};
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
+
+use crate::identity;
+
+/// Succeeds once no plain mount stands in the way of replacing the attachment that was `seen`, and gives whether a silent
+/// one still owns the volume. Repeat it within a second while it is too early.
+pub fn await_plain_owner(
+    managers: &Managers,
+    volume: &VolumeView,
+    seen: VolumeIdentity,
+    host_is_off: bool,
+) -> Result<bool, CallError> {
+    let (name, own) = (&volume.summary.name, identity::this_process());
+    let Some(owner) = volume.summary.owner.as_deref().filter(|owner| is_plain_mount(owner)) else {
+        return Ok(false);
+    };
+    let request = |host_is_off| match managers.request_release(name, seen, RequestRelease { host_is_off }) {
+        // A manager of 0.3.0 cannot pass it on.
+        Err(CallError::Rejected(why)) if why.contains("does not have this call") => {
+            Ok(ReleaseProgress::Silent)
+        }
+        progress => progress,
+    };
+    let mut progress = request(host_is_off)?;
+    if progress == ReleaseProgress::Silent && !host_is_off {
+        let local = volume.owner_process.filter(|it| own.is_some_and(|own| own.host == it.host));
+        if !local.map_or(Ok(false), has_gone)? {
+            return Err(CallError::Rejected(format!(
+                "{name} is attached by {owner}, which does not answer, so its users may still be answering from their \
+                 caches; turn that host off or stop them, and then repeat this with --force --host-is-off"
+            )));
+        }
+        progress = request(true)?;
+    }
+    match progress {
+        ReleaseProgress::Done => Ok(false),
+        ReleaseProgress::Silent => Ok(true),
+        ReleaseProgress::Asked => Err(CallError::TooEarly(format!(
+            "{owner} has been asked to stop its users, and releases {name} once nothing on its host uses the file system"
+        ))),
+    }
+}
+
+/// The number by which a mount's block device can be found from anywhere on its host, also after the mount's death.
+///
+/// A loop device has it as its limit of size, so it is a multiple of the sector and larger than any volume.
+pub fn device_label(mount: OwnerProcess) -> u64 {
+    let bits = mount.start.wrapping_add(mount.pid.into()) % (1 << 53);
+    (1 << 62) | (bits << 9)
+}
+
+/// Whether a mount of this host has ended, and its file system with it. One that is left and idle is unmounted.
+fn has_gone(mount: OwnerProcess) -> Result<bool, CallError> {
+    if identity::is_running_here(mount) {
+        return Ok(false);
+    }
+    let Some(device) = device_of(mount) else { return Ok(true) };
+    // The lock is that of a mount that runs in another PID namespace.
+    if !File::open(&device).is_ok_and(|device| device.try_lock().is_ok()) {
+        return Ok(device_of(mount).is_none());
+    }
+    let is_in_use = || device_of(mount).is_some() && is_claimed(&device);
+    if is_in_use() {
+        Command::new("umount").args(["--all-targets", "--no-canonicalize"]).arg(&device).output().ok();
+    }
+    if is_in_use() {
+        return Err(CallError::TooEarly(format!(
+            "the last mount has died, but its file system is still in use; stop what `fuser -vm {}` lists, and any \
+             container that holds it",
+            device.display()
+        )));
+    }
+    Ok(true)
+}
+
+fn device_of(mount: OwnerProcess) -> Option<PathBuf> {
+    let has_label =
+        |file: PathBuf| fs::read_to_string(file).is_ok_and(|it| it.trim().parse() == Ok(device_label(mount)));
+    let mut devices = fs::read_dir("/sys/block").ok()?.flatten();
+    let found =
+        devices.find(|it| ["loop/sizelimit", "backend"].iter().any(|file| has_label(it.path().join(file))));
+    Some(Path::new("/dev").join(found?.file_name()))
+}
+
+/// Whether a file system, or anything else, has the block device to itself.
+pub fn is_claimed(device: &Path) -> bool {
+    let flags = OFlags::RDONLY | OFlags::EXCL | OFlags::CLOEXEC;
+    rustix::fs::open(device, flags, Mode::empty()).err() == Some(Errno::BUSY)
+}

@@ -1,0 +1,188 @@
+//! One cgroup of version 2, which several mounts may freeze.
+//!
+//! The kernel has one switch for each cgroup. So whoever needs it frozen holds a shared lock on its file `cgroup.kill`, which
+//! only its owner can open, and it is thawed under the exclusive lock.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use rustix::io::Errno;
+
+/// Where a host has the hierarchy: alone, or beside those of version 1.
+const HIERARCHIES: [&str; 2] = ["/sys/fs/cgroup", "/sys/fs/cgroup/unified"];
+const CGROUP2_SUPER_MAGIC: i64 = 0x6367_7270;
+/// Begins the name of a cgroup that a mount has made for its command.
+pub(crate) const COMMAND_PREFIX: &str = "parvol-command-";
+/// How long killed processes are given to end.
+const EXIT_WAIT: Duration = Duration::from_secs(2);
+const POLL: Duration = Duration::from_millis(20);
+
+/// It is known by its path, since a service manager removes a service's cgroup and makes it again at each restart.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Cgroup(PathBuf);
+
+/// Keeps other mounts from thawing a cgroup.
+pub(crate) struct Hold(File);
+
+impl Cgroup {
+    /// `given` is a directory, or a path below the hierarchy's top as `/proc/PID/cgroup` shows it.
+    pub fn at(given: &Path) -> Result<Self> {
+        let top = hierarchy()?;
+        let below_top = top.join(given.strip_prefix("/").unwrap_or(given));
+        let found = [given, &below_top].into_iter().find(|path| is_in_hierarchy(path) && path.is_dir());
+        let path = found.with_context(|| {
+            format!("{} is not a cgroup of version 2; make it below {}", given.display(), top.display())
+        })?;
+        Ok(Self(path.canonicalize()?))
+    }
+
+    /// The one that this process runs in.
+    pub fn own() -> Result<Self> {
+        find_self(hierarchy()?).map(Self).context("cannot find this process's cgroup; name a cgroup")
+    }
+
+    /// Makes one below this, for a mount's command.
+    pub fn make_child(&self) -> Result<Self> {
+        let path = self.0.join(format!("{COMMAND_PREFIX}{}-{}", std::process::id(), parvol_io::now().nanos));
+        fs::create_dir(&path).with_context(|| {
+            format!("cannot make a cgroup in {}; in a container, mount it writable", self.0.display())
+        })?;
+        Ok(Self(path))
+    }
+
+    /// Its directory.
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    /// The kernel's number for it, which is the same in every namespace.
+    pub fn id(&self) -> io::Result<u64> {
+        Ok(fs::metadata(&self.0)?.ino())
+    }
+
+    /// Fails unless this process could freeze and kill it. It is thawed if an earlier mount has left it frozen and empty.
+    pub fn check(&self) -> Result<()> {
+        let (shown, own) = (self.0.display(), fs::read_to_string("/proc/self/cgroup").unwrap_or_default());
+        ensure!(
+            !own.contains(COMMAND_PREFIX),
+            "this mount is part of another mount's command, and would be frozen with that; for a database on two \
+             volumes, start the mounts side by side and give both the same --cgroup"
+        );
+        ensure!(
+            find_self(&self.0).is_none(),
+            "the mount itself runs in {shown}, and would freeze itself; give the database a cgroup of its own"
+        );
+        ensure!(self.read("cgroup.type") != "threaded", "{shown} is a cgroup of threads; name its parent");
+        let lock = self.open("cgroup.kill").map(Hold);
+        let lock =
+            lock.with_context(|| format!("cannot control {shown}, which needs Linux 5.14 or later"))?;
+        if self.read("cgroup.freeze") == "1" && lock.0.try_lock().is_ok() {
+            drop(lock);
+            ensure!(
+                self.await_empty(),
+                "{shown} is frozen; if a mount has left it so, its processes have old data, so end them with `echo 1 \
+                 >{shown}/cgroup.kill`"
+            );
+            self.thaw(Hold(self.open("cgroup.kill")?));
+        }
+        Ok(())
+    }
+
+    /// Moves this process here.
+    pub fn enter(&self) -> io::Result<()> {
+        self.write("cgroup.procs", "0")
+    }
+
+    /// None of its processes runs another instruction of its own once this has succeeded. That does not wait for those in
+    /// the kernel, which may be waiting for the volume. Gives no hold if the cgroup does not exist.
+    pub(crate) fn freeze(&self) -> io::Result<Option<Hold>> {
+        let freeze = || {
+            let hold = Hold(self.open("cgroup.kill")?);
+            // Another mount may be about to thaw it, so only a write under the lock counts.
+            let locked = hold.0.try_lock_shared();
+            self.write("cgroup.freeze", "1")?;
+            locked.map(|()| hold).map_err(TryLockError::into)
+        };
+        unless_gone(freeze())
+    }
+
+    /// It stays frozen while another mount has a hold.
+    pub(crate) fn thaw(&self, hold: Hold) {
+        if hold.0.unlock().is_ok() && hold.0.try_lock().is_ok() {
+            self.write("cgroup.freeze", "0").ok();
+        }
+    }
+
+    /// The first process of the caller's PID namespace survives this.
+    pub(crate) fn kill(&self) -> io::Result<()> {
+        unless_gone(self.write("cgroup.kill", "1")).map(drop)
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        match unless_gone(fs::read_to_string(self.0.join("cgroup.events"))) {
+            Ok(events) => events.is_none_or(|events| events.contains("populated 0")),
+            Err(_) => false,
+        }
+    }
+
+    /// Gives whether its processes have ended within a moment.
+    pub(crate) fn await_empty(&self) -> bool {
+        let deadline = Instant::now() + EXIT_WAIT;
+        while !self.is_empty() && Instant::now() < deadline {
+            thread::sleep(POLL);
+        }
+        self.is_empty()
+    }
+
+    fn read(&self, file: &str) -> String {
+        fs::read_to_string(self.0.join(file)).unwrap_or_default().trim().into()
+    }
+
+    fn write(&self, file: &str, text: &str) -> io::Result<()> {
+        self.open(file)?.write_all(text.as_bytes())
+    }
+
+    fn open(&self, file: &str) -> io::Result<File> {
+        File::options().write(true).open(self.0.join(file))
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        // A child that has yet to run its program has the file open too.
+        self.0.unlock().ok();
+    }
+}
+
+/// The top of the hierarchy, as far as this process sees it.
+pub(crate) fn hierarchy() -> Result<&'static Path> {
+    let top = HIERARCHIES.into_iter().map(Path::new).find(|path| is_in_hierarchy(path));
+    top.context("this host has no cgroups of version 2; mount them at /sys/fs/cgroup")
+}
+
+fn is_in_hierarchy(path: &Path) -> bool {
+    rustix::fs::statfs(path).is_ok_and(|it| it.f_type == CGROUP2_SUPER_MAGIC)
+}
+
+/// This process's cgroup, if it is that or below it. In a cgroup namespace, `/proc/self/cgroup` does not give the path.
+fn find_self(cgroup: &Path) -> Option<PathBuf> {
+    let members = fs::read_to_string(cgroup.join("cgroup.procs")).unwrap_or_default();
+    if members.lines().any(|id| id.parse() == Ok(std::process::id())) {
+        return Some(cgroup.into());
+    }
+    let mut children =
+        fs::read_dir(cgroup).ok()?.flatten().filter(|it| it.file_type().is_ok_and(|it| it.is_dir()));
+    children.find_map(|child| find_self(&child.path()))
+}
+
+fn unless_gone<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::NOENT | Errno::NODEV)) => Ok(None),
+        result => result.map(Some),
+    }
+}

@@ -1,0 +1,220 @@
+//! Keeps a mount's cgroups from running whenever it may not own its volume (C6), and harms nothing in an outage (C7).
+//!
+//! | When | What happens to them | Who does it |
+//! |---|---|---|
+//! | The [`Lease`] expires, and is renewed | They are frozen, and thawed | A thread of the mount |
+//! | The volume is lost | They are frozen and killed | The same |
+//! | That thread is late | The mount is continued if it is stopped, and otherwise killed | The kernel, by a [`Deadline`] |
+//! | The mount dies | They are frozen and killed | A [`Guard`] |
+
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use parvol_gateway::Lease;
+use parvol_io::{Deadline, mailbox, now};
+use rustix::thread::{ClockId, clock_nanosleep_absolute};
+use tracing::{info, warn};
+
+use crate::cgroup::{Cgroup, Hold};
+use crate::guard::Guard;
+use crate::tasks;
+
+/// How late the freezing may be. A successor waits 2 s beyond the lease, and the rest of that is the guard's.
+const GRACE: Duration = Duration::from_millis(1500);
+/// How often the lease is read while it runs, and the guard is looked at.
+const SLOW_POLL: Duration = Duration::from_millis(500);
+/// How often it is read while it has expired.
+const POLL: Duration = Duration::from_millis(100);
+
+/// A mount's cgroups. It starts nothing until it has one.
+#[derive(Clone)]
+pub struct Freezer(Arc<Shared>);
+
+struct Shared {
+    /// A snapshot has none.
+    lease: Option<Lease>,
+    state: Mutex<State>,
+    /// It has a lock of its own, so that starting a process does not hold up the freezing.
+    guard: Mutex<Option<Guard>>,
+}
+
+#[derive(Default)]
+struct State {
+    cgroups: Vec<(Cgroup, Option<Hold>)>,
+    /// From the first cgroup on.
+    deadline: Option<Deadline>,
+    is_lost: bool,
+    is_closed: bool,
+}
+
+impl Freezer {
+    /// `lease` has been renewed by the time of the first [`add`](Self::add).
+    pub fn new(lease: Option<Lease>) -> Self {
+        Self(Arc::new(Shared { lease, state: Mutex::default(), guard: Mutex::default() }))
+    }
+
+    /// Whether it has ever been given a cgroup.
+    pub fn has_cgroup(&self) -> bool {
+        self.state().deadline.is_some()
+    }
+
+    /// Takes on a cgroup that has been [checked](Cgroup::check). If the lease has expired, that is frozen at once.
+    pub fn add(&self, cgroup: Cgroup) -> Result<()> {
+        let mut guard = self.guard();
+        let mut all = self.cgroups();
+        let is_new = !all.contains(&cgroup);
+        if is_new {
+            all.push(cgroup.clone());
+        }
+        self.state().check_open()?;
+        if is_new {
+            guard.replace(Guard::killing(&all)?).into_iter().for_each(Guard::dismiss);
+        }
+        let mut state = self.state();
+        if state.deadline.is_none() {
+            let deadline = Deadline::new().context("cannot make a timer")?;
+            let ((changes, changed), freezer, keeper) = (mpsc::channel(), self.clone(), self.clone());
+            mailbox::spawn("keep guard", move || keeper.keep_guard(&changed))?;
+            mailbox::spawn("freezer", move || freezer.follow_lease(&changes))?;
+            state.deadline = Some(deadline);
+        }
+        if is_new {
+            state.cgroups.push((cgroup, None));
+        }
+        self.step(&mut state);
+        state.check_open()
+    }
+
+    /// The volume is lost. Whatever is in the cgroups, or enters them, is killed until they are [let go](Self::let_go).
+    pub fn kill(&self) {
+        let mut state = self.state();
+        let is_news = !std::mem::replace(&mut state.is_lost, true);
+        self.step(&mut state);
+        drop(state);
+        if is_news {
+            self.cgroups().iter().for_each(|it| warn!("killed the processes in {}", it.path().display()));
+        }
+    }
+
+    /// After a loss, once the file system gives no more old data: thaws and forgets the cgroups if all are empty, so that
+    /// another mount can use them.
+    pub fn let_go(&self) {
+        if self.cgroups().iter().all(Cgroup::is_empty) {
+            self.close();
+        }
+    }
+
+    /// The mount ends. After a loss, a process that could not be killed stays frozen.
+    pub fn close(&self) {
+        let mut guard = self.guard();
+        let is_lost = self.state().is_lost;
+        let mut survivors = self.cgroups();
+        survivors.retain(|cgroup| is_lost && !cgroup.await_empty());
+        let mut state = self.state();
+        state.is_closed = true;
+        for (cgroup, hold) in state.cgroups.drain(..).filter(|(it, _)| !survivors.contains(it)) {
+            hold.into_iter().for_each(|hold| cgroup.thaw(hold));
+        }
+        state.deadline.iter().for_each(Deadline::clear);
+        drop(state);
+        guard.take().into_iter().for_each(Guard::dismiss);
+        for cgroup in survivors {
+            warn!(
+                "{} stays frozen, since a process there has not ended; kill that from outside its PID namespace",
+                cgroup.path().display()
+            );
+        }
+    }
+
+    /// Tells of each change, and leaves the logging to another thread, since that may block.
+    fn follow_lease(&self, changes: &Sender<bool>) {
+        tasks::raise_priority();
+        let mut was_expired = false;
+        loop {
+            let mut state = self.state();
+            if state.is_closed {
+                return;
+            }
+            let (left, is_lost) = (self.step(&mut state), state.is_lost);
+            drop(state);
+            if !is_lost && std::mem::replace(&mut was_expired, left.is_none()) != was_expired {
+                changes.send(was_expired).ok();
+            }
+            // This clock counts the time for which the host sleeps, as the lease's does.
+            let wake = Duration::from_nanos((now() + left.map_or(POLL, |left| left.min(SLOW_POLL))).nanos);
+            clock_nanosleep_absolute(ClockId::Boottime, &wake.try_into().expect("it is near")).ok();
+        }
+    }
+
+    /// Brings the cgroups into line with the lease. Gives for how long they may run, if at all.
+    fn step(&self, state: &mut State) -> Option<Duration> {
+        let State { cgroups, deadline: Some(deadline), is_lost, is_closed: false } = state else {
+            return None;
+        };
+        let (end, now) = (self.0.lease.as_ref().map(Lease::end), now());
+        if !*is_lost && end.is_none_or(|end| now < end) {
+            // The deadline comes first, so that no pause can leave them thawed without one.
+            end.inspect(|&end| deadline.set(end, GRACE));
+            for (cgroup, hold) in cgroups {
+                hold.take().into_iter().for_each(|hold| cgroup.thaw(hold));
+            }
+            return Some(end.map_or(SLOW_POLL, |end| end - now));
+        }
+        let mut are_stopped = true;
+        for (cgroup, hold) in cgroups {
+            let is_frozen = cgroup.freeze().map(|new| *hold = new).is_ok() || hold.is_some();
+            if *is_lost {
+                cgroup.kill().ok();
+            }
+            are_stopped &= is_frozen;
+        }
+        if are_stopped {
+            deadline.clear();
+        }
+        None
+    }
+
+    fn keep_guard(&self, changes: &Receiver<bool>) {
+        loop {
+            match changes.recv_timeout(SLOW_POLL) {
+                Ok(true) => warn!(
+                    "nobody confirms that this mount still owns its volume, so its cgroups are frozen until somebody does"
+                ),
+                Ok(false) => info!("this mount still owns its volume, and its users go on"),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+            let mut guard = self.guard();
+            if guard.as_mut().is_some_and(Guard::has_ended)
+                && let Ok(successor) = Guard::killing(&self.cgroups())
+            {
+                *guard = Some(successor);
+                warn!("the process that guards the cgroups has ended, and another replaces it");
+            }
+        }
+    }
+
+    fn cgroups(&self) -> Vec<Cgroup> {
+        self.state().cgroups.iter().map(|(cgroup, _)| cgroup.clone()).collect()
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.state.lock().expect("a panic ends the process")
+    }
+
+    fn guard(&self) -> MutexGuard<'_, Option<Guard>> {
+        self.0.guard.lock().expect("a panic ends the process")
+    }
+}
+
+impl State {
+    fn check_open(&self) -> Result<()> {
+        ensure!(
+            !self.is_lost && !self.is_closed,
+            "the mount has lost its volume or is ending; mount it again"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,176 @@
+//! Naming a mount's cgroups: several for one mount, one for several mounts, and one for a mount that runs already.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use parvol_testbed::cgroup_hierarchy;
+
+use crate::harness::{Cluster, PARVOL, Process, Signal, as_root, succeed, wait_until};
+use crate::lease::{EVERYBODY, assert_silent, await_answer, mount_to_cut_off, mount_with_data, server};
+use crate::loss::assert_killed;
+use crate::{Mount, cluster, cluster_with};
+
+/// Dropping it kills its processes, and removes it.
+pub struct Cgroup(pub PathBuf);
+
+impl Cgroup {
+    pub fn new() -> Self {
+        let cgroup = Self(cgroup_hierarchy().join(format!("parvol-test-{:08x}", rand::random::<u32>())));
+        cgroup.shell("mkdir $0");
+        cgroup
+    }
+
+    pub fn option(&self) -> String {
+        format!("--cgroup {}", self.0.display())
+    }
+
+    /// Its further arguments are a command to run there.
+    pub fn enter(&self) -> Command {
+        let mut shell = as_root("sh");
+        shell.args(["-ec", r#"echo 0 >$0/cgroup.procs; exec "$@""#]).arg(&self.0);
+        shell
+    }
+
+    pub fn python(&self) -> Command {
+        let mut command = self.enter();
+        command.arg("/usr/bin/python3");
+        command
+    }
+
+    /// Runs a script whose `$0` is its directory.
+    pub fn shell(&self, script: &str) {
+        succeed(as_root("sh").args(["-ec", script]).arg(&self.0));
+    }
+
+    pub fn is_frozen(&self) -> bool {
+        fs::read_to_string(self.0.join("cgroup.freeze")).unwrap() == "1\n"
+    }
+}
+
+impl Drop for Cgroup {
+    fn drop(&mut self) {
+        let script = "echo 1 >$0/cgroup.kill; for _ in $(seq 100); do
+            find $0 -depth -type d -delete; [ -d $0 ] || break; sleep 0.1; done";
+        as_root("sh").args(["-c", script]).arg(&self.0).output().unwrap();
+    }
+}
+
+/// Gives the complaint, if there is one.
+fn add(mut command: Command, point: &Path, cgroup: impl AsRef<std::ffi::OsStr>) -> Result<(), String> {
+    let output = command.args([PARVOL, "cgroup", "add"]).arg(point).arg(cgroup).output().unwrap();
+    output.status.success().then_some(()).ok_or(String::from_utf8(output.stderr).unwrap())
+}
+
+fn owner(cluster: &Cluster) -> String {
+    cluster.json("volume show db")["owner"].as_str().unwrap().into()
+}
+
+fn signal_all(cluster: &Cluster, signal: Signal) {
+    EVERYBODY.iter().for_each(|name| cluster.signal(name, signal));
+}
+
+#[test]
+fn a_plain_mount_that_is_given_cgroups_can_be_replaced_while_it_is_silent() {
+    let (cgroups, cluster) = ([Cgroup::new(), Cgroup::new()], cluster_with("--tls"));
+    let (mount, cut_off) = mount_to_cut_off(&cluster, "");
+    assert!(owner(&cluster).ends_with("with no cgroup (a mount)"));
+    add(cgroups[0].enter(), &mount.point, "--own").unwrap();
+    add(as_root("env"), &mount.point, Path::new("/").join(cgroups[1].0.file_name().unwrap())).unwrap();
+    wait_until("the managers know", || owner(&cluster).ends_with("with a cgroup (a mount)"));
+    mount.save("later", b"").unwrap();
+    let servers = cgroups.each_ref().map(|cgroup| server(&cluster, cgroup.python(), &mount, "pass"));
+    cut_off();
+    let _successor = cluster.attach("db", "--force");
+    servers.iter().for_each(assert_silent);
+
+    let late = Cgroup::new();
+    add(as_root("env"), &mount.point, &late.0).unwrap();
+    assert!(late.is_frozen());
+}
+
+#[test]
+fn a_cgroup_that_is_added_without_a_manager_stops_no_io_and_is_announced_later() {
+    let (cgroup, cluster) = (Cgroup::new(), cluster());
+    let mount = mount_with_data(&cluster, "");
+    cluster.signal("manager", Signal::STOP);
+    add(as_root("env"), &mount.point, &cgroup.0).unwrap();
+    wait_until("it gives up for now", || mount.process.log().contains("was not replaced"));
+    mount.save("later", b"").unwrap();
+    cluster.signal("manager", Signal::CONT);
+    wait_until("the managers know", || owner(&cluster).ends_with("with a cgroup (a mount)"));
+}
+
+/// As a service's is, when the service restarts.
+#[test]
+fn a_cgroup_that_is_removed_and_made_again_is_still_the_mounts() {
+    let (cgroup, cluster) = (Cgroup::new(), cluster_with("--tls"));
+    let (mount, cut_off) = mount_to_cut_off(&cluster, &cgroup.option());
+    cgroup.shell("rmdir $0; mkdir $0");
+    let server = server(&cluster, cgroup.python(), &mount, "pass");
+    cut_off();
+    let _successor = cluster.attach("db", "--force");
+    assert_silent(&server);
+}
+
+/// Bugs 1562 and 1803. The volumes are of two clusters, so that each has outages of its own.
+#[test]
+fn a_database_on_two_volumes_runs_only_while_both_are_owned() {
+    let (cgroup, clusters) = (Cgroup::new(), [cluster(), cluster()]);
+    let mut mounts = clusters.each_ref().map(|cluster| mount_with_data(cluster, &cgroup.option()));
+    let mut database = server(&clusters[0], cgroup.python(), &mounts[0], "pass");
+    for (round, order) in [[0, 1], [1, 0]].into_iter().enumerate() {
+        let has_said = |mount: &Mount, words| mount.process.log().matches(words).count() > round;
+        clusters.iter().for_each(|cluster| signal_all(cluster, Signal::STOP));
+        wait_until("both have frozen it", || mounts.iter().all(|mount| has_said(mount, "are frozen")));
+        let before = database.log().len();
+        signal_all(&clusters[order[0]], Signal::CONT);
+        wait_until("one lease is renewed", || has_said(&mounts[order[0]], "its users go on"));
+        assert_silent(&database);
+        assert_eq!(database.log().len(), before, "it ran for a moment");
+        signal_all(&clusters[order[1]], Signal::CONT);
+        await_answer(&database);
+    }
+    let _successor = clusters[1].attach("db", "--force");
+    assert_killed(&mut database);
+    mounts[1].ends(false, "was fenced");
+    assert!(!cgroup.is_frozen());
+    mounts[0].save("later", b"").unwrap();
+}
+
+#[test]
+fn a_mount_that_is_refused_or_stopped_leaves_its_cgroup_alone() {
+    let (cgroup, cluster) = (Cgroup::new(), cluster());
+    let mut mount = mount_with_data(&cluster, &cgroup.option());
+    let server = server(&cluster, cgroup.python(), &mount, "pass");
+    Mount::begin(&cluster, &cgroup.option()).ends(false, "--force");
+    mount.signal("TERM");
+    mount.ends(true, "is mounted at");
+    Mount::begin(&cluster, &format!("{} -o nonsense", cgroup.option())).ends(false, "mount failed");
+    await_answer(&server);
+}
+
+#[test]
+fn a_cgroup_that_cannot_serve_is_refused_before_the_owner_is_harmed() {
+    let (cgroup, cluster) = (Cgroup::new(), cluster());
+    let mount = mount_with_data(&cluster, "");
+    let mut inside = cgroup.enter();
+    inside.arg(PARVOL);
+    Mount::begin_with(inside, &cluster, &format!("--force {}", cgroup.option()))
+        .ends(false, "would freeze itself");
+    for (path, words) in
+        [("/tmp", "is not a cgroup"), ("/no/such", "is not a cgroup"), ("/", "would freeze itself")]
+    {
+        Mount::begin(&cluster, &format!("--force --cgroup {path}")).ends(false, words);
+        assert!(add(as_root("env"), &mount.point, path).unwrap_err().contains(words));
+    }
+    let _leftover = Process::spawn(cgroup.enter().args(["sleep", "600"]), cluster.path("sleep.log"));
+    cgroup.shell("until grep -q . $0/cgroup.procs; do sleep 0.02; done; echo 1 >$0/cgroup.freeze");
+    Mount::begin(&cluster, &format!("--force {}", cgroup.option())).ends(false, "is frozen");
+    cgroup.shell("echo 1 >$0/cgroup.kill");
+    assert!(add(as_root("env"), &cluster.path(""), &cgroup.0).unwrap_err().contains("no volume is mounted"));
+    assert!(owner(&cluster).ends_with("with no cgroup (a mount)"));
+    add(as_root("env"), &mount.point, &cgroup.0).unwrap();
+    assert!(!cgroup.is_frozen());
+    mount.save("later", b"").unwrap();
+}
