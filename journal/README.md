@@ -721,3 +721,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1806](bugs/1806-stores-outgrow-the-scale-test.md): A store takes more disk space than `make scale` allows, so that check fails. **Open.**
 - [1900](bugs/1900-displaced-ids-hide-a-peers-own.md): A peer did not name a clone's latest run if it was first told of two others.
 - [1901](bugs/1901-released-reserve-frees-no-write.md): Stores that filled without standby room gain no write from their reserve. **Open.**
+- [1940](bugs/1940-rebuild-gains-little-between-deletions.md): A rebuild can gain little while snapshots are deleted every second. **Open.**

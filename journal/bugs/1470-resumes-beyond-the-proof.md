@@ -5,7 +5,7 @@ The [review of the proofs](../review-of-proofs.md) found that C8 excused more th
 
 1. The owner outlived the resume, or left cleanly before it. It knew of the writes, and its successor is not told.
 2. The holder was replaced, so a manager has acted meanwhile.
-3. The hypervisor signals the resume with a generation counter, which parvol does not read.
+3. The hypervisor signals the resume with a generation counter, which parvol did not read. [It now does](../waiver.md); see `node/tests/scenarios/signalled_resumes.rs` and `parvol/tests/guest/resumes.rs`. The line that tells of a new VM generation id can come late, so it narrows this case and only VMClock closes it.
 
 ## Fix
 Cases 1 and 2: [watermarks](../watermarks.md). Case 3: a node takes a hypervisor's signal for a restart.

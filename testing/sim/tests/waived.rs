@@ -3,29 +3,28 @@
 use std::num::NonZero;
 use std::thread::available_parallelism;
 
-use parvol_sim::{Mode, Plan, Soak, soak};
+use parvol_sim::{Mode, Plan, Soak, demand_promises};
 
 fn plans() -> impl Iterator<Item = Plan> + Send {
     (Plan::FIRST_WAIVED..).map(Plan::draw)
 }
 
-fn play(plans: impl Iterator<Item = Plan> + Send) -> Soak {
-    let threads = available_parallelism().map_or(1, NonZero::get).min(4);
-    let soak = soak(plans, threads, |soak| soak.failed.is_empty());
-    assert!(soak.failed.is_empty(), "{}", soak.failed[0]);
-    soak
+fn play(set: &str, plans: impl Iterator<Item = Plan> + Send) -> Soak {
+    demand_promises(set, plans, available_parallelism().map_or(1, NonZero::get).min(8))
 }
 
 #[test]
 fn the_fixed_seeds_keep_every_promise() {
     assert!(plans().take(100).any(|plan| plan.mode == Mode::Mixed));
-    play(plans().take(100));
+    play("waived", plans().take(100));
 }
 
 #[test]
 fn signalled_resumes_keep_every_promise() {
-    let soak =
-        play(plans().skip(100).filter(|plan| plan.has_unnoticed_restore || plan.rollback.is_some()).take(60));
+    let soak = play(
+        "signalled-resumes",
+        plans().skip(100).filter(|plan| plan.has_unnoticed_restore || plan.rollback.is_some()).take(60),
+    );
     for what in [
         "resumes of nodes that were signalled",
         "resumes of gateways that were signalled",

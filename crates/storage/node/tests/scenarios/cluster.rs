@@ -22,7 +22,7 @@ use parvol_types::{BootId, ClusterId, Epoch, NodeId, ReplicaId, SnapshotId, Term
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::seeds;
+use crate::{mode, seeds};
 
 pub const PAGE: u64 = 16 << 10;
 pub const PORT: u16 = 7000;
@@ -203,7 +203,7 @@ impl Cluster {
 
     /// One chunk, on machines whose memory can be snapshotted. It has a bystander.
     pub fn with_snapshots(tune: impl FnOnce(&mut Config)) -> Self {
-        let mut cluster = Self::start(1, tune);
+        let mut cluster = Self::start(1, mode::safe_and(tune));
         cluster.add_bystander();
         cluster.takes_snapshots = true;
         (0..3).for_each(|at| cluster.kill(at));
@@ -214,7 +214,7 @@ impl Cluster {
 
     /// The same just after the machines have been given their first replicas.
     pub fn new_with_snapshots(tune: impl FnOnce(&mut Config)) -> Self {
-        let mut cluster = Self::new(1, tune);
+        let mut cluster = Self::new(1, mode::safe_and(tune));
         cluster.takes_snapshots = true;
         cluster.machines = (0..4).map(|at| Machine::new(&cluster.world, at, 512 * MIB)).collect();
         cluster.machines[3].chunks = 0..0;
@@ -248,6 +248,7 @@ impl Cluster {
             log.without_time().with_target(false).with_ansi(false).try_init().ok();
         }
         let mut config = Config::new(NodeId(0), Ordering::Parallel);
+        config.waiver = mode::waiver();
         tune(&mut config);
         let mut cluster = Self {
             volume: Volume::attach(layout(&machines, chunks, level), Epoch::new(1), Default::default())

@@ -294,7 +294,7 @@ fn a_lost_voter_holds_requests_up_once_and_not_for_each_chunk() {
 
 #[test]
 fn it_is_waited_for_again_once_it_has_returned() {
-    let mut cluster = Cluster::start(1, |_| {});
+    let mut cluster = Cluster::start(1, crate::mode::safe);
     cluster.volume.set_machine(Some(cluster.machines[A].boot));
     for _ in 0..2 {
         cluster.machines[C].is_paused = true;
