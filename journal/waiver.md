@@ -39,11 +39,16 @@ Comparing them, and measuring properly only when that differs, takes 15 to 19 ns
 - **A gateway is not stopped by a signal,** since a suspend and a live migration give the same one. Its first version left the waived mode for good, which slowed a migrated database for ever and did nothing
   about a voter that was resumed at the same time on another machine. Now its next request to each chunk asks every voter, as the fence of a new owner would.
 
+With a gateway on a storage server and a paused follower, the longest of 20 lone writes of 4 KiB took 357 ms in the safe mode, 4.9 ms with waived nodes and 2.4 ms with a waived gateway.
+That is one run each, of real processes with stores in memory, on a busy machine.
+
 ## Telling bare metal
 The processor's `hypervisor` flag is one switch away from lying: `-cpu max,-hypervisor`. So no device may have a virtual PCI vendor or subsystem vendor, and the processor must show `aperfmperf`, which hypervisors hide by default.
 Arm has no such flags, and a process in a PID namespace may be checkpointed by its runtime, so both stay in the safe mode. A hypervisor that fakes all of it cannot be told from hardware by any test; `never_restored = false` is for that.
 The positive case has been run only against files that stand in for `/proc` and `/sys`.
 
 ## Tests
+Each of these was removed in turn, and a scenario of `signalled_resumes.rs` failed: the check of frames, the check of decisions, the isolation, the peers' part in the predicate, the waiver itself, the gateway's naming of any machine, and the end of its session.
+
 Replicas with one boot id are waived, so every test on one machine would have left the safe mode untested. The fault lab and the databases' faults therefore give each host a boot id, by a bind mount.
 The tests under `parvol dev`, `make audit`, `make scale` and `make scale-peers` still run on one boot id.
