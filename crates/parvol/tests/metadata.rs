@@ -196,6 +196,22 @@ fn an_epoch_that_only_the_logs_remember_is_not_repeated() {
     assert_eq!(cluster.json("volume show db")["epoch"]["number"], 2);
 }
 
+/// Bug 1961.
+#[test]
+fn a_change_succeeds_only_if_it_would_outlast_the_metadata() {
+    let mut cluster = Cluster::start("");
+    cluster.run(&format!("volume create db {SMALL}"));
+    let nodes = cluster.holders(0);
+    nodes.iter().for_each(|node| cluster.signal(node, Signal::KILL));
+    assert!(cluster.fail("volume set db --iops 5000").contains("a loss of the metadata would undo it"));
+
+    nodes.iter().for_each(|node| cluster.restart(node));
+    cluster.run("volume set db --iops 7000");
+    cluster.lose_metadata();
+    cluster.recover("");
+    assert_eq!(cluster.json("volume show db")["limits"]["iops"], 7000);
+}
+
 #[test]
 fn old_metadata_gives_a_new_volume_none_of_anothers_data() {
     let mut cluster = Cluster::start("");

@@ -56,7 +56,7 @@ impl Admin {
                     confirm("nothing was deleted", &format!("delete {name}, taken at {}", created(&found)))?;
                 }
                 self.managers.delete_snapshot(&found)?;
-                self.once_stored(volume, |_| true).ok();
+                self.await_storing_of_deletion(volume);
                 report(self.json, &json!({ "name": name, "deleted": true }), |_| format!("Deleted {name}."))
             }
         }

@@ -12,8 +12,10 @@ use super::Admin;
 use crate::output::{confirm, date_of, list, report, table, with_sentences, word};
 use crate::size::{NewSize, Size};
 
-/// How long a command waits for the nodes to store its change, and for new chunks to elect their first leaders.
+/// How long a command waits for new chunks to elect their first leaders.
 const SETTLING: Duration = Duration::from_secs(3);
+/// How long it waits for the nodes to store its change. They may be polling a manager that has hung, for up to 8 s.
+const STORING: Duration = Duration::from_secs(10);
 
 impl Admin {
     pub fn create(&self, name: &str, size: Size, chunk_size: Size) -> Result<()> {
@@ -32,9 +34,8 @@ impl Admin {
     }
 
     pub fn set_limits(&self, name: &str, iops: Option<u64>, bandwidth: Option<Size>) -> Result<()> {
-        let volume = self.managers.set_limits(name, iops, bandwidth.map(|size| size.0))?;
-        let volume = self.once_stored(name, |_| true).unwrap_or(volume);
-        report(self.json, &volume, |volume| {
+        self.managers.set_limits(name, iops, bandwidth.map(|size| size.0))?;
+        report(self.json, &self.once_stored(name, |_| true)?, |volume| {
             describe_limits(&volume.summary).unwrap_or_else(|| format!("{name} has no limits."))
         })
     }
@@ -81,15 +82,29 @@ impl Admin {
         self.once_stored(name, |volume| volume.chunks.iter().all(|chunk| chunk.leader.is_some()))
     }
 
-    /// The volume, when its last change is stored and it `is_settled`, or after a moment. Warns if it is not stored.
-    pub(super) fn once_stored(&self, name: &str, is_settled: fn(&VolumeView) -> bool) -> Result<VolumeView> {
-        let deadline = Instant::now() + SETTLING;
+    /// The volume, when its last change is stored and it `is_settled` or a moment has passed. A change that a loss of the
+    /// metadata would undo is not a success (C16).
+    fn once_stored(&self, name: &str, is_settled: fn(&VolumeView) -> bool) -> Result<VolumeView> {
+        let volume = self.watch(name, |volume, waited| match volume.has_unstored_change {
+            true => waited >= STORING,
+            false => is_settled(volume) || waited >= SETTLING,
+        })?;
+        if volume.has_unstored_change { Err(Rejection::NotYetStored.into()) } else { Ok(volume) }
+    }
+
+    /// A deletion that is forgotten loses nothing, and must succeed on a cluster that is too full to store it (C11).
+    pub(super) fn await_storing_of_deletion(&self, name: &str) {
+        let volume = self.watch(name, |volume, waited| !volume.has_unstored_change || waited >= SETTLING);
+        if volume.is_ok_and(|volume| volume.has_unstored_change) {
+            tracing::warn!("{}", Rejection::NotYetStored);
+        }
+    }
+
+    fn watch(&self, name: &str, is_done: impl Fn(&VolumeView, Duration) -> bool) -> Result<VolumeView> {
+        let began = Instant::now();
         loop {
             let volume = self.managers.volume(name)?;
-            if !volume.has_unstored_change && is_settled(&volume) || Instant::now() >= deadline {
-                if volume.has_unstored_change {
-                    tracing::warn!("{}", Rejection::NotYetStored);
-                }
+            if is_done(&volume, began.elapsed()) {
                 return Ok(volume);
             }
             thread::sleep(Duration::from_millis(10));

@@ -9,6 +9,7 @@ use crate::cluster::{Cluster, PAGE};
 use crate::full_and_failed::idle;
 use crate::restored_machines::{Snapshot, cut_apart};
 use crate::roll_calls::{assert_recovers, restore};
+use crate::seeds::under_seeds;
 
 /// It leads at first.
 const A: usize = 0;
@@ -60,56 +61,66 @@ fn assert_answered_by_the_holder(cluster: &mut Cluster) {
 
 #[test]
 fn the_next_owner_waits_for_the_replica_that_holds_what_the_last_was_promised() {
-    let (mut cluster, _) = lose_the_holder();
-    cluster.take_over();
-    assert_refused(&mut cluster);
-    assert_eq!(cluster.volume.state(), State::Attaching);
-    assert_answered_by_the_holder(&mut cluster);
-    assert_recovers(cluster);
+    under_seeds(|| {
+        let (mut cluster, _) = lose_the_holder();
+        cluster.take_over();
+        assert_refused(&mut cluster);
+        assert_eq!(cluster.volume.state(), State::Attaching);
+        assert_answered_by_the_holder(&mut cluster);
+        assert_recovers(cluster);
+    });
 }
 
 #[test]
 fn so_does_a_reader() {
-    let (mut cluster, _) = lose_the_holder();
-    cluster.attach_reader();
-    assert_refused(&mut cluster);
-    assert_answered_by_the_holder(&mut cluster);
+    under_seeds(|| {
+        let (mut cluster, _) = lose_the_holder();
+        cluster.attach_reader();
+        assert_refused(&mut cluster);
+        assert_answered_by_the_holder(&mut cluster);
+    });
 }
 
 #[test]
 fn and_one_that_began_before_the_handover_and_has_missed_the_layout() {
-    let (mut cluster, _) = lose_the_holder();
-    let watermarks = std::mem::take(&mut cluster.watermarks);
-    cluster.attach_reader();
-    cluster.watermarks = watermarks;
-    assert_refused(&mut cluster);
-    assert_answered_by_the_holder(&mut cluster);
+    under_seeds(|| {
+        let (mut cluster, _) = lose_the_holder();
+        let watermarks = std::mem::take(&mut cluster.watermarks);
+        cluster.attach_reader();
+        cluster.watermarks = watermarks;
+        assert_refused(&mut cluster);
+        assert_answered_by_the_holder(&mut cluster);
+    });
 }
 
 #[test]
 fn a_waiting_takeover_ends_when_the_operator_accepts_the_loss() {
-    let (mut cluster, first) = lose_the_holder();
-    cluster.take_over();
-    assert_refused(&mut cluster);
-    cluster.give_up_watermarks();
-    assert!(cluster.reply_within(20 * SECOND) == Some(Reply::Data(first)));
+    under_seeds(|| {
+        let (mut cluster, first) = lose_the_holder();
+        cluster.take_over();
+        assert_refused(&mut cluster);
+        cluster.give_up_watermarks();
+        assert!(cluster.reply_within(20 * SECOND) == Some(Reply::Data(first)));
+    });
 }
 
 /// The owner dies without a handover. But B has been replaced, which the manager knows, and A and C have no trace of.
 #[test]
 fn a_leader_that_has_forgotten_a_finished_move_admits_no_fence() {
-    let (mut cluster, image) = with_an_image();
-    // Neither C nor the bystander sees anything of A's first life.
-    [C, BYSTANDER].into_iter().for_each(|at| cut_apart(&cluster, A, at));
-    cluster.machines[C].gets_node_spec = false;
-    cluster.write([0]);
-    cluster.start_move(B);
-    let new = cluster.machines.len() - 1;
-    cluster.finish_move(B);
-    cluster.note_finished_moves();
-    cluster.kill(new);
-    cluster.has_manager = false;
-    restore(&mut cluster, A, &image);
-    cluster.take_over();
-    assert_refused(&mut cluster);
+    under_seeds(|| {
+        let (mut cluster, image) = with_an_image();
+        // Neither C nor the bystander sees anything of A's first life.
+        [C, BYSTANDER].into_iter().for_each(|at| cut_apart(&cluster, A, at));
+        cluster.machines[C].gets_node_spec = false;
+        cluster.write([0]);
+        cluster.start_move(B);
+        let new = cluster.machines.len() - 1;
+        cluster.finish_move(B);
+        cluster.note_finished_moves();
+        cluster.kill(new);
+        cluster.has_manager = false;
+        restore(&mut cluster, A, &image);
+        cluster.take_over();
+        assert_refused(&mut cluster);
+    });
 }
