@@ -21,6 +21,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [waiver.md](waiver.md): which machines need no witness against a resume, and where their signals are read.
 - [restore-review.md](restore-review.md): an independent review of the rule for restored disks, and why a manager stores each vouch's term.
 - [watermarks.md](watermarks.md): an owner hands on which writes were answered, and when a manager calls an owner gone.
+- [positions-of-disks.md](positions-of-disks.md): peers and the manager store how far each disk had got, and the manager stores a trust's period before the word.
 - [look-behind.md](look-behind.md): how an entry says which earlier ones it must wait for.
 - [snapshots.md](snapshots.md): a layer is named by the slot of its freeze, and the owner cuts each chunk without waiting for the others.
 
@@ -676,7 +677,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1463](bugs/1463-older-disk-not-compared.md): A manager let a disk be trusted that it had heard to be newer.
 - [1464](bugs/1464-vouch-at-a-new-address.md): An owner vouched for a copy of a disk at a new address.
 - [1465](bugs/1465-move-that-ended-unheard.md): Plain trust could revive the old members of a move that had ended unheard.
-- [1466](bugs/1466-older-copies-that-pass.md): Some older copies of a disk are not held to its last report. **Open.**
+- [1466](bugs/1466-older-copies-that-pass.md): Some older copies of a disk were not held to its last report. **Open** if they reach no manager and a gateway does.
 - [1610](bugs/1610-move-ends-the-refusal-of-older-copies.md): A repair or a drain ends the refusal of three older copies, and old data is served.
 - [1611](bugs/1611-stale-witness-of-two-older-copies.md): Two older copies and a third replica that is behind serve old data with no warning.
 - [1612](bugs/1612-earlier-discard-covers-a-later-loss.md): An earlier `node discard-lost-writes` gives up the writes of a later loss too.
@@ -715,6 +716,12 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1821](bugs/1821-forgotten-term-beside-a-log-only-replica.md): A very old disk does not rejoin beside a log-only replica. **Open.**
 - [1822](bugs/1822-roll-call-waits-for-unstorable-writes.md): Two full replicas wait for the unanswered writes of a leader that gave way. **Open.**
 - [1860](bugs/1860-trust-that-no-leader-reported.md): A replica with lost writes was destroyed if no leader had reported the trust.
+- [1980](bugs/1980-advised-trust-leaves-two-older-copies.md): With two of three older copies dead, the advised trust did not end the refusal.
+- [1981](bugs/1981-advised-trust-is-refused.md): The trust that `status` advised was refused for a node that kept a replaced replica.
+- [1982](bugs/1982-floor-hides-a-missed-trust.md): A replica that had only entered the period of a trust was destroyed unexamined.
+- [1983](bugs/1983-slow-election-after-a-trust.md): Beside a hung leader, the election after a trust could take over 2 s.
+- [1984](bugs/1984-newcomer-elects-with-a-superseded-original.md): A newcomer can form a majority with the original of a copied disk. **Open.**
+- [1985](bugs/1985-late-election-after-a-trust.md): Beside a hung leader that hands over, the election after a trust is now and then late. **Open.**
 - [1804](bugs/1804-btrfs-takeover-on-one-host.md): A takeover of btrfs hangs while a busy mount of it on the same host is cut off. **Open.**
 - [1805](bugs/1805-resync-copies-zero-sectors-up.md): A resync can store a snapshot's data twice if single sectors of it were overwritten with zeroes. **Open.**
 - [1703](bugs/1703-stalls-of-the-final-soak.md): In the simulator, about 1 seed in 440 stalls after several faults at once. **Open.**

@@ -59,7 +59,7 @@ A and B have run without a break, and the metadata is the same. R1 demands that 
 
 Any other node that has heard from the manager since the vouch must be out of reach, or it shows that the metadata is old. So must the owner ([1124](bugs/1124-metadata-forgot-a-vouch.md)).
 
-*Not covered:* a copy at a new address, for which no owner vouches ([1464](bugs/1464-vouch-at-a-new-address.md)), and one that is behind the original's last report (open bug [1466](bugs/1466-older-copies-that-pass.md)).
+*Not covered:* a copy at a new address, for which no owner vouches ([1464](bugs/1464-vouch-at-a-new-address.md)), and one that a peer or a manager [knows to be old](positions-of-disks.md), for which none does either.
 
 ## 5. Trust in a disk that has forgotten
 Row 11. The machine of A and the owner is dead, B and C have restarted, and the operator trusts them. C was down when *w* was sent.
@@ -73,7 +73,7 @@ A follower that returns with *w* stored, and was never told that it was committe
 the trust was right, and R3 demands that it drops *w*.
 
 *Not covered:*
-- Nearly always, something has heard from B since. The trust is refused if that is the active manager ([1463](bugs/1463-older-disk-not-compared.md)). The rest is open bug [1466](bugs/1466-older-copies-that-pass.md).
+- Nearly always, something has heard from B since. The trust is then [refused](positions-of-disks.md). So the bad run needs a backup from the last seconds before the failure, or peers and metadata that are as old or out of reach.
 - These are proofs that *w* is lost, and not that nobody can learn of it later. [Bug 1126](bugs/1126-mistaken-trust-goes-unreported.md) has a case in which A returns with *w*, and nothing says so.
 
 ## 6. A duplicate of a node
@@ -83,7 +83,7 @@ That alone gives no wrong answer, since the copy is untrusted like any disk that
 So the bad run needs copies of all three. At new addresses the second waits ([703](bugs/703-copied-disks-give-two-owners.md), [1120](bugs/1120-recovery-admits-copies.md)).
 At the originals' own addresses, with the owner out of reach and no later report at any manager, the twin is a power cut on all three machines, after which C1 demands service.
 
-*Not covered:* later reports, as in section 5.
+*Not covered:* a later position at a peer or a manager that the copies reach, which stops them; and one at a manager that only a gateway reaches (open bug [1466](bugs/1466-older-copies-that-pass.md)).
 
 ## 7. Two destroyed disks
 Row 18. In the bad run A and B acknowledge *w* before it reaches C, as R2 demands, and both disks are destroyed. In the twin *w* had other bytes, or was never sent.

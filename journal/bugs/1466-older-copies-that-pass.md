@@ -1,21 +1,25 @@
-# 1466. Some older copies of a disk are not held to its last report
+# 1466. Some older copies of a disk were not held to its last report
 
-**This bug is open.**
+**A part of this bug is open.** The rest is fixed from level 3 on.
 
 ## How it showed
-It is what the fix of [bug 1463](1463-older-disk-not-compared.md) leaves. The first case has a test, and the others are from reading.
+It is what the fix of [bug 1463](1463-older-disk-not-compared.md) left.
 
-1. The manager has restarted or changed since the original's last report. Positions are only in its memory.
-2. The copy ran and restarted where no manager heard it, and its journal passed the original's. Or it is from before level 2.
-3. Older copies of two or three disks serve a gateway that attaches before their first reports, or a reader that is already attached.
-4. An owner may still vouch for an older copy at its own address. That checks every acknowledged write, and loses some only if the original still runs and [the metadata is then restored](../impossible.md#4-a-copy-of-a-disk-and-old-metadata).
+1. The manager had restarted or changed since the original's last report.
+2. The copy had run and restarted where no manager heard it, and its journal had passed the original's. Or it was from before level 2.
+3. Older copies of two or three disks served a gateway that attached before their first reports, or a reader that was already attached.
+4. An owner vouched for an older copy at its own address.
 
-## What is left to try
-Have each node's peers store its position now and then. The metadata is a poor place, since each decision makes every node write, which moves its position again.
+## Cause
+Only the active manager kept a disk's position, in memory, as a bare number. The node never learned of it.
 
-A manager could also store a node's position once, when it finds that node down. That has no such feedback, and a restore needs the node to stop. It would still miss a node that fails together with its manager. Neither has been tried.
+## Fix
+[Peers and the manager store each disk's position](../positions-of-disks.md), and the node itself records that it is an older copy.
 
-Refusing the vouch of case 4 is one more condition in `may_be_vouched_for`. It was left out: C9 promises that vouch, and the operator's `--accept-loss` that would replace it checks nothing.
+## What remains
+Of case 3: the copies reach no manager, every peer in their reach is as old as they are, and a gateway reaches both them and a manager. They serve until one of them hears from a manager.
+Their twin is a power cut while the managers are down, after which C12 demands service. But here the gateway could carry the manager's positions, so that is no proof.
+It would have to carry them signed, or any client could stop a node. That has not been tried.
 
-## Test
-`known_issue_a_new_manager_does_not_know_how_far_a_disk_had_got` in `manager/tests/repair/older_disks.rs`.
+## Tests
+`node/tests/scenarios/older_copies.rs` and `manager/tests/repair/disk_positions.rs`.

@@ -17,7 +17,7 @@ Writing the trust into each chunk's record was rejected, since a node can have m
 A few bytes in the record of a node that has been trusted. A chunk that did not need the trust counts it all the same, once. A replica that misses that chunk's next vouch and is replaced then waits for `node discard-lost-writes`.
 
 ## What remains
-A recovery of the metadata rebuilds the nodes' records without that revision.
+Nothing. A recovery rebuilds the nodes' records without that revision, but the chunk's record now [has the period before the word](../positions-of-disks.md#periods).
 
 ## Tests
 The two that name this bug in `manager/tests/repair/lost_writes.rs`. Both fail without the fix. It has not been shown on real processes.

@@ -431,5 +431,5 @@ fn replace_disk(machine: &mut Machine, image: &Image, keeps_machine: bool) {
         machine.lose_power()
     }
     machine.drive.restore(image);
-    (machine.is_restoring, machine.has_witness) = (false, false);
+    (machine.is_restoring, machine.has_witness, machine.was_set_back) = (false, false, true);
 }

@@ -45,6 +45,8 @@ pub(crate) struct Machine {
     /// Whether its disk has ever been damaged.
     pub is_damaged: bool,
     pub damage: Damage,
+    /// Whether its disk has ever been replaced by an image, with or without its memory.
+    pub was_set_back: bool,
     /// Whether release 0.1.0 would take its disk for current, by a file in its memory or the mark of a clean shutdown.
     pub has_witness: bool,
 }
@@ -114,6 +116,7 @@ impl Machine {
             stutter: None,
             is_damaged: false,
             damage: Damage::default(),
+            was_set_back: false,
             has_witness: true,
         }
     }
@@ -248,6 +251,8 @@ impl Machine {
         self.stutter.iter_mut().for_each(|stutter| stutter.after_step(process));
         let is_accused = node.is_superseded() || *is_superseded;
         assert!(*is_restored || !is_accused, "node {} has returned to an old trust id", self.id);
+        let may_be_older = self.was_set_back || self.is_damaged;
+        assert!(may_be_older || !node.is_older_copy(), "node {}'s disk is taken for an older copy", self.id);
         if node.is_superseded_by_majority() || *is_superseded {
             count("old copies that stopped", 1);
             self.kill();

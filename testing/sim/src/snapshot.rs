@@ -49,6 +49,7 @@ impl Machine {
     pub fn restore_memory(&mut self) {
         self.lose_power();
         self.is_restoring = self.snapshot.is_some();
+        self.was_set_back |= self.is_restoring;
     }
 
     /// When the snapshot was taken, if the machine will go on from it or is in the same boot.

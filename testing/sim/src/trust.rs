@@ -128,6 +128,9 @@ impl Simulation {
                 Err(Rejection::MoveMayHaveEnded { .. }) => cluster.accept_loss(now, node),
                 outcome => outcome,
             };
+            if simulation.control.cluster.as_ref().is_some_and(|cluster| trust(cluster).is_ok()) {
+                simulation.control.decide(|cluster| Ok(cluster.reserve_periods(now, node)));
+            }
             simulation.control.trust(trust)
                 // What a sound disk has dropped was torn, or is held elsewhere, so every write is still owed.
                 && (replicas.iter().all(|it| !it.marks.may_have_forgotten)

@@ -9,6 +9,7 @@ mod histogram;
 mod ids;
 mod index_set;
 pub mod limits;
+pub mod lineage;
 pub mod meters;
 pub mod ownership;
 mod range;

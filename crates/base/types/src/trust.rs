@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::format::Codec;
-use crate::{ChunkId, NodeId, TrustId};
+use crate::lineage::DiskPosition;
+use crate::{ChunkId, NodeId, Term, TrustId};
 
 /// What the operator last said of a disk, which then had this trust id. The first two have the bytes of an `Option`,
 /// and the others need level 2.
@@ -40,11 +41,15 @@ pub struct ScopedWord {
     pub word: OperatorsWord,
     /// The chunks whose replicas on it have been written off, and take no word.
     pub except: Vec<ChunkId>,
+    /// How far the manager knows the disk to have got. No plain trust covers one that lacks this. It needs level 3.
+    pub reached: Option<DiskPosition>,
+    /// The floors of chunks whose assignments are withheld, which a trust must start above. They need level 3.
+    pub floors: Vec<(ChunkId, Term)>,
 }
 
 impl From<OperatorsWord> for ScopedWord {
     fn from(word: OperatorsWord) -> Self {
-        Self { word, except: Vec::new() }
+        Self { word, ..Self::default() }
     }
 }
 
@@ -55,10 +60,14 @@ enum PackedWord {
     AcceptLoss(TrustId),
     DiscardLostWrites(TrustId),
     Except(OperatorsWord, Vec<ChunkId>),
+    AtThirdLevel(OperatorsWord, Vec<ChunkId>, Option<DiskPosition>, Vec<(ChunkId, Term)>),
 }
 
 impl From<ScopedWord> for PackedWord {
-    fn from(ScopedWord { word, except }: ScopedWord) -> Self {
+    fn from(ScopedWord { word, except, reached, floors }: ScopedWord) -> Self {
+        if reached.is_some() || !floors.is_empty() {
+            return Self::AtThirdLevel(word, except, reached, floors);
+        }
         match word {
             _ if !except.is_empty() => Self::Except(word, except),
             OperatorsWord::None => Self::None,
@@ -76,7 +85,8 @@ impl From<PackedWord> for ScopedWord {
             PackedWord::Trust(trust) => OperatorsWord::Trust(trust).into(),
             PackedWord::AcceptLoss(trust) => OperatorsWord::AcceptLoss(trust).into(),
             PackedWord::DiscardLostWrites(trust) => OperatorsWord::DiscardLostWrites(trust).into(),
-            PackedWord::Except(word, except) => Self { word, except },
+            PackedWord::Except(word, except) => Self { word, except, ..Self::default() },
+            PackedWord::AtThirdLevel(word, except, reached, floors) => Self { word, except, reached, floors },
         }
     }
 }
@@ -92,6 +102,10 @@ pub struct LossMarks {
     pub forked_from: Option<NodeId>,
     /// Its copy of the manager's records may be older than its node's version, as for lack of room. This too is only reported.
     pub may_lack_record: bool,
+    /// The last term history that it accepted is of an earlier period than its term, so it has yet to find out what that
+    /// period kept. It is only reported, from level 3 on, and not as a part of these marks.
+    #[serde(skip)]
+    pub has_older_history: bool,
 }
 
 impl LossMarks {

@@ -103,6 +103,8 @@ pub enum Fault {
     HidePeersCookies,
     /// A node shows none of the managers'.
     HideManagersCookies,
+    /// A node does not compare its disk with the positions that others have kept.
+    IgnorePositions,
     /// A node does not say how long it has held a cookie.
     HideLostTime,
     /// A node's cookies depend on nothing that a restore leaves alone.

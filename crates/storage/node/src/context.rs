@@ -16,6 +16,7 @@ use crate::disk_history::StaleDiskDetector;
 use crate::health::{self, Hang, NodeHealth};
 use crate::links::GroupLinks;
 use crate::meters::Meters;
+use crate::older_copy::PositionKeeper;
 use crate::peers::Peers;
 use crate::resync::ResyncSlots;
 use crate::schedule::Scheduler;
@@ -35,6 +36,7 @@ pub(crate) struct NodeContext {
     /// Whether this process has stopped its replicas before. Only planted faults tell a start from a reopening.
     pub has_run_replicas: bool,
     pub stale_disk_detector: StaleDiskDetector,
+    pub positions: PositionKeeper,
     pub peers: Peers,
     pub resumes: ResumeWatch,
     pub health: NodeHealth,

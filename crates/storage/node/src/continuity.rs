@@ -134,6 +134,11 @@ impl Continuity {
         self.state == State::Isolated
     }
 
+    /// The node has found out by other means that it may have forgotten something.
+    pub fn isolate(&mut self) {
+        self.state = State::Isolated;
+    }
+
     /// The node holds no replica, and a manager says that it never held those that it is about to make.
     pub fn note_first_replicas(&mut self) {
         if self.is_isolated() {

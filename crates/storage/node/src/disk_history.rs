@@ -205,6 +205,9 @@ pub(crate) fn deliver(
 ) {
     let Some(replica) = replicas.touch(chunk).filter(|replica| replica.id() == to) else { return };
     match group_message {
+        GroupMessage::Consensus(Message { ref body, .. })
+            if !matches!(body, Body::Compare(..))
+                && turn.context.is_one_of_two_older_copies(replica.group()) => {}
         GroupMessage::Consensus(message @ Message { body: Body::Readmit(_), .. })
             if !replica.is_vouched_for() && !is_known_to_voters(turn, replica.group()) =>
         {

@@ -13,6 +13,11 @@ impl Node {
         self.saved.as_ref().is_some_and(|saved| saved.registered_as.0 != self.context.config.address)
     }
 
+    /// Whether a peer or a manager has shown that this disk lacks what it once had, and it has not caught up since.
+    pub fn is_older_copy(&self) -> bool {
+        self.context.positions.is_older_copy()
+    }
+
     /// Whether a peer says that a later copy of this disk has run. That peer ignores this node.
     pub fn is_superseded(&self) -> bool {
         !self.context.peers.refusing.is_empty()

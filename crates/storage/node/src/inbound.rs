@@ -417,6 +417,7 @@ fn from_peer(
                 .table
                 .knows(node)
                 .then(|| context.peers.cookies.on_ping(context.now, node, cookie));
+            context.positions.show(turn.net, conn, (node, disk), recognition);
             let pong = Pong {
                 node: context.config.id,
                 host: context.config.host,
@@ -452,6 +453,11 @@ fn from_peer(
                 turn.context.space.lender.on_request(node, request);
             }
         }
+        PeerMessage::Position(position) => {
+            if turn.context.peers.table.knows(node) && !is_old_copy {
+                turn.context.positions.keep(node, disk, position, turn.context.now);
+            }
+        }
         PeerMessage::RecallCredit => turn.context.peers.table.ping_now(node, turn.context.now),
         PeerMessage::Prove => turn.context.peers.continuity.on_asked_to_prove(turn.net, conn),
         PeerMessage::Reopened(identity) => {
@@ -466,6 +472,7 @@ fn from_peer(
         PeerMessage::Pong(_)
         | PeerMessage::StandbyGrant(_)
         | PeerMessage::NoticesResumes
+        | PeerMessage::KeptPosition { .. }
         | PeerMessage::Proved
         | PeerMessage::ChallengeReply(_)
         | PeerMessage::Echo => {

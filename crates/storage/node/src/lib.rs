@@ -24,6 +24,7 @@ mod message;
 mod meters;
 mod node;
 mod node_spec;
+mod older_copy;
 mod owner_questions;
 mod peers;
 mod reopen;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use parvol_consensus::{Body, Checkpoint, Message, Provenance};
+use parvol_types::lineage::DiskPosition;
 use parvol_types::set_back::{Cookie, Sighting, Testimony};
 use parvol_types::{BootId, ChunkId, Index, NodeId, Range, ReplicaId, ServerId, Term, TrustId, VolumeId};
 use parvol_wire::DiskIdentity;
@@ -10,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::HostId;
 
-/// The header of a frame between nodes. Only a `Pong`, a `StandbyGrant`, a `Proved`, a `KeepAlive`, an `Echo` or the answer to a roll call goes back along the caller's connection.
+/// The header of a frame between nodes. Only a `Pong`, a `StandbyGrant`, a `KeptPosition`, a `Proved`, a `KeepAlive`, an `Echo` or the answer to a roll call goes back along the caller's connection.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "nearly every message is of the largest kind")]
 pub enum PeerMessage {
@@ -62,6 +63,15 @@ pub enum PeerMessage {
     StandbyGrant(StandbyGrant),
     /// No resume of my machine can go unnoticed. Goes with the pong that follows it. From level 3.
     NoticesResumes,
+    /// My disk has got this far. It goes with the ping that follows it. From level 3.
+    Position(DiskPosition),
+    /// It goes with the pong that follows it, and a pong without one says neither. From level 3.
+    KeptPosition {
+        /// How far the caller's disk had got.
+        yours: Option<DiskPosition>,
+        /// Whether the sender's own disk is an older copy.
+        is_older_copy: bool,
+    },
 }
 
 /// The answer to a ping.

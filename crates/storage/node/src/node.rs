@@ -24,6 +24,7 @@ use crate::disk_history::{self, StaleDiskDetector};
 use crate::health::{DiskEstimate, NodeHealth};
 use crate::inbound::Inbound;
 use crate::meters::Meters;
+use crate::older_copy::PositionKeeper;
 use crate::peers::{Channel, Peers};
 use crate::reopen::Activity;
 use crate::replica::Replica;
@@ -120,6 +121,8 @@ impl Node {
         }
         let disks = saved.as_ref().map(|saved| saved.disks.clone()).unwrap_or_default();
         let scrubbed = saved.as_ref().map(|saved| saved.scrub).unwrap_or_default();
+        let positions = saved.as_ref().map(|saved| saved.positions.clone()).unwrap_or_default();
+        let positions = PositionKeeper::new(positions, &store, now);
         let announced_level = store.level();
         let mut node = Self {
             context: NodeContext {
@@ -131,6 +134,7 @@ impl Node {
                 trust: found.trust,
                 has_run_replicas: false,
                 stale_disk_detector: StaleDiskDetector::new(disks, config.id, found.disk, found.trust),
+                positions,
                 peers: Peers::new(&config, found.trust, now),
                 resumes: ResumeWatch::default(),
                 health: NodeHealth::new(config.disk_timeout),
@@ -257,6 +261,7 @@ impl Node {
             self.inbound.advance(turn, &mut self.replicas, cluster);
         }
         hurry_own_writes(turn);
+        turn.context.peers.own_position = turn.context.positions.own_position(&turn.context.store);
         let reservations =
             || turn.context.reservations.totals(|chunk| self.replicas.get(chunk).map(Replica::group));
         turn.context.peers.advance(
@@ -273,12 +278,7 @@ impl Node {
             self.saving = save_disk_history(turn.context, saved).or(self.saving);
             self.report_version += 1;
         }
-        while let Some((peer, change)) = turn.context.peers.table.changed.pop() {
-            self.replicas.touch_where(
-                |replica| replica.knows(peer),
-                |replica| replica.on_peer_changed(turn.context, peer, change),
-            );
-        }
+        on_peers_changed(turn, &mut self.replicas);
         if turn.context.assess_health() {
             self.report_version += 1;
             self.replicas.touch_where(|replica| replica.group().is_leader(), |_| {});
@@ -306,6 +306,8 @@ impl Node {
             self.saving =
                 Some(turn.context.store.save_node(saved::encode(saved, turn.context.store.level()), true));
         }
+
+        self.saved.iter_mut().for_each(|saved| save_positions(turn.context, saved));
 
         // The longer way starts first. For a read that is the disk, and for a write a follower's copy.
         turn.context.store.disk_mut().hurry();
@@ -340,6 +342,7 @@ impl Node {
             context.resumes.has_resumed().then_some(context.now),
             context.store.deadline(),
             context.peers.deadline(),
+            context.positions.deadline(&context.store, context.now),
             inbound.deadline(),
             scrub.deadline().filter(|_| self.activity.is_running()),
             *housekeeping,
@@ -366,7 +369,9 @@ impl Node {
     }
 
     /// Finishes the disk's work and stops.
-    pub fn stop(self) -> io::Result<()> {
+    pub fn stop(mut self) -> io::Result<()> {
+        self.context.positions.hurry_save(self.context.now);
+        self.saved.iter_mut().for_each(|saved| save_positions(&mut self.context, saved));
         self.context.store.stop()
     }
 
@@ -403,8 +408,23 @@ impl Node {
             || !self.deferred.is_empty()
     }
 
+    /// An older copy has caught up once it holds all that it should, and all of that votes.
+    pub(crate) fn note_if_caught_up(&mut self) {
+        if self.context.positions.is_older_copy()
+            && self.has_reconciled
+            && self.deferred.is_empty()
+            && (self.replicas.is_empty()
+                || self.activity.is_running() && !self.context.peers.continuity.is_isolated())
+            && self.replicas.iter().all(|replica| !replica.group().is_untrusted())
+        {
+            self.context.positions.note_caught_up(self.context.now);
+            self.report_version += 1;
+        }
+    }
+
     fn keep_house(&mut self, net: &mut dyn Transport) {
         self.retry_deferred_assignments();
+        self.note_if_caught_up();
         let is_full = self.context.is_full();
         let mut changed = std::mem::replace(&mut self.was_full, is_full) != is_full;
         let turn = &mut Turn { context: &mut self.context, net };
@@ -461,6 +481,34 @@ fn save_disk_history(context: &mut NodeContext, saved: &mut SavedNode) -> Option
     })
 }
 
+/// Starts to save how far this disk and its peers' have got, if that is due. Nothing waits for it.
+fn save_positions(context: &mut NodeContext, saved: &mut SavedNode) {
+    let NodeContext { positions, peers, store, now, .. } = context;
+    if let Some(due) = positions.take_due(store, |node| peers.table.knows(node), *now) {
+        saved.positions = due;
+        store.save_node(saved::encode(saved, store.level()), false);
+    }
+}
+
+/// A replica's entry or vote is durable, and others may now count on it.
+fn note_promise(context: &mut NodeContext, replica: &Replica) {
+    if !replica.group().is_untrusted() && !context.peers.continuity.is_isolated() {
+        context.positions.note_promise(&context.store, context.trust, context.now);
+    }
+}
+
+fn on_peers_changed(turn: &mut Turn, replicas: &mut Replicas) {
+    while let Some((peer, change)) = turn.context.peers.table.changed.pop() {
+        if !turn.context.peers.table.is_reachable(peer) {
+            turn.context.positions.hurry_save(turn.context.now);
+        }
+        replicas.touch_where(
+            |replica| replica.knows(peer),
+            |replica| replica.on_peer_changed(turn.context, peer, change),
+        );
+    }
+}
+
 fn on_net_event(
     turn: &mut Turn,
     replicas: &mut Replicas,
@@ -475,6 +523,9 @@ fn on_net_event(
             let own_wait = turn.context.disk_wait();
             let NodeContext { peers, stale_disk_detector, .. } = &mut *turn.context;
             peers.on_received(turn.net, now, conn, own_wait, |trust| stale_disk_detector.is_own(trust));
+            while let Some(position) = turn.context.peers.shown_positions.pop() {
+                turn.context.check_position(position);
+            }
             disk_history::deliver_delayed(turn, replicas);
             roll_call::deliver_answers(turn, replicas);
         }
@@ -498,13 +549,16 @@ fn on_store_event(
         Event::Appended { chunk, id } => {
             if let Some(replica) = replicas.touch(chunk) {
                 replica.on_appended(turn.context, id);
+                note_promise(turn.context, replica);
             }
         }
         Event::Saved { chunk, ticket } => {
             if let Some(chunk) =
                 chunk.filter(|&chunk| replicas.get(chunk).is_some_and(|replica| replica.awaits(ticket)))
             {
-                replicas.touch(chunk).expect("it was just seen").on_saved();
+                let replica = replicas.touch(chunk).expect("it was just seen");
+                replica.on_saved();
+                note_promise(turn.context, replica);
             }
         }
         Event::Read { id, result, crc } => {

@@ -10,7 +10,7 @@ use parvol_types::control::{
 };
 use parvol_types::limits::{MAX_ASSIGNED_MEMBERS, MAX_CHUNK_BYTES, MAX_RECORD_BYTES, MAX_REVOCATIONS};
 use parvol_types::set_back::{Cookie, Testimony};
-use parvol_types::version::{LaterLevel, Program};
+use parvol_types::version::{LaterLevel, Level, Program};
 use parvol_types::{ReplicaId, Time};
 
 use crate::Node;
@@ -65,6 +65,7 @@ impl Node {
             registered_as,
             scrub: self.saved.as_ref().map(|saved| saved.scrub).unwrap_or_default(),
             revoked: node_spec.revoked.into_iter().take(MAX_REVOCATIONS).collect(),
+            positions: self.saved.as_ref().map(|saved| saved.positions.clone()).unwrap_or_default(),
             marks: self.marks,
         };
         if self.saved.as_ref() != Some(&saved) {
@@ -78,6 +79,7 @@ impl Node {
             }
         }
         self.has_reconciled = true;
+        self.context.note_node_spec(node_spec.trusted.reached);
         self.context.space.set_reserve_released(node_spec.reserve_released);
         for (chunk, id) in node_spec.removals {
             if self.deferred.get(&chunk).is_some_and(|deferred| deferred.replica == id) {
@@ -99,16 +101,19 @@ impl Node {
         for assignment in node_spec.assignments {
             self.assign(assignment);
         }
-        if node_spec.trusted.word.is_about(self.context.trust) {
-            let revision = node_spec.trusted_at;
+        let (word, revision) = (node_spec.trusted.word, node_spec.trusted_at);
+        if word.is_about(self.context.trust)
+            && self.context.positions.take_word(word, revision, self.context.now)
+        {
+            for (chunk, floor) in node_spec.trusted.floors {
+                self.replicas.touch(chunk).into_iter().for_each(|it| it.raise_term(floor));
+            }
             for chunk in waived.into_iter().chain(node_spec.trusted.except) {
                 self.replicas.touch(chunk).into_iter().for_each(|it| it.ignore_trust(revision));
             }
-            self.replicas.touch_where(
-                |it| !it.was_trusted_at(revision),
-                |it| it.take_word(node_spec.trusted.word, revision),
-            );
+            self.replicas.touch_where(|it| !it.was_trusted_at(revision), |it| it.take_word(word, revision));
         }
+        self.note_if_caught_up();
         Ok(())
     }
 
@@ -287,6 +292,8 @@ impl Node {
                 is_volatile: self.context.config.is_volatile,
                 journal: Some(journal),
                 waiver: self.context.announced_waiver(),
+                lineage: (self.context.store.level() >= Level::THIRD)
+                    .then(|| self.context.positions.report(&self.context.store)),
             },
             capacity_bytes: usage.capacity_bytes,
             used_bytes: usage.used_bytes,

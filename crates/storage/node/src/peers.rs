@@ -21,6 +21,7 @@ use parvol_consensus::{Body, Message, Occasion, RollCall};
 use parvol_io::Conn;
 use parvol_types::control::{Newness, NodeAddress};
 use parvol_types::limits::PEER_BACKLOG_BYTES;
+use parvol_types::lineage::DiskPosition;
 use parvol_types::timing::{HICCUP, IDLE_PING, OVERDUE};
 use parvol_types::{ChunkId, NodeId, Time, TrustId};
 use parvol_wire::{DiskIdentity, Hello, Payload, Transport};
@@ -61,6 +62,10 @@ pub(crate) struct Peers {
     pub round_trips: Option<RoundTrips>,
     /// Those that have come back on connections which this node has dialled.
     pub roll_call_answers: Vec<(NodeId, PeerMessage)>,
+    /// How far this node's disk has got, for the next pings.
+    pub own_position: Option<DiskPosition>,
+    /// What peers have kept of that, until the node has compared it with its disk.
+    pub shown_positions: Vec<DiskPosition>,
     /// The peers whose last pong said that this is an old copy of the disk.
     pub refusing: BTreeSet<NodeId>,
 }
@@ -83,6 +88,8 @@ impl Peers {
             probing: Vec::new(),
             unwanted: Vec::new(),
             roll_call_answers: Vec::new(),
+            own_position: None,
+            shown_positions: Vec::new(),
             refusing: BTreeSet::new(),
         }
     }
@@ -376,6 +383,10 @@ impl Peers {
                 (Ok(PeerMessage::KeepAlive), Some(peer)) => peer.channels.on_keep_alive(conn),
                 (Ok(PeerMessage::StandbyGrant(grant)), Some(peer)) => peer.standby.on_grant(grant),
                 (Ok(PeerMessage::NoticesResumes), Some(peer)) => peer.has_claimed_waiver = true,
+                (Ok(PeerMessage::KeptPosition { yours, is_older_copy }), Some(peer)) => {
+                    peer.says_older_copy = is_older_copy;
+                    self.shown_positions.extend(yours);
+                }
                 (Ok(PeerMessage::Proved), _) => self.continuity.on_proved_by_peer(conn),
                 (Ok(PeerMessage::Pong(pong)), Some(_)) if pong.node == from => {
                     let unnamed = pong.unnamed.filter(|_| pong.recognition != Recognition::Superseded);
@@ -553,6 +564,10 @@ impl Peers {
             let is_new = self.continuity.newness() != Newness::None;
             if let Some(request) = peer.standby.request(debt_bytes) {
                 parvol_wire::send(net, conn, &PeerMessage::StandbyRequest(request));
+            }
+            // Until the peer has answered this run, what it keeps may be the evidence against this disk.
+            if let Some(position) = self.own_position.filter(|_| peer.has_stored_trust_id) {
+                parvol_wire::send(net, conn, &PeerMessage::Position(position));
             }
             parvol_wire::send(net, conn, &PeerMessage::Ping { claim, cookie, is_new, measure });
             peer.on_ping_sent(now);

@@ -40,10 +40,11 @@ impl Activity {
         saved: &SavedNode,
         fresh_seed: impl FnOnce() -> u64,
     ) -> bool {
+        let may_reopen = *self == Self::Stopped && turn.context.may_rejoin();
         let continuity = &turn.context.peers.continuity;
         *self = match *self {
             Self::Running if continuity.is_isolated() => {
-                if !replicas.is_empty() {
+                if !replicas.is_empty() && !turn.context.positions.is_older_copy() {
                     tracing::warn!(
                         "this node has lost touch with all its peers, so it will catch up before it votes"
                     );
@@ -64,7 +65,7 @@ impl Activity {
             Self::Running => return false,
             // The node has been given its first replicas.
             _ if !continuity.is_isolated() => Self::Running,
-            Self::Stopped if continuity.can_rejoin() && !turn.context.scheduler.has_reads() => {
+            Self::Stopped if may_reopen && !turn.context.scheduler.has_reads() => {
                 reopen(turn, replicas, fresh_seed());
                 Self::Running
             }
@@ -80,6 +81,7 @@ fn reopen(turn: &mut Turn, replicas: &mut Replicas, fresh_seed: u64) {
     context.rng = ChaCha8Rng::seed_from_u64(fresh_seed ^ context.rng.random::<u64>());
     context.trust = TrustId(context.rng.random());
     context.stale_disk_detector.begin_run(context.disk, context.trust);
+    context.positions.begin_run(context.store.journal_span().end, context.now);
     let identity =
         context.stale_disk_detector.history.identity(context.config.id, context.disk, context.config.address);
     context.peers.rejoin(turn.net, context.now, identity);

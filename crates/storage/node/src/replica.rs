@@ -394,8 +394,7 @@ impl Replica {
             OperatorsWord::AcceptLoss(_) => self.quorum.trust(&mut self.group, true),
             OperatorsWord::DiscardLostWrites(_) => self.group.discard_lost_writes(),
         }
-        // The pre-votes that failed for want of this have backed off to seconds.
-        self.timer.forget_failures();
+        self.timer.on_voter_trusted();
     }
 
     /// Uses up that word without taking it.

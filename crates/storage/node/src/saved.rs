@@ -16,6 +16,7 @@ use parvol_types::version::Level;
 use parvol_types::{ClusterId, MetadataVersion, NodeId, ReplicaId, TrustId};
 
 use crate::disk_history::DiskHistory;
+use crate::older_copy::Positions;
 use crate::schedule::ScrubProgress;
 
 /// A new one needs a new level, at which the store is refused. This one is read only after the clean mark is used up and the disk is written.
@@ -37,6 +38,8 @@ pub(crate) struct SavedNode {
     pub registered_as: (Option<SocketAddr>, TrustId),
     pub scrub: ScrubProgress,
     pub revoked: Vec<CredentialId>,
+    /// Empty below level 3.
+    pub positions: Positions,
     /// Set for good if damage has cut the store's journal, which may have lost whole replicas.
     pub marks: LossMarks,
 }

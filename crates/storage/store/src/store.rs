@@ -449,6 +449,11 @@ impl<D: Disk> Store<D> {
         self.journal.span()
     }
 
+    /// The position of the last change. It is durable once [`Self::journal_span`] has reached it.
+    pub fn journal_issued(&self) -> u64 {
+        self.journal.issued().0
+    }
+
     /// The level that both superblocks durably have. A program that cannot work at it refuses the store, so nothing of
     /// a higher level may be stored.
     pub fn level(&self) -> Level {

@@ -15,12 +15,14 @@ enum Standing {
     Trusted,
     Untrusted,
     Marked { untrusted: bool, marks: LossMarks },
+    WithOlderHistory { untrusted: bool, marks: LossMarks },
 }
 
 impl From<ReplicaReport> for PackedReplica {
     fn from(report: ReplicaReport) -> Self {
         let ReplicaReport { chunk, replica, term, untrusted, marks, data_bytes, leading, newest } = report;
         let standing = match untrusted {
+            _ if marks.has_older_history => Standing::WithOlderHistory { untrusted, marks },
             _ if marks != LossMarks::default() => Standing::Marked { untrusted, marks },
             true => Standing::Untrusted,
             false => Standing::Trusted,
@@ -37,6 +39,9 @@ impl From<PackedReplica> for ReplicaReport {
             Standing::Trusted => (false, LossMarks::default()),
             Standing::Untrusted => (true, LossMarks::default()),
             Standing::Marked { untrusted, marks } => (untrusted, marks),
+            Standing::WithOlderHistory { untrusted, marks } => {
+                (untrusted, LossMarks { has_older_history: true, ..marks })
+            }
         };
         Self { chunk, replica, term, untrusted, marks, data_bytes, leading, newest }
     }

@@ -2,10 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::lineage::{DiskPosition, Lineage};
 use crate::resumes::Waiver;
 
 /// A part of each [`NodeReport`](super::NodeReport).
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "PackedStore", into = "PackedStore")]
 pub struct StoreReport {
     /// Whether it is in memory, so that nothing on it survives a restart of its machine.
@@ -14,6 +15,8 @@ pub struct StoreReport {
     pub journal: Option<JournalSpan>,
     /// Why it cannot come back with its machine's memory unnoticed, if that is so. From level 3.
     pub waiver: Option<Waiver>,
+    /// Present from level 3 on, with the position that the manager should keep if this run has one.
+    pub lineage: Option<(Lineage, Option<DiskPosition>)>,
 }
 
 /// The positions that a journal has passed in this run. Each is durable, so no later run opens it at a lower one.
@@ -33,28 +36,32 @@ enum PackedStore {
     Durable,
     Volatile,
     WithJournal { is_volatile: bool, journal: JournalSpan },
-    Waived { is_volatile: bool, journal: Option<JournalSpan>, waiver: Waiver },
+    AtThirdLevel(bool, Option<JournalSpan>, Option<Waiver>, Option<(Lineage, Option<DiskPosition>)>),
 }
 
 impl From<StoreReport> for PackedStore {
-    fn from(StoreReport { is_volatile, journal, waiver }: StoreReport) -> Self {
-        match (journal, waiver) {
-            (journal, Some(waiver)) => Self::Waived { is_volatile, journal, waiver },
-            (Some(journal), None) => Self::WithJournal { is_volatile, journal },
-            (None, None) if is_volatile => Self::Volatile,
-            (None, None) => Self::Durable,
+    fn from(StoreReport { is_volatile, journal, waiver, lineage }: StoreReport) -> Self {
+        match journal {
+            _ if waiver.is_some() || lineage.is_some() => {
+                Self::AtThirdLevel(is_volatile, journal, waiver, lineage)
+            }
+            Some(journal) => Self::WithJournal { is_volatile, journal },
+            None if is_volatile => Self::Volatile,
+            None => Self::Durable,
         }
     }
 }
 
 impl From<PackedStore> for StoreReport {
     fn from(packed: PackedStore) -> Self {
-        let (is_volatile, journal, waiver) = match packed {
-            PackedStore::Durable => (false, None, None),
-            PackedStore::Volatile => (true, None, None),
-            PackedStore::WithJournal { is_volatile, journal } => (is_volatile, Some(journal), None),
-            PackedStore::Waived { is_volatile, journal, waiver } => (is_volatile, journal, Some(waiver)),
+        let (is_volatile, journal, waiver, lineage) = match packed {
+            PackedStore::Durable => (false, None, None, None),
+            PackedStore::Volatile => (true, None, None, None),
+            PackedStore::WithJournal { is_volatile, journal } => (is_volatile, Some(journal), None, None),
+            PackedStore::AtThirdLevel(is_volatile, journal, waiver, lineage) => {
+                (is_volatile, journal, waiver, lineage)
+            }
         };
-        Self { is_volatile, journal, waiver }
+        Self { is_volatile, journal, waiver, lineage }
     }
 }

@@ -11,6 +11,7 @@ use parvol_api::{
 use parvol_types::access::CredentialId;
 use parvol_types::control::{InitialConfig, IoLimits};
 use parvol_types::format::{Codec, decode_all, encode_after};
+use parvol_types::lineage::DiskPosition;
 use parvol_types::ownership::SnapshotFailure;
 use parvol_types::trust::OperatorsWord;
 use parvol_types::version::{Level, Program};
@@ -227,6 +228,7 @@ layout!([V3, V4] {
         11 => Compared(node: NodeId, disk: DiskId, version: MetadataVersion),
         12 => EpochNotes(id: VolumeId, notes: EpochNotes),
         13 => Watermarks(id: VolumeId, record: WatermarkRecord),
+        14 => Position(node: NodeId, disk: DiskId, position: DiskPosition),
     };
     struct AuditEvent {
         id: u64,

@@ -61,12 +61,14 @@ impl Cluster {
         let report = node.heard.as_ref().and_then(|heard| heard.replicas.get(&key));
         let Some((record, report)) = self.find_chunk(key.0).zip(report) else { return false };
         // A floor that was stored at level 1 comes without a last trust.
-        let trusted_in =
-            if is_operators_period(record.floor) { record.floor } else { record.last_trust.period };
+        let floor = Some(record.floor).filter(|&it| is_operators_period(it));
+        let trusted_in = record.last_trust.period.max(floor.unwrap_or_default());
+        let has_missed_it = (Term(1)..trusted_in).contains(&report.term)
+            || report.marks.has_older_history && trusted_in > Term(0);
         // The operator cannot have meant a loss that had yet to happen.
         let is_given_up = node.record.trusted == OperatorsWord::DiscardLostWrites(node.record.trust)
             && node.record.trusted_at > record.last_trust.revision;
-        (Term(1)..trusted_in).contains(&report.term) && record.has_retired(key.1) && !is_given_up
+        has_missed_it && record.has_retired(key.1) && !is_given_up
     }
 
     /// Whether the node keeps a replaced replica of the chunk until the operator's word, and so can take no other.
@@ -83,14 +85,17 @@ impl Cluster {
         present.filter_map(|id| Some((id, self.name_unexamined(id)?)))
     }
 
-    /// A node gives a trust to every replica that it has, and one that was replaced must never vote again.
     pub(super) fn check_no_unexamined(&self, id: NodeId) -> Result<(), Rejection> {
         self.name_unexamined(id).map_or(Ok(()), |chunks| Err(Rejection::KeepsUnexamined { node: id, chunks }))
     }
 
     fn name_unexamined(&self, id: NodeId) -> Option<String> {
-        let replicas = &self.nodes[&id].heard.as_ref()?.replicas;
-        self.name_chunks(replicas.keys().filter(|&&key| self.is_unexamined(id, key)).map(|key| key.0))
+        self.name_chunks(self.unexamined_on(id))
+    }
+
+    pub(super) fn unexamined_on(&self, id: NodeId) -> impl Iterator<Item = ChunkId> {
+        let replicas = self.nodes[&id].heard.iter().flat_map(|heard| heard.replicas.keys());
+        replicas.filter(move |&&key| self.is_unexamined(id, key)).map(|key| key.0)
     }
 
     fn name_chunks(&self, chunks: impl Iterator<Item = ChunkId>) -> Option<String> {

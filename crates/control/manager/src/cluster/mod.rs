@@ -9,6 +9,7 @@ mod cells;
 mod chunk_index;
 mod claims;
 mod cluster_summary;
+mod disk_positions;
 mod disputes;
 mod epoch_notes;
 mod fills;
@@ -190,6 +191,8 @@ pub struct Cluster {
     moved: usize,
     /// The floors that leaders have reported and that are yet to be stored.
     new_periods: BTreeMap<ChunkId, Term>,
+    /// About when positions of disks were last stored.
+    positions_stored_at: Time,
     /// The volumes with a snapshot that is being taken or deleted.
     unsettled_snapshots: BTreeSet<VolumeId>,
     /// Each volume's last snapshot, until the nodes have stored that it is ready, and the revision that says so.
@@ -235,6 +238,7 @@ impl Cluster {
             deleted: BTreeMap::new(),
             moved: 0,
             new_periods: BTreeMap::new(),
+            positions_stored_at: now,
             unsettled_snapshots: BTreeSet::new(),
             unstored_snapshots: BTreeMap::new(),
             news: BTreeSet::new(),
@@ -262,6 +266,7 @@ impl Cluster {
                 Change::Compared(node, disk, version) => {
                     _ = self.staleness.compared.insert(node, (disk, version))
                 }
+                Change::Position(id, disk, position) => self.put_position(id, disk, position),
                 Change::Audited(ordinal, event) => self.audit_log.insert(ordinal, event),
                 Change::Revoked(list) => self.put_revocations(list),
                 Change::Level(level) => self.put_level(level),

@@ -9,10 +9,12 @@ use parvol_types::control::{LeaderReport, Newness, NodeReport, ReplicaReport, Sl
 use parvol_types::limits::{
     MAX_CHUNK_SNAPSHOTS, MAX_NAME_BYTES, NODE_CONNECTIONS, REPLICAS, REPORTED_MEMBERS, REPORTED_REPLICAS,
 };
+use parvol_types::lineage::LISTED_RUNS;
 use parvol_types::trust::OperatorsWord;
 use parvol_types::{ChunkId, DiskId, Incarnation, NodeId, ServerId, Time, TrustId};
 
 use super::claims::Claims;
+use super::disk_positions::KeptPosition;
 use super::older_disks::LastPosition;
 use super::periods::TrustRevision;
 use super::recovery::NO_TRUST;
@@ -62,6 +64,7 @@ pub(super) struct Node {
     pub waiting_move: Option<WaitingMove>,
     /// Of each disk that its record names.
     pub positions: BTreeMap<DiskId, LastPosition>,
+    pub kept_position: Option<KeptPosition>,
     pub stuck: StuckMembers,
     /// How often a copy of each chunk has been called off while this node's disk was full.
     pub misfits: BTreeMap<ChunkId, u64>,
@@ -163,6 +166,7 @@ impl Node {
             claims,
             waiting_move: None,
             positions: BTreeMap::new(),
+            kept_position: None,
             misfits,
             registrations: Vec::new(),
         }
@@ -308,6 +312,7 @@ impl Cluster {
             || report.replicas.iter().filter_map(|replica| replica.leading.as_ref()).any(is_long)
             || report.reachable_peers.len().max(report.running_owners.len()) > NODE_CONNECTIONS
             || report.testimonies.len() > NODE_CONNECTIONS
+            || report.store.lineage.as_ref().is_some_and(|it| it.0.ended.len() > LISTED_RUNS)
     }
 
     /// Takes in a heartbeat whose changes have been applied.
@@ -330,6 +335,7 @@ impl Cluster {
             return HeartbeatReply::Resend;
         };
         node.note_position(now, &beat);
+        node.keep_position(now, &beat);
         let mut stirred = node.live(now).is_none();
         let has_started = node.live(now).is_none_or(|heard| heard.edition.0 != beat.incarnation);
         if has_started {
@@ -465,7 +471,6 @@ impl Cluster {
         let mut record =
             NodeRecord { trusted: word(trust), trusted_at: self.revision + 1, ..node.record.clone() };
         if word(trust).trusts(trust) {
-            self.check_no_unexamined(id)?;
             record.trust_revision = TrustRevision(record.trusted_at);
         }
         Ok(vec![Change::Node(id, record)])

@@ -1,8 +1,8 @@
 //! What the manager knows against a disk that has just started, and so against a plain trust (C9).
 //!
-//! A journal only grows, and so does the revision of a node's spec. A disk that opens below what it last reported of
-//! either is an *older copy*. It catches up like any other, but nothing short of `--accept-loss` lets it count in place
-//! of an absent voter, or beside a second older copy.
+//! A disk that lacks a position which a peer or the manager has kept is an *older copy*. At level 2 that is one whose
+//! journal or node spec opens below its last report. It catches up like any other, but nothing short of `--accept-loss`
+//! lets it count in place of an absent voter, or beside a second older copy.
 
 use std::collections::BTreeSet;
 
@@ -32,12 +32,16 @@ pub(super) struct LastPosition {
 }
 
 impl Node {
-    /// Whether this is a new run on a disk that lacks what an earlier run reported.
+    /// Whether the disk that reports is known to be old, to this manager or to its node.
     pub(super) fn has_gone_back(&self, beat: &Heartbeat) -> bool {
         let last = self.positions.get(&beat.report.disk).filter(|last| last.run != beat.incarnation);
-        last.zip(beat.report.store.journal).is_some_and(|(last, journal)| {
-            journal.opened_at < last.position || journal.opened_revision < last.revision
-        })
+        self.lacks_position(beat)
+            || match &beat.report.store.lineage {
+                Some((lineage, _)) => lineage.is_older_copy,
+                None => last.zip(beat.report.store.journal).is_some_and(|(last, journal)| {
+                    journal.opened_at < last.position || journal.opened_revision < last.revision
+                }),
+            }
     }
 
     pub(super) fn note_position(&mut self, now: Time, beat: &Heartbeat) {
@@ -117,14 +121,14 @@ impl Cluster {
     /// Fails if that holds for a chunk of the volume. Its replicas need no manager to elect a leader, but
     /// whoever would read from them does.
     pub fn check_not_rolled_back(&self, volume: VolumeId) -> Result<(), Rejection> {
-        let nodes = self.rolled_back(self.volumes.get(&volume).into_iter().flat_map(|it| &it.chunks));
-        nodes.map_or(Ok(()), |nodes| Err(self.refusal_of_older_copies(self.last_report(), &nodes)))
+        let records = self.volumes.get(&volume).into_iter().flat_map(|it| &it.chunks);
+        self.refusal_of_older_copies(|| self.last_report(), records).map_or(Ok(()), Err)
     }
 
     pub(super) fn explain_rolled_back_chunks(&self, now: Time) -> Option<String> {
         let older = self.nodes.values().filter(|node| node.record.older_copy.0);
-        let nodes = self.rolled_back(older.flat_map(|node| node.chunks.keys()).map(|&it| self.chunk(it)))?;
-        let rejection = self.refusal_of_older_copies(now, &nodes);
+        let records = older.flat_map(|node| node.chunks.keys()).map(|&it| self.chunk(it));
+        let rejection = self.refusal_of_older_copies(|| now, records)?;
         Some(format!("Some volumes cannot be attached or repaired: {rejection}."))
     }
 
@@ -135,24 +139,31 @@ impl Cluster {
         Some(format!("Node {id} started on an older copy of its disk, and has yet to be seen to catch up."))
     }
 
-    /// The nodes with older copies of those chunks that are rolled back, if there are any.
-    fn rolled_back<'a>(&self, records: impl Iterator<Item = &'a ChunkRecord>) -> Option<BTreeSet<NodeId>> {
-        let records = records.filter(|record| self.is_rolled_back(record));
-        let nodes = BTreeSet::from_iter(records.flat_map(|record| self.older_nodes(record)));
-        (!nodes.is_empty()).then_some(nodes)
-    }
-
-    /// Only a node that runs can be trusted, so the command names no other.
-    fn refusal_of_older_copies(&self, now: Time, nodes: &BTreeSet<NodeId>) -> Rejection {
-        let runs = |node: &Node| node.live(now).is_some() || node.waiting_move(now).is_some();
-        let running = nodes.iter().filter(|&id| runs(&self.nodes[id]));
+    /// For those of the chunks that are rolled back, if there are any. Only a node that runs can be trusted, so the command
+    /// names no other, and none of a chunk that would be refused all the same.
+    fn refusal_of_older_copies<'a>(
+        &self,
+        now: impl FnOnce() -> Time,
+        records: impl Iterator<Item = &'a ChunkRecord>,
+    ) -> Option<Rejection> {
+        let records = Vec::from_iter(records.filter(|record| self.is_rolled_back(record)));
+        let now = (!records.is_empty()).then(now)?;
+        let older = |records: &[&ChunkRecord]| {
+            BTreeSet::from_iter(records.iter().flat_map(|it| self.older_nodes(it)))
+        };
+        let runs =
+            |id: &NodeId| self.nodes[id].live(now).is_some() || self.nodes[id].waiting_move(now).is_some();
+        let is_helped =
+            |record: &&ChunkRecord| older(&[record]).iter().filter(|id| !runs(id)).count() <= REPLICAS / 2;
+        let helped = older(&Vec::from_iter(records.iter().copied().filter(is_helped)));
+        let running = helped.iter().filter(|id| runs(id));
         let remedy = match Vec::from_iter(running.map(NodeId::to_string)).join(" ").as_str() {
             "" => "or copy what is left with `parvol volume salvage`".into(),
             ids => format!(
                 "and run `parvol node trust {ids} --accept-loss`, which gives up the writes that no running node has"
             ),
         };
-        Rejection::RolledBack { nodes: name_some_nodes(nodes), remedy }
+        Some(Rejection::RolledBack { nodes: name_some_nodes(&older(&records)), remedy })
     }
 }
 

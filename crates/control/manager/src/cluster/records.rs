@@ -4,6 +4,7 @@ use parvol_api::lease::UNRECORDED_OWNER;
 use parvol_api::{AdminState, AuditEvent, Location, Owner, Reserve};
 use parvol_types::control::{InitialConfig, IoLimits, NodeReport, Target};
 use parvol_types::limits::{EARLIER_TRUST_IDS, MAX_CHUNK_BYTES, MAX_COUNTER, MIN_CHUNK_BYTES, REPLICAS};
+use parvol_types::lineage::DiskPosition;
 use parvol_types::text::escape;
 use parvol_types::trust::OperatorsWord;
 use parvol_types::version::{Level, Program};
@@ -44,6 +45,8 @@ pub enum Change {
     Outdated(NodeId),
     /// A node's disk had this version from before the recovery, and nothing that the metadata lacks.
     Compared(NodeId, DiskId, MetadataVersion),
+    /// Since level 3: a node's disk has got this far.
+    Position(NodeId, DiskId, DiskPosition),
     /// Who asked for this decision, and how many events of that kind came before.
     Audited(u64, AuditEvent),
     /// These credentials are revoked.

@@ -48,6 +48,10 @@ impl Cluster {
         if !floors.is_empty() {
             return floors;
         }
+        let positions = self.store_positions(now);
+        if !positions.is_empty() {
+            return positions;
+        }
         let found = self.correct_guessed_disks(now);
         if !found.is_empty() {
             return found;

@@ -99,10 +99,17 @@ impl Cluster {
 
     /// [`Self::word_for`], with the replicas that it must not reach.
     pub(super) fn scoped_word_for(&self, id: NodeId) -> ScopedWord {
-        match self.word_for(id) {
-            word if word == OperatorsWord::None || self.staleness.unverified.is_empty() => word.into(),
-            word => ScopedWord { word, except: self.unverified_write_offs(id) },
+        let (node, word) = (&self.nodes[&id], self.word_for(id));
+        let mut except = Vec::new();
+        if word != OperatorsWord::None && !self.staleness.unverified.is_empty() {
+            except = self.unverified_write_offs(id);
         }
+        // One that was replaced must never vote again.
+        if word.trusts(node.record.trust) {
+            except.extend(self.unexamined_on(id));
+        }
+        let floors = if word.trusts(node.record.trust) { self.withheld_floors(id) } else { Vec::new() };
+        ScopedWord { word, except, reached: node.reached_by(node.record.disk), floors }
     }
 
     /// The operator's word, as far as the node may be told it. A node gives it to every replica that the same node spec
@@ -112,8 +119,6 @@ impl Cluster {
         let must_wait = node.record.trusted != OperatorsWord::None
             && !self.staleness.unverified.is_empty()
             && self.unannounced_write_off(id).is_some();
-        let must_wait = must_wait
-            || node.record.trusted.trusts(node.record.trust) && self.check_no_unexamined(id).is_err();
         // Its removals are known only from its report.
         if must_wait || node.heard.is_none() { OperatorsWord::None } else { node.record.trusted }
     }

@@ -138,10 +138,16 @@ impl Cluster {
         let waiting = self.nodes.iter().filter(|(_, node)| node.waiting_move(now).is_some());
         let waiting = BTreeSet::from_iter(waiting.map(|(&id, _)| id));
         let ids = Vec::from_iter(waiting.iter().map(NodeId::to_string)).join(" ");
+        let is_older = |id: &NodeId| self.nodes[id].waiting_move.is_some_and(|it| it.has_gone_back);
+        let (flag, condition) =
+            match waiting.iter().any(|id| is_older(id) || self.nodes[id].record.older_copy.0) {
+                true => (" --accept-loss", "you accept the loss of the writes that an older copy lacks"),
+                false => ("", "the disk is not an older copy"),
+            };
         (!waiting.is_empty()).then(|| {
             format!(
                 "The disk of {} waits, since it has moved or replaces another, and may be a copy of one that is cut off; \
-                 run `parvol node trust {ids}` if nothing runs at the old address, should it have one, and the disk is not an older copy.",
+                 run `parvol node trust {ids}{flag}` if nothing runs at the old address, should it have one, and {condition}.",
                 name_some_nodes(&waiting)
             )
         })

@@ -109,7 +109,11 @@ fn replace_after_a_trust(terms: &[Term]) {
     let absent = return_after_a_trust(&mut world, terms).report.node;
     assert_eq!(world.cluster.node_spec(absent, 0).unwrap().removals, [], "it is destroyed unexamined");
     assert_says(&world, &format!("`parvol node discard-lost-writes {absent}`"));
-    assert!(matches!(world.cluster.trust(world.now, absent), Err(Rejection::KeepsUnexamined { .. })));
+    // Bug 1981. The node's other chunks may need a trust, which must not reach this replica.
+    world.decide(|cluster, now| cluster.trust(now, absent)).unwrap();
+    let node_spec = world.cluster.node_spec(absent, 0).unwrap();
+    assert!(matches!(node_spec.trusted.word, OperatorsWord::Trust(_)) && node_spec.removals.is_empty());
+    assert_eq!(node_spec.trusted.except, [world.heartbeat(absent).report.replicas[0].chunk]);
     world.decide(|cluster, now| cluster.discard_lost_writes(now, absent)).unwrap();
     assert_eq!(world.cluster.node_spec(absent, 0).unwrap().removals.len(), 1);
 }
@@ -258,4 +262,18 @@ fn a_volume_grows_beside_stray_replicas_of_its_next_chunk() {
     }
     world.decide(|cluster, now| cluster.resize(now, "db", 20 << 30)).unwrap();
     assert_eq!(world.chunks("db").len(), 2);
+}
+
+/// Bug 1982. It returned while it was still a member, entered the floor of its assignment, and was offered nothing.
+#[test]
+fn a_replica_that_has_only_entered_the_period_of_the_trust_is_kept_too() {
+    for has_older_history in [true, false] {
+        let (mut world, period) = (with_volume(4, 1), period_after(Term(1)));
+        let mut beat = return_after_a_trust(&mut world, &[period]);
+        (beat.report.replicas[0].term, beat.report.replicas[0].marks.has_older_history) =
+            (period, has_older_history);
+        ask(&mut world, &beat);
+        let removals = world.cluster.node_spec(beat.report.node, 0).unwrap().removals;
+        assert_eq!(removals.is_empty(), has_older_history);
+    }
 }

@@ -1,11 +1,13 @@
 //! Repair, by what makes it necessary.
 
+mod disk_positions;
 mod duplicates;
 mod failing_nodes;
 mod interrupted_moves;
 mod lost_nodes;
 mod lost_writes;
 mod older_disks;
+mod periods;
 mod recoveries;
 mod replaced_disks;
 mod unproved_moves;

@@ -84,16 +84,6 @@ fn older_copies_of_all_three_disks_get_no_owner_although_they_vote() {
     world.cluster.attach("db", &request).unwrap();
 }
 
-/// Bug 1466.
-#[test]
-#[should_panic(expected = "an older copy is trusted")]
-fn known_issue_a_new_manager_does_not_know_how_far_a_disk_had_got() {
-    let mut world = with_reported_positions();
-    world.restart_manager();
-    start(&mut world, 2, 7, 9, true);
-    assert!(refusal_of_trust(&world, 2).is_some(), "an older copy is trusted");
-}
-
 fn is_attach_refused(world: &World) -> bool {
     let request = Attach { owner: Owner { name: "host".into(), token: 1, process: None }, force: true };
     world.cluster.attach("db", &request).is_err()
@@ -209,6 +199,16 @@ fn the_advised_trust_leaves_out_an_older_copy_that_has_died() {
 #[test]
 fn a_salvage_is_advised_if_both_older_copies_have_died() {
     let mut world = with_two_older_copies();
+    (1..=2).for_each(|id| world.node(id).up = false);
+    world.pass_slowly(2 * A_WHILE);
+    assert_advises(&world, "`parvol volume salvage`");
+}
+
+/// Bug 1980. A trust of the one that runs would leave two older copies.
+#[test]
+fn a_salvage_is_advised_if_two_of_three_older_copies_have_died() {
+    let mut world = with_reported_positions();
+    (1..=3).for_each(|id| _ = start(&mut world, id, 7, 9, false));
     (1..=2).for_each(|id| world.node(id).up = false);
     world.pass_slowly(2 * A_WHILE);
     assert_advises(&world, "`parvol volume salvage`");

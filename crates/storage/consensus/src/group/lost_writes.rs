@@ -5,6 +5,7 @@
 //! acknowledged writes. So it is neither mended nor reset, and does not join.
 
 use parvol_types::trust::LossMarks;
+use parvol_types::version::Level;
 use parvol_types::{EntryId, Term};
 
 use super::Group;
@@ -14,7 +15,10 @@ use crate::vouch::{is_operators_period, period};
 impl Group {
     /// What it knows of lost writes.
     pub fn marks(&self) -> LossMarks {
-        LossMarks { forked_from: self.rivals().min().map(|rival| rival.node), ..self.marks }
+        let rival = self.rivals().min();
+        let has_older_history = self.settings.level >= Level::THIRD
+            && (Term(1)..period(self.term)).contains(&self.log.accepted.term_history.term());
+        LossMarks { forked_from: rival.map(|rival| rival.node), has_older_history, ..self.marks }
     }
 
     /// The operator gives up the writes that it keeps, if any.

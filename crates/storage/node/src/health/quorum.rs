@@ -66,10 +66,14 @@ impl QuorumWatch {
     /// The operator has vouched for this replica.
     pub fn trust(&mut self, group: &mut Group, accepts_loss: bool) {
         if group.is_untrusted() {
-            // It now counts, so the attempt that failed for want of its vote may succeed.
-            self.attempt = Attempt::None;
+            self.on_voter_trusted();
         }
         group.take_operators_word(accepts_loss);
+    }
+
+    /// That voter now counts, so the attempt that failed for want of its vote may succeed.
+    pub fn on_voter_trusted(&mut self) {
+        self.attempt = Attempt::None;
     }
 
     pub fn note_poller(&mut self, context: &NodeContext, from: ReplicaId) {

@@ -34,6 +34,9 @@ pub(super) struct Peer {
     is_local: bool,
     /// Whether its last pong said that it has durably stored this disk's trust id.
     pub has_stored_trust_id: bool,
+    /// Whether it has said that its disk is an older copy, ahead of the next pong and of the last.
+    pub says_older_copy: bool,
+    pub is_older_copy: bool,
     /// Whether the next pong was asked for early, to prove a connection.
     pub is_asked_for_proof: bool,
     /// Whether the unanswered ping left before this node drew that id, or had it rechecked.
@@ -60,6 +63,8 @@ impl Peer {
             has_claimed_waiver: false,
             is_local: false,
             has_stored_trust_id: false,
+            says_older_copy: false,
+            is_older_copy: false,
             is_asked_for_proof: false,
             was_asked_too_early: false,
             may_reconnect_at: now,
@@ -119,6 +124,7 @@ impl Peer {
         self.notices_resumes = std::mem::take(&mut self.has_claimed_waiver);
         self.health.has_mute_connection =
             now < self.next_keep_alives + OVERDUE && self.channels.is_any_mute(now);
+        self.is_older_copy = std::mem::take(&mut self.says_older_copy);
         self.credit.on_grant(pong.grant);
         self.standby.on_pong(pong.grant);
         if let Some(recognition) = self.recognition(pong) {

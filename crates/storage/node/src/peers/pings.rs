@@ -22,6 +22,8 @@ pub(super) struct PingSchedule {
     watched_until: Time,
     /// How often the connection has been given up since the last pong.
     hang_ups: u32,
+    /// Whether the last connection has had a pong, or has ended without one.
+    has_been_tried: bool,
 }
 
 impl PingSchedule {
@@ -33,11 +35,16 @@ impl PingSchedule {
             cold_at: now,
             watched_until: now,
             hang_ups: 0,
+            has_been_tried: false,
         }
     }
 
     pub fn unanswered_since(&self) -> Option<Time> {
         self.asked
+    }
+
+    pub fn has_been_tried(&self) -> bool {
+        self.has_been_tried
     }
 
     /// When to send a ping, to take the peer for silent, or to hang up on one that is.
@@ -92,7 +99,7 @@ impl PingSchedule {
     }
 
     pub fn on_pong(&mut self, needs_news: bool, now: Time) {
-        (self.asked, self.hang_ups) = (None, 0);
+        (self.asked, self.hang_ups, self.has_been_tried) = (None, 0, true);
         self.next_ping = on_the_beat(now, if needs_news { BEAT } else { self.period(now) });
     }
 
@@ -105,11 +112,13 @@ impl PingSchedule {
         let waited = self.asked.take().map_or(Duration::ZERO, |asked| now - asked);
         let redial = Backoff { first: 2 * POLL, longest: IDLE_PING };
         self.next_ping = now + redial.after(self.hang_ups).saturating_sub(waited);
+        // A connection that used to work says nothing of whether the next will.
+        self.has_been_tried = self.hang_ups > 0 || !self.has_been_tried;
         self.hang_ups = self.hang_ups.saturating_add(1);
     }
 
     pub fn redial_now(&mut self, now: Time) {
-        (self.next_ping, self.hang_ups) = (now, 0);
+        (self.next_ping, self.hang_ups, self.has_been_tried) = (now, 0, false);
     }
 
     /// Returns whether the next ping is now due sooner.

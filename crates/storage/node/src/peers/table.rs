@@ -173,6 +173,17 @@ impl PeerTable {
         self.health(node).is_reachable()
     }
 
+    /// Whether each peer has answered on its present connection, or has refused one.
+    pub fn has_tried_all(&self) -> bool {
+        self.iter().all(|peer| peer.pings.has_been_tried())
+    }
+
+    /// Whether a peer has said so, or has yet to answer this node's present run.
+    pub fn may_be_older_copy(&self, node: NodeId) -> bool {
+        self.get(node)
+            .is_some_and(|it| it.is_older_copy || it.health.is_reachable() && !it.has_stored_trust_id)
+    }
+
     /// Starts to check the path to a peer, unless that has just been done.
     pub fn check_path(&mut self, node: NodeId, now: Time) {
         if let Some(peer) = self.peers.get_mut(&node).filter(|peer| peer.health.is_reachable()) {

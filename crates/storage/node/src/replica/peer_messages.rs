@@ -170,6 +170,8 @@ impl Replica {
         }
         if matches!(message.body, Body::PreVote(_)) && !self.group.is_leader() {
             self.quorum.note_poller(context, from);
+        } else if matches!(message.body, Body::Trusted) {
+            self.quorum.on_voter_trusted();
         }
         self.group.handle_message(from, message, &turn.links(self.chunk));
         self.store_payload(turn, payload);

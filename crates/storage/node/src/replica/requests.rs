@@ -285,6 +285,10 @@ impl Replica {
     ) -> Result<ResponseBody, RequestError> {
         match ask {
             RequestBody::Lead => Err(self.on_lead(turn, client)),
+            // It says nothing of itself, so the owner vouches as if it were down.
+            RequestBody::Identify | RequestBody::Vouch(_) if turn.context.is_known_to_be_old(&self.group) => {
+                Err(RequestError::Busy)
+            }
             RequestBody::Vouch(vouch) => {
                 self.group.vouch((**vouch).clone())?;
                 let me = self.group.identity();

@@ -55,7 +55,10 @@ impl GroupTimer {
     pub fn note_message(&mut self, message: &Message) {
         match message.body {
             Body::RequestVote(_) => self.rival_term = Some(message.term),
-            Body::Trusted => self.has_new_voter |= self.reachable_peers.is_some(),
+            Body::Trusted => {
+                self.has_new_voter |= self.reachable_peers.is_some();
+                self.on_voter_trusted();
+            }
             _ => {}
         }
     }
@@ -141,6 +144,12 @@ impl GroupTimer {
         if self.running.take_if(|(timer, ..)| *timer == Timer::PreVote).is_some() {
             self.failures = 0;
         }
+    }
+
+    /// The attempts that failed for want of that voter have backed off to seconds.
+    pub fn on_voter_trusted(&mut self) {
+        self.running.take_if(|(timer, ..)| matches!(timer, Timer::PreVote | Timer::LeaderSilence));
+        self.failures = 0;
     }
 
     /// A new vouch changes whose votes suffice, so the waits that grew for other voters start again.

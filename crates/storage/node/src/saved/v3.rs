@@ -10,11 +10,13 @@ use parvol_consensus::{HardState, V3, V4, V5};
 use parvol_types::access::CredentialId;
 use parvol_types::control::NodeAddress;
 use parvol_types::format::Codec;
+use parvol_types::lineage::{DiskPosition, Lineage};
 use parvol_types::trust::LossMarks;
 use parvol_types::{ChunkId, ClusterId, DiskId, MetadataVersion, NodeId, ReplicaId, TrustId, layout};
 
 use super::{MetadataCopy, SavedNode, SavedReplica};
 use crate::disk_history::DiskHistory;
+use crate::older_copy::Positions;
 use crate::schedule::ScrubProgress;
 
 layout!([V3] {
@@ -26,10 +28,10 @@ layout!([V3] {
         record: Vec<u8>,
         disks: DiskHistory,
         registered_as: (Option<SocketAddr>, TrustId),
-    } without { scrub: ScrubProgress::default(), revoked: Vec::new(), marks: LossMarks::default() };
+    } without { scrub: ScrubProgress::default(), revoked: Vec::new(), positions: Positions::default(), marks: LossMarks::default() };
 });
 
-layout!([V4, V5] {
+layout!([V4] {
     struct SavedNode {
         id: NodeId,
         cluster: ClusterId,
@@ -41,7 +43,27 @@ layout!([V4, V5] {
         scrub: ScrubProgress,
         revoked: Vec<CredentialId>,
         marks: LossMarks,
+    } without { positions: Positions::default() };
+});
+
+layout!([V5] {
+    struct SavedNode {
+        id: NodeId,
+        cluster: ClusterId,
+        peers: Vec<NodeAddress>,
+        version: MetadataVersion,
+        record: Vec<u8>,
+        disks: DiskHistory,
+        registered_as: (Option<SocketAddr>, TrustId),
+        scrub: ScrubProgress,
+        revoked: Vec<CredentialId>,
+        positions: Positions,
+        marks: LossMarks,
     };
+    struct Positions { own: Lineage, peers: BTreeMap<NodeId, (DiskId, DiskPosition)> };
+});
+
+layout!([V4, V5] {
     enum ScrubProgress { 0 => Pausing { seconds: u64 }, 1 => Reading { chunk: ChunkId, offset: u64 } };
 });
 

@@ -16,6 +16,7 @@ mod missed_moves;
 mod mistaken_trust;
 mod mode;
 mod old_copies;
+mod older_copies;
 mod outrun_copies;
 mod partial_faults;
 mod removed_replicas;

@@ -68,6 +68,8 @@ fn trust_an_old_disk(forgotten: Forgotten, later_writes: u64, tune: fn(&mut Conf
     cluster.read_back();
     cluster.boot(A);
     idle(&mut cluster, 10);
+    let is_refused = [B, C].into_iter().any(|at| group(&cluster, at, 0).marks().has_lost_writes);
+    assert!(!is_refused, "the later writes are taken for the lost ones");
     let is_reported = group(&cluster, A, 0).marks().has_lost_writes;
     if is_reported {
         cluster.say(A, OperatorsWord::DiscardLostWrites);
@@ -107,8 +109,8 @@ fn without_a_new_period_it_keeps_other_blocks() {
 
 /// Bug 1126.
 #[test]
-#[should_panic(expected = "the loss goes unreported")]
-fn known_issue_a_loss_goes_unreported_if_the_disk_has_forgotten_a_trust_whose_leader_no_manager_heard() {
+#[should_panic(expected = "the later writes are taken for the lost ones")]
+fn known_issue_the_chunk_stops_if_the_disk_and_the_metadata_have_forgotten_a_trust() {
     trust_an_old_disk(Forgotten::AnUnheardTrust, 4, |_| {});
 }
 

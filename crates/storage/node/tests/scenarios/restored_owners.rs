@@ -190,7 +190,11 @@ fn each_kind_of_evidence_is_needed() {
         (Fault::HideManagersCookies, ON_A_MACHINE_OF_THEIR_OWN),
     ];
     for (at, (fault, case)) in cases.into_iter().enumerate() {
-        let start = || Cluster::with_snapshots(|config| config.group.planted = Some(fault));
+        let start = || {
+            Cluster::with_snapshots(|config| {
+                (config.group.planted, config.group.also_planted) = (Some(fault), &[Fault::IgnorePositions]);
+            })
+        };
         assert!(is_read_without_a(case, start), "{fault:?} was missed in case {at}");
     }
 }
@@ -199,7 +203,8 @@ fn each_kind_of_evidence_is_needed() {
 #[cfg(feature = "planted-faults")]
 fn so_is_the_testimony_that_the_gateway_passes_on() {
     let start = || {
-        let mut cluster = Cluster::with_snapshots(|_| {});
+        let ignore_positions = Some(parvol_consensus::Fault::IgnorePositions);
+        let mut cluster = Cluster::with_snapshots(|config| config.group.planted = ignore_positions);
         cluster.volume.plant(parvol_client::Fault::VouchWithoutTestimony);
         cluster
     };

@@ -252,7 +252,8 @@ fn resync_a_lost_branch(tune: Tune, is_written: bool, is_frozen: bool, is_restar
     cluster.write(1..4);
     idle(&mut cluster, 2);
     let snapshot = Snapshot::of(&mut cluster, A);
-    cut_apart(&cluster, A, C);
+    // The bystander would know A for an older copy, if a ping happened to pass.
+    [C, C + 1].into_iter().for_each(|peer| cut_apart(&cluster, A, peer));
     cluster.machines[A].host.cut_to(&cluster.gateway());
     cluster.submit(Request::Write { offset: FAR * PAGE, data: vec![7; PAGE as usize].into() });
     cluster.run_within(SECOND / 2, |_| false);

@@ -1,6 +1,7 @@
 //! One voter is untrusted or is down, and another has no room for an undecided write (C7, C11).
 
 use parvol_client::{Reply, Request};
+use parvol_io::virt::{DriveConfig, Latency};
 use parvol_types::Range;
 use parvol_types::limits::MIB;
 
@@ -129,7 +130,10 @@ fn with_a_log_only_follower(trimmed_mib: std::ops::Range<u64>) -> Cluster {
     idle(&mut cluster, 5);
     die_with_an_undecided_write(&mut cluster);
     cluster.boot(FULL);
+    // The leader must hear that it is full before its drive has freed what was trimmed.
+    cluster.machines[FULL].drive.set_latency(Latency::micros(20_000, 30_000));
     cluster.reach("the full follower is log-only", |cluster| group(cluster, FULL, 0).is_log_only());
+    cluster.machines[FULL].drive.set_latency(DriveConfig::default().latency);
     assert!(!group(&cluster, 1, 0).is_serving());
     cluster
 }

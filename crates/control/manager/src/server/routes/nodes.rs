@@ -107,6 +107,24 @@ async fn command(
     active.decide(command).await
 }
 
+/// A [`command`] that trusts a disk. Once it is known not to be refused, the periods that it will start are stored first.
+async fn trust_command(
+    active: Active,
+    (id, seen): (NodeId, NodeSeen),
+    event: AuditEvent,
+    trust: fn(&Cluster, Time, NodeId) -> Result<Vec<Change>, Rejection>,
+) -> Answer {
+    let active = active.informed()?;
+    let reserve = move |cluster: &Cluster, now| {
+        let is_repeat = cluster.command_node(id, seen, trust(cluster, now, id)?)?.is_empty();
+        Ok(if is_repeat { Vec::new() } else { cluster.reserve_periods(now, id) })
+    };
+    while !active.0.read(reserve)?.is_empty() {
+        active.block(move |manager| manager.decide(reserve, |_, _| Ok(()))).await?;
+    }
+    command(active, id, seen, event, move |cluster, now| trust(cluster, now, id)).await
+}
+
 /// Release a node's reserve to clients' writes, or hold it again
 ///
 /// A node that is under 85% full holds its reserve whatever is asked.
@@ -140,7 +158,7 @@ async fn trust(
     Query(seen): Query<NodeSeen>,
 ) -> Answer {
     let event = caller.did("trust", &format!("node {id}"), "");
-    command(active.informed()?, id, seen, event, move |cluster, now| cluster.trust(now, id)).await
+    trust_command(active, (id, seen), event, Cluster::trust).await
 }
 
 /// Vouch for a node's disk, and that the disk which it replaces has not served since
@@ -155,7 +173,7 @@ async fn trust_new_disk(
     Query(seen): Query<NodeSeen>,
 ) -> Answer {
     let event = caller.did("trust", &format!("node {id}"), "new disk");
-    command(active.informed()?, id, seen, event, move |cluster, now| cluster.trust_new_disk(now, id)).await
+    trust_command(active, (id, seen), event, Cluster::trust_new_disk).await
 }
 
 /// Vouch for a node's disk, although it has dropped data that it may have acknowledged
@@ -177,7 +195,7 @@ async fn accept_loss(
     while !active.clone().informed()?.0.read(give_up)?.is_empty() {
         active.clone().decide(give_up).await?;
     }
-    command(active.informed()?, id, seen, event, move |cluster, now| cluster.accept_loss(now, id)).await
+    trust_command(active, (id, seen), event, Cluster::accept_loss).await
 }
 
 /// Let a node give up the writes that its chunks have lost

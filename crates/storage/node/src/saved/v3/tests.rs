@@ -20,6 +20,7 @@ fn a_node() {
         registered_as: ("127.0.0.1:7000".parse().ok(), TrustId(306)),
         scrub: ScrubProgress::default(),
         revoked: Vec::new(),
+        positions: Positions::default(),
     };
     let scrub = ScrubProgress::Reading { chunk: ChunkId { volume: VolumeId(5), index: 6 }, offset: 307 };
     assert_golden(V4, ScrubProgress::Pausing { seconds: 308 }, "00b402");

@@ -1,0 +1,253 @@
+//! Finding out that this node runs on an older copy of its disk, and helping its peers to do the same (C9).
+//!
+//! Each ping says how far the sender's disk has got. The peer stores that [`DiskPosition`], and shows it back with each
+//! pong, as a manager does with each node spec. A disk that lacks one is an older copy until all its replicas vote again.
+//! Meanwhile they take neither a vouch nor a plain trust, and do nothing beside a voter on a second older copy.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use parvol_consensus::{Group, planted};
+use parvol_io::Conn;
+use parvol_types::limits::MAX_COUNTER;
+use parvol_types::lineage::{DiskPosition, Lineage};
+use parvol_types::trust::OperatorsWord;
+use parvol_types::version::Level;
+use parvol_types::{DiskId, NodeId, Time, TrustId};
+use parvol_wire::Transport;
+
+use crate::context::{NodeContext, Store};
+use crate::health::disk_wait;
+use crate::{PeerMessage, Recognition};
+
+/// How long a peer's new position may stay unstored while that peer answers.
+const STORE_AFTER: Duration = Duration::from_secs(1);
+/// How long a node that has started waits for a manager's position before it goes on without (C12).
+const MANAGER_WAIT: Duration = Duration::from_secs(1);
+
+/// What a node stores of its own disk's history and of its peers'.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Positions {
+    pub own: Lineage,
+    pub peers: BTreeMap<NodeId, (DiskId, DiskPosition)>,
+}
+
+pub(crate) struct PositionKeeper {
+    positions: Positions,
+    /// When those must be given to the store.
+    save_by: Option<Time>,
+    /// The journal's position of the save that has its own lineage. Absent until that is given to the store.
+    lineage_saved_at: Option<u64>,
+    /// Whether the last change of that lineage was the end of a catch-up.
+    has_caught_up: bool,
+    /// A position that covers every entry and vote that a trusted replica has stored in this run.
+    promised: Option<u64>,
+    /// The revision of the operator's last word that it has taken.
+    trusted_at: Option<u64>,
+    /// Until when it waits for its first node spec.
+    awaits_manager_until: Option<Time>,
+    /// Until when it waits for the other peers, once one has answered.
+    awaits_peers_until: Option<Time>,
+}
+
+impl PositionKeeper {
+    pub fn new(positions: Positions, store: &Store, now: Time) -> Self {
+        let mut keeper = Self {
+            positions,
+            save_by: None,
+            lineage_saved_at: Some(0),
+            has_caught_up: false,
+            promised: None,
+            trusted_at: None,
+            awaits_manager_until: Some(now + MANAGER_WAIT),
+            awaits_peers_until: None,
+        };
+        keeper.begin_run(store.journal_span().start, now);
+        keeper
+    }
+
+    /// It says that the disk has caught up only once a crash cannot undo that.
+    pub fn report(&self, store: &Store) -> (Lineage, Option<DiskPosition>) {
+        let is_older_copy = self.is_older_copy() || self.has_caught_up && !self.is_lineage_durable(store);
+        (Lineage { is_older_copy, ..self.lineage().clone() }, self.own_position(store))
+    }
+
+    fn is_lineage_durable(&self, store: &Store) -> bool {
+        self.lineage_saved_at.is_some_and(|saved_at| saved_at <= store.journal_span().end)
+    }
+
+    fn change_lineage(&mut self, now: Time) -> &mut Lineage {
+        (self.lineage_saved_at, self.save_by, self.has_caught_up) = (None, Some(now), false);
+        &mut self.positions.own
+    }
+
+    fn lineage(&self) -> &Lineage {
+        &self.positions.own
+    }
+
+    /// Whether anything in reach has shown this disk to be old, and it has not caught up since.
+    pub fn is_older_copy(&self) -> bool {
+        self.positions.own.is_older_copy
+    }
+
+    /// What others may be told. A crash cannot take the disk back behind it.
+    pub fn own_position(&self, store: &Store) -> Option<DiskPosition> {
+        let (Lineage { generation, running, .. }, durable) = (self.lineage(), store.journal_span().end);
+        let run = running.filter(|_| self.is_lineage_durable(store))?;
+        Some(DiskPosition { generation: *generation, run, journal: self.promised?.min(durable) })
+    }
+
+    /// A trusted replica has stored an entry or a vote. Nothing else moves the position, so an idle cluster stays idle.
+    pub fn note_promise(&mut self, store: &Store, run: TrustId, now: Time) {
+        if store.level() >= Level::THIRD {
+            self.promised = Some(store.journal_issued());
+            if self.lineage().running.is_none() {
+                self.change_lineage(now).running = Some(run);
+            }
+        }
+    }
+
+    /// The node has drawn a new trust id, with its journal at this position. That is saved before the journal moves on.
+    pub fn begin_run(&mut self, journal: u64, now: Time) {
+        if self.lineage().running.is_some() {
+            self.change_lineage(now).end_run(journal);
+        }
+        (self.promised, self.awaits_peers_until) = (None, None);
+    }
+
+    /// Takes a position that a peer or a manager has kept. Returns whether this disk lacks it.
+    fn check(&mut self, position: DiskPosition, store: &Store, now: Time) -> bool {
+        let lacks =
+            position.generation < MAX_COUNTER && self.lineage().lacks(position, store.journal_span().end);
+        if lacks {
+            self.start_generation(
+                Lineage { is_older_copy: true, ..Lineage::after(position.generation) },
+                now,
+            );
+        }
+        lacks
+    }
+
+    pub fn note_caught_up(&mut self, now: Time) {
+        self.change_lineage(now).is_older_copy = false;
+        self.has_caught_up = true;
+    }
+
+    /// Takes the operator's word for this run, of this revision. False if the disk is known to be what the word denies.
+    ///
+    /// The word settles the disk's past. A peer that returns with evidence against it finds a chunk that has gone on.
+    pub fn take_word(&mut self, word: OperatorsWord, revision: u64, now: Time) -> bool {
+        match word {
+            OperatorsWord::Trust(_) if self.is_older_copy() => return false,
+            OperatorsWord::Trust(_) | OperatorsWord::AcceptLoss(_) if self.trusted_at != Some(revision) => {
+                self.trusted_at = Some(revision);
+                self.start_generation(Lineage::after(self.lineage().generation), now);
+            }
+            _ => {}
+        }
+        true
+    }
+
+    fn start_generation(&mut self, lineage: Lineage, now: Time) {
+        (*self.change_lineage(now), self.promised) = (lineage, None);
+    }
+
+    /// A peer sends its position only once it has checked the one that is kept here.
+    pub fn keep(&mut self, node: NodeId, disk: DiskId, position: DiskPosition, now: Time) {
+        if self.kept(node, disk).is_none_or(|kept| position.follows(kept)) {
+            self.positions.peers.insert(node, (disk, position));
+            self.save_by.get_or_insert(now + STORE_AFTER);
+        }
+    }
+
+    /// Goes ahead of a pong. A copy that is superseded would reopen under a new trust id, and supersede the other in turn.
+    pub fn show(
+        &self,
+        net: &mut dyn Transport,
+        conn: Conn,
+        (node, disk): (NodeId, DiskId),
+        recognition: Recognition,
+    ) {
+        let (yours, is_older_copy) = (self.kept(node, disk), self.is_older_copy());
+        if (yours.is_some() || is_older_copy) && recognition != Recognition::Superseded {
+            parvol_wire::send(net, conn, &PeerMessage::KeptPosition { yours, is_older_copy });
+        }
+    }
+
+    fn kept(&self, node: NodeId, disk: DiskId) -> Option<DiskPosition> {
+        self.positions.peers.get(&node).filter(|kept| kept.0 == disk).map(|kept| kept.1)
+    }
+
+    /// A peer has fallen silent, so its position is its last. Or this node is about to stop.
+    pub fn hurry_save(&mut self, now: Time) {
+        self.save_by = self.save_by.map(|_| now);
+    }
+
+    /// What to store now, if anything. The caller's next change to the store must be that save.
+    pub fn take_due(
+        &mut self,
+        store: &Store,
+        is_peer: impl Fn(NodeId) -> bool,
+        now: Time,
+    ) -> Option<Positions> {
+        self.save_by.take_if(|due| *due <= now && store.level() >= Level::THIRD)?;
+        // An election would wait for that write as well as its own. Until then the positions are shown from memory.
+        if self.lineage_saved_at.is_some() && disk_wait(store, now) >= STORE_AFTER {
+            self.save_by = Some(now + STORE_AFTER);
+            return None;
+        }
+        self.positions.peers.retain(|&node, _| is_peer(node));
+        self.lineage_saved_at.get_or_insert(store.journal_issued() + 1);
+        Some(self.positions.clone())
+    }
+
+    pub fn deadline(&self, store: &Store, now: Time) -> Option<Time> {
+        let waits = [self.awaits_manager_until, self.awaits_peers_until].into_iter().flatten();
+        waits.filter(|&until| until > now).chain(self.save_by).min().filter(|_| store.level() >= Level::THIRD)
+    }
+}
+
+impl NodeContext {
+    /// Compares this disk with a position that someone has kept. An older copy's replicas stop, and reopen as untrusted.
+    pub fn check_position(&mut self, position: DiskPosition) {
+        if !planted!(self.config.group, IgnorePositions)
+            && self.positions.check(position, &self.store, self.now)
+        {
+            tracing::warn!(
+                "this disk lacks what it had stored before, so it is an older copy or is damaged; it will catch up \
+                 before it votes"
+            );
+            self.peers.continuity.isolate();
+        }
+    }
+
+    pub fn note_node_spec(&mut self, position: Option<DiskPosition>) {
+        self.positions.awaits_manager_until = None;
+        position.into_iter().for_each(|it| self.check_position(it));
+    }
+
+    /// Whether an isolated node reaches a peer, and all else in reach has had its chance to show that the disk is old.
+    pub fn may_rejoin(&mut self) -> bool {
+        let (keeper, now) = (&mut self.positions, self.now);
+        let peers_until = keeper.awaits_peers_until.unwrap_or(now + self.config.peer_timeout);
+        keeper.awaits_peers_until = self.peers.continuity.can_rejoin().then_some(peers_until);
+        let has_heard = keeper.awaits_manager_until.is_none_or(|until| until <= now)
+            && (peers_until <= now || self.peers.table.has_tried_all());
+        keeper.awaits_peers_until.is_some() && (has_heard || self.store.level() < Level::THIRD)
+    }
+
+    /// Whether the replica may have forgotten something that it promised, for all that a vouch or a plain trust says.
+    pub fn is_known_to_be_old(&self, group: &Group) -> bool {
+        self.positions.is_older_copy() && group.is_untrusted()
+    }
+
+    /// Whether it and another voter may have been the only holders of a write. The votes of all would then lose that.
+    pub fn is_one_of_two_older_copies(&self, group: &Group) -> bool {
+        self.is_known_to_be_old(group)
+            && group
+                .latest_members()
+                .voters
+                .iter()
+                .any(|voter| self.peers.table.may_be_older_copy(voter.node))
+    }
+}

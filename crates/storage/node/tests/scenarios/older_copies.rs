@@ -1,0 +1,194 @@
+//! Peers keep how far each disk had got, so no plain trust and no vouch covers one that has gone back (bug 1466, C9).
+
+use parvol_client::Request;
+use parvol_io::virt::Image;
+use parvol_types::Range;
+use parvol_types::trust::OperatorsWord;
+
+use crate::SECOND;
+use crate::cluster::{Cluster, PAGE};
+use crate::full_and_failed::{group, idle};
+
+const A: usize = 0;
+const B: usize = 1;
+const C: usize = 2;
+
+fn is_older(cluster: &Cluster, at: usize) -> bool {
+    cluster.report(at).store.lineage.expect("it is at level 3").0.is_older_copy
+}
+
+fn serves(cluster: &mut Cluster) -> bool {
+    (0..3).any(|at| cluster.machines[at].running.is_some() && group(cluster, at, 0).is_serving())
+}
+
+/// With a bystander. Gives backups of the three disks, after which all three have stored further writes.
+fn backed_up() -> (Cluster, [Image; 3]) {
+    let mut cluster = Cluster::start(1, |_| {});
+    cluster.add_bystander();
+    cluster.write(0..8);
+    cluster.settle();
+    idle(&mut cluster, 5);
+    let backups = [A, B, C].map(|at| cluster.machines[at].drive.snapshot());
+    cluster.write(8..12);
+    idle(&mut cluster, 5);
+    (cluster, backups)
+}
+
+fn restore(cluster: &mut Cluster, at: usize, backups: &[Image; 3]) {
+    cluster.cut_power(at);
+    cluster.machines[at].drive.restore(&backups[at]);
+}
+
+#[test]
+fn plain_trust_does_not_cover_a_disk_that_any_peer_knows_to_be_old() {
+    for (is_c_restored_too, unheard_starts) in [(false, 0), (true, 0), (false, 40)] {
+        let (mut cluster, backups) = backed_up();
+        cluster.gateway_has_manager = false;
+        (0..4).for_each(|at| cluster.cut_power(at));
+        restore(&mut cluster, B, &backups);
+        // Each start moves the copy's journal on, until it has passed the original's.
+        for _ in 0..unheard_starts {
+            cluster.boot(B);
+            idle(&mut cluster, 1);
+            cluster.cut_power(B);
+        }
+        // Then only the bystander knows.
+        if is_c_restored_too {
+            restore(&mut cluster, C, &backups);
+            cluster.boot(3);
+        }
+        [B, C].into_iter().for_each(|at| cluster.boot_trusted(at));
+        assert!(
+            !cluster.run_within(20 * SECOND, serves),
+            "an older copy serves: {is_c_restored_too}, {unheard_starts}"
+        );
+        assert_eq!([B, C].map(|at| is_older(&cluster, at)), [true, is_c_restored_too]);
+
+        // The disk remembers, although its peers now tell it nothing that it lacks.
+        cluster.cut_power(B);
+        cluster.boot_trusted(B);
+        assert!(!cluster.run_within(20 * SECOND, serves), "a restart has made it pass");
+        [B, C].into_iter().for_each(|at| cluster.say(at, OperatorsWord::AcceptLoss));
+        cluster.run_until(serves);
+        assert!(!is_older(&cluster, B));
+    }
+}
+
+#[test]
+fn no_owner_vouches_for_it_and_it_catches_up_beside_both_others() {
+    let (mut cluster, backups) = backed_up();
+    cluster.cut_power(A);
+    restore(&mut cluster, B, &backups);
+    cluster.boot(B);
+    cluster.submit(Request::Read(Range::new(0, PAGE)));
+    assert!(cluster.reply_within(20 * SECOND).is_none(), "the owner has vouched for an older copy");
+    cluster.boot(A);
+    assert!(cluster.reply_within(20 * SECOND).is_some());
+    cluster.check();
+    idle(&mut cluster, 1);
+    assert!(!is_older(&cluster, B));
+
+    cluster.cut_power(A);
+    cluster.cut_power(B);
+    cluster.boot(B);
+    cluster.read_back();
+}
+
+#[test]
+fn two_older_copies_do_not_readmit_each_other() {
+    let (mut cluster, backups) = backed_up();
+    cluster.cut_power(C);
+    cluster.write(12..16);
+    [A, B].into_iter().for_each(|at| restore(&mut cluster, at, &backups));
+    (0..3).for_each(|at| cluster.boot(at));
+    assert!(!cluster.run_within(20 * SECOND, serves), "the chunk serves without acknowledged writes");
+    [A, B].into_iter().for_each(|at| cluster.say(at, OperatorsWord::AcceptLoss));
+    cluster.run_until(serves);
+}
+
+/// Every peer is as old as they are.
+#[test]
+fn older_copies_of_all_three_disks_stop_on_the_managers_position() {
+    for is_manager_late in [false, true] {
+        let (mut cluster, backups) = backed_up();
+        let positions = [A, B, C].map(|at| cluster.report(at).store.lineage.unwrap().1);
+        cluster.cut_power(3);
+        (0..3).for_each(|at| restore(&mut cluster, at, &backups));
+        cluster.has_manager = false;
+        (0..3).for_each(|at| cluster.boot(at));
+        assert!(!cluster.run_within(SECOND * 9 / 10, serves), "they have not waited for the manager");
+        if is_manager_late {
+            cluster.run_until(serves);
+        }
+        for (at, position) in positions.into_iter().enumerate() {
+            let mut node_spec = cluster.node_spec(at, &cluster.layout()).unwrap();
+            node_spec.trusted.reached = position;
+            cluster.reconcile(at, node_spec);
+        }
+        idle(&mut cluster, 1);
+        assert!(!cluster.run_within(20 * SECOND, serves), "the old data is served");
+    }
+}
+
+#[test]
+fn a_peer_that_returns_after_the_catch_up_does_not_make_it_older_again() {
+    let (mut cluster, backups) = backed_up();
+    cluster.cut_power(3);
+    restore(&mut cluster, B, &backups);
+    cluster.boot(B);
+    cluster.run_until(|cluster| is_older(cluster, B));
+    cluster.run_until(|cluster| !is_older(cluster, B));
+    (0..3).for_each(|at| cluster.cut_power(at));
+    cluster.boot(3);
+    [B, C].into_iter().for_each(|at| cluster.boot_trusted(at));
+    cluster.run_until(serves);
+    cluster.read_back();
+}
+
+#[test]
+fn no_crash_or_power_cut_under_load_makes_a_disk_older() {
+    let (mut cluster, _) = backed_up();
+    for round in 0..120u32 {
+        for page in 0..40 {
+            cluster.submit(Request::Write { offset: page * PAGE, data: vec![7; PAGE as usize].into() });
+        }
+        cluster.run_within(SECOND / 2000 * (round * round % 97), |_| false);
+        for at in (0..3).filter(|at| (1 + round % 7) >> at & 1 == 1) {
+            if round % 5 == 0 {
+                cluster.kill(at)
+            } else {
+                cluster.cut_power(at)
+            }
+            cluster.boot(at);
+        }
+        for _ in 0..40 {
+            assert!(cluster.reply_within(20 * SECOND).is_some());
+        }
+        cluster.settle();
+        for at in 0..3 {
+            assert_eq!(cluster.report(at).store.lineage.unwrap().0.generation, 0, "round {round}");
+        }
+    }
+}
+
+#[test]
+fn an_idle_cluster_writes_nothing() {
+    let (mut cluster, _) = backed_up();
+    idle(&mut cluster, 30);
+    let journals = |cluster: &Cluster| [A, B, C, 3].map(|at| cluster.report(at).store.journal);
+    let before = journals(&cluster);
+    assert!(cluster.report(B).store.lineage.unwrap().1.is_some());
+    idle(&mut cluster, 30);
+    assert_eq!(journals(&cluster), before);
+}
+
+#[test]
+#[cfg(feature = "planted-faults")]
+fn without_the_comparison_an_owner_vouches_for_it() {
+    let (mut cluster, backups) = backed_up();
+    cluster.config.group.planted = Some(parvol_consensus::Fault::IgnorePositions);
+    cluster.cut_power(A);
+    restore(&mut cluster, B, &backups);
+    cluster.boot(B);
+    cluster.read_back();
+}
