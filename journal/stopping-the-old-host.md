@@ -23,6 +23,7 @@ A takeover returns only when the old mount's users are known to have stopped. A 
 
 The mount's own process asks a manager each second whether it is wanted. A flag in the layout's long poll would save that request, but it could arrive long after the takeover had given up, and the mount must be heard after its gateway has gone.
 For the same reason `volume detach` refuses a silent plain mount: the next attachment would wait for nothing.
+An owner that only the chunks' logs remember may be a plain mount too, so it needs the operator's word. Having each gateway of a plain mount wait until the nodes had stored its name was rejected by reasoning: it would stall the mount whenever the nodes reach no manager.
 
 "It has died on this host" needs more than a missing process, since its users may have outlived it, and it may run in another PID namespace. A file in `/run` would not be shared between containers.
 So the block device carries a number that is derived from the owner's process: NBD's backend identifier, or a loop device's limit of size. Both last until the device's last close, and every container sees them in `/sys`.

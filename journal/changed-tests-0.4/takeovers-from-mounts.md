@@ -24,6 +24,7 @@ Files are in `crates/parvol/tests/mount` unless a path is given. A plain mount n
 | `xfs_is_taken_over_on_the_host_where_its_old_mount_is_still_busy`; `conformance.rs` through FUSE | The old mount has a cgroup, so that the takeover returns beside it |
 | The guest's `a_mount_notices_the_loss_of_its_nbd_device` | While a shell keeps the mount busy, its gateway must show as silent. The release comes after the unmount |
 | The guest's PostgreSQL under pgbench | It counts one more gateway, which the drop-in's cgroup brings |
+| `crates/parvol/tests/metadata.rs`: the two on what only the logs remember | `--force` must first be refused, since that owner may be a plain mount. They then add `--host-is-off` |
 | `testing/audit`: the mounts | Those of XFS have cgroups. With ext4, `--force` must be refused for a silent mount, and then gets `--host-is-off` |
 | `testing/databases`: `faults` | The databases run in the mount's cgroup. Each round also has an outage longer than the lease, and the old database must have ended when a takeover returns |
 
@@ -32,4 +33,5 @@ Files are in `crates/parvol/tests/mount` unless a path is given. A plain mount n
 | Script | Why | What replaces it |
 |---|---|---|
 | A database that is process 1 of a plain mount's container | The takeover waits for it | `a_takeover_waits_for_a_writer_that_is_the_first_process_of_the_mounts_container`, and `a_database_that_is_the_first_process_of_the_mounts_container_stays_frozen` |
+| A bare `volume detach`, from another host, of a plain mount that died long ago | It is refused | `a_silent_mount_is_replaced_only_on_the_operators_word` |
 | A sentinel that is slow to read the mount tables, in a cut-off plain mount | `--force` is refused, and no table is read | `a_silent_mount_is_replaced_only_on_the_operators_word`; for a late mount, `a_mount_whose_processes_are_all_paused_still_freezes_in_time` and `a_command_is_silent_when_a_takeover_returns_although_its_mount_is_frozen` |

@@ -81,8 +81,8 @@ impl Cluster {
 
 /// The new owner's first command has the number that the old owner's first had.
 #[track_caller]
-fn take_over_and_overwrite(cluster: &Cluster) -> Attachment {
-    let owner = cluster.attach("db", "--force");
+fn take_over_and_overwrite(cluster: &Cluster, options: &str) -> Attachment {
+    let owner = cluster.attach("db", &format!("--force {options}"));
     qemu_io(&owner.uri, &["write -P 0x22 0 4k", "read -P 0x22 0 4k", "read -P 0x11 4k 4k"]);
     owner
 }
@@ -107,7 +107,7 @@ fn a_flipped_bit_in_the_last_commit_does_not_repeat_an_epoch() {
     assert!(manager.log().contains("damaged") && manager.log().contains("parvol manager recover"));
     cluster.recover("");
     assert!(cluster.path("manager.redb.before-recovery").exists());
-    take_over_and_overwrite(&cluster);
+    take_over_and_overwrite(&cluster, "");
 }
 
 #[test]
@@ -127,7 +127,7 @@ fn a_file_that_makes_redb_panic_is_refused_and_rebuilt() {
     let run = format!("manager run --config {}", cluster.path("manager.toml").display());
     assert!(cluster.fail(&run).contains("parvol manager recover"));
     cluster.recover("");
-    take_over_and_overwrite(&cluster);
+    take_over_and_overwrite(&cluster, "");
 }
 
 #[test]
@@ -147,7 +147,7 @@ fn old_metadata_gives_out_no_epoch_and_leaves_the_owner_working() {
     cluster.wait_healthy();
     qemu_io(&owner.uri, &["read -P 0x33 8k 4k"]);
     assert!(cluster.fail_to_attach("db").contains("is attached by process"));
-    take_over_and_overwrite(&cluster);
+    take_over_and_overwrite(&cluster, "");
 }
 
 /// The volume `db` is attached while no node hears the manager, whose metadata then goes back.
@@ -183,7 +183,8 @@ fn an_owner_that_only_the_logs_remember_is_shown_and_can_be_detached() {
     assert!(cluster.fail("volume detach db").contains("is running"));
     qemu_io(&owner.uri, &["write -P 0x11 0 4k"]);
 
-    cluster.run("volume detach db --force");
+    assert!(cluster.fail("volume detach db --force").contains("may be a mount"));
+    cluster.run("volume detach db --force --host-is-off");
     assert!(!harness::try_qemu_io(&owner.uri, &["write -P 0x22 0 4k"]));
     qemu_io(&cluster.attach("db", "").uri, &["read -P 0x11 0 8k"]);
 }
@@ -192,7 +193,8 @@ fn an_owner_that_only_the_logs_remember_is_shown_and_can_be_detached() {
 fn an_epoch_that_only_the_logs_remember_is_not_repeated() {
     let (cluster, owner) = with_an_owner_that_only_the_logs_remember();
     drop(owner);
-    take_over_and_overwrite(&cluster);
+    assert!(cluster.fail_to_attach("db --force").contains("may be a mount"));
+    take_over_and_overwrite(&cluster, "--host-is-off");
     assert_eq!(cluster.json("volume show db")["epoch"]["number"], 2);
 }
 
@@ -258,7 +260,7 @@ fn lost_metadata_is_rebuilt_over_tls_with_a_node_down() {
     assert_eq!(found["found"]["silent_nodes"], serde_json::json!([4]));
     assert_eq!(describe(&cluster), before);
     qemu_io(&owner.uri, &["read -P 5 299M 1M"]);
-    let _new_owner = take_over_and_overwrite(&cluster);
+    let _new_owner = take_over_and_overwrite(&cluster, "");
     cluster.run("volume delete gone --yes");
     cluster.restart("node-4");
     cluster.wait_healthy();
@@ -282,7 +284,7 @@ fn a_volume_whose_nodes_all_missed_a_recovery_is_kept_for_the_next() {
     holders.iter().for_each(|node| cluster.restart(node));
     cluster.wait_for_problem("a volume that the last recovery did not find");
     cluster.recover("");
-    take_over_and_overwrite(&cluster);
+    take_over_and_overwrite(&cluster, "");
 }
 
 #[test]
@@ -321,7 +323,7 @@ fn records_in_etcd_that_go_back_or_are_damaged_are_rebuilt() {
     assert!(cluster.fail("status --json").contains("parvol manager recover"));
     cluster.recover("");
     qemu_io(&owner.uri, &["read -P 5 127M 1M"]);
-    take_over_and_overwrite(&cluster);
+    take_over_and_overwrite(&cluster, "");
 }
 
 #[test]
@@ -413,7 +415,7 @@ fn metadata_that_is_lost_while_every_node_is_stopped_is_noticed_and_rebuilt() {
     nodes.iter().for_each(|node| cluster.restart(node));
     cluster.wait_for_problem("the metadata is empty, but node");
     cluster.recover("");
-    take_over_and_overwrite(&cluster);
+    take_over_and_overwrite(&cluster, "");
 }
 
 #[test]
@@ -518,7 +520,7 @@ fn a_volume_is_attached_at_a_new_manager_while_a_move_of_its_first_chunk_has_los
     cluster.signal("manager", Signal::KILL);
     cluster.restart("manager");
 
-    let _owner = take_over_and_overwrite(&cluster);
+    let _owner = take_over_and_overwrite(&cluster, "");
 }
 
 /// A small file system, for as long as this lives.

@@ -6,7 +6,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use parvol_api::lease::{ReleaseProgress, RequestRelease, is_plain_mount};
+use parvol_api::lease::{ReleaseProgress, RequestRelease, UNRECORDED_OWNER, is_plain_mount};
 use parvol_api::remote::{CallError, Managers};
 use parvol_api::{OwnerProcess, VolumeIdentity, VolumeView};
 use rustix::fs::{Mode, OFlags};
@@ -23,6 +23,12 @@ pub fn await_plain_owner(
     host_is_off: bool,
 ) -> Result<bool, CallError> {
     let (name, own) = (&volume.summary.name, identity::this_process());
+    if volume.summary.owner.as_deref() == Some(UNRECORDED_OWNER) && !host_is_off {
+        return Err(CallError::Rejected(format!(
+            "{name} is attached by {UNRECORDED_OWNER}, which may be a mount whose users answer from their caches; make \
+             sure that they have stopped, and then repeat this with --force --host-is-off"
+        )));
+    }
     let Some(owner) = volume.summary.owner.as_deref().filter(|owner| is_plain_mount(owner)) else {
         return Ok(false);
     };

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use parvol_api::Rejection;
+use parvol_api::lease::UNRECORDED_OWNER;
 use parvol_api::remote::CallError;
 use serde_json::json;
 
@@ -17,10 +18,14 @@ impl Admin {
         let (seen, managers) = (self.managers.identify(name)?, self.managers.with_retry_for(Duration::ZERO));
         let (mut told, mut answered) = (String::new(), Instant::now());
         let detach = || {
+            let volume = managers.volume(name)?;
+            let may_be_fenced = force || volume.owner_silent_seconds.is_some();
+            if may_be_fenced && volume.summary.owner.as_deref() == Some(UNRECORDED_OWNER) {
+                parvol_gateway::await_plain_owner(&managers, &volume, seen, host_is_off)?;
+            }
             let answer = managers.detach(name, seen, force);
             let Err(CallError::TooEarly(reason)) = &answer else { return answer };
             // A plain mount is asked to stop only once the manager would otherwise fence it.
-            let volume = managers.volume(name)?;
             if volume
                 .summary
                 .owner
