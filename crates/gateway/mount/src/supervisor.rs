@@ -11,6 +11,9 @@ use crate::{Device, DirtyLimit, Fence, Growth, Mount, MountPoint, check_readable
 
 /// How often the mount is looked at.
 const POLL: Duration = Duration::from_millis(200);
+/// Looking at a busy mount may search all processes. The pause after that is this many times as long, up to a limit.
+const REST_RATIO: u32 = 50;
+const LONGEST_POLL: Duration = Duration::from_secs(5);
 /// Signals closer together than this are one request: some service managers send each of theirs twice.
 pub const SIGNAL_ECHO: Duration = Duration::from_secs(1);
 
@@ -60,8 +63,9 @@ impl Supervisor<'_> {
         let (point, mut eviction) =
             (self.point.path().display(), Eviction::new(self.mount.id(), self.kills_writers));
         let (mut stopping, mut loss, mut busy_since, mut advised) = (false, None, None, false);
+        let mut poll = POLL;
         loop {
-            let trouble = match messages.recv_timeout(POLL) {
+            let trouble = match messages.recv_timeout(poll) {
                 Ok(Message::Lost(reason)) => Some(reason),
                 Ok(Message::Disconnected) => Some(anyhow!(
                     "{} lost its connection, and `dmesg` may say why",
@@ -92,6 +96,7 @@ impl Supervisor<'_> {
                 (self.on_loss)(&trouble);
                 loss = Some(trouble);
             }
+            let began = Instant::now();
             if loss.is_some() {
                 self.evict(&mut eviction);
             } else if !stopping && let Some(point) = self.mount.present_point() {
@@ -105,6 +110,9 @@ impl Supervisor<'_> {
                 let is_cut_off = messages.try_iter().any(|message| matches!(message, Message::CutOff));
                 ensure!(!is_cut_off, self.cut_off(&mut eviction));
                 break;
+            }
+            if advised {
+                poll = (REST_RATIO * began.elapsed()).clamp(POLL, LONGEST_POLL);
             }
             // The advice comes only when another signal would count.
             if !advised && busy_since.get_or_insert_with(Instant::now).elapsed() >= SIGNAL_ECHO {
