@@ -27,6 +27,7 @@ The disk keeps where each of its last eight runs ended. One that lacks a positio
 - The end of a run was first noted only in memory, until the next position. Each start then saved the run as still open, and the test with 40 starts passed a copy for current.
 - A node first reported that it had caught up before that was durable. A power cut within 20 ms made it an older copy again.
 - A peer counts as reachable until it has failed, so the wait for "every peer in reach" first waited for nobody.
+- The save of positions at a stop overwrote the mark of a disk that a manager had refused.
 - A superseded copy that was shown a position reopened under a new trust id, and would have superseded the original in turn. It is now shown none.
 - On a disk that took 5 s for a write, storing a peer's position held up an election. A disk that takes over 1 s now keeps those in memory.
 
@@ -35,7 +36,7 @@ The disk keeps where each of its last eight runs ended. One that lacks a positio
 - A start takes up to 350 ms longer beside a silent peer, and up to 1 s longer without a manager.
 - An older copy beside a dead node now waits for `--accept-loss`, where an owner used to vouch for it.
 - While volumes are written, a backup of the metadata is outdated within 10 s. It then needs `manager recover`, as after any other decision.
-- The comparison of 0.3.0 stays for as long as level 2 does.
+- The comparison of 0.3.0 stays. Level 2 has no other, and without it the manager missed two disks that were stopped just after their only write since a start. Their last reports probably had no position yet.
 
 ## Periods
 [Bug 1126](bugs/1126-mistaken-trust-goes-unreported.md) needs two trusts never to start one period.

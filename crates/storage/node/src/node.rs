@@ -371,7 +371,10 @@ impl Node {
     /// Finishes the disk's work and stops.
     pub fn stop(mut self) -> io::Result<()> {
         self.context.positions.hurry_save(self.context.now);
-        self.saved.iter_mut().for_each(|saved| save_positions(&mut self.context, saved));
+        // That save would drop the mark of a refusal.
+        if let Some(saved) = self.saved.as_mut().filter(|_| !self.is_refused) {
+            save_positions(&mut self.context, saved);
+        }
         self.context.store.stop()
     }
 

@@ -1,6 +1,6 @@
 //! What the manager knows against a disk that has just started, and so against a plain trust (C9).
 //!
-//! A disk that lacks a position which a peer or the manager has kept is an *older copy*. At level 2 that is one whose
+//! A disk that lacks a position which a peer or the manager has kept is an *older copy*. So is one whose
 //! journal or node spec opens below its last report. It catches up like any other, but nothing short of `--accept-loss`
 //! lets it count in place of an absent voter, or beside a second older copy.
 
@@ -36,12 +36,10 @@ impl Node {
     pub(super) fn has_gone_back(&self, beat: &Heartbeat) -> bool {
         let last = self.positions.get(&beat.report.disk).filter(|last| last.run != beat.incarnation);
         self.lacks_position(beat)
-            || match &beat.report.store.lineage {
-                Some((lineage, _)) => lineage.is_older_copy,
-                None => last.zip(beat.report.store.journal).is_some_and(|(last, journal)| {
-                    journal.opened_at < last.position || journal.opened_revision < last.revision
-                }),
-            }
+            || beat.report.store.lineage.as_ref().is_some_and(|it| it.0.is_older_copy)
+            || last.zip(beat.report.store.journal).is_some_and(|(last, journal)| {
+                journal.opened_at < last.position || journal.opened_revision < last.revision
+            })
     }
 
     pub(super) fn note_position(&mut self, now: Time, beat: &Heartbeat) {
