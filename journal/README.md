@@ -673,7 +673,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1420](bugs/1420-checkpoint-under-an-older-note.md): A resync's checkpoint could pass for one of an older term history.
 - [1421](bugs/1421-full-thin-volume.md): A node stops when the pool of its thin volume is full. **Open.**
 - [1522](bugs/1522-lost-entries-of-a-vote.md): A candidate waited up to 40 s for entries that nobody would send again.
-- [1462](bugs/1462-damage-that-passes-for-torn.md): A damaged batch header, or last page of the journal, passes for a torn one. **Open.**
+- [1462](bugs/1462-damage-that-passes-for-torn.md): A damaged batch header, or last page of the journal, passes for a torn one. **Open** for whole blocks.
 - [1463](bugs/1463-older-disk-not-compared.md): A manager let a disk be trusted that it had heard to be newer.
 - [1464](bugs/1464-vouch-at-a-new-address.md): An owner vouched for a copy of a disk at a new address.
 - [1465](bugs/1465-move-that-ended-unheard.md): Plain trust could revive the old members of a move that had ended unheard.

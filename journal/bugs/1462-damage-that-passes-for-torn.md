@@ -1,6 +1,6 @@
 # 1462. A damaged batch header, or last page of the journal, passes for a torn one
 
-**This bug is open.** A fix was built, and is not merged.
+**Fixed for flipped bits and destroyed sectors. Open for a wholly replaced block,** for which three attempts have failed.
 
 ## How it showed
 The [review of the proofs](../review-of-proofs.md) found that this limit is a choice of format. A node crashes within about 20 ms of a write, and that write's header is damaged. Or both copies of its journal's last page are, and no batch follows.
@@ -9,7 +9,18 @@ If the only other holder is absent and no owner vouches, plain trust loses the w
 ## Cause
 Neither place has known contents, so a recovery cannot know that anything was written there.
 
-## The attempt
+## The fix
+Each half of a header's block has a copy, and a batch closes when half a block is full. That costs no I/O and needs no level, since 0.3.0 does not read past the first copy.
+A batch holds about half as many entries as before, which matters only for bursts of pages.
+
+My first form marked a chunk whenever either copy was sound and a payload was bad. A torn write leaves one of two copies more often than one of one, so 100 of 2,000 power cuts left a mark where 80 had.
+Now only the first copy counts for that, which is exactly the old rule.
+
+## What is left
+A fault that replaces the header's whole block, or both mirrors of the journal's last page, within about 20 ms of a crash. The disk is then byte for byte one on which that write was torn or never began.
+More copies only raise the number of blocks that must be hit: a disk that loses the whole write looks the same under any format with one sync for each append.
+
+## The first attempt at whole blocks
 [The patch](1462-twin-headers-and-end-marks.patch) writes each header to two blocks, and has each commit write an end mark where the next will begin. That is 4 KiB more for a batch and 8 KiB for a commit, with no further round trip. 0.2.0 should ignore both.
 Damage to both copies of a header would still go unnoticed.
 
@@ -27,5 +38,18 @@ The store's tests passed again, and seven of the node's scenarios failed, all of
 
 From reading, the end marks have a cost too. Power loss alone can tear a commit so that its pages land and its marks do not. Every chunk of that node is then marked, and plain trust no longer covers it.
 
+## The third attempt
+The test was whether plain power cuts need more `--accept-loss`. [A test](1462-counting-marks.patch) cuts the power of a simulated store 6,000 times at a random moment, keeps any subset of the unsynced sectors, and counts the marks.
+
+| Marks; KiB written for each request | An append each 1 ms | An append each 20 ms | A save each 0.5 ms |
+|---|---|---|---|
+| 0.3.0 | 204; 8.3 | 23; 11.6 | 0; 7.7 |
+| **Two copies in one block** | 204; 8.3 | 23; 11.6 | 0; 7.7 |
+| The patch | **300**; 13.3 | 26; 19.2 | **19**; 15.1 |
+| Its end marks alone | 204; 8.7 | 23; 15.2 | **19**; 15.1 |
+
+So the patch fails that test, in both halves. Its twin blocks could pass it by the same rule of the first copy. They would still add half to what a log append writes, and both lie side by side, where one fault of 8 KiB takes them together.
+The scenarios were not run with it again, since this had already decided.
+
 ## Tests
-The two `known_issue_` tests in `store/tests/store/damage.rs`.
+`an_append_outlives_any_flipped_bit_or_destroyed_sector_of_its_header`, and the two `known_issue_` tests in `store/tests/store/damage.rs`.

@@ -7,7 +7,7 @@ use parvol_types::ChunkId;
 use parvol_types::limits::RESERVED_SPACE_SEGMENTS;
 
 use crate::OpenError;
-use crate::batch::Header;
+use crate::batch::{Found, Header};
 use crate::checksum::Key;
 use crate::device::{Blocks, Device};
 use crate::layout::{BLOCK_BYTES, Piece, Run, SEGMENT_BLOCKS};
@@ -59,7 +59,11 @@ pub fn salvage(
             checked => checked?,
         }
         for (block, bytes) in (window.run.start..).zip(window.bytes.chunks(BLOCK_BYTES as usize)) {
-            let Some((header, entries)) = Header::decode(key, last.session, block, bytes) else { continue };
+            let Some(Found { header, entries, is_first_copy }) =
+                Header::decode(key, last.session, block, bytes)
+            else {
+                continue;
+            };
             if header.number < last.first_batch
                 || !entries.iter().all(|(_, entry)| entry.is_within(file_blocks))
             {
@@ -68,7 +72,7 @@ pub fn salvage(
             salvage.journal_cut |= header.durable > last.position;
             salvage.header_blocks.push(block);
             let later = entries.into_iter().filter(|&(position, _)| position > last.position);
-            found.extend(later);
+            found.extend(later.map(|(position, entry)| (position, entry, is_first_copy)));
         }
         Ok(())
     })?;
@@ -79,12 +83,14 @@ pub fn salvage(
 
     // Here damage cannot be told from a torn write. Dropping both is safe, because a replica that has just
     // started does not vote on the strength of what it lacks (C9).
-    let pieces = found.iter().flat_map(|(_, entry)| entry.pieces.iter().copied()).collect();
+    let pieces = found.iter().flat_map(|(_, entry, _)| entry.pieces.iter().copied()).collect();
     let bad = bad_pieces(key, pieces, device, Blocks::check_read)?;
-    let dropped = found.extract_if(.., |(_, entry)| entry.pieces.iter().any(|piece| bad.contains(piece)));
-    salvage.with_bad_payload = dropped.map(|(_, entry)| entry.chunk).collect();
+    let dropped = found.extract_if(.., |(_, entry, _)| entry.pieces.iter().any(|piece| bad.contains(piece)));
+    // A bad payload beside a bad header is a torn write, unless the disk was damaged in two places.
+    salvage.with_bad_payload =
+        dropped.filter_map(|(_, entry, is_first_copy)| is_first_copy.then_some(entry.chunk)).collect();
     found.sort_by_key(|&(position, ..)| position);
-    salvage.entries = found.into_iter().map(|(_, entry)| entry).collect();
+    salvage.entries = found.into_iter().map(|(_, entry, _)| entry).collect();
     Ok(salvage)
 }
 

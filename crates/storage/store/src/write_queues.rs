@@ -224,12 +224,13 @@ impl WriteQueues {
     ) -> bool {
         let payload_bytes = payload.len() as u64;
         let write_queue = WriteQueue::for_append(class, payload_bytes) as usize;
-        if write_queue == LARGE {
+        let blocks = blocks_for(payload_bytes);
+        let most_bytes = batch::most_bytes(entry, blocks);
+        if write_queue == LARGE || most_bytes > batch::BODY_BYTES {
             return false;
         }
-        let blocks = blocks_for(payload_bytes);
         let joins = self.write_queues[write_queue].queue.back().is_some_and(|batch| {
-            batch.body.len() + batch::most_bytes(entry, blocks) <= batch::BODY_BYTES
+            batch.body.len() + most_bytes <= batch::BODY_BYTES
                 && batch.payload_bytes + payload_bytes <= most_batch_bytes(write_queue)
         });
         let mut header_follows = false;

@@ -54,7 +54,8 @@ fn a_journal_page_and_a_batch_header_that_keep_their_crcs_are_not_believed() {
 
     let (id, _) = rig.append(BLOCK);
     rig.until_appended(id);
-    add_polynomial(&rig, rig.find(&[7; 100])[0] + 90);
+    let block = rig.find(&[7; 100])[0];
+    [0, BLOCK / 2].into_iter().for_each(|copy| add_polynomial(&rig, block + copy + 90));
     assert_eq!(rig.reopen().chunks[0].entries, []);
 }
 

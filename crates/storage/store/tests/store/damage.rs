@@ -76,12 +76,32 @@ fn a_bad_payload_is_damaged_if_the_journal_has_reached_it_and_else_torn() {
     }
 }
 
+/// Bug 1462.
+#[test]
+fn an_append_outlives_any_flipped_bit_or_destroyed_sector_of_its_header() {
+    let sectors = (0..BLOCK).step_by(SECTOR as usize).map(|at| (at, true));
+    for (at, is_sector) in (0..200).chain(BLOCK / 2..BLOCK / 2 + 200).map(|at| (at, false)).chain(sectors) {
+        let (mut rig, _) = Rig::new(4 * MIB);
+        let (id, bytes) = rig.append(PAGE);
+        rig.until_appended(id);
+        let place = rig.place_of(&bytes) - BLOCK + at;
+        match is_sector {
+            true => rig.drive.damage(place, &payload(9, SECTOR)),
+            false => rig.drive.flip_bit(place, (at % 8) as u32),
+        }
+        assert_eq!(rig.reopen().chunks[0].entries.len(), 1, "at byte {at}");
+        rig.store().apply(CHUNK, id, 0, id.index);
+        assert!(rig.read(CHUNK, 0, PAGE) == Ok(bytes));
+    }
+}
+
 #[test]
 fn a_damaged_batch_header_costs_the_trust() {
     let (mut rig, first) = Rig::new(4 * MIB);
     let (id, bytes) = rig.append(PAGE);
     rig.until_appended(id);
-    rig.drive.flip_bit(rig.place_of(&bytes) - BLOCK + 60, 0);
+    let place = rig.place_of(&bytes);
+    [BLOCK, BLOCK / 2].into_iter().for_each(|copy| rig.drive.flip_bit(place - copy + 60, 0));
     let found = rig.reopen();
     assert!(found.chunks[0].entries.is_empty() && found.trust != first.trust);
 }
@@ -210,7 +230,7 @@ fn a_store_opens_past_a_long_run_of_bad_sectors_and_records_that_it_may_have_los
 /// Bug 1462.
 #[test]
 #[should_panic(expected = "lost without a mark")]
-fn known_issue_damage_to_a_batch_header_goes_unnoticed() {
+fn known_issue_the_loss_of_a_headers_whole_block_goes_unnoticed() {
     let mut rig = marking_rig();
     let (id, bytes) = rig.append(PAGE);
     rig.until_appended(id);

@@ -232,7 +232,9 @@ fn is_paced(pages: u64, micros_later: u64, last_append_micros: u64) -> bool {
     run_until(&mut rig, start);
     assert_eq!(rig.drive.in_flight(), 0);
     rig.drive.set_latency(Latency::micros(100, 100));
-    let ids = Vec::from_iter((0..pages).map(|_| rig.append(PAGE).0));
+    // Without headers, so that only their bytes decide how many go in a batch.
+    let ids = Vec::from_iter((0..pages).map(|at| id(1000 + at)));
+    ids.iter().for_each(|&id| rig.store().append(CHUNK, id, Bytes::new(), payload(id.index.0, PAGE)));
     ids.into_iter().for_each(|id| rig.until_appended(id));
     // All at once, it takes a write and perhaps a sync.
     rig.world.now() - start > Duration::from_micros(200)
