@@ -19,6 +19,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [ending-a-fork.md](ending-a-fork.md): why the branches of a fork are joined, and not [prevented](two-echoes.patch).
 - [full-rounds.md](full-rounds.md): why a gateway on a voter's machine waits for all three replicas, and what that costs.
 - [waiver.md](waiver.md): which machines need no witness against a resume, and where their signals are read.
+- [applied-marks.md](applied-marks.md): the store records which entries it has applied, in place of guessing that from stamps.
 - [restore-review.md](restore-review.md): an independent review of the rule for restored disks, and why a manager stores each vouch's term.
 - [watermarks.md](watermarks.md): an owner hands on which writes were answered, and when a manager calls an owner gone.
 - [positions-of-disks.md](positions-of-disks.md): peers and the manager store how far each disk had got, and the manager stores a trust's period before the word.
@@ -631,7 +632,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [981](bugs/981-reader-beside-the-original-of-a-clone.md): A reader got old data from the original of a copied disk.
 - [982](bugs/982-no-vouch-after-a-pause-or-a-new-manager.md): With one node down, a paused gateway or a new manager can leave a chunk waiting. **Open.**
 - [983](bugs/983-old-data-after-an-unnoticed-restore.md): After a restore of memory that no peer notices, an owner or a reader can get old data. **Open.**
-- [984](bugs/984-doubt-beside-a-log-only-voter.md): A replica that is in doubt waits beside a log-only voter. **Open.**
+- [984](bugs/984-doubt-beside-a-log-only-voter.md): A replica that is in doubt waits beside a log-only voter. Fixed from level 3 on.
 - [1060](bugs/1060-bad-inode-blocks-backups.md): One damaged inode blocked all new backups of a volume.
 - [1061](bugs/1061-increment-on-the-damaged-twin.md): An increment could build on the damaged one of two twins.
 - [790](bugs/790-restart-refused-needlessly.md): A service's restart was refused although the volume had had no other owner.

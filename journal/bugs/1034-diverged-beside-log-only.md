@@ -15,6 +15,8 @@ The second form is fixed where the other two hold all that the follower gives up
 - A mend that finds no room is cut short ([bug 1310](1310-log-only-replica-is-mended.md)).
 - A log-only replica that needs a reset no longer claims to hold its whole applied prefix, but only its entries and the blocks that are current. That ended walk 6,000,002,914.
 
+From level 3 on, a replica [knows what it has applied](../applied-marks.md). So each form now takes a disk that was really restored.
+
 ## What is left
 - In the first form the follower has really applied a dropped entry, and neither replica has the data that this replaced. Only the third can answer for that range.
 - A follower that has the only second copy of an entry before the checkpoint refuses to be cut short, as in [bug 75](75-full-follower-with-the-second-copy.md). At level 1, no mend is cut short in a chunk with snapshots.

@@ -12,6 +12,8 @@ A mend never takes a replica's applied prefix back, and a reset would leave thos
 A replica also counts as such if it cannot tell: its prefix may have come from a leader whose term was never sealed (walk 6,000,000,630), or the leader has forgotten its term.
 At level 1 the leader does not learn what it holds, and so waits in more cases, as it does for a follower that runs 0.2.0.
 
+[Marks on applied entries](../applied-marks.md) do not help one that has really applied the write. They keep a crash in the middle of a resync from leading here.
+
 A mend that ends at an earlier checkpoint was judged on paper, and rejected. Its first block takes back a write that the replica's saved state calls done.
 If the leader's disk were then lost, that replica could answer the owner's retry without the data, or else could never serve. Both are worse than the wait.
 A fix must switch blocks and state together, so the store would have to stage the blocks.

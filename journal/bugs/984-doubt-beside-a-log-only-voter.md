@@ -1,6 +1,6 @@
 # 984. A replica that is in doubt waits beside a log-only voter
 
-**This bug is open.**
+**Fixed from level 3 on**, by [marks on applied entries](../applied-marks.md). It remains for what is stored at level 2.
 
 ## How it showed
 A review of the known bugs found it on the page of [bug 292](292-needless-divergence-beside-a-log-only-leader.md), and the model reproduces it. C is log-only. A crashes with an entry that only it has, and has applied a later one.
@@ -10,17 +10,17 @@ If B's disk is lost for good, the model's chunk never serves again, which breaks
 ## Cause
 A cannot tell whether it has applied the dropped entry, so it joins only after a mend. That takes a leader's blocks, and C has none. A cannot lead, since its term history is older.
 
-## What was done
-A replica that waits for a mend joins without one if each dropped write or trim is harmless (`check_stamps` in `group/mending.rs`).
+## What 0.3.0 did
+A replica that waited for a mend joined without one if each dropped write or trim is harmless. These rules are now deleted.
 
 | It is harmless if | Why that was needed |
 |---|---|
 | the stamps in its range are below its slot | The first form of this bug. |
 | it is a write, and the stamps of the *data* in its range are below its slot | A trim stamps a whole MiB, so any later trim nearby kept the doubt. The model now has such stamps too. |
-| it is a trim of at least 4 KiB, and all of its range still holds data with lower stamps | An applied trim leaves a hole. A shorter one is left out, since compaction may fill its hole with zeroes under an older stamp (`node/src/replica/stamps.rs`). |
+| it is a trim of at least 4 KiB, and all of its range still holds data with lower stamps | An applied trim leaves a hole. A shorter one is left out, since compaction may fill its hole with zeroes under an older stamp. |
 | the leader's log overwrites its range before the next snapshot | No stamp can clear any other trim beside a later one. The owner retries it, and a log-only leader now sends its entries to such a follower. |
 
-## What is left
+## What that left
 - A dropped trim is short or covers a hole, lies in the same MiB as a later one, and has not been retried. So does a write whose stamp the store has raised.
 - A mend has already brought later blocks when its leader is lost, as in one of 3,000 walks. Or an unfinished resync has brought blocks past the dropped slot.
 
@@ -29,6 +29,5 @@ Joining all the same was rejected: after a real rollback, a reader would see a c
 A full fix needs the store to record exactly which slots it has applied, which is a new format.
 
 ## Tests
-`one_whose_stamps_end_its_doubt_serves_beside_a_log_only_voter` in `model/tests/scenarios/mending.rs`. In `mending_when_full.rs` beside it:
-`the_stamp_of_a_nearby_trim_casts_no_doubt_on_a_dropped_write`, `the_retry_of_a_dropped_trim_ends_the_doubt`, `older_data_in_all_of_its_range_shows_that_a_dropped_trim_was_not_applied` and `known_issue_a_dropped_trim_that_was_not_retried_leaves_a_doubt`.
-The walks are in `known_issue_no_walk_at_level_1_or_with_many_mends_stalls` in `model/tests/proof.rs`.
+The tests that name this bug in `model/tests/scenarios/mending.rs` and `mending_when_full.rs`, of which `a_dropped_trim_that_was_not_retried_leaves_no_doubt` was the expected failure.
+`at_level_3_no_crash_makes_a_replica_diverge` in `model/tests/proof.rs`, and `store/tests/store/marks.rs`. What remains at level 2 is `known_issue_below_level_3_a_dropped_write_leaves_a_doubt`.

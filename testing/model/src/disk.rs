@@ -27,11 +27,14 @@ pub struct Record {
     pub entry: Entry,
     pub payload: WriteId,
     pub damaged: bool,
+    /// Absent below level 3.
+    pub is_applied: Option<bool>,
 }
 
 #[derive(Clone, Debug, Hash)]
 pub enum Change {
     Append(Record),
+    Mark(EntryId, bool),
     Put(Range, Block),
     Release(EntryId),
     Save { state: Shared<HardState>, urgent: bool },
@@ -89,7 +92,14 @@ impl Image {
 
     fn apply(&mut self, change: Change) {
         match change {
-            Change::Append(record) => drop(self.records.insert(record.entry.id, Shared::new(record))),
+            Change::Append(mut record) => {
+                let id = record.entry.id;
+                record.is_applied = self.records.get(&id).map_or(record.is_applied, |old| old.is_applied);
+                self.records.insert(id, Shared::new(record));
+            }
+            Change::Mark(id, is_applied) => {
+                self.records.get_mut(&id).into_iter().for_each(|it| it.is_applied = Some(is_applied))
+            }
             Change::Put(range, block) => self.blocks[span(range)].fill(block),
             Change::Release(id) => drop(self.records.remove(&id)),
             Change::Save { state, .. } => self.state = state,

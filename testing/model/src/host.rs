@@ -8,6 +8,7 @@ use parvol_consensus::{
 };
 use parvol_types::limits::{SECTOR_BYTES, space_for_entry};
 use parvol_types::request::{Op, Outcome, RequestError};
+use parvol_types::version::Level;
 use parvol_types::vouch::era;
 use parvol_types::{EntryId, Incarnation, Index, NodeId, Range, ReplicaId, Term};
 
@@ -64,8 +65,6 @@ pub struct Beliefs {
     pub clock: Option<u64>,
     /// One bit for each node that is gone for good. A probe finds that out, whatever else the host believes.
     pub gone: u64,
-    /// Whether its disk tells each sector's own stamp. A real one may tell a neighbour's.
-    pub has_exact_stamps: bool,
     pub loses_the_silent: bool,
 }
 
@@ -76,7 +75,7 @@ pub fn payloads_in(bytes: u64) -> usize {
 
 impl Beliefs {
     pub fn reset(&mut self) {
-        *self = Self { clock: self.clock, has_exact_stamps: self.has_exact_stamps, ..Self::default() };
+        *self = Self { clock: self.clock, ..Self::default() };
     }
 
     pub fn set(&mut self, node: NodeId, link: Link) {
@@ -331,7 +330,11 @@ impl Host {
         let mut image = self.disk.survivors();
         image.state.untrusted |= untrusted;
         let found = image.records.values();
-        let found = found.map(|record| Recovered { entry: record.entry.clone(), damaged: record.damaged });
+        let found = found.map(|record| Recovered {
+            entry: record.entry.clone(),
+            damaged: record.damaged,
+            is_applied: record.is_applied,
+        });
         let incarnation = Incarnation(self.starts << 32);
         let mut group = Group::open(settings, self.id, incarnation, (*image.state).clone(), found.collect());
         group.note_highest_stamp(image.blocks.iter().map(|block| block.stamp).max().unwrap_or_default());
@@ -482,19 +485,6 @@ impl Process {
         let before = self.group.applied().clone();
         let (serving, untrusted) = (self.group.is_serving(), self.group.is_untrusted());
         let mut effects = Vec::new();
-        if self.links.has_exact_stamps {
-            let blocks = &disk.live.blocks;
-            self.group.check_stamps(|range, counts_trims| {
-                let within = &blocks[crate::disk::span(range)];
-                let written = within.iter().filter(|block| block.takes_space);
-                // A store gives a trim's stamp to all holes in a MiB, which is more than a chunk here.
-                let counts_trims = counts_trims && within.iter().any(|block| !block.takes_space);
-                let trimmed = blocks.iter().filter(|block| counts_trims && !block.takes_space);
-                written.chain(trimmed).map(|block| block.stamp).max().unwrap_or_default()
-            });
-        } else {
-            self.group.check_stamps(|_, _| Index(u64::MAX));
-        }
         self.group.poll(&mut self.links, &mut effects);
         out.sights.note(Sight::UntrustedElected, untrusted && !self.group.is_untrusted());
 
@@ -537,6 +527,7 @@ impl Process {
                 }
                 Effect::Deposed => (self.waiting, self.reads, self.outgoing) = Default::default(),
                 Effect::SetBack => {}
+                Effect::MarkApplied(..) if !self.keeps_marks() => {}
                 Effect::Overtook => out.sights.note(Sight::Overtook, true),
                 effect => match self.change_for(disk, effect, serving, out) {
                     Ok(change) => disk.write(change),
@@ -544,6 +535,10 @@ impl Process {
                 },
             }
         }
+    }
+
+    fn keeps_marks(&self) -> bool {
+        self.group.settings().level >= Level::THIRD
     }
 
     fn change_for(
@@ -565,6 +560,9 @@ impl Process {
         };
         Ok(match effect {
             Effect::Store { entry, range, stamp } => put(records.get(&entry).ok_or(entry)?, range, stamp),
+            Effect::MarkApplied(id, is_applied) => {
+                records.get(&id).map(|_| Change::Mark(id, is_applied)).ok_or(id)?
+            }
             Effect::Erase => Change::Put(crate::sectors(0, blocks.len() as u64), Block::default()),
             Effect::Zero { range, stamp } => {
                 // An adopted entry may share its slot with another, and the repair of a fork moves its stamp into the gap.
@@ -587,7 +585,12 @@ impl Process {
                 let in_slot = self.arrived.iter().filter(|(other, _)| is_it(other));
                 let payload = in_slot.max_by_key(|(other, _)| *other == id).map(|arrived| arrived.1);
                 let payload = payload.or((entry.payload_bytes() == 0).then(WriteId::default)).ok_or(id)?;
-                Change::Append(Record { entry, payload, damaged: false })
+                Change::Append(Record {
+                    entry,
+                    payload,
+                    damaged: false,
+                    is_applied: self.keeps_marks().then_some(false),
+                })
             }
             Effect::Release(id) => {
                 out.sights.note(Sight::Released, saved.term_history.keeps(id));

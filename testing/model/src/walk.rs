@@ -230,9 +230,6 @@ impl Walk {
         if seed >= VOUCHING {
             world.distrust_every_start();
         }
-        if seed >= ROLL_CALLS && seed.is_multiple_of(3) {
-            world.make_stamps_exact();
-        }
         if seed >= ROLL_CALLS {
             world.call_rolls();
         }

@@ -195,7 +195,6 @@ pub struct World {
     pub(crate) batching: bool,
     /// Whether replicas compare their logs.
     calls_rolls: bool,
-    has_exact_stamps: bool,
     /// Whether a peer may miss a restore. A silent host is then never lost, and an unheard request names what its owner
     /// has been answered, as each does that a gateway sends.
     pub(crate) may_fork: bool,
@@ -237,7 +236,6 @@ impl World {
             has_least_standby_room: false,
             batching: false,
             calls_rolls: false,
-            has_exact_stamps: false,
             may_fork: false,
             sights: Sights::default(),
         };
@@ -249,11 +247,6 @@ impl World {
     /// every roll call ends at once, as if all who have not answered were lost.
     pub fn call_rolls(&mut self) {
         self.calls_rolls = true;
-    }
-
-    /// From now on a replica can tell by its stamps that it has not applied a write. Until then it must be mended.
-    pub fn make_stamps_exact(&mut self) {
-        self.has_exact_stamps = true;
     }
 
     /// Takes a step. A panic in a group is a violation too.
@@ -512,9 +505,6 @@ impl World {
         let mut out = Outbox::default();
         self.tell_rooms(at);
         self.prepare_for_roll_calls(at);
-        if self.has_exact_stamps {
-            self.hosts[at].process.iter_mut().for_each(|process| process.links.has_exact_stamps = true);
-        }
         act(&mut self.hosts[at], &mut out);
         if self.batching { self.take_outbox(at, out) } else { self.poll(at, out) }
     }

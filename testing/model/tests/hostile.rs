@@ -174,7 +174,8 @@ impl Bedlam {
             group.provenance(),
             identities,
         ))?;
-        let _ = (receipts.accept(term), self.groups.choose_mut(&mut self.random)?.admit_repair(source));
+        let _ =
+            (receipts.accept(term), self.groups.choose_mut(&mut self.random)?.admit_repair(source.into()));
         receipts.acknowledge_all(&status);
         let vouch = receipts.vouch(epoch, &identities, &target, std::slice::from_ref(&target))?;
         let (vouch, expected) = self.tamper((vouch, receipts.expected()))?;
@@ -189,7 +190,7 @@ impl Bedlam {
             self.tamper((term, self.groups[at].applied().prefix(), checkpoint))?;
         self.groups[at].begin_resync(from, term, since, checkpoint.index);
         let stamp = self.tamper(checkpoint.chunk_state.last_write)?;
-        self.groups[at].note_copied(stamp);
+        self.groups[at].note_copied(stamp, None);
         if self.random.random_bool(0.8) {
             self.groups[at].finish_resync(checkpoint);
         }

@@ -5,7 +5,8 @@ use parvol_model::walk::{
     FORKS, FORKS_OF_SHORT_LOGS, MENDING, OLDEST_LEVEL, ONE_SMALL_DISK, ROLL_CALLS, SHORT_OF_SPACE, VOUCHING,
     Walk, walk_all,
 };
-use parvol_model::{Promise, Sight, threads};
+use parvol_model::{Promise, Setup, Sight, threads};
+use parvol_types::version::Level;
 
 /// Bug 1104.
 const FAILING_FORKS: [u64; 2] = [FORKS + 5_103, FORKS + 8_212];
@@ -48,6 +49,21 @@ fn the_walks_that_once_failed_pass() {
     let with_vouches = [VOUCHING + 1_705, VOUCHING + 8_397, VOUCHING + 27_577, ROLL_CALLS + 26_303];
     for seed in [58_227, 78_924, 88_734, 84_976].into_iter().chain(with_vouches) {
         assert_eq!(Walk::new(seed, |_| {}).run().violation, None, "seed {seed}");
+    }
+}
+
+/// Bug 984. These walks restore no disk.
+#[test]
+fn at_level_3_no_crash_makes_a_replica_diverge() {
+    // A replica whose terms the leader has forgotten cannot tell (bug 1821).
+    let adjust = |it: &mut Setup| (it.settings.level, it.settings.term_history_items) = (Level::THIRD, 8192);
+    for walk in walk_all(MENDING..MENDING + 500, threads(), adjust, |_| false) {
+        assert_eq!(walk.violation, None, "seed {}", walk.seed);
+        assert!(
+            ![Sight::Mended, Sight::Reset].iter().any(|&it| walk.sights.contains(it)),
+            "seed {}",
+            walk.seed
+        );
     }
 }
 

@@ -63,6 +63,14 @@ impl<T: Copy + From<u64> + Into<u64>> IndexSet<T> {
         }
     }
 
+    /// Its members that are no greater than `last`.
+    pub fn up_to(&self, last: T) -> Self {
+        let last: u64 = last.into().min(self.last().into());
+        let (full, end) = (self.full.min(last / 64), last / 64);
+        let words = (full..end).map(|at| self.word(at)).chain([self.word(end) & ((1 << (last % 64)) - 1)]);
+        Self::tidied(full, words.collect())
+    }
+
     /// Adds every member of `other`.
     pub fn extend(&mut self, other: &Self) {
         if other.full > self.full {

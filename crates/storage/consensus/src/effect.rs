@@ -6,11 +6,11 @@ use parvol_types::trust::LossMarks;
 use parvol_types::{EntryId, Epoch, Index, NodeId, Range, ReplicaId, Seq, Term};
 use serde::{Deserialize, Serialize};
 
-use crate::{Checkpoint, ChunkState, Entry, Message, PeerCopies, Provenance, Round, TermHistory};
+use crate::{Checkpoint, ChunkState, Entry, Foreign, Message, PeerCopies, Round, TermHistory};
 
 /// Something that the host must do, in the order given.
 ///
-/// The disk must keep one rule. An `Append` may become durable at any time. `Store`, `Zero`, `Freeze`, `Erase`,
+/// The disk must keep one rule. An `Append` may become durable at any time. `MarkApplied`, `Store`, `Zero`, `Freeze`, `Erase`,
 /// `Release` and `Save` are *ordered*: one survives a crash only if every disk effect before it does.
 ///
 /// The blocks lie in layers, and a change goes to the first layer that was frozen at or after its stamp, or else to
@@ -31,6 +31,9 @@ pub enum Effect {
     /// An entry that this replica has made as leader is a [decision](Links::is_confirmed) too. The host writes it
     /// only once that is confirmed or the entry [is witnessed](crate::Group::is_witnessed), and other effects may pass it until then.
     Append(Entry),
+    /// Record whether the blocks show an entry, for [`Recovered`](crate::Recovered). It comes before the change that the
+    /// entry makes to them. A second `Append` of the entry keeps the mark.
+    MarkApplied(EntryId, bool),
     /// Make an entry's payload the contents of a range. Its `Append` may not have finished.
     Store {
         /// The entry.
@@ -137,7 +140,7 @@ pub struct HardState {
     /// What it knows of the other replicas' data.
     pub peer_copies: PeerCopies,
     /// Present while its blocks or its chunk state may show entries that only another replica has applied.
-    pub foreign: Option<Provenance>,
+    pub foreign: Option<Foreign>,
     /// Present if it has released entries that some voter may lack: every voter has had those through this slot.
     pub unforked_through: Option<Index>,
     /// What it knows of lost writes.
@@ -169,7 +172,7 @@ impl HardState {
         self.term_history.is_well_formed()
             && self.checkpoint.is_well_formed(chunk_bytes)
             && self.log_only_after <= Some(self.checkpoint.index)
-            && self.foreign.is_none_or(Provenance::is_well_formed)
+            && self.foreign.as_ref().is_none_or(Foreign::is_well_formed)
             && self.term_history.term() <= self.term
             && self.term.0 <= parvol_types::limits::MAX_COUNTER
             && (self.term_history.base()..=self.checkpoint.index).contains(&self.base)

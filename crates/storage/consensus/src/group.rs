@@ -33,6 +33,7 @@ mod replication;
 mod resync;
 mod roll_call;
 mod salvage;
+mod shown;
 mod snapshots;
 mod space;
 mod stalled_peers;
@@ -58,7 +59,7 @@ use self::stalled_peers::FailedCandidacy;
 use self::succession::Waiver;
 use crate::log::Log;
 use crate::{
-    Body, ChunkState, Effect, Entry, HardState, Holding, Links, Message, PeerCopies, Provenance, Settings,
+    Body, ChunkState, Effect, Entry, Foreign, HardState, Holding, Links, Message, PeerCopies, Settings,
     Timer, Vouch,
 };
 
@@ -69,6 +70,8 @@ pub struct Recovered {
     pub entry: Entry,
     /// Whether its payload was once synced and is now bad.
     pub damaged: bool,
+    /// Its last [`Effect::MarkApplied`], or false. Absent if it was stored below level 3, where no marks are kept.
+    pub is_applied: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -87,12 +90,10 @@ pub struct Group {
     term: Term,
     untrusted: bool,
     marks: LossMarks,
-    /// The entry whose stamp was the highest in its blocks at the start.
-    last_stamped: Option<EntryId>,
     /// Whether the operator has let it give up the writes that its chunk has lost.
     may_discard: bool,
     log_only_after: Option<Index>,
-    foreign: Option<Provenance>,
+    foreign: Option<Foreign>,
     /// Present if it must be mended before it accepts the offered term history: the highest stamp sent so far.
     mended_through: Option<Index>,
     peer_copies: PeerCopies,
@@ -131,10 +132,16 @@ impl Group {
         me: ReplicaId,
         incarnation: Incarnation,
         state: HardState,
-        found: Vec<Recovered>,
+        mut found: Vec<Recovered>,
     ) -> Self {
         assert!(state.is_well_formed(settings.chunk_bytes));
-        let found = found.into_iter().map(|found| (found.entry, found.damaged));
+        for Recovered { entry, is_applied, .. } in &mut found {
+            // The chunk state shows it, even if it has changed no block.
+            if entry.seq().is_some_and(|seq| state.checkpoint.chunk_state.ahead.contains(entry.id.index, seq))
+            {
+                *is_applied = Some(true);
+            }
+        }
         let mut group = Self {
             settings,
             me,
@@ -142,7 +149,6 @@ impl Group {
             term: state.term,
             untrusted: state.untrusted && !planted!(settings, UntrustedVotes),
             marks: state.marks,
-            last_stamped: None,
             may_discard: false,
             log_only_after: state.log_only_after,
             foreign: state.foreign,

@@ -53,7 +53,7 @@ pub use peer_copies::PeerCopies;
 #[cfg(feature = "planted-faults")]
 pub use planted::Fault;
 pub use preconditions::Preconditions;
-pub use provenance::Provenance;
+pub use provenance::{Foreign, Provenance};
 pub use settings::{Ordering, Settings};
 pub use snapshots::Snapshots;
 pub use term_history::TermHistory;

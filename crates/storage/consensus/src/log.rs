@@ -1,11 +1,11 @@
 //! The entries that a replica holds, and which slots they fill.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use parvol_types::limits::MAX_INDEX_SET_SPAN;
 use parvol_types::{DequeMap, EntryId, Index, Term};
 
-use crate::{Action, Effect, Entry, IndexSet, SharedEntries, TermHistory};
+use crate::{Action, Effect, Entry, IndexSet, Recovered, SharedEntries, TermHistory};
 
 /// How an entry stands on this replica's disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -14,6 +14,14 @@ enum Health {
     /// Synced, or ordered before an urgent save, for which every ack waits.
     Stored,
     Damaged,
+}
+
+/// How well a replica knows that it has applied an entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Certainty {
+    Sure,
+    /// The entry was stored below level 3, with no mark.
+    InDoubt,
 }
 
 /// The log as one term history sees it. Applied slots and no-ops count as filled.
@@ -62,8 +70,8 @@ pub(crate) struct Log {
     /// Entries through this slot are released, but for an intent's.
     pub base: Index,
     pub applied: IndexSet<Index>,
-    /// Entries through this slot may have been applied before a restart or a [rewind](Self::rewind).
-    pub once_applied: Index,
+    /// The entries that it applied before a restart or a [rewind](Self::rewind), and those that it may have.
+    pub once_applied: BTreeMap<EntryId, Certainty>,
     /// The term history that the replica answers for in elections.
     pub accepted: View,
     /// The present leader's term history, until it is accepted.
@@ -71,12 +79,7 @@ pub(crate) struct Log {
 }
 
 impl Log {
-    pub fn open(
-        term_history: TermHistory,
-        base: Index,
-        applied: Index,
-        found: impl Iterator<Item = (Entry, bool)>,
-    ) -> Self {
+    pub fn open(term_history: TermHistory, base: Index, applied: Index, found: Vec<Recovered>) -> Self {
         let mut log = Self {
             entries: DequeMap::default(),
             damaged: BTreeSet::new(),
@@ -84,15 +87,16 @@ impl Log {
             member_changes: 0,
             base,
             applied: IndexSet::through(applied),
-            once_applied: Index(0),
+            once_applied: BTreeMap::new(),
             accepted: View { term_history, known: IndexSet::default(), stored: IndexSet::default() },
             offered: None,
         };
-        for (entry, damaged) in found {
+        for Recovered { entry, damaged, is_applied } in found {
+            let certainty = is_applied.map_or(Some(Certainty::InDoubt), |it| it.then_some(Certainty::Sure));
+            log.once_applied.extend(certainty.filter(|_| entry.id.index > applied).map(|it| (entry.id, it)));
             log.put(entry, if damaged { Health::Damaged } else { Health::Stored });
         }
         log.review();
-        log.once_applied = log.accepted.known.last();
         log
     }
 
@@ -231,6 +235,19 @@ impl Log {
         prefix
     }
 
+    /// Those of [`once_applied`](Self::once_applied) that the accepted term history keeps and that it has yet to apply again.
+    pub fn awaiting_replay(&self) -> impl Iterator<Item = (EntryId, Certainty)> {
+        let is_due = |id: EntryId| self.accepted.term_history.keeps(id) && !self.applied.contains(id.index);
+        self.once_applied.iter().map(|(&id, &certainty)| (id, certainty)).filter(move |&(id, _)| is_due(id))
+    }
+
+    /// Its blocks have been replaced, and show no entry past the applied prefix.
+    pub fn forget_applied(&mut self, effects: &mut Vec<Effect>) {
+        effects.extend(
+            std::mem::take(&mut self.once_applied).into_keys().map(|id| Effect::MarkApplied(id, false)),
+        );
+    }
+
     /// Has the entries that were applied past a hole applied again.
     pub fn rewind(&mut self) {
         // A new view counts applied entries as stored, and a save follows it. They stay so when they are no longer applied.
@@ -239,7 +256,9 @@ impl Log {
         let counted: Vec<_> =
             self.after(self.applied.prefix()).map(|entry| entry.id).filter(is_counted).collect();
         counted.into_iter().for_each(|id| self.appended(id));
-        self.once_applied = self.once_applied.max(self.applied.last());
+        let ahead = self.after(self.applied.prefix()).filter(|it| self.applied.contains(it.id.index));
+        let ahead: Vec<_> = ahead.map(|entry| (entry.id, Certainty::Sure)).collect();
+        self.once_applied.extend(ahead);
         self.applied = IndexSet::through(self.applied.prefix());
         // An offer counts the slots that were applied when it came, even if their entries are not synced.
         self.review_offer();
@@ -252,7 +271,6 @@ impl Log {
     /// The caller saves the new state, and only then [sweeps](Self::sweep).
     pub fn accept(&mut self, term_history: TermHistory) {
         self.base = self.base.max(term_history.base());
-        self.once_applied = self.once_applied.min(term_history.sealed());
         self.accepted = self.view(term_history);
         self.offered = None;
     }
@@ -333,8 +351,7 @@ impl Log {
                 let (_, health) = held.expect("a known slot has its entry until it is applied");
                 assert!(
                     !stored.contains(index) || *health == Health::Stored,
-                    "only a synced entry is acknowledged, but {index:?} is {health:?}; once applied: {:?}",
-                    self.once_applied
+                    "only a synced entry is acknowledged, but {index:?} is {health:?}"
                 );
             }
         }
@@ -346,6 +363,7 @@ impl Log {
                 self.discount(&entry);
             }
             self.damaged.remove(&id);
+            self.once_applied.remove(&id);
             effects.push(Effect::Release(id));
         }
     }

@@ -59,6 +59,8 @@ pub enum Fault {
     ResetAnyDiverged,
     /// A replica forgets its doubt as soon as a mend has begun.
     ForgetUnfinishedMend,
+    /// A replica does not mark the entries that it applies.
+    MarkNothingApplied,
     /// A replica keeps no note of the blocks that an unfinished copy has brought.
     ForgetCopiedBlocks,
     /// A candidate believes the applied prefix of a voter that has diverged.

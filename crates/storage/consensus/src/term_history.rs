@@ -5,7 +5,7 @@ use parvol_types::{EntryId, Index, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::vouch::period;
-use crate::{IndexSet, Provenance};
+use crate::{Foreign, IndexSet, Provenance};
 
 /// One leader's account of the log: where each recent term began, and which slots are no-ops.
 ///
@@ -78,23 +78,44 @@ impl TermHistory {
 
     /// Names this term history's slots through `index`.
     pub(crate) fn provenance(&self, index: Index) -> Provenance {
+        self.provenance_of(index, |_| true)
+    }
+
+    /// Names these of its slots, or all through `last` if there is no set.
+    pub(crate) fn foreign(&self, last: Index, slots: Option<IndexSet<Index>>) -> Foreign {
+        let provenance = self.provenance_of(last, |slot| slots.as_ref().is_none_or(|it| it.contains(slot)));
+        Foreign { provenance, slots }
+    }
+
+    fn provenance_of(&self, index: Index, is_shown: impl Fn(Index) -> bool) -> Provenance {
         let own = self.terms.partition_point(|&(_, before)| before < index).saturating_sub(1);
         // A later term's leader made the no-ops.
-        let at = if self.is_unchanged_since(own, index) { own } else { own + 1 };
+        let at = if self.is_unchanged_since(own, index, is_shown) { own } else { own + 1 };
         let last = EntryId { index, term: self.term_at(index).unwrap_or_default() };
         Provenance { last, term_history: self.terms[at].0 }
     }
 
     /// Whether it is known to fill the slots of `source` as their own term history does.
     pub(crate) fn continues(&self, source: Provenance) -> bool {
+        self.keeps_all(&source.into())
+    }
+
+    /// The same for those of the slots that may be shown.
+    pub(crate) fn keeps_all(&self, foreign: &Foreign) -> bool {
+        let source = foreign.provenance;
         let found = self.terms.binary_search_by_key(&source.term_history, |&(term, _)| term);
-        source.last.index == Index(0)
-            || !source.is_mixed() && found.is_ok_and(|at| self.is_unchanged_since(at, source.last.index))
+        let is_unchanged = |at| self.is_unchanged_since(at, source.last.index, |slot| foreign.may_show(slot));
+        source.last.index == Index(0) || !source.is_mixed() && found.is_ok_and(is_unchanged)
     }
 
     /// Whether it may drop one of those entries although that was applied. No election in the entry's own period can.
     pub(crate) fn may_drop(&self, source: Provenance) -> bool {
-        period(source.last.term) < period(self.term()) && !self.continues(source)
+        self.may_drop_any(&source.into())
+    }
+
+    /// The same for those of the slots that may be shown.
+    pub(crate) fn may_drop_any(&self, foreign: &Foreign) -> bool {
+        period(foreign.provenance.last.term) < period(self.term()) && !self.keeps_all(foreign)
     }
 
     /// Whether it comes from an election after `term` and in the period of `entry_term`. That election has kept
@@ -103,12 +124,13 @@ impl TermHistory {
         self.terms.iter().any(|&(later, _)| later > term && period(later) == period(entry_term))
     }
 
-    /// Whether both term histories are known to fill these slots alike. Two that share a term agree on all before it.
-    pub(crate) fn agrees_on(&self, slots: &IndexSet<Index>, other: &Self) -> bool {
+    /// Whether both term histories are known to fill these slots alike, given that they do through `agreed`. Two that
+    /// share a term agree on all before it.
+    pub(crate) fn agrees_on(&self, slots: &IndexSet<Index>, agreed: Index, other: &Self) -> bool {
         let last = slots.last();
         let from = self.terms.partition_point(|&(_, before)| before < last);
         let differs = |&slot: &Index| {
-            slot > self.base().max(other.base())
+            slot > self.base().max(other.base()).max(agreed)
                 && slots.contains(slot)
                 && self.skips(slot) != other.skips(slot)
         };
@@ -127,11 +149,11 @@ impl TermHistory {
                 .all(|&it| it <= self.base() || self.skips(it))
     }
 
-    /// Whether the slots through `index` are as the leader of the `at`th term had them.
-    fn is_unchanged_since(&self, at: usize, index: Index) -> bool {
-        let first_skipped = self.skipped.get(self.skipped.partition_point(|&slot| slot <= self.terms[at].1));
+    /// Whether the shown slots through `index` are as the leader of the `at`th term had them.
+    fn is_unchanged_since(&self, at: usize, index: Index, is_shown: impl Fn(Index) -> bool) -> bool {
+        let later = &self.skipped[self.skipped.partition_point(|&slot| slot <= self.terms[at].1)..];
         self.terms.get(at + 1).is_none_or(|&(_, end)| index <= end)
-            && first_skipped.is_none_or(|&slot| slot > index)
+            && !later.iter().take_while(|&&slot| slot <= index).any(|&slot| is_shown(slot))
     }
 
     /// The account of `term`'s leader, who ends the open term at `end` and makes no-ops of `skipped`.

@@ -9,8 +9,8 @@ use smallvec::SmallVec;
 
 use crate::intent::EncodedIntent;
 use crate::{
-    Action, Checkpoint, ChunkState, Entry, HardState, Intent, LookBehind, Members, PeerCopies, Preconditions,
-    Provenance, Snapshots, TermHistory, V5, stored_commands,
+    Action, Checkpoint, ChunkState, Entry, Foreign, HardState, Intent, LookBehind, Members, PeerCopies,
+    Preconditions, Provenance, Snapshots, TermHistory, V5, stored_commands,
 };
 
 /// Version 4 of what a node stores beside payloads.
@@ -38,9 +38,13 @@ layout!([V4] {
         checkpoint: Checkpoint,
         log_only_after: Option<Index>,
         peer_copies: PeerCopies,
-        foreign: Option<Provenance>,
+        foreign: Option<Foreign>,
         unforked_through: Option<Index>,
     } without { marks: Default::default() };
+    struct Foreign { provenance: Provenance } without { slots: None };
+});
+
+layout!([V4, V5] {
     struct Intent { border: CrossChunkId, range: Range, entry: EntryId, fingerprint: Fingerprint } without {
         kind: Default::default()
     };
@@ -155,8 +159,9 @@ mod tests {
         chunk_state.ahead.insert(Index(3), Seq(5));
         chunk_state.ahead.insert(Index(4), Seq(2));
         state.unforked_through = Some(Index(9));
-        state.foreign =
-            Some(Provenance { last: EntryId { index: Index(6), term: Term(7) }, term_history: Term(8) });
+        state.foreign = Some(
+            Provenance { last: EntryId { index: Index(6), term: Term(7) }, term_history: Term(8) }.into(),
+        );
         assert_golden(
             V4,
             state,

@@ -1,9 +1,10 @@
-//! Where version 5 of the node's state differs from [version 4](V4). It is written from level 3 on.
+//! Where version 5 of the node's state differs from [version 4](V4): it says exactly which foreign entries the
+//! blocks show. It is written from level 3 on.
 
 use parvol_types::format::Codec;
 use parvol_types::{Index, Term, layout};
 
-use crate::{Checkpoint, ChunkState, HardState, PeerCopies, Provenance, TermHistory, V4};
+use crate::{Checkpoint, ChunkState, Foreign, HardState, IndexSet, PeerCopies, Provenance, TermHistory, V4};
 
 /// Version 5 of what a node stores beside payloads.
 pub struct V5;
@@ -17,9 +18,10 @@ layout!([V5] {
         checkpoint: Checkpoint,
         log_only_after: Option<Index>,
         peer_copies: PeerCopies,
-        foreign: Option<Provenance>,
+        foreign: Option<Foreign>,
         unforked_through: Option<Index>,
     } without { marks: Default::default() };
+    struct Foreign { provenance: Provenance, slots: Option<IndexSet<Index>> };
 });
 
 impl Codec<V5> for ChunkState {
@@ -29,5 +31,24 @@ impl Codec<V5> for ChunkState {
 
     fn decode(bytes: &mut &[u8]) -> Option<Self> {
         Codec::<V4>::decode(bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use parvol_types::EntryId;
+    use parvol_types::format::assert_golden;
+
+    use super::*;
+
+    /// These bytes must never be edited once 0.4.0 is released.
+    #[test]
+    fn foreign_entries() {
+        let provenance =
+            Provenance { last: EntryId { index: Index(6), term: Term(7) }, term_history: Term(8) };
+        let mut slots = IndexSet::through(Index(2));
+        slots.insert(Index(6));
+        assert_golden(V5, Foreign { provenance, slots: Some(slots) }, "06070801000123");
+        assert_golden(V5, Foreign::from(provenance), "06070800");
     }
 }

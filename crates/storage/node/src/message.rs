@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use parvol_consensus::{Body, Checkpoint, Message, Provenance};
+use parvol_consensus::{Body, Checkpoint, Foreign, IndexSet, Message, Provenance};
 use parvol_types::lineage::DiskPosition;
 use parvol_types::set_back::{Cookie, Sighting, Testimony};
 use parvol_types::{BootId, ChunkId, Index, NodeId, Range, ReplicaId, ServerId, Term, TrustId, VolumeId};
@@ -263,6 +263,8 @@ pub enum GroupMessage {
     Repair(u64, BlockRepairMessage),
     /// About orders that the sender or the receiver may have missed.
     Assignment(AssignmentMessage),
+    /// From level 3 on: like `Resync`, for a `Trim` or a `Piece`. The leader's blocks show just these slots.
+    ResyncShowing(u64, ResyncMessage, IndexSet<Index>),
 }
 
 /// What a replica that may have missed orders asks of another member, and the answers.
@@ -324,7 +326,7 @@ pub enum ResyncMessage {
     /// From the leader: that was all. The payload is the last part of that of the checkpoint's intent.
     End(Box<Checkpoint>),
     /// From the leader: like `End`, but blocks are missing, and so is the intent's payload. The checkpoint shows no
-    /// entry after the first slot. Two other replicas hold everything through the second, and the follower refuses
+    /// entry after the first slot, which only 0.3.0 reads. Two other replicas hold everything through the second, and the follower refuses
     /// to give up more.
     CutShort(Box<Checkpoint>, Index, Index),
     /// The checkpoint is taken.
@@ -399,4 +401,6 @@ pub enum BlockRepairMessage {
     Data(Index, Provenance),
     /// Not from here, or not yet.
     Refused,
+    /// From level 3 on: like `Data`, and it says which slots of that history the blocks show.
+    DataShowing(Index, Foreign),
 }

@@ -19,7 +19,6 @@ mod recent;
 mod report;
 mod requests;
 mod spec;
-mod stamps;
 mod timer;
 mod unconfirmed;
 mod watermarks;
@@ -166,6 +165,7 @@ impl Replica {
         let entries = found.entries.iter().map(|found| Recovered {
             entry: saved::decode(&found.header).expect("it has been read or written by this process"),
             damaged: self.group.is_damaged(found.id),
+            is_applied: found.is_applied,
         });
         let saved = saved::decode(&found.state).expect("it has been read or written by this process");
         let old = std::mem::replace(self, Self::open(context, self.chunk, saved, entries.collect()));
@@ -206,9 +206,6 @@ impl Replica {
             self.group.request_save();
         }
         self.repair.advance(turn, &mut self.group);
-        self.group.check_stamps(|range, counts_trims| {
-            stamps::highest_in(&mut turn.context.store, self.chunk, range, counts_trims)
-        });
         loop {
             self.poll(turn);
             self.resync_sender.advance_throttle(turn.context, &mut self.group);

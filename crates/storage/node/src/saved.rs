@@ -109,7 +109,7 @@ pub(crate) fn decode_replica(found: &RecoveredChunk) -> Option<(SavedReplica, Ve
         let entry: Entry = decode(&held.header)?;
         let is_sound = (entry.id, entry.payload_bytes()) == (held.id, held.payload_bytes)
             && entry.is_well_formed(saved.chunk_bytes);
-        is_sound.then_some(Recovered { entry, damaged: held.damaged })
+        is_sound.then_some(Recovered { entry, damaged: held.damaged, is_applied: held.is_applied })
     });
     let entries = entries.collect::<Option<_>>()?;
     Some((saved, entries))

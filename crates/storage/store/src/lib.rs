@@ -169,6 +169,8 @@ pub struct RecoveredEntry {
     pub header: Bytes,
     /// The length of its payload.
     pub payload_bytes: u64,
+    /// Its last surviving [`Store::mark_applied`], or false. Absent if it was stored below level 3 and has had none since.
+    pub is_applied: Option<bool>,
     /// Whether the payload was found damaged. Only the newest [`limits::OPEN_VERIFY_BYTES`] are
     /// looked at; as at any other time, a read may find more.
     pub damaged: bool,

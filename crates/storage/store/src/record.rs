@@ -40,7 +40,16 @@ pub enum Record {
         chunk: Option<(ChunkId, LayerId)>,
         state: Bytes,
     },
+    /// Holds an entry, and does not say whether it has been applied.
     Hold(Entry),
+    /// From level 3 on: the same, and whether it has.
+    HoldMarked(Entry, bool),
+    /// From level 3 on: whether the blocks show a held entry.
+    Mark {
+        chunk: ChunkId,
+        id: EntryId,
+        is_applied: bool,
+    },
     Release {
         chunk: ChunkId,
         id: EntryId,
@@ -135,10 +144,18 @@ impl References {
 const MOST_REFERENCES: u32 = 1 << 24;
 
 impl Record {
+    /// Holds an entry. Whether it has been applied may be known only from level 3 on.
+    pub fn hold(entry: Entry, is_applied: Option<bool>) -> Self {
+        match is_applied {
+            Some(is_applied) => Self::HoldMarked(entry, is_applied),
+            None => Self::Hold(entry),
+        }
+    }
+
     /// Whether it names only places that exist. A checksum does not show that.
     pub fn is_within(&self, blocks: u32) -> bool {
         match self {
-            Self::Hold(entry) => entry.is_within(blocks),
+            Self::Hold(entry) | Self::HoldMarked(entry, _) => entry.is_within(blocks),
             Self::Put { extents, .. } => extents.iter().all(|extent| extent.is_within(blocks)),
             Self::Zero { span, .. } | Self::Zeroed { span, .. } => {
                 span.start <= span.end && span.end <= CHUNK_SECTORS
@@ -160,7 +177,11 @@ impl Record {
                     && leaves.iter().all(|first| first.is_multiple_of(LEAF_SECTORS) && overlaps(first))
             }
             Self::Parent { layer, parent } => parent.is_none_or(|parent| parent.layer < *layer),
-            Self::Save { .. } | Self::Release { .. } | Self::Remove { .. } | Self::Checkpoint { .. } => true,
+            Self::Save { .. }
+            | Self::Mark { .. }
+            | Self::Release { .. }
+            | Self::Remove { .. }
+            | Self::Checkpoint { .. } => true,
         }
     }
 }

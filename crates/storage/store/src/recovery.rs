@@ -129,7 +129,7 @@ impl<D: Disk> Store<D> {
         self.settle_after_replay();
         for entry in salvage.entries {
             if self.state.chunks.contains_key(&entry.chunk) {
-                self.issue(Record::Hold(entry));
+                self.hold(entry);
             }
         }
         let has_lost = |chunk: &ChunkId| {
@@ -202,6 +202,7 @@ impl<D: Disk> Store<D> {
             id,
             header: held.header.clone(),
             payload_bytes: held.payload_bytes(),
+            is_applied: held.is_applied,
             damaged: held.pieces.iter().any(|piece| bad.contains(piece)),
         });
         Some(RecoveredChunk { chunk, state: found.state.clone(), entries: entries.collect() })

@@ -20,6 +20,8 @@ pub const HIDDEN_LEAF_BYTES: u64 = LEAF_BYTES + CHANGE_BYTES;
 pub struct Held {
     pub header: Bytes,
     pub pieces: Pieces,
+    /// Absent if it was stored below level 3, and has not been marked since.
+    pub is_applied: Option<bool>,
 }
 
 impl Held {
@@ -118,16 +120,12 @@ impl State {
                 };
                 self.saved_bytes -= std::mem::replace(saved, state).len() as u64;
             }
-            Record::Hold(Entry { chunk, id, header, pieces }) => {
-                // In replay it is a slice of the journal's page.
-                let header = if releases.is_some() { header } else { Bytes::copy_from_slice(&header) };
-                let held = Held { header, pieces };
-                self.saved_bytes += held.checkpoint_bytes();
-                if let Some(releases) = &mut releases {
-                    held.runs().for_each(|run| releases.space.pin(run));
+            Record::Hold(entry) => self.hold(entry, None, born, releases),
+            Record::HoldMarked(entry, is_applied) => self.hold(entry, Some(is_applied), born, releases),
+            Record::Mark { chunk, id, is_applied } => {
+                if let Some(held) = self.chunks.get_mut(&chunk).and_then(|chunk| chunk.held.get_mut(&id)) {
+                    held.is_applied = Some(is_applied);
                 }
-                let old = self.chunks.entry(chunk).or_insert_with(born).held.insert(id, held);
-                self.release(old, releases);
             }
             Record::Release { chunk, id } => {
                 let Some(chunk) = self.chunks.get_mut(&chunk) else { return };
@@ -174,6 +172,24 @@ impl State {
             Record::Parent { layer, parent } => self.index.set_parent(layer, parent),
             Record::Checkpoint { .. } => {}
         }
+    }
+
+    fn hold(
+        &mut self,
+        Entry { chunk, id, header, pieces }: Entry,
+        is_applied: Option<bool>,
+        born: impl FnOnce() -> Chunk,
+        mut releases: Option<&mut Releases>,
+    ) {
+        // In replay it is a slice of the journal's page.
+        let header = if releases.is_some() { header } else { Bytes::copy_from_slice(&header) };
+        let held = Held { header, pieces, is_applied };
+        self.saved_bytes += held.checkpoint_bytes();
+        if let Some(releases) = &mut releases {
+            held.runs().for_each(|run| releases.space.pin(run));
+        }
+        let old = self.chunks.entry(chunk).or_insert_with(born).held.insert(id, held);
+        self.release(old, releases);
     }
 
     fn release(&mut self, entries: impl IntoIterator<Item = Held>, mut releases: Option<&mut Releases>) {

@@ -108,11 +108,20 @@ impl<D: Disk> Store<D> {
         if known
             && self.write_queues.add_to_batch(class, position, &mut entry, payload, digest, &mut self.space)
         {
-            self.issue(Record::Hold(entry));
+            self.hold(entry);
         } else {
             entry.pieces = self.write_queues.add_large(position, payload, digest, &mut self.space);
-            self.issue(Record::Hold(entry));
+            self.hold(entry);
             self.journal.report(Event::Appended { chunk, id }, true);
+        }
+    }
+
+    /// Records whether the blocks show a held entry, for [`RecoveredEntry`](crate::RecoveredEntry). Ordered. It does
+    /// nothing below level 3.
+    pub fn mark_applied(&mut self, chunk: ChunkId, id: EntryId, is_applied: bool) {
+        let held = self.state.existing(chunk).held.get(&id).expect("only a held entry can be marked");
+        if held.is_applied != Some(is_applied) && self.level() >= Level::THIRD {
+            self.issue(Record::Mark { chunk, id, is_applied });
         }
     }
 
@@ -232,11 +241,6 @@ impl<D: Disk> Store<D> {
     /// At least the highest stamp that `range` was ever given, or 0. It may be a neighbour's.
     pub fn max_stamp(&self, view: impl Into<View>, range: Range) -> Index {
         self.state.index.max_stamp(self.layers(view.into()), sectors(range))
-    }
-
-    /// At least the highest stamp of the data in `range`, or 0. It leaves out trims, whose stamps cover whole MiBs.
-    pub fn max_written_stamp(&self, view: impl Into<View>, range: Range) -> Index {
-        self.state.index.max_written_stamp(self.layers(view.into()), sectors(range))
     }
 
     /// Whether a payload may be appended or installed now. Everything else always may, within
@@ -474,6 +478,13 @@ impl<D: Disk> Store<D> {
     pub(crate) fn issue(&mut self, record: Record) {
         let position = self.journal.push(&record);
         self.state.change(record, Some(&mut Releases { space: &mut self.space, position }));
+    }
+
+    /// A new copy of an entry keeps the mark of the old one.
+    pub(crate) fn hold(&mut self, entry: Entry) {
+        let if_new = (self.level() >= Level::THIRD).then_some(false);
+        let old = self.state.existing(entry.chunk).held.get(&entry.id);
+        self.issue(Record::hold(entry, old.map_or(if_new, |old| old.is_applied)));
     }
 
     pub(crate) fn put_in_background(&mut self, layer: LayerId, offset: u64, payload: &Bytes, stamp: Index) {

@@ -46,7 +46,7 @@ impl Cursor {
                     Some((&id, held)) => {
                         let entry =
                             Entry { chunk, id, header: held.header.clone(), pieces: held.pieces.clone() };
-                        (Some(Record::Hold(entry)), Self::EntryAfter(chunk, Some(id)))
+                        (Some(Record::hold(entry, held.is_applied)), Self::EntryAfter(chunk, Some(id)))
                     }
                     None => (None, Self::ChunkAfter(Some(chunk))),
                 }

@@ -38,6 +38,8 @@ layout!([V5] {
         9 => References(references: References),
         10 => Parent { layer: LayerId, parent: Option<Parent> },
         11 => Hide { layer: LayerId, span: Span, stamp: Index, leaves: Vec<u32> },
+        12 => HoldMarked(entry: Entry, is_applied: bool),
+        13 => Mark { chunk: ChunkId, id: EntryId, is_applied: bool },
     };
 
     struct Position { 0: u64 };

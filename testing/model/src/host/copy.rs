@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use parvol_consensus::Checkpoint;
+use parvol_consensus::{Checkpoint, IndexSet};
 use parvol_types::limits::{SECTOR_BYTES, space_for_entry};
 use parvol_types::{Index, ReplicaId, Term};
 
@@ -24,12 +24,11 @@ pub struct Stream {
 #[derive(Clone, Debug, Hash)]
 pub enum Piece {
     Begin,
-    /// The flag says that it may use the headroom.
-    Block(usize, Block, bool),
+    /// The flag says that it may use the headroom. The set is of the slots that the leader shows.
+    Block(usize, Block, bool, Option<IndexSet<Index>>),
     End(Box<Checkpoint>, WriteId),
-    /// Like `End`, but after any piece. The checkpoint shows nothing after the first slot, and the others hold
-    /// everything through the second.
-    CutShort(Box<Checkpoint>, Index, Index),
+    /// Like `End`, but after any piece. The others hold everything through the slot.
+    CutShort(Box<Checkpoint>, Index),
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -37,7 +36,6 @@ pub(super) struct Outgoing {
     to: ReplicaId,
     stream: Stream,
     checkpoint: Checkpoint,
-    last_applied: Index,
     intent_payload: WriteId,
     stage: Stage,
 }
@@ -98,7 +96,6 @@ impl Process {
                 copy.stage = Stage::CutShort;
                 let piece = Piece::CutShort(
                     Box::new(copy.checkpoint.clone()),
-                    copy.last_applied,
                     self.group.held_twice_through(copy.to),
                 );
                 out.events.push(Event::Send(copy.to, Packet::Piece(copy.stream, 0, piece)));
@@ -116,14 +113,7 @@ impl Process {
             }
         }
         let stream = Stream { term: self.group.term(), since, through: checkpoint.index };
-        self.outgoing.push(Outgoing {
-            to,
-            stream,
-            checkpoint,
-            last_applied: self.group.applied().last(),
-            intent_payload,
-            stage: Stage::Sending,
-        });
+        self.outgoing.push(Outgoing { to, stream, checkpoint, intent_payload, stage: Stage::Sending });
         out.events.push(Event::Send(to, Packet::Piece(stream, 0, Piece::Begin)));
     }
 
@@ -160,6 +150,7 @@ impl Process {
                 place,
                 block,
                 self.group.resync_may_use_headroom(from, bytes_left, &mut self.links),
+                self.group.shown_slots(),
             ),
             None => Piece::End(Box::new(copy.checkpoint.clone()), copy.intent_payload),
         };
@@ -182,25 +173,24 @@ impl Process {
             }
             Piece::Block(..) | Piece::End(..) if !expected => return,
             // The copy waits until it is cut short or broken off.
-            Piece::Block(place, block, may_use_headroom) if !fits(disk, place, block, may_use_headroom) => {
+            Piece::Block(place, block, may_use_headroom, _)
+                if !fits(disk, place, block, may_use_headroom) =>
+            {
                 return out.events.push(Event::Send(from, Packet::NoRoom(stream)));
             }
-            Piece::CutShort(checkpoint, last_applied, held_twice_through) => {
+            Piece::CutShort(checkpoint, held_twice_through) => {
                 if self.incoming.take_if(|incoming| incoming.stream == stream).is_some() {
                     let was_receiving = self.group.is_receiving_resync();
-                    if was_receiving {
-                        self.group.note_copied(last_applied);
-                    }
                     let taken = self.group.cut_resync_short(*checkpoint, held_twice_through);
                     out.sights.note(Sight::CutRefused, was_receiving && !taken);
                     out.sights.note(Sight::CutShort, taken);
                 }
                 None
             }
-            Piece::Block(place, block, _) if self.group.is_receiving_resync() => {
+            Piece::Block(place, block, _, shown) if self.group.is_receiving_resync() => {
                 out.sights.note(Sight::CopiedIntoHeadroom, !fits(disk, place, block, false));
                 out.sights.note(Sight::FuzzyResync, block.stamp > stream.through);
-                self.group.note_copied(block.stamp);
+                self.group.note_copied(block.stamp, shown.as_ref());
                 self.carry_out_effects(disk, out);
                 disk.write(Change::Put(sectors((place % disk.live.blocks.len()) as u64, 1), block));
                 Some(place + 2)

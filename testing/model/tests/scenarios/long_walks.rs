@@ -4,11 +4,12 @@
 use parvol_consensus::Group;
 use parvol_model::walk::{ROLL_CALLS, VOUCHING, Walk};
 use parvol_model::{Promise, World};
+use parvol_types::version::Level;
 
-/// How many of these walks stall.
+/// How many of these walks stall. The same stalls occur at level 3, but under other seeds.
 fn count_stalls(seeds: &[u64], is_as_described: fn(&World) -> bool) -> usize {
     let stalls = |&&seed: &&u64| {
-        let mut walk = Walk::new(seed, |_| {});
+        let mut walk = Walk::new(seed, |setup| setup.settings.level = Level::OLDEST);
         let Err(violation) = walk.wander().and_then(|()| walk.world.heal()) else { return false };
         let mut world = walk.world;
         assert!(violation.promise == Promise::Live && is_as_described(&world), "seed {seed}: {violation}");

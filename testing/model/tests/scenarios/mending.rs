@@ -35,20 +35,47 @@ fn apply_past_an_orphan(world: &mut World, slot: u64) -> Run {
     world.run_if(|it| it.to != C && it.slot().is_none_or(|it| it.0 == slot + 1)).map(drop)
 }
 
-#[test]
-fn one_that_cannot_tell_whether_it_applied_an_orphan_is_mended() -> Run {
-    let mut world = attached(|_| {})?;
+/// A crashes past an orphan, which a vouched election then drops. Returns whether A had to be mended.
+fn is_mended_after_a_crash(level: Level) -> Result<bool, Violation> {
+    let mut world = attached(|setup| setup.settings.level = level)?;
     apply_past_an_orphan(&mut world, 1)?;
     world.flush(A)?;
     world.step(Step::Crash(A))?;
     restart(&mut world, B)?;
     vouch(&mut world, FIRST, &[B, C])?;
     world.heal()?;
-    assert!(world.sights().contains(Sight::Mended) && !world.sights().contains(Sight::Reset));
-    Ok(())
+    assert!(!world.sights().contains(Sight::Reset));
+    Ok(world.sights().contains(Sight::Mended))
 }
 
-guards!(ResetAnyDiverged, Durable, fn the_only_second_copy_is_mended_and_seals_the_term(world) {
+#[test]
+fn one_that_cannot_tell_whether_it_applied_an_orphan_is_mended() {
+    assert!(is_mended_after_a_crash(Level::OLDEST).unwrap());
+}
+
+/// Bug 984.
+#[test]
+fn one_whose_marks_show_that_it_did_not_apply_an_orphan_just_joins() {
+    assert!(!is_mended_after_a_crash(Level::THIRD).unwrap());
+}
+
+guards!(MarkNothingApplied, Final, fn one_that_applied_a_dropped_write_before_its_crash_is_mended(world) {
+    write(&mut world, A, P, &[A, B, C])?;
+    world.step(Step::Backup(B))?;
+    write_unheard(&mut world, 1, Q, &[A, B])?;
+    world.flush(A)?;
+    then(&mut world, &[Step::Crash(A)], &[])?;
+    restore(&mut world, B)?;
+    vouch(&mut world, FIRST, &[B, C])?;
+    write(&mut world, B, P, &[B, C])?;
+    then(&mut world, &[Step::Start(A), Step::Announce(A), Step::Timeout(B)], &[A, B, C])?;
+    if world.blocks(A) != world.blocks(B) {
+        return Err(Violation { promise: Promise::Final, what: format!("A has {:?}", world.blocks(A)) });
+    }
+    assert!(world.sights().contains(Sight::Mended));
+});
+
+guards!(ResetAnyDiverged, Durable, at Level::OLDEST, fn the_only_second_copy_is_mended_and_seals_the_term(world) {
     write(&mut world, A, P, &[A, B])?;
     apply_past_an_orphan(&mut world, 2)?;
     elect_b_unsealed(&mut world)?;
@@ -135,9 +162,8 @@ guards!(ForgetUnfinishedMend, Final, fn a_mend_that_a_crash_interrupts_starts_ag
 
 /// Bug 984. Only C can win, since it has the later term history, and it has no blocks to mend A with.
 #[test]
-fn one_whose_stamps_end_its_doubt_serves_beside_a_log_only_voter() -> Run {
+fn one_that_crashed_past_an_orphan_serves_beside_a_log_only_voter() -> Run {
     let mut world = attached(|setup| setup.capacities[C] = Some(9))?;
-    world.make_stamps_exact();
     write(&mut world, A, P, &[A, B])?;
     world.step(Step::Compact(A))?;
     world.write(A, Q)?;
@@ -224,7 +250,7 @@ fn at_the_oldest_level_one_that_may_have_diverged_serves_without_the_third_voter
 /// Bug 1076.
 #[test]
 fn one_whose_mend_loses_its_leader_is_elected_beside_a_voter_that_is_behind() {
-    let mut world = attached(|_| {}).unwrap();
+    let mut world = attached(|setup| setup.settings.level = Level::OLDEST).unwrap();
     write(&mut world, A, P, &[A, B]).unwrap();
     apply_past_an_orphan(&mut world, 2).unwrap();
     elect_b_unsealed(&mut world).unwrap();

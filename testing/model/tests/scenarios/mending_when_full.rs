@@ -22,7 +22,6 @@ fn written_without_c(level: Level) -> Result<World, Violation> {
         (setup.settings.level, setup.settings.chunk_bytes) = (level, sector(WRITTEN).end());
         setup.capacities[C] = Some(2);
     })?;
-    world.make_stamps_exact();
     world.step(Step::Link(A, C, Link::Down))?;
     (0..WRITTEN).try_for_each(|n| write(&mut world, A, sector(n), &[A, B]))?;
     world.step(Step::Compact(A))?;
@@ -81,13 +80,18 @@ fn serve_without_a(world: &mut World) -> Run {
 /// Bug 1310.
 #[test]
 fn a_log_only_replica_that_was_sent_blocks_past_a_dropped_write_stands_in() -> Run {
-    for level in [Level::NEWEST, Level::OLDEST] {
-        let mut world = beside_log_only_c(level)?;
-        die_past_an_orphan(&mut world, 1, Job::Write(sector(5)))?;
-        serve_without_a(&mut world)?;
-        world.heal()?;
-    }
-    Ok(())
+    drop_a_write(Level::NEWEST)?.heal()?;
+    let mut world = drop_a_write(Level::OLDEST)?;
+    // Until A has been mended, it is no use without B.
+    then(&mut world, &[Step::Start(A), Step::Link(B, A, Link::Up), Step::Timeout(B)], &[A, B])?;
+    world.heal()
+}
+
+fn drop_a_write(level: Level) -> Result<World, Violation> {
+    let mut world = beside_log_only_c(level)?;
+    die_past_an_orphan(&mut world, 1, Job::Write(sector(5)))?;
+    serve_without_a(&mut world)?;
+    Ok(world)
 }
 
 /// Bug 1420. C takes a checkpoint before it joins, and may crash after any of its saves.
@@ -126,14 +130,36 @@ fn a_checkpoint_past_a_dropped_write_is_not_taken_to_show_it() -> Run {
     world.heal()
 }
 
-/// Bug 1034.
+/// Bug 1034. Below level 3, C cannot tell that the blocks which it was sent lack the dropped write.
 #[test]
 fn a_mend_that_finds_no_room_is_cut_short() -> Run {
-    let mut world = written_without_c(Level::NEWEST)?;
-    die_past_an_orphan(&mut world, 0, Job::Write(sector(5)))?;
-    assert!(!world.group(C).unwrap().is_log_only());
-    serve_without_a(&mut world)?;
-    world.heal()
+    for level in [Level::OLDEST, Level::NEWEST] {
+        let mut world = written_without_c(level)?;
+        die_past_an_orphan(&mut world, 0, Job::Write(sector(5)))?;
+        assert!(!world.group(C).unwrap().is_log_only());
+        serve_without_a(&mut world)?;
+        then(&mut world, &[Step::Start(A), Step::Link(B, A, Link::Up), Step::Timeout(B)], &[A, B])?;
+        world.heal()?;
+    }
+    Ok(())
+}
+
+/// Bug 984.
+#[test]
+fn an_unfinished_resync_past_a_dropped_write_leaves_a_doubt_only_below_level_3() -> Run {
+    for (level, is_in_doubt) in [(Level::OLDEST, true), (Level::THIRD, false)] {
+        let mut world = written_without_c(level)?;
+        let orphan = world.group(A).unwrap().held_slots().end;
+        die_past_an_orphan(&mut world, 0, Job::Write(sector(5)))?;
+        world.flush(C)?;
+        [B, C].into_iter().try_for_each(|at| restart(&mut world, at))?;
+        assert!(world.group(C).unwrap().provenance().last.index > orphan);
+        world.vouch_for(&[B, C])?;
+        world.run_if(|it| it.to != A && it.body().is_some())?;
+        assert!(world.group(B).unwrap().is_leader());
+        assert_eq!(world.group(C).unwrap().is_mending(), is_in_doubt);
+    }
+    Ok(())
 }
 
 #[test]
@@ -166,11 +192,15 @@ fn serve_without_b(world: &mut World) -> Run {
 
 /// Bug 984.
 #[test]
-fn the_stamp_of_a_nearby_trim_casts_no_doubt_on_a_dropped_write() -> Run {
-    let mut world = beside_log_only_c(Level::NEWEST)?;
-    die_past_an_orphan(&mut world, 1, Job::Write(sector(5)))?;
-    serve_without_a(&mut world)?;
-    serve_without_b(&mut world)
+fn a_dropped_write_beside_a_later_trim_leaves_no_doubt() -> Run {
+    serve_without_b(&mut drop_a_write(Level::THIRD)?)
+}
+
+/// Bug 984.
+#[test]
+#[should_panic(expected = "no leader serves without B")]
+fn known_issue_below_level_3_a_dropped_write_leaves_a_doubt() {
+    serve_without_b(&mut drop_a_write(Level::OLDEST).unwrap()).unwrap();
 }
 
 /// It ends in a hole, so no stamp shows whether a trim of it was applied.
@@ -185,7 +215,7 @@ fn drop_a_trim(range: Range) -> Result<World, Violation> {
 
 /// Bug 984.
 #[test]
-fn the_retry_of_a_dropped_trim_ends_the_doubt() -> Run {
+fn a_dropped_trim_that_was_retried_leaves_no_doubt() -> Run {
     let (mut world, dropped) = (drop_a_trim(PARTLY_WRITTEN)?, WRITTEN as usize + 1);
     (0..2).try_for_each(|_| then(&mut world, &[Step::Submit(dropped, B)], &[B, C]))?;
     assert!(world.is_answered(dropped));
@@ -194,13 +224,12 @@ fn the_retry_of_a_dropped_trim_ends_the_doubt() -> Run {
 
 /// Bug 984.
 #[test]
-fn older_data_in_all_of_its_range_shows_that_a_dropped_trim_was_not_applied() -> Run {
+fn a_dropped_trim_of_written_data_leaves_no_doubt() -> Run {
     serve_without_b(&mut drop_a_trim(sector(5))?)
 }
 
 /// Bug 984.
 #[test]
-#[should_panic(expected = "no leader serves without B")]
-fn known_issue_a_dropped_trim_that_was_not_retried_leaves_a_doubt() {
-    serve_without_b(&mut drop_a_trim(PARTLY_WRITTEN).unwrap()).unwrap();
+fn a_dropped_trim_that_was_not_retried_leaves_no_doubt() -> Run {
+    serve_without_b(&mut drop_a_trim(PARTLY_WRITTEN)?)
 }

@@ -18,7 +18,7 @@ const BOTH: Range = Range::new(0, Q.end());
 
 /// Makes a test of a run, given the fault that removes its condition and the promise that then breaks.
 macro_rules! guards {
-    ($fault:ident, $promise:ident, fn $name:ident($world:ident) $body:block) => {
+    ($fault:ident, $promise:ident, $(at $level:expr,)? fn $name:ident($world:ident) $body:block) => {
         #[test]
         fn $name() -> Run {
             let run = |mut $world: World| -> Run {
@@ -29,11 +29,12 @@ macro_rules! guards {
             {
                 let planted = attached(|setup| {
                     (setup.settings.planted, setup.black_box) = (Some(parvol_consensus::Fault::$fault), true);
+                    $(setup.settings.level = $level;)?
                 });
                 let violation = run(planted?).expect_err("the fault escaped");
                 assert_eq!(violation.promise, parvol_model::Promise::$promise, "{violation}");
             }
-            run(attached(|_| {})?)
+            run(attached(|_setup| { $(_setup.settings.level = $level;)? })?)
         }
     };
 }

@@ -82,3 +82,14 @@ fn decoding_refuses_what_is_out_of_bounds_and_tidies_the_rest() {
     assert_eq!(decode(0, vec![1; MAX_INDEX_SET_SPAN as usize]), None);
     assert_eq!(decode(1, vec![u64::MAX, 1, 0]), Some(IndexSet::through(Index(129))));
 }
+
+#[test]
+fn a_set_is_cut_after_any_number() {
+    let mut set = IndexSet::through(Index(130));
+    [132, 192, 193, 300].into_iter().for_each(|number| set.insert(Index(number)));
+    for last in (0..END).map(Index) {
+        let mut expected = IndexSet::default();
+        (1..=last.0).map(Index).filter(|&it| set.contains(it)).for_each(|it| expected.insert(it));
+        assert_eq!(set.up_to(last), expected);
+    }
+}

@@ -48,7 +48,12 @@ impl Group {
                 let is_needless =
                     |effect: &Effect| self.log_only_after.is_some() && matches!(effect, Effect::Store { .. });
                 let intent = self.chunk_state.intent.as_ref().map(|intent| intent.border);
-                self.effects.extend(self.chunk_state.apply(entry).filter(|effect| !is_needless(effect)));
+                if let Some(change) = self.chunk_state.apply(entry).filter(|effect| !is_needless(effect)) {
+                    if !planted!(self.settings, MarkNothingApplied) {
+                        self.effects.push(Effect::MarkApplied(entry.id, true));
+                    }
+                    self.effects.push(change);
+                }
                 if let Action::Command(seq, ..) = entry.action
                     && index > log.applied.prefix().next()
                 {
@@ -77,7 +82,7 @@ impl Group {
     }
 }
 
-pub(super) fn is_unblocked(entry: &Entry, applied: &IndexSet<Index>) -> bool {
+fn is_unblocked(entry: &Entry, applied: &IndexSet<Index>) -> bool {
     let index = entry.id.index;
     entry.look_behind.horizon(index) <= applied.prefix()
         && entry.look_behind.overlaps(index).all(|earlier| applied.contains(earlier))

@@ -185,7 +185,7 @@ impl Group {
             checkpoint: self.checkpoint(),
             log_only_after: self.log_only_after,
             peer_copies: self.peer_copies.clone(),
-            foreign: self.foreign,
+            foreign: self.foreign.clone(),
             marks: self.marks,
             unforked_through: Some(self.unforked_through).filter(|&slot| slot < self.log.base),
         }

@@ -19,7 +19,7 @@ impl Group {
         LogSummary {
             incarnation: self.incarnation,
             position: self.log_position().0,
-            is_comparable: self.foreign.is_none_or(|foreign| term_history.continues(foreign)),
+            is_comparable: self.unaccepted_foreign().is_none(),
             has_led: self.roll.has_led(term_history.term()),
             has_withdrawn: self.withdrawn > 0,
             base: log.base,

@@ -10,6 +10,7 @@ use parvol_types::{EntryId, Term};
 
 use super::Group;
 use crate::TermHistory;
+use crate::log::Certainty;
 use crate::vouch::{is_operators_period, period};
 
 impl Group {
@@ -45,17 +46,17 @@ impl Group {
     /// It accepts a term history, so it shows nothing that the chunk lacks.
     pub(super) fn forget_lost_writes(&mut self) {
         (self.marks.has_lost_writes, self.may_discard) = (false, false);
-        self.last_stamped.take_if(|id| !self.log.accepted.term_history.keeps(*id));
     }
 
-    /// Some entries that were surely applied, and that `offered` surely drops. Doubt alone follows plain crashes too.
+    /// Some entries that were surely applied, and that `offered` surely drops. Doubt alone may follow a plain crash below level 3.
     fn applied_and_dropped(&self, offered: &TermHistory) -> impl Iterator<Item = EntryId> {
         let (applied, accepted) = (&self.log.applied, &self.log.accepted.term_history);
-        let copied = self.foreign.filter(|&foreign| !accepted.continues(foreign));
+        let copied = self.unaccepted_foreign();
         let slots = offered.skipped.iter().copied().filter(|&slot| applied.contains(slot));
         let own = slots.chain([applied.last()]).filter_map(|slot| accepted.entry_at(slot));
-        let own = own.chain(self.last_stamped).filter(move |_| copied.is_none());
-        let copied = copied.map(|it| it.last).filter(|id| id.term > Term(0));
+        let marked = self.log.awaiting_replay().filter(|it| it.1 == Certainty::Sure).map(|it| it.0);
+        let own = own.filter(move |_| copied.is_none()).chain(marked);
+        let copied = copied.map(|it| it.provenance.last).filter(|id| id.term > Term(0));
         own.filter(|&id| !offered.keeps(id))
             .chain(copied.filter(|id| offered.term_at(id.index) != Some(id.term)))
             .filter(|id| id.index > offered.base())

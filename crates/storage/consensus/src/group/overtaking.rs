@@ -35,7 +35,8 @@ impl Group {
         let gap = (last.0 / FORK_GAP_SLOTS + 1) * FORK_GAP_SLOTS;
         let end = Index(gap + 2 * FORK_GAP_SLOTS - rank);
         // A resync that broke off may have brought blocks whose entries it lacks.
-        let has_own_blocks = self.foreign.is_none_or(|foreign| foreign.last.index <= mine.known.prefix());
+        let has_own_blocks =
+            self.foreign.as_ref().is_none_or(|foreign| foreign.last() <= mine.known.prefix());
         if !has_own_blocks || self.is_log_only() || end.0 > MAX_COUNTER || !logs.clone().all(is_covered) {
             return false;
         }

@@ -118,7 +118,7 @@ impl Group {
             return false;
         }
         self.finish_mending(checkpoint.index);
-        self.note_checkpoint(checkpoint.index);
+        self.note_checkpoint(&checkpoint);
         (self.chunk_state, self.log_only_after) = (checkpoint.chunk_state, log_only_after);
         (self.log.applied, self.log.base) = (IndexSet::through(checkpoint.index), checkpoint.index);
         self.log.review();

@@ -316,7 +316,7 @@ impl Replica {
             match effect {
                 Effect::Append(entry) => {
                     self.group.handle_appended(entry.id);
-                    self.disk.entries.insert(entry.id, Recovered { entry, damaged: false });
+                    self.disk.entries.insert(entry.id, Recovered { entry, damaged: false, is_applied: None });
                 }
                 Effect::Release(entry) => drop(self.disk.entries.remove(&entry)),
                 Effect::Save { state, urgent } => {

@@ -23,7 +23,10 @@ pub(super) fn admit_from_peer(
     let outcome = match frame.header {
         _ if frame.payload.is_empty() => Ok(()),
         // This also holds a resync that is starting on an idle disk, so the node does not count as behind.
-        PeerMessage::Group { group_message: GroupMessage::Resync(..), .. } => {
+        PeerMessage::Group {
+            group_message: GroupMessage::Resync(..) | GroupMessage::ResyncShowing(..),
+            ..
+        } => {
             return scheduler.admit_piece(store, &frame.payload, *now).is_ok();
         }
         PeerMessage::Group { chunk, .. } if replicas.get(chunk).is_some() => {

@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use parvol_consensus::Group;
+use parvol_consensus::{Foreign, Group};
 use parvol_store::View;
 use parvol_types::limits::{MAX_COUNTER, NODE_HELD_BYTES, REPAIR_PIECE_BYTES, REPAIR_RANGES, SECTOR_BYTES};
 use parvol_types::timing::{OVERDUE, RETRANSMIT};
@@ -278,7 +278,12 @@ impl BlockRepair {
     ) {
         let (channel, message, payload) = match data {
             Some((stamp, bytes)) => {
-                (Channel::Repair, BlockRepairMessage::Data(stamp, group.provenance()), Payload::new(bytes))
+                let (provenance, slots) = (group.provenance(), group.shown_slots());
+                let message = match slots {
+                    Some(_) => BlockRepairMessage::DataShowing(stamp, Foreign { provenance, slots }),
+                    None => BlockRepairMessage::Data(stamp, provenance),
+                };
+                (Channel::Repair, message, Payload::new(bytes))
             }
             None => (Channel::Control, BlockRepairMessage::Refused, Payload::EMPTY),
         };

@@ -68,6 +68,7 @@ impl Replica {
         match effect {
             Effect::Send { to, message } => self.send_message(turn, to, message),
             Effect::Append(entry) => unconfirmed::append(turn.context, chunk, &entry, payload),
+            Effect::MarkApplied(id, is_applied) => store.mark_applied(chunk, id, is_applied),
             Effect::Store { entry, range, stamp } => {
                 assert!(
                     range.is_sectors_within(self.chunk_bytes),

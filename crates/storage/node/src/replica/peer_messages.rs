@@ -1,6 +1,6 @@
 //! Hands each message of another replica to the group, or to the component that it is for.
 
-use parvol_consensus::{Body, Message};
+use parvol_consensus::{Body, IndexSet, Message};
 use parvol_types::limits::space_for_entry;
 use parvol_types::{Index, Range, ReplicaId};
 use parvol_wire::Payload;
@@ -25,19 +25,26 @@ impl Replica {
         }
         match group_message {
             GroupMessage::Consensus(message) => self.on_message(turn, from, message, &payload),
-            GroupMessage::Resync(id, message) => self.on_resync_message(turn, from, id, message, &payload),
+            GroupMessage::Resync(id, message) => {
+                self.on_resync_message(turn, from, id, message, None, &payload)
+            }
+            GroupMessage::ResyncShowing(id, message, shown) => {
+                self.on_resync_message(turn, from, id, message, Some(&shown), &payload)
+            }
             GroupMessage::Repair(id, message) => {
                 let data = match message {
                     BlockRepairMessage::Ask(range, through, after) => {
                         return self.repair.on_request(turn, &self.group, from, id, range, (through, after));
                     }
-                    BlockRepairMessage::Data(stamp, source) => {
-                        let is_admitted = self.repair.awaits(id) && self.group.admit_repair(source);
-                        self.store_payload(turn, &Payload::EMPTY);
-                        is_admitted.then_some((stamp, payload.bytes()))
-                    }
+                    BlockRepairMessage::Data(stamp, source) => Some((stamp, source.into())),
+                    BlockRepairMessage::DataShowing(stamp, source) => Some((stamp, source)),
                     BlockRepairMessage::Refused => None,
                 };
+                let data = data.and_then(|(stamp, source)| {
+                    let is_admitted = self.repair.awaits(id) && self.group.admit_repair(source);
+                    self.store_payload(turn, &Payload::EMPTY);
+                    is_admitted.then_some((stamp, payload.bytes()))
+                });
                 if let Some((layer, repaired)) = self.repair.on_reply(turn.context, from, id, data) {
                     self.note_own_change(layer, repaired);
                 }
@@ -54,6 +61,7 @@ impl Replica {
         from: ReplicaId,
         id: u64,
         message: ResyncMessage,
+        shown: Option<&IndexSet<Index>>,
         payload: &Payload,
     ) {
         match message {
@@ -66,6 +74,7 @@ impl Replica {
                     &mut self.group,
                     IncomingPass { from, id },
                     &message,
+                    shown,
                 );
                 self.store_payload(turn, &Payload::EMPTY);
             }
@@ -114,14 +123,8 @@ impl Replica {
                 self.store_payload(turn, &intent.unwrap_or(Payload::EMPTY));
                 reply
             }
-            ResyncMessage::CutShort(checkpoint, last_applied, held_twice_through) => {
-                let reply = receiver.on_cut_short(
-                    group,
-                    pass,
-                    (*checkpoint, last_applied),
-                    held_twice_through,
-                    context.now,
-                );
+            ResyncMessage::CutShort(checkpoint, _, held_twice_through) => {
+                let reply = receiver.on_cut_short(group, pass, *checkpoint, held_twice_through, context.now);
                 self.store_payload(turn, &Payload::EMPTY);
                 reply
             }

@@ -233,10 +233,10 @@ impl Pass {
                 Ok(Some(offset)) => self.phase = Phase::Planning { offset },
                 Ok(None) => self.start_sending(turn.context, &mut shared.throttle),
             }
-            self.report_search(turn, Vec::new());
+            self.report_search(turn, group, Vec::new());
         }
         if self.may_trim() {
-            self.send_trims(turn);
+            self.send_trims(turn, group);
         }
         let has_more = self.phase == Phase::Sending && self.todo.bytes() > 0;
         if has_more && self.pause.is_none() && group.resync_must_only_trim(to) {
@@ -248,7 +248,7 @@ impl Pass {
             self.start_probe(turn.context, group, pause);
         }
         while self.next_piece_at(turn.context, shared, is_repairing).is_some_and(|due| due <= now) {
-            self.start_piece(turn, shared);
+            self.start_piece(turn, group, shared);
         }
         if self.pieces_in_flight == 0 && self.pause.is_none() {
             while self.phase == Phase::Sending && self.todo.bytes() == 0 && !self.plan.is_at_top() {
@@ -344,7 +344,7 @@ impl Pass {
     }
 
     /// Sends the ranges of zeroes among the first blocks that have yet to be searched.
-    fn send_trims(&mut self, turn: &mut Turn) {
+    fn send_trims(&mut self, turn: &mut Turn, group: &Group) {
         let (store, layer, mut trims) = (&mut turn.context.store, self.plan.layer(), Vec::new());
         let unsearched_bytes = self.to_trim.bytes();
         if source::find_zeroes(store, &self.replica, layer, &mut self.to_trim, &mut self.written, &mut trims)
@@ -353,17 +353,17 @@ impl Pass {
             self.wait_for_index(turn.context.now);
         }
         if !trims.is_empty() || self.to_trim.bytes() < unsearched_bytes {
-            self.report_search(turn, trims);
+            self.report_search(turn, group, trims);
         }
     }
 
     /// A search of the index has got further, and has found these zeroes. Both sides give up a pass that is silent, so a
     /// long search reports even if it finds none.
-    fn report_search(&mut self, turn: &mut Turn, trims: Vec<(Range, Index)>) {
+    fn report_search(&mut self, turn: &mut Turn, group: &Group, trims: Vec<(Range, Index)>) {
         let layer = self.plan.layer();
         if !trims.is_empty() || self.pieces_in_flight == 0 && turn.context.now - self.answered_at >= OVERDUE {
             self.pieces_in_flight += 1;
-            self.send(turn, ResyncMessage::Trim(layer, trims), &Payload::EMPTY);
+            self.send_blocks(turn, group, ResyncMessage::Trim(layer, trims), &Payload::EMPTY);
         }
     }
 
@@ -386,7 +386,7 @@ impl Pass {
             .then(|| shared.catch_up.due(&context.scheduler.background, self.to.node).max(self.waits_until))
     }
 
-    fn start_piece(&mut self, turn: &mut Turn, shared: &mut SharedByPasses) {
+    fn start_piece(&mut self, turn: &mut Turn, group: &Group, shared: &mut SharedByPasses) {
         let context = &mut *turn.context;
         // Neither disk must take so long over a piece that it counts as stalled. The store reads whole extents.
         let bytes = self
@@ -417,7 +417,7 @@ impl Pass {
         self.pieces_in_flight += 1;
         if piece.written.is_empty() && (piece.inherited.is_empty() || !self.shadowed.overlaps(piece.range)) {
             self.window.note_sent(context.now);
-            return self.send(turn, ResyncMessage::Piece(piece), &Payload::EMPTY);
+            return self.send_blocks(turn, group, ResyncMessage::Piece(piece), &Payload::EMPTY);
         }
         self.bytes_in_flight += piece.written_bytes();
         shared.piece_read_bytes += piece.range.len;
@@ -454,7 +454,7 @@ impl Pass {
         self.bytes_in_flight = (self.bytes_in_flight + piece.written_bytes()).saturating_sub(counted_bytes);
         let payload = source::pack(&piece, &bytes);
         turn.context.meters.counters.copy_bytes += payload.len() as u64;
-        self.send(turn, ResyncMessage::Piece(piece), &payload);
+        self.send_blocks(turn, group, ResyncMessage::Piece(piece), &payload);
     }
 
     /// Describes a piece by its bytes. The store may keep zeroes where the follower has nothing, or many
@@ -720,6 +720,13 @@ impl Pass {
 
     fn send(&self, turn: &mut Turn, message: ResyncMessage, payload: &Payload) {
         self.replica.send(turn, self.to, Channel::Repair, GroupMessage::Resync(self.id, message), payload);
+    }
+
+    /// Says with them which slots the leader's blocks show, if it knows.
+    fn send_blocks(&self, turn: &mut Turn, group: &Group, message: ResyncMessage, payload: &Payload) {
+        let Some(shown) = group.shown_slots() else { return self.send(turn, message, payload) };
+        let message = GroupMessage::ResyncShowing(self.id, message, shown);
+        self.replica.send(turn, self.to, Channel::Repair, message, payload);
     }
 
     fn has_window(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use parvol_consensus::{Checkpoint, Group};
+use parvol_consensus::{Checkpoint, Group, IndexSet};
 use parvol_types::limits::{MAX_CHUNK_SNAPSHOTS, MAX_COUNTER, MAX_PAYLOAD_BYTES, REPAIR_PIECE_BYTES};
 use parvol_types::{Index, NodeId, Range, ReplicaId, Term, Time};
 use parvol_wire::Payload;
@@ -87,7 +87,7 @@ impl ResyncReceiver {
             self.record = None;
         }
         if !layers::are(&context.store, chunk, snapshots, through) {
-            group.note_copied(through);
+            group.note_copied(through, Some(&IndexSet::through(through)));
         }
         (self.current, self.intent) = (Some((pass, context.now + STALLED_AFTER)), Vec::new());
         // A record that is resumed stays, since this answer may be lost.
@@ -133,6 +133,7 @@ impl ResyncReceiver {
         group: &mut Group,
         pass: IncomingPass,
         message: &ResyncMessage,
+        shown: Option<&IndexSet<Index>>,
     ) {
         let stamp = match message {
             ResyncMessage::Trim(_, ranges) => ranges.iter().map(|&(_, stamp)| stamp).max(),
@@ -142,7 +143,7 @@ impl ResyncReceiver {
         if let Some(stamp) = stamp.filter(|stamp| stamp.0 <= MAX_COUNTER)
             && self.expects(group, pass, context.now)
         {
-            group.note_copied(stamp);
+            group.note_copied(stamp, shown);
         }
     }
 
@@ -320,14 +321,13 @@ impl ResyncReceiver {
         &mut self,
         group: &mut Group,
         pass: IncomingPass,
-        (checkpoint, last_applied): (Checkpoint, Index),
+        checkpoint: Checkpoint,
         held_twice_through: Index,
         now: Time,
     ) -> ResyncMessage {
         if !self.expects(group, pass, now) {
             return ResyncMessage::Refused;
         }
-        group.note_copied(last_applied);
         let is_taken = group.cut_resync_short(checkpoint, held_twice_through);
         if is_taken { ResyncMessage::Done } else { ResyncMessage::Refused }
     }

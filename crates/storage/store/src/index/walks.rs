@@ -69,10 +69,6 @@ impl BlockIndex {
         layers.map(|layer| self.layer(layer).max_stamp(span.clone())).max().unwrap_or_default()
     }
 
-    pub fn max_written_stamp(&self, layers: impl Iterator<Item = LayerId>, span: Span) -> Index {
-        layers.map(|layer| self.layer(layer).max_written_stamp(span.clone())).max().unwrap_or_default()
-    }
-
     /// Spans in no order, which cover all that has a stamp above `since` in these layers. It visits each of their leaves
     /// once, and gives the whole of one that must be read first.
     pub fn all_changes(&mut self, layers: &[LayerId], since: Index, releases: &mut Releases) -> Vec<Span> {

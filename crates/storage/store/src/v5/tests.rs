@@ -38,6 +38,13 @@ fn records_of_states_and_entries() {
     let entry = Entry { chunk: CHUNK, id: ID, header: OPAQUE.into(), pieces: vec![PIECE].into() };
     assert_golden(
         V5,
+        Record::HoldMarked(entry.clone(), true),
+        "0c8080808080808002ac028080808020ad0202aabb01f0a204c8f10203040506070801",
+    );
+    let mark = Record::Mark { chunk: CHUNK, id: ID, is_applied: true };
+    assert_golden(V5, mark, "0d8080808080808002ac028080808020ad0201");
+    assert_golden(
+        V5,
         Record::Hold(entry),
         "018080808080808002ac028080808020ad0202aabb01f0a204c8f102030405060708",
     );

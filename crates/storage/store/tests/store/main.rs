@@ -9,6 +9,7 @@ mod garbage;
 mod index;
 mod layers;
 mod margins;
+mod marks;
 mod model;
 mod paging;
 #[cfg(feature = "planted-faults")]

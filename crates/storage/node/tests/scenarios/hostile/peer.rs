@@ -96,7 +96,10 @@ fn a_peer_that_does_not_hold_a_chunk_can_neither_read_it_nor_take_part_in_its_gr
 #[test]
 fn a_replica_that_has_missed_a_move_hears_the_new_member_on_the_word_of_another() {
     let heard = Outsider::start(&[1]).say(ask_for_blocks());
-    assert!(matches!(heard[..], [GroupMessage::Repair(_, BlockRepairMessage::Data(..)), ..]), "{heard:?}");
+    assert!(
+        matches!(heard[..], [GroupMessage::Repair(_, BlockRepairMessage::DataShowing(..)), ..]),
+        "{heard:?}"
+    );
 }
 
 #[test]
