@@ -47,7 +47,7 @@ lint: ## Formatting and clippy, with planted faults and as it ships
 	cargo clippy --workspace --locked --all-targets -- -D warnings
 
 # The one that is left out shows bug 1940.
-WAIVED_SCENARIOS = binary_id(parvol-node::scenarios) - test(a_rebuild_keeps_its_progress_while_snapshots_are_rotated)
+WAIVED_SCENARIOS = binary_id(parvol-node::scenarios)
 crates: need-test-tools other-versions ## Every crate's tests, with real clients, a guest kernel, a browser and PostgreSQL
 	cargo nextest run $(TESTED) $(ARGS)
 	$(if $(ARGS),,SCENARIO_MODE=waived cargo nextest run $(TESTED) -E '$(WAIVED_SCENARIOS)')

@@ -16,6 +16,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [restored-disks.md](restored-disks.md): only a process that has run without a break counts, unless the owner vouches for it.
 - [evidence-of-a-restore.md](evidence-of-a-restore.md): how nodes show a gateway or a manager that it was restored, where a partition shows nothing.
 - [roll-calls.md](roll-calls.md): why elections and fences ask all three replicas, and how forked logs are repaired.
+- [witnesses.md](witnesses.md): how two of three witnesses prevent a fork, without waiting for the slower follower.
 - [ending-a-fork.md](ending-a-fork.md): why the branches of a fork are joined, and not [prevented](two-echoes.patch).
 - [full-rounds.md](full-rounds.md): why a gateway on a voter's machine waits for all three replicas, and what that costs.
 - [waiver.md](waiver.md): which machines need no witness against a resume, and where their signals are read.
@@ -633,6 +634,8 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [982](bugs/982-no-vouch-after-a-pause-or-a-new-manager.md): With one node down, a paused gateway or a new manager can leave a chunk waiting. **Open.**
 - [983](bugs/983-old-data-after-an-unnoticed-restore.md): After a restore of memory that no peer notices, an owner or a reader can get old data. **Open.**
 - [984](bugs/984-doubt-beside-a-log-only-voter.md): A replica that is in doubt waits beside a log-only voter. Fixed from level 3 on.
+- [983](bugs/983-old-data-after-an-unnoticed-restore.md): After a restore of memory that no peer notices, an owner or a reader can get old data.
+- [984](bugs/984-doubt-beside-a-log-only-voter.md): A replica that is in doubt waits beside a log-only voter. **Open.**
 - [1060](bugs/1060-bad-inode-blocks-backups.md): One damaged inode blocked all new backups of a volume.
 - [1061](bugs/1061-increment-on-the-damaged-twin.md): An increment could build on the damaged one of two twins.
 - [790](bugs/790-restart-refused-needlessly.md): A service's restart was refused although the volume had had no other owner.
@@ -640,12 +643,12 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1063](bugs/1063-unmade-replica-and-a-late-node.md): A chunk that one node never made waits if another misses the recovery.
 - [1064](bugs/1064-twin-without-a-manager.md): A duplicate node on an empty disk is accepted if it starts while no manager answers.
 - [1065](bugs/1065-returned-disk-and-a-long-timeout.md): With a long `peer_timeout`, a disk that returns after two were gone waits for an operator.
-- [1100](bugs/1100-fork-of-released-entries.md): A chunk waits if each branch of a fork has released a command of its own. **Open.**
-- [1101](bugs/1101-write-and-cancellation-on-two-branches.md): A write on one branch of a fork passes for its cancellation on the other. **Open.**
+- [1100](bugs/1100-fork-of-released-entries.md): A chunk waits if each branch of a fork has released a command of its own.
+- [1101](bugs/1101-write-and-cancellation-on-two-branches.md): A write on one branch of a fork passes for its cancellation on the other.
 - [1102](bugs/1102-forks-that-a-resync-hid.md): Forks that went unseen, or that a resync left in place.
 - [1840](bugs/1840-resync-of-a-merged-layer.md): A resync from a leader that had yet to apply a snapshot's deletion could undo writes on its follower.
-- [1103](bugs/1103-snapshot-in-another-slot.md): A replica that has a snapshot in another slot is erased without a guard. **Open.**
-- [1104](bugs/1104-walks-through-a-fork-that-fail.md): Four walks through a fork fail. **Open.**
+- [1103](bugs/1103-snapshot-in-another-slot.md): A replica that has a snapshot in another slot is erased without a guard.
+- [1104](bugs/1104-walks-through-a-fork-that-fail.md): Four walks through a fork fail.
 - [1300](bugs/1300-format-misses-foreign-data.md): `node format` overwrote data that it had not looked at.
 - [1301](bugs/1301-store-in-memory-behind-a-file-system.md): A store in memory went unnoticed behind FUSE, a network, btrfs or an overlay.
 - [1302](bugs/1302-etcd-in-the-clear.md): A manager sent its metadata across a network in the clear, unasked.
@@ -732,3 +735,5 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1901](bugs/1901-released-reserve-frees-no-write.md): Stores that filled without standby room gain no write from their reserve. **Open.**
 - [1940](bugs/1940-rebuild-gains-little-between-deletions.md): A rebuild can gain little while snapshots are deleted every second. **Open.**
 - [1941](bugs/1941-backlog-of-long-writes-misses-the-bound.md): In one seed, a backlog of long writes across a border outlasts the simulator's bound. **Open.**
+- [1920](bugs/1920-power-cut-beside-a-log-only-voter.md): After a power cut, a chunk with a full, log-only replica can wait. **Open.**
+- [1921](bugs/1921-long-write-waits-on-empty-stores.md): On empty stores, a long write waits 0.3 s beside short ones. **Open.**

@@ -2,7 +2,7 @@
 
 ## The problem
 A gateway that was restored together with a voter was served old data ([271](bugs/271-owner-restored-with-its-leader.md)). In the first round trip after the restore, the majority sees
-just what it sees when the third voter is a little slow. So an exact rule makes requests wait for that voter. [protocol.md](../docs/protocol.md#full-rounds) has the one that was built.
+just what it sees when the third voter is a little slow. So an exact rule makes requests wait for that voter. The one that was built is used at level 2. From level 3 on, [witnesses](witnesses.md) take its place.
 
 ## The options
 All but the last were judged on paper.

@@ -16,7 +16,4 @@ The simulator's 400 fixed seeds had to pass, while 1 new seed in 440 stalls. So 
 - **Four seeds for every scenario.** One seed takes 37 minutes of CPU time. Only the scenarios that were rewritten use four, and the others have not all been tried under further seeds.
 
 ## Still lucky
-- `short_writes_do_not_starve_a_long_one_of_credit` waits 281 ms under seeds 2 and 3, and its limit is 250.
-- `a_rebuild_keeps_its_progress_while_snapshots_are_rotated` ends no pass under seed 2.
-
-Neither was traced. The simulator still draws a plan from one random stream.
+Two scenarios that depended on their seed are now expected failures: bugs [1921](bugs/1921-long-write-waits-on-empty-stores.md) and [1940](bugs/1940-rebuild-gains-little-between-deletions.md). The simulator still draws a plan from one random stream.

@@ -1,6 +1,6 @@
 # 1100. A chunk waits if each branch of a fork has released a command of its own
 
-**This bug is open.**
+**This bug is fixed from level 3 on.** With [witnesses](../witnesses.md) one resume forks no log. The test is `two_lives_do_not_each_release_a_command_of_their_own` in `model/tests/scenarios/witnesses.rs`. The rest of this page is about 0.3.0.
 
 ## How it showed
 It is what remains of [270](270-fork-with-commands-on-both-sides.md). About 6 in 10,000 of the model's walks with short logs stall on it, and none with the retention that ships, where it takes a node that is short of space or memory.

@@ -1,6 +1,6 @@
 # 1101. A write on one branch of a fork passes for its cancellation on the other
 
-**This bug is open.**
+**This bug is fixed from level 3 on.** With [witnesses](../witnesses.md) one resume forks no log, and their hash chain tells a write from its cancellation. The test is `nor_a_write_and_its_cancellation` in `model/tests/scenarios/witnesses.rs`. The rest of this page is about 0.3.0.
 
 ## How it showed
 The model's first walks through forks found it. One life of a leader takes a write, and the other its cancellation. If both entries are released, nobody sees the fork, and the replicas differ.

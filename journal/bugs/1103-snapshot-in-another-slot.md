@@ -1,6 +1,6 @@
 # 1103. A replica that has a snapshot in another slot is erased without a guard
 
-**This bug is open.**
+**This bug is fixed from level 3 on.** With [witnesses](../witnesses.md) one resume cannot freeze a snapshot in two slots. The test is `a_resumed_leader_freezes_no_snapshot_twice` in `node/tests/scenarios/snapshots.rs`. The rest of this page is about 0.3.0.
 
 ## How it showed
 By reading. It is what remains of [704](704-fork-erased-without-a-guard.md). Both lives of a resumed leader freeze one snapshot, in different slots.

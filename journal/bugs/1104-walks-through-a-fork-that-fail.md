@@ -1,6 +1,6 @@
 # 1104. Four walks through a fork fail
 
-**This bug is open.** The two losses are fixed, and the two stalls remain.
+**This bug is fixed from level 3 on.** With [witnesses](../witnesses.md) one resume forks no log, so no repair can stall. The walks of `model/tests/witnesses.rs` check that. The rest of this page is about 0.3.0.
 
 ## How it showed
 The walks through [forks](../ending-a-fork.md) moved to new seeds, and 4 of 10,000 failed. In 7000004237 and 7000004617, a replica gives up an acknowledged write. In 7000005103 and 7000008212, no leader is elected.

@@ -19,4 +19,4 @@ The simulator failed 11 of about 4,850 new seeds in the [final check](../final-c
 None was tried.
 
 ## Test
-`known_issue_a_seed_stalls_beside_a_node_without_descriptors` in `sim/tests/seeds.rs` plays the first seed. A change of timing can hide it.
+`known_issue_some_seeds_stall_after_several_faults` in `sim/tests/seeds.rs` plays six of the seeds. A change of timing can hide each, as witnesses did the first.

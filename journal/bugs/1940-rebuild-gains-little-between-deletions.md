@@ -10,4 +10,4 @@ In the waived mode under that seed, and in both modes under seed 2, no pass has 
 Not traced. [Bug 1462's page](1462-damage-that-passes-for-torn.md) met the same failure, and found that each pass kept only 0.5 of its 3 MiB. The fix of [bug 862](862-rotation-restarts-rebuild.md) is thus incomplete.
 
 ## Test
-That scenario with `SCENARIO_SEED=2`, or with `SCENARIO_MODE=waived`. The waived run of `make test` leaves it out.
+`known_issue_so_it_does_over_a_slow_link` in `node/tests/scenarios/snapshots.rs`. The scenario passes if the leader paces the rebuild at the same rate, so what is lost is what was queued for the link.

@@ -1,6 +1,7 @@
 # 983. After a restore of memory that no peer notices, an owner or a reader can get old data
 
-**This bug is open.**
+**This bug is fixed from level 3 on, as far as it can be.** A reader's read needs [two witnesses](../witnesses.md), and the owner is one, which ends case 1. `a_reader_reads_no_old_data_beside_an_idle_owner` was its expected failure.
+In cases 2 to 4 the owner is resumed too, so the slow or lost holder alone knows of the write. For writes that is [proved](../impossible.md#2-a-resumed-owners-write-while-the-holder-is-slow). For reads it rests on the attempt below, which failed.
 
 ## How it showed
 C8 and C22 stated it as a limit, and a review of the known bugs asked for it to be closed or proved. A leads, and commits a write with B. A is resumed from an earlier image of its memory, and C notices nothing.

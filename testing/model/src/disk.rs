@@ -72,6 +72,8 @@ pub struct Disk {
     /// The changes from the first that a crash would lose.
     queue: Vec<Queued>,
     pub unreported: Vec<Completion>,
+    /// Entries that wait in memory for their witnesses. They have their room.
+    pub unwitnessed: Vec<Record>,
 }
 
 /// The numbers of the sectors in a range.
@@ -123,7 +125,14 @@ impl Change {
 
 impl Disk {
     pub fn holding(image: Shared<Image>, capacity: Option<usize>) -> Self {
-        Self { capacity, durable: image.clone(), live: image, queue: Vec::new(), unreported: Vec::new() }
+        Self {
+            capacity,
+            durable: image.clone(),
+            live: image,
+            queue: Vec::new(),
+            unreported: Vec::new(),
+            unwitnessed: Vec::new(),
+        }
     }
 
     /// How many more payloads fit. A payload takes its space until its entry is released and every
@@ -146,7 +155,8 @@ impl Disk {
     }
 
     fn payloads(&self) -> BTreeSet<WriteId> {
-        let records = self.live.records.values().filter(|record| record.entry.payload_bytes() > 0);
+        let records = self.live.records.values().map(|it| &**it).chain(&self.unwitnessed);
+        let records = records.filter(|record| record.entry.payload_bytes() > 0);
         let blocks = self.live.blocks.iter().filter(|block| block.takes_space);
         records.map(|record| record.payload).chain(blocks.map(|block| block.write)).collect()
     }

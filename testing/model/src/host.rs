@@ -3,14 +3,16 @@
 mod copy;
 
 use parvol_consensus::{
-    Action, Admission, Asked, Body, ChunkStatus, Demand, Effect, Expected, FORK_GAP_SLOTS, Group, HardState,
-    IndexSet, Links, Message, Recovered, RollCall, Room, Round, Settings,
+    Action, Admission, Asked, Body, ChunkStatus, Demand, Effect, Entry, Expected, FORK_GAP_SLOTS, Group,
+    HardState, IndexSet, Links, Message, Recovered, RollCall, Room, Round, Settings,
 };
 use parvol_types::limits::{SECTOR_BYTES, space_for_entry};
 use parvol_types::request::{Op, Outcome, RequestError};
 use parvol_types::version::Level;
 use parvol_types::vouch::era;
-use parvol_types::{EntryId, Incarnation, Index, NodeId, Range, ReplicaId, Term};
+use parvol_types::watermark::Watermark;
+use parvol_types::witness::{Announcement, OwnerEcho};
+use parvol_types::{EntryId, Epoch, Incarnation, Index, NodeId, Range, ReplicaId, Term};
 
 use self::copy::{Incoming, Outgoing, Piece, Stream};
 use crate::disk::{Block, Change, Completion, Disk, HEADROOM, Image, Record, span};
@@ -35,6 +37,14 @@ pub enum Packet {
     Next(Stream, Option<(usize, Index, Vec<usize>)>),
     /// The receiver of a copy has no room for the last piece.
     NoRoom(Stream),
+    /// An announcement of this term, on its way to the owner of this epoch.
+    ToOwner(Epoch, Term, Announcement),
+    /// The answer.
+    FromOwner(OwnerEcho, Expected),
+    /// Asks whether the owner is gone.
+    ToManager(u64),
+    /// It is.
+    FromManager(u64, Box<Watermark>),
 }
 
 /// What a host believes of the way to another, rightly or not.
@@ -66,6 +76,8 @@ pub struct Beliefs {
     /// One bit for each node that is gone for good. A probe finds that out, whatever else the host believes.
     pub gone: u64,
     pub loses_the_silent: bool,
+    pub has_witnesses: bool,
+    pub is_owner_beside_a_voter: bool,
 }
 
 /// How many payloads this much reserved space stands for. A trim takes no space here.
@@ -75,7 +87,7 @@ pub fn payloads_in(bytes: u64) -> usize {
 
 impl Beliefs {
     pub fn reset(&mut self) {
-        *self = Self { clock: self.clock, ..Self::default() };
+        *self = Self { clock: self.clock, has_witnesses: self.has_witnesses, ..Self::default() };
     }
 
     pub fn set(&mut self, node: NodeId, link: Link) {
@@ -89,6 +101,10 @@ impl Beliefs {
 impl Links for Beliefs {
     fn is_confirmed(&self, _decision: u64) -> bool {
         !self.is_unconfirmed
+    }
+
+    fn is_wait_waived(&self, _peers: impl Iterator<Item = NodeId>) -> bool {
+        !self.has_witnesses && self.clock.is_some()
     }
 
     fn clock(&self) -> Option<u64> {
@@ -154,6 +170,11 @@ impl Links for Beliefs {
 #[derive(Debug)]
 pub enum Event {
     Send(ReplicaId, Packet),
+    AskOwner(Term, Announcement),
+    AskManager(u64),
+    /// These two come only where replicas need witnesses.
+    Wrote(Entry),
+    Saved,
     Answer(Term, Asked, Result<Outcome, RequestError>),
     Read(Term, Reading, Vec<WriteId>),
     /// The answer to a check that was sent in this session with the manager.
@@ -195,6 +216,12 @@ pub struct Process {
     reads: Vec<PendingRead>,
     /// What the effects since the last poll have shown.
     confirmed: Option<Round>,
+    /// Readers' reads that have yet to take their blocks.
+    unwitnessed_reads: Vec<(Round, Reading, Range)>,
+    /// The last round of theirs that has its witnesses.
+    agreed: Round,
+    /// What it has asked the manager since its last timeout.
+    pub question: Option<u64>,
     damaged: Vec<EntryId>,
     outgoing: Vec<Outgoing>,
     incoming: Option<Incoming>,
@@ -345,6 +372,9 @@ impl Host {
             arrived: Vec::new(),
             reads: Vec::new(),
             confirmed: None,
+            unwitnessed_reads: Vec::new(),
+            agreed: Round(0),
+            question: None,
             damaged: Vec::new(),
             outgoing: Vec::new(),
             incoming: None,
@@ -377,6 +407,12 @@ impl Host {
                     (self.forgetful, self.lost_its_blocks) = (true, true);
                 }
             }
+            Packet::FromOwner(echo, expected) => {
+                out.sights.note(Sight::OwnerEchoed, true);
+                process.group.on_owner_echo(&echo, &expected, process.links.is_owner_beside_a_voter)
+            }
+            Packet::FromManager(question, watermark) => process.group.on_owner_gone(question, &watermark),
+            Packet::ToOwner(..) | Packet::ToManager(_) => {}
             Packet::Piece(stream, n, piece) => process.on_piece(&mut self.disk, from, stream, n, piece, out),
             Packet::Next(stream, n) => process.on_next(&self.disk, from, stream, n, out),
             Packet::NoRoom(stream) => process.pause_resyncs(Some((from, stream))),
@@ -433,22 +469,25 @@ impl Host {
     pub fn read(&mut self, reading: Reading, range: Range, expected: &Expected, session: Option<u64>) {
         if let Some(process) = &mut self.process
             && process.group.check_owner(reading.epoch, expected).is_ok()
+            && !(process.links.is_owner_beside_a_voter && process.group.is_undecided(reading.epoch, range))
             && let Ok(round) = process.group.read(reading.epoch, range)
         {
             let (term, status) =
                 (process.group.term(), session.map(|session| (session, process.group.status())));
+            if process.links.is_owner_beside_a_voter {
+                process.group.start_full_round().expect("it serves");
+            }
             process.reads.push(PendingRead { reading, range, round, term, status, found: None });
         }
     }
 
     /// A read that has passed an intent needs the next chunk's word, which `readers` models.
     pub fn read_live(&mut self, reading: Reading, range: Range) {
-        if let Some(process) = &mut self.process
-            && let Ok((round, borders, _)) = process.group.read_live(range, None)
-            && borders.passed.is_none()
-        {
-            let term = process.group.term();
-            process.reads.push(PendingRead { reading, range, round, term, status: None, found: None });
+        let Some(process) = &mut self.process else { return };
+        if !process.links.has_witnesses {
+            process.start_live_read(reading, range, None);
+        } else if let Ok(round) = process.group.watch_round() {
+            process.unwitnessed_reads.push((round, reading, range));
         }
     }
 
@@ -489,6 +528,10 @@ impl Process {
         out.sights.note(Sight::UntrustedElected, untrusted && !self.group.is_untrusted());
 
         self.carry_out(effects, disk, serving, out);
+        let question = self.group.owner_question();
+        if std::mem::replace(&mut self.question, question) != question {
+            out.events.extend(question.map(Event::AskManager));
+        }
         self.arrived.clear();
         self.note_applied(disk, &before, out);
         self.answer_reads(disk, out);
@@ -505,11 +548,21 @@ impl Process {
     }
 
     fn carry_out(&mut self, effects: Vec<Effect>, disk: &mut Disk, serving: bool, out: &mut Outbox) {
+        for record in
+            Vec::from_iter(disk.unwitnessed.extract_if(.., |it| self.group.is_witnessed(it.entry.id)))
+        {
+            self.write(disk, Change::Append(record), out);
+        }
         for effect in effects {
             match effect {
+                Effect::Release(id) if disk.unwitnessed.iter().any(|it| it.entry.id == id) => {
+                    out.sights.note(Sight::Unwitnessed, true);
+                    disk.unwitnessed.retain(|it| it.entry.id != id);
+                }
                 Effect::Send { to, message } => self.damaged.extend(send(disk, to, message, out)),
                 Effect::Confirmed(round) => self.confirmed = Some(round),
-                Effect::Agreed(..) => unreachable!("this host watches no round"),
+                Effect::AskOwner(term, announcement) => out.events.push(Event::AskOwner(term, announcement)),
+                Effect::Agreed(round, _) => self.agreed = round,
                 Effect::Answer { asked, outcome } => {
                     if let Ok(at) = self.waiting.binary_search(&asked) {
                         out.events.push(Event::Answer(
@@ -525,12 +578,20 @@ impl Process {
                     out.sights.note(Sight::Skipped, skipped > 0);
                     out.events.push(Event::Elected(self.group.term()));
                 }
-                Effect::Deposed => (self.waiting, self.reads, self.outgoing) = Default::default(),
+                Effect::Deposed => {
+                    (self.waiting, self.reads, self.outgoing, self.unwitnessed_reads, self.agreed) =
+                        Default::default()
+                }
                 Effect::SetBack => {}
                 Effect::MarkApplied(..) if !self.keeps_marks() => {}
                 Effect::Overtook => out.sights.note(Sight::Overtook, true),
                 effect => match self.change_for(disk, effect, serving, out) {
-                    Ok(change) => disk.write(change),
+                    Ok(Change::Append(record))
+                        if self.links.has_witnesses && !self.group.is_witnessed(record.entry.id) =>
+                    {
+                        disk.unwitnessed.push(record)
+                    }
+                    Ok(change) => self.write(disk, change, out),
                     Err(id) => out.events.push(Event::Missing(id)),
                 },
             }
@@ -539,6 +600,16 @@ impl Process {
 
     fn keeps_marks(&self) -> bool {
         self.group.settings().level >= Level::THIRD
+    }
+
+    fn write(&self, disk: &mut Disk, change: Change, out: &mut Outbox) {
+        match &change {
+            _ if !self.links.has_witnesses => {}
+            Change::Append(record) => out.events.push(Event::Wrote(record.entry.clone())),
+            Change::Save { .. } => out.events.push(Event::Saved),
+            _ => {}
+        }
+        disk.write(change);
     }
 
     fn change_for(
@@ -622,8 +693,23 @@ impl Process {
         }
     }
 
+    fn start_live_read(&mut self, reading: Reading, range: Range, witnessed: Option<Round>) {
+        if let Ok((round, borders, _)) = self.group.read_live(range, None)
+            && borders.passed.is_none()
+        {
+            let (round, term) = (witnessed.unwrap_or(round), self.group.term());
+            self.reads.push(PendingRead { reading, range, round, term, status: None, found: None });
+        }
+    }
+
     fn answer_reads(&mut self, disk: &Disk, out: &mut Outbox) {
-        let confirmed = self.confirmed.take();
+        let mut confirmed = self.confirmed.take();
+        for (round, reading, range) in
+            Vec::from_iter(self.unwitnessed_reads.extract_if(.., |it| it.0 <= self.agreed))
+        {
+            self.start_live_read(reading, range, Some(round));
+            confirmed = confirmed.max(Some(round).filter(|&round| self.group.has_confirmed(round)));
+        }
         for read in self.reads.iter_mut().filter(|read| read.found.is_none()) {
             read.found = Some(disk.live.blocks[span(read.range)].iter().map(|block| block.write).collect());
         }

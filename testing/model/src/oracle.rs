@@ -22,6 +22,8 @@ pub enum Promise {
     Final,
     /// C6: one writer.
     OneWriter,
+    /// C8: a log does not fork.
+    Unforked,
     /// Once the faults end, everything is answered and the groups fall quiet.
     Live,
     /// Not a promise, but something that the protocol or its host relies on.
@@ -46,6 +48,7 @@ impl Promise {
 impl fmt::Display for Violation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let name = match self.promise {
+            Promise::Unforked => "C8".to_owned(),
             Promise::Live => "liveness".to_owned(),
             Promise::Invariant => "invariant".to_owned(),
             numbered => format!("C{}", numbered as u8 + 1),

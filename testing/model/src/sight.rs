@@ -71,6 +71,9 @@ sights! {
     Fork: "two replicas find that their logs have forked",
     Adopted: "one branch of a fork adopts a command of another",
     Overtook: "one branch of a fork overtakes the other",
+    OwnerEchoed: "an owner answers as a witness",
+    OwnerGone: "a manager stands in for an owner that is gone",
+    Unwitnessed: "a leader drops an entry that lacks witnesses",
     OutlastedTwoFaults: "a group serves with one host dead and another restarted",
 }
 

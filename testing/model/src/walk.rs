@@ -5,6 +5,7 @@
 //! are storms, with more trouble than work, because other bugs need three failed elections in a row.
 
 mod forks;
+mod resumes;
 
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -33,6 +34,8 @@ pub const ONE_SMALL_DISK: u64 = 2_000_000_000;
 pub const VOUCHING: u64 = 3_000_000_000;
 /// From this seed on, replicas also compare their logs. No peer misses a restore, so they must never find a fork.
 pub const ROLL_CALLS: u64 = 4_000_000_000;
+/// From this seed until the next of these, they also need witnesses, and the owner may be gone for a while.
+pub const WITNESSES: u64 = 4_500_000_000;
 /// From this seed until the next of these, the cluster is still at the oldest level.
 pub const OLDEST_LEVEL: u64 = 5_000_000_000;
 /// From this seed on, no disk is restored or damaged, and leaders often crash so that they must be mended. Every other
@@ -42,6 +45,8 @@ pub const MENDING: u64 = 6_000_000_000;
 pub const FORKS: u64 = 7_000_000_000;
 /// From this seed on, they retain few. A fork may then never end (bug 1100).
 pub const FORKS_OF_SHORT_LOGS: u64 = 8_000_000_000;
+/// From this seed on, a machine is resumed and nobody notices. Replicas need witnesses.
+pub const RESUMES: u64 = 9_000_000_000;
 /// Such a walk tries the death of one host and the restart of others after this many turns.
 const TURNS_BETWEEN_TWO_FAULTS: u32 = 2_000;
 /// While a replica is log-only, such a walk tries the loss of each disk after this many turns.
@@ -233,6 +238,9 @@ impl Walk {
         if seed >= ROLL_CALLS {
             world.call_rolls();
         }
+        if (WITNESSES..OLDEST_LEVEL).contains(&seed) || seed >= RESUMES {
+            world.require_witnesses();
+        }
         world.may_fork = seed >= FORKS;
         Self {
             seed,
@@ -270,6 +278,9 @@ impl Walk {
 
     /// Takes the walk's steps and leaves its faults unhealed.
     pub fn wander(&mut self) -> Result<(), Violation> {
+        if self.seed >= RESUMES {
+            return self.wander_through_a_resume();
+        }
         if self.seed >= FORKS {
             return self.wander_through_a_fork();
         }
@@ -281,6 +292,9 @@ impl Walk {
         acts.extend(RELIEF.iter().map(|&(weight, act)| (weight * pace.div_ceil(4), act)));
         let is_vouching = self.seed >= VOUCHING;
         acts.extend(VOUCHING_WORK.iter().filter(|_| is_vouching));
+        if self.world.has_witnesses {
+            acts.push((20, |walk, at| walk.step(Step::OwnerGone(at % 3 == 0))));
+        }
         if self.seed >= MENDING {
             acts.push((400, Walk::die_past_an_orphan));
         }

@@ -12,6 +12,7 @@ mod standby;
 mod two_faults;
 mod vouching;
 mod watch;
+mod witnesses;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -157,6 +158,8 @@ pub enum Step {
     ReplaceDisk(HostId),
     /// It wants the one back that this one was to replace.
     Reinstate(HostId),
+    /// Whether the owners answer no announcement, and the manager says that they are gone.
+    OwnerGone(bool),
     /// The next owner starts to attach.
     TakeOver,
     /// The same with an epoch from metadata that has forgotten this many attachments.
@@ -195,6 +198,10 @@ pub struct World {
     pub(crate) batching: bool,
     /// Whether replicas compare their logs.
     calls_rolls: bool,
+    pub(crate) has_witnesses: bool,
+    is_owner_gone: bool,
+    /// The host on whose machine the owners run.
+    owners_host: Option<HostId>,
     /// Whether a peer may miss a restore. A silent host is then never lost, and an unheard request names what its owner
     /// has been answered, as each does that a gateway sends.
     pub(crate) may_fork: bool,
@@ -236,6 +243,9 @@ impl World {
             has_least_standby_room: false,
             batching: false,
             calls_rolls: false,
+            has_witnesses: false,
+            is_owner_gone: false,
+            owners_host: None,
             may_fork: false,
             sights: Sights::default(),
         };
@@ -322,17 +332,7 @@ impl World {
 
     fn carry_out(&mut self, step: Step) -> Result<(), Violation> {
         match step {
-            Step::Deliver(n) => {
-                let envelope = (*self.network.remove(n)).clone();
-                // `Step::Stand` speaks in the name of host 0, which must not learn another chunk's era from a reply.
-                let is_astray = self.hosts[envelope.from].chunk != self.hosts[envelope.to].chunk;
-                if is_astray && self.vouching.is_some() || !self.passes_disk_history(&envelope) {
-                    return Ok(());
-                }
-                let Envelope { from, to, packet } = envelope;
-                let from = self.hosts[from].id;
-                return self.on_host(to, |host, out| host.receive(from, packet, out));
-            }
+            Step::Deliver(n) => return self.deliver(n),
             Step::Lose(n) => drop(self.network.remove(n)),
             Step::Duplicate(n) => self.network.push(self.network[n].clone()),
             Step::Land(at, n) => self.hosts[at].disk.land(n),
@@ -366,6 +366,9 @@ impl World {
             }
             Step::Snapshot(at) => {
                 self.poll(at, Outbox::default())?;
+                if self.owners_host == Some(at) {
+                    self.image_owners();
+                }
                 let host = &mut *self.hosts[at];
                 host.snapshot = host.process.clone().map(|process| Shared::new((host.disk.clone(), process)));
             }
@@ -386,6 +389,7 @@ impl World {
             Step::Replace(at) => return self.replace(at, false),
             Step::ReplaceDisk(at) => return self.replace(at, true),
             Step::Reinstate(at) => return self.reinstate(at),
+            Step::OwnerGone(is_so) => self.is_owner_gone = is_so,
             Step::TakeOver => return self.take(Step::TakeOverFromBackup(0)),
             Step::TakeOverFromBackup(forgotten) => {
                 let epoch = self.owners.take_over(forgotten);
@@ -416,12 +420,34 @@ impl World {
         Ok(())
     }
 
+    fn deliver(&mut self, n: usize) -> Result<(), Violation> {
+        let envelope = (*self.network.remove(n)).clone();
+        match &envelope.packet {
+            Packet::ToOwner(epoch, term, it) => self.reach_owner(envelope.to, *epoch, *term, it),
+            Packet::ToManager(question) => self.reach_manager(envelope.to, *question),
+            _ => {}
+        }
+        // `Step::Stand` speaks in the name of host 0, which must not learn another chunk's era from a reply.
+        let is_astray = self.hosts[envelope.from].chunk != self.hosts[envelope.to].chunk;
+        if is_astray && self.vouching.is_some()
+            || envelope.from != envelope.to && !self.passes_disk_history(&envelope)
+        {
+            return Ok(());
+        }
+        let Envelope { from, to, packet } = envelope;
+        let from = self.hosts[from].id;
+        self.on_host(to, |host, out| host.receive(from, packet, out))
+    }
+
     fn resume(&mut self, at: HostId, is_noticed: bool) -> Result<(), Violation> {
         let writes_at_once = planted!(self.setup, WriteUnconfirmed);
         let is_noticed = is_noticed && !planted!(self.setup, UntrustedVotes);
         // Some connection is out of step, and breaks in the end.
         if self.may_fork {
             self.hosts.iter_mut().for_each(|host| host.unannounced = true);
+        }
+        if self.owners_host == Some(at) {
+            self.resume_owners();
         }
         self.on_host(at, |host, out| {
             host.crash(out);
@@ -452,7 +478,8 @@ impl World {
     fn prompt(&mut self, step: Step) -> Result<(), Violation> {
         match step {
             Step::Poll(at) => self.poll(at, Outbox::default()),
-            Step::Timeout(at) => self.on_process(at, |Process { group, links, .. }| {
+            Step::Timeout(at) => self.on_process(at, |Process { group, links, question, .. }| {
+                *question = None;
                 links.clock = links.clock.map(|clock| clock + 1);
                 if group.timer(links).is_some() {
                     group.handle_timeout(links);
@@ -532,6 +559,8 @@ impl World {
         if let Some(process) = &mut self.hosts[at].process {
             process.links.clock.get_or_insert(0);
             (process.links.gone, process.links.loses_the_silent) = (gone, !self.may_fork);
+            process.links.has_witnesses = self.has_witnesses;
+            process.links.is_owner_beside_a_voter = self.owners_host.is_some();
         }
     }
 

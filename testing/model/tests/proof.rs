@@ -92,15 +92,6 @@ fn a_fork_of_short_logs_loses_nothing_and_seldom_stalls() {
     assert!(failed.len() <= 15, "bug 1100 has become common: {failed:?}");
 }
 
-#[test]
-#[should_panic(expected = "2 walks fail")]
-fn known_issue_some_walks_through_a_fork_fail() {
-    let walks = FAILING_FORKS.map(|seed| Walk::new(seed, |_| {}).run());
-    let failed: Vec<_> = walks.iter().filter_map(|walk| walk.violation.as_ref()).collect();
-    assert!(failed.iter().all(|it| it.promise == Promise::Live), "{failed:?}");
-    assert!(failed.is_empty(), "{} walks fail", failed.len());
-}
-
 /// Bug 1400. No disk is full: the flag only makes leaders announce some commits sooner.
 #[test]
 fn a_fork_that_is_seen_late_leaves_no_replica_without_a_write() {

@@ -28,7 +28,6 @@ struct Held {
     is_leader: bool,
     is_complete: bool,
     is_voter: bool,
-    has_diverged: bool,
     /// The latest owner, and those of its commands that are in the replica's blocks or its log.
     owner: Epoch,
     commands: IndexSet<Seq>,
@@ -51,7 +50,6 @@ impl Held {
             is_leader: group.is_leader(),
             is_complete: !group.is_log_only(),
             is_voter: group.latest_members().has_voter(group.id()),
-            has_diverged: group.awaits_reset() || group.is_mending(),
             owner,
             commands,
         }
@@ -66,7 +64,9 @@ impl Plan {
     /// Any other planted fault is to be caught by the promise that its test names.
     pub(crate) fn counts_copies(&self) -> bool {
         #[cfg(feature = "planted-faults")]
-        if self.node.group.planted.is_some_and(|it| it != parvol_consensus::Fault::ResetAnyDiverged) {
+        if self.node.group.planted.is_some_and(|it| it != parvol_consensus::Fault::ResetAnyDiverged)
+            || !self.node.group.also_planted.is_empty()
+        {
             return false;
         }
         true
@@ -89,16 +89,13 @@ impl Copies {
         self.held.retain(|key, _| key.1 != node);
     }
 
-    /// Follows each step of a node. Where logs `may_fork`, a replica that is emptied for that is excused (bug 704).
-    pub fn check(&mut self, node: &Node, may_fork: bool) -> Result<(), Violation> {
+    /// Follows each step of a node.
+    pub fn check(&mut self, node: &Node) -> Result<(), Violation> {
         for (chunk, group) in node.groups() {
             let id = group.id().node;
             let Some(before) = self.held.insert((chunk, id), Held::of(group)) else { continue };
             if before.replica != group.id() || !before.is_complete || !before.is_voter || !group.is_log_only()
             {
-                continue;
-            } else if may_fork && !before.has_diverged && group.marks().may_have_forgotten {
-                count("bug 704: forked replicas that gave up their blocks", 1);
                 continue;
             }
             count("voters that gave up their blocks", 1);

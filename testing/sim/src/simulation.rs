@@ -148,7 +148,7 @@ impl Simulation {
                 }
                 machine.step(now)?;
                 if let Some(running) = machine.running.as_ref().filter(|_| self.plan.counts_copies()) {
-                    self.copies.check(&running.node, self.plan.restores_memory())?;
+                    self.copies.check(&running.node)?;
                 }
             }
         }

@@ -70,6 +70,7 @@ impl Machine {
 
     /// Goes on from the snapshot, with the clock as it was then or as it is now.
     pub fn resume(&mut self, now: Time, sets_clock_back: bool) {
+        self.was_set_back = true;
         tracing::info!(sets_clock_back, "a machine was restored with its memory");
         (self.is_restoring, self.start_at) = (false, None);
         self.drive.lose_power_after(None);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parvol_client::{Fault as OwnerFault, Request};
 use parvol_consensus::{Fault as NodeFault, Settings};
-use parvol_sim::{Fault, MetadataMistake, Plan, Probe, Rollback, Simulation, Soak, Violation, soak};
+use parvol_sim::{Fault, MetadataMistake, Mode, Plan, Probe, Rollback, Simulation, Soak, Violation, soak};
 use parvol_types::limits::{KIB, MIN_CHUNK_BYTES};
 use parvol_types::{NodeId, Range};
 use parvol_wire::RequestBody;
@@ -19,6 +19,8 @@ use self::common::{CHUNK, LONG, Outcome, PAGE, VOLUME, cut, start, write};
 /// Long enough for a restore to be noticed, and for a vouch and an election after it.
 const A_WHILE: Duration = Duration::from_secs(10);
 const SEEDS: u64 = 4;
+/// For the tests of rules that stand behind the witnesses.
+const NO_WITNESSES: &[NodeFault] = &[NodeFault::SendWithoutWitnesses, NodeFault::LeadWithoutWitnesses];
 
 /// Bugs 47, 45, 44 and 65.
 #[test]
@@ -43,6 +45,8 @@ fn the_rule_that_trusts_a_witness_is_caught() {
 enum Mistake {
     Node(NodeFault),
     NodeAlso(&'static [NodeFault]),
+    /// Also in the runs that must pass.
+    Always(&'static [NodeFault]),
     Owner(OwnerFault),
     Manager(MetadataMistake),
 }
@@ -51,15 +55,24 @@ fn guards<const NODES: usize>(
     mistakes: &[Mistake],
     scenario: impl Fn(&mut Simulation, [NodeId; NODES]) -> Outcome,
 ) {
-    let run = |seed, mistakes: &[Mistake]| {
+    guards_in(Mode::Safe, mistakes, scenario);
+}
+
+/// For mistakes that the safe mode would hide. The scenario must pass in that mode too.
+fn guards_in<const NODES: usize>(
+    mode: Mode,
+    mistakes: &[Mistake],
+    scenario: impl Fn(&mut Simulation, [NodeId; NODES]) -> Outcome,
+) {
+    let run = |seed, mode, mistakes: &[Mistake]| {
         let mut plan =
-            Plan { faults: vec![Fault::RestoreMemory, Fault::RestoreGateways], ..Plan::plain(seed) };
+            Plan { mode, faults: vec![Fault::RestoreMemory, Fault::RestoreGateways], ..Plan::plain(seed) };
         // Only a drain moves a replica.
         plan.policy.repair_wait = 100 * LONG;
         for &mistake in mistakes {
             match mistake {
                 Mistake::Node(fault) => plan.node.group.planted = Some(fault),
-                Mistake::NodeAlso(faults) => plan.node.group.also_planted = faults,
+                Mistake::NodeAlso(faults) | Mistake::Always(faults) => plan.node.group.also_planted = faults,
                 Mistake::Owner(fault) => plan.owner_mistake = Some(fault),
                 Mistake::Manager(mistake) => plan.metadata_mistake = Some(mistake),
             }
@@ -70,9 +83,14 @@ fn guards<const NODES: usize>(
         cluster.run_for(A_WHILE)?;
         scenario(&mut cluster, nodes)
     };
-    (0..SEEDS).for_each(|seed| run(seed, &[]).unwrap_or_else(|violation| panic!("seed {seed}: {violation}")));
+    let always = Vec::from_iter(mistakes.iter().copied().filter(|it| matches!(it, Mistake::Always(_))));
+    for mode in [mode].into_iter().chain((mode != Mode::Safe).then_some(Mode::Safe)) {
+        (0..SEEDS).for_each(|seed| {
+            run(seed, mode, &always).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"))
+        });
+    }
     let mut violations =
-        (0..SEEDS).filter_map(|seed| run(seed, mistakes).err()).inspect(|it| println!("{it}"));
+        (0..SEEDS).filter_map(|seed| run(seed, mode, mistakes).err()).inspect(|it| println!("{it}"));
     assert!(violations.any(|violation| violation.is_wrong_answer()), "{mistakes:?} was missed");
 }
 
@@ -193,15 +211,18 @@ fn a_node_that_was_held_up_hangs_up_on_every_peer() {
 /// This restore is the one that C8 excepts, so only the owner that lives on is protected.
 #[test]
 fn a_leader_that_no_peer_saw_restored_does_not_serve_its_owner() {
-    guards(&[Mistake::Node(NodeFault::ServeWithoutAcked)], |cluster, [a, b, c]| {
-        cut(cluster, a, c);
-        cluster.inflict(Fault::SaveMemory, a);
-        write(cluster, PAGE)?;
-        cluster.inflict(Fault::Kill, b);
-        cluster.resume(a, true);
-        reconnect(cluster, a, c);
-        read(cluster)
-    });
+    guards(
+        &[Mistake::Node(NodeFault::ServeWithoutAcked), Mistake::NodeAlso(NO_WITNESSES)],
+        |cluster, [a, b, c]| {
+            cut(cluster, a, c);
+            cluster.inflict(Fault::SaveMemory, a);
+            write(cluster, PAGE)?;
+            cluster.inflict(Fault::Kill, b);
+            cluster.resume(a, true);
+            reconnect(cluster, a, c);
+            read(cluster)
+        },
+    );
 }
 
 #[test]
@@ -216,29 +237,32 @@ fn a_pair_that_lacks_an_acknowledged_write_waits() {
 
 #[test]
 fn a_pair_on_an_earlier_term_history_waits() {
-    guards(&[Mistake::Node(NodeFault::VouchWithoutHeard)], |cluster, [a, b, c]| {
-        // C alone stores a write and the second owner's fence.
-        cluster.inflict(Fault::BackUp, a);
-        cluster.inflict(Fault::StallDisk, a);
-        cluster.inflict(Fault::Kill, b);
-        cluster.write(VOLUME, PAGE)?;
-        cluster.run_for(Duration::from_millis(20))?;
-        cluster.detach(VOLUME);
-        cluster.attach(VOLUME, None);
-        cluster.run_for(Duration::from_millis(100))?;
-        forget(cluster, [a, b, c], |cluster| {
-            // A has synced neither, so the operator is right. The second owner finds the write absent.
-            restore_disk(cluster, a);
-            cluster.cure(Fault::StallDisk, a);
-            cluster.cure(Fault::Kill, b);
-            cluster.run_for(A_WHILE)?;
-            [a, b].into_iter().try_for_each(|node| cluster.trust_node(node))?;
+    guards(
+        &[Mistake::Node(NodeFault::VouchWithoutHeard), Mistake::NodeAlso(&[NodeFault::IgnorePositions])],
+        |cluster, [a, b, c]| {
+            // C alone stores a write and the second owner's fence.
+            cluster.inflict(Fault::BackUp, a);
+            cluster.inflict(Fault::StallDisk, a);
+            cluster.inflict(Fault::Kill, b);
+            cluster.write(VOLUME, PAGE)?;
+            cluster.run_for(Duration::from_millis(20))?;
+            cluster.detach(VOLUME);
+            cluster.attach(VOLUME, None);
+            cluster.run_for(Duration::from_millis(100))?;
+            forget(cluster, [a, b, c], |cluster| {
+                // A has synced neither, so the operator is right. The second owner finds the write absent.
+                restore_disk(cluster, a);
+                cluster.cure(Fault::StallDisk, a);
+                cluster.cure(Fault::Kill, b);
+                cluster.run_for(A_WHILE)?;
+                [a, b].into_iter().try_for_each(|node| cluster.trust_node(node))?;
+                read(cluster)?;
+                cluster.demand_answers()
+            })?;
             read(cluster)?;
-            cluster.demand_answers()
-        })?;
-        read(cluster)?;
-        heal_and_audit(cluster)
-    });
+            heal_and_audit(cluster)
+        },
+    );
 }
 
 /// The owner and C hear nothing of some elections.
@@ -256,8 +280,15 @@ fn elect_unheard(cluster: &mut Simulation, [a, b]: [NodeId; 2]) -> Outcome {
 
 #[test]
 fn a_vouched_leader_outranks_one_that_a_forgotten_vote_elected() {
-    guards(
-        &[Mistake::Node(NodeFault::VouchWithoutJump), Mistake::Owner(OwnerFault::VouchWithoutFloor)],
+    guards_in(
+        Mode::Waived,
+        &[
+            // The manager would know that B's disk is old, and no owner would vouch for it.
+            Mistake::Always(&[NodeFault::IgnorePositions]),
+            Mistake::Node(NodeFault::VouchWithoutJump),
+            Mistake::NodeAlso(&[NodeFault::IgnorePositions, NodeFault::ChallengesForWitnesses]),
+            Mistake::Owner(OwnerFault::VouchWithoutFloor),
+        ],
         |cluster, nodes @ [a, b, _]| {
             forget(cluster, nodes, |cluster| elect_unheard(cluster, [a, b]))?;
             write(cluster, PAGE)?;
@@ -285,18 +316,23 @@ fn drop_an_applied_write(cluster: &mut Simulation, [a, b, c, _]: [NodeId; 4]) ->
 
 #[test]
 fn an_answer_that_comes_after_the_vouch_does_not_count() {
-    guards(&[Mistake::Owner(OwnerFault::VouchWithoutFloor)], |cluster, nodes @ [a, _, _, _]| {
-        drop_an_applied_write(cluster, nodes)?;
-        cluster.host(a).reconnect_to(&cluster.owner_host(VOLUME));
-        cluster.run_for(A_WHILE)?;
-        take_over(cluster)?;
-        heal_and_audit(cluster)
-    });
+    guards_in(
+        Mode::Waived,
+        &[Mistake::Owner(OwnerFault::VouchWithoutFloor)],
+        |cluster, nodes @ [a, _, _, _]| {
+            drop_an_applied_write(cluster, nodes)?;
+            cluster.host(a).reconnect_to(&cluster.owner_host(VOLUME));
+            cluster.run_for(A_WHILE)?;
+            take_over(cluster)?;
+            heal_and_audit(cluster)
+        },
+    );
 }
 
 #[test]
 fn a_replica_that_applied_a_dropped_write_is_reset() {
-    guards(
+    guards_in(
+        Mode::Waived,
         &[Mistake::Node(NodeFault::JoinDespiteDivergence), Mistake::NodeAlso(NodeFault::NO_FORK_REPAIR)],
         |cluster, nodes| {
             drop_an_applied_write(cluster, nodes)?;
@@ -596,10 +632,11 @@ fn the_requests_of_a_gateways_two_lives_may_arrive_in_any_order() {
 /// Bugs 265 and 266.
 #[test]
 fn restores_that_a_peer_does_not_notice_give_no_wrong_answer() {
-    let play = |planted, seeds| {
+    let play = |planted: Option<NodeFault>, seeds| {
         let plans =
             (0..).map(Plan::draw).filter(|plan| plan.has_unnoticed_restore).take(seeds).map(|mut plan| {
                 (plan.rounds, plan.node.group.planted) = (0, planted);
+                plan.node.group.also_planted = if planted.is_some() { NO_WITNESSES } else { &[] };
                 plan
             });
         soak(plans, 4, |soak| planted.is_none() || soak.failed.iter().all(|it| !it.1.is_wrong_answer()))
@@ -619,6 +656,7 @@ fn resync_a_fork(planted: Option<NodeFault>) -> Outcome {
     let mut plan = Plan { faults: vec![Fault::RestoreMemory], ..Plan::plain(0) };
     (plan.node.group.retain_entries, plan.node.group.planted) = (2, planted);
     (plan.node.group.checkpoint_entries, plan.policy.repair_wait) = (1, 100 * LONG);
+    plan.node.group.also_planted = NO_WITNESSES;
     // The audit must not overwrite the difference.
     plan.workload.kinds = [0, 100, 0, 0];
     let (mut cluster, [a, b, c, _]) = start(plan)?;
@@ -679,7 +717,11 @@ fn write_behind_a_forgotten_fence(planted: &'static [NodeFault]) -> Outcome {
 
 #[test]
 fn an_ack_for_a_leaders_first_life_commits_nothing_in_its_second() -> Outcome {
-    let planted = write_behind_a_forgotten_fence(&[NodeFault::CountAcksBySlot, NodeFault::ChainNoEntries]);
+    let planted = write_behind_a_forgotten_fence(&[
+        NodeFault::CountAcksBySlot,
+        NodeFault::ChainNoEntries,
+        NodeFault::SendWithoutWitnesses,
+    ]);
     assert!(planted.is_err_and(|it| it.is_wrong_answer()));
     write_behind_a_forgotten_fence(&[])
 }
@@ -688,6 +730,7 @@ fn an_ack_for_a_leaders_first_life_commits_nothing_in_its_second() -> Outcome {
 #[should_panic(expected = "commands that its owner did not send")]
 fn a_follower_that_stored_those_writes_would_apply_them_as_the_next_owners() {
     write_behind_a_forgotten_fence(&[
+        NodeFault::ChallengesForWitnesses,
         NodeFault::AppendPastForgottenFence,
         NodeFault::ChainNoEntries,
         NodeFault::MergeAnyBranches,
@@ -736,7 +779,8 @@ fn keeps_rival_branches(fault: Option<Fault>) -> Outcome {
 
 /// Bug 700. A and B have a write that C lacks. A has also applied one that B forgets, and C can vote but not catch up.
 fn return_diverged_beside_a_laggard(planted: Option<NodeFault>) -> Outcome {
-    let mut plan = Plan::plain(0);
+    // The owner is cut off from A, and so could be no witness.
+    let mut plan = Plan { mode: Mode::Waived, ..Plan::plain(0) };
     plan.node.group.planted = planted;
     let (mut cluster, [a, b, c]) = start(plan)?;
     cluster.inflict(Fault::Kill, c);

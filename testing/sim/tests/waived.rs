@@ -3,7 +3,7 @@
 use std::num::NonZero;
 use std::thread::available_parallelism;
 
-use parvol_sim::{Mode, Plan, Soak, demand_promises};
+use parvol_sim::{Mode, Plan, Rollback, Soak, demand_promises};
 
 fn plans() -> impl Iterator<Item = Plan> + Send {
     (Plan::FIRST_WAIVED..).map(Plan::draw)
@@ -21,10 +21,12 @@ fn the_fixed_seeds_keep_every_promise() {
 
 #[test]
 fn signalled_resumes_keep_every_promise() {
-    let soak = play(
-        "signalled-resumes",
-        plans().skip(100).filter(|plan| plan.has_unnoticed_restore || plan.rollback.is_some()).take(60),
-    );
+    let any = plans().skip(100).filter(|plan| plan.has_unnoticed_restore || plan.rollback.is_some());
+    // Few of those resume a machine that holds a gateway.
+    let shared = plans()
+        .skip(10_000)
+        .filter(|it| it.has_shared_machines && it.rollback == Some(Rollback::MemoryAndGateways));
+    let soak = play("signalled-resumes", any.take(60).chain(shared.take(12)));
     for what in [
         "resumes of nodes that were signalled",
         "resumes of gateways that were signalled",

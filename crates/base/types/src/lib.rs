@@ -26,6 +26,7 @@ pub mod trust;
 pub mod version;
 pub mod vouch;
 pub mod watermark;
+pub mod witness;
 
 pub use deque_map::{DequeMap, Numbered};
 pub use histogram::Histogram;

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::control::Target;
 use crate::limits::{MAX_COUNTER, MAX_INDEX_SET_SPAN, REPLICAS};
 use crate::watermark::Watermark;
+use crate::witness::{Agreed, Announcement, OwnerEcho};
 use crate::{Epoch, Incarnation, IndexSet, NodeId, ReplicaId, Seq, Term};
 
 /// Terms are divided into *eras* of this many. Each vouch starts one.
@@ -149,6 +150,7 @@ pub struct Receipts {
     /// The replicas of the vouch that set the floor, and those of them that were [trusted](Vouch::trusted).
     named: Vec<(ReplicaId, Incarnation)>,
     trusted: Vec<(ReplicaId, Incarnation)>,
+    agreed: Agreed,
 }
 
 impl Receipts {
@@ -159,14 +161,36 @@ impl Receipts {
 
     /// What to send with a request.
     pub fn expected(&self) -> Expected {
-        self.expected.clone()
+        Expected { floor: self.floor(), ..self.expected.clone() }
+    }
+
+    /// The term of the last vouch.
+    pub fn vouched_term(&self) -> Term {
+        self.expected.floor
+    }
+
+    fn floor(&self) -> Term {
+        self.expected.floor.max(self.agreed.floor)
+    }
+
+    /// Answers as a witness. A term that the owner could not demand of the next leader gets no answer.
+    pub fn echo(
+        &mut self,
+        (epoch, has_fenced): (Epoch, bool),
+        term: Term,
+        it: &Announcement,
+    ) -> Option<OwnerEcho> {
+        let is_well_formed = !matches!(it, Announcement::Entries(chain, _) if !chain.is_well_formed());
+        let echo = (is_well_formed && term < terms_of(epoch).end).then(|| self.agreed.hear(term, it))?;
+        Some(OwnerEcho { epoch, has_fenced, term: self.agreed.term, echo })
     }
 
     /// Takes the term of an answer, and returns whether the answer counts. One from below the floor does not,
-    /// because the vouched election may drop its command. The owner then asks again.
+    /// because an election that the owner has vouched for or witnessed may drop its command.
+    /// The owner then asks again.
     #[must_use]
     pub fn accept(&mut self, term: Term) -> bool {
-        let counts = term >= self.expected.floor;
+        let counts = term >= self.floor();
         if counts {
             self.heard = self.heard.max(term);
         }
@@ -210,8 +234,8 @@ impl Receipts {
     ) -> Option<Vouch> {
         let identities = choose_helpful(identities, target, earlier).filter(|_| self.heard > Term(0))?;
         let replicas: Vec<_> = identities.iter().map(|it| (it.replica, it.incarnation)).collect();
-        let Expected { floor, acked, .. } = self.expected();
-        let highest = identities.iter().map(|it| it.term).fold(self.heard.max(floor), Term::max);
+        let Expected { floor, acked, .. } = self.expected.clone();
+        let highest = identities.iter().map(|it| it.term).fold(self.heard.max(self.floor()), Term::max);
         // Those that have run since the last vouch have forgotten no later term. A vouch that names no fourth
         // replica promises that none counts in its era.
         let is_repeat = replicas.iter().all(|it| self.named.contains(it))

@@ -11,6 +11,7 @@ use parvol_types::set_back::Testimony;
 use parvol_types::version::Levels;
 use parvol_types::vouch::{ChunkStatus, Expected, Identity, Vouch};
 use parvol_types::watermark::Watermark;
+use parvol_types::witness::{Announcement, OwnerEcho};
 use parvol_types::{
     ChunkId, ClusterId, DiskId, Epoch, Index, NodeId, Range, ReplicaId, SnapshotId, Term, TrustId, VolumeId,
 };
@@ -102,6 +103,7 @@ impl Request {
         let ask = match self.ask {
             RequestBody::Fence(epoch) => FenceOrLive::Fence(epoch),
             RequestBody::Live(query) => FenceOrLive::Live(query),
+            RequestBody::Echo(ref echo) => FenceOrLive::Echo(**echo),
             _ => return None,
         };
         Some(Self { ask: RequestBody::WithWatermark(watermark.clone(), ask), ..self.clone() })
@@ -114,6 +116,7 @@ impl Request {
             self.ask = match *ask {
                 FenceOrLive::Fence(epoch) => RequestBody::Fence(epoch),
                 FenceOrLive::Live(query) => RequestBody::Live(query),
+                FenceOrLive::Echo(echo) => RequestBody::Echo(Box::new(echo)),
             };
         }
     }
@@ -168,6 +171,8 @@ pub enum RequestBody {
     Snapshot(SnapshotId, SnapshotQuery),
     /// From level 3, and only on the wire: see [`Request::packed`].
     WithWatermark(Box<Watermark>, FenceOrLive),
+    /// Since level 3: the owner's answer to a [`ResponseBody::Announcement`]. It gets none itself.
+    Echo(Box<OwnerEcho>),
 }
 
 /// The requests that carry a watermark.
@@ -177,6 +182,8 @@ pub enum FenceOrLive {
     Fence(Epoch),
     /// See [`RequestBody::Live`].
     Live(LiveQuery),
+    /// See [`RequestBody::Echo`].
+    Echo(OwnerEcho),
 }
 
 /// What a client wants of a snapshot.
@@ -221,6 +228,7 @@ impl RequestBody {
             | Self::Extents { epoch, .. } => Some(epoch),
             Self::Command(ref command) => Some(command.epoch),
             Self::Vouch(ref vouch) => Some(vouch.epoch),
+            Self::Echo(ref echo) => Some(echo.epoch),
             Self::Digest { .. }
             | Self::Snapshot(..)
             | Self::Salvage(_)
@@ -302,4 +310,7 @@ pub enum ResponseBody {
     Identity(Box<Identity>, Box<Testimony>),
     /// The chunk does not hold the snapshot.
     NoSuchSnapshot,
+    /// Since level 3. It comes unasked, with tag 0: this node's replica of the chunk of this index wants the owner as a
+    /// witness. Another node may pass it on.
+    Announcement(NodeId, u32, Box<Announcement>),
 }

@@ -178,7 +178,7 @@ fn a_node_is_new_again_as_soon_as_its_last_volume_is_deleted() {
 
 /// Bug 983. An idle owner would otherwise never show the leader a write that only the lost voter holds.
 #[test]
-fn the_owner_is_told_once_to_check_a_chunk_that_a_reader_has_read_without_a_voter() {
+fn the_owner_is_told_once_to_check_a_chunk_that_a_reader_has_chunks_to_check() {
     let (Rig { mut world, .. }, _) = Rig::new();
     let volume = world.cluster.lookup("db").unwrap();
     let query = OwnerQuery { epoch: world.cluster.latest_epoch(volume).unwrap(), ..OwnerQuery::default() };

@@ -255,8 +255,20 @@ impl Links {
         request: &Request,
         payload: &Payload,
     ) -> Conn {
+        self.await_answer(now, node);
+        self.send_unanswered(now, net, (node, channel), request, payload)
+    }
+
+    /// The same for one that gets no answer.
+    pub fn send_unanswered(
+        &mut self,
+        now: Time,
+        net: &mut impl Transport,
+        (node, channel): (NodeId, Channel),
+        request: &Request,
+        payload: &Payload,
+    ) -> Conn {
         let link = self.links.get_mut(&node).expect("a reachable node has an address");
-        link.quiet_since.get_or_insert(now);
         let may_dial = link.channels[channel as usize].is_some() || link.stands_in_until <= now;
         let stand_in = if may_dial { None } else { link.working_conn(&self.nodes) };
         let dial = || {

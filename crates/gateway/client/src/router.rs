@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use parvol_io::NetEvent;
+use parvol_io::{Conn, NetEvent};
 use parvol_types::control::Layout;
 use parvol_types::freshness::Freshness;
 use parvol_types::limits::{HEALTH_CHECKS, SECTOR_BYTES};
@@ -19,7 +19,8 @@ use parvol_types::reader::LiveQuery;
 use parvol_types::request::RequestError;
 use parvol_types::timing::{BEAT, MEMORY, OVERDUE, STUCK};
 use parvol_types::vouch::Vouch;
-use parvol_types::{ChunkId, Epoch, NodeId, Range, SnapshotId, Time, VolumeId};
+use parvol_types::witness::Announcement;
+use parvol_types::{ChunkId, Epoch, NodeId, Range, SnapshotId, Term, Time, VolumeId};
 use parvol_wire::{Frame, Payload, Request, RequestBody, Response, ResponseBody, SnapshotQuery, Transport};
 use tracing::warn;
 
@@ -335,7 +336,12 @@ impl Router {
             }
             NetEvent::Received(conn) => {
                 while let Some((node, frame)) = self.links.receive(now, net, conn) {
-                    self.response(now, net, node, frame);
+                    match &frame.header.answer {
+                        Ok(ResponseBody::Announcement(maker, chunk, it)) => {
+                            self.echo(now, net, (*maker, conn), *chunk as usize, frame.header.term, it)
+                        }
+                        _ => self.response(now, net, node, frame),
+                    }
                 }
             }
             NetEvent::Closed(conn) => {
@@ -478,6 +484,40 @@ impl Router {
                     self.answers.push_back(answer);
                 }
             }
+        }
+    }
+
+    /// Acts as a witness (C8). The echo must not wait behind a write, which the node may be holding back until it has it.
+    fn echo(
+        &mut self,
+        now: Time,
+        net: &mut impl Transport,
+        (node, conn): (NodeId, Conn),
+        chunk: usize,
+        term: Term,
+        announcement: &Announcement,
+    ) {
+        let Some(echo) = self.vouching.echo(chunk, term, announcement).filter(|_| !self.is_read_only())
+        else {
+            return;
+        };
+        let is_passed_on = self.links.node_of(conn) != Some(node);
+        if is_passed_on && !self.links.is_reachable(now, node) && !self.links.may_redial(now, node) {
+            return;
+        }
+        let request = Request {
+            expected: self.vouching.expected(chunk),
+            freshness: Some(Freshness {
+                machine: self.machine.name_in(self.next_call, chunk),
+                ..Freshness::default()
+            }),
+            ..Request::new(IGNORED_TAG, self.chunk_id(chunk), RequestBody::Echo(Box::new(echo)))
+        };
+        let sent_on =
+            self.links.send_unanswered(now, net, (node, Channel::Control), &request, &Payload::EMPTY);
+        // It is asked again, so that connection may wait for a lost packet.
+        if self.routes[chunk].last_echo.replace(echo) == Some(echo) && sent_on != conn && !is_passed_on {
+            parvol_wire::send(net, conn, &request.packed().unwrap_or(request));
         }
     }
 

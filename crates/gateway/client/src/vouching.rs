@@ -25,6 +25,7 @@ use parvol_types::set_back::Testimony;
 use parvol_types::timing::OVERDUE;
 use parvol_types::vouch::{Expected, Identity, Receipts, Vouch};
 use parvol_types::watermark::Acked;
+use parvol_types::witness::{Announcement, OwnerEcho};
 use parvol_types::{Epoch, NodeId, Term, Time};
 use parvol_wire::{RequestBody, ResponseBody};
 use tracing::debug;
@@ -125,6 +126,12 @@ impl Vouching {
     /// Whether an answer from this term counts. After vouching, none from an earlier term does.
     pub fn accepts(&mut self, chunk: usize, term: Term) -> bool {
         self.chunks[chunk].receipts.accept(term)
+    }
+
+    /// Answers a chunk that wants this owner as a witness. An unknown chunk gets no answer.
+    pub fn echo(&mut self, chunk: usize, term: Term, announcement: &Announcement) -> Option<OwnerEcho> {
+        let state = self.chunks.get_mut(chunk)?;
+        state.receipts.echo((self.epoch, state.is_fenced), term, announcement)
     }
 
     /// For a reader. An unknown chunk is ignored.
@@ -291,7 +298,7 @@ impl Vouching {
                     .get(&index)
                     .filter(|_| state.is_armed_in(self.session))
                     .and_then(|target| {
-                        let floor = state.receipts.expected().floor;
+                        let floor = state.receipts.vouched_term();
                         attempt.selection.narrow(attempt.began, &mut attempt.identities, target, floor);
                         let earlier = earlier.get(&index).copied().unwrap_or_default();
                         state.receipts.vouch(self.epoch, &attempt.identities, target, earlier)

@@ -3,6 +3,7 @@
 use parvol_types::control::InitialConfig;
 use parvol_types::request::Outcome;
 use parvol_types::trust::LossMarks;
+use parvol_types::witness::Announcement;
 use parvol_types::{EntryId, Epoch, Index, NodeId, Range, ReplicaId, Seq, Term};
 use serde::{Deserialize, Serialize};
 
@@ -28,8 +29,8 @@ pub enum Effect {
     /// [`handle_appended`](crate::Group::handle_appended). If the same entry is appended again
     /// meanwhile, that call must wait for both writes.
     ///
-    /// An entry that this replica has made as leader is a [decision](Links::is_confirmed) too. The host writes it
-    /// only once that is confirmed or the entry [is witnessed](crate::Group::is_witnessed), and other effects may pass it until then.
+    /// An entry that this replica has made as leader is written only once it [is witnessed](crate::Group::is_witnessed),
+    /// or at level 2 [confirmed](Links::is_confirmed). Other effects may pass it until then, and a `Release` drops it.
     Append(Entry),
     /// Record whether the blocks show an entry, for [`Recovered`](crate::Recovered). It comes before the change that the
     /// entry makes to them. A second `Append` of the entry keeps the mark.
@@ -70,10 +71,13 @@ pub enum Effect {
         /// What came of it.
         outcome: Outcome,
     },
+    /// Send this, of this term, to the owner, if it is within reach. Its answer goes to
+    /// [`on_owner_echo`](crate::Group::on_owner_echo).
+    AskOwner(Term, Announcement),
     /// Reads that were given this round or an earlier one may be answered.
     Confirmed(Round),
-    /// Every voter that is not lost has agreed to this [watched](crate::Group::watch_round) round, and the earlier ones.
-    /// The second is the last of them to which every voter has.
+    /// Enough witnesses have agreed to this [watched](crate::Group::watch_round) round, and to the earlier ones.
+    /// The second is the last of them for which none was missing.
     Agreed(Round, Round),
     /// The log no longer has what a follower needs. Take a [checkpoint](crate::Group::checkpoint),
     /// then send it all blocks whose stamp is after `since` (see
@@ -249,7 +253,7 @@ pub enum Occasion {
 
 /// What the host knows of other nodes and of the way to them. Only the first five methods affect safety.
 pub trait Links {
-    /// A candidate has decided how a term ends. Returns a number for [`is_confirmed`](Self::is_confirmed).
+    /// At level 2, a candidate has decided how a term ends. Returns a number for [`is_confirmed`](Self::is_confirmed).
     fn note_decision(&mut self) -> u64 {
         0
     }

@@ -9,6 +9,7 @@ mod branches;
 mod checkpoint;
 mod damage;
 mod divergence;
+mod echoes;
 mod election;
 mod following;
 mod forgotten_moves;
@@ -43,6 +44,7 @@ mod transfer;
 mod vouching;
 mod waiting;
 mod watermarks;
+mod witnesses;
 
 use parvol_types::control::Target;
 use parvol_types::trust::LossMarks;
@@ -203,7 +205,12 @@ impl Group {
             Body::RequestVote(request_vote) if term > self.term => {
                 self.on_request_vote(from, term, request_vote)
             }
-            Body::NewTerm(_) | Body::Append(..) | Body::Commit(_) | Body::ReadIndex(_)
+            Body::NewTerm(_)
+            | Body::Append(..)
+            | Body::Commit(_)
+            | Body::ReadIndex(_)
+            | Body::Announce(..)
+            | Body::Propose(_)
                 if term < self.term =>
             {
                 self.send(from, Body::Stale);
@@ -221,6 +228,7 @@ impl Group {
 
     fn on_message_of_this_term(&mut self, from: ReplicaId, body: Body) {
         match body {
+            _ if self.leaves_term_over(from, &body) => {}
             Body::Vote(vote) => self.on_vote(from, *vote),
             Body::FetchReply(entry) if self.wants(entry.id) => self.append(entry),
             Body::FetchReply(_) if self.roll.doubts(from) => self.note_lost_supply(from.node),
@@ -229,6 +237,9 @@ impl Group {
             Body::NewTerm(term_history) => self.on_new_term(from, term_history),
             Body::Append(entry, commit_info) => self.on_append(from, entry, &commit_info),
             Body::Commit(commit_info) => self.on_commit(from, &commit_info),
+            Body::Announce(chain, round) => self.on_announce(from, &chain, round),
+            Body::Propose(proposal) => self.on_propose(from, proposal),
+            Body::Echo(echo) => self.on_echo(from, &echo),
             Body::Ack(ack) => self.on_ack(from, &ack),
             Body::ReadIndex(round) => self.on_confirm(from, round),
             Body::ReadIndexReply { round, untrusted, epoch, last } => {
@@ -268,6 +279,7 @@ impl Group {
         self.roll.repeat(Some(node));
         self.note_lost_supply(node);
         self.supply_again(node);
+        self.repeat_announcement();
         match &mut self.role {
             Role::Follower(follower) if follower.leader.is_some_and(|leader| leader.node == node) => {
                 self.wake()
@@ -378,9 +390,12 @@ impl Group {
         self.log.accepted.stored.prefix().0 + 1 < index.0
     }
 
-    /// Whether an entry is sealed, or it or a later one is applied or acknowledged. Another replica has then
-    /// answered since it was made.
+    /// Whether an entry of its own making may be written. At level 2 that is once it is sealed, or it or a later one is
+    /// applied or acknowledged, since another replica has then answered.
     pub fn is_witnessed(&self, id: EntryId) -> bool {
+        if self.uses_witnesses() && self.log.sound(id).is_some() {
+            return id.index <= self.last_witnessed();
+        }
         let term_history = &self.log.accepted.term_history;
         let followers = if let Role::Leader(leader) = &self.role { &leader.followers[..] } else { &[] };
         let acknowledged = followers.iter().map(|peer| peer.stored.last());
@@ -409,6 +424,11 @@ impl Group {
 
     fn step_down(&mut self) {
         self.roll.drop_comparisons();
+        if self.last_witnessed() < self.log.accepted.known.last()
+            && !planted!(self.settings, KeepUnwitnessedEntries)
+        {
+            self.log.drop_after(self.last_witnessed(), &mut self.effects);
+        }
         if let Role::Leader(_) = std::mem::replace(&mut self.role, Role::Follower(Follower::default())) {
             self.effects.push(Effect::Deposed);
         }

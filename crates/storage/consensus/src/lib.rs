@@ -44,8 +44,8 @@ pub use log_summary::{Commands, LogSummary, SharedEntries};
 pub use look_behind::LookBehind;
 pub use members::Members;
 pub use message::{
-    Ack, Body, CommitInfo, Comparison, Holding, LogPosition, Message, Question, RequestVote, Reset, Round,
-    Stage, Supersede, Vote, Voter,
+    Ack, Body, CommitInfo, Comparison, Holding, LogPosition, Message, Proposal, Question, RequestVote, Reset,
+    Round, Stage, Supersede, Vote, Voter, VoterEcho,
 };
 pub use parvol_types::IndexSet;
 use parvol_types::vouch;

@@ -322,6 +322,17 @@ impl Log {
         }
     }
 
+    /// Releases a leader's entries after a slot. They must never have been sent.
+    pub fn drop_after(&mut self, last: Index, effects: &mut Vec<Effect>) {
+        self.remove(self.after(last).map(|entry| entry.id).collect(), effects);
+        let mut known = IndexSet::through(self.accepted.known.prefix().min(last));
+        known.extend(&self.applied);
+        let mut stored = IndexSet::through(self.accepted.stored.prefix().min(last));
+        let later = (stored.prefix().0 + 1..=last.0).map(Index);
+        later.filter(|&slot| self.accepted.stored.contains(slot)).for_each(|slot| stored.insert(slot));
+        (self.accepted.known, self.accepted.stored) = (known, stored);
+    }
+
     /// Releases every entry.
     pub fn discard(self, effects: &mut Vec<Effect>) {
         effects.extend(self.entries.keys().copied().map(Effect::Release));

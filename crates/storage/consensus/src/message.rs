@@ -1,6 +1,7 @@
 //! What replicas say to each other. Any message may be lost, repeated or overtaken.
 
 use parvol_types::limits::MAX_COUNTER;
+use parvol_types::witness::{ChainEnd, Echo};
 use parvol_types::{EntryId, Epoch, Incarnation, Index, ReplicaId, Term};
 use serde::{Deserialize, Serialize};
 
@@ -81,6 +82,40 @@ pub enum Body {
     AskRemoved,
     /// From the leader: by this slot you have, and a majority of complete voters holds everything through it.
     Removed(Index),
+    /// Since level 3, from the leader: be a witness to these entries, and to the reads through this round.
+    Announce(ChainEnd, Round),
+    /// Since level 3, from a candidate: be a witness to this term history.
+    Propose(Box<Proposal>),
+    /// The answer to either.
+    Echo(VoterEcho),
+}
+
+/// A term history that a candidate has yet to save.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Proposal {
+    /// Of the candidate's name and the term history.
+    pub hash: u64,
+    /// The result of its merge.
+    pub term_history: TermHistory,
+    /// The term of the term history that it has accepted so far.
+    pub follows: Term,
+    /// Whether the receiver's vote went into the merge.
+    pub has_merged_yours: bool,
+}
+
+/// A voter's answer as a witness.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VoterEcho {
+    /// What it has agreed to.
+    pub echo: Echo,
+    /// The last slot that it holds, if it has joined.
+    pub held: Index,
+    /// Its own.
+    pub incarnation: Incarnation,
+    /// Whether it may have forgotten an earlier answer.
+    pub untrusted: bool,
+    /// Whether it has only no objection, and will not remember this.
+    pub abstains: bool,
 }
 
 /// What a follower that has diverged holds of its leader's term history.
@@ -291,6 +326,8 @@ impl Message {
                 Body::NewTerm(term_history) => {
                     term_history.is_well_formed() && term_history.term() == self.term
                 }
+                Body::Propose(it) => it.term_history.is_well_formed() && it.term_history.term() == self.term,
+                Body::Announce(chain, _) => chain.is_well_formed(),
                 Body::RequestVote(request_vote) => request_vote.log_position.term_history < self.term,
                 Body::Reset(reset) => reset.is_well_formed(chunk_bytes),
                 Body::Compare(_, it) | Body::CompareReply(_, Some(it)) => {

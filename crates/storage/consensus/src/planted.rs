@@ -149,6 +149,36 @@ pub enum Fault {
     ServeWithoutFullRound,
     /// A resync sends only the top layer.
     ResyncIgnoresLayers,
+    /// A node has its decisions confirmed by challenges, as at level 2.
+    ChallengesForWitnesses,
+    /// An entry leaves its leader before any witness has agreed to it.
+    SendWithoutWitnesses,
+    /// So does a term history.
+    LeadWithoutWitnesses,
+    /// So does the answer to a read that needs witnesses.
+    ReadWithoutWitnesses,
+    /// A reader is served although entries that its witnesses hold are not applied.
+    ReadPastWitnessed,
+    /// A leader counts a witness that has agreed to other entries.
+    CountAnyEcho,
+    /// It counts one that holds entries which it has not let go.
+    IgnoreHeldEntries,
+    /// It counts an untrusted voter and the owner as two witnesses.
+    TrustEveryEcho,
+    /// It counts an owner that was answered for a command which it lacks.
+    IgnoreOwnersAnswers,
+    /// A new owner, or one on a voter's machine, takes the place of a voter that is not lost.
+    AnyOwnerIsAWitness,
+    /// A voter forgets what it has agreed to.
+    EchoAnything,
+    /// A follower takes the rival of what it has agreed to.
+    TakeRivalOfEcho,
+    /// A voter agrees to a term history that drops its entries.
+    EchoAnyTermHistory,
+    /// An owner takes answers from before a term history that it has agreed to.
+    OwnerStaysInOldTerm,
+    /// A leader that steps down keeps the entries that no two witnesses have agreed to.
+    KeepUnwitnessedEntries,
 }
 
 /// Whether the settings have this [`Fault`] switched on.

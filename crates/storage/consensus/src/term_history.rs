@@ -139,6 +139,16 @@ impl TermHistory {
                 && !self.skipped.iter().chain(&other.skipped).any(differs)
     }
 
+    /// Whether the two differ at most in how many old terms they recall.
+    pub fn is_same_as(&self, other: &Self) -> bool {
+        let base = self.base().max(other.base());
+        let recent = |it: &Self| {
+            let terms = it.terms.iter().copied().filter(|&(_, before)| before >= base);
+            (Vec::from_iter(terms), Vec::from_iter(it.skipped.iter().copied().filter(|&slot| slot > base)))
+        };
+        recent(self) == recent(other)
+    }
+
     /// Whether `other` is known to keep every entry that this one keeps through a slot.
     pub(crate) fn is_within(&self, other: &Self, slot: Index) -> bool {
         self.term_at(slot).is_some_and(|term| other.term_at(slot) == Some(term))

@@ -18,6 +18,7 @@ use crate::links::GroupLinks;
 use crate::meters::Meters;
 use crate::older_copy::PositionKeeper;
 use crate::peers::Peers;
+use crate::replica::OwnerConnections;
 use crate::resync::ResyncSlots;
 use crate::schedule::Scheduler;
 use crate::space::{Reservations, Space};
@@ -38,6 +39,7 @@ pub(crate) struct NodeContext {
     pub stale_disk_detector: StaleDiskDetector,
     pub positions: PositionKeeper,
     pub peers: Peers,
+    pub owners: OwnerConnections,
     pub resumes: ResumeWatch,
     pub health: NodeHealth,
     pub scheduler: Scheduler,

@@ -109,6 +109,7 @@ impl Inbound {
         self.unauthenticated_callers.remove(&conn);
         self.quotas.leave(conn);
         turn.context.peers.continuity.on_closed(conn);
+        turn.context.owners.on_closed(conn);
         if let Some(InboundState::Peer((node, ..), _)) = self.connections.remove(&conn) {
             turn.context.peers.on_call_ended(conn, node);
         }
@@ -527,6 +528,7 @@ fn from_client(
     } else if !turn.context.peers.continuity.is_isolated()
         && let Some(replica) = replicas.touch(chunk)
     {
+        turn.context.owners.note_request(conn, volume, &ask);
         replica.on_request(turn, client, ask, expected, freshness, frame.payload);
     } else {
         client.answer(turn, Err(RequestError::NotLeader { leader: None }));

@@ -169,7 +169,11 @@ impl PeerMessage {
         !matches!(
             group_message,
             GroupMessage::Consensus(Message {
-                body: Body::Compare(..) | Body::CompareReply(..) | Body::ReadIndex(_),
+                body: Body::Compare(..)
+                    | Body::CompareReply(..)
+                    | Body::ReadIndex(_)
+                    | Body::Announce(..)
+                    | Body::Echo(_),
                 ..
             })
         )
@@ -179,16 +183,26 @@ impl PeerMessage {
         matches!(
             self,
             Self::Group {
-                group_message: GroupMessage::Consensus(Message { body: Body::CompareReply(..), .. }),
+                group_message: GroupMessage::Consensus(Message {
+                    body: Body::CompareReply(..) | Body::Echo(_),
+                    ..
+                }),
                 ..
             }
         )
     }
 
+    /// Or another small message that a write waits for.
     pub(crate) fn is_ack(&self) -> bool {
         matches!(
             self,
-            Self::Group { group_message: GroupMessage::Consensus(Message { body: Body::Ack(_), .. }), .. }
+            Self::Group {
+                group_message: GroupMessage::Consensus(Message {
+                    body: Body::Ack(_) | Body::Announce(..) | Body::Echo(_),
+                    ..
+                }),
+                ..
+            }
         )
     }
 }

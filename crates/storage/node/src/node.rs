@@ -133,6 +133,7 @@ impl Node {
                 disk: found.disk,
                 trust: found.trust,
                 has_run_replicas: false,
+                owners: Default::default(),
                 stale_disk_detector: StaleDiskDetector::new(disks, config.id, found.disk, found.trust),
                 positions,
                 peers: Peers::new(&config, found.trust, now),

@@ -1,9 +1,9 @@
-//! Answers a roll call for a replica that cannot do so itself (C8).
+//! Answers a roll call, or abstains as a witness, for a replica that cannot do so itself (C8).
 //!
 //! It may be absent, or stopped, or its node may be unable to call the asker. It would hold the roll call up for seconds,
 //! and then count as lost although it knows. So this answer goes back along the asker's own connection.
 
-use parvol_consensus::{Body, Message};
+use parvol_consensus::{Body, Group, Message};
 use parvol_io::Conn;
 use parvol_types::limits::SMALL_WRITE_BYTES;
 use parvol_types::{NodeId, ReplicaId};
@@ -25,18 +25,21 @@ pub(crate) fn answer_if_unable(
     else {
         return;
     };
-    let Body::Compare(question, theirs) = &message.body else { return };
+    if !matches!(message.body, Body::Compare(..) | Body::Announce(..) | Body::Propose(_)) {
+        return;
+    }
     let (peers, now) = (&mut turn.context.peers, turn.context.now);
-    // If the replica's own answer is lost, this finds out before the question is repeated.
-    peers.table.need_news_of(node, now);
+    if let Body::Compare(..) = message.body {
+        // If the replica's own answer is lost, this finds out before the question is repeated.
+        peers.table.need_news_of(node, now);
+    }
     let can_call = peers.continuity.admits(conn) && peers.table.is_reachable(node);
     let replica = replicas.get(chunk).filter(|replica| replica.id() == to);
     if replica.is_some_and(|replica| can_call || !replica.knows(node)) {
         return;
     }
-    let mine = replica.map(|replica| Box::new(replica.group().compared_with(theirs)));
-    let term = replica.map_or(message.term, |replica| replica.group().term());
-    let group_message = GroupMessage::Consensus(Message { term, body: Body::CompareReply(*question, mine) });
+    let Some(answer) = answer(replica.map(|replica| replica.group()), message) else { return };
+    let group_message = GroupMessage::Consensus(answer);
     let reply =
         PeerMessage::Group { chunk, from: to.serial, to: ReplicaId { node, serial: from }, group_message };
     if can_call {
@@ -44,6 +47,12 @@ pub(crate) fn answer_if_unable(
     } else if turn.net.unsent_bytes(conn) as u64 <= SMALL_WRITE_BYTES / 4 {
         parvol_wire::send(turn.net, conn, &reply);
     }
+}
+
+fn answer(group: Option<&Group>, message: &Message) -> Option<Message> {
+    let Body::Compare(question, theirs) = &message.body else { return Group::abstain(group, message) };
+    let mine = group.map(|group| Box::new(group.compared_with(theirs)));
+    Some(Message { term: group.map_or(message.term, Group::term), body: Body::CompareReply(*question, mine) })
 }
 
 /// Hands the replicas the answers that have come back in that way.

@@ -61,6 +61,7 @@ pub fn quick() -> Vec<Search> {
         ),
         clone("clone", Budget { cuts: ANY, switches: 1, reads: 1, ..NONE }),
         fork("fork", Budget { cuts: 2, elections: 1, ..NONE }),
+        resume("resume", Budget { cuts: 2, elections: 1, ..NONE }),
         promotion("promotion", Budget { elections: 1, cuts: 1, losses: 1, delays: 1, ..NONE }),
         damage("damage", Budget { elections: 2, cuts: 2, damages: 1, ..NONE }),
         border("border", Budget { elections: 1, cuts: 2, ..NONE }),
@@ -109,6 +110,7 @@ pub fn large() -> Vec<Search> {
         vouching_copies("vouching-copies", Budget { cuts: 2, losses: 1, rollbacks: 1, ..VOUCH }),
         setback("setback-large", &WRITES[..2], Budget { cuts: 2, setbacks: 1, ..VOUCH }),
         clone("clone-large", Budget { cuts: ANY, switches: 1, reads: 1, ..VOUCH }),
+        resume("resume-lossy", Budget { cuts: 1, losses: 1, elections: 1, reads: 1, ..NONE }),
         promotion("promotion-large", Budget { elections: 2, cuts: 1, losses: 1, delays: 1, ..NONE }),
         border("border-large", Budget { elections: 2, cuts: 2, reads: 1, ..NONE }),
         border("border-crash", Budget { elections: 1, cuts: 2, crashes: 1, ..NONE }),
@@ -238,6 +240,17 @@ fn setback(name: &'static str, script: &[Deed], budget: Budget) -> Search {
 fn fork(name: &'static str, budget: Budget) -> Search {
     let mut search = search(name, &[], budget, &[Sight::Fork, Sight::Adopted, Sight::Overtook]);
     (search.opening, search.setup.black_box) = (image_the_leader, true);
+    search
+}
+
+/// Any writes reach each life of a leader, in any order. Nobody notices that it is resumed, and it needs witnesses.
+fn resume(name: &'static str, budget: Budget) -> Search {
+    let mut search = search(name, &[], budget, &[Sight::Forgot, Sight::OwnerEchoed, Sight::Unwitnessed]);
+    search.opening = |world| {
+        world.require_witnesses();
+        image_the_leader(world)
+    };
+    search.setup.black_box = true;
     search
 }
 

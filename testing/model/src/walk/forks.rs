@@ -67,7 +67,7 @@ impl Walk {
     }
 
     /// Returns the requests that are then on their way to a host, and so may reach it in either life.
-    fn send_a_burst(&mut self, to: HostId) -> Result<Vec<RequestId>, Violation> {
+    pub(super) fn send_a_burst(&mut self, to: HostId) -> Result<Vec<RequestId>, Violation> {
         for _ in 0..self.random.random_range(1..=self.load) {
             let job = self.any_write();
             self.step(Step::Issue(self.world.owners.latest(), job))?;
@@ -76,20 +76,20 @@ impl Walk {
         Ok(owners.unanswered().filter(|&id| owners.requests[id].chunk == chunk).collect())
     }
 
-    fn submit_some(&mut self, requests: &[RequestId], at: HostId) -> Result<(), Violation> {
+    pub(super) fn submit_some(&mut self, requests: &[RequestId], at: HostId) -> Result<(), Violation> {
         let count = self.random.random_range(0..=requests.len());
         let chosen: Vec<_> = requests.choose_multiple(&mut self.random, count).copied().collect();
         chosen.into_iter().try_for_each(|id| self.step(Step::SubmitLate(id, at)))
     }
 
     /// Switches each kind of trouble off, low or high.
-    fn add_some(&mut self, trouble: &[(u32, Act)], acts: &mut Vec<(u32, Act)>) {
+    pub(super) fn add_some(&mut self, trouble: &[(u32, Act)], acts: &mut Vec<(u32, Act)>) {
         let mut level = || [0, 0, 1, 1, 8][self.random.random_range(0..5)];
         acts.extend(trouble.iter().map(|&(weight, act)| (weight * level(), act)));
     }
 
     /// Mostly takes far fewer than `most`.
-    fn take_turns(&mut self, acts: &[(u32, Act)], most: u32) -> Result<(), Violation> {
+    pub(super) fn take_turns(&mut self, acts: &[(u32, Act)], most: u32) -> Result<(), Violation> {
         let weights = WeightedIndex::new(acts.iter().map(|act| act.0)).expect("work has weight");
         for _ in 0..self.random.random_range(0..most) >> self.random.random_range(0..4) {
             let at = self.any_host();

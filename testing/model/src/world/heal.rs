@@ -44,7 +44,7 @@ impl World {
     }
 
     pub(super) fn end_faults(&mut self) -> Result<(), Violation> {
-        self.batching = false;
+        (self.batching, self.is_owner_gone) = (false, false);
         self.erase_original()?;
         self.name_owner(self.owners.latest(), false);
         self.recover_targets();
@@ -263,7 +263,7 @@ impl World {
             let image = &self.hosts[at].disk.live;
             let (mut blocks, mut checkpoint) = (image.blocks.clone(), image.state.checkpoint.clone());
             // Two branches that have released the same commands need no repair, but recall other slots for them.
-            if self.may_fork {
+            if self.may_fork && !self.has_witnesses {
                 blocks.iter_mut().for_each(|block| block.stamp = Index(0));
                 checkpoint.chunk_state.last_write = Index(0);
             }

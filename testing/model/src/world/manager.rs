@@ -60,7 +60,7 @@ impl World {
         if voters.contains(&replica(leaving)) { self.set_target(&next) } else { Ok(()) }
     }
 
-    pub(super) fn tell_target(&mut self, at: HostId) -> Result<(), Violation> {
+    pub(crate) fn tell_target(&mut self, at: HostId) -> Result<(), Violation> {
         let target = self.targets[self.hosts[at].chunk].clone();
         let has_floor = target.generation > 0 && !planted!(self.setup, TargetWithoutFloor);
         let floor = if has_floor { self.stored_floor(self.hosts[at].chunk) } else { Default::default() };

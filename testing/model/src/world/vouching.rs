@@ -9,6 +9,7 @@ use parvol_types::control::Target;
 use parvol_types::request::{Outcome, RequestError};
 use parvol_types::vouch::{MAX_EARLIER_TARGETS, terms_of};
 use parvol_types::watermark::Watermark;
+use parvol_types::witness::{Announcement, OwnerEcho};
 use parvol_types::{Epoch, Term};
 
 use super::{HostId, Step, World};
@@ -26,6 +27,8 @@ struct Knowledge {
     /// The highest term of the replicas that it has vouched for.
     highest_named: Term,
     is_fenced: bool,
+    /// Whether the chunk has answered its own fence.
+    has_fenced: bool,
 }
 
 /// What the manager tells owners.
@@ -42,6 +45,8 @@ struct Metadata {
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Vouching {
     knowledge: BTreeMap<(Epoch, usize), Knowledge>,
+    /// What they knew when their machine was imaged.
+    imaged: BTreeMap<(Epoch, usize), Knowledge>,
     /// Each with its chunk.
     pub vouches: Vec<(usize, Vouch)>,
     /// For each chunk, the term of the last vouch that was made while a host had forgotten something.
@@ -72,6 +77,7 @@ impl World {
     pub fn distrust_every_start(&mut self) {
         self.vouching = Some(Shared::new(Vouching {
             knowledge: BTreeMap::new(),
+            imaged: BTreeMap::new(),
             vouches: Vec::new(),
             after_rollback: BTreeMap::new(),
             blocks_before_joining: BTreeMap::new(),
@@ -238,9 +244,37 @@ impl World {
     /// What an owner would send with a request now.
     pub(super) fn expected(&self, epoch: Epoch, chunk: usize) -> Expected {
         let knowledge = self.vouching.as_ref().and_then(|vouching| vouching.knowledge.get(&(epoch, chunk)));
-        let stored = self.vouching.as_ref().and_then(|vouching| vouching.metadata.watermarks[chunk].clone());
-        let watermark = stored.filter(|_| !self.owners.is_attached(epoch));
+        let watermark = self.stored_watermark(chunk).filter(|_| !self.owners.is_attached(epoch));
         Expected { watermark, ..knowledge.map(|knowledge| knowledge.receipts.expected()).unwrap_or_default() }
+    }
+
+    pub(super) fn stored_watermark(&self, chunk: usize) -> Option<Box<Watermark>> {
+        self.vouching.as_ref().and_then(|vouching| vouching.metadata.watermarks[chunk].clone())
+    }
+
+    /// An owner's answer as a witness.
+    pub(super) fn echo(
+        &mut self,
+        epoch: Epoch,
+        chunk: usize,
+        term: Term,
+        it: &Announcement,
+    ) -> Option<OwnerEcho> {
+        let Knowledge { receipts, has_fenced, .. } = self.vouching.as_mut()?.of(epoch, chunk);
+        // The volume was founded with the first epoch.
+        receipts.echo((epoch, *has_fenced || epoch == Epoch::new(1)), term, it)
+    }
+
+    pub(super) fn image_owners(&mut self) {
+        self.vouching.iter_mut().for_each(|vouching| vouching.imaged = vouching.knowledge.clone());
+    }
+
+    /// They forget what they have heard and agreed to since the image, but not which commands they have made.
+    pub(super) fn resume_owners(&mut self) {
+        let Some(vouching) = &mut self.vouching else { return };
+        for (key, imaged) in std::mem::take(&mut vouching.imaged) {
+            vouching.of(key.0, key.1).receipts = imaged.receipts;
+        }
     }
 
     /// Whether an owner takes an answer of this term.
@@ -248,8 +282,10 @@ impl World {
         let Some(vouching) = &mut self.vouching else { return true };
         let Knowledge { receipts, highest_named, .. } = vouching.of(epoch, chunk);
         let is_next_term = planted!(self.setup, VouchWithoutJump) && term > *highest_named;
-        let counts = receipts.accept(term) || planted!(self.setup, VouchWithoutFloor) || is_next_term;
-        self.sights.note(Sight::Vouched, counts && receipts.expected().floor > Term(0));
+        let stays = planted!(self.setup, OwnerStaysInOldTerm) && term >= receipts.vouched_term();
+        let counts =
+            receipts.accept(term) || stays || planted!(self.setup, VouchWithoutFloor) || is_next_term;
+        self.sights.note(Sight::Vouched, counts && receipts.vouched_term() > Term(0));
         self.sights.note(Sight::BelowFloor, !counts);
         counts
     }
@@ -267,6 +303,9 @@ impl World {
             return Err(RequestError::Busy);
         }
         let Some(vouching) = &mut self.vouching else { return answer };
+        if let (Asked::Fence(_), Ok(_), true) = (asked, answer, self.has_witnesses) {
+            vouching.of(epoch, chunk).has_fenced = true;
+        }
         match (asked, answer) {
             // A takeover returns only if the manager still names its epoch.
             (Asked::Fence(_), Ok(_)) if vouching.metadata.owner != epoch => return Err(RequestError::Busy),

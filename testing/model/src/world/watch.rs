@@ -10,7 +10,7 @@ use super::{Envelope, HostId, World};
 use crate::disk::span;
 use crate::host::{Event, Outbox};
 use crate::shared::Shared;
-use crate::{Promise, Sight, Violation};
+use crate::{Packet, Promise, Sight, Violation};
 
 /// What has been decided in one group, as no replica could know it.
 #[derive(Clone, Debug, Hash)]
@@ -56,6 +56,10 @@ impl World {
                 Event::Send(to, packet) => {
                     self.network.push(Shared::new(Envelope { from: at, to: to.serial as usize, packet }));
                 }
+                Event::AskOwner(term, announcement) => self.ask_owners(at, term, &announcement),
+                Event::AskManager(question) => self.post_to_itself(at, Packet::ToManager(question)),
+                Event::Wrote(entry) => self.watch_entry(at, &entry)?,
+                Event::Saved => self.watch_term_history(at)?,
                 Event::Answer(term, asked, answer) => {
                     let answer = self.receive_answer((chunk, term), asked, answer);
                     let third = self.histories[chunk].terms.get(2).copied();

@@ -171,20 +171,3 @@ fn a_resync_does_not_drop_a_write_that_lies_after_a_hole() -> Run {
     world.step(Step::TakeOver)?;
     world.heal()
 }
-
-/// Bug 1101. One life takes a write, and the other its cancellation. Both release it.
-#[test]
-#[should_panic(expected = "Final")]
-fn known_issue_a_write_and_its_cancellation_on_two_branches_leave_replicas_that_differ() {
-    let mut world = attached(|setup| setup.black_box = true).unwrap();
-    snapshot(&mut world, A).unwrap();
-    then(&mut world, &[Step::Issue(FIRST, Job::Write(P)), Step::Cancel(0)], &[]).unwrap();
-    for (first, id, follower) in [(Step::Poll(A), 0, B), (Step::ResumeUnnoticed(A), 1, C)] {
-        for step in
-            [first, Step::SubmitUnheard(id, A), Step::Timeout(A), Step::Timeout(A), Step::Compact(follower)]
-        {
-            then(&mut world, &[step], &[A, follower]).unwrap();
-        }
-    }
-    world.step(Step::Announce(B)).and_then(|()| world.heal()).unwrap();
-}

@@ -20,6 +20,7 @@ mod stalled_peers;
 mod standby;
 mod two_copies;
 mod watermarks;
+mod witnesses;
 
 use parvol_consensus::{Ack, Body, Ordering, Settings, Stage};
 use parvol_model::{Envelope, Link, Packet, Setup, Sight, Step, Violation, World, sectors};

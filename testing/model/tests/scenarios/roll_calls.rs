@@ -284,16 +284,6 @@ fn branches_that_cannot_be_joined_are_both_kept() -> Run {
     Ok(())
 }
 
-/// Bug 1100.
-#[test]
-#[should_panic(expected = "Live")]
-fn known_issue_a_chunk_waits_if_each_branch_has_released_a_command_of_its_own() {
-    let mut world = attached(|_| {}).unwrap();
-    find_rival_branches(&mut world).unwrap();
-    take_over(&mut world, 2, &ALL).unwrap();
-    world.heal().unwrap();
-}
-
 /// A dies, and only C has the second of its writes. B then stands, and this gives the messages that `is_held` stopped.
 fn stand_with_a_hole(world: &mut World, is_held: impl Fn(&Body) -> bool) -> Result<Vec<Envelope>, Violation> {
     world.call_rolls();

@@ -74,6 +74,8 @@ fn a_deposed_leader_serves_no_read_to_a_fenced_owner() -> Outcome {
 fn a_deposed_leader_that_asks_nobody_is_caught() {
     let mut plan = Plan::plain(1);
     plan.node.group.planted = Some(parvol_consensus::Fault::ReadUnconfirmed);
+    // An owner that was a witness to the election would take no answer from before it.
+    plan.node.group.also_planted = &[parvol_consensus::Fault::LeadWithoutWitnesses];
     assert!(matches!(read_from_a_deposed_leader(plan), Err(Violation::Unfenced(_))));
 }
 

@@ -89,7 +89,7 @@ impl Cluster {
             reply.leaderless = leaderless.map(|(_, chunk)| chunk.index).collect();
         }
         let recent = &mut self.volumes.get_mut(&volume).expect("it has an epoch").recent;
-        reply.leaderless.extend(std::mem::take(&mut recent.read_without_a_voter));
+        reply.leaderless.extend(std::mem::take(&mut recent.chunks_to_check));
         Ok(reply)
     }
 

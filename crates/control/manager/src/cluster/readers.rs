@@ -71,7 +71,7 @@ impl Cluster {
         let volume = self.volumes.get_mut(&volume).ok_or(Rejection::VolumeGone)?;
         let floor = |&index: &u32| Some((index, volume.chunks.get(index as usize)?.floor));
         let floors = Vec::from_iter(chunks.iter().filter_map(floor));
-        volume.recent.read_without_a_voter.extend(floors.iter().map(|&(index, _)| index));
+        volume.recent.chunks_to_check.extend(floors.iter().map(|&(index, _)| index));
         Ok(floors)
     }
 

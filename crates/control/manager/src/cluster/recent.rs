@@ -20,8 +20,8 @@ pub(super) struct Recent {
     pub earlier_targets: BTreeMap<u32, Vec<Target>>,
     /// The revision at which each chunk last changed, if it has under this manager.
     pub changed_chunks: BTreeMap<u32, u64>,
-    /// The chunks that readers have read without some voter since the owner's last query.
-    pub read_without_a_voter: BTreeSet<u32>,
+    /// The chunks that, since the owner's last query, readers have read without some voter, or that want it as a witness.
+    pub chunks_to_check: BTreeSet<u32>,
     /// When each waiting takeover last asked this manager, by its token.
     pub takeovers: BTreeMap<u64, Time>,
     /// The last owner that a node has reported to hear, that node, and when it did.

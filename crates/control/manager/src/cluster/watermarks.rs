@@ -153,6 +153,10 @@ impl Cluster {
             let presence =
                 *presences.entry(chunk.volume).or_insert_with(|| self.owner_presence(now, chunk.volume));
             let is_gone = matches!(presence, OwnerPresence::None | OwnerPresence::Gone(_));
+            if id.is_some() && !is_gone {
+                // The node cannot call the owner, which may be idle.
+                self.volumes[&chunk.volume].recent.chunks_to_check.insert(chunk.index);
+            }
             answers.extend(id.filter(|_| is_gone).map(|id| OwnerGone { chunk, id, watermark }));
         }
         Ok(answers)

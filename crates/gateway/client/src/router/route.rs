@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use parvol_types::freshness::Tick;
 use parvol_types::timing::{ELECTION, IDLE_PING, RETRANSMIT, RETRY, SILENCE, TICK};
+use parvol_types::witness::OwnerEcho;
 use parvol_types::{NodeId, Time};
 use parvol_wire::{Payload, Request, Transport};
 
@@ -22,6 +23,7 @@ const REST_NANOS_PER_BYTE: u64 = 10;
 
 #[derive(Debug)]
 pub(super) struct Route {
+    pub last_echo: Option<OwnerEcho>,
     replicas: Vec<NodeId>,
     leader: Option<NodeId>,
     /// The last node said to lead, which the layout may not know as a replica yet.
@@ -49,6 +51,7 @@ pub(super) struct Route {
 impl Route {
     pub fn new(replicas: &[NodeId]) -> Self {
         Self {
+            last_echo: None,
             replicas: replicas.to_vec(),
             leader: replicas.first().copied(),
             hint: None,

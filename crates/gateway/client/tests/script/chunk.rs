@@ -36,6 +36,7 @@ impl Chunk {
     ) -> Option<(Result<ResponseBody, RequestError>, Vec<u8>)> {
         let fenced = Err(RequestError::Fenced { by: self.epoch, certain: true });
         let answer = match *ask {
+            RequestBody::Echo(_) => unreachable!("this chunk announces nothing"),
             RequestBody::Command(ref command) => match self.outcomes.get(&(command.epoch, command.seq)) {
                 Some(outcome) => Ok(ResponseBody::Outcome(*outcome)),
                 None if command.epoch < self.epoch => fenced,

@@ -160,6 +160,7 @@ impl Group {
             Action::DeleteSnapshot(_) => {}
         }
         leader.chain.iter_mut().for_each(|chain| chain.push(&entry));
+        leader.witnesses.iter_mut().for_each(|witnesses| witnesses.push(&entry));
         self.append(entry);
         Ok(id)
     }

@@ -2,6 +2,7 @@
 
 use parvol_types::{EntryId, Epoch, Index, ReplicaId};
 
+use super::echoes::Echoed;
 use super::election::PreVote;
 use super::{Group, Role};
 use crate::chain::Edges;
@@ -29,6 +30,7 @@ pub(super) struct Follower {
     /// The latest fence of this term that it has been sent, and its slot.
     pub fence: (Epoch, Index),
     pub edges: Edges,
+    pub echoed: Echoed,
     pub leader_base: Index,
     pub leader_forgot: Index,
     pub stored_by_others: Index,
@@ -52,6 +54,7 @@ impl Group {
         if refuses {
             self.send(from, self.refusal_of(&term_history));
         } else if is_news {
+            follower.echoed.proposal = None;
             self.mended_through = has_diverged.then_some(Index(0));
             if has_diverged {
                 // An offer counts every applied slot as held.
@@ -105,9 +108,11 @@ impl Group {
     }
 
     pub(super) fn on_commit(&mut self, from: ReplicaId, commit_info: &CommitInfo) {
+        let prefix = self.log.applied.prefix();
         let Some(follower) = self.hear_leader(from) else { return };
         follower.take_commit_info(commit_info);
         (follower.owes_ack, follower.owes_checkpoint) = (true, true);
+        follower.echoed.shrink(prefix);
         self.note_copies_in(from, commit_info);
     }
 

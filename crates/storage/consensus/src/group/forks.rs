@@ -16,6 +16,10 @@ impl Group {
         let (log, term_history) = (&self.log, &self.log.accepted.term_history);
         let unapplied = log.applied.prefix();
         let answerable = self.answerable();
+        // A leader's entries that lack witnesses are on no branch.
+        let witnessed = self.last_witnessed();
+        let is_witnessed = |entry: &&Entry| entry.id.index <= witnessed;
+        let known = &log.accepted.known;
         LogSummary {
             incarnation: self.incarnation,
             position: self.log_position().0,
@@ -23,18 +27,21 @@ impl Group {
             has_led: self.roll.has_led(term_history.term()),
             has_withdrawn: self.withdrawn > 0,
             base: log.base,
-            known: log.accepted.known.clone(),
+            known: if witnessed < known.last() { IndexSet::through(witnessed) } else { known.clone() },
             answerable_term: term_history.term_at(answerable.last()).unwrap_or_default(),
             answerable,
             applied: term_history.provenance(unapplied).last,
-            held: Commands::of(&self.chunk_state, log.after(unapplied)),
-            kept: Commands::of(&self.chunk_state, self.entries_before_any_hole(unapplied)),
+            held: Commands::of(&self.chunk_state, log.after(unapplied).take_while(is_witnessed)),
+            kept: Commands::of(
+                &self.chunk_state,
+                self.entries_before_any_hole(unapplied).take_while(is_witnessed),
+            ),
         }
     }
 
     /// The slots that an owner may have been answered for. A leader answers only for what it has applied, but an
     /// earlier leader may have answered for any slot that it has inherited.
-    fn answerable(&self) -> IndexSet<Index> {
+    pub(super) fn answerable(&self) -> IndexSet<Index> {
         let view = &self.log.accepted;
         if !self.roll.has_led(view.term_history.term()) {
             return view.known.clone();

@@ -46,9 +46,12 @@ impl Agreement {
 }
 
 impl Group {
-    /// The voters by which this replica counts. There are none unless it serves.
+    /// The voters by which this replica counts. There are none unless it serves or stands.
     pub fn counted_voters(&self) -> &[ReplicaId] {
-        self.serving_leader().map_or(&[], |leader| &leader.members.voters)
+        match &self.role {
+            Role::Candidate(candidate) => &candidate.members.voters,
+            _ => self.serving_leader().map_or(&[], |leader| &leader.members.voters),
+        }
     }
 
     /// Makes the next round a full one. That is also the round of any read since the last poll.
@@ -61,10 +64,14 @@ impl Group {
     }
 
     /// Asks for word when the next round is [agreed](Effect::Agreed). That is the round of any read since the last poll.
-    pub fn watch_round(&mut self) {
+    ///
+    /// Unless the wait for witnesses is waived, a reader's read takes its blocks only after that word.
+    pub fn watch_round(&mut self) -> Result<Round, RequestError> {
+        let round = self.start_round()?;
         if let Role::Leader(leader) = &mut self.role {
-            leader.rounds.watched = leader.rounds.next();
+            leader.rounds.watched = round;
         }
+        Ok(round)
     }
 
     /// Whether this replica leads, and a round of its present term is confirmed.

@@ -12,6 +12,7 @@ use super::in_transit::InTransit;
 use super::readmission::Readmission;
 use super::reads::Rounds;
 use super::transfer::{FailedTransfers, Transfer};
+use super::witnesses::Witnesses;
 use super::{Group, Role};
 use crate::chain::Chain;
 use crate::{Holding, IndexSet, Links, Members, Round, Stage, Timer, Voter};
@@ -31,6 +32,8 @@ pub(super) struct Leader {
     pub footprints: VecDeque<Range>,
     /// Absent where no log can fork.
     pub chain: Option<Chain>,
+    /// Absent too before level 3.
+    pub witnesses: Option<Witnesses>,
     /// A follower had released the entries through this slot when it was compared. It may have had another order.
     pub uncompared_through: Index,
     /// The owner as of `last`, and its commands that are applied or in the log.
@@ -145,6 +148,7 @@ impl Leader {
             committed,
             footprints: VecDeque::new(),
             chain: None,
+            witnesses: None,
             uncompared_through: Index(0),
             epoch: Epoch::new(0),
             admitted: IndexSet::default(),
@@ -157,6 +161,11 @@ impl Leader {
         };
         leader.set_members(me, members);
         leader
+    }
+
+    /// The last slot whose entry may be sent and written.
+    pub fn last_witnessed(&self) -> Index {
+        self.witnesses.as_ref().map_or(self.last, |it| it.agreed.slot)
     }
 
     pub fn set_members(&mut self, me: ReplicaId, members: Members) {
@@ -214,8 +223,10 @@ impl Group {
         self.reset_diverged_followers(links);
         self.reserve_room(links);
         self.announce_commits_that_end_a_debt(links);
-        self.replicate(links);
         self.advance_readmission();
+        self.advance_witnesses(links);
+        self.release_readers();
+        self.replicate(links);
         self.advance_rounds(links);
         self.checkpoint_if_due();
     }
@@ -246,7 +257,11 @@ impl Group {
                 || self.roll.awaits(peer.id)
         };
         let may_withdraw = || self.is_log_only() || self.holds_unstorable_entries(links);
-        if leader.is_timing_transfer() || reachable().any(owes) || may_withdraw() {
+        if leader.is_timing_transfer()
+            || leader.witnesses.as_ref().is_some_and(Witnesses::is_waiting)
+            || reachable().any(owes)
+            || may_withdraw()
+        {
             return Some(Timer::Retransmit);
         }
         let is_untidy = self.can_checkpoint() || reachable().any(|peer| !self.is_settled(leader, peer));
@@ -278,6 +293,7 @@ impl Group {
         if idle {
             if self.log.applied.prefix() == leader.last {
                 leader.footprints = VecDeque::new();
+                leader.witnesses.iter_mut().for_each(Witnesses::shrink);
             }
             self.checkpoint_now();
         }
@@ -300,6 +316,7 @@ impl Group {
             }
         }
         (leader.rounds.repeat, leader.was_short) = (true, false);
+        leader.witnesses.iter_mut().for_each(Witnesses::count_timeout);
         leader.age_transfer(self.settings.timeout);
     }
 

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 
 use parvol_types::limits::{MAX_COUNTER, MAX_INDEX_SET_SPAN};
-use parvol_types::{EntryId, Index, NodeId, ReplicaId, Term};
+use parvol_types::{EntryId, Incarnation, Index, NodeId, ReplicaId, Term};
 
 use super::election::is_enough;
 use super::leadership::Leader;
+use super::witnesses::Proposed;
 use super::{Group, Role, send};
 use crate::{
     Body, Effect, Entry, IndexSet, Links, Members, Provenance, RequestVote, TermHistory, Vote, Voter,
@@ -16,7 +17,7 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Candidate {
     /// Fixed at the start, whatever the voters go on to supply.
-    members: Members,
+    pub members: Members,
     has_called_roll: bool,
     asked_to_vote: bool,
     votes: BTreeMap<ReplicaId, Vote>,
@@ -26,14 +27,19 @@ pub(super) struct Candidate {
     /// The nodes of the voters whose entries may have been lost or dropped.
     lost_supplies: BTreeSet<NodeId>,
     /// A host that is set back with its memory may merge other votes the second time. So the verdict is saved only
-    /// once the decision of this number is confirmed.
-    decided: Option<(u64, Verdict)>,
+    /// once it is witnessed, or at level 2 once the decision of this number is confirmed.
+    decided: Option<(Option<u64>, Verdict)>,
+    pub proposed: Option<Proposed>,
 }
 
 impl Candidate {
     /// Who has voted for it.
     pub fn voters(&self) -> impl Iterator<Item = ReplicaId> {
         self.votes.keys().copied()
+    }
+
+    pub fn has_vote_of(&self, voter: ReplicaId, incarnation: Incarnation) -> bool {
+        self.votes.get(&voter).is_some_and(|vote| vote.voter.incarnation == incarnation)
     }
 
     pub fn untrusted_voter(&self) -> Option<ReplicaId> {
@@ -54,6 +60,8 @@ struct Verdict {
     skipped: Vec<Index>,
     /// The term history whose open term this is, unless that is the accepted one.
     reopened: Option<TermHistory>,
+    /// The other voters whose logs it is made from.
+    merged: Vec<ReplicaId>,
 }
 
 pub(super) enum Fate {
@@ -78,6 +86,7 @@ impl Group {
                 filled: 0,
                 lost_supplies: BTreeSet::new(),
                 decided: None,
+                proposed: None,
             }));
         }
     }
@@ -183,8 +192,13 @@ impl Group {
             if needs_vouch && !self.honours_vouch(&self.term_history_after(&verdict)) {
                 // Something was really forgotten, so the election needs the voter that remembers it.
                 self.vouch = None;
-            } else if let Role::Candidate(candidate) = &mut self.role {
-                candidate.decided = Some((links.note_decision(), verdict));
+            } else {
+                let propose =
+                    || self.propose_term_history(self.term_history_after(&verdict), verdict.merged.clone());
+                let proposed = self.has_witnesses(links).then(propose);
+                let Role::Candidate(candidate) = &mut self.role else { return };
+                candidate.decided = Some((proposed.is_none().then(|| links.note_decision()), verdict));
+                candidate.proposed = proposed;
             }
         }
         self.lead_if_confirmed(links);
@@ -198,11 +212,13 @@ impl Group {
         )
     }
 
-    fn lead_if_confirmed(&mut self, links: &impl Links) {
+    fn lead_if_confirmed(&mut self, links: &mut impl Links) {
         let is_waived = links.is_wait_waived(self.peers().map(|peer| peer.node));
+        let is_witnessed = !is_waived && self.is_term_history_witnessed(links);
         let Role::Candidate(candidate) = &mut self.role else { return };
-        let Some((_, verdict)) =
-            candidate.decided.take_if(|(number, _)| is_waived || links.is_confirmed(*number))
+        let Some((_, verdict)) = candidate
+            .decided
+            .take_if(|(number, _)| is_waived || number.map_or(is_witnessed, |it| links.is_confirmed(it)))
         else {
             return;
         };
@@ -354,7 +370,13 @@ impl Group {
             // A no-op is applied only after its seal, so some voter has forgotten that.
             return None;
         }
-        let mut verdict = Verdict { applied, end: settled, skipped: Vec::new(), reopened };
+        let mut verdict = Verdict {
+            applied,
+            end: settled,
+            skipped: Vec::new(),
+            reopened,
+            merged: candidate.voters().collect(),
+        };
         let mut kept = self.kept_through(settled);
         for index in (settled.0 + 1..=last.0).map(Index) {
             let id = EntryId { index, term: own.term_history };

@@ -39,11 +39,17 @@ impl Leader {
             return untrusted.stage == Stage::Joined;
         }
         let holds = |peer: &Progress, through| peer.stage == Stage::Joined && peer.stored.prefix() >= through;
+        let members = self.members.index.min(self.last_witnessed());
         let unrivalled = if self.members.has_voter(untrusted.id) {
             // Every voter must be asked. A candidate that is not among them stands on earlier
             // members, and none that holds the present ones will vote for it.
             let mut others = self.voters().filter(|peer| peer.id != untrusted.id);
-            others.all(|peer| peer.confirmed >= readmission.round && holds(peer, self.members.index))
+            // It may also have been a witness to another life of this leader, and so may the others.
+            let has_seen_chain =
+                |id| self.witnesses.as_ref().is_none_or(|it| it.has_heard(id, readmission.round));
+            others.all(|peer| {
+                peer.confirmed >= readmission.round && has_seen_chain(peer.id) && holds(peer, members)
+            })
         } else {
             self.serving && self.rounds.confirmed >= readmission.round
         };
@@ -104,9 +110,11 @@ impl Group {
             leader.followers[at].readmission =
                 match (peer.incarnation.filter(|_| peer.untrusted), peer.readmission) {
                     (None, _) => None,
-                    (Some(_), None) => {
-                        Some(Readmission { round: leader.rounds.next(), through: leader.last, told: false })
-                    }
+                    (Some(_), None) => Some(Readmission {
+                        round: leader.rounds.next(),
+                        through: leader.last_witnessed(),
+                        told: false,
+                    }),
                     (Some(incarnation), Some(readmission))
                         if !readmission.told && leader.may_readmit(peer, readmission) =>
                     {

@@ -12,7 +12,7 @@ use crate::{Action, Body, Effect, Intent, Links, Round, Stage};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Rounds {
     wanted: Round,
-    sent: Round,
+    pub sent: Round,
     pub confirmed: Round,
     /// The last that needs more than a majority (`full_rounds`).
     pub full: Round,
@@ -174,7 +174,14 @@ impl Group {
     }
 
     pub(super) fn advance_rounds(&mut self, links: &mut impl Links) {
-        let limit = self.advance_full_rounds(links);
+        let limit = match &self.role {
+            Role::Leader(leader) if leader.witnesses.is_some() => leader
+                .witnesses
+                .as_ref()
+                .map(|it| it.agreed.round)
+                .filter(|&agreed| agreed < leader.rounds.full),
+            _ => self.advance_full_rounds(links),
+        };
         let Role::Leader(leader) = &mut self.role else { return };
         let round = leader.rounds.wanted;
         if std::mem::replace(&mut leader.rounds.sent, round) < round || leader.rounds.repeat {

@@ -28,7 +28,7 @@ impl Group {
         let stored_by_all = links.clock().and(stored_by_all).unwrap_or_default();
         self.unforked_through = self.unforked_through.max(stored_by_all);
         let has_diverged_follower = leader.has_diverged_follower();
-        let mut unreadable = None;
+        let (witnessed, mut unreadable) = (leader.last_witnessed(), None);
         for at in 0..leader.followers.len() {
             let stored_by_others = leader.stored_by_others(&leader.followers[at], log, &self.peer_copies);
             let stored_here = leader.stored_here(log);
@@ -98,7 +98,7 @@ impl Group {
                 (peer.sent, peer.sent_before_probe) = Default::default();
             }
             while let Some(index) = log.accepted.known.next_not_in(&peer.stored, peer.sent)
-                && index <= peer.reserved
+                && index <= peer.reserved.min(witnessed)
             {
                 if let Some(id) = log.accepted.term_history.entry_at(index) {
                     let Some(entry) = log.sound(id) else {
@@ -152,6 +152,7 @@ impl Group {
             }
         }
         self.effects.append(&mut repeats);
+        self.repeat_announcement();
     }
 
     /// Whether this replica has synced the entry.
@@ -165,7 +166,8 @@ impl Group {
         let settled = leader.committed.prefix().max(self.log.accepted.term_history.sealed());
         let can_compare = ack.committed >= self.log.base;
         let can_tell = ack.stage == Stage::Joined && leader.committed.prefix() >= self.log.base;
-        let is_of_another_life = ack.stored.last() > leader.last
+        leader.witnesses.iter_mut().for_each(|it| it.note_alive(from));
+        let is_of_another_life = ack.stored.last() > leader.last_witnessed()
             || leader.chain.as_ref().is_some_and(|chain| chain.contradicts(&ack.edges))
             || (ack.committed.min(ack.stored.last()) > settled
                 || can_compare && ack.checksum != self.log.checksum(self.term, &ack.stored, ack.committed))
@@ -197,6 +199,7 @@ impl Group {
         if peer.stage == Stage::Joined {
             peer.diverged.take_if(|(voter, _)| voter.incarnation == ack.incarnation);
         }
+        let is_newly_trusted = peer.untrusted && !ack.untrusted;
         peer.untrusted &= ack.untrusted;
         if can_compare {
             peer.stored.extend(&ack.stored);
@@ -213,6 +216,9 @@ impl Group {
         peer.synced = peer.synced.max(ack.synced);
         peer.base = peer.base.max(ack.base);
         peer.refused_for = peer.refused_for.max(ack.refused_for);
+        if is_newly_trusted {
+            self.repeat_announcement();
+        }
     }
 
     /// Whether a majority has accepted this leader's term history.

@@ -60,6 +60,11 @@ impl Roll {
         self.open.iter().any(|open| open.peer == peer)
     }
 
+    /// When the roll call began, if a replica on this node has yet to satisfy it.
+    pub fn silent_since(&self, node: NodeId) -> Option<u64> {
+        self.call.filter(|_| self.open.iter().any(|open| open.peer.node == node)).map(|(_, began)| began)
+    }
+
     /// Whether the peer's entries may be of another branch.
     pub fn doubts(&self, peer: ReplicaId) -> bool {
         self.open.iter().any(|open| open.peer == peer && open.ahead.is_none())
@@ -287,6 +292,12 @@ impl Group {
         })
     }
 
+    /// Whether a peer holds a slot whose entry has yet to leave this leader, and so one of an earlier life. That is no fork.
+    fn has_forgotten_entries(&self, theirs: &LogSummary) -> bool {
+        self.last_witnessed() < self.log.accepted.known.last().min(theirs.known.last())
+            && theirs.position.term_history == self.term
+    }
+
     /// This replica's side of a comparison. It changes nothing, so a host may give it for a replica that is stopped.
     pub fn compared_with(&self, theirs: &Comparison) -> Comparison {
         let summary = self.summary();
@@ -300,7 +311,7 @@ impl Group {
 
     /// Either side may be the one that sees a fork, and either the one that ends it.
     pub(super) fn on_compare(&mut self, from: ReplicaId, question: Question, theirs: &Comparison) {
-        if self.has_forgotten_acks(theirs) {
+        if self.has_forgotten_acks(theirs) || self.has_forgotten_entries(&theirs.summary) {
             self.note_own_restore();
         }
         let mut mine = self.compared_with(theirs);
@@ -321,6 +332,9 @@ impl Group {
     ) {
         if question.incarnation != self.incarnation {
             return;
+        }
+        if theirs.as_ref().is_some_and(|it| self.has_forgotten_entries(&it.summary)) {
+            return self.note_own_restore();
         }
         let has_forked = theirs.as_ref().is_some_and(|it| {
             (it.has_forked || self.compared_with(it).has_forked) && !self.has_overtaken(from, &it.summary)

@@ -11,7 +11,7 @@ use parvol_types::{Epoch, ReplicaId, Term};
 
 use super::{Group, Role};
 use crate::vouch::{era, terms_of};
-use crate::{ChunkStatus, Expected, Identity, Members, TermHistory, Voter, Vouch};
+use crate::{ChunkState, ChunkStatus, Expected, Identity, Members, TermHistory, Voter, Vouch};
 
 impl Group {
     /// What an owner needs to know to vouch for this replica. The host adds whom it is known to.
@@ -186,11 +186,17 @@ impl Group {
         })
     }
 
-    fn keeps_promises(&self, vouch: &Vouch, term_history: &TermHistory) -> bool {
+    /// The chunk state once all that a term history keeps is applied.
+    pub(super) fn state_after(&self, term_history: &TermHistory) -> ChunkState {
         let mut chunk_state = self.chunk_state.clone();
         for entry in self.log.after(self.log.applied.prefix()).filter(|entry| term_history.keeps(entry.id)) {
             chunk_state.apply(entry);
         }
+        chunk_state
+    }
+
+    fn keeps_promises(&self, vouch: &Vouch, term_history: &TermHistory) -> bool {
+        let chunk_state = self.state_after(term_history);
         // An earlier owner with the same number may have vouched in the same terms.
         let shares_terms =
             chunk_state.previous.is_some_and(|(earlier, _)| earlier.number == vouch.epoch.number);

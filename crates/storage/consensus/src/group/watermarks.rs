@@ -3,14 +3,19 @@
 use parvol_types::watermark::Watermark;
 
 use super::Group;
+use crate::ChunkState;
 
 impl Group {
     /// How far this replica has applied its log. A serving leader has applied all that was answered, unless it was
     /// deposed without hearing of it, or a replica has forgotten something.
     pub fn watermark(&self) -> Watermark {
+        self.watermark_at(&self.chunk_state)
+    }
+
+    pub(super) fn watermark_at(&self, state: &ChunkState) -> Watermark {
         let voters = self.latest_members().voters.iter();
         let voter_serial = voters.map(|voter| voter.serial).fold(0, u32::max);
-        Watermark { epoch: self.chunk_state.epoch, acked: self.chunk_state.done.clone(), voter_serial }
+        Watermark { epoch: state.epoch, acked: state.done.clone(), voter_serial }
     }
 
     /// Whether this replica leads, and must not serve a request that carries this watermark.
@@ -18,12 +23,4 @@ impl Group {
         watermark.is_some_and(|it| self.is_serving() && !self.watermark().reaches(it))
             && !planted!(self.settings, ServeBelowWatermark)
     }
-
-    /// Names the decision that waits for a manager to say that the owner is gone, if one does.
-    pub fn owner_question(&self) -> Option<u64> {
-        None
-    }
-
-    /// The manager has said so, after that question was asked.
-    pub fn on_owner_gone(&mut self, _question: u64, _watermark: &Watermark) {}
 }

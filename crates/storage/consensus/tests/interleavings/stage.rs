@@ -68,6 +68,11 @@ pub struct Letter {
 pub struct Up(pub [bool; 4], pub Option<u64>, pub Option<NodeId>);
 
 impl Links for Up {
+    /// No host is resumed here, and no owner answers.
+    fn is_wait_waived(&self, _: impl Iterator<Item = NodeId>) -> bool {
+        true
+    }
+
     fn clock(&self) -> Option<u64> {
         self.1
     }

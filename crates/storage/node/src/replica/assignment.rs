@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use parvol_consensus::{Body, Group, Message};
+use parvol_consensus::{Body, Group, Message, VoterEcho};
 use parvol_types::request::{Command, RequestError};
 use parvol_types::{NodeId, ReplicaId, Time};
 use parvol_wire::Payload;
@@ -71,8 +71,13 @@ impl AssignmentCheck {
         group_message: &GroupMessage,
     ) -> bool {
         // A node answers a roll call even for a replica that it no longer has.
-        let is_answer =
-            matches!(group_message, GroupMessage::Consensus(Message { body: Body::CompareReply { .. }, .. }));
+        let is_answer = matches!(
+            group_message,
+            GroupMessage::Consensus(Message {
+                body: Body::CompareReply { .. } | Body::Echo(VoterEcho { abstains: true, .. }),
+                ..
+            })
+        );
         if is_retired(spec, sender) && !is_answer {
             return false;
         }

@@ -70,7 +70,7 @@ pub(super) struct Request {
     pub expected: Expected,
     pub freshness: Option<Freshness>,
     pub payload: Payload,
-    /// The full round that a command waits for, and the term of that.
+    /// The round that a command or a reader waits for before it starts, and the term of that.
     pub full_round: Option<(Term, Round)>,
 }
 

@@ -16,10 +16,11 @@ impl Replica {
     pub(super) fn poll(&mut self, turn: &mut Turn) {
         let mut effects = std::mem::take(&mut turn.context.effects);
         let catch_up = Some(self.resync_sender.catch_up());
-        let fresh_bytes = self.fresh.iter().map(|(_, payload)| payload.len() as u64).sum();
+        let fresh_bytes = self.fresh.iter().map(|(_, payload)| payload.len() as u64).sum::<u64>()
+            + self.unconfirmed.unsent_bytes();
         self.group.poll(&mut GroupLinks { catch_up, fresh_bytes, ..turn.links(self.chunk) }, &mut effects);
         self.note_debts(turn.context);
-        self.unconfirmed.write_confirmed(turn.context, self.chunk, &self.group);
+        self.unconfirmed.write_confirmed(turn.context, self.chunk, &self.group, &mut self.fresh);
         effects.drain(..).for_each(|effect| self.carry_out_own(turn, effect, &Payload::EMPTY));
         turn.context.effects = effects;
     }
@@ -38,7 +39,7 @@ impl Replica {
         let mut effects = std::mem::take(&mut turn.context.effects);
         self.group.take_effects(&mut effects);
         if !effects.is_empty() {
-            self.unconfirmed.write_confirmed(turn.context, self.chunk, &self.group);
+            self.unconfirmed.write_confirmed(turn.context, self.chunk, &self.group, &mut self.fresh);
         }
         effects.drain(..).for_each(|effect| self.carry_out(turn, effect, payload));
         turn.context.effects = effects;
@@ -55,10 +56,15 @@ impl Replica {
     /// Carries out an effect that no peer's message has caused, so that any entry is of this replica's making.
     fn carry_out_own(&mut self, turn: &mut Turn, effect: Effect, payload: &Payload) {
         match effect {
-            Effect::Append(entry) if self.unconfirmed.is_empty() && turn.context.waives_wait(&self.group) => {
+            Effect::Append(entry)
+                if self.unconfirmed.is_empty()
+                    && (self.group.is_witnessed(entry.id) || turn.context.waives_wait(&self.group)) =>
+            {
                 super::unconfirmed::append(turn.context, self.chunk, &entry, payload)
             }
-            Effect::Append(entry) => self.unconfirmed.push(turn.context, self.chunk, entry, payload),
+            Effect::Append(entry) => {
+                self.unconfirmed.push(turn.context, self.chunk, &self.group, entry, payload)
+            }
             effect => self.carry_out(turn, effect, payload),
         }
     }
@@ -116,6 +122,7 @@ impl Replica {
             Effect::Answer { asked, outcome } => {
                 self.requests.on_answer(turn, self.group.chunk_state(), asked, outcome)
             }
+            Effect::AskOwner(term, announcement) => self.ask_owner(turn, self.id().node, term, announcement),
             Effect::Confirmed(round) => self.requests.on_confirmed(turn, round),
             Effect::Agreed(round, by_all) => self.requests.on_agreed(turn, round, by_all),
             Effect::Resync { to, .. } => self.resync_sender.start(to, turn.context.now),

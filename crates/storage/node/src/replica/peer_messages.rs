@@ -171,11 +171,15 @@ impl Replica {
                 context.peers.divert_acks(from.node, context.now);
             }
         }
+        if matches!(&message.body, Body::Announce(chain, _) if self.group.has_echoed(chain)) {
+            context.peers.divert_acks(from.node, context.now);
+        }
         if matches!(message.body, Body::PreVote(_)) && !self.group.is_leader() {
             self.quorum.note_poller(context, from);
         } else if matches!(message.body, Body::Trusted) {
             self.quorum.on_voter_trusted();
         }
+        self.pass_on_proposal(turn, from.node, &message);
         self.group.handle_message(from, message, &turn.links(self.chunk));
         self.store_payload(turn, payload);
     }

@@ -248,7 +248,7 @@ impl ClientReads {
     /// Keeps a request that one of the `start_` methods has accepted.
     pub fn push(
         &mut self,
-        scheduler: &mut Scheduler,
+        turn: &mut Turn,
         request: Request,
         (round, answer, blocks): Started,
         applied: Option<Applied>,
@@ -256,8 +256,10 @@ impl ClientReads {
     ) {
         let (request, overlay) = (Request { payload: Payload::EMPTY, ..request }, overlay.map(Box::new));
         let read = Read { request, round, answer, applied, blocks, overlay };
-        scheduler.memory.hold(read.request.tenant, read.held_bytes());
+        turn.context.scheduler.memory.hold(read.request.tenant, read.held_bytes());
         self.reads.push_back(read);
+        // A reader's round may be over already.
+        self.finish_read(turn, self.reads.len() - 1);
     }
 
     pub fn on_confirmed(&mut self, turn: &mut Turn, round: Round) {
@@ -271,7 +273,11 @@ impl ClientReads {
         self.finish_reads(turn);
     }
 
-    /// A reader knows of no acknowledged write, so it needs the word of every voter (C8).
+    pub fn is_agreed(&self, round: Round) -> bool {
+        round <= self.agreed
+    }
+
+    /// A reader knows of no acknowledged write, so it needs witnesses (C8).
     fn lacks_round(&self, read: &Read) -> bool {
         read.round > self.confirmed
             || matches!(read.request.ask, RequestBody::Live(_)) && read.round > self.agreed

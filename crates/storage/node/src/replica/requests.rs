@@ -59,6 +59,14 @@ impl Replica {
         freshness: Option<Freshness>,
         payload: Payload,
     ) {
+        match &ask {
+            RequestBody::Echo(echo) => return self.on_owner_echo(turn, echo, &expected, freshness.as_ref()),
+            // An owner looks for its leader with these.
+            RequestBody::Fence(_) | RequestBody::Check(_) | RequestBody::Extents { .. } => {
+                self.group.repeat_announcement()
+            }
+            _ => {}
+        }
         turn.context.scheduler.background.note_foreground(turn.context.now);
         let volume = self.chunk.volume;
         let tenant = if ask.epoch().is_some() { Tenant::Owner(volume) } else { Tenant::Readers(volume) };
@@ -83,10 +91,11 @@ impl Replica {
         if self.is_outdated(&mut request) && !planted!(turn.context.config.group, AdmitOutdated) {
             return request.client.answer(turn, Err(RequestError::Outdated));
         }
-        let needs_full_round = self.needs_full_round(turn.context, &request);
+        let needs_full_round = self.is_beside_a_voter(turn.context, request.freshness.as_ref());
         if needs_full_round && self.awaits_full_round(&mut request) {
             return self.requests.parked.hold_or_refuse(turn, request);
         }
+        let awaits_witnesses = self.awaits_witnesses(turn.context, &mut request);
         let Request { client, ref ask, ref expected, ref payload, .. } = request;
         if matches!(ask, RequestBody::Command(command) if self.resync_sender.throttle().hold_back(turn.context.now, command.op, payload))
         {
@@ -94,6 +103,9 @@ impl Replica {
         }
         if let Err(refusal) = self.check_caller(turn.context, ask, expected) {
             return client.answer(turn, Err(refusal));
+        }
+        if awaits_witnesses {
+            return self.requests.parked.hold_or_refuse(turn, request);
         }
         turn.context.space.has_deferred_write = false;
         let mut overlay = None;
@@ -131,13 +143,18 @@ impl Replica {
                 .map(Some),
             RequestBody::Live(query) => {
                 let reads = &self.requests.reads;
-                let started;
+                let mut started;
                 (started, overlay) =
                     reads.start_live_query(turn.context, &info, &mut self.group, &self.repair, query)?;
-                self.group.watch_round();
+                started.0 = match request.full_round {
+                    Some((term, round)) if term == self.group.term() => round,
+                    _ => self.group.watch_round()?,
+                };
                 Ok(Some(started))
             }
-            RequestBody::Salvage(_) | RequestBody::WithWatermark(..) => unreachable!("the node sees to it"),
+            RequestBody::Salvage(_) | RequestBody::WithWatermark(..) | RequestBody::Echo(_) => {
+                unreachable!("the node sees to it")
+            }
             RequestBody::Check(epoch) => {
                 self.requests.reads.start_check(turn.context, &info, &mut self.group, epoch).map(Some)
             }
@@ -159,22 +176,29 @@ impl Replica {
                 }
                 let applied =
                     request.ask.epoch().and_then(|epoch| self.group.chunk_state().applied(epoch, None));
-                self.requests.reads.push(&mut turn.context.scheduler, request, started, applied, overlay);
+                self.requests.reads.push(turn, request, started, applied, overlay);
             }
-            Err(RequestError::NotLeader { leader }) => self.refuse_as_follower(turn, request, leader),
+            Err(refusal) => self.park_or_refuse(turn, request, refusal),
+        }
+    }
+
+    fn park_or_refuse(&mut self, turn: &mut Turn, request: Request, refusal: RequestError) {
+        match refusal {
+            RequestError::NotLeader { leader } => self.refuse_as_follower(turn, request, leader),
             // It may follow a write that is held. After a refusal, the gateway would delay the log as well.
-            Err(RequestError::Busy | RequestError::Full)
-                if matches!(ask, RequestBody::Command(_)) && self.resync_sender.throttle().is_holding() =>
+            RequestError::Busy | RequestError::Full
+                if matches!(request.ask, RequestBody::Command(_))
+                    && self.resync_sender.throttle().is_holding() =>
             {
                 self.requests.parked.hold_or_refuse(turn, request)
             }
-            Err(RequestError::Busy | RequestError::Full) if is_room_coming(turn.context, &request) => {
+            RequestError::Busy | RequestError::Full if is_room_coming(turn.context, &request) => {
                 self.requests.parked.hold_or_refuse(turn, request)
             }
-            Err(refusal @ (RequestError::Busy | RequestError::Full)) => {
+            RequestError::Busy | RequestError::Full => {
                 self.requests.parked.park_or_refuse(turn, request, refusal)
             }
-            Err(refusal) => client.answer(turn, Err(refusal)),
+            _ => request.client.answer(turn, Err(refusal)),
         }
     }
 
@@ -198,8 +222,8 @@ impl Replica {
     }
 
     /// Whether the gateway could have been restored together with some of the voters, and not with all (C8).
-    fn needs_full_round(&self, context: &NodeContext, request: &Request) -> bool {
-        let Some(machine) = request.freshness.as_ref().and_then(|it| it.machine) else { return false };
+    pub(super) fn is_beside_a_voter(&self, context: &NodeContext, freshness: Option<&Freshness>) -> bool {
+        let Some(machine) = freshness.and_then(|it| it.machine) else { return false };
         let boot = |node| {
             if node == context.config.id { context.config.boot } else { context.peers.table.boot(node) }
         };
@@ -213,9 +237,11 @@ impl Replica {
             && !planted!(context.config.group, ServeWithoutFullRound)
     }
 
-    /// A new command waits before it takes a slot. Afterwards it would be the rival of a forgotten one with its number.
+    /// At level 2 a new command waits before it takes a slot, where it could be the rival of a forgotten one with its number.
     fn awaits_full_round(&mut self, request: &mut Request) -> bool {
-        if !matches!(&request.ask, RequestBody::Command(command) if self.group.is_new(command)) {
+        if self.group.uses_witnesses()
+            || !matches!(&request.ask, RequestBody::Command(command) if self.group.is_new(command))
+        {
             return false;
         }
         let term = self.group.term();
@@ -233,6 +259,20 @@ impl Replica {
     ) -> Result<(), RequestError> {
         self.check_watermark(context.now, expected)?;
         if ask.is_readers() { self.check_reader(context, ask, expected) } else { Ok(()) }
+    }
+
+    /// A reader's read takes its blocks only once witnesses have agreed to a round, unless that wait is waived.
+    fn awaits_witnesses(&mut self, context: &NodeContext, request: &mut Request) -> bool {
+        if !matches!(request.ask, RequestBody::Live(_)) || !self.group.is_serving() {
+            return false;
+        }
+        let term = self.group.term();
+        if request.full_round.is_none_or(|(started_in, _)| started_in != term) {
+            let must_wait = self.group.uses_witnesses() && !context.waives_wait(&self.group);
+            request.full_round =
+                must_wait.then(|| self.group.watch_round().ok()).flatten().map(|round| (term, round));
+        }
+        request.full_round.is_some_and(|(_, round)| !self.requests.reads.is_agreed(round))
     }
 
     /// A reader never takes a place or memory that the owner needs, and never forces an election (C22).
@@ -406,7 +446,12 @@ impl Replica {
     /// A gateway repeats a log append that is late, which makes it the timer for this hop as well.
     fn repeat(&mut self, turn: &mut Turn, command: &Command) {
         let (peers, now) = (&mut turn.context.peers, turn.context.now);
-        self.group.peers().for_each(|peer| peers.divert_entries(peer.node, now));
+        for peer in self.group.peers() {
+            peers.divert_entries(peer.node, now);
+            if self.group.awaits_echo_of(peer) {
+                peers.divert_acks(peer.node, now);
+            }
+        }
         self.group.repeat(command, &mut turn.links(self.chunk));
         // The entry that is read must not be released by an effect that comes before.
         self.store_payload(turn, &Payload::EMPTY);

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parvol_client::{Reply, Request, State, Volume};
 use parvol_consensus::Group;
+use parvol_types::resumes::Waiver;
 use parvol_types::vouch::terms_of;
 use parvol_types::{ChunkId, Epoch, Range, VolumeId};
 
@@ -18,7 +19,11 @@ fn group(cluster: &Cluster, at: usize) -> &Group {
 }
 
 fn written() -> Cluster {
-    let mut cluster = Cluster::start(1, |_| {});
+    written_with(None)
+}
+
+fn written_with(waiver: Option<Waiver>) -> Cluster {
+    let mut cluster = Cluster::start(1, |config| config.waiver = waiver);
     cluster.write(0..4);
     cluster.settle();
     cluster
@@ -52,8 +57,10 @@ fn write_on_a_clone(mut cluster: Cluster) -> Cluster {
 
 /// Bug 981.
 fn read_beside_the_original(tune: impl Fn(&mut Volume)) {
-    for has_manager in [false, true] {
-        let cluster = written();
+    for (has_manager, waiver) in
+        [false, true].into_iter().flat_map(|it| [(it, None), (it, Some(Waiver::BareMetal))])
+    {
+        let cluster = written_with(waiver);
         let mut reader = Volume::open_read_only(cluster.layout(), Default::default()).unwrap();
         tune(&mut reader);
         let mut cluster = write_on_a_clone(cluster);
@@ -239,8 +246,11 @@ fn a_replica_that_is_reset_is_not_trusted_on_an_earlier_word_and_is_resynced() {
     let image = cluster.machines[1].drive.snapshot();
     cluster.kill(2);
     let leader = cluster.machines[0].host.clone();
-    leader.cut_to(&cluster.gateway());
-    cluster.submit(Request::Write { offset: 8 * PAGE, data: Bytes::from(vec![1; PAGE as usize]) });
+    cluster.submit_unanswered(
+        Request::Write { offset: 8 * PAGE, data: Bytes::from(vec![1; PAGE as usize]) },
+        0,
+        1,
+    );
     cluster.run_within(SECOND / 10, |_| false);
     cluster.kill(1);
     cluster.machines[1].drive.restore(&image);

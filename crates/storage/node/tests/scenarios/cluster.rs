@@ -203,7 +203,11 @@ impl Cluster {
 
     /// One chunk, on machines whose memory can be snapshotted. It has a bystander.
     pub fn with_snapshots(tune: impl FnOnce(&mut Config)) -> Self {
-        let mut cluster = Self::start(1, mode::safe_and(tune));
+        Self::with_snapshots_at(Level::NEWEST, tune)
+    }
+
+    pub fn with_snapshots_at(level: Level, tune: impl FnOnce(&mut Config)) -> Self {
+        let mut cluster = Self::start_at(level, 1, mode::safe_and(tune));
         cluster.add_bystander();
         cluster.takes_snapshots = true;
         (0..3).for_each(|at| cluster.kill(at));

@@ -179,6 +179,7 @@ fn plain_trust_does_not_cover_a_replica_that_dropped_a_damaged_write() {
         cluster.boot(B);
         cluster.cut_power(B);
         [B, C].into_iter().for_each(|at| cluster.boot_trusted(at));
+        cluster.is_owner_gone = true;
         let serves = |cluster: &Cluster| [B, C].into_iter().any(|at| group(cluster, at, 0).is_serving());
         idle(&mut cluster, 20);
         assert!(!serves(&cluster), "the chunk serves without an acknowledged write");

@@ -43,7 +43,7 @@ fn restore(cluster: &mut Cluster, at: usize, backups: &[Image; 3]) {
 fn plain_trust_does_not_cover_a_disk_that_any_peer_knows_to_be_old() {
     for (is_c_restored_too, unheard_starts) in [(false, 0), (true, 0), (false, 40)] {
         let (mut cluster, backups) = backed_up();
-        cluster.gateway_has_manager = false;
+        (cluster.gateway_has_manager, cluster.is_owner_gone) = (false, true);
         (0..4).for_each(|at| cluster.cut_power(at));
         restore(&mut cluster, B, &backups);
         // Each start moves the copy's journal on, until it has passed the original's.

@@ -23,7 +23,7 @@ fn no_majority_needs_two_disks_of_one_node() {
         cluster.write(64..128);
         cluster.wipe(REBUILT);
         cluster.boot(REBUILT);
-        cluster.run_until(|cluster| voters(cluster, survivor) == 4);
+        cluster.run_until(|cluster| [survivor, REBUILT].into_iter().all(|at| voters(cluster, at) == 4));
         cluster.kill(lost);
         cluster.run_within(SECOND, |_| false);
         if restarts {
@@ -55,7 +55,7 @@ fn an_old_disk_does_not_serve_with_the_lost_node_after_its_successor_was_trusted
     let image = machine.drive.snapshot();
     cluster.wipe(REBUILT);
     cluster.boot(REBUILT);
-    cluster.run_until(|cluster| voters(cluster, survivor) == 4);
+    cluster.run_until(|cluster| [survivor, REBUILT].into_iter().all(|at| voters(cluster, at) == 4));
     cluster.kill(lost);
     cluster.run_within(SECOND, |_| false);
     cluster.trust_successor(REBUILT);

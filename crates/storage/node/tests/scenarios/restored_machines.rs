@@ -6,6 +6,7 @@ use parvol_client::{Reply, Request};
 use parvol_io::virt::{Inputs, Recording, SuspendedDrive, SuspendedNet};
 use parvol_node::{Config, Node};
 use parvol_types::limits::MIB;
+use parvol_types::version::Level;
 use parvol_types::{Range, Time};
 
 use crate::SECOND;
@@ -257,10 +258,10 @@ fn a_resync_sends_again_what_a_restored_follower_had_acknowledged() {
 
 /// Bug 134. Two writes wait unread in the snapshot of a leader. Its first life admits a third before one of them. Its
 /// second reaches nobody, gives that slot to the other write, and loses power before it notices.
-fn restore_a_leader(tune: fn(&mut Config)) {
+fn restore_a_leader(level: Level, tune: fn(&mut Config)) {
     let lengths = [512, PAGE, 16 * PAGE];
     for late in 0..lengths.len() {
-        let mut cluster = Cluster::with_snapshots(tune);
+        let mut cluster = Cluster::with_snapshots_at(level, tune);
         cluster.prefer_leader(0, RESTORED);
         cluster.run_until(|cluster| group(cluster, RESTORED, 0).is_serving());
         // Each length has its own connection.
@@ -290,8 +291,8 @@ fn restore_a_leader(tune: fn(&mut Config)) {
 }
 
 /// The same for a term history: the votes wait unread in the snapshot of a candidate.
-fn restore_a_candidate(tune: fn(&mut Config)) {
-    let mut cluster = Cluster::with_snapshots(tune);
+fn restore_a_candidate(level: Level, tune: fn(&mut Config)) {
+    let mut cluster = Cluster::with_snapshots_at(level, tune);
     let term = group(&cluster, HOLDER, 0).term();
     cluster.prefer_leader(0, RESTORED);
     cluster.run_until(|cluster| group(cluster, BEHIND, 0).term() > term);
@@ -308,19 +309,19 @@ fn restore_a_candidate(tune: fn(&mut Config)) {
 
 #[test]
 fn a_restored_leader_that_loses_power_before_it_notices_has_written_no_entry() {
-    restore_a_leader(|_| {});
+    [Level::OLDEST, Level::NEWEST].into_iter().for_each(|level| restore_a_leader(level, |_| {}));
 }
 
 #[test]
 fn a_restored_candidate_that_reaches_nobody_does_not_end_a_term() {
-    restore_a_candidate(|_| {});
+    [Level::OLDEST, Level::NEWEST].into_iter().for_each(|level| restore_a_candidate(level, |_| {}));
 }
 
 #[test]
 #[cfg(feature = "planted-faults")]
 #[should_panic(expected = "Difference")]
 fn without_challenges_a_restored_leader_diverges() {
-    restore_a_leader(|config| {
+    restore_a_leader(Level::OLDEST, |config| {
         config.group.planted = Some(parvol_consensus::Fault::WriteUnconfirmed);
         config.group.also_planted = parvol_consensus::Fault::NO_FORK_REPAIR;
     });
@@ -330,5 +331,16 @@ fn without_challenges_a_restored_leader_diverges() {
 #[cfg(feature = "planted-faults")]
 #[should_panic(expected = "it leads")]
 fn without_challenges_a_restored_candidate_ends_a_term_again() {
-    restore_a_candidate(|config| config.group.planted = Some(parvol_consensus::Fault::WriteUnconfirmed));
+    restore_a_candidate(Level::OLDEST, |config| {
+        config.group.planted = Some(parvol_consensus::Fault::WriteUnconfirmed)
+    });
+}
+
+#[test]
+#[cfg(feature = "planted-faults")]
+#[should_panic(expected = "it leads")]
+fn so_it_does_without_witnesses() {
+    restore_a_candidate(Level::NEWEST, |config| {
+        config.group.planted = Some(parvol_consensus::Fault::LeadWithoutWitnesses)
+    });
 }

@@ -254,9 +254,9 @@ fn a_gateway_whose_machine_was_frozen_vouches_again_once_the_chunk_has_answered(
     assert!(cluster.reply_within(5 * SECOND) == Some(Reply::Data(cluster.page(0))));
 }
 
-/// Bug 983. Only C's memory held the cookie that shows the restore.
+/// A limit of C8. Only C's memory held the cookie that shows the restore.
 #[test]
-fn known_issue_an_owner_vouches_after_a_restore_if_the_only_witness_has_restarted() {
+fn an_owner_vouches_after_a_restore_if_the_only_witness_has_restarted() {
     let restart_c = |cluster: &mut Cluster| {
         cluster.kill(C);
         cluster.boot(C);

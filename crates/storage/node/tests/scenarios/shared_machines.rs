@@ -6,6 +6,8 @@ use parvol_client::{Reply, Request, State, Volume};
 use parvol_io::virt::VirtNet;
 use parvol_node::{Config, HostId};
 use parvol_types::limits::MIN_CHUNK_BYTES;
+use parvol_types::resumes::Waiver;
+use parvol_types::version::Level;
 use parvol_types::{BootId, Range};
 
 use crate::SECOND;
@@ -70,7 +72,9 @@ fn restored_with_two_replicas(tune: Tune) -> Cluster {
     let [mut cluster, twin] = twins(tune, &[A, B]);
     let snapshots = [A, B].map(|at| Snapshot::of(&mut cluster, at));
     cluster.write([0]);
-    cluster.settle();
+    // After a ping, C would know both disks for older copies, and the chunk would wait for the operator.
+    let slot = group(&cluster, A, 0).applied().prefix();
+    cluster.run_until(|cluster| group(cluster, C, 0).holds(slot));
     [A, B].into_iter().for_each(|at| cluster.cut_power(at));
     idle(&mut cluster, 10);
     snapshots.iter().for_each(|it| it.resume(&mut cluster, Clock::SetBack));
@@ -159,10 +163,10 @@ fn nor_does_its_write_compete_with_the_one_that_it_has_forgotten() {
     RESTORES.into_iter().for_each(|restored| assert_is_not_served(restored(|_| {}), write()));
 }
 
-/// Bug 983. The gateway is a virtual machine of its own, which is resumed together with the leader's.
+/// A limit of C8. The gateway is a virtual machine of its own, which is resumed together with the leader's.
 #[test]
 #[should_panic(expected = "a restored owner was served")]
-fn known_issue_an_owner_that_is_restored_with_a_voter_on_another_machine_reads_old_data() {
+fn an_owner_that_is_restored_with_a_voter_on_another_machine_reads_old_data() {
     let mut cluster = restored_with_the_leader(|_| {});
     cluster.volume.set_machine(Some(BootId(0)));
     assert_is_not_served(cluster, read());
@@ -196,14 +200,13 @@ fn a_leader_that_the_owner_has_shown_to_lack_a_write_serves_no_reader() {
 
 /// Bug 983.
 #[test]
-#[should_panic(expected = "a stale page was read")]
-fn known_issue_a_reader_reads_old_data_before_an_idle_owner_has_checked_the_chunk() {
+fn a_reader_reads_no_old_data_beside_an_idle_owner() {
     read_beside_a_living_owner(false);
 }
 
-/// Bug 983. Nothing that runs knows of the write, so all is as if the holder had died before it.
+/// A limit of C8. Nothing that runs knows of the write, so all is as if the holder had died before it.
 #[test]
-fn known_issue_an_owner_or_a_reader_reads_old_data_once_the_only_holder_is_lost() {
+fn an_owner_or_a_reader_reads_old_data_once_the_only_holder_is_lost() {
     for is_reader in [false, true] {
         let mut cluster = restored_with_the_leader(|_| {});
         cluster.kill(B);
@@ -251,14 +254,24 @@ fn a_reader_reads_no_old_data_wherever_it_runs() {
 }
 
 #[test]
-fn a_reader_that_waits_for_the_third_voter_holds_up_no_request_of_the_owner() {
-    let mut cluster = Cluster::new(1, |_| {});
+fn at_level_2_a_reader_that_waits_for_the_third_voter_holds_up_no_request_of_the_owner() {
+    let mut cluster = Cluster::start_at(Level::OLDEST, 1, |_| {});
     time_of_requests(&mut cluster, 0);
     cluster.machines[C].is_paused = true;
     let mut reader = Reader::start(&cluster);
     assert!(!reader.is_answered_within(&mut cluster, SECOND / 20));
     assert!(time_of_requests(&mut cluster, 0) < SECOND / 50);
     assert!(reader.is_answered_within(&mut cluster, SECOND * 3 / 4));
+}
+
+#[test]
+fn a_reader_beside_an_owner_waits_for_no_third_voter_in_either_mode() {
+    for waiver in [None, Some(Waiver::NeverRestored)] {
+        let mut cluster = Cluster::start(1, |config| config.waiver = waiver);
+        time_of_requests(&mut cluster, 0);
+        (cluster.machines[C].is_paused, cluster.has_manager) = (true, false);
+        assert!(Reader::start(&cluster).is_answered_within(&mut cluster, SECOND / 100));
+    }
 }
 
 /// How long it takes to write a page of a chunk and to read it.

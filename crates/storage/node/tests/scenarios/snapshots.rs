@@ -7,6 +7,7 @@ use parvol_client::{Failure, Reply, Request, State, Verifier, Volume};
 use parvol_io::virt::VirtNet;
 use parvol_types::limits::{MAX_CHUNK_SNAPSHOTS, MIB, MIN_CHUNK_BYTES, REPAIR_PIECE_BYTES};
 use parvol_types::ownership::SnapshotFailure;
+use parvol_types::version::Level;
 use parvol_types::{ChunkId, Range, SnapshotId, VolumeId};
 
 use crate::SECOND;
@@ -401,9 +402,9 @@ fn a_chunk_without_a_majority_fails_the_snapshot_and_stalls_nothing_for_good() {
     check(&mut cluster, &[snapshot]);
 }
 
-/// The leader's two lives freeze in different slots, and the follower of the first is then away for long.
-fn freeze_in_both_lives() -> (Cluster, Taken) {
-    let mut cluster = Cluster::with_snapshots(|config| config.group.retain_entries = 16);
+/// The leader's second life would freeze in another slot than its first, whose follower is away.
+fn freeze_in_both_lives(level: Level) -> (Cluster, Taken) {
+    let mut cluster = Cluster::with_snapshots_at(level, |config| config.group.retain_entries = 16);
     cluster.write(0..4);
     idle(&mut cluster, 2);
     let snapshot = Taken { id: SnapshotId(2), pages: cluster.pages.clone() };
@@ -417,9 +418,8 @@ fn freeze_in_both_lives() -> (Cluster, Taken) {
     cluster.machines[0].is_paused = false;
     cluster.run_until(|cluster| cluster.snapshot_outcome.is_some());
     // The follower applies a write whose answer is lost, so that the second life is sent it too.
-    cluster.machines[0].host.cut_to(&cluster.gateway());
     cluster.pages.insert(0, vec![7; PAGE as usize].into());
-    cluster.submit(Request::Write { offset: 0, data: cluster.page(0) });
+    cluster.submit_unanswered(Request::Write { offset: 0, data: cluster.page(0) }, 0, 2);
     cluster.run_within(SECOND / 2, |_| false);
 
     cluster.deleted_snapshots.clear();
@@ -427,32 +427,32 @@ fn freeze_in_both_lives() -> (Cluster, Taken) {
     memory.resume(&mut cluster, Clock::SetBack);
     cluster.world.heal_net();
     cluster.machines[2].host.isolate(true);
-    assert_eq!(cluster.reply_within(20 * SECOND), Some(Reply::Done));
-    cluster.write(10..400);
-    idle(&mut cluster, 30);
     (cluster, snapshot)
 }
 
 /// Bug 300.
 #[test]
 fn a_replica_that_froze_on_a_lost_branch_keeps_later_writes_out_of_its_snapshot() {
-    let (mut cluster, snapshot) = freeze_in_both_lives();
+    let (mut cluster, snapshot) = freeze_in_both_lives(Level::OLDEST);
+    assert_eq!(cluster.reply_within(20 * SECOND), Some(Reply::Done));
+    cluster.write(10..400);
+    idle(&mut cluster, 30);
     cluster.world.heal_net();
     check_on_the_third(&mut cluster, &[snapshot]);
 }
 
 /// Bug 1103.
 #[test]
-#[should_panic(expected = "one disk is left")]
-fn known_issue_a_replica_with_a_snapshot_in_another_slot_is_erased() {
-    let (mut cluster, _) = freeze_in_both_lives();
-    cluster.kill(1);
-    cluster.wipe(1);
+fn a_resumed_leader_freezes_no_snapshot_twice() {
+    let (mut cluster, snapshot) = freeze_in_both_lives(Level::NEWEST);
+    assert_eq!(cluster.reply_within(20 * SECOND), None, "the second life goes on");
     cluster.world.heal_net();
+    assert_eq!(cluster.reply_within(20 * SECOND), Some(Reply::Done));
     cluster.run_within(30 * SECOND, |cluster| {
-        assert!(!crate::full_and_failed::group(cluster, 2, 0).is_log_only(), "one disk is left");
+        assert!((0..3).all(|at| !group(cluster, at, 0).is_log_only()), "a replica is emptied");
         false
     });
+    check_on_the_third(&mut cluster, &[snapshot]);
 }
 
 /// Bug 302.
@@ -552,11 +552,25 @@ fn copy_more(cluster: &mut Cluster, bytes: u64) {
 /// Bug 862. After a restart the follower asks again for all that it has, but only once.
 #[test]
 fn a_rebuild_keeps_its_progress_while_snapshots_are_rotated() {
+    under_seeds(|| rebuild_while_snapshots_are_rotated(false));
+}
+
+/// Bug 1940. Each deletion wastes what is queued for the link.
+#[test]
+#[should_panic(expected = "no pass has ended")]
+fn known_issue_so_it_does_over_a_slow_link() {
+    under_seeds(|| rebuild_while_snapshots_are_rotated(true));
+}
+
+/// The rebuild goes at 4 MiB/s, which is the limit of the link or else of the leader.
+fn rebuild_while_snapshots_are_rotated(is_link_slow: bool) {
     for is_restarted in [false, true] {
-        let mut cluster = with_short_log(1 << 30);
+        let mut cluster = with_short_log(if is_link_slow { 1 << 30 } else { 4 * MIB });
         cluster.write(0..1024);
         let mut kept = vec![take(&mut cluster, 1), take(&mut cluster, 2)];
-        begin_rebuild(&mut cluster, 8 * MIB);
+        begin_rebuild(&mut cluster, 0);
+        cluster.world.set_connection_bytes_per_second(is_link_slow.then_some(4 * MIB));
+        copy_more(&mut cluster, 8 * MIB);
         if is_restarted {
             cluster.kill(2);
             cluster.boot(2);

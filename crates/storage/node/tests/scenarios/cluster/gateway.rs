@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parvol_client::{Reply, Request, Verifier, Volume};
 use parvol_io::virt::Host;
-use parvol_types::{Epoch, Range};
+use parvol_types::{ChunkId, Epoch, Range, VolumeId};
 use rand::RngCore;
 
 use super::{Cluster, PAGE, TIMEOUT, behind, layout};
@@ -24,6 +24,16 @@ impl Cluster {
             reply.is_some()
         });
         reply
+    }
+
+    /// Submits a write to chunk 0. The leader is cut off from the gateway once that has been its witness, and before it
+    /// has answered.
+    pub fn submit_unanswered(&mut self, request: Request, leader: usize, follower: usize) {
+        let chunk = ChunkId { volume: VolumeId(1), index: 0 };
+        let slot = self.node(leader).group(chunk).unwrap().held_slots().end;
+        self.submit(request);
+        self.run_until(|cluster| cluster.node(follower).group(chunk).unwrap().holds(slot));
+        self.machines[leader].host.cut_to(&self.gateway());
     }
 
     /// Writes new bytes to these pages, 32 at a time.

@@ -218,11 +218,15 @@ impl Cluster {
             (index, Target { generation: self.generation, voters: wanted.map(|it| it.member).collect() })
         };
         let running = self.machines.iter().filter(|it| !it.is_paused).filter_map(|it| it.running.as_ref());
+        let questions = running.clone().flat_map(|node| node.owner_questions()).filter(|it| it.id.is_some());
         let untrusted_replicas = running.flat_map(|node| node.report().replicas).filter(|it| it.untrusted);
         OwnerReply {
             epoch: Epoch::new(self.owners),
             targets: query.chunks.iter().map(target).collect(),
-            leaderless: untrusted_replicas.map(|it| it.chunk.index).collect(),
+            leaderless: untrusted_replicas
+                .map(|it| it.chunk.index)
+                .chain(questions.map(|it| it.chunk.index))
+                .collect(),
             ..OwnerReply::confirming(query)
         }
     }

@@ -12,6 +12,7 @@ use parvol_types::control::Layout;
 use parvol_types::limits::{KIB, MIB, MIN_CHUNK_BYTES, URGENT_WRITE_BYTES};
 use parvol_types::ownership::OwnerReply;
 use parvol_types::request::{Command, Op, RequestError};
+use parvol_types::vouch::Receipts;
 use parvol_types::{ChunkId, Epoch, Range, Seq, Time, TrafficClass, VolumeId};
 use parvol_wire::{Caller, Hello, Payload, RequestBody, Response, ResponseBody};
 
@@ -30,6 +31,9 @@ pub struct HostileOwner {
     pub cluster: Cluster,
     pub layout: Layout,
     pub epoch: Epoch,
+    /// It is a witness like any owner, for which it needs these two.
+    fenced: Epoch,
+    receipts: BTreeMap<u32, Receipts>,
     net: VirtNet,
     connections: BTreeMap<usize, Conn>,
     next_tag: u64,
@@ -48,10 +52,12 @@ impl HostileOwner {
         let mut owner = Self {
             layout: Layout { volume: VolumeId(2), ..cluster.layout() },
             epoch: Epoch::new(0),
+            fenced: Epoch::new(0),
+            receipts: BTreeMap::new(),
             net: cluster.world.host([10, 0, 3, 1]).start(),
             cluster,
             connections: BTreeMap::new(),
-            next_tag: 0,
+            next_tag: 1,
             is_full: false,
             issued_at: None,
             due: Time::default(),
@@ -105,6 +111,7 @@ impl HostileOwner {
         let fences: Vec<_> = self.chunks().map(|chunk| (chunk, RequestBody::Fence(self.epoch))).collect();
         let answers = self.insist(&fences, 60 * SECOND);
         assert!(answers.iter().all(|answer| matches!(answer, Some(Ok(_)))), "a fence failed: {answers:?}");
+        self.fenced = self.epoch;
     }
 
     /// Writes to the first volume until the nodes take no more.
@@ -160,14 +167,11 @@ impl HostileOwner {
         let first_tag = self.next_tag;
         asks.iter().for_each(|(index, ask)| self.send(self.leader(*index), *index, ask.clone()));
         let (mut answers, mut missing): (Answers, _) = (vec![None; asks.len()], asks.len());
-        self.run(limit, |net| {
-            while let Some(event) = net.poll() {
-                let NetEvent::Received(conn) = event else { continue };
-                while let Some(frame) = parvol_wire::receive::<Response>(net, conn).unwrap() {
-                    if let Some(at) = frame.header.tag.checked_sub(first_tag) {
-                        answers[at as usize] = Some(frame.header.answer);
-                        missing -= 1;
-                    }
+        self.run(limit, |responses| {
+            for Response { tag, answer, .. } in responses {
+                if let Some(at) = tag.checked_sub(first_tag) {
+                    answers[at as usize] = Some(answer);
+                    missing -= 1;
                 }
             }
             missing == 0
@@ -205,8 +209,9 @@ impl HostileOwner {
     }
 
     /// Lets time pass, in which the first volume must be served: reads, trims and, while there is room, writes.
-    fn run(&mut self, limit: Duration, mut is_done: impl FnMut(&mut VirtNet) -> bool) {
-        let Self { cluster, net, is_full, issued_at, due, served, .. } = self;
+    fn run(&mut self, limit: Duration, mut is_done: impl FnMut(Vec<Response>) -> bool) {
+        let Self { cluster, net, is_full, issued_at, due, served, layout, epoch, fenced, receipts, .. } =
+            self;
         net.flush();
         let deadline = cluster.world.now() + limit;
         let mut step = |cluster: &mut Cluster| {
@@ -224,7 +229,29 @@ impl HostileOwner {
                     _ => Request::Read(Range::new(0, PAGE)),
                 });
             }
-            is_done(net)
+            let mut responses = Vec::new();
+            while let Some(event) = net.poll() {
+                let NetEvent::Received(conn) = event else { continue };
+                while let Some(frame) = parvol_wire::receive::<Response>(net, conn).unwrap() {
+                    let Ok(ResponseBody::Announcement(_, index, announcement)) = &frame.header.answer else {
+                        responses.push(frame.header);
+                        continue;
+                    };
+                    let owner = (*epoch, epoch == fenced);
+                    if let Some(echo) =
+                        receipts.entry(*index).or_default().echo(owner, frame.header.term, announcement)
+                    {
+                        let chunk = ChunkId { volume: layout.volume, index: *index };
+                        parvol_wire::send(
+                            net,
+                            conn,
+                            &parvol_wire::Request::new(0, chunk, RequestBody::Echo(Box::new(echo))),
+                        );
+                        net.flush();
+                    }
+                }
+            }
+            is_done(responses)
         };
         while cluster.world.now() < deadline
             && !cluster.run_within(PAUSE.min(deadline - cluster.world.now()), &mut step)
