@@ -18,6 +18,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [roll-calls.md](roll-calls.md): why elections and fences ask all three replicas, and how forked logs are repaired.
 - [witnesses.md](witnesses.md): how two of three witnesses prevent a fork, without waiting for the slower follower.
 - [ending-a-fork.md](ending-a-fork.md): why the branches of a fork are joined, and not [prevented](two-echoes.patch).
+- [deleting-the-fork-repair.md](deleting-the-fork-repair.md): a fork that remains is kept and named, and not joined.
 - [full-rounds.md](full-rounds.md): why a gateway on a voter's machine waits for all three replicas, and what that costs.
 - [waiver.md](waiver.md): which machines need no witness against a resume, and where their signals are read.
 - [applied-marks.md](applied-marks.md): the store records which entries it has applied, in place of guessing that from stamps.

@@ -3,8 +3,8 @@
 mod copy;
 
 use parvol_consensus::{
-    Action, Admission, Asked, Body, ChunkStatus, Demand, Effect, Entry, Expected, FORK_GAP_SLOTS, Group,
-    HardState, IndexSet, Links, Message, Recovered, RollCall, Room, Round, Settings,
+    Action, Admission, Asked, Body, ChunkStatus, Demand, Effect, Entry, Expected, Group, HardState, IndexSet,
+    Links, Message, Recovered, RollCall, Room, Round, Settings,
 };
 use parvol_types::limits::{SECTOR_BYTES, space_for_entry};
 use parvol_types::request::{Op, Outcome, RequestError};
@@ -391,9 +391,8 @@ impl Host {
                 if message.entry().is_some_and(|entry| entry.payload_bytes() > 0)
                     && !self.disk.has_room_for(payload, 0) => {}
             Packet::Message(message, payload) => {
-                // The group gives an adopted entry another id, and two branches have different payloads under one id.
-                let is_adoption = matches!(message.body, Body::Adopt(..));
-                let id = message.entry().map(|entry| if is_adoption { EntryId::default() } else { entry.id });
+                // Two branches have different payloads under one id.
+                let id = message.entry().map(|entry| entry.id);
                 if process.arrived.iter().any(|&(other, its)| Some(other) == id && its != payload) {
                     process.carry_out_effects(&mut self.disk, out);
                 }
@@ -527,6 +526,7 @@ impl Process {
         self.group.poll(&mut self.links, &mut effects);
         out.sights.note(Sight::UntrustedElected, untrusted && !self.group.is_untrusted());
 
+        out.sights.note(Sight::SetAside, self.group.is_set_aside());
         self.carry_out(effects, disk, serving, out);
         let question = self.group.owner_question();
         if std::mem::replace(&mut self.question, question) != question {
@@ -584,7 +584,6 @@ impl Process {
                 }
                 Effect::SetBack => {}
                 Effect::MarkApplied(..) if !self.keeps_marks() => {}
-                Effect::Overtook => out.sights.note(Sight::Overtook, true),
                 effect => match self.change_for(disk, effect, serving, out) {
                     Ok(Change::Append(record))
                         if self.links.has_witnesses && !self.group.is_witnessed(record.entry.id) =>
@@ -636,24 +635,14 @@ impl Process {
             }
             Effect::Erase => Change::Put(crate::sectors(0, blocks.len() as u64), Block::default()),
             Effect::Zero { range, stamp } => {
-                // An adopted entry may share its slot with another, and the repair of a fork moves its stamp into the gap.
                 let is_it = |it: &&Shared<Record>| matches!(it.entry.action, Action::Command(_, Op::Zero(its), _) if its == range);
-                let in_slot = records
-                    .values()
-                    .filter(is_it)
-                    .find(|record| record.entry.id.index.0 % FORK_GAP_SLOTS == stamp.0 % FORK_GAP_SLOTS);
+                let in_slot = records.values().filter(is_it).find(|record| record.entry.id.index == stamp);
                 put(in_slot.ok_or(EntryId { index: stamp, term: Term(0) })?, range, stamp)
             }
             Effect::Append(entry) => {
                 let id = entry.id;
                 out.sights.note(Sight::Repaired, records.get(&id).is_some_and(|record| record.damaged));
-                let is_adopted = id.term == Term(0);
-                out.sights.note(Sight::Adopted, is_adopted);
-                let is_it = |other: &EntryId| {
-                    other.index == id.index && (!is_adopted || *other == id)
-                        || is_adopted && *other == EntryId::default()
-                };
-                let in_slot = self.arrived.iter().filter(|(other, _)| is_it(other));
+                let in_slot = self.arrived.iter().filter(|(other, _)| other.index == id.index);
                 let payload = in_slot.max_by_key(|(other, _)| *other == id).map(|arrived| arrived.1);
                 let payload = payload.or((entry.payload_bytes() == 0).then(WriteId::default)).ok_or(id)?;
                 Change::Append(Record {
@@ -682,9 +671,6 @@ impl Process {
 
     fn note_applied(&self, disk: &Disk, before: &IndexSet<Index>, out: &mut Outbox) {
         let (applied, term_history) = (self.group.applied(), &disk.live.state.term_history);
-        if applied.prefix().0 >= before.prefix().0 + FORK_GAP_SLOTS {
-            return;
-        }
         let mut after = term_history.base();
         while let Some(index) = applied.next_not_in(before, after) {
             out.sights.note(Sight::OutOfOrderApply, index > applied.prefix());

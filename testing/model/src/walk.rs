@@ -43,7 +43,7 @@ pub const OLDEST_LEVEL: u64 = 5_000_000_000;
 pub const MENDING: u64 = 6_000_000_000;
 /// From this seed on, a peer misses a restore, and the log may fork. Replicas retain as many entries as those that ship.
 pub const FORKS: u64 = 7_000_000_000;
-/// From this seed on, they retain few. A fork may then never end (bug 1100).
+/// From this seed on, they retain few.
 pub const FORKS_OF_SHORT_LOGS: u64 = 8_000_000_000;
 /// From this seed on, a machine is resumed and nobody notices. Replicas need witnesses.
 pub const RESUMES: u64 = 9_000_000_000;
@@ -259,8 +259,13 @@ impl Walk {
 
     /// Walks, then heals.
     pub fn run(mut self) -> Walked {
-        let violation = self.wander().and_then(|()| self.world.heal());
-        let has_forked = self.seed < FORKS && self.world.sights.contains(Sight::Fork);
+        let heal = match self.seed {
+            FORKS..RESUMES => World::heal_or_name_a_fork,
+            _ => World::heal,
+        };
+        let violation = self.wander().and_then(|()| heal(&mut self.world));
+        let is_set_aside = self.seed < FORKS && self.world.sights.contains(Sight::SetAside);
+        let has_forked = is_set_aside || self.seed < FORKS && self.world.sights.contains(Sight::Fork);
         let violation =
             Promise::Invariant.require(!has_forked, || "a false fork".into()).and(violation).err();
         if self.verbose {

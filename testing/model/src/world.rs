@@ -92,6 +92,8 @@ pub enum Step {
     Withdraw(HostId),
     /// The operator trusts its disk.
     Trust(HostId),
+    /// The operator gives up the lost writes that a host keeps.
+    Discard(HostId),
     /// The operator tells the first that the voter which the second replaces is a disk that no longer runs.
     Waive(HostId, HostId),
     /// It asks to lead.
@@ -497,6 +499,7 @@ impl World {
             }
             Step::Transfer(at, to) => self.on_process(at, |process| process.group.transfer(replica(to))),
             Step::Withdraw(at) => self.on_process(at, |process| process.group.withdraw()),
+            Step::Discard(at) => self.on_process(at, |process| process.group.discard_lost_writes()),
             Step::Trust(at) => self.on_process(at, |process| process.group.trust()),
             Step::Waive(at, new) => {
                 let new = self.hosts[new].id;

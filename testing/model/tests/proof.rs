@@ -5,11 +5,8 @@ use parvol_model::walk::{
     FORKS, FORKS_OF_SHORT_LOGS, MENDING, OLDEST_LEVEL, ONE_SMALL_DISK, ROLL_CALLS, SHORT_OF_SPACE, VOUCHING,
     Walk, walk_all,
 };
-use parvol_model::{Promise, Setup, Sight, threads};
+use parvol_model::{Setup, Sight, threads};
 use parvol_types::version::Level;
-
-/// Bug 1104.
-const FAILING_FORKS: [u64; 2] = [FORKS + 5_103, FORKS + 8_212];
 
 #[test]
 fn no_run_within_the_bounds_breaks_a_promise() {
@@ -32,7 +29,7 @@ fn no_random_walk_breaks_a_promise() {
     ];
     let mut walks = seeds.map(walk).concat();
     let forks = walk_all(FORKS..FORKS + 10_000, threads(), |_| {}, |_| false);
-    walks.extend(forks.into_iter().filter(|walk| !FAILING_FORKS.contains(&walk.seed)));
+    walks.extend(forks);
     for walk in &walks {
         let replay = format!("cargo run --package parvol-model --example walk {}", walk.seed);
         assert_eq!(walk.violation, None, "`{replay}` prints every step");
@@ -84,17 +81,15 @@ fn known_issue_no_walk_at_level_1_or_with_many_mends_stalls() {
 }
 
 #[test]
-fn a_fork_of_short_logs_loses_nothing_and_seldom_stalls() {
-    let walks = walk_all(FORKS_OF_SHORT_LOGS..FORKS_OF_SHORT_LOGS + 10_000, threads(), |_| {}, |_| false);
-    let failed: Vec<_> =
-        walks.iter().filter_map(|walk| Some((walk.seed, walk.violation.as_ref()?))).collect();
-    assert!(failed.iter().all(|it| it.1.promise == Promise::Live), "{failed:?}");
-    assert!(failed.len() <= 15, "bug 1100 has become common: {failed:?}");
+fn a_fork_of_short_logs_is_never_silent() {
+    for walk in walk_all(FORKS_OF_SHORT_LOGS..FORKS_OF_SHORT_LOGS + 10_000, threads(), |_| {}, |_| false) {
+        assert_eq!(walk.violation, None, "seed {}", walk.seed);
+    }
 }
 
 /// Bug 1400. No disk is full: the flag only makes leaders announce some commits sooner.
 #[test]
-fn a_fork_that_is_seen_late_leaves_no_replica_without_a_write() {
+fn a_fork_that_is_seen_late_is_not_silent() {
     let mut walk = Walk::new(FORKS_OF_SHORT_LOGS + 5_498, |_| {});
     walk.world.has_least_standby_room = true;
     assert_eq!(walk.run().violation, None);

@@ -101,8 +101,6 @@ pub enum Effect {
     Deposed,
     /// A peer has shown that this replica was restored with its memory, and so was whatever else runs on its machine.
     SetBack,
-    /// This replica has ended a fork of the log. The other branch now needs a resync.
-    Overtook,
 }
 
 /// A request that is answered when its entry is applied.

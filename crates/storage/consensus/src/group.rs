@@ -13,7 +13,6 @@ mod echoes;
 mod election;
 mod following;
 mod forgotten_moves;
-mod fork_repair;
 mod forks;
 mod full_rounds;
 mod in_transit;
@@ -25,13 +24,13 @@ mod membership;
 mod mending;
 mod merge;
 mod old_terms;
-mod overtaking;
 mod readmission;
 mod reads;
 mod redundancy;
 mod removal;
 mod replication;
 mod resync;
+mod rivals;
 mod roll_call;
 mod salvage;
 mod shown;
@@ -52,10 +51,8 @@ use parvol_types::version::Level;
 use parvol_types::{EntryId, Incarnation, Index, NodeId, ReplicaId, SnapshotId, Term};
 
 use self::following::Follower;
-use self::fork_repair::ForkRepair;
 use self::leadership::Leader;
 use self::merge::Candidate;
-pub use self::overtaking::FORK_GAP_SLOTS;
 use self::roll_call::Roll;
 use self::stalled_peers::FailedCandidacy;
 use self::succession::Waiver;
@@ -112,7 +109,8 @@ pub struct Group {
     waiver: Option<Box<Waiver>>,
     vouch: Option<Box<Vouch>>,
     roll: Roll,
-    fork_repair: Option<Box<ForkRepair>>,
+    /// The peers whose logs had forked from this one at their last answers.
+    rivals: Vec<ReplicaId>,
     /// Every voter has had the same entries through this slot.
     unforked_through: Index,
     /// The checkpoint of the last resync that it finished, and the term of that leader.
@@ -167,7 +165,7 @@ impl Group {
             waiver: None,
             vouch: None,
             roll: Roll::default(),
-            fork_repair: None,
+            rivals: Vec::new(),
             unforked_through: state.unforked_through.unwrap_or(state.base),
             last_resync: EntryId::default(),
             unsaved: 0,
@@ -187,6 +185,12 @@ impl Group {
             return;
         }
         let Message { term, body } = message;
+        if self.is_set_aside() {
+            if term > self.term && matches!(body, Body::NewTerm(_) | Body::Commit(_)) {
+                self.enter_term(term);
+            }
+            return self.answer_from_aside(from, term == self.term, body);
+        }
         self.note_trust_of_voter(from, &body);
         if self.ignores(from, &body, links) {
             return;
@@ -196,10 +200,9 @@ impl Group {
             Body::PreVoteReply(voter) => self.on_pre_vote_reply(from, term, voter),
             Body::Compare(question, theirs) => self.on_compare(from, question, &theirs),
             Body::CompareReply(question, theirs) => {
-                self.on_compare_reply((from, term), question, theirs.map(|it| *it))
+                self.on_compare_reply(from, question, theirs.map(|it| *it))
             }
-            Body::Adopt(owner, entry) => self.on_adopt(owner, entry),
-            Body::Supersede(_) => {}
+            Body::Supersede(_) | Body::Adopt(..) => {}
             Body::AskRemoved => self.on_ask_removed(from, links),
             Body::Removed(slot) => self.on_removed(term, slot),
             Body::RequestVote(request_vote) if term > self.term => {
@@ -299,6 +302,7 @@ impl Group {
     /// What the group is waiting for, as of the last poll.
     pub fn timer(&self, links: &impl Links) -> Option<Timer> {
         match &self.role {
+            _ if self.is_set_aside() => None,
             Role::Follower(follower) => self.follower_timer(follower, links),
             Role::Candidate(_) => Some(Timer::Election),
             Role::Leader(leader) => self.leader_timer(leader, links),
@@ -309,7 +313,6 @@ impl Group {
     pub fn handle_timeout(&mut self, links: &impl Links) {
         self.withdrawn = self.withdrawn.saturating_sub(1);
         self.roll.repeat(None);
-        self.fork_repair.iter_mut().for_each(|repair| repair.repeat());
         self.note_failed_candidacy(links);
         match &self.role {
             Role::Follower(follower) if follower.leader.is_some() && !follower.doubting => self.wake(),
@@ -328,7 +331,6 @@ impl Group {
         self.advance_follower(links);
         self.advance_comparisons(links);
         self.advance_candidate(links);
-        self.advance_fork_repair(links);
         self.advance_leader(links);
         self.take_effects(effects);
         if self.log.base == self.log.accepted.known.last() {

@@ -124,12 +124,6 @@ impl Log {
             .filter(|entry| self.accepted.term_history.keeps(entry.id))
     }
 
-    /// The entries that it has been sent from other branches of a fork. They have term 0, and so fill no slot.
-    pub fn adopted(&self) -> impl Iterator<Item = &Entry> {
-        let from = EntryId { index: self.base.next(), ..EntryId::default() };
-        self.entries.iter_from(from).filter(|(id, _)| id.term == Term(0)).map(|(_, (entry, _))| entry)
-    }
-
     /// The checksum of one term's entries in those of these slots that come after `after`.
     pub fn checksum(&self, term: Term, slots: &IndexSet<Index>, after: Index) -> u64 {
         let from = EntryId { index: Index(after.0.saturating_add(1)), ..EntryId::default() };

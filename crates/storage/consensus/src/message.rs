@@ -76,7 +76,7 @@ pub enum Body {
     Supersede(Box<Supersede>),
     /// Since level 2, in place of `Diverged`. If either follows an ack that says `Joining`, a resync would remove the doubt.
     DivergedHolding(Voter, Holding),
-    /// The log has forked, and yours lacks this command of this owner. It changes nobody's term.
+    /// From 0.3.0: the log has forked, and yours lacks this command of this owner. It is ignored.
     Adopt(Epoch, Entry),
     /// My host is short of space, so have I been removed? It changes nobody's term, nor does the next.
     AskRemoved,
@@ -312,7 +312,7 @@ impl Message {
     /// The entry whose payload goes with this message.
     pub fn entry(&self) -> Option<&Entry> {
         match &self.body {
-            Body::Append(entry, _) | Body::FetchReply(entry) | Body::Adopt(_, entry) => Some(entry),
+            Body::Append(entry, _) | Body::FetchReply(entry) => Some(entry),
             _ => None,
         }
     }

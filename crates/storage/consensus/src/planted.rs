@@ -133,10 +133,8 @@ pub enum Fault {
     ElectWithoutRollCall,
     /// Replicas do not notice that they fill a slot differently.
     IgnoreForks,
-    /// A replica overtakes the other branch of a fork with only its own commands.
-    OvertakeAnyFork,
-    /// A replica does not offer the other branch of a fork the commands that it lacks.
-    AdoptNothing,
+    /// A replica joins a term history that drops what it has applied, unless a new period began.
+    TrustOrdinaryElections,
     /// A merge keeps an entry whatever fills the slots before it.
     MergeAnyBranches,
     /// A resync leaves the blocks of applied entries as they are, although some voter never had those.

@@ -19,6 +19,10 @@ pub struct Provenance {
 }
 
 impl Provenance {
+    /// For the blocks of a replica that is set aside after a fork. It counts as mixed.
+    pub(crate) const FORKED: Self =
+        Self { last: EntryId { index: Index(MAX_COUNTER), term: Term(1) }, term_history: Term(MIXED) };
+
     /// The same term history's entries through another slot.
     pub(crate) fn through(self, index: Index) -> Self {
         Self { last: EntryId { index, term: Term(0) }, term_history: Term(self.term_history.0 & !MIXED) }

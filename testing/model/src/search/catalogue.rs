@@ -238,7 +238,7 @@ fn setback(name: &'static str, script: &[Deed], budget: Budget) -> Search {
 
 /// Any writes reach each life of a leader, in any order, and no peer notices its restore.
 fn fork(name: &'static str, budget: Budget) -> Search {
-    let mut search = search(name, &[], budget, &[Sight::Fork, Sight::Adopted, Sight::Overtook]);
+    let mut search = search(name, &[], budget, &[Sight::Fork, Sight::SetAside]);
     (search.opening, search.setup.black_box) = (image_the_leader, true);
     search
 }

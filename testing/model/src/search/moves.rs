@@ -180,7 +180,9 @@ impl Search {
         let game = match from {
             Position::Open(game) => game,
             Position::Healing(world) => {
-                return Some(world.clone().heal().map_or_else(Position::Broken, |()| Position::Healed));
+                return Some(
+                    world.clone().heal_or_name_a_fork().map_or_else(Position::Broken, |()| Position::Healed),
+                );
             }
             Position::Healed | Position::Broken(_) => return None,
         };

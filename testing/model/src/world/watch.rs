@@ -22,20 +22,12 @@ pub(super) struct History {
     pub members: Members,
     /// The last slot that was applied while a loss had left only one replica complete.
     pub on_one_disk_through: Index,
-    /// Where the repair of a fork ended. An earlier slot names no single entry.
-    pub forked_through: Index,
 }
 
 impl History {
     pub fn new(chunk: usize) -> Self {
         let members = HardState::initial_config(&super::initial_config(chunk)).checkpoint.chunk_state.members;
-        Self {
-            terms: Vec::new(),
-            slots: BTreeMap::new(),
-            members,
-            on_one_disk_through: Index(0),
-            forked_through: Index(0),
-        }
+        Self { terms: Vec::new(), slots: BTreeMap::new(), members, on_one_disk_through: Index(0) }
     }
 }
 
@@ -45,10 +37,6 @@ impl World {
         self.sights |= out.sights;
         self.sights.note(Sight::NeedlessReset, out.sights.contains(Sight::Reset) && !self.setup.black_box);
         let chunk = self.hosts[at].chunk;
-        if let Some(group) = self.group(at).filter(|_| out.sights.contains(Sight::Overtook)) {
-            self.histories[chunk].forked_through =
-                self.histories[chunk].forked_through.max(group.applied().prefix());
-        }
         for event in out.events {
             match event {
                 Event::Send(to, _)
@@ -97,7 +85,6 @@ impl World {
                 }
                 Event::Elected(_) => {}
                 _ if self.setup.black_box => {}
-                Event::Applied(index, _) if index <= self.histories[chunk].forked_through => {}
                 Event::Applied(index, entry) => self.watch_slot(at, index, entry)?,
                 Event::Reordered(earlier, later) => {
                     Promise::Ordered
@@ -130,7 +117,9 @@ impl World {
     /// nothing through its own applied prefix. Later writes would hide a difference before the disks are compared.
     pub(super) fn watch_follower(&self, at: HostId) -> Result<(), Violation> {
         let (host, image) = (&self.hosts[at], &self.hosts[at].disk.live);
-        let Some(group) = host.group().filter(|_| !self.vouches().is_empty()) else { return Ok(()) };
+        let Some(group) = host.group().filter(|it| !self.vouches().is_empty() && !it.is_set_aside()) else {
+            return Ok(());
+        };
         let is_joined = |&leader: &HostId| {
             self.group(leader).is_some_and(|it| it.term() == image.state.term_history.term())
         };

@@ -5,6 +5,7 @@ use parvol_model::{Job, Link, Step, World};
 use parvol_types::Index;
 
 use super::restores::{FIRST, Run, attached, guards, restart, then};
+use super::roll_calls::discard_branch_of;
 use super::{A, B, C, P, Q, carries, serves};
 
 /// Issues these jobs. B stores the requests of the first life, and C only the last of the second.
@@ -73,7 +74,7 @@ fn nor_if_that_other_has_been_released() -> Run {
     elect(&mut world)?;
     assert!(serves(&world, B));
     assert_eq!(world.blocks(B), [0, 1]);
-    world.heal()?;
+    discard_branch_of(&mut world, A)?;
     assert_eq!(world.blocks(B), [3, 1]);
     Ok(())
 }
@@ -97,9 +98,10 @@ fn assert_repeat_is_not_applied(first: Job, prepare: fn(&mut World, Job) -> Run)
     elect_without_a(&mut world)?;
     assert_eq!(world.blocks(B)[0], 2, "the write is undone");
     [C, B, C].into_iter().try_for_each(|at| then(&mut world, &[Step::Timeout(at)], &[B, C]))?;
-    assert!(serves(&world, B) || serves(&world, C));
-    assert_eq!([B, C].map(|at| world.blocks(at)[0]), [2, 2], "the write is undone");
-    world.heal()
+    assert!(!serves(&world, B) && !serves(&world, C));
+    world.heal_or_name_a_fork()?;
+    assert_eq!(world.blocks(B)[0], 2, "the write is undone");
+    Ok(())
 }
 
 /// Makes two tests of each preparation. Trims and write-zeroes are the same command.
@@ -198,7 +200,6 @@ fn but_not_one_that_a_later_entry_overwrites() -> Run {
     world.step(Step::Submit(2, A))?;
     world.run_if(|it| it.to == C && carries(it, 3))?;
     elect_without_a(&mut world)?;
-    assert!(world.sights().contains(parvol_model::Sight::Overtook));
-    assert_eq!([B, C].map(|at| world.blocks(at)), [[3, 0]; 2]);
-    world.heal()
+    assert!(!serves(&world, B) && !serves(&world, C));
+    world.heal_or_name_a_fork()
 }

@@ -1,10 +1,10 @@
-//! Forks that are hard to see, or to repair without a loss (bugs 380 to 384).
+//! Forks that are hard to see, or to keep without a loss (bugs 380 to 384).
 
 use parvol_consensus::Body;
 use parvol_model::{Envelope, Job, Link, Promise, Step, World};
 
 use super::restores::{FIRST, Run, SECOND, attached, guards, read, restart, take_over, then, write};
-use super::roll_calls::{ALL, fork, snapshot};
+use super::roll_calls::{ALL, assert_kept_aside, fork, holds, snapshot};
 use super::{A, B, C, P, Q, carries};
 
 /// A leads a term that begins when logs can fork, so it chains its entries and wins a tie.
@@ -45,7 +45,7 @@ fn nor_are_the_others_rebuilt_from_it() -> Run {
     let mut world = attached(|_| {})?;
     give_b_entries_of_both_lives(&mut world)?;
     then(&mut world, &[Step::Announce(B)], &ALL)?;
-    world.heal()
+    world.heal_or_name_a_fork()
 }
 
 /// B applies Q from slot 1, where A's second life has P. Then both release their entries.
@@ -108,26 +108,9 @@ fn nor_for_commands_that_a_power_cut_can_take() -> Run {
     then(&mut world, &[Step::Crash(A)], &[])?;
     assert!(world.group(B).is_some_and(|it| !it.is_log_only()));
     world.step(Step::TakeOver)?;
-    world.heal()?;
-    assert_eq!(ALL.map(|at| world.blocks(at)), [[1, 2]; 3]);
+    assert_kept_aside(&mut world, B)?;
+    assert!(holds(&world, B, 1));
     Ok(())
-}
-
-#[test]
-fn two_replicas_that_overtake_each_other_end_alike() -> Run {
-    let mut world = attached(|_| {})?;
-    lead_again(&mut world)?;
-    fork(&mut world, &[Step::Submit(0, A)], &[Step::SubmitLate(1, A)])?;
-    world.step(Step::Announce(B))?;
-    let is_adoption = |it: &Envelope| matches!(it.body(), Some(Body::Adopt(..)));
-    world.run_if(|it| !is_adoption(it))?;
-    world.step(Step::Stand(B, parvol_types::Term(20)))?;
-    let late = world.run_if(|it| !is_adoption(it))?;
-    late.into_iter().for_each(|it| world.post(it));
-    world.run_if(is_adoption)?;
-    assert_eq!([A, B].map(|at| world.blocks(at)), [[1, 2]; 2], "only one has overtaken");
-    world.step(Step::TakeOver)?;
-    world.heal()
 }
 
 // Bug 384. B has Q from slot 1 of A's first life. C has only slot 2 of the second, with a write that follows the one in slot 1.
@@ -169,5 +152,7 @@ fn a_resync_does_not_drop_a_write_that_lies_after_a_hole() -> Run {
     then(&mut world, &[Step::Compact(A), Step::Withdraw(A)], &[])?;
     world.elect(A, 3, &ALL)?;
     world.step(Step::TakeOver)?;
-    world.heal()
+    assert_kept_aside(&mut world, B)?;
+    assert!(holds(&world, B, 2));
+    Ok(())
 }

@@ -23,12 +23,15 @@ macro_rules! guards {
         fn $name() -> Run {
             let run = |mut $world: World| -> Run {
                 $body
-                $world.heal()
+                let has_forked = $world.sights().contains(parvol_model::Sight::Fork);
+                if has_forked { $world.heal_or_name_a_fork() } else { $world.heal() }
             };
             #[cfg(feature = "planted-faults")]
             {
                 let planted = attached(|setup| {
                     (setup.settings.planted, setup.black_box) = (Some(parvol_consensus::Fault::$fault), true);
+                    // That check stands behind the other rules.
+                    setup.settings.also_planted = &[parvol_consensus::Fault::TrustOrdinaryElections];
                     $(setup.settings.level = $level;)?
                 });
                 let violation = run(planted?).expect_err("the fault escaped");

@@ -1,8 +1,9 @@
 //! Restores with memory that C does not notice, while the third replica knows better (bugs 265 and 266).
 
-use parvol_consensus::Body;
+use parvol_consensus::{Action, Body};
 use parvol_model::{Envelope, Job, Link, Setup, Sight, Step, Violation, World};
-use parvol_types::Term;
+use parvol_types::version::Level;
+use parvol_types::{Index, Seq, Term};
 
 use super::restores::{FIRST, Run, attached, guards, take_over, then, write};
 use super::{A, B, C, D, P, Q, carries, serves, voters};
@@ -38,7 +39,7 @@ fn replace_the_holder(adjust: impl Fn(&mut Setup)) -> Run {
     world.step(Step::Replace(B))?;
     world.run_if(|it| it.to != B)?;
     assert!(voters(&world, A).contains(&1), "B had the only copy of an answered write");
-    world.heal()
+    world.heal_or_name_a_fork()
 }
 
 /// Bug 708.
@@ -143,12 +144,13 @@ pub(super) fn fork(world: &mut World, first_life: &[Step], second_life: &[Step])
     then(world, second_life, &[A, C])
 }
 
-guards!(IgnoreForks, Final, fn a_follower_whose_commands_the_leader_has_in_other_slots_is_resynced(world) {
+guards!(IgnoreForks, Final, fn a_follower_whose_commands_the_leader_has_in_other_slots_is_set_aside(world) {
     fork(&mut world, &[Step::SubmitUnheard(0, A)], &[Step::Submit(1, A), Step::Submit(0, A)])?;
     then(&mut world, &[Step::Announce(B)], &ALL)?;
+    discard_branch_of(&mut world, B)?;
 });
 
-guards!(IgnoreForks, Fresh, fn both_others_are_resynced_if_the_follower_has_more(world) {
+guards!(IgnoreForks, Fresh, fn so_is_one_that_has_more_commands(world) {
     fork(&mut world, &[Step::Submit(0, A), Step::Submit(1, A)], &[Step::SubmitLate(1, A)])?;
     then(&mut world, &[Step::Announce(B)], &ALL)?;
     world.elect(B, 9, &ALL)?;
@@ -167,7 +169,7 @@ fn no_replica_gives_its_data_up_for_a_branch_that_only_one_other_has() -> Run {
     }
     assert!(world.groups().all(|it| !it.is_log_only()), "a replica was erased");
     assert_eq!(world.blocks(A)[1], 2);
-    world.heal()
+    assert_kept_aside(&mut world, B)
 }
 
 /// A stores a write of the first owner in the slot that has the second one's fence elsewhere, and restarts.
@@ -182,10 +184,11 @@ fn miss_a_fence(world: &mut World, meanwhile: &[Step]) -> Run {
     then(world, meanwhile, &[B, C])?;
     then(world, &[Step::Start(A), Step::Link(B, A, Link::Up), Step::Announce(A)], &ALL)?;
     then(world, &[Step::Transfer(B, A)], &ALL)?;
-    then(world, &[Step::SubmitLate(0, A)], &ALL)
+    then(world, &[Step::SubmitLate(0, A)], &ALL)?;
+    discard_branch_of(world, A)
 }
 
-guards!(IgnoreForks, Live, fn a_follower_that_has_a_write_in_place_of_a_fence_is_resynced(world) {
+guards!(IgnoreForks, Live, fn a_follower_that_has_a_write_in_place_of_a_fence_is_set_aside(world) {
     miss_a_fence(&mut world, &[])?;
 });
 
@@ -253,29 +256,95 @@ fn nor_is_it_removed_if_the_fork_is_found_after_its_successors_promotion() -> Ru
     Ok(())
 }
 
-guards!(OvertakeAnyFork, Fresh, fn neither_branch_is_given_up_if_each_has_a_command_of_its_own(world) {
-    fork_both_ways(&mut world)?;
-});
-
-// Bug 270.
-guards!(AdoptNothing, Live, fn one_branch_adopts_the_command_of_the_other(world) {
-    fork_both_ways(&mut world)?;
-    world.heal()?;
-    assert_eq!(ALL.map(|at| world.blocks(at)), [[1, 2]; 3]);
-});
-
 #[test]
-fn two_replicas_join_their_branches_without_the_third() -> Run {
+fn neither_branch_is_given_up_if_each_has_a_command_of_its_own() -> Run {
     let mut world = attached(|_| {})?;
-    fork(&mut world, &[Step::Submit(0, A)], &[Step::SubmitLate(1, A)])?;
-    then(&mut world, &[Step::Crash(A), Step::Link(B, A, Link::Down), Step::Link(C, A, Link::Down)], &[B, C])?;
-    [B, C, B, C].into_iter().try_for_each(|at| then(&mut world, &[Step::Timeout(at)], &[B, C]))?;
-    assert_eq!([B, C].map(|at| world.blocks(at)), [[1, 2]; 2]);
+    fork_both_ways(&mut world)?;
+    assert_kept_aside(&mut world, B)?;
+    assert!(!world.is_answered(2), "the takeover waits for the operator");
+    assert!(holds(&world, B, 1) && world.blocks(A) == [0, 2]);
+    Ok(())
+}
+
+/// Whether a host has the entry of this command.
+pub(super) fn holds(world: &World, at: usize, seq: u64) -> bool {
+    let mut entries = world.group(at).unwrap().entries_after(Index(0));
+    entries.any(|it| matches!(it.action, Action::Command(its, ..) if its == Seq(seq)))
+}
+
+/// The chunk waits, and just this replica reports lost writes. It keeps its blocks, also through a restart.
+pub(super) fn assert_kept_aside(world: &mut World, odd: usize) -> Run {
+    let blocks = world.blocks(odd);
+    for _ in 0..2 {
+        world.heal_or_name_a_fork()?;
+        assert_eq!(ALL.map(|at| world.group(at).unwrap().marks().has_lost_writes), ALL.map(|at| at == odd));
+        assert_eq!(world.blocks(odd), blocks);
+        world.step(Step::Crash(odd))?;
+    }
+    world.step(Step::Start(odd))
+}
+
+/// The operator then gives up its branch, which has no answered write of its own.
+pub(super) fn discard_branch_of(world: &mut World, odd: usize) -> Run {
+    assert_kept_aside(world, odd)?;
+    world.step(Step::Discard(odd))?;
     world.heal()
 }
 
+/// B applies a write, and is lost while A, which has forgotten it, wins a term with C.
+fn drop_an_applied_write(adjust: impl Fn(&mut Setup)) -> Run {
+    let mut world = attached(|setup| {
+        setup.black_box = true;
+        adjust(setup);
+    })?;
+    snapshot(&mut world, A)?;
+    then(
+        &mut world,
+        &[Step::Issue(FIRST, Job::Write(P)), Step::Cancel(0), Step::SubmitUnheard(0, A)],
+        &[A, B],
+    )?;
+    (0..2).try_for_each(|_| then(&mut world, &[Step::Timeout(A)], &[A, B]))?;
+    assert_eq!(world.blocks(B), [1, 0]);
+    world.flush(B)?;
+    let lose_b = [
+        Step::Crash(B),
+        Step::ResumeUnnoticed(A),
+        Step::Link(A, B, Link::Down),
+        Step::Link(C, B, Link::Down),
+    ];
+    then(&mut world, &lose_b, &[])?;
+    world.elect(C, 2, &[A, C])?;
+    take_over(&mut world, 2, &[A, C])?;
+    then(&mut world, &[Step::Submit(2, C)], &[A, C])?;
+    // B then needs a resync, so no comparison shows the fork.
+    write(&mut world, C, Q, &[A, C])?;
+    then(
+        &mut world,
+        &[Step::Compact(C), Step::Start(B), Step::Link(C, B, Link::Up), Step::Announce(B)],
+        &ALL,
+    )?;
+    assert!(world.group(B).unwrap().marks().has_lost_writes, "B has joined");
+    assert_eq!(world.blocks(B), [1, 0]);
+    discard_branch_of(&mut world, B)
+}
+
 #[test]
-fn branches_that_cannot_be_joined_are_both_kept() -> Run {
+fn an_ordinary_election_drops_no_applied_write_in_silence() -> Run {
+    [Level::OLDEST, Level::NEWEST]
+        .into_iter()
+        .try_for_each(|level| drop_an_applied_write(|it| it.settings.level = level))
+}
+
+#[test]
+#[cfg(feature = "planted-faults")]
+#[should_panic(expected = "B has joined")]
+fn without_a_check_in_every_period_it_would() {
+    drop_an_applied_write(|it| it.settings.planted = Some(parvol_consensus::Fault::TrustOrdinaryElections))
+        .ok();
+}
+
+#[test]
+fn branches_whose_entries_are_released_are_both_kept() -> Run {
     let mut world = attached(|_| {})?;
     find_rival_branches(&mut world)?;
     take_over(&mut world, 2, &ALL)?;

@@ -1,4 +1,4 @@
-//! Names the chunks whose logs have forked. Replicas end a fork within seconds, unless they cannot join its branches.
+//! Names the chunks whose logs have forked. A replica that differs from both others is set aside, and then reports lost writes.
 
 use std::collections::BTreeMap;
 
@@ -21,7 +21,7 @@ impl Cluster {
             Some(format!(
                 "The log of chunk {}/{} has forked, since a machine was resumed from an image of its memory: node {odd} \
                  has other writes than node {other}. If this lasts, stop node {odd}, attach the volume again, and start the \
-                 node. That gives up the writes which only it has, so check or restore the database.",
+                 node. That may give up the writes which only it has, so check or restore the database.",
                 self.volumes.get(&chunk.volume)?.record.name,
                 chunk.index
             ))

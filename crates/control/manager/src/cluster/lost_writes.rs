@@ -110,8 +110,9 @@ impl Cluster {
 
 pub(super) fn explain((id, chunks): (NodeId, String)) -> String {
     format!(
-        "Writes to {chunks} were lost, because `parvol node trust` covered a disk that lacked them. Node {id} still has \
-         them, and does not take part in those chunks. Check or restore the database, and then run `parvol node \
+        "Writes to {chunks} were lost, because `parvol node trust` covered a disk that lacked them, or a machine was \
+         resumed from an image of its memory. Node {id} still has them, and does not take part in those chunks. After a \
+         resume, takeovers and elections there may wait. Check or restore the database, and then run `parvol node \
          discard-lost-writes {id}`, which destroys their last copy."
     )
 }

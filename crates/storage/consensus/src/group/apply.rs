@@ -8,6 +8,9 @@ use crate::{Action, Effect, Entry, IndexSet, Stage};
 impl Group {
     /// An entry waits only for earlier slots, so one pass in slot order applies all that can be.
     pub(super) fn apply(&mut self) {
+        if self.is_set_aside() {
+            return;
+        }
         let shared;
         let (committed, leading) = match &self.role {
             Role::Leader(leader) => (&leader.committed, true),
@@ -15,8 +18,8 @@ impl Group {
             Role::Follower(follower) if self.stage() == Stage::Joined && follower.resync.is_none() => {
                 (&follower.committed, false)
             }
-            // The leader may have overtaken its branch, and left out some of these entries.
-            Role::Follower(_) if self.fork_repair.is_some() => return,
+            // The leader may be on another branch, with other entries in these slots.
+            Role::Follower(_) if !self.rivals.is_empty() => return,
             // Entries that it could not apply until it had joined might take the room that it needs to join.
             Role::Follower(follower) if follower.resync.is_none() && !self.is_mending() => {
                 shared = IndexSet::through(self.log.shared_prefix(follower.committed.prefix()));

@@ -6,7 +6,7 @@
 //! | waits for a command or a fence that is not there | It was never applied, and is skipped. |
 //! | waits for all before it, and those are not what it was made for | The same. |
 //! | repeats a write or a trim that nothing has overlapped since | It changes nothing, and is kept. |
-//! | repeats any other command, follows a later fence, or overlaps an entry that it does not wait for | Both may have been answered. The election waits for `fork_repair`. |
+//! | repeats any other command, follows a later fence, or overlaps an entry that it does not wait for | Both may have been answered. The election waits, and a candidate that holds both is set aside. |
 
 use parvol_types::Index;
 

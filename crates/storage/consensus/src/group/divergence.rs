@@ -2,10 +2,11 @@
 //!
 //! The entry was committed with the help of a disk that was then restored. An owner has vouched for that disk because the
 //! answer never counted, or the operator has trusted it by mistake. Both start a [period], so only entries of an earlier one
-//! than the term history's are in question. A replica that cannot rule it out does not join.
+//! than the term history's can be in doubt. An entry that is surely dropped within its period means a fork (see `rivals`). A replica that cannot rule it out does not join.
 //! It is mended if it can be (see `mending`). Otherwise it is *reset*, once `redundancy` allows that: it drops all that it has,
 //! takes the leader's checkpoint as a log-only untrusted replica, and is sent every block.
 
+use parvol_types::version::Level;
 use parvol_types::{Incarnation, Index, ReplicaId, Term};
 
 use super::leadership::Progress;
@@ -60,9 +61,10 @@ impl Group {
         self.diverges_after(self.log.accepted.term_history.sealed(), merged)
     }
 
-    /// Whether it must compare its past with the leader's term history before it takes any of the leader's blocks.
-    pub(super) fn could_diverge(&self) -> bool {
-        period(self.provenance().last.term) < period(self.term)
+    /// Whether it needs the leader's term history before it takes any of the leader's blocks. From level 3 on it must
+    /// know whose entries those show.
+    pub(super) fn must_see_offer_first(&self) -> bool {
+        self.settings.level >= Level::THIRD || period(self.provenance().last.term) < period(self.term)
     }
 
     /// Whether it has refused its leader's term history, and cannot be mended.
@@ -156,7 +158,11 @@ impl Group {
 
     pub(super) fn on_reset(&mut self, from: ReplicaId, reset: Reset) {
         let is_meant = reset.incarnation == self.incarnation && !self.marks.has_lost_writes;
-        let Some(follower) = self.hear_leader(from).filter(|it| it.has_diverged && is_meant) else { return };
+        let is_aside = self.is_set_aside();
+        let Some(follower) = self.hear_leader(from).filter(|it| (it.has_diverged || is_aside) && is_meant)
+        else {
+            return;
+        };
         (follower.has_diverged, follower.owes_ack, follower.resync) = (false, true, None);
         self.start_again_from(reset);
     }

@@ -105,7 +105,7 @@ impl Group {
     /// Gives up on any leader, and asks who would elect this replica.
     pub(super) fn start_pre_vote(&mut self) {
         let (log_position, members) = self.log_position();
-        let stands = members.has_voter(self.me) && self.withdrawn == 0;
+        let stands = members.has_voter(self.me) && !self.is_set_aside() && self.withdrawn == 0;
         let voters = if stands { self.electorate(members) } else { Vec::new() };
         let pre_voters = vec![(self.me, self.as_voter())];
         let Role::Follower(follower) = &mut self.role else { return };

@@ -43,6 +43,10 @@ pub(super) struct Follower {
 impl Group {
     pub(super) fn on_new_term(&mut self, from: ReplicaId, term_history: TermHistory) {
         let is_news = self.stage() == Stage::Unaware;
+        if is_news && self.is_dropped_within_its_period(&term_history) {
+            self.set_aside();
+            return self.answer_from_aside(from, true, Body::NewTerm(term_history));
+        }
         let has_diverged = if is_news { self.diverges_from(&term_history) } else { self.is_mending() };
         if is_news && has_diverged {
             self.look_for_lost_writes(&term_history);
@@ -155,7 +159,7 @@ impl Group {
         } else {
             self.checkpoint_if_due();
         }
-        if self.unsaved == 0 {
+        if self.unsaved == 0 && !self.is_set_aside() {
             self.cast_vote();
             self.acknowledge();
         }
@@ -180,7 +184,7 @@ impl Group {
         self.carry_over_to(&term_history);
         self.log.accept(term_history);
         self.forget_lost_writes();
-        self.fork_repair = None;
+        self.rivals = Vec::new();
         self.save(true);
         self.release();
         self.log.sweep(&mut self.effects);

@@ -2,7 +2,7 @@
 //!
 //! Only a leader that is restored with its memory can cause that, by filling its slots again with the help of a follower
 //! that has noticed nothing. Both branches hold real commands, and either may have been answered. This file finds
-//! forks, and `fork_repair` ends them.
+//! forks, and `rivals` sets the odd replica aside.
 
 use parvol_types::limits::{MAX_COUNTER, MAX_INDEX_SET_SPAN};
 use parvol_types::{Epoch, Fingerprint, Index, Seq};
@@ -185,7 +185,7 @@ impl Group {
     /// Adds to their commands those of `mine` whose entries it retains.
     fn complete(&self, theirs: &Commands, mine: &Commands) -> Commands {
         let mut completed = theirs.clone();
-        for entry in self.commands_of(mine.epoch).map(|it| it.1).chain(self.adopted_from(mine.epoch)) {
+        for entry in self.commands_of(mine.epoch).map(|it| it.1) {
             if let Action::Command(seq, _, fingerprint) = entry.action
                 && mine.numbers.contains(seq)
             {
@@ -197,7 +197,7 @@ impl Group {
 
     /// Whether `mine` are of a later owner, or include all of `theirs`. An owner that was restored too uses numbers again,
     /// so the fingerprints must agree, unless it has released an entry that it would need to tell.
-    pub(super) fn has_all_of(&self, mine: &Commands, theirs: &Commands) -> bool {
+    fn has_all_of(&self, mine: &Commands, theirs: &Commands) -> bool {
         let completed = self.complete(theirs, mine);
         mine.epoch > theirs.epoch
             || mine.includes(theirs) && (completed.numbers != mine.numbers || completed.sum == mine.sum)

@@ -6,12 +6,12 @@
 
 use parvol_types::trust::LossMarks;
 use parvol_types::version::Level;
-use parvol_types::{EntryId, Term};
+use parvol_types::{EntryId, Index, Term};
 
 use super::Group;
-use crate::TermHistory;
 use crate::log::Certainty;
 use crate::vouch::{is_operators_period, period};
+use crate::{IndexSet, TermHistory};
 
 impl Group {
     /// What it knows of lost writes.
@@ -43,6 +43,22 @@ impl Group {
         }
     }
 
+    /// Whether an ordinary election has dropped an entry that was surely applied. Its voters must have forgotten it, by a
+    /// resume that nothing noticed.
+    pub(super) fn is_dropped_within_its_period(&self, offered: &TermHistory) -> bool {
+        // A stamp says only that no later slot has touched a block.
+        let guessed = self.foreign.as_ref().filter(|it| it.slots.is_none()).map(|it| it.provenance.last);
+        // Below level 3, a resync may have brought the released slots without naming their terms.
+        let sure_after = if self.settings.level >= Level::THIRD { Index(0) } else { self.log.base };
+        let is_dropped = |id: EntryId| {
+            period(id.term) == period(offered.term())
+                && id.term < offered.term()
+                && Some(id) != guessed
+                && id.index > sure_after
+        };
+        self.applied_and_dropped(offered).any(is_dropped) && !planted!(self.settings, TrustOrdinaryElections)
+    }
+
     /// It accepts a term history, so it shows nothing that the chunk lacks.
     pub(super) fn forget_lost_writes(&mut self) {
         (self.marks.has_lost_writes, self.may_discard) = (false, false);
@@ -52,7 +68,10 @@ impl Group {
     fn applied_and_dropped(&self, offered: &TermHistory) -> impl Iterator<Item = EntryId> {
         let (applied, accepted) = (&self.log.applied, &self.log.accepted.term_history);
         let copied = self.unaccepted_foreign();
-        let slots = offered.skipped.iter().copied().filter(|&slot| applied.contains(slot));
+        let exact = self.foreign.as_ref().filter(|_| copied.is_none()).and_then(|it| it.slots.as_ref());
+        let is_shown =
+            move |&slot: &Index| applied.contains(slot) || exact.is_some_and(|it| it.contains(slot));
+        let slots = offered.skipped.iter().copied().filter(is_shown).chain(exact.map(IndexSet::last));
         let own = slots.chain([applied.last()]).filter_map(|slot| accepted.entry_at(slot));
         let marked = self.log.awaiting_replay().filter(|it| it.1 == Certainty::Sure).map(|it| it.0);
         let own = own.filter(move |_| copied.is_none()).chain(marked);

@@ -185,7 +185,7 @@ impl Group {
             };
             let Some((verdict, needs_vouch)) = verdict else {
                 if self.has_votes(candidate) && self.has_conflicting_entries() {
-                    self.note_mixed_log();
+                    self.set_aside();
                 }
                 return;
             };

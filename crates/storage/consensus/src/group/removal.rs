@@ -18,7 +18,7 @@ impl Group {
             && matches!(self.role, Role::Follower(_))
             && self.blocks_through() > Index(0)
             && !self.marks.has_lost_writes
-            && self.fork_repair.is_none()
+            && self.rivals.is_empty()
     }
 
     pub(super) fn ask_if_removed(&mut self, links: &impl Links) {

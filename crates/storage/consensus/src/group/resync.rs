@@ -15,7 +15,7 @@ impl Group {
         if planted!(self.settings, ResyncAfterApplied) {
             return self.blocks_through();
         }
-        // An earlier leader's branch may have been overtaken.
+        // An earlier leader may have been on another branch.
         let resynced = if self.last_resync.term == self.term { self.last_resync.index } else { Index(0) };
         self.blocks_through().min(self.unforked_through.max(resynced))
     }
@@ -44,7 +44,8 @@ impl Group {
     pub fn begin_resync(&mut self, from: ReplicaId, term: Term, since: Index, through: Index) -> bool {
         let applied = self.log.applied.prefix();
         let is_news = applied < through || applied == through && (self.is_log_only() || self.is_mending());
-        let is_unchecked = self.stage() == Stage::Unaware && self.could_diverge();
+        let is_unchecked =
+            self.stage() == Stage::Unaware && self.must_see_offer_first() || self.is_set_aside();
         if term != self.term || since > self.blocks_through() || !is_news || is_unchecked {
             return false;
         }

@@ -309,24 +309,23 @@ impl Group {
         }
     }
 
-    /// Either side may be the one that sees a fork, and either the one that ends it.
+    /// Either side may be the one that sees a fork.
     pub(super) fn on_compare(&mut self, from: ReplicaId, question: Question, theirs: &Comparison) {
         if self.has_forgotten_acks(theirs) || self.has_forgotten_entries(&theirs.summary) {
             self.note_own_restore();
         }
-        let mut mine = self.compared_with(theirs);
-        let is_repaired = self.has_overtaken(from, &theirs.summary);
-        mine.has_forked &= !is_repaired;
-        let has_forked = mine.has_forked || theirs.has_forked && !is_repaired;
+        let mine = self.compared_with(theirs);
+        let is_news = !self.rivals.contains(&from) && (mine.has_forked || theirs.has_forked);
         self.send(from, Body::CompareReply(question, Some(Box::new(mine))));
-        if has_forked {
-            self.help_with_fork(from, &theirs.summary);
+        // Only an answer has all that is needed to judge.
+        if is_news {
+            self.ask_for_comparison(from, false);
         }
     }
 
     pub(super) fn on_compare_reply(
         &mut self,
-        (from, their_term): (ReplicaId, Term),
+        from: ReplicaId,
         question: Question,
         theirs: Option<Comparison>,
     ) {
@@ -336,22 +335,17 @@ impl Group {
         if theirs.as_ref().is_some_and(|it| self.has_forgotten_entries(&it.summary)) {
             return self.note_own_restore();
         }
-        let has_forked = theirs.as_ref().is_some_and(|it| {
-            (it.has_forked || self.compared_with(it).has_forked) && !self.has_overtaken(from, &it.summary)
-        });
+        let has_forked = theirs.as_ref().is_some_and(|it| it.has_forked || self.compared_with(it).has_forked);
         let summary = theirs.as_ref().map(|it| &it.summary);
         let is_same_history =
             summary.is_some_and(|it| it.position.term_history == self.log.accepted.term_history.term());
-        self.note_branch((from, their_term), summary, has_forked && is_same_history);
+        // One that is set aside cannot be compared, and is nobody's rival.
+        self.note_branch(from, has_forked && is_same_history && summary.is_some_and(|it| it.is_comparable));
         let is_answer = |open: &Open| open.peer == from && open.first_number <= question.number;
         let Some(at) = self.roll.open.iter().position(is_answer) else { return };
         let Some(theirs) = theirs else { return self.close_comparison(at) };
         if has_forked {
-            self.note_fork(at, &theirs.summary);
-            if self.is_leader() && is_same_history {
-                self.step_down_for_repair(&theirs.summary);
-            }
-            return;
+            return self.note_fork(at, &theirs.summary);
         }
         let (theirs, term) = (theirs.summary, self.term);
         if let Role::Leader(leader) = &mut self.role {

@@ -93,7 +93,11 @@ impl Group {
         let is_of_this_period = |it: Provenance| period(it.last.term) == period(self.term);
         let agrees = self.log.accepted.term_history.keeps_all(&source)
             || is_of_this_period(source.provenance) && is_of_this_period(self.provenance());
-        let is_admitted = source.is_well_formed() && agrees && !self.is_mending();
+        let is_admitted = source.is_well_formed()
+            && agrees
+            && !self.is_mending()
+            && !self.is_set_aside()
+            && !source.provenance.is_mixed();
         if is_admitted {
             self.note_foreign(source);
         }

@@ -132,9 +132,6 @@ impl Replica {
                 self.leader_choice.on_elected(turn.context);
             }
             Effect::SetBack => turn.context.peers.cookies.note_set_back(turn.context.now.nanos),
-            Effect::Overtook => {
-                tracing::warn!(%chunk, "another replica's log had forked; this one has all its writes, and it will be resynced");
-            }
             Effect::Deposed => {
                 self.requests.on_deposed(turn, self.group.leader().map(|leader| leader.node));
                 self.resync_sender.on_deposed(turn.context, &self.group);

@@ -118,12 +118,13 @@ fn take_a_write_in_each_life(tune: Tune) {
     assert!(group(&cluster, A, 0).is_on_a_rival_branch_to(group(&cluster, B, 0)), "the log did not fork");
     cluster.world.heal_net();
     cluster.take_over();
-    for range in writes {
-        cluster.submit(Request::Read(range));
-        let reply = cluster.reply_within(20 * SECOND).expect("the read got no answer");
-        assert!(reply == Reply::Data(vec![2; range.len as usize].into()));
-    }
-    assert_recovers(cluster);
+    cluster.reach("B keeps its branch", |cluster| group(cluster, B, 0).marks().has_lost_writes);
+    cluster.submit(Request::Read(writes[1]));
+    assert!(cluster.reply_within(20 * SECOND).is_none(), "the takeover did not wait for the operator");
+    cluster.say(B, parvol_types::trust::OperatorsWord::DiscardLostWrites);
+    assert!(cluster.reply_within(20 * SECOND) == Some(Reply::Data(vec![2; writes[1].len as usize].into())));
+    cluster.settle();
+    cluster.compare_replicas();
 }
 
 /// A has just forgotten a write that only B holds. Every node runs, and reaches the others.
@@ -297,7 +298,7 @@ mod planted {
 
     /// Bug 270.
     #[test]
-    fn the_next_owner_reads_the_writes_of_both_branches() {
+    fn the_next_owner_waits_until_the_operator_gives_up_the_odd_branch() {
         take_a_write_in_each_life(|it| plant(it, None));
     }
 
@@ -307,12 +308,6 @@ mod planted {
         let mut cluster = with_a_forgetful_leader(|it| plant(it, Some(Fault::FenceWithoutRollCall)));
         cluster.take_over();
         assert_recovers(cluster);
-    }
-
-    #[test]
-    #[should_panic(expected = "the read got no answer")]
-    fn without_adoption_two_branches_with_writes_stall() {
-        take_a_write_in_each_life(|it| plant(it, Some(Fault::AdoptNothing)));
     }
 
     #[test]

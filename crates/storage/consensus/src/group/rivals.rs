@@ -1,0 +1,71 @@
+//! A fork is not repaired. The odd replica is *set aside* with its writes, until the operator discards them (C8).
+//!
+//! A replica is the odd one if its log has forked from every other voter's, if it has entries of two branches that
+//! conflict, or if an ordinary election has dropped an entry that it has applied. It then neither votes, stands nor
+//! follows, and its blocks repair nobody's. It still answers comparisons, so the fences and elections of its term history
+//! wait for it. Once the operator has discarded its writes they go on, and a leader resets it.
+
+use parvol_types::ReplicaId;
+
+use super::Group;
+use super::divergence::successor;
+use crate::{Body, Comparison, Provenance, Question};
+
+impl Group {
+    /// The members whose logs had forked from this one when they last answered.
+    pub fn rivals(&self) -> impl Iterator<Item = ReplicaId> {
+        self.rivals.iter().copied().filter(|&rival| self.peers().any(|peer| peer == rival))
+    }
+
+    /// Whether it is on a branch of its own, and takes no part in its group.
+    pub fn is_set_aside(&self) -> bool {
+        self.foreign.as_ref().is_some_and(|it| it.provenance == Provenance::FORKED)
+    }
+
+    /// Takes the outcome of a comparison within the accepted term history.
+    pub(super) fn note_branch(&mut self, peer: ReplicaId, has_forked: bool) {
+        self.rivals.retain(|&rival| rival != peer);
+        if !has_forked || self.is_set_aside() {
+            return;
+        }
+        self.rivals.push(peer);
+        let mut others = self.log_position().1.voters.clone();
+        others.retain(|id| *id != self.me && !self.rivals.contains(id));
+        if others.is_empty() {
+            self.set_aside();
+        }
+        others.into_iter().for_each(|voter| self.ask_for_comparison(voter, false));
+    }
+
+    pub(super) fn set_aside(&mut self) {
+        self.step_down();
+        (self.foreign, self.marks.has_lost_writes) = (Some(Provenance::FORKED.into()), true);
+        (self.log.offered, self.incarnation) = (None, successor(self.incarnation));
+        self.rivals.clear();
+        self.save(true);
+    }
+
+    /// All that a replica says once it is set aside. `is_current` is false for a message of an earlier term.
+    pub(super) fn answer_from_aside(&mut self, from: ReplicaId, is_current: bool, body: Body) {
+        match body {
+            Body::Compare(question, theirs) => self.hold_up(from, question, &theirs),
+            Body::NewTerm(_) | Body::Append(..) | Body::Commit(_) | Body::Reset(_) if !is_current => {
+                self.send(from, Body::Stale)
+            }
+            Body::NewTerm(_) | Body::Append(..) | Body::Commit(_) => {
+                self.hear_leader(from);
+                self.send(from, Body::Diverged(self.as_voter()));
+            }
+            Body::Reset(reset) => self.on_reset(from, *reset),
+            _ => {}
+        }
+    }
+
+    /// It holds nobody up who has already gone on without it.
+    fn hold_up(&mut self, to: ReplicaId, question: Question, theirs: &Comparison) {
+        let has_forked = self.marks.has_lost_writes
+            && theirs.summary.position.term_history == self.log.accepted.term_history.term();
+        let mine = has_forked.then(|| Box::new(Comparison { has_forked, ..self.compared_with(theirs) }));
+        self.send(to, Body::CompareReply(question, mine));
+    }
+}
