@@ -16,4 +16,4 @@ Ignoring the entries of a voter that has given way was rejected by argument. The
 A fix must let that voter show that nobody else has ever stored them.
 
 ## Test
-`known_issue_full_replicas_wait_for_the_unanswered_writes_of_a_leader_that_gave_way` in `model/tests/scenarios/long_walks.rs`. It then gives room, and demands every write back.
+`known_issue_full_replicas_wait_for_the_unanswered_writes_of_a_leader_that_gave_way` in `model/tests/scenarios/known_issues.rs`. It then gives room, and demands every write back.

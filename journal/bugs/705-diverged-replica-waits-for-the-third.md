@@ -28,5 +28,5 @@ An exception to the rule for votes needs a proven gain, so the patch is not in t
 
 ## Test
 `known_issue_one_that_has_really_diverged_waits_for_the_third_voter` in `model/tests/scenarios/mending.rs`.
-Five walks of `make prove` end in this state, and `known_issue_walks_stall_beside_a_replica_that_has_really_diverged` in `long_walks.rs` repeats them. In each, the voter that is dead or full had been rolled back.
+A few walks of `make prove` end in this state, and `known_issue_walks_stall_beside_a_replica_that_has_really_diverged` in `long_walks.rs` repeats them. In each, the voter that is dead or full had been rolled back.
 A walk may stall only if the disks show that such a replica really has the only second copy (C1), beside a full voter that was rolled back or reset (C9). The model then gives room, and demands every write back.

@@ -10,8 +10,10 @@ fn plant(setup: &mut Setup, fault: Fault, promise: Promise) {
     setup.settings.planted = Some(fault);
     // Only these two checks look inside replicas. Without them, harm must reach an owner to count.
     // A merge's check of preconditions stands behind these two rules.
+    // So does the check of each offered term history behind the merge.
+    setup.settings.also_planted = &[Fault::TrustOrdinaryElections];
     if matches!(fault, Fault::NoSeal | Fault::RetryOverSuccessor) {
-        setup.settings.also_planted = &[Fault::MergeAnyBranches];
+        setup.settings.also_planted = &[Fault::MergeAnyBranches, Fault::TrustOrdinaryElections];
     }
     setup.black_box = !matches!(promise, Promise::Durable | Promise::Ordered);
 }

@@ -756,7 +756,7 @@ fn keeps_rival_branches(fault: Option<Fault>) -> Outcome {
     let (mut cluster, [a, b, c, _]) = start(plan)?;
     let has_rivals = |cluster: &Simulation| {
         let pair = cluster.group(a, CHUNK).zip(cluster.group(b, CHUNK));
-        pair.is_some_and(|(one, other)| one.is_on_a_rival_branch_to(other))
+        pair.is_some_and(|(one, other)| one.is_on_a_rival_branch_to(other) || other.marks().has_lost_writes)
     };
     (0..4).try_for_each(|_| write(&mut cluster, PAGE))?;
     cluster.run_for(A_WHILE)?;

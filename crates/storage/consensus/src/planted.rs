@@ -201,7 +201,11 @@ macro_rules! planted {
 
 #[cfg(feature = "planted-faults")]
 impl Fault {
-    /// Together these remove every way to end a fork.
-    pub const NO_FORK_REPAIR: &[Self] =
-        &[Self::IgnoreForks, Self::ResyncAfterApplied, Self::ResyncOnlyLeadersChanges];
+    /// Together these remove every way to notice or end a fork.
+    pub const NO_FORK_REPAIR: &[Self] = &[
+        Self::IgnoreForks,
+        Self::ResyncAfterApplied,
+        Self::ResyncOnlyLeadersChanges,
+        Self::TrustOrdinaryElections,
+    ];
 }

@@ -1,7 +1,7 @@
 //! A is resumed and dies. B has entries of its first life and C of its second, in different slots (bugs 361 and 384).
 
 use parvol_consensus::Body;
-use parvol_model::{Job, Link, Step, World};
+use parvol_model::{Job, Link, Promise, Step, Violation, World};
 use parvol_types::Index;
 
 use super::restores::{FIRST, Run, attached, guards, restart, then};
@@ -39,7 +39,7 @@ fn to_b_without(world: &mut World, steps: &[Step], slot: u64) -> Run {
 }
 
 #[cfg(feature = "planted-faults")]
-fn merging_any_branches() -> Result<World, parvol_model::Violation> {
+fn merging_any_branches() -> Result<World, Violation> {
     let fault = Some(parvol_consensus::Fault::MergeAnyBranches);
     attached(|setup| (setup.settings.planted, setup.black_box) = (fault, true))
 }
@@ -49,11 +49,14 @@ fn elect_without_a(world: &mut World) -> Run {
     world.elect(B, world.group(B).unwrap().term().0 + 1, &[B, C])
 }
 
-guards!(MergeAnyBranches, Fresh, fn an_election_keeps_no_write_whose_predecessor_another_has_displaced(world) {
+guards!(MergeAnyBranches, Ordered, fn an_election_keeps_no_write_whose_predecessor_another_has_displaced(world) {
     fork(&mut world, &[Q, P, P].map(Job::Write), &[0], &[1, 2])?;
     elect_without_a(&mut world)?;
     assert!(serves(&world, B));
     then(&mut world, &[Step::Submit(1, B), Step::Submit(2, B)], &[B, C])?;
+    if world.blocks(B)[0] != 3 {
+        return Err(Violation { promise: Promise::Ordered, what: "the first write has overwritten the second".into() });
+    }
 });
 
 #[test]

@@ -1,7 +1,7 @@
 //! Forks that are hard to see, or to keep without a loss (bugs 380 to 384).
 
 use parvol_consensus::Body;
-use parvol_model::{Envelope, Job, Link, Promise, Step, World};
+use parvol_model::{Envelope, Job, Link, Promise, Step, Violation, World};
 
 use super::restores::{FIRST, Run, SECOND, attached, guards, read, restart, take_over, then, write};
 use super::roll_calls::{ALL, assert_kept_aside, fork, holds, snapshot};
@@ -114,7 +114,7 @@ fn nor_for_commands_that_a_power_cut_can_take() -> Run {
 }
 
 // Bug 384. B has Q from slot 1 of A's first life. C has only slot 2 of the second, with a write that follows the one in slot 1.
-guards!(MergeAnyBranches, Fresh, fn an_election_does_not_join_branches_that_share_no_slot(world) {
+guards!(MergeAnyBranches, Ordered, fn an_election_does_not_join_branches_that_share_no_slot(world) {
     lead_again(&mut world)?;
     snapshot(&mut world, A)?;
     then(&mut world, &[Q, P, P].map(|page| Step::Issue(FIRST, Job::Write(page))), &[])?;
@@ -126,6 +126,9 @@ guards!(MergeAnyBranches, Fresh, fn an_election_does_not_join_branches_that_shar
     then(&mut world, &[Step::Crash(A), Step::Link(B, A, Link::Down), Step::Link(C, A, Link::Down)], &[])?;
     world.elect(B, 4, &[B, C])?;
     then(&mut world, &[Step::Submit(1, B), Step::Submit(2, B)], &[B, C])?;
+    if world.blocks(B)[0] != 3 {
+        return Err(Violation { promise: Promise::Ordered, what: "the first write has overwritten the second".into() });
+    }
 });
 
 // B is lost at a takeover, and returns once the log is released.

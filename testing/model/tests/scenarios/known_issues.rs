@@ -140,3 +140,25 @@ fn known_issue_a_replica_that_has_diverged_does_not_join_a_log_only_leader() {
     assert!(comes_to_serve(&mut world, &[A, B, C]).unwrap());
     assert!(serves, "no leader serves without the absent voter");
 }
+
+/// Bug 1822. Only A has some unanswered writes, and the others have lost the room that they had reserved for them.
+#[test]
+#[should_panic(expected = "the elections never end")]
+fn known_issue_full_replicas_wait_for_the_unanswered_writes_of_a_leader_that_gave_way() {
+    let serves = |calls_rolls| -> Result<bool, Violation> {
+        let settings = Settings::new(sectors(0, 4).end(), Ordering::Parallel);
+        let capacities = [None, Some(9), Some(9), None, None];
+        let mut world = World::new(Setup { chunks: 1, settings, black_box: false, capacities });
+        if calls_rolls {
+            world.call_rolls();
+        }
+        world.elect(A, 1, &[A, B, C])?;
+        (0..4).try_for_each(|at| world.write(A, sectors(at, 1)).map(drop))?;
+        then(&mut world, &[Step::Shrink(B), Step::Shrink(C)], &[A])?;
+        let serves = serves_after_a_restart(&mut world, &[A, B, C])?;
+        world.give_room_and_trust()?;
+        world.heal().map(|()| serves)
+    };
+    assert!(serves(false).unwrap(), "it stalls without roll calls too");
+    assert!(serves(true).unwrap(), "the elections never end");
+}

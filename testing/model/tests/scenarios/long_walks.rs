@@ -2,14 +2,18 @@
 //! nothing once every host is back and has room.
 
 use parvol_consensus::Group;
-use parvol_model::walk::{ROLL_CALLS, VOUCHING, Walk};
+use parvol_model::walk::{VOUCHING, WITNESSES, Walk};
 use parvol_model::{Promise, World};
 use parvol_types::version::Level;
 
-/// How many of these walks stall. The same stalls occur at level 3, but under other seeds.
+/// How many of these walks stall. Those without witnesses run at level 2.
 fn count_stalls(seeds: &[u64], is_as_described: fn(&World) -> bool) -> usize {
     let stalls = |&&seed: &&u64| {
-        let mut walk = Walk::new(seed, |setup| setup.settings.level = Level::OLDEST);
+        let mut walk = Walk::new(seed, |setup| {
+            if seed < WITNESSES {
+                setup.settings.level = Level::OLDEST
+            }
+        });
         let Err(violation) = walk.wander().and_then(|()| walk.world.heal()) else { return false };
         let mut world = walk.world;
         assert!(violation.promise == Promise::Live && is_as_described(&world), "seed {seed}: {violation}");
@@ -22,32 +26,20 @@ fn count_stalls(seeds: &[u64], is_as_described: fn(&World) -> bool) -> usize {
 
 /// Bug 705.
 #[test]
-#[should_panic(expected = "5 walks stall")]
+#[should_panic(expected = "4 walks stall")]
 fn known_issue_walks_stall_beside_a_replica_that_has_really_diverged() {
-    let seeds =
-        [VOUCHING + 3_270, VOUCHING + 14_469, VOUCHING + 35_185, ROLL_CALLS + 32_561, ROLL_CALLS + 39_649];
+    let seeds = [VOUCHING + 3_270, VOUCHING + 14_469, VOUCHING + 35_185, WITNESSES + 237];
     let stalls = count_stalls(&seeds, |world| world.groups().any(Group::awaits_reset));
     assert!(stalls == 0, "{stalls} walks stall");
 }
 
 /// Bug 1821.
 #[test]
-#[should_panic(expected = "3 walks stall")]
+#[should_panic(expected = "2 walks stall")]
 fn known_issue_walks_stall_with_a_disk_of_a_forgotten_term_beside_a_log_only_replica() {
-    let seeds = [VOUCHING + 14_599, VOUCHING + 19_590, VOUCHING + 34_515];
+    let seeds = [VOUCHING + 19_590, VOUCHING + 34_515];
     let stalls = count_stalls(&seeds, |world| {
         world.groups().any(Group::awaits_reset) && world.groups().any(Group::is_log_only)
     });
     assert!(stalls == 0, "{stalls} walks stall");
-}
-
-/// Bug 1822.
-#[test]
-#[should_panic(expected = "the elections never end")]
-fn known_issue_full_replicas_wait_for_the_unanswered_writes_of_a_leader_that_gave_way() {
-    let stalls = count_stalls(&[ROLL_CALLS + 7_534], |world| {
-        let holds_writes = |at| world.group(at).is_some_and(|it| it.unapplied_bytes() > 0);
-        [3, 4, 5].map(holds_writes) == [false, false, true] && !world.groups().any(Group::awaits_reset)
-    });
-    assert!(stalls == 0, "the elections never end");
 }

@@ -23,8 +23,10 @@ macro_rules! guards {
         fn $name() -> Run {
             let run = |mut $world: World| -> Run {
                 $body
-                let has_forked = $world.sights().contains(parvol_model::Sight::Fork);
-                if has_forked { $world.heal_or_name_a_fork() } else { $world.heal() }
+                $world.heal_or_name_a_fork()?;
+                let has_seen = |sight| $world.sights().contains(sight);
+                assert!(has_seen(parvol_model::Sight::Fork) || !has_seen(parvol_model::Sight::SetAside));
+                Ok(())
             };
             #[cfg(feature = "planted-faults")]
             {

@@ -122,6 +122,8 @@ fn take_a_write_in_each_life(tune: Tune) {
     cluster.submit(Request::Read(writes[1]));
     assert!(cluster.reply_within(20 * SECOND).is_none(), "the takeover did not wait for the operator");
     cluster.say(B, parvol_types::trust::OperatorsWord::DiscardLostWrites);
+    // A has been resumed, and only C could vote for it.
+    cluster.say(A, parvol_types::trust::OperatorsWord::AcceptLoss);
     assert!(cluster.reply_within(20 * SECOND) == Some(Reply::Data(vec![2; writes[1].len as usize].into())));
     cluster.settle();
     cluster.compare_replicas();

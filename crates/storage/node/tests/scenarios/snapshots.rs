@@ -438,6 +438,9 @@ fn a_replica_that_froze_on_a_lost_branch_keeps_later_writes_out_of_its_snapshot(
     cluster.write(10..400);
     idle(&mut cluster, 30);
     cluster.world.heal_net();
+    let odd = |cluster: &Cluster| (0..3).find(|&at| group(cluster, at, 0).marks().has_lost_writes);
+    cluster.reach("the replica of the lost branch is set aside", |cluster| odd(cluster).is_some());
+    cluster.say(odd(&cluster).unwrap(), parvol_types::trust::OperatorsWord::DiscardLostWrites);
     check_on_the_third(&mut cluster, &[snapshot]);
 }
 
