@@ -52,10 +52,7 @@ A third that looks like the first then sends a write. Either all have one addres
 
 The source port is new in both runs, a client need not resume its TLS session, and it may send the same write with the same cookie. So the gateway receives the same bytes in both.
 
-Serving run 2 is a choice: 0.2.0 documents it, and its clients must keep working. The argument does not cover clients that give names, and since [1309](bugs/1309-tcp-fence-by-address.md) the gateway tells those apart.
-Nor does it cover one address while connection 2 still answers. There the twin is a new program on the writer's host, which 0.2.0 lets replace the writer.
-If connection 2 has another address and is only silent, the runs look the same too, but the gateway refuses both ([1571](bugs/1571-silent-successor.md), [1572](bugs/1572-lone-client-locked-out.md)).
-The gateway does not probe connection 1 when that is replaced. Doing so would also catch a client that hangs on a live host, and returns after its successor has gone.
+Since [1590](bugs/1590-successor-whose-connection-has-closed.md) the gateway refuses both runs, and [1572](bugs/1572-lone-client-locked-out.md) is the price. The argument does not cover clients that give names.
 
 A gateway that has been restarted is a new attachment. A connection to it from A's host may be A, or the client for which the operator has restarted it, and the same argument applies.
 

@@ -7,12 +7,10 @@ An independent test of the fix of [1309](1309-tcp-fence-by-address.md) found it,
 
 Since [1571](1571-silent-successor.md) it is enough that the second address stays cut off. Since [1570](1570-successor-that-only-reads.md), so is a reader without a name at the second address, or one that has connected later from a third.
 
-## Cause
-The gateway still has a connection that may be a successor's. In the first case its close waits behind the write, whose retransmissions have backed off.
+Since the fix of [1590](1590-successor-whose-connection-has-closed.md), any second broken connection does it, whatever the addresses.
 
-## Why it is not fixed
-The gateway could lift the refusal when that connection ends. But a replaced client that keeps retrying would then overwrite its successor as soon as that reconnects. The two [look the same](../impossible-at-the-edges.md#row-15-a-replaced-client-that-looks-like-its-successor), and a refusal loses no data.
-A client that gives a name is not affected.
+## Why it cannot be fixed
+Its second return sends [the same bytes](../impossible-at-the-edges.md#row-15-a-replaced-client-that-looks-like-its-successor) as a replaced client's, which must be refused. A client with a name of its own is not affected.
 
-## Tests
-The two `known_issue_a_lone_client_is_locked_out_` tests in `parvol/tests/real_clients.rs`.
+## Test
+`known_issue_a_lone_client_without_a_name_is_locked_out_by_its_second_broken_connection` in `parvol/tests/real_clients.rs`.

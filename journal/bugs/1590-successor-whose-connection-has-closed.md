@@ -1,22 +1,20 @@
 # 1590. A replaced NBD client without a name can overwrite its successor's data once that one's TCP connection has closed
 
-**This bug is open.**
-
 ## How it showed
 An [independent review](../second-review-of-tests.md) found that a test no longer demanded this refusal. A writes, and B replaces it from another address. B's connection closes. A returns, and its write lands on B's.
 
 ## Cause
 Since [1309](1309-tcp-fence-by-address.md), an address tells two clients apart only while the successor is connected. 0.2.0 serves A too.
 
-## Why it is not fixed
-A lone client whose route fails over and back [looks the same](../impossible-at-the-edges.md#row-15-a-replaced-client-that-looks-like-its-successor), and 0.2.0 serves it. The fix of [1015](1015-replaced-client-reconnects.md) refused both, and so locked that client out.
-A client that gives a name is not affected.
+## Fix
+A lone client whose route fails over and back [looks the same](../impossible-at-the-edges.md#row-15-a-replaced-client-that-looks-like-its-successor), so one of the two must lose. It is now the lone client, since a refusal loses no data ([1572](1572-lone-client-locked-out.md)).
+Once a writer is replaced without a goodbye, nobody who looks like it may write. Addresses and the probing of connections are deleted.
 
-## What is left
-Neither of these has been built.
+- fio and libnbd's scripts close without `NBD_CMD_DISC`, so an orderly close after every answer was delivered counts as a goodbye too.
+- The printed URI has a name. It is easily given to two starts of a client, so the gateway trusts it less than one that the user chose: two connections with it at once bar it.
+- Names and processes are kept in a file for the next gateway. A client with neither is not, since it would bar all such clients for ever, and the operator would have no way to start one.
 
-- **Probe A's connection when B replaces it.** If it still answers, A is probably not B, and could be refused for good. That would catch an A that hangs on a live host, but not one that is cut off. It would lock out a lone client behind a proxy that keeps the old connection open.
-- **Refuse every return without a name.** That ends this bug, and makes [1572](1572-lone-client-locked-out.md) the rule for clients that 0.2.0 serves.
+Probing the old connection when it is replaced was not built. It would miss a client that is cut off.
 
-## Test
-`known_issue_a_replaced_client_overwrites_a_successor_whose_connection_has_closed` in `parvol/tests/real_clients.rs`.
+## Tests
+`a_replaced_client_is_refused_although_its_successor_has_left` and those beside it in `parvol/tests/real_clients.rs`.

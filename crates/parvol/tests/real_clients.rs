@@ -106,19 +106,25 @@ fn a_client_that_half_closes_its_socket_gets_every_reply() {
 fn three_chunks_over_tcp(options: &str) -> (Cluster, Process, String) {
     let cluster = Cluster::start("");
     cluster.run("volume create disk --size 192M --chunk-size 64M");
-    let mut attach = cluster.command(&format!("attach disk --listen 127.0.0.1:0 {options}"));
-    let gateway = Process::spawn(&mut attach, cluster.path("attach.log"));
+    let (gateway, port) = listen(&cluster, &format!("--listen 127.0.0.1:0 {options}"), "attach.log");
+    (cluster, gateway, port)
+}
+
+/// Gives the gateway and its port.
+fn listen(cluster: &Cluster, options: &str, log: &str) -> (Process, String) {
+    let mut attach = cluster.command(&format!("attach disk {options}"));
+    let gateway = Process::spawn(attach.env("STATE_DIRECTORY", cluster.path("state")), cluster.path(log));
     let port = || Some(gateway.log().split_once("nbd://127.0.0.1:")?.1.split_once('/')?.0.to_owned());
     wait_until("it listens", || port().is_some());
     let port = port().unwrap();
-    (cluster, gateway, port)
+    (gateway, port)
 }
 
 #[test]
 fn the_write_of_a_client_that_hangs_or_dies_does_not_undo_its_successors() {
     for options in ["", "--shared"] {
         let (_cluster, gateway, port) = three_chunks_over_tcp(options);
-        succeed(script("successors.py").args([port, gateway.pid().as_raw_nonzero().to_string()]));
+        succeed(script("successors.py").arg("disk").args([port, gateway.pid().as_raw_nonzero().to_string()]));
     }
 }
 
@@ -138,9 +144,13 @@ fn a_replaced_host_that_reconnects_over_tcp_cannot_write() {
 
 fn play_returning_clients(options: &str, case: &str) {
     let (_cluster, _gateway, port) = three_chunks_over_tcp(options);
+    run_returning_clients(&port, case);
+}
+
+fn run_returning_clients(port: &str, case: &str) {
     // Only root may make a connection vanish.
     let script = script("returning_clients.py");
-    succeed(as_root("env").arg(script.get_program()).args(script.get_args()).args([&port, case]));
+    succeed(as_root("env").arg(script.get_program()).args(script.get_args()).arg(port).args(case.split(' ')));
 }
 
 /// Bug 1309.
@@ -151,7 +161,7 @@ fn a_replaced_client_is_refused_although_another_on_its_host_has_disconnected() 
 
 /// Bug 1309.
 #[test]
-fn a_lone_client_writes_however_often_its_address_changes() {
+fn a_lone_client_with_a_name_writes_however_often_its_address_changes() {
     play_returning_clients("", "addresses");
 }
 
@@ -167,25 +177,41 @@ fn a_replaced_client_is_refused_although_its_successor_is_silent() {
     play_returning_clients("", "paused");
 }
 
-/// Bug 1572.
 #[test]
-#[should_panic(expected = "the lone client is locked out")]
-fn known_issue_a_lone_client_is_locked_out_if_its_last_address_is_cut_off() {
-    play_returning_clients("", "cut_off");
+fn clients_without_names_follow_each_other_for_as_long_as_each_says_goodbye() {
+    play_returning_clients("", "goodbyes");
 }
 
-/// Bug 1572.
+/// Bug 1572, which is the price of the next test.
 #[test]
 #[should_panic(expected = "the lone client is locked out")]
-fn known_issue_a_lone_client_is_locked_out_if_its_close_arrives_late() {
-    play_returning_clients("", "late_close");
+fn known_issue_a_lone_client_without_a_name_is_locked_out_by_its_second_broken_connection() {
+    play_returning_clients("", "twice_broken");
 }
 
 /// Bug 1590.
 #[test]
-#[should_panic(expected = "a replaced client has written over its successor")]
-fn known_issue_a_replaced_client_overwrites_a_successor_whose_connection_has_closed() {
-    play_returning_clients("", "gone");
+fn a_replaced_client_is_refused_although_its_successor_has_left() {
+    for case in ["hangs 4", "hangs 5", "reset 4", "reset 5", "forget 5"] {
+        play_returning_clients("", &format!("gone {case}"));
+    }
+}
+
+#[test]
+fn the_printed_uri_has_a_name_that_outlives_broken_connections() {
+    let (_cluster, gateway, port) = three_chunks_over_tcp("");
+    let log = gateway.log();
+    let name = log.split_once(&format!("{port}/disk/")).and_then(|it| it.1.split_whitespace().next());
+    run_returning_clients(&port, &format!("printed {}", name.expect("the URI has no name")));
+}
+
+#[test]
+fn a_gateway_that_was_killed_still_refuses_the_client_that_it_had_replaced() {
+    let (cluster, gateway, port) = three_chunks_over_tcp("");
+    run_returning_clients(&port, "before_restart");
+    drop(gateway);
+    let _next = listen(&cluster, &format!("--listen 127.0.0.1:{port} --force"), "next.log");
+    run_returning_clients(&port, "after_restart");
 }
 
 #[test]

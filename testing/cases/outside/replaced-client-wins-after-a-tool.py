@@ -11,8 +11,9 @@ from kit_public import CONTROL, PARVOL, Cluster, listens, main, wait_for
 PORT, OLD_HOST, NEW_HOST = 26500, "127.0.0.2", "127.0.0.3"
 
 
-def write_from(host, byte):
+def write_from(host, byte, export=""):
     disk = nbd.NBD()
+    disk.set_export_name(export)
     disk.connect_socket(socket.create_connection(("127.0.0.1", PORT), source_address=(host, 0)).detach())
     disk.pwrite(bytes([byte]) * 4096, 0)
     return disk
@@ -27,7 +28,7 @@ def test():
         _replaced = write_from(OLD_HOST, 1)
         if not CONTROL:
             write_from(OLD_HOST, 2).shutdown()
-        successor = write_from(NEW_HOST, 3)
+        successor = write_from(NEW_HOST, 3, "db/successor")
         try:
             write_from(OLD_HOST, 1)
         except nbd.Error:

@@ -1,7 +1,6 @@
 //! Byte streams that never block.
 
-use std::fmt;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
@@ -60,20 +59,8 @@ pub enum PeerIdentity {
         /// What tells it from others with that id.
         instance: u64,
     },
-    /// Over TCP.
-    Address(IpAddr),
     /// Under TLS.
     Credential(CredentialId),
-}
-
-impl fmt::Display for PeerIdentity {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Process { pid, .. } => write!(f, "process {pid}"),
-            Self::Address(address) => write!(f, "address {address}"),
-            Self::Credential(id) => write!(f, "credential {id}"),
-        }
-    }
 }
 
 /// What the front of a stream of messages holds.
@@ -110,9 +97,9 @@ pub trait Net {
         Principal::Unchecked
     }
 
-    /// All that can be told. This takes several system calls, and must come before [`Self::set_framing`].
-    fn peer_identities(&self, _conn: Conn) -> Vec<PeerIdentity> {
-        Vec::new()
+    /// `None` over plain TCP. This takes several system calls, and must come before [`Self::set_framing`].
+    fn peer_identity(&self, _conn: Conn) -> Option<PeerIdentity> {
+        None
     }
 
     /// `None` unless it is a real TCP connection. This too must come before [`Self::set_framing`].

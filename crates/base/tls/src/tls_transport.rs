@@ -155,10 +155,10 @@ impl TlsTransport {
         }
     }
 
-    /// See [`Net::peer_identities`].
-    pub fn peer_identities(&self, net: &impl Net, conn: Conn) -> Vec<PeerIdentity> {
+    /// See [`Net::peer_identity`].
+    pub fn peer_identity(&self, net: &impl Net, conn: Conn) -> Option<PeerIdentity> {
         let credential = self.sessions.get(&conn).and_then(|it| crate::identity::id_of(it.certificate()?));
-        net.peer_identities(conn).into_iter().chain(credential.map(PeerIdentity::Credential)).collect()
+        credential.map(PeerIdentity::Credential).or_else(|| net.peer_identity(conn))
     }
 
     /// See [`Net::unsent_bytes`].
@@ -404,8 +404,8 @@ impl<N: Net> Net for TlsNet<'_, N> {
         self.tls_transport.remote(self.net, conn)
     }
 
-    fn peer_identities(&self, conn: Conn) -> Vec<PeerIdentity> {
-        self.tls_transport.peer_identities(self.net, conn)
+    fn peer_identity(&self, conn: Conn) -> Option<PeerIdentity> {
+        self.tls_transport.peer_identity(self.net, conn)
     }
 
     fn probe(&self, conn: Conn) -> Option<TcpProbe> {

@@ -131,8 +131,8 @@ impl Net for ThreadedNet<'_> {
         self.transport.offloaded.get(&conn).map_or(seen, |it| it.remote(seen))
     }
 
-    fn peer_identities(&self, conn: Conn) -> Vec<PeerIdentity> {
-        self.transport.tls.peer_identities(self.sockets, conn)
+    fn peer_identity(&self, conn: Conn) -> Option<PeerIdentity> {
+        self.transport.tls.peer_identity(self.sockets, conn)
     }
 
     fn probe(&self, conn: Conn) -> Option<TcpProbe> {

@@ -12,6 +12,9 @@ use parvol_io::Sockets;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
 use rustix::net::{AddressFamily, SocketType};
 
+use crate::client_file::with_suffix;
+use crate::clients::printed_name;
+
 /// How often, and how many times, an address that is in use is looked at again.
 const RETRY: Duration = Duration::from_millis(50);
 const RETRIES: usize = 20;
@@ -46,19 +49,30 @@ impl Endpoint {
         check().map_err(cannot_listen)
     }
 
-    /// Gives the URI of the export `name`.
-    pub(crate) fn listen(&self, net: &mut Sockets, name: &str) -> io::Result<String> {
+    /// Gives the URI of the export `name`. That of a port has a new client name, and the port is known from now on.
+    pub(crate) fn listen(&mut self, net: &mut Sockets, name: &str) -> io::Result<String> {
         let uri = match self {
             Self::Unix(path) => net.listen_unix(path).map(|()| socket_uri(name, path)),
             Self::Tcp { address, tls } => {
                 let scheme = if *tls { "nbds" } else { "nbd" };
                 net.listen_tcp_for_clients(*address).map(|bound| {
+                    *address = bound;
                     // That introduces the zone of an IPv6 address.
-                    format!("{scheme}://{}/{name}", bound.to_string().replace('%', "%25"))
+                    format!("{scheme}://{}/{name}/{}", bound.to_string().replace('%', "%25"), printed_name())
                 })
             }
         };
         uri.map_err(cannot_listen)
+    }
+
+    /// Where the gateways that serve the volume `name` here, one after another, keep what they know of its clients.
+    pub(crate) fn client_file(&self, name: &str, state_directory: Option<&Path>) -> Option<PathBuf> {
+        match self {
+            Self::Unix(path) => Some(with_suffix(path, ".clients")),
+            Self::Tcp { address, .. } => {
+                Some(state_directory?.join(format!("{name}.{}.clients", address.port())))
+            }
+        }
     }
 }
 

@@ -7,6 +7,7 @@
 //!
 //! A mount serves the kernel's NBD driver through [`kernel`] instead.
 
+mod client_file;
 mod clients;
 mod connection;
 mod endpoint;

@@ -35,7 +35,7 @@ pub(crate) enum Error {
     #[error("a newer connection has written to this volume; reconnect to write, or attach it with --shared")]
     NewerWriter,
     #[error(
-        "another client has replaced this one as the writer; to write, restart this one with the export VOLUME/NAME and a new NAME"
+        "this client looks like one that was replaced as the writer; to write, restart it with the export VOLUME/NAME and a new NAME"
     )]
     ReplacedClient,
     #[error(

@@ -1,6 +1,8 @@
 //! `parvol attach`: a gateway with the NBD front end.
 
+use std::env;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 
 use anyhow::Result;
 use parvol_api::remote::Managers;
@@ -9,7 +11,7 @@ use parvol_io::mailbox;
 use parvol_manager::metrics::Page;
 use parvol_nbd::{Endpoint, Server, Writers};
 use serde_json::json;
-use tracing::error;
+use tracing::{error, info};
 
 use super::last_attachment::LastAttachment;
 use super::metrics;
@@ -31,6 +33,11 @@ pub fn run(global: &Global, options: &Attach) -> Result<()> {
         Event::Ready { uri, .. } => {
             let sentence = format!("{name} is ready at {uri}");
             output::announce(global.json, &json!({ "name": name, "uri": uri }), &sentence);
+            if options.listen.is_some() && !options.read_only && !options.shared {
+                info!(
+                    "that URI is for one start of one client; give each other start a new name after \"{name}/\""
+                );
+            }
         }
         Event::Lost(reason) => error!("{reason}"),
         Event::Attached(_)
@@ -81,7 +88,8 @@ fn serve(
     };
     let writers = if options.shared { Writers::All } else { Writers::Newest };
     let handle = gateway.handle();
-    gateway.serve(Server::new(&options.name, endpoint, writers), &|event| {
+    let server = Server::new(&options.name, endpoint, writers).with_state_directory(state_directory());
+    gateway.serve(server, &|event| {
         match &event {
             Event::Attached(attachment) => last.iter().for_each(|last| last.write(*attachment)),
             // systemd kills a service that says this and stays, and may then start it again.
@@ -95,6 +103,13 @@ fn serve(
         tell(event);
     })?;
     Ok(())
+}
+
+/// Where this user's programs keep what must outlive a reboot. systemd names that of a service.
+fn state_directory() -> PathBuf {
+    let named = |variable| env::split_paths(&env::var_os(variable)?).find(|it| it.is_absolute());
+    let of_user = || named("XDG_STATE_HOME").or_else(|| Some(env::home_dir()?.join(".local/state")));
+    named("STATE_DIRECTORY").unwrap_or_else(|| of_user().unwrap_or("/var/lib".into()).join("parvol"))
 }
 
 /// How the managers describe this process to whoever else wants its volume.

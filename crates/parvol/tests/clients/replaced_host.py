@@ -4,10 +4,13 @@ import sys
 
 import nbd
 
+named = ()
+
 
 def connect(host):
     """Each host is another loopback address."""
     handle = nbd.NBD()
+    handle.set_export_name(f"disk/{host}" if host in named else "")
     link = socket.create_connection(("127.0.0.1", sys.argv[1]), source_address=(f"127.0.0.{host}", 0))
     handle.connect_socket(link.dup().detach())
     return handle, link
@@ -43,7 +46,8 @@ for host in 3, 2:
         pass
     source = target
 
-# It hangs.
+# It hangs. That bars every client without a name, so the others have one from here on.
+named = 3, 4, 5
 hung, _ = writer(3)
 assert_fenced(2, successor=3)
 

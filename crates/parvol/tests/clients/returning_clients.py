@@ -1,6 +1,6 @@
-"""Whom the gateway takes for the writer, and whom for a client that it has replaced: returning_clients.py PORT CASE"""
-import contextlib
+"""Whom the gateway takes for the writer, and whom for a client that it has replaced: returning_clients.py PORT CASE [ARGUMENT...]"""
 import ctypes
+import os
 import socket
 import struct
 import sys
@@ -22,7 +22,7 @@ class Client:
         self.disk.set_export_name(f"disk/{name}" if name else "")
         self.disk.connect_socket(self.link.dup().detach())
         self.everyone.append(self)
-        self.data = bytes([len(self.everyone)]) * 512
+        self.data = os.urandom(512)
 
     def writes(self):
         self.disk.pwrite(self.data, 0)
@@ -46,6 +46,12 @@ class Client:
     def close(self):
         self.link.shutdown(socket.SHUT_RDWR)
 
+    def reset(self):
+        """Its connection breaks, and the gateway sees that."""
+        self.link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        self.link.close()
+        del self.disk
+
     def forget(self):
         """Its kernel drops the connection without a word."""
         self.link.setsockopt(socket.IPPROTO_TCP, TCP_REPAIR, 1)
@@ -62,28 +68,31 @@ class Client:
 def tool():
     Client(2).writes()
     Client(2).writes().disk.shutdown()
-    successor = Client(3).writes()
+    successor = Client(3, "new").writes()
     Client(2).is_refused()
     successor.writes().close()
     Client(2).is_refused()
-    Client(3).writes()
+    Client(3, "new").writes()
 
 
 def addresses():
-    client = Client(2).writes()
-    for host, end in (3, Client.forget), (2, Client.forget), (3, Client.close), (2, Client.close):
+    client = Client(2, "lone").writes()
+    for host, end in (3, Client.forget), (2, Client.forget), (3, Client.reset), (2, Client.close):
         end(client)
-        client = Client(host).writes()
+        client = Client(host, "lone").writes()
+
+
+def goodbyes():
+    for host in 2, 3, 2, 3:
+        Client(host).writes().close()
+        Client(host).writes().disk.shutdown()
 
 
 def reading():
-    for old, new, reconnected in (2, 3, 3), (4, 5, 6):
-        Client(old).writes()
-        Client(new).writes().close()
-        successor = Client(reconnected)
-        successor.disk.pread(512, 0)
-        Client(old).is_refused()
-        successor.writes()
+    Client(2).writes()
+    Client(3).writes().close()
+    Client(3).disk.pread(512, 0)
+    Client(2).is_refused()
 
 
 def paused():
@@ -95,28 +104,41 @@ def paused():
     # So it looks once the probes of its closed window have backed off.
     successor.fall_silent()
     Client(2).is_refused()
-    Client(3).writes()
 
 
 def gone():
-    Client(4).writes().close()
-    Client(5).writes().close()
+    """The old client's connection hangs or breaks. Its successor has left when it returns."""
+    old = Client(4).writes()
+    if sys.argv[3] != "hangs":
+        getattr(old, sys.argv[3])()
+    Client(int(sys.argv[4])).writes().close()
     Client(4).is_refused()
 
 
-def cut_off():
-    Client(2).writes().close()
-    Client(3).writes().fall_silent()
+def twice_broken():
+    Client(2).writes().reset()
+    Client(2).writes().reset()
     Client(2).is_served()
 
 
-def late_close():
-    Client(2).writes().close()
-    abandoned = Client(3).writes()
-    with contextlib.suppress(nbd.Error):
-        Client(2).writes()
-    abandoned.close()
-    Client(2).is_served()
+def printed():
+    """The name in the printed URI outlives broken connections, but is not good for two clients at once."""
+    name = sys.argv[3]
+    for host in 2, 3, 2:
+        Client(host, name).writes().reset()
+    successor = Client(3, name).writes()
+    Client(2, name).is_refused()
+    successor.writes()
+
+
+def before_restart():
+    Client(2, "old").writes()
+    Client(2, "new").writes()
+
+
+def after_restart():
+    Client(2, "old").is_refused()
+    Client(2, "new").writes()
 
 
 def names():

@@ -1,6 +1,6 @@
 """Clients that hang or die with a write under way, and their successors.
 
-    successors.py PORT GATEWAY_PID [CREDENTIAL]
+    successors.py VOLUME PORT GATEWAY_PID [CREDENTIAL]
 
 On a shared export it tries only the clients that close their connections.
 """
@@ -12,8 +12,9 @@ CAN_MULTI_CONN = 1 << 8
 OLD, NEW = 0x11, 0x22
 # In seconds. It only turns a hang into a failure.
 LIMIT = 60
-ADDRESS, GATEWAY = ("127.0.0.1", int(sys.argv[1])), int(sys.argv[2])
-CREDENTIAL = sys.argv[3] if len(sys.argv) > 3 else None
+VOLUME, ADDRESS, GATEWAY = sys.argv[1], ("127.0.0.1", int(sys.argv[2])), int(sys.argv[3])
+CREDENTIAL = sys.argv[4] if len(sys.argv) > 4 else None
+has_names = False
 
 
 def command(kind, offset, length, fill=0):
@@ -24,10 +25,12 @@ def command(kind, offset, length, fill=0):
 class Client:
     def __init__(self):
         self.socket = socket.create_connection(ADDRESS, LIMIT)
+        export = f"{VOLUME}/{os.urandom(8).hex()}".encode() if has_names else b""
+        self.choice = struct.pack(">8sII", b"IHAVEOPT", 1, len(export)) + export
         if CREDENTIAL:
             self.start_tls()
         else:
-            self.socket.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, 0))
+            self.socket.sendall(struct.pack(">I", 3) + self.choice)
 
     def start_tls(self):
         self.socket.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 5, 0))
@@ -36,7 +39,7 @@ class Client:
         context.check_hostname = False
         context.load_cert_chain(f"{CREDENTIAL}/client-cert.pem", f"{CREDENTIAL}/client-key.pem")
         self.socket = context.wrap_socket(self.socket)
-        self.socket.sendall(struct.pack(">8sII", b"IHAVEOPT", 1, 0))
+        self.socket.sendall(self.choice)
 
     def greeted(self):
         self.flags = int.from_bytes(self.take(10 if CREDENTIAL else 28)[-2:], "big")
@@ -237,6 +240,8 @@ def late_write(page):
 
 
 if not Client().greeted().flags & CAN_MULTI_CONN:
+    # Without names, the first client that is replaced would bar all later ones.
+    has_names = True
     late_write(152 * MIB)
     for at, (seconds, excess) in enumerate((s, e) for s in (0.02, 1.5) for e in (b"", command(WRITE, 0, MIB, OLD))):
         turns_during_a_pause((140 + at) * MIB, seconds, excess)

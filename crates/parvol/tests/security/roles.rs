@@ -302,7 +302,9 @@ fn the_write_of_a_client_that_hangs_or_dies_under_tls_does_not_undo_its_successo
     for volume in ["mine", "mine --shared"] {
         let (gateway, address) = cluster.serve(&credential, volume);
         let arguments = [address.port().to_string(), gateway.pid().as_raw_nonzero().to_string()];
-        succeed(script("successors.py").args(arguments).arg(&credential));
+        succeed(
+            script("successors.py").arg(volume.split(" ").next().unwrap()).args(arguments).arg(&credential),
+        );
     }
 }
 
@@ -313,8 +315,10 @@ fn a_replaced_client_is_recognised_by_its_credential() {
     let (_gateway, address) = cluster.serve(&cluster.issue("gateway", "client mine"), "mine");
     let [old, new] = ["old", "new"].map(|name| nbds(address, &cluster.issue(name, "client mine")));
     let write_and_die = |uri: &str| {
-        let script = "import nbd, sys; h = nbd.NBD(); h.set_uri_allow_local_file(True); \
-                      h.connect_uri(sys.argv[1]); h.pwrite(bytes(512), 0)";
+        // Its connection is reset, since an orderly close would be a goodbye.
+        let script = "import nbd, os, socket, struct, sys; h = nbd.NBD(); h.set_uri_allow_local_file(True); \
+                      h.connect_uri(sys.argv[1]); h.pwrite(bytes(512), 0); s = socket.socket(fileno=h.aio_get_fd()); \
+                      s.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack('ii', 1, 0)); os._exit(0)";
         program("/usr/bin/python3").args(["-c", script, uri]).status().unwrap().success()
     };
     assert_eq!([&old, &new, &old, &new].map(|uri| write_and_die(uri)), [true, true, false, true]);

@@ -355,9 +355,9 @@ impl Net for Sockets {
         self.table.get(conn).map_or(Remote::Gone, Connection::remote)
     }
 
-    fn peer_identities(&self, conn: Conn) -> Vec<PeerIdentity> {
-        let address = self.peer_address(conn).map(|it| PeerIdentity::Address(it.ip().to_canonical()));
-        Vec::from_iter(address.or_else(|| super::peer::process(self.table.get(conn)?.socket.as_ref()?)))
+    fn peer_identity(&self, conn: Conn) -> Option<PeerIdentity> {
+        let socket = self.table.get(conn)?.socket.as_ref().filter(|_| self.peer_address(conn).is_none())?;
+        super::peer::process(socket)
     }
 
     fn probe(&self, conn: Conn) -> Option<TcpProbe> {

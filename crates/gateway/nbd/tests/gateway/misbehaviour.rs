@@ -144,7 +144,7 @@ fn silent_strangers_are_limited_and_lose_their_places() {
 #[test]
 fn a_full_gateway_turns_newcomers_away_and_keeps_its_clients() {
     let mut rig = Rig::new(1);
-    let clients: Vec<_> = (0..NBD_CONNECTIONS).map(|_| rig.connect()).collect();
+    let clients: Vec<_> = (0..NBD_CONNECTIONS).map(|n| rig.connect_to(&format!("disk/{n}"))).collect();
     let late = rig.dial();
     rig.send(late, &[&FLAGS[..], &option(GO, &[0; 6])].concat());
     rig.pass(SECOND);

@@ -86,8 +86,12 @@ impl Rig {
 
     /// A client in the transmission phase, with simple replies.
     pub fn connect(&mut self) -> Conn {
+        self.connect_to("disk")
+    }
+
+    pub fn connect_to(&mut self, export: &str) -> Conn {
         let conn = self.dial();
-        self.send(conn, &[&FLAGS[..], &option(1, b"disk")].concat());
+        self.send(conn, &[&FLAGS[..], &option(1, export.as_bytes())].concat());
         self.take(conn, GREETING_BYTES + 10);
         conn
     }

@@ -13,7 +13,8 @@ fn the_late_write_of_a_replaced_client_is_not_taken() {
     rig.send(replaced, &write(3, 0, 512, OLD));
     rig.pass(SECOND);
     rig.assert_holds(successor, 0, NEW);
-    assert_eq!((rig.connections(), replies(&mut rig, replaced)), (1, vec![]));
+    // Its connection was idle, and so is left open for a goodbye.
+    assert_eq!(replies(&mut rig, replaced), [(3, EPERM)]);
 }
 
 #[test]

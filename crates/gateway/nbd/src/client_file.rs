@@ -1,0 +1,142 @@
+//! The file in which a gateway tells the next one at its endpoint who was writing, and whom that one had replaced (C3).
+//!
+//! It is text. The first line names the volume, and each other line is `writer` or `replaced` and then a client:
+//! `name NAME`, percent-encoded, or `process BOOT PID INSTANCE`. A client with neither is left out, since it
+//! would bar every client without a name for ever. The file exists only while it lists somebody.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use parvol_io::PeerIdentity;
+use parvol_types::{BootId, VolumeId};
+use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, percent_encode};
+use tracing::warn;
+
+use crate::clients::Client;
+
+/// What an earlier gateway knew.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(crate) struct Recalled {
+    /// The last writer, unless it had left on purpose.
+    pub writer: Option<Client>,
+    /// The oldest comes first.
+    pub replaced: Vec<Client>,
+}
+
+#[derive(Debug)]
+pub(crate) struct ClientFile {
+    path: PathBuf,
+    first_line: String,
+    boot: u64,
+    /// The lines after the first, as last read or stored.
+    lines: String,
+}
+
+impl ClientFile {
+    /// The file of another volume says nothing, and nor does a line that makes no sense.
+    pub fn open(path: PathBuf, volume: VolumeId, boot: Option<BootId>) -> (Self, Recalled) {
+        let text = fs::read(&path).unwrap_or_else(|error| {
+            if error.kind() != ErrorKind::NotFound {
+                warn!(
+                    "cannot read {}, so the NBD clients replaced so far may write: {error}",
+                    path.display()
+                );
+            }
+            Vec::new()
+        });
+        let first_line = format!("volume {}\n", volume.0);
+        let lines = String::from_utf8_lossy(&text).strip_prefix(&first_line).unwrap_or_default().to_owned();
+        let file = Self { path, first_line, boot: boot.map_or(0, |it| it.0), lines };
+        let listed = |role| file.lines.lines().filter_map(|it| file.parse(it.strip_prefix(role)?)).collect();
+        let (mut writers, replaced): (Vec<_>, _) = (listed("writer "), listed("replaced "));
+        (file, Recalled { writer: writers.pop(), replaced })
+    }
+
+    /// Returns once it is stored.
+    pub fn save<'a>(&mut self, writer: Option<&'a Client>, replaced: impl Iterator<Item = &'a Client>) {
+        let listed = writer.map(|it| ("writer", it)).into_iter().chain(replaced.map(|it| ("replaced", it)));
+        let lines: String =
+            listed.filter_map(|(role, it)| Some(format!("{role} {}\n", self.describe(it)?))).collect();
+        if lines == self.lines {
+            return;
+        }
+        self.lines = lines;
+        if let Err(error) = self.store() {
+            warn!(
+                "cannot write {}, so a restart would let replaced NBD clients write: {error}",
+                self.path.display()
+            );
+        }
+    }
+
+    fn store(&self) -> io::Result<()> {
+        if self.lines.is_empty() {
+            return fs::remove_file(&self.path)
+                .or_else(|it| if it.kind() == ErrorKind::NotFound { Ok(()) } else { Err(it) });
+        }
+        let directory = self.path.parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new("."));
+        fs::create_dir_all(directory)?;
+        // The directory of a socket may be one that others can write, so no link there is followed.
+        let draft = with_suffix(&self.path, ".new");
+        fs::remove_file(&draft).ok();
+        let mut file = File::create_new(&draft)?;
+        file.write_all(format!("{}{}", self.first_line, self.lines).as_bytes())?;
+        // No process outlives a power cut, but a client with a name may be on another machine.
+        let sync = |file: File| if self.lines.contains(" name ") { file.sync_all() } else { Ok(()) };
+        sync(file)?;
+        fs::rename(draft, &self.path)?;
+        sync(File::open(directory)?)
+    }
+
+    fn describe(&self, client: &Client) -> Option<String> {
+        match client {
+            Client::Name(name) => Some(format!("name {}", percent_encode(name, NON_ALPHANUMERIC))),
+            Client::Peer(PeerIdentity::Process { pid, instance }) => {
+                Some(format!("process {} {pid} {instance}", self.boot))
+            }
+            Client::Unknown | Client::Peer(PeerIdentity::Credential(_)) => None,
+        }
+    }
+
+    fn parse(&self, description: &str) -> Option<Client> {
+        match Vec::from_iter(description.split(' '))[..] {
+            ["name", name] => Some(Client::Name(percent_decode_str(name).collect())),
+            ["process", boot, pid, instance] if boot.parse() == Ok(self.boot) => {
+                Some(Client::Peer(PeerIdentity::Process {
+                    pid: pid.parse().ok()?,
+                    instance: instance.parse().ok()?,
+                }))
+            }
+            _ => None,
+        }
+    }
+}
+
+pub(crate) fn with_suffix(path: &Path, suffix: &str) -> PathBuf {
+    let mut name = path.as_os_str().to_owned();
+    name.push(suffix);
+    name.into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_are_recalled_for_the_same_volume_and_processes_only_until_a_reboot() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("state/clients");
+        let open = |volume, boot| ClientFile::open(path.clone(), VolumeId(volume), Some(BootId(boot)));
+        let name = Client::Name(b"a b\n%\xff".as_slice().into());
+        let process = Client::Peer(PeerIdentity::Process { pid: 7, instance: 8 });
+
+        open(1, 1).0.save(Some(&process), [&Client::Unknown, &name].into_iter());
+        assert_eq!(open(1, 1).1, Recalled { writer: Some(process), replaced: vec![name.clone()] });
+        assert_eq!(open(1, 2).1, Recalled { writer: None, replaced: vec![name] });
+        assert_eq!(open(2, 1).1, Recalled::default());
+
+        open(1, 1).0.save(None, [].into_iter());
+        assert!(!path.exists());
+    }
+}
