@@ -207,6 +207,8 @@ pub struct World {
     /// Whether a peer may miss a restore. A silent host is then never lost, and an unheard request names what its owner
     /// has been answered, as each does that a gateway sends.
     pub(crate) may_fork: bool,
+    /// Whether a host has been resumed without every peer noticing.
+    has_missed_resume: bool,
     pub(crate) sights: Sights,
 }
 
@@ -249,6 +251,7 @@ impl World {
             is_owner_gone: false,
             owners_host: None,
             may_fork: false,
+            has_missed_resume: false,
             sights: Sights::default(),
         };
         (0..chunks * REPLICAS).for_each(|host| world.add_host(host / REPLICAS));
@@ -374,7 +377,10 @@ impl World {
                 let host = &mut *self.hosts[at];
                 host.snapshot = host.process.clone().map(|process| Shared::new((host.disk.clone(), process)));
             }
-            Step::Resume(at) | Step::ResumeUnnoticed(at) => return self.resume(at, step == Step::Resume(at)),
+            Step::Resume(at) | Step::ResumeUnnoticed(at) => {
+                self.has_missed_resume |= step == Step::ResumeUnnoticed(at);
+                return self.resume(at, step == Step::Resume(at));
+            }
             Step::StartClone(at, known_to) => return self.start_clone(at, known_to),
             Step::SwitchCopies => self.switch_copies(),
             Step::TellFloor(_)

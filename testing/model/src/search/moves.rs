@@ -180,9 +180,8 @@ impl Search {
         let game = match from {
             Position::Open(game) => game,
             Position::Healing(world) => {
-                return Some(
-                    world.clone().heal_or_name_a_fork().map_or_else(Position::Broken, |()| Position::Healed),
-                );
+                let heal = if world.has_witnesses { World::heal } else { World::heal_or_name_a_fork };
+                return Some(heal(&mut world.clone()).map_or_else(Position::Broken, |()| Position::Healed));
             }
             Position::Healed | Position::Broken(_) => return None,
         };

@@ -43,12 +43,17 @@ impl World {
         Promise::Live.require(self.unrest().is_none(), || "a read left a group awake".to_owned())
     }
 
-    /// Like [`heal`](Self::heal), where the log may have forked. The chunk may then wait, but only with a replica that `status` would name.
+    /// Like [`heal`](Self::heal), where the log may have forked. The chunk may then wait, but only after a resume that
+    /// a peer has missed, and with a replica that `status` would name.
     pub fn heal_or_name_a_fork(&mut self) -> Result<(), Violation> {
         self.heal().or_else(|violation| {
             let is_named =
                 self.groups().any(|it| it.marks().has_lost_writes || it.marks().forked_from.is_some());
-            if violation.promise == Promise::Live && is_named { Ok(()) } else { Err(violation) }
+            if violation.promise == Promise::Live && self.has_missed_resume && is_named {
+                Ok(())
+            } else {
+                Err(violation)
+            }
         })
     }
 

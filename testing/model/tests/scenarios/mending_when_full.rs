@@ -97,7 +97,11 @@ fn drop_a_write(level: Level) -> Result<World, Violation> {
 /// Bug 1420. C takes a checkpoint before it joins, and may crash after any of its saves.
 #[test]
 fn a_checkpoint_past_a_dropped_write_is_not_taken_to_show_it() -> Run {
-    let mut world = beside_log_only_c(Level::NEWEST)?;
+    [Level::OLDEST, Level::NEWEST].into_iter().try_for_each(take_a_checkpoint_past_a_dropped_write)
+}
+
+fn take_a_checkpoint_past_a_dropped_write(level: Level) -> Run {
+    let mut world = beside_log_only_c(level)?;
     let (orphan, first_term) = world.group(A).map(|it| (it.held_slots().end, it.term())).unwrap();
     die_past_an_orphan(&mut world, 1, Job::Write(sector(5)))?;
     restart(&mut world, B)?;
@@ -138,7 +142,9 @@ fn a_mend_that_finds_no_room_is_cut_short() -> Run {
         die_past_an_orphan(&mut world, 0, Job::Write(sector(5)))?;
         assert!(!world.group(C).unwrap().is_log_only());
         serve_without_a(&mut world)?;
-        then(&mut world, &[Step::Start(A), Step::Link(B, A, Link::Up), Step::Timeout(B)], &[A, B])?;
+        if level == Level::OLDEST {
+            then(&mut world, &[Step::Start(A), Step::Link(B, A, Link::Up), Step::Timeout(B)], &[A, B])?;
+        }
         world.heal()?;
     }
     Ok(())
@@ -164,7 +170,11 @@ fn an_unfinished_resync_past_a_dropped_write_leaves_a_doubt_only_below_level_3()
 
 #[test]
 fn a_dropped_trim_that_outlasts_such_a_mend_goes_when_the_replica_is_completed() -> Run {
-    let mut world = written_without_c(Level::NEWEST)?;
+    [Level::OLDEST, Level::NEWEST].into_iter().try_for_each(complete_a_replica_with_a_dropped_trim)
+}
+
+fn complete_a_replica_with_a_dropped_trim(level: Level) -> Run {
+    let mut world = written_without_c(level)?;
     let unheard = [Step::Issue(FIRST, Job::Zero(sector(0))), Step::SubmitUnheard(WRITTEN as usize, A)];
     world.step(Step::Backup(B))?;
     then(&mut world, &unheard, &[A, B])?;

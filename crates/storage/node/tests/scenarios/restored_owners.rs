@@ -152,6 +152,13 @@ fn assert_it_waits(case: Case) {
     for hears_nodes in [true, false] {
         let start = || Cluster::with_snapshots(|_| {});
         assert!(!is_read_without_a(Case { hears_nodes, ..case }, start), "a stale page was read");
+        // The peers' positions would hide a fault of the rules that this is about.
+        #[cfg(feature = "planted-faults")]
+        {
+            let ignore_positions = Some(parvol_consensus::Fault::IgnorePositions);
+            let start = || Cluster::with_snapshots(|config| config.group.planted = ignore_positions);
+            assert!(!is_read_without_a(Case { hears_nodes, ..case }, start), "a stale page was read");
+        }
     }
 }
 
