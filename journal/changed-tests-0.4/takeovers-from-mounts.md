@@ -35,3 +35,5 @@ Files are in `crates/parvol/tests/mount` unless a path is given. A plain mount n
 | A database that is process 1 of a plain mount's container | The takeover waits for it | `a_takeover_waits_for_a_writer_that_is_the_first_process_of_the_mounts_container`, and `a_database_that_is_the_first_process_of_the_mounts_container_stays_frozen` |
 | A bare `volume detach`, from another host, of a plain mount that died long ago | It is refused | `a_silent_mount_is_replaced_only_on_the_operators_word` |
 | A sentinel that is slow to read the mount tables, in a cut-off plain mount | `--force` is refused, and no table is read | `a_silent_mount_is_replaced_only_on_the_operators_word`; for a late mount, `a_mount_whose_processes_are_all_paused_still_freezes_in_time` and `a_command_is_silent_when_a_takeover_returns_although_its_mount_is_frozen` |
+
+The recipe test of `volumes.md` now removes the mount point after it has killed a mount. It hung once, probably because another test's mount namespace had copied the next mount, which frees such copies only if it made the directory. Not checked by anyone else.

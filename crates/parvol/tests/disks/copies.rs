@@ -141,7 +141,7 @@ fn two_restored_disks_beside_a_third_that_was_away_need_accept_loss() {
     cluster.restart("node-3");
     cluster.wait_for_status("both copies are named", |status| {
         status["problems"].to_string().contains("`parvol node trust 1 2 --accept-loss`")
-            && status["health"] == "degraded"
+            && status["health"] == "unavailable"
     });
     cluster.run("node trust 1 2 --accept-loss");
     cluster.wait_healthy();

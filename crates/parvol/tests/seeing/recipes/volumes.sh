@@ -22,6 +22,7 @@ grep unsynced srv/db/last
 step
 stop_unit parvol-mount@db -KILL
 await root umount srv/db        # the sentinel uses it until it has shut it down
+root rmdir srv/db               # so that the next mount makes it, and can free the copies in other tests' mount namespaces
 await says 'parvol volume detach db'
 NEW=one recipe 'Move a database to another host' 2
 grep precious srv/db/file
