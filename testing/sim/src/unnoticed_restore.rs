@@ -50,7 +50,26 @@ impl Simulation {
         count("restores that a peer did not notice", 1);
         self.heal()?;
         self.run_for(A_WHILE)?;
+        self.release_two_older_copies(restored)?;
         self.audit()
+    }
+
+    /// Two disks that are known to be old stop their chunks until the operator runs what `status` gives (C9).
+    /// The third replica has every write, so all are still owed.
+    fn release_two_older_copies(&mut self, restored: &[NodeId]) -> Result<(), Violation> {
+        let &[one, other] = restored else { return Ok(()) };
+        let command = format!("`parvol node trust {} {} --accept-loss`", one.min(other), one.max(other));
+        if !self.problems().iter().any(|problem| problem.contains(&command)) {
+            return Ok(());
+        }
+        count("limit of C9: two older copies waited for the operator", 1);
+        restored.iter().try_for_each(|&node| {
+            self.demand_within(A_WHILE, "`node trust --accept-loss` to work", |simulation| {
+                let now = simulation.now();
+                simulation.control.decide(|cluster| Ok(cluster.reserve_periods(now, node)));
+                simulation.control.trust(|cluster| cluster.accept_loss(now, node))
+            })
+        })
     }
 
     fn work_for_a_moment(&mut self, most: Duration) -> Result<(), Violation> {

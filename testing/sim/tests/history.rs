@@ -120,14 +120,21 @@ fn an_old_owner_that_is_served_after_a_takeover() {
 }
 
 #[test]
-fn a_trim_is_atomic_only_within_a_chunk_and_stays_once_seen() {
-    let mut owner = Owner::new();
-    let old = owner.write();
-    owner.history.issue(Epoch::new(1), &Request::Zero(BOTH));
-    owner.take_over();
-    assert_eq!(owner.read([ZEROES, old]), Ok(()));
-    assert!(owner.read([old, old]).is_err());
-    assert!(owner.read([ZEROES, ZEROES]).is_err());
+fn a_trim_is_atomic_across_a_border_and_stays_once_seen() {
+    let undecided = || {
+        let mut owner = Owner::new();
+        let old = owner.write();
+        owner.history.issue(Epoch::new(1), &Request::Zero(BOTH));
+        owner.take_over();
+        (owner, old)
+    };
+    let (mut owner, old) = undecided();
+    assert!(owner.read([ZEROES, old]).is_err());
+    for [first, then] in [[ZEROES, old], [old, ZEROES]] {
+        let (mut owner, _) = undecided();
+        assert_eq!(owner.read([first, first]), Ok(()));
+        assert!(owner.read([then, then]).is_err());
+    }
 }
 
 #[test]
