@@ -46,7 +46,6 @@ lint: ## Formatting and clippy, with planted faults and as it ships
 	cargo clippy $(TESTED) --all-targets -- -D warnings
 	cargo clippy --workspace --locked --all-targets -- -D warnings
 
-# The one that is left out shows bug 1940.
 WAIVED_SCENARIOS = binary_id(parvol-node::scenarios)
 crates: need-test-tools other-versions ## Every crate's tests, with real clients, a guest kernel, a browser and PostgreSQL
 	cargo nextest run $(TESTED) $(ARGS)

@@ -15,5 +15,8 @@ The simulator's 400 fixed seeds had to pass, while 1 new seed in 440 stalls. So 
 - **Skipping a seed that misses its state.** A scenario could then decay unnoticed.
 - **Four seeds for every scenario.** One seed takes 37 minutes of CPU time. Only the scenarios that were rewritten use four, and the others have not all been tried under further seeds.
 
+## The last two scenarios
+One hid [bug 1940](bugs/1940-rebuild-gains-little-between-deletions.md). The other [filled a node by accident](bugs/1921-long-write-waits-on-empty-stores.md).
+
 ## Still lucky
-Two scenarios that depended on their seed are now expected failures: bugs [1921](bugs/1921-long-write-waits-on-empty-stores.md) and [1940](bugs/1940-rebuild-gains-little-between-deletions.md). The simulator still draws a plan from one random stream.
+The simulator draws a plan from one random stream.

@@ -6,5 +6,4 @@
 | Every scenario and round of `parvol-faults` | Each host has a boot id of its own, and each job runs in both modes. Seeds, loads and limits are the same. `figures` measures the safe mode unless it is told otherwise. | With one boot id, every chunk would be waived. |
 | `parvol-databases faults` | Runs once in each mode. Each node is first restarted with a boot id of its own. | The same. |
 | The node's scenarios | Run a second time with `SCENARIO_MODE=waived`. Those that take images of memory, and `it_is_waited_for_again_once_it_has_returned`, stay in the safe mode in both runs. | They are about resumes without a signal, and the wait for every voter. `signalled_resumes.rs` has their counterparts. |
-| `a_rebuild_keeps_its_progress_while_snapshots_are_rotated` | Is left out of that second run. | It fails there, as it does in the safe mode under seed 2: [bug 1940](../bugs/1940-rebuild-gains-little-between-deletions.md). |
 | `parvol-sim soak` | Half of the new seeds are waived ones. Seeds below 4,000,000,000,000 draw what they did. | A waived machine is resumed at any moment, and not only once a peer can notice. |

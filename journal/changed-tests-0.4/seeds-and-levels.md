@@ -14,3 +14,7 @@ The node's scenarios, and their gateway, now start at the newest level, so their
 | `a_removed_replica_frees_its_space_when_a_manager_retires_it` | **Weaker:** the replica has freed its space before the order comes | Only at level 1 did it wait for the order. |
 | The simulator's fixed sets in `seeds.rs`, `readers.rs` and `snapshots.rs` | A seed that only stalls may be recorded in `known-stalls.txt`, four to a set at most. It is then healed and audited. | [Why](../tests-and-luck.md). |
 | `assert_caught` in the simulator's `snapshots.rs` | Some seed must give a wrong answer, not the first that fails | An unrelated stall could come first. |
+| `short_writes_do_not_starve_a_long_one_of_credit`, and the expected failure of its half with all replicas up | The third node's file system has room. Same load and limit, both halves, four seeds. It checks that the file grew and that the node did not fill. The former setup is a test of its own, which allows 350 ms. | It measured the quarter of a second that writes wait for a follower that fills ([1921](../bugs/1921-long-write-waits-on-empty-stores.md)). |
+| `known_issue_so_it_does_over_a_slow_link` | Must now pass | [Bug 1940](../bugs/1940-rebuild-gains-little-between-deletions.md) is fixed. |
+| `a_trim_is_atomic_only_within_a_chunk_and_stays_once_seen` | Half of a trim across a border must be refused | Only level 1 allowed that. |
+| The simulator's unnoticed restores of two nodes | The operator runs `node trust --accept-loss` if `status` gives it for those two. Every write is still owed. | Two older copies wait for that by design (C9). |

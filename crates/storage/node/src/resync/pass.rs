@@ -94,6 +94,8 @@ pub(super) struct Pass {
     answered_at: Time,
     /// Whether the [`ResyncSlots`] counts it.
     is_active: bool,
+    /// Whether it only awaits the answers to what it has sent, and then fails.
+    is_draining: bool,
     window: SendWindow,
     pieces_in_flight: usize,
     bytes_in_flight: u64,
@@ -168,6 +170,7 @@ impl Pass {
             pause: None,
             waits_until: Time::default(),
             is_active: true,
+            is_draining: false,
             window,
             pieces_in_flight: 0,
             bytes_in_flight: 0,
@@ -189,7 +192,16 @@ impl Pass {
     }
 
     pub fn has_failed(&self) -> bool {
-        self.phase == Phase::Failed
+        self.phase == Phase::Failed || self.is_draining && !self.awaits_answers()
+    }
+
+    /// Sends nothing more, and fails once the pieces on their way are answered, so that the next pass need not repeat them.
+    pub fn drain(&mut self) {
+        if self.awaits_answers() { self.is_draining = true } else { self.fail() }
+    }
+
+    fn awaits_answers(&self) -> bool {
+        self.phase == Phase::Sending && self.pieces_in_flight > 0 && self.pause.is_none()
     }
 
     pub fn fail(&mut self) {
@@ -222,7 +234,7 @@ impl Pass {
             tracing::info!(%chunk, %to, "cutting a resync short, since the chunk cannot wait for it");
             (self.phase, self.pause) = (Phase::CuttingShort, None);
         }
-        if now < self.waits_until {
+        if now < self.waits_until || self.is_draining {
             return;
         }
         if let Phase::Planning { offset } = self.phase {
@@ -273,7 +285,9 @@ impl Pass {
         is_repairing: bool,
         stalls_at: Time,
     ) -> Time {
-        if context.now < self.waits_until {
+        if self.is_draining {
+            if self.has_failed() { context.now } else { stalls_at }
+        } else if context.now < self.waits_until {
             self.waits_until
         } else if matches!(self.phase, Phase::Planning { .. } | Phase::Failed)
             || self.phase == Phase::Listing && self.pieces_in_flight == 0
@@ -445,7 +459,7 @@ impl Pass {
     /// Without `bytes` the piece was damaged, and is sent after it has been repaired.
     pub fn on_piece_read(&mut self, turn: &mut Turn, group: &Group, piece: Piece, bytes: Option<Bytes>) {
         let counted_bytes = piece.written_bytes();
-        let Some(bytes) = bytes else {
+        let Some(bytes) = bytes.filter(|_| !self.is_draining) else {
             self.note_answered(counted_bytes);
             return self.put_back(piece.range);
         };

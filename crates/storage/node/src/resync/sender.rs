@@ -188,7 +188,7 @@ impl ResyncSender {
 
     /// The passes under way may name its layer. The next ones tell their followers, which may be waiting for that room.
     pub fn on_snapshot_deleted(&mut self) {
-        self.resyncs.iter_mut().filter_map(Resync::pass).for_each(Pass::fail);
+        self.resyncs.iter_mut().filter_map(Resync::pass).for_each(Pass::drain);
     }
 
     /// Messages to or from a node may have been lost.

@@ -558,10 +558,9 @@ fn a_rebuild_keeps_its_progress_while_snapshots_are_rotated() {
     under_seeds(|| rebuild_while_snapshots_are_rotated(false));
 }
 
-/// Bug 1940. Each deletion wastes what is queued for the link.
+/// Bug 1940. A deletion must not waste what is queued for the link.
 #[test]
-#[should_panic(expected = "no pass has ended")]
-fn known_issue_so_it_does_over_a_slow_link() {
+fn a_rebuild_keeps_its_progress_over_a_slow_link_too() {
     under_seeds(|| rebuild_while_snapshots_are_rotated(true));
 }
 

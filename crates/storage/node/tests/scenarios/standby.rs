@@ -2,6 +2,8 @@
 //!
 //! All sizes are a sixteenth of those of a 1 GiB node with the default settings.
 
+use std::time::Duration;
+
 use parvol_client::{Reply, Request};
 use parvol_types::Range;
 use parvol_types::limits::{MAX_REQUEST_BYTES, MIB, STORE_MARGIN_BYTES};
@@ -10,6 +12,7 @@ use crate::SECOND;
 use crate::cluster::{Cluster, PAGE};
 use crate::full_and_failed::{answers, idle, write};
 use crate::load::{Client, Load};
+use crate::seeds::under_seeds;
 use crate::space::pages;
 
 const SCALE: u64 = 16;
@@ -200,29 +203,42 @@ fn a_full_node_that_was_away_stands_in_when_it_returns() {
     });
 }
 
-/// Empty stores, whose files have few blocks to promise.
-fn write_long_beside_short(is_one_dead: bool) {
-    let mut cluster = with_data(0, 512);
-    if is_one_dead {
-        cluster.kill(FULL);
-    }
+/// Empty stores, whose files have few blocks to promise. Returns the long write's longest wait.
+fn write_long_beside_short(cluster: &mut Cluster) -> Duration {
     let mut load = Load::new((1..CHUNKS).map(|chunk| Client::writer(chunk, PAGE).flat_out(4)));
     load.add(Client::writer(0, LONGEST_BYTES));
-    load.run(&mut cluster, SECOND / 2);
-    let stall = load.longest_wait(CHUNKS as usize - 1);
-    assert!(stall < SECOND / 4, "the long write waited {stall:?}");
+    load.run(cluster, SECOND / 2);
+    load.longest_wait(CHUNKS as usize - 1)
 }
 
 #[test]
 fn short_writes_do_not_starve_a_long_one_of_credit() {
-    write_long_beside_short(true);
+    for is_one_dead in [false, true] {
+        under_seeds(|| {
+            let mut cluster = with_data(0, 512);
+            cluster.machines[FULL].drive.set_room_bytes(u64::MAX);
+            if is_one_dead {
+                cluster.kill(FULL);
+            }
+            let file_bytes = |cluster: &Cluster| cluster.report(0).meters.store.file_bytes;
+            let before = file_bytes(&cluster);
+            let stall = write_long_beside_short(&mut cluster);
+            assert!(file_bytes(&cluster) > before + 4 * LONGEST_BYTES, "the file had no need to grow");
+            assert!(is_one_dead || !cluster.report(FULL).full, "a node has filled");
+            assert!(stall < SECOND / 4, "the long write waited {stall:?}; one is dead: {is_one_dead}");
+        });
+    }
 }
 
-/// Bug 1921.
+/// Writes wait a quarter of a second for a follower that has just become full, in case its room comes back.
 #[test]
-#[should_panic(expected = "the long write waited")]
-fn known_issue_nor_do_they_while_all_replicas_are_up() {
-    crate::seeds::under_seeds(|| write_long_beside_short(false));
+fn a_long_write_goes_on_soon_after_short_ones_have_filled_a_follower() {
+    under_seeds(|| {
+        let mut cluster = with_data(0, 512);
+        let stall = write_long_beside_short(&mut cluster);
+        assert!(cluster.report(FULL).full, "the node has not filled");
+        assert!(stall < SECOND / 4 + SECOND / 10, "the long write waited {stall:?}");
+    });
 }
 
 /// As after an upgrade from a release that kept no standby room.
