@@ -35,4 +35,5 @@ Both have passed since the timing changed, and neither was fixed.
 In seed 2018178000143 a node is killed, and 71 s later the new replica of one busy chunk is still a learner. Requests are still answered, and no disk is full. It was not traced.
 
 ## Test
-`known_issue_a_node_whose_reads_hang_is_elected_again_after_a_trust_of_the_others` in `node/tests/scenarios/partial_faults.rs`.
+None shows it today, and no fix was aimed at it. `two_trusted_nodes_serve_beside_one_whose_reads_hang` in `node/tests/scenarios/partial_faults.rs` plays the scenario, and the chunk served within 6 s in all 96 cases at levels 2 and 3.
+Its former setup cut a node's power amid a write, and failed under two of six seeds. In the one that was traced, plain trust did not clear that node, as for any torn write.

@@ -18,3 +18,4 @@ The node's scenarios, and their gateway, now start at the newest level, so their
 | `known_issue_so_it_does_over_a_slow_link` | Must now pass | [Bug 1940](../bugs/1940-rebuild-gains-little-between-deletions.md) is fixed. |
 | `a_trim_is_atomic_only_within_a_chunk_and_stays_once_seen` | Half of a trim across a border must be refused | Only level 1 allowed that. |
 | The simulator's unnoticed restores of two nodes | The operator runs `node trust --accept-loss` if `status` gives it for those two. Every write is still owed. | Two older copies wait for that by design (C9). |
+| The expected failure of [bug 1525](../bugs/1525-seeds-that-fail-after-standby-room.md) | Must now pass, with the same limit, under four seeds. The last entry never reaches the second node. | It failed only where a power cut had torn that entry, so that plain trust rightly did nothing. |

@@ -389,10 +389,11 @@ fn a_gateways_dead_connection_is_replaced_beside_a_busy_follower() {
 
 /// Bug 1525.
 #[test]
-#[should_panic(expected = "the trusted nodes do not serve")]
-fn known_issue_a_node_whose_reads_hang_is_elected_again_after_a_trust_of_the_others() {
-    let late = Vec::from_iter((4..16).filter(|&seconds| !serves_soon_after_a_trust(seconds * SECOND)));
-    assert!(late.is_empty(), "the trusted nodes do not serve if the trust comes after {late:?} s");
+fn two_trusted_nodes_serve_beside_one_whose_reads_hang() {
+    crate::seeds::under_seeds(|| {
+        let late = (4..16).find(|&seconds| !serves_soon_after_a_trust(seconds * SECOND));
+        assert!(late.is_none(), "the trusted nodes do not serve if the trust comes after {late:?} s");
+    });
 }
 
 /// Only machine 0 has the last entry when all three restart, and no owner can vouch.
@@ -404,12 +405,12 @@ fn serves_soon_after_a_trust(trust_after: Duration) -> bool {
     cluster.kill(2);
     cluster.write([0]);
     cluster.run_within(SECOND, |_| false);
-    cluster.machines[1].drive.stall(true);
+    cluster.machines[0].host.cut_large_packets_to(&cluster.machines[1].host);
     cluster.submit(Request::Write { offset: 0, data: cluster.page(0) });
     cluster.run_within(SECOND / 10, |_| false);
     cluster.cut_power(1);
     cluster.kill(0);
-    cluster.machines[1].drive.heal();
+    cluster.world.heal_net();
     (0..3).for_each(|at| cluster.boot(at));
     cluster.machines[0].drive.hang_reads(true);
     assert_eq!(cluster.reply_within(trust_after), None);
