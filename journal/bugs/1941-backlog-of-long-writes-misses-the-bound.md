@@ -11,4 +11,4 @@ and other requests are answered until 4.3 s. One leader then slows its writes to
 Not traced, so it is not known whether the writes are only slow. The last resume was 1.7 s before the wait began, and was of the broken node.
 
 ## Test
-`cargo run -p parvol-sim -- replay 4000000000636`, at that commit. It is in no fixed set.
+`known_issue_a_backlog_of_long_writes_outlasts_the_bound` in `sim/tests/waived.rs` plays the seed, which still stalls with witnesses. It then heals the cluster and audits it.
