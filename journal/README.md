@@ -725,8 +725,9 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1981](bugs/1981-advised-trust-is-refused.md): The trust that `status` advised was refused for a node that kept a replaced replica.
 - [1982](bugs/1982-floor-hides-a-missed-trust.md): A replica that had only entered the period of a trust was destroyed unexamined.
 - [1983](bugs/1983-slow-election-after-a-trust.md): Beside a hung leader, the election after a trust could take over 2 s.
-- [1984](bugs/1984-newcomer-elects-with-a-superseded-original.md): A newcomer can form a majority with the original of a copied disk. **Open.**
-- [1985](bugs/1985-late-election-after-a-trust.md): Beside a hung leader that hands over, the election after a trust is now and then late. **Open.**
+- [1984](bugs/1984-newcomer-elects-with-a-superseded-original.md): A newcomer can form a majority with the original of a copied disk.
+- [1985](bugs/1985-late-election-after-a-trust.md): Beside a hung leader that hands over, the election after a trust is now and then late.
+- [1986](bugs/1986-clone-of-a-learner.md): A voter could elect with the original of a learner's copied disk. **Partly open.**
 - [1804](bugs/1804-btrfs-takeover-on-one-host.md): A takeover of btrfs hangs while a busy mount of it on the same host is cut off. **Open.**
 - [1805](bugs/1805-resync-copies-zero-sectors-up.md): A resync can store a snapshot's data twice if single sectors of it were overwritten with zeroes. **Open.**
 - [1703](bugs/1703-stalls-of-the-final-soak.md): In the simulator, about 1 seed in 440 stalls after several faults at once. **Open.**

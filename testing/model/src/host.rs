@@ -78,6 +78,8 @@ pub struct Beliefs {
     pub loses_the_silent: bool,
     pub has_witnesses: bool,
     pub is_owner_beside_a_voter: bool,
+    /// Each learner that the present poll has told of the old copies of a voter's disk, and that voter.
+    pub told_of_copies: Vec<(NodeId, NodeId)>,
 }
 
 /// How many payloads this much reserved space stands for. A trim takes no space here.
@@ -123,6 +125,11 @@ impl Links for Beliefs {
 
     fn is_stalled(&self, node: NodeId) -> bool {
         self.stalled.checked_shr(node.0).is_some_and(|bits| bits & 1 == 1)
+    }
+
+    fn refuses_old_copies(&mut self, learner: NodeId, voter: NodeId) -> bool {
+        self.told_of_copies.push((learner, voter));
+        true
     }
 
     fn is_drained(&self, node: NodeId) -> bool {

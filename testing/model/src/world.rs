@@ -553,6 +553,7 @@ impl World {
         self.tell_rooms(at);
         self.prepare_for_roll_calls(at);
         self.hosts[at].poll(&mut out);
+        self.tell_of_copies(at);
         self.take_outbox(at, out)?;
         self.note_blocks_before_joining(at);
         self.watch_follower(at)?;

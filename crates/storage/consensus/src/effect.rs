@@ -289,6 +289,12 @@ pub trait Links {
         false
     }
 
+    /// Whether the learner's node has durably stored that it must refuse the old copies of the voter's disk which this
+    /// node refuses. Otherwise the host tells it of them, and polls the group again soon.
+    fn refuses_old_copies(&mut self, _learner: NodeId, _voter: NodeId) -> bool {
+        true
+    }
+
     /// Whether all that was sent to the node has left.
     fn is_drained(&self, node: NodeId) -> bool;
 

@@ -123,6 +123,8 @@ pub enum Fault {
     TargetWithoutFloor,
     /// An owner vouches for a clone that no other voter has heard of.
     VouchForUnknownClone,
+    /// A learner is promoted although it may still hear the original of a voter's copied disk.
+    PromoteUninformed,
     /// A newcomer's answer counts although the vouch names a voter with which it could elect another leader.
     VouchForTwoPairs,
     /// A leader admits a fence without word from every voter that it can reach.

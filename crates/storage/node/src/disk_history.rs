@@ -7,6 +7,8 @@
 //!
 //! A copy that an owner has vouched for votes although only one other voter may know it. So that voter tells the next
 //! copy, which passes the *displaced* trust id on to the others before it votes.
+//!
+//! A later voter may never meet the later copy. So its leader tells it of the [`OldCopies`] before it is promoted.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -19,7 +21,7 @@ use parvol_wire::{DiskIdentity, Payload};
 
 use crate::context::Turn;
 use crate::replicas::Replicas;
-use crate::{GroupMessage, Recognition};
+use crate::{GroupMessage, OldCopies, Recognition};
 
 /// The trust ids under which each node has run, this one included, oldest first. It is stored.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -58,6 +60,28 @@ impl DiskHistory {
             seen.push((identity.disk, trust));
         }
         seen.drain(..seen.len().saturating_sub(PEER_TRUST_IDS));
+    }
+
+    /// Absent if the node is not known to have run under more than one trust id.
+    pub fn old_copies(&self, node: NodeId) -> Option<OldCopies> {
+        let identity = self.identity(node, self.0.get(&node)?.last()?.0, None);
+        identity.earlier[0].map(|_| OldCopies { node, identity })
+    }
+
+    fn refuses(&self, OldCopies { node, identity }: &OldCopies) -> bool {
+        past_of(identity).all(|trust| self.is_superseded(*node, identity.disk, trust))
+    }
+
+    /// Takes a peer's word for them. It may have missed a run, so a latest trust id that it does not refuse stays the
+    /// latest. False if each of the two refuses the other's latest, which only the disk's next run can settle.
+    fn add_old_copies(&mut self, OldCopies { node, identity }: &OldCopies) -> bool {
+        let latest = self.trust_ids(*node, identity.disk).next_back();
+        let trust = latest.filter(|&it| past_of(identity).all(|old| old != it)).unwrap_or(identity.trust);
+        let is_refused = self.is_superseded(*node, identity.disk, trust);
+        if !is_refused {
+            self.add(*node, &DiskIdentity { trust, ..*identity });
+        }
+        !is_refused
     }
 
     /// Whether [`Self::add`] would change nothing.
@@ -217,6 +241,27 @@ pub(crate) fn deliver(
     }
 }
 
+/// Takes what a chunk's leader says of a voter's disk. Returns whether this node durably refuses those copies.
+///
+/// Only a learner takes a peer's word, and only for a voter of its group, since that word can shut a node out.
+pub(crate) fn take_old_copies(
+    detector: &mut StaleDiskDetector,
+    group: Option<&Group>,
+    from: NodeId,
+    copies: &OldCopies,
+) -> bool {
+    let may_say_so = group.is_some_and(|group| {
+        let members = group.latest_members();
+        group.leader().is_some_and(|leader| leader.node == from)
+            && !members.has_voter(group.id())
+            && members.voters.iter().any(|voter| voter.node == copies.node && voter.node != detector.me)
+    });
+    if may_say_so && !detector.history.refuses(copies) {
+        detector.is_unsaved |= detector.history.add_old_copies(copies);
+    }
+    detector.history.refuses(copies) && !detector.is_unsaved && !detector.is_saving
+}
+
 /// Tries the delayed permissions again, after a peer has answered a ping.
 pub(crate) fn deliver_delayed(turn: &mut Turn, replicas: &mut Replicas) {
     for (chunk, (from, to, message)) in std::mem::take(&mut turn.context.stale_disk_detector.delayed) {
@@ -224,9 +269,9 @@ pub(crate) fn deliver_delayed(turn: &mut Turn, replicas: &mut Replicas) {
     }
 }
 
-/// A learner waits for nobody, because the voter that it replaces may be lost.
+/// A learner does not wait for a voter that is leaving, which may be lost.
 fn is_known_to_voters(turn: &Turn, group: &Group) -> bool {
     let (members, me) = (group.latest_members(), group.id());
     let knows = |voter: &ReplicaId| *voter == me || turn.context.peers.table.has_stored_trust_id(voter.node);
-    !members.has_voter(me) || members.voters.iter().all(knows)
+    members.voters.iter().filter(|&&voter| members.has_voter(me) || !group.is_leaving(voter)).all(knows)
 }

@@ -10,7 +10,7 @@ use parvol_types::limits::{NODE_CONNECTIONS, SMALL_WRITE_BYTES, UNAUTHENTICATED_
 use parvol_types::request::RequestError;
 use parvol_types::timing::SILENCE;
 use parvol_types::version::Levels;
-use parvol_types::{ClusterId, DiskId, Epoch, NodeId, ReplicaId, Term, Time, TrustId, VolumeId};
+use parvol_types::{ChunkId, ClusterId, DiskId, Epoch, NodeId, ReplicaId, Term, Time, TrustId, VolumeId};
 use parvol_wire::{Caller, DiskIdentity, Frame, FrameError, Request, RequestBody, ResponseBody, Transport};
 
 use crate::access::{self, Quotas};
@@ -20,7 +20,7 @@ use crate::health::Grade;
 use crate::replica::Client;
 use crate::replicas::Replicas;
 use crate::roll_call;
-use crate::{CreditGrant, CreditRequest, Measurement, PeerMessage, Pong, Recognition};
+use crate::{CreditGrant, CreditRequest, Measurement, OldCopies, PeerMessage, Pong, Recognition};
 
 const HELLO_WITHIN: Duration = Duration::from_secs(10);
 /// A running gateway checks some chunk of its volume several times in this time, and the node reports twice.
@@ -398,13 +398,7 @@ fn from_peer(
         }
         PeerMessage::Ping { claim, cookie, is_new, measure } => {
             let context = &mut *turn.context;
-            if measure.is_some() {
-                context.peers.table.watch(node, context.now);
-                context.peers.table.watch_references(context.now);
-            }
-            if measure == Some(Measurement::LinksAndReads) {
-                context.health.note_disk_check_wanted(context.now);
-            }
+            note_measurement(context, node, measure);
             context.peers.on_ping(conn, node, context.now);
             let grant = if context.peers.table.knows(node) && !is_old_copy {
                 grant_room(context, turn.net, (conn, node), claim)
@@ -459,6 +453,8 @@ fn from_peer(
                 turn.context.positions.keep(node, disk, position, turn.context.now);
             }
         }
+        PeerMessage::OldCopies(..) if is_old_copy => {}
+        PeerMessage::OldCopies(chunk, copies) => on_old_copies(turn, replicas, (conn, node), chunk, copies),
         PeerMessage::RecallCredit => turn.context.peers.table.ping_now(node, turn.context.now),
         PeerMessage::Prove => turn.context.peers.continuity.on_asked_to_prove(turn.net, conn),
         PeerMessage::Reopened(identity) => {
@@ -474,6 +470,7 @@ fn from_peer(
         | PeerMessage::StandbyGrant(_)
         | PeerMessage::NoticesResumes
         | PeerMessage::KeptPosition { .. }
+        | PeerMessage::RefusesOldCopies(_)
         | PeerMessage::Proved
         | PeerMessage::ChallengeReply(_)
         | PeerMessage::Echo => {
@@ -486,6 +483,32 @@ fn from_peer(
         }
     }
     Ok(())
+}
+
+fn note_measurement(context: &mut NodeContext, node: NodeId, measure: Option<Measurement>) {
+    if measure.is_some() {
+        context.peers.table.watch(node, context.now);
+        context.peers.table.watch_references(context.now);
+    }
+    if measure == Some(Measurement::LinksAndReads) {
+        context.health.note_disk_check_wanted(context.now);
+    }
+}
+
+/// A leader that gets no answer asks again.
+fn on_old_copies(
+    turn: &mut Turn,
+    replicas: &Replicas,
+    (conn, node): (Conn, NodeId),
+    chunk: ChunkId,
+    copies: Box<OldCopies>,
+) {
+    let group = replicas.get(chunk).map(|replica| replica.group());
+    if turn.net.unsent_bytes(conn) as u64 <= SMALL_WRITE_BYTES / 2
+        && disk_history::take_old_copies(&mut turn.context.stale_disk_detector, group, node, &copies)
+    {
+        parvol_wire::send(turn.net, conn, &PeerMessage::RefusesOldCopies(copies));
+    }
 }
 
 /// Answers a ping's claim, and sends ahead of the pong what the caller needs to know of the standby room.

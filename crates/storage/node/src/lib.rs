@@ -40,8 +40,8 @@ mod space;
 pub use config::{Config, HostId};
 pub use message::{
     AssignmentMessage, BlockRepairMessage, Condition, CreditGrant, CreditRequest, DiskSpeed, GroupMessage,
-    Measurement, PeerMessage, Piece, Pong, Recognition, ResumePoint, ResyncMessage, Slowdown, StandbyGrant,
-    StandbyRequest,
+    Measurement, OldCopies, PeerMessage, Piece, Pong, Recognition, ResumePoint, ResyncMessage, Slowdown,
+    StandbyGrant, StandbyRequest,
 };
 pub use node::{Node, OpenError};
 pub use node_spec::SpecError;

@@ -57,6 +57,17 @@ impl Links for GroupLinks<'_> {
         self.context.peers.table.is_stalled(node)
     }
 
+    fn refuses_old_copies(&mut self, learner: NodeId, voter: NodeId) -> bool {
+        let NodeContext { config, stale_disk_detector, peers, scheduler, now, .. } = &mut *self.context;
+        // The learner has heard this node's own hello.
+        let copies = stale_disk_detector.history.old_copies(voter).filter(|_| voter != config.id);
+        let refuses = copies.is_none_or(|it| peers.table.refuses(learner, self.chunk, it, *now));
+        if !refuses {
+            scheduler.block(self.chunk);
+        }
+        refuses
+    }
+
     fn is_drained(&self, node: NodeId) -> bool {
         self.context.peers.is_drained(self.net, node)
     }

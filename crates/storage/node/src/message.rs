@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::HostId;
 
-/// The header of a frame between nodes. Only a `Pong`, a `StandbyGrant`, a `KeptPosition`, a `Proved`, a `KeepAlive`, an `Echo` or the answer to a roll call goes back along the caller's connection.
+/// The header of a frame between nodes. Only a `Pong`, a `StandbyGrant`, a `KeptPosition`, a `RefusesOldCopies`, a `Proved`, a `KeepAlive`, an `Echo` or the answer to a roll call goes back along the caller's connection.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "nearly every message is of the largest kind")]
 pub enum PeerMessage {
@@ -72,6 +72,19 @@ pub enum PeerMessage {
         /// Whether the sender's own disk is an older copy.
         is_older_copy: bool,
     },
+    /// From the node of this chunk's leader to its learner's: refuse these too. From level 3.
+    OldCopies(ChunkId, Box<OldCopies>),
+    /// I have durably stored that I must.
+    RefusesOldCopies(Box<OldCopies>),
+}
+
+/// The copies of a third node's disk that a node refuses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OldCopies {
+    /// Whose disk it is.
+    pub node: NodeId,
+    /// Its latest trust id, and the earlier ones, which are refused.
+    pub identity: DiskIdentity,
 }
 
 /// The answer to a ping.

@@ -387,6 +387,7 @@ impl Peers {
                     peer.says_older_copy = is_older_copy;
                     self.shown_positions.extend(yours);
                 }
+                (Ok(PeerMessage::RefusesOldCopies(copies)), Some(_)) => self.table.on_refusal(from, *copies),
                 (Ok(PeerMessage::Proved), _) => self.continuity.on_proved_by_peer(conn),
                 (Ok(PeerMessage::Pong(pong)), Some(_)) if pong.node == from => {
                     let unnamed = pong.unnamed.filter(|_| pong.recognition != Recognition::Superseded);
@@ -569,6 +570,9 @@ impl Peers {
             if let Some(position) = self.own_position.filter(|_| peer.has_stored_trust_id) {
                 parvol_wire::send(net, conn, &PeerMessage::Position(position));
             }
+            for (chunk, copies) in std::mem::take(&mut peer.untold_copies).into_values() {
+                parvol_wire::send(net, conn, &PeerMessage::OldCopies(chunk, Box::new(copies)));
+            }
             parvol_wire::send(net, conn, &PeerMessage::Ping { claim, cookie, is_new, measure });
             peer.on_ping_sent(now);
             self.probes.on_ping_sent(node, peer.health.is_reachable(), now);
@@ -580,6 +584,7 @@ impl Peers {
         let Some(peer) = self.table.get_mut(node) else { return };
         peer.credit = Credit::default();
         peer.has_claimed_waiver = false;
+        peer.refused_copies.clear();
         peer.pings.on_hang_up(now);
         peer.channels.take_all().for_each(|conn| self.close(net, conn));
         self.continuity.on_hang_up(node);

@@ -69,6 +69,22 @@ impl World {
         }
     }
 
+    /// A learner hears of the clone from a leader that has met it, or is it.
+    pub(super) fn tell_of_copies(&mut self, at: HostId) {
+        if self.hosts[at].process.as_ref().is_none_or(|it| it.links.told_of_copies.is_empty()) {
+            return;
+        }
+        let told = self.hosts[at].process.as_mut().map(|it| std::mem::take(&mut it.links.told_of_copies));
+        let Some(cloned) = &mut self.cloned else { return };
+        let knows = cloned.known_to >> at & 1 == 1 || cloned.at == at && cloned.is_original_hidden;
+        for (learner, voter) in told.into_iter().flatten() {
+            if knows && voter == self.hosts[cloned.at].id.node {
+                let on_that_node = self.hosts.iter().enumerate().filter(|(_, host)| host.id.node == learner);
+                on_that_node.for_each(|(peer, _)| cloned.known_to |= 1 << peer);
+            }
+        }
+    }
+
     /// Whether the receiver's node passes this on to its replica. The clone first calls every peer if it must.
     pub(super) fn passes_disk_history(&mut self, envelope: &Envelope) -> bool {
         let at = envelope.to;

@@ -60,6 +60,24 @@ guards!(VouchForUnknownClone, Fresh, fn the_original_is_not_readmitted_in_the_er
     take_over(&mut world, 1, &[B, C])?;
 });
 
+// Bug 1984.
+guards!(PromoteUninformed, Fresh, fn a_newcomer_does_not_elect_with_the_original_of_a_readmitted_clone(world) {
+    then(&mut world, &[Step::StartClone(B, None), Step::Announce(B), Step::Timeout(A)], &[A, B, C])?;
+    assert!(!world.group(B).unwrap().is_untrusted());
+    world.step(Step::Replace(C))?;
+    let is_apart = |from, to| [from, to] == [B, D] || [from, to] == [D, B];
+    for _ in 0..4 {
+        world.step(Step::Timeout(A))?;
+        world.run_if(|it| !is_apart(it.from, it.to))?;
+    }
+    assert_eq!(super::voters(&world, D), [A, B, D].map(|at| at as u32));
+    write_at_either(&mut world, 0, &[A, B])?;
+    assert!(world.is_answered(0));
+    then(&mut world, &[Step::SwitchCopies], &[])?;
+    world.elect(D, 2, &[B, D])?;
+    take_over(&mut world, 1, &[B, D])?;
+});
+
 /// B has missed a move from C to D, or the move has yet to promote D. Its clone meets one peer, and the owner vouches for
 /// it and some others. The vouch arrives only after the move has ended, and the original has taken a write with A.
 fn vouch_late_for_a_laggard(world: &mut World, has_moved: bool, met: usize, named: &[usize]) -> Run {

@@ -2,6 +2,7 @@
 
 use parvol_types::control::Target;
 use parvol_types::limits::REPLICAS;
+use parvol_types::version::Level;
 use parvol_types::{Index, ReplicaId};
 
 use super::Group;
@@ -24,6 +25,11 @@ impl Group {
         if target.voters.len() == REPLICAS && as_members.is_well_formed() {
             self.target = Some(target);
         }
+    }
+
+    /// Whether its target has no place for this voter.
+    pub fn is_leaving(&self, voter: ReplicaId) -> bool {
+        self.target.as_ref().is_some_and(|target| !target.voters.contains(&voter))
     }
 
     /// The latest members that this replica knows of, whether or not they are committed.
@@ -55,6 +61,11 @@ impl Group {
         match self.next_step(leader, links) {
             Some(Step::Change(members)) => {
                 let members = Members { index: leader.last.next(), ..members };
+                if members.voters.len() > leader.members.voters.len()
+                    && !self.is_newcomer_informed(&members, links)
+                {
+                    return;
+                }
                 let removed = leader.members.voters.iter().copied().find(|&id| !members.has_voter(id));
                 if removed.is_some_and(|voter| !self.has_compared_before_removing(voter, links)) {
                     return;
@@ -65,6 +76,16 @@ impl Group {
             Some(Step::HandOver(successors)) => self.transfer_to_any(&successors),
             None => {}
         }
+    }
+
+    /// A voter was readmitted because all the others refuse the old copies of its disk. So must one that joins them, or
+    /// it could form a majority with such a copy. The voter that it replaces is never in a group of three with it.
+    fn is_newcomer_informed(&self, members: &Members, links: &mut impl Links) -> bool {
+        if self.settings.level < Level::THIRD || planted!(self.settings, PromoteUninformed) {
+            return true;
+        }
+        let [first, second, _, new] = members.seats();
+        [first, second].map(|voter| links.refuses_old_copies(new.node, voter.node)) == [true; 2]
     }
 
     /// Whether a replica with this prefix is too far behind a slot to take another's place.

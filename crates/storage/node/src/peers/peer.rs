@@ -1,11 +1,12 @@
 //! What a node knows of one peer, and what a pong changes of that.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use parvol_io::Conn;
 use parvol_types::timing::{OVERDUE, STUCK};
-use parvol_types::{BootId, NodeId, Time};
+use parvol_types::{BootId, ChunkId, NodeId, Time};
 use parvol_wire::Transport;
 
 use super::channels::{Channel, PeerChannels};
@@ -13,7 +14,7 @@ use super::dialer::Dialer;
 use super::pings::PingSchedule;
 use crate::health::{PeerChange, PeerHealth, RoundTrips};
 use crate::space::{Borrower, Credit};
-use crate::{HostId, Pong, Recognition};
+use crate::{HostId, OldCopies, Pong, Recognition};
 
 pub(super) struct Peer {
     pub id: NodeId,
@@ -37,6 +38,10 @@ pub(super) struct Peer {
     /// Whether it has said that its disk is an older copy, ahead of the next pong and of the last.
     pub says_older_copy: bool,
     pub is_older_copy: bool,
+    /// What it must be told with the next ping, by the node that it is about.
+    pub untold_copies: BTreeMap<NodeId, (ChunkId, OldCopies)>,
+    /// What it has said on this connection that it refuses, likewise.
+    pub refused_copies: BTreeMap<NodeId, OldCopies>,
     /// Whether the next pong was asked for early, to prove a connection.
     pub is_asked_for_proof: bool,
     /// Whether the unanswered ping left before this node drew that id, or had it rechecked.
@@ -65,6 +70,8 @@ impl Peer {
             has_stored_trust_id: false,
             says_older_copy: false,
             is_older_copy: false,
+            untold_copies: BTreeMap::new(),
+            refused_copies: BTreeMap::new(),
             is_asked_for_proof: false,
             was_asked_too_early: false,
             may_reconnect_at: now,

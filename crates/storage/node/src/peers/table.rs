@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use parvol_types::control::NodeAddress;
 use parvol_types::timing::HANG_UP;
-use parvol_types::{BootId, NodeId, Time};
+use parvol_types::{BootId, ChunkId, NodeId, Time};
 
 use super::peer::Peer;
+use crate::OldCopies;
 use crate::health::{PeerChange, PeerHealth};
 use crate::space::{Borrower, Credit};
 
@@ -246,6 +247,25 @@ impl PeerTable {
     pub fn recheck_trust_id(&mut self, node: NodeId, now: Time) {
         self.peers.get_mut(&node).into_iter().for_each(Peer::forget_recognition);
         self.ping_now(node, now);
+    }
+
+    /// Whether a peer has said that it refuses these copies. If not, it is soon told of them as this chunk's learner.
+    pub fn refuses(&mut self, node: NodeId, chunk: ChunkId, copies: OldCopies, now: Time) -> bool {
+        let Some(peer) = self.peers.get_mut(&node) else { return false };
+        let refuses = peer.refused_copies.get(&copies.node) == Some(&copies);
+        if !refuses {
+            peer.untold_copies.insert(copies.node, (chunk, copies));
+            self.need_news_of(node, now);
+        }
+        refuses
+    }
+
+    pub(super) fn on_refusal(&mut self, node: NodeId, copies: OldCopies) {
+        if self.knows(copies.node)
+            && let Some(peer) = self.peers.get_mut(&node)
+        {
+            peer.refused_copies.insert(copies.node, copies);
+        }
     }
 
     /// Whether a peer was refusing writes when it last answered a ping.

@@ -150,6 +150,7 @@ impl GroupTimer {
     pub fn on_voter_trusted(&mut self) {
         self.running.take_if(|(timer, ..)| matches!(timer, Timer::PreVote | Timer::LeaderSilence));
         self.failures = 0;
+        self.forget_candidacies();
     }
 
     /// A new vouch changes whose votes suffice, so the waits that grew for other voters start again.

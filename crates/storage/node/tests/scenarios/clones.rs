@@ -222,6 +222,78 @@ fn readmit_the_original_of_a_vouched_clone(earlier_runs: usize) {
     assert!(cluster.node(1).is_superseded());
 }
 
+/// Bug 1984. The clone of machine 1 is readmitted, and machine 2's replica then moves to one that never meets it.
+fn move_beside_the_original(tune: fn(&mut parvol_node::Config)) {
+    let mut cluster = Cluster::start(1, tune);
+    cluster.write(0..4);
+    cluster.settle();
+    // One bystander keeps the original from being isolated, and another the newcomer.
+    let (bystander, of_newcomer) = (3, 4);
+    (0..2).for_each(|_| cluster.add_bystander());
+    let original = cluster.start_clone(1);
+    cluster.machines[bystander].gets_node_spec = false;
+    cut(&cluster, &[original, bystander], &[0, 1, 2, of_newcomer]);
+    cluster.run_until(|cluster| cluster.is_whole() && !group(cluster, 1).is_untrusted());
+
+    let newcomer = cluster.machines.len();
+    cluster.start_move(2);
+    cut(&cluster, &[newcomer], &[1, original, bystander]);
+    cluster.finish_move(2);
+    cluster.run_within(SECOND, |_| false);
+    cut(&cluster, &[newcomer], &[0]);
+    cluster.write([0]);
+
+    (0..2).for_each(|at| cluster.kill(at));
+    cluster.machines[original].gets_node_spec = true;
+    cluster.switch_copies(1, original);
+    let [one, other] = [1, newcomer].map(|at| cluster.machines[at].host.clone());
+    one.reconnect_to(&other);
+    other.reconnect_to(&one);
+    assert!(!group(&cluster, 1).is_untrusted());
+    cluster.take_over();
+    cluster.submit(Request::Read(Range::new(0, PAGE)));
+    assert!(cluster.reply_within(20 * SECOND).is_none(), "the read missed a write");
+    assert!(cluster.node(1).is_superseded());
+}
+
+#[test]
+fn a_newcomer_refuses_the_original_of_a_clone_that_it_has_never_met() {
+    under_seeds(|| move_beside_the_original(|_| {}));
+}
+
+#[test]
+#[cfg(feature = "planted-faults")]
+fn it_elects_with_the_original_unless_its_leader_has_told_it() {
+    crate::seeds::fails_under_seeds("the read missed a write", || {
+        move_beside_the_original(|config| {
+            config.group.planted = Some(parvol_consensus::Fault::PromoteUninformed)
+        })
+    });
+}
+
+/// Bug 1986. To machine 1 the learner's second run could be a clone, beside whose original it would later elect.
+#[test]
+fn a_learner_that_has_restarted_is_promoted_only_once_the_voters_that_stay_have_met_it() {
+    under_seeds(|| {
+        let (mut cluster, learner) = (written(), 3);
+        cluster.start_move(2);
+        let chunk = ChunkId { volume: VolumeId(1), index: 0 };
+        cluster
+            .run_until(|cluster| cluster.node(learner).group(chunk).is_some_and(|it| it.leader().is_some()));
+        cluster.kill(learner);
+        cut(&cluster, &[learner], &[1]);
+        cluster.boot(learner);
+        let member = group(&cluster, learner).id();
+        let is_promoted = |cluster: &mut Cluster| group(cluster, 0).latest_members().has_voter(member);
+        assert!(!is_promoted(&mut cluster), "it restarted too late");
+        assert!(!cluster.run_within(10 * SECOND, is_promoted), "a voter does not refuse its earlier run");
+        cluster.kill(2);
+        cluster.world.heal_net();
+        cluster.await_removal(2);
+        cluster.read_back();
+    });
+}
+
 #[test]
 fn a_takeover_outlasts_one_failure_after_a_vouch_that_was_stored_and_never_sent() {
     for dead in 0..3 {

@@ -126,10 +126,7 @@ fn followers_replace_a_hung_leader_as_soon_as_the_untrusted_replica_is_trusted()
             assert!(group(&cluster, 1, 0).is_untrusted());
             cluster.trust(1);
             let is_replaced = |cluster: &Cluster| (1..3).any(|at| group(cluster, at, 0).is_serving());
-            // Bug 1985.
-            let is_known_issue = (crate::seeds::current(), seconds) == (4, 9);
-            let limit = if is_known_issue { 10 * SECOND } else { 2 * SECOND };
-            assert!(load.run_until(&mut cluster, limit, is_replaced), "it stayed after {seconds} s");
+            assert!(load.run_until(&mut cluster, 2 * SECOND, is_replaced), "it stayed after {seconds} s");
         }
     });
 }
