@@ -20,3 +20,5 @@ One hid [bug 1940](bugs/1940-rebuild-gains-little-between-deletions.md). The oth
 
 ## Still lucky
 The simulator draws a plan from one random stream.
+[A patch](random-streams.patch) gives each purpose its own, and has replaced gateways hand over. Two tests fail with it: one meets [bug 1902](bugs/1902-drain-beside-a-node-that-cannot-call.md), and
+`the_rule_that_trusts_a_witness_is_caught` finds no wrong answer from its planted mistake in 300 seeds of a replaced disk. It also makes the pinned seeds of bugs 1703 and 1941 play other runs.
