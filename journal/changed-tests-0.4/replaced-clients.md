@@ -10,3 +10,4 @@
 | `a_replaced_client_is_recognised_by_its_credential` | Its clients end with a reset | The same reason as for `gone`. |
 | `a_full_gateway_turns_newcomers_away…` | Its clients have names | They write one after another. |
 | `the_late_write_of_a_replaced_client_is_not_taken` | The write gets `EPERM`, where its connection was closed | An idle connection is left open, so that the source of a live migration can say goodbye. |
+| The audit's `clients-tcp` | On the gateway without `--shared`, all its connections give one name | Without it they are refused, as in bug 1572. One name for all bars nobody, so the order of connections is judged as before. No check, time or seed has changed. |

@@ -44,6 +44,7 @@ class Plan(NamedTuple):
 
 class Process:
     view = None  # What a gateway's requests are recorded as, unless it is an owner.
+    export = ""  # What a gateway's clients ask for.
 
     def __init__(self, name, host, logs, *command):
         self.name, self.host, self.may_end, self.log = name, host, False, logs / f"{name}.log"

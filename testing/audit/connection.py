@@ -38,7 +38,7 @@ def negotiate(sock, option, body=b""):
         replies.append(reply)
 
 
-def handshake(address, credential, structured):
+def handshake(address, credential, structured, name):
     sock = socket.socket(socket.AF_UNIX if isinstance(address, str) else socket.AF_INET)
     try:
         sock.settimeout(60)
@@ -52,10 +52,11 @@ def handshake(address, credential, structured):
             context = ssl.create_default_context(cafile=f"{credential}/ca-cert.pem")
             context.load_cert_chain(f"{credential}/client-cert.pem", f"{credential}/client-key.pem")
             sock = context.wrap_socket(sock, server_hostname=address[0])
+        choice = struct.pack(">I", len(name)) + name.encode()
         if structured:
             negotiate(sock, STRUCTURED_REPLIES)
-            negotiate(sock, SET_META_CONTEXT, struct.pack(">III", 0, 1, 15) + b"base:allocation")
-        export = next(reply for reply in negotiate(sock, GO, bytes(6)) if reply[:2] == bytes(2))
+            negotiate(sock, SET_META_CONTEXT, choice + struct.pack(">II", 1, 15) + b"base:allocation")
+        export = next(reply for reply in negotiate(sock, GO, choice + bytes(2)) if reply[:2] == bytes(2))
         sock.setblocking(False)
         return sock, struct.unpack_from(">Q", export, 2)[0]
     except BaseException:
@@ -65,9 +66,9 @@ def handshake(address, credential, structured):
 
 class Connection:
     @classmethod
-    async def open(cls, address, credential=None, structured=True):
-        """`address` is a socket's path, or a host and a port."""
-        return cls(*await asyncio.to_thread(handshake, address, credential, structured))
+    async def open(cls, address, credential=None, structured=True, name=""):
+        """`address` is a socket's path, or a host and a port. `name` is that of the export."""
+        return cls(*await asyncio.to_thread(handshake, address, credential, structured, name))
 
     def __init__(self, sock, size):
         self.sock, self.size, self.loop = sock, size, asyncio.get_running_loop()

@@ -137,7 +137,7 @@ class Trial:
     async def connect(self, unruly=False, structured=True, gateway=None):
         gateway = gateway or self.gateway
         credential = "client-tls" if self.plan.tls and self.plan.tcp else None
-        connection = await Connection.open(gateway.address, credential, structured)
+        connection = await Connection.open(gateway.address, credential, structured, gateway.export)
         return load.Client(self.record, connection, gateway.owner, unruly, gateway.view)
 
     def begin_attach(self, timeout=None, shared=True):

@@ -113,7 +113,7 @@ fn three_chunks_over_tcp(options: &str) -> (Cluster, Process, String) {
 /// Gives the gateway and its port.
 fn listen(cluster: &Cluster, options: &str, log: &str) -> (Process, String) {
     let mut attach = cluster.command(&format!("attach disk {options}"));
-    let gateway = Process::spawn(attach.env("STATE_DIRECTORY", cluster.path("state")), cluster.path(log));
+    let gateway = Process::spawn(&mut attach, cluster.path(log));
     let port = || Some(gateway.log().split_once("nbd://127.0.0.1:")?.1.split_once('/')?.0.to_owned());
     wait_until("it listens", || port().is_some());
     let port = port().unwrap();
@@ -147,10 +147,10 @@ fn play_returning_clients(options: &str, case: &str) {
     run_returning_clients(&port, case);
 }
 
-fn run_returning_clients(port: &str, case: &str) {
+fn run_returning_clients(at: &str, case: &str) {
     // Only root may make a connection vanish.
     let script = script("returning_clients.py");
-    succeed(as_root("env").arg(script.get_program()).args(script.get_args()).arg(port).args(case.split(' ')));
+    succeed(as_root("env").arg(script.get_program()).args(script.get_args()).arg(at).args(case.split(' ')));
 }
 
 /// Bug 1309.
@@ -212,6 +212,24 @@ fn a_gateway_that_was_killed_still_refuses_the_client_that_it_had_replaced() {
     drop(gateway);
     let _next = listen(&cluster, &format!("--listen 127.0.0.1:{port} --force"), "next.log");
     run_returning_clients(&port, "after_restart");
+}
+
+#[test]
+fn a_service_still_refuses_a_replaced_client_after_a_stop_has_removed_its_runtime_directory() {
+    let cluster = Cluster::start("");
+    cluster.run("volume create disk --size 64M");
+    let runtime = tempfile::tempdir().unwrap();
+    let socket = runtime.path().join("nbd.sock");
+    for case in ["before_restart", "after_restart"] {
+        let mut attach = cluster.command("attach disk --socket");
+        attach.arg(&socket).env("STATE_DIRECTORY", cluster.path("service"));
+        let mut gateway = Process::spawn(&mut attach, cluster.path(&format!("{case}.log")));
+        wait_until("it listens", || gateway.log().contains("is ready at"));
+        run_returning_clients(socket.to_str().unwrap(), case);
+        gateway.stop();
+        fs::remove_dir_all(&runtime).unwrap();
+        fs::create_dir(&runtime).unwrap();
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ import signal
 
 import load
 import nbd
-from cluster import CLIENT, ip
+from cluster import CLIENT, VOLUME, ip
 from connection import REQUEST
 from load import MIB, PAGE, SECTOR
 from trial import PATIENCE, Stopped
@@ -209,6 +209,10 @@ async def replace_the_writer(t):
     """Without --shared, a successor that writes is safe from its predecessor, whatever becomes of that."""
     await t.load.stop()
     await t.attach(shared=False)
+    if t.plan.tcp:
+        # A client without a name that is replaced bars all such. With one name for all, as with one process on a
+        # Unix socket, nobody is barred, and only the order of the connections protects a successor.
+        t.gateway.export = f"{VOLUME}/audit"
     await newest_writes(t)
     for how in "closes", "resets", "wakes", "half-closes":
         await hang(t, how, reading=False)

@@ -23,7 +23,7 @@ def test():
     with Cluster("--node-capacity", "256M") as cluster:
         cluster.run("volume", "create", "db", "--size", "64M")
         config = cluster.dir / "client.toml"
-        cluster.helper(PARVOL, "attach", "db", "--listen", f"127.0.0.1:{PORT}", "--config", config, log="gateway.log")
+        cluster.helper(PARVOL, "attach", "db", "--listen", f"127.0.0.1:{PORT}", "--config", config, log="gateway.log", env=cluster.env)
         wait_for("the gateway", lambda: listens(PORT))
         _replaced = write_from(OLD_HOST, 1)
         if not CONTROL:

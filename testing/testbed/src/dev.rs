@@ -39,6 +39,8 @@ impl DevDir {
     pub fn command(&self, arguments: &str) -> Command {
         let mut command = Command::new(&self.binary);
         command.args(arguments.split_whitespace()).env("PARVOL_CONFIG", self.path("client.toml"));
+        // Else a gateway on a port keeps a file in the home directory, or in that of the service that runs the tests.
+        command.env("XDG_STATE_HOME", self.path("state")).env_remove("STATE_DIRECTORY");
         command
     }
 

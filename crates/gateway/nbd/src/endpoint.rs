@@ -67,12 +67,12 @@ impl Endpoint {
 
     /// Where the gateways that serve the volume `name` here, one after another, keep what they know of its clients.
     pub(crate) fn client_file(&self, name: &str, state_directory: Option<&Path>) -> Option<PathBuf> {
-        match self {
-            Self::Unix(path) => Some(with_suffix(path, ".clients")),
-            Self::Tcp { address, .. } => {
-                Some(state_directory?.join(format!("{name}.{}.clients", address.port())))
-            }
-        }
+        let place = match self {
+            Self::Unix(path) if state_directory.is_none() => return Some(with_suffix(path, ".clients")),
+            Self::Unix(path) => path.file_name()?.display().to_string(),
+            Self::Tcp { address, .. } => address.port().to_string(),
+        };
+        Some(state_directory?.join(format!("{name}.{place}.clients")))
     }
 }
 

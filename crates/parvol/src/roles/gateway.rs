@@ -88,7 +88,8 @@ fn serve(
     };
     let writers = if options.shared { Writers::All } else { Writers::Newest };
     let handle = gateway.handle();
-    let server = Server::new(&options.name, endpoint, writers).with_state_directory(state_directory());
+    let state = state_directory(&endpoint);
+    let server = Server::new(&options.name, endpoint, writers).with_state_directory(state);
     gateway.serve(server, &|event| {
         match &event {
             Event::Attached(attachment) => last.iter().for_each(|last| last.write(*attachment)),
@@ -105,11 +106,13 @@ fn serve(
     Ok(())
 }
 
-/// Where this user's programs keep what must outlive a reboot. systemd names that of a service.
-fn state_directory() -> PathBuf {
+/// A service has its own, since systemd removes its socket's directory at a stop. Otherwise only a port needs the user's.
+fn state_directory(endpoint: &Endpoint) -> Option<PathBuf> {
     let named = |variable| env::split_paths(&env::var_os(variable)?).find(|it| it.is_absolute());
     let of_user = || named("XDG_STATE_HOME").or_else(|| Some(env::home_dir()?.join(".local/state")));
-    named("STATE_DIRECTORY").unwrap_or_else(|| of_user().unwrap_or("/var/lib".into()).join("parvol"))
+    let is_port = matches!(endpoint, Endpoint::Tcp { .. });
+    named("STATE_DIRECTORY")
+        .or_else(|| is_port.then(|| of_user().unwrap_or("/var/lib".into()).join("parvol")))
 }
 
 /// How the managers describe this process to whoever else wants its volume.

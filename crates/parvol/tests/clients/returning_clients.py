@@ -1,4 +1,4 @@
-"""Whom the gateway takes for the writer, and whom for a client that it has replaced: returning_clients.py PORT CASE [ARGUMENT...]"""
+"""Whom the gateway takes for the writer, and whom for a client that it has replaced: returning_clients.py PORT|SOCKET CASE [ARGUMENT...]"""
 import ctypes
 import os
 import socket
@@ -17,7 +17,11 @@ class Client:
     everyone = []
 
     def __init__(self, host, name=None):
-        self.link = socket.create_connection(("127.0.0.1", sys.argv[1]), source_address=(f"127.0.0.{host}", 0))
+        if sys.argv[1].isdigit():
+            self.link = socket.create_connection(("127.0.0.1", sys.argv[1]), source_address=(f"127.0.0.{host}", 0))
+        else:
+            self.link = socket.socket(socket.AF_UNIX)
+            self.link.connect(sys.argv[1])
         self.disk = nbd.NBD()
         self.disk.set_export_name(f"disk/{name}" if name else "")
         self.disk.connect_socket(self.link.dup().detach())
