@@ -210,3 +210,37 @@ fn only_a_forced_detach_asks_a_running_mount_to_stop() {
     assert!(!writer.is_running());
     mount.ends(false, "was fenced");
 }
+
+/// Bug 2023. Two containers start in the same tick of the clock, and each runs its mount as its first process.
+#[test]
+fn a_takeover_waits_although_both_mounts_have_the_same_pid_and_start_time() {
+    let cluster = cluster();
+    mount_with_data(&cluster, "").stop();
+    let twins = r#"
+import os, subprocess, sys, time
+parvol, at = sys.argv[1:]
+script = 'until [ -e "$1.go" ]; do sleep 0.02; done; exec "$0" mount db "$1" --driver fuse --config client.toml --force'
+def first_process(box):
+    while not (pid := open(f'/proc/{box.pid}/task/{box.pid}/children').read().strip()): time.sleep(0.01)
+    return int(pid)
+def await_words(name, *words):
+    while not any(it in open(f'{name}.log').read() for it in words): time.sleep(0.02)
+os.chdir(at)
+while True:
+    unshare = ['unshare', '--pid', '--fork', '--mount-proc', '--kill-child', 'sh', '-c', script, parvol]
+    boxes = [subprocess.Popen([*unshare, name], stdout=open(f'{name}.log', 'w'), stderr=-2) for name in ['old', 'new']]
+    pids = list(map(first_process, boxes))
+    if len({open(f'/proc/{pid}/stat').read().split()[21] for pid in pids}) == 1: break
+    for box in boxes: box.kill(); box.wait()
+open('old.go', 'w'); await_words('old', 'is mounted at')
+with open(f'/proc/{pids[0]}/root{at}/old/data'):
+    open('new.go', 'w'); await_words('new', 'is mounted at', 'has been asked to stop its users')
+    print(open('new.log').read())
+await_words('new', 'is mounted at')
+os.kill(pids[1], 15)
+for box in boxes: box.wait()"#;
+    let mut python = as_root("timeout");
+    python.args(["--signal=KILL", "100", "/usr/bin/python3", "-c", twins, PARVOL]).arg(cluster.path(""));
+    let mut script = Process::spawn(&mut python, cluster.path("twins.log"));
+    assert!(script.wait().success() && !script.log().contains("is mounted at"), "{}", script.log());
+}
