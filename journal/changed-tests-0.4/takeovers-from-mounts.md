@@ -37,3 +37,5 @@ Files are in `crates/parvol/tests/mount` unless a path is given. A plain mount n
 | A sentinel that is slow to read the mount tables, in a cut-off plain mount | `--force` is refused, and no table is read | `a_silent_mount_is_replaced_only_on_the_operators_word`; for a late mount, `a_mount_whose_processes_are_all_paused_still_freezes_in_time` and `a_command_is_silent_when_a_takeover_returns_although_its_mount_is_frozen` |
 
 The recipe test of `volumes.md` now removes the mount point after it has killed a mount. It hung once, probably because another test's mount namespace had copied the next mount, which frees such copies only if it made the directory. Not checked by anyone else.
+
+Since a frozen cgroup is [pinned](../bugs/2024-remade-cgroup-runs-unfrozen.md), the tests' `Cgroup` unmounts the pin when it is dropped, and `a_plain_mount_that_is_given_cgroups_can_be_replaced_while_it_is_silent` makes its third cgroup before the mount, so that it is dropped after it. No assertion changed.

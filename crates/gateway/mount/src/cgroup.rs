@@ -11,13 +11,17 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use rustix::io::Errno;
+use rustix::mount::{UnmountFlags, mount_bind, unmount};
 
 /// Where a host has the hierarchy: alone, or beside those of version 1.
 const HIERARCHIES: [&str; 2] = ["/sys/fs/cgroup", "/sys/fs/cgroup/unified"];
 const CGROUP2_SUPER_MAGIC: i64 = 0x6367_7270;
 /// Begins the name of a cgroup that a mount has made for its command.
 pub(crate) const COMMAND_PREFIX: &str = "parvol-command-";
+/// The child that keeps a frozen cgroup from being removed.
+pub(crate) const PIN: &str = "parvol-pin";
 /// How long killed processes are given to end.
 const EXIT_WAIT: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(20);
@@ -111,9 +115,31 @@ impl Cgroup {
         unless_gone(freeze())
     }
 
-    /// It stays frozen while another mount has a hold.
+    /// Makes it exist until it is thawed, since one that is made anew is not frozen. Gives whether that is news, in which
+    /// case it needs freezing again.
+    ///
+    /// A cgroup cannot be removed while it has a child, nor that child while it is a mount point.
+    pub(crate) fn pin(&self) -> bool {
+        let pin = self.0.join(PIN);
+        let is_commands =
+            self.0.file_name().is_some_and(|it| it.to_string_lossy().starts_with(COMMAND_PREFIX));
+        let is_pinned = statx(CWD, &pin, AtFlags::empty(), StatxFlags::empty())
+            .is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT));
+        if is_commands || is_pinned {
+            return false;
+        }
+        fs::create_dir_all(&pin).ok();
+        mount_bind(&pin, &pin).ok();
+        true
+    }
+
+    /// It stays frozen and pinned while another mount has a hold.
     pub(crate) fn thaw(&self, hold: Hold) {
         if hold.0.unlock().is_ok() && hold.0.try_lock().is_ok() {
+            let pin = self.0.join(PIN);
+            // Two mounts may have pinned it at once.
+            while unmount(&pin, UnmountFlags::DETACH).is_ok() {}
+            fs::remove_dir(pin).ok();
             self.write("cgroup.freeze", "0").ok();
         }
     }

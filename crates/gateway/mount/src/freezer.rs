@@ -2,7 +2,7 @@
 //!
 //! | When | What happens to them | Who does it |
 //! |---|---|---|
-//! | The [`Lease`] expires, and is renewed | They are frozen, and thawed | A thread of the mount |
+//! | The [`Lease`] expires, and is renewed | They are frozen and pinned, and thawed | A thread of the mount |
 //! | The volume is lost | They are frozen and killed | The same |
 //! | That thread is late | The mount is continued if it is stopped, and otherwise killed | The kernel, by a [`Deadline`] |
 //! | The mount dies | They are frozen and killed | A [`Guard`] |
@@ -154,7 +154,8 @@ impl Freezer {
             return None;
         };
         let (end, now) = (self.0.lease.as_ref().map(Lease::end), now());
-        if !*is_lost && end.is_none_or(|end| now < end) {
+        let has_expired = end.is_some_and(|end| now >= end);
+        if !*is_lost && !has_expired {
             // The deadline comes first, so that no pause can leave them thawed without one.
             end.inspect(|&end| deadline.set(end, GRACE));
             for (cgroup, hold) in cgroups {
@@ -164,7 +165,12 @@ impl Freezer {
         }
         let mut are_stopped = true;
         for (cgroup, hold) in cgroups {
-            let is_frozen = cgroup.freeze().map(|new| *hold = new).is_ok() || hold.is_some();
+            let mut freeze = || cgroup.freeze().map(|new| *hold = new).is_ok() || hold.is_some();
+            let mut is_frozen = freeze();
+            // No takeover returns before the lease has expired.
+            if has_expired && cgroup.pin() {
+                is_frozen = freeze();
+            }
             if *is_lost {
                 cgroup.kill().ok();
             }

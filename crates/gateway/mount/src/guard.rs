@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use tempfile::TempDir;
 
 use crate::DeviceNode;
-use crate::cgroup::{self, COMMAND_PREFIX, Cgroup};
+use crate::cgroup::{self, COMMAND_PREFIX, Cgroup, PIN};
 use crate::queue::Setting;
 use crate::tool::{SH, UMOUNT, run};
 
@@ -18,7 +18,7 @@ use crate::tool::{SH, UMOUNT, run};
 pub(crate) struct Guard(Child);
 
 impl Guard {
-    /// One that freezes and kills these cgroups. It thaws each that it sees empty, and removes a command's.
+    /// One that freezes and kills these cgroups. It unpins and thaws each that it sees empty, and removes a command's.
     pub fn killing(cgroups: &[Cgroup]) -> Result<Self> {
         let mut shell = Self::shell(&format!(
             r#"for it; do echo 1 >"$it/cgroup.freeze"; echo 1 >"$it/cgroup.kill"; done
@@ -26,10 +26,11 @@ impl Guard {
                 tries=600; while read -r _ full <"$it/cgroup.events" && [ $full = 1 ]; do
                     [ $((tries -= 1)) -gt 0 ] || continue 2; sleep 0.1
                 done
+                while "$0" --lazy "$it/{PIN}"; do :; done; rmdir "$it/{PIN}"
                 echo 0 >"$it/cgroup.freeze"; case ${{it##*/}} in {COMMAND_PREFIX}*) rmdir "$it"; esac
             done"#
         ))?;
-        let guard = Self::start(shell.arg("guard").args(cgroups.iter().map(Cgroup::path)))?;
+        let guard = Self::start(shell.arg(UMOUNT.find()?).args(cgroups.iter().map(Cgroup::path)))?;
         // There it outlives whatever kills or freezes the mount's own cgroup. A container's top may take no processes.
         std::fs::write(cgroup::hierarchy()?.join("cgroup.procs"), guard.0.id().to_string()).ok();
         Ok(guard)

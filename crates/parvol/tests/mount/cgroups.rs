@@ -51,7 +51,7 @@ impl Cgroup {
 impl Drop for Cgroup {
     fn drop(&mut self) {
         let script = "echo 1 >$0/cgroup.kill; for _ in $(seq 100); do
-            find $0 -depth -type d -delete; [ -d $0 ] || break; sleep 0.1; done";
+            umount $0/parvol-pin; find $0 -depth -type d -delete; [ -d $0 ] || break; sleep 0.1; done";
         as_root("sh").args(["-c", script]).arg(&self.0).output().unwrap();
     }
 }
@@ -73,6 +73,7 @@ fn signal_all(cluster: &Cluster, signal: Signal) {
 #[test]
 fn a_plain_mount_that_is_given_cgroups_can_be_replaced_while_it_is_silent() {
     let (cgroups, cluster) = ([Cgroup::new(), Cgroup::new()], cluster_with("--tls"));
+    let late = Cgroup::new();
     let (mount, cut_off) = mount_to_cut_off(&cluster, "");
     assert!(owner(&cluster).ends_with("with no cgroup (a mount)"));
     add(cgroups[0].enter(), &mount.point, "--own").unwrap();
@@ -84,7 +85,6 @@ fn a_plain_mount_that_is_given_cgroups_can_be_replaced_while_it_is_silent() {
     let _successor = cluster.attach("db", "--force");
     servers.iter().for_each(assert_silent);
 
-    let late = Cgroup::new();
     add(as_root("env"), &mount.point, &late.0).unwrap();
     assert!(late.is_frozen());
 }
@@ -111,6 +111,27 @@ fn a_cgroup_that_is_removed_and_made_again_is_still_the_mounts() {
     cut_off();
     let _successor = cluster.attach("db", "--force");
     assert_silent(&server);
+}
+
+/// Bug 2024. One service is stopped before the cut, and both are restarted after the takeover.
+#[test]
+fn a_cgroup_cannot_escape_its_freeze_by_being_made_again() {
+    let (cgroups, cluster) = ([Cgroup::new(), Cgroup::new()], cluster_with("--tls"));
+    let (mut mount, cut_off) = mount_to_cut_off(&cluster, &cgroups.each_ref().map(Cgroup::option).join(" "));
+    cgroups[0].shell("rmdir $0");
+    cut_off();
+    let _successor = cluster.attach("db", "--force");
+    for cgroup in &cgroups {
+        cgroup.shell(
+            "for _ in $(seq 10); do
+                mkdir -p $0; grep -qx 1 $0/cgroup.freeze; find $0 -depth -type d -delete || true
+            done",
+        );
+    }
+    mount.signal("KILL");
+    mount.process.wait();
+    cgroups.iter().for_each(|it| wait_until("the guard has thawed it", || !it.is_frozen()));
+    cgroups.iter().for_each(|it| it.shell("rmdir $0"));
 }
 
 /// Bugs 1562 and 1803. The volumes are of two clusters, so that each has outages of its own.
