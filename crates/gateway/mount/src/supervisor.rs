@@ -115,14 +115,17 @@ impl Supervisor<'_> {
                 poll = (REST_RATIO * began.elapsed()).clamp(POLL, LONGEST_POLL);
             }
             // The advice comes only when another signal would count.
-            if !advised && busy_since.get_or_insert_with(Instant::now).elapsed() >= SIGNAL_ECHO {
-                advised = true;
-                if loss.is_none() && !self.device.is_unused() {
-                    self.mount.thaw(self.device).ok();
-                    if self.device.is_unused() {
-                        continue;
-                    }
+            if busy_since.get_or_insert_with(Instant::now).elapsed() < SIGNAL_ECHO {
+                continue;
+            }
+            // Whoever keeps it busy may freeze it at any time.
+            if loss.is_none() && !self.device.is_unused() {
+                self.mount.thaw(self.device).ok();
+                if self.device.is_unused() {
+                    continue;
                 }
+            }
+            if !std::mem::replace(&mut advised, true) {
                 warn!(
                     "{point} is busy and will be unmounted once it is free: stop what uses it (`fuser -vm {}` \
                      lists that; a container may hold it too), or send another signal to cut it off as a crash would",

@@ -207,3 +207,20 @@ fn a_stop_ends_although_the_file_system_was_left_frozen() {
         }
     }
 }
+
+/// Bug 2025.
+#[test]
+fn a_stop_ends_although_the_file_system_is_frozen_while_it_is_busy() {
+    let cluster = cluster();
+    let mut mount = Mount::start(&cluster, "--format");
+    let script = r#"cd "$0"; echo ready; until [ -e "$1" ]; do sleep 0.02; done; fsfreeze --freeze ."#;
+    let mut shell = as_root("sh");
+    shell.args(["-ec", script]).args([&mount.point, &cluster.path("go")]);
+    let mut job = Process::spawn(&mut shell, cluster.path("job.log"));
+    wait_until("it uses the mount", || job.log().contains("ready"));
+    mount.signal("TERM");
+    mount.await_words("is busy");
+    File::create(cluster.path("go")).unwrap();
+    assert!(job.wait().success(), "{}", job.log());
+    mount.ends(true, "");
+}
