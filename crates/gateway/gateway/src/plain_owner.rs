@@ -34,9 +34,7 @@ pub fn await_plain_owner(
     };
     let request = |host_is_off| match managers.request_release(name, seen, RequestRelease { host_is_off }) {
         // A manager of 0.3.0 cannot pass it on.
-        Err(CallError::Rejected(why)) if why.contains("does not have this call") => {
-            Ok(ReleaseProgress::Silent)
-        }
+        Err(error) if is_unknown_call(&error) => Ok(ReleaseProgress::Silent),
         progress => progress,
     };
     let mut progress = request(host_is_off)?;
@@ -57,6 +55,24 @@ pub fn await_plain_owner(
             "{owner} has been asked to stop its users, and releases {name} once nothing on its host uses the file system"
         ))),
     }
+}
+
+/// Whether the volume's owner is a plain mount that the managers would replace without regard to its users, as 0.3.0 does.
+pub fn is_unguarded(managers: &Managers, volume: &VolumeView) -> Result<bool, CallError> {
+    if !volume.summary.owner.as_deref().is_some_and(is_plain_mount) {
+        return Ok(false);
+    }
+    // No attachment has this epoch, so no mount is asked. A manager that knows the call also guards plain mounts.
+    let nobody = VolumeIdentity { id: volume.summary.id, epoch: 0 };
+    match managers.request_release(&volume.summary.name, nobody, RequestRelease { host_is_off: false }) {
+        Ok(_) | Err(CallError::Changed(_)) => Ok(false),
+        Err(error) if is_unknown_call(&error) => Ok(true),
+        Err(error) => Err(error),
+    }
+}
+
+fn is_unknown_call(error: &CallError) -> bool {
+    matches!(error, CallError::Rejected(why) if why.contains("does not have this call"))
 }
 
 /// The number by which a mount's block device can be found from anywhere on its host, also after the mount's death.

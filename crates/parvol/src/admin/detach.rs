@@ -20,7 +20,9 @@ impl Admin {
         let detach = || {
             let volume = managers.volume(name)?;
             let may_be_fenced = force || volume.owner_silent_seconds.is_some();
-            if may_be_fenced && volume.summary.owner.as_deref() == Some(UNRECORDED_OWNER) {
+            if may_be_fenced && volume.summary.owner.as_deref() == Some(UNRECORDED_OWNER)
+                || parvol_gateway::is_unguarded(&managers, &volume)?
+            {
                 parvol_gateway::await_plain_owner(&managers, &volume, seen, host_is_off)?;
             }
             let answer = managers.detach(name, seen, force);
