@@ -441,7 +441,7 @@ impl Node {
 
         let NodeContext { space, store, peers, now, .. } = &mut self.context;
         // Doing this only when a peer goes down would miss a ping of its own that arrives later.
-        space.forget_where(|peer| !peers.table.is_up(peer), *now);
+        space.end_idle_promises(store, |peer| !peers.table.is_up(peer), *now);
         for peer in space.overpromised(store, peers.table.count(), *now) {
             peers.send(net, *now, peer, Channel::Control, &PeerMessage::RecallCredit, &Payload::EMPTY);
         }

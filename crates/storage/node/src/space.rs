@@ -15,6 +15,7 @@ mod local;
 pub(crate) mod records;
 mod reservations;
 mod standby;
+mod unused;
 
 use std::time::Duration;
 

@@ -166,6 +166,7 @@ impl Replica {
             {
                 return;
             }
+            context.space.note_entry(from.node, bytes);
             context.scheduler.background.note_foreground(context.now);
             if Channel::for_payload(payload) == Channel::Urgent && self.group.has_stored(entry.id) {
                 context.peers.divert_acks(from.node, context.now);

@@ -20,13 +20,14 @@ use std::time::Duration;
 
 use parvol_consensus::{Demand, Room};
 use parvol_types::limits::{
-    HEADROOM_BYTES, HEADROOM_DIVISOR, SECTOR_BYTES, STANDBY_DIVISOR, STANDING_CREDIT_BYTES, reserve_bytes,
-    space_for_entry,
+    HEADROOM_BYTES, HEADROOM_DIVISOR, MAX_REQUEST_BYTES, SECTOR_BYTES, STANDBY_DIVISOR,
+    STANDING_CREDIT_BYTES, reserve_bytes, space_for_entry,
 };
 use parvol_types::{NodeId, Time};
 
 use super::FAILOVER;
 use super::standby::Lender;
+use super::unused::UnusedPromises;
 use crate::context::Store;
 use crate::{CreditGrant, CreditRequest, StandbyGrant};
 
@@ -66,6 +67,7 @@ pub(crate) struct Space {
     promises: BTreeMap<NodeId, Promise>,
     /// The sum of the promises.
     promised_bytes: u64,
+    unused: UnusedPromises,
     full_until: Time,
     /// Whether a write has just had to wait for credit, for the file to grow, or for its turn at a loan.
     pub has_deferred_write: bool,
@@ -217,6 +219,7 @@ impl Space {
         peers: usize,
         now: Time,
     ) -> CreditGrant {
+        let claim = if self.unused.has_lapsed(to) { self.limited(store, claim) } else { claim };
         let before = self.promises.remove(&to).unwrap_or_default();
         self.promised_bytes -= before.bytes();
         let writable_bytes = self.writable_bytes(store);
@@ -266,6 +269,29 @@ impl Space {
         }
     }
 
+    /// The most that a peer may hold for long without using it.
+    fn unused_limit_bytes(&self, store: &Store) -> u64 {
+        self.promisable_bytes(store) / 2
+    }
+
+    /// What is believed of a peer whose promise has lapsed. It can still get the room for any one write.
+    fn limited(&self, store: &Store, claim: CreditRequest) -> CreditRequest {
+        let limit_bytes = self.unused_limit_bytes(store);
+        let reserved_bytes = claim.reserved_bytes.min(limit_bytes / 2);
+        let credit_limit_bytes = (limit_bytes / 4).max(space_for_entry(MAX_REQUEST_BYTES));
+        CreditRequest {
+            reserved_bytes,
+            credit_bytes: claim.credit_bytes.min(credit_limit_bytes),
+            wanted_bytes: claim.wanted_bytes.min(credit_limit_bytes),
+            ..claim
+        }
+    }
+
+    /// An entry from a peer is about to be stored.
+    pub fn note_entry(&mut self, from: NodeId, payload_bytes: u64) {
+        self.unused.note_entry(from, space_for_entry(payload_bytes));
+    }
+
     /// Answers what a peer has asked of the standby room with its present ping.
     pub fn lend(&mut self, store: &Store, to: NodeId, now: Time) -> StandbyGrant {
         let kept_bytes = self.standby_of(store.capacity_bytes()).min(spare_bytes(store));
@@ -275,8 +301,14 @@ impl Space {
         StandbyGrant { lent_bytes: lent_bytes.min(spare_bytes(store).saturating_sub(due_bytes)), kept_bytes }
     }
 
-    /// Ends the promises to peers that have been down for a while. One that comes back claims again what it still needs.
-    pub fn forget_where(&mut self, is_down: impl Fn(NodeId) -> bool, now: Time) {
+    /// Ends the promises to peers that have been down for a while, and large ones that have just been unused for as long.
+    /// Such a peer claims again what it still needs.
+    pub fn end_idle_promises(&mut self, store: &Store, is_down: impl Fn(NodeId) -> bool, now: Time) {
+        let limit_bytes = self.unused_limit_bytes(store);
+        let holders = self.promises.iter().filter(|(_, promise)| promise.bytes() > limit_bytes);
+        for peer in self.unused.review(holders.map(|(&peer, _)| peer), limit_bytes, now) {
+            self.promises.remove(&peer);
+        }
         self.promises.retain(|&peer, promise| !is_down(peer) || now < promise.made_at + FAILOVER);
         self.promised_bytes = self.promises.values().map(|promise| promise.bytes()).sum();
     }

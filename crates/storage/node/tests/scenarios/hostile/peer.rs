@@ -3,7 +3,7 @@
 use parvol_consensus::{Body, Message};
 use parvol_io::virt::VirtNet;
 use parvol_io::{Conn, Net, NetEvent};
-use parvol_node::{BlockRepairMessage, GroupMessage, PeerMessage};
+use parvol_node::{BlockRepairMessage, CreditRequest, GroupMessage, PeerMessage};
 use parvol_types::control::NodeAddress;
 use parvol_types::{ChunkId, EntryId, Index, NodeId, Range, ReplicaId, Term, VolumeId};
 use parvol_wire::{Caller, Hello};
@@ -124,16 +124,37 @@ fn known_issue_a_replica_that_has_missed_a_move_needs_a_manager_or_a_third_membe
     assert!(!outsider.say(ask_for_blocks()).is_empty(), "the new member is not heard");
 }
 
-/// Bug 89: nobody can check how much room a peer needs.
+/// Bug 89.
 #[test]
-#[should_panic(expected = "one peer's claim took the node's room")]
-fn known_issue_a_peer_can_claim_all_of_a_nodes_free_space() {
+fn a_peer_cannot_keep_a_nodes_free_space_by_saying_that_it_has_reserved_it() {
+    write_beside_claims(|_, _| Some(CreditRequest { reserved_bytes: u64::MAX, ..Default::default() }));
+}
+
+#[test]
+fn a_peer_cannot_keep_a_nodes_free_space_by_asking_for_it() {
+    write_beside_claims(|_, writable_bytes| {
+        Some(CreditRequest { wanted_bytes: writable_bytes, credit_bytes: u64::MAX, ..Default::default() })
+    });
+}
+
+#[test]
+fn a_peer_cannot_keep_a_nodes_free_space_by_never_claiming_again() {
+    let claim = CreditRequest { reserved_bytes: u64::MAX, ..Default::default() };
+    write_beside_claims(|round, _| (round < 100).then_some(claim));
+}
+
+#[test]
+fn a_peer_cannot_stop_writes_by_saying_that_it_was_refused() {
+    write_beside_claims(|_, _| Some(CreditRequest { refused_bytes: u64::MAX, ..Default::default() }));
+}
+
+/// The outsider pings every node 100 times a second. `claim` is given the round, and the room for writes in the last pong.
+fn write_beside_claims(claim: impl Fn(usize, u64) -> Option<CreditRequest>) {
     let Outsider { mut cluster, mut net, .. } = Outsider::start(&[]);
     let (layout, from) = (cluster.layout(), Caller::Node { node: OUTSIDER.node, disk: Default::default() });
     let conns = Vec::from_iter(layout.nodes.iter().map(|node| net.connect(node.address)));
     conns.iter().for_each(|&conn| parvol_wire::send(&mut net, conn, &Hello::new(layout.cluster, from)));
-    let claim = parvol_node::CreditRequest { reserved_bytes: u64::MAX, ..Default::default() };
-    let ping = PeerMessage::Ping { claim, cookie: None, is_new: false, measure: None };
+    let mut writable_bytes = std::collections::BTreeMap::new();
     let (mut greeted, mut own_pong) = (conns.clone(), None);
     let is_answered = (0..1000).any(|round| {
         // A claim counts only while its peer answers pings.
@@ -145,6 +166,7 @@ fn known_issue_a_peer_can_claim_all_of_a_nodes_free_space() {
             while let Some(frame) = parvol_wire::receive(&mut net, conn).unwrap() {
                 match frame.header {
                     PeerMessage::Pong(mut pong) => {
+                        writable_bytes.insert(conn, pong.grant.writable_bytes);
                         pong.node = OUTSIDER.node;
                         own_pong = Some(PeerMessage::Pong(pong));
                     }
@@ -155,7 +177,12 @@ fn known_issue_a_peer_can_claim_all_of_a_nodes_free_space() {
                 }
             }
         }
-        conns.iter().for_each(|&conn| parvol_wire::send(&mut net, conn, &ping));
+        for &conn in &conns {
+            if let Some(claim) = claim(round, writable_bytes.get(&conn).copied().unwrap_or(0)) {
+                let ping = PeerMessage::Ping { claim, cookie: None, is_new: false, measure: None };
+                parvol_wire::send(&mut net, conn, &ping);
+            }
+        }
         net.flush();
         if round == 500 {
             cluster.submit(parvol_client::Request::Write { offset: 0, data: vec![7; 1 << 20].into() });
