@@ -613,7 +613,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2024](bugs/2024-remade-cgroup-runs-unfrozen.md): A cgroup that was made again ran unfrozen for up to 0.1 s.
 - [2025](bugs/2025-freeze-during-a-stop.md): A stop never ended if the file system was frozen after it had begun.
 - [2027](bugs/2027-detach-under-an-old-manager.md): Under a manager of 0.3.0, `volume detach` did not wait for a plain mount's users.
-- [2028](bugs/2028-command-holds-another-mount.md): The command of one mount can hold up the takeover or the stop of another.
+- [2028](bugs/2028-command-holds-another-mount.md): The command of one mount held up the takeover or the stop of another.
 - [1161](bugs/1161-needless-stops-and-waits-of-the-lease.md): A mount's lease causes needless waits. **Open.**
 - [1162](bugs/1162-session-with-no-file-open.md): A session with no file open answered after a takeover.
 - [1163](bugs/1163-sentinel-suspends-the-evictor.md): The sentinel held up the shutdown of its file system.

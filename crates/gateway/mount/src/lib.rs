@@ -4,6 +4,7 @@
 //! connection open waited in the kernel, that process could not be killed: the connection would never close.
 
 mod cgroup;
+mod copies;
 mod device;
 mod dirty;
 mod eviction;
@@ -31,6 +32,7 @@ mod trial;
 mod writers;
 
 pub use crate::cgroup::Cgroup;
+pub use crate::copies::COMMAND_INIT;
 pub use crate::device::{Device, Driver, Export};
 pub use crate::dirty::DirtyLimit;
 pub use crate::eviction::check_privileges;

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Error, Result, anyhow, ensure};
 use tracing::{error, warn};
 
+use crate::copies::unmount_from_commands;
 use crate::eviction::{Eviction, check_privileges};
 use crate::{Device, DirtyLimit, Fence, Growth, Mount, MountPoint, check_readable};
 
@@ -144,6 +145,7 @@ impl Supervisor<'_> {
         }
         // Without the privileges, the users would not be seen.
         if !self.device.is_unused() && check_privileges().is_ok() && !self.mount.has_users() {
+            unmount_from_commands(self.mount.id());
             self.point.remove().ok();
         }
         self.device.is_unused()

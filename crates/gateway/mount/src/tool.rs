@@ -25,6 +25,7 @@ pub const MKFS_XFS: Tool = Tool { name: "mkfs.xfs", package: "xfsprogs" };
 pub const MODPROBE: Tool = Tool { name: "modprobe", package: "kmod" };
 pub const MOUNT: Tool = Tool { name: "mount", package: "mount" };
 pub const NBD_CLIENT: Tool = Tool { name: "nbd-client", package: "nbd-client" };
+pub const NSENTER: Tool = Tool { name: "nsenter", package: "util-linux" };
 pub const RESIZE2FS: Tool = Tool { name: "resize2fs", package: "e2fsprogs" };
 pub const RMDIR: Tool = Tool { name: "rmdir", package: "coreutils" };
 pub const SH: Tool = Tool { name: "sh", package: "dash" };

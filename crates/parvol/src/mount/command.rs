@@ -163,7 +163,7 @@ impl Handle {
 /// `parvol mount-init`: starts the command, passes signals on to it, reaps orphans, and exits as the command does.
 pub fn init(options: &MountInit) -> Result<()> {
     ensure!(process::id() == 1, "only `parvol mount` runs this command");
-    rustix::thread::set_name(c"parvol-init")?;
+    rustix::thread::set_name(parvol_mount::COMMAND_INIT)?;
     Cgroup::at(&options.cgroup)?.enter().context("cannot enter the command's cgroup")?;
     mount_proc().context("cannot mount /proc for the command")?;
     // A terminal's signals come through the mount alone.
