@@ -16,10 +16,11 @@ Only the active manager kept a disk's position, in memory, as a bare number. The
 ## Fix
 [Peers and the manager store each disk's position](../positions-of-disks.md), and the node itself records that it is an older copy.
 
+If only a gateway reaches the manager, its layout has the positions, and it sends each node its own. A client can make one up, so a disk that lacks it only hangs up on that client. That needs no signature.
+
 ## What remains
-Of case 3: the copies reach no manager, every peer in their reach is as old as they are, and a gateway reaches both them and a manager. They serve until one of them hears from a manager.
-Their twin is a power cut while the managers are down, after which C12 demands service. But here the gateway could carry the manager's positions, so that is no proof.
-It would have to carry them signed, or any client could stop a node. That has not been tried.
+Of case 3: the copies reach no manager and no newer peer, and a reader has had its layout since before their backup. An owner knows what it was promised, but a reader does not.
+With no manager in its reach either, the twin is a power cut, after which C12 demands service. But it may reach one, and could ask for new positions whenever a connection breaks. That has not been tried.
 
 ## Tests
 `node/tests/scenarios/older_copies.rs` and `manager/tests/repair/disk_positions.rs`.

@@ -28,16 +28,30 @@ fn the_rule_that_trusts_a_witness_is_caught() {
     for rollback in
         [Rollback::Memory, Rollback::DiskAndMetadata, Rollback::MovedStore, Rollback::ReplacedDisk]
     {
-        let plans =
-            (0..).map(Plan::draw).filter(|plan| plan.rollback == Some(rollback)).take(300).map(|plan| {
-                let trusting = Settings { planted: Some(NodeFault::UntrustedVotes), ..plan.node.group };
-                Plan { rounds: 0, witnessed_settings: Some(trusting), ..plan }
-            });
+        let draw = |seed| {
+            let mut plan = Plan { rounds: 0, ..Plan::draw(seed) };
+            // These rules stand behind that one, and hide nearly all its harm to a disk that was replaced.
+            if rollback == Rollback::ReplacedDisk {
+                use NodeFault::{
+                    IgnorePositions, LeadWithoutWitnesses, PromoteUninformed, SendWithoutWitnesses,
+                };
+                plan.node.group.also_planted =
+                    &[IgnorePositions, PromoteUninformed, SendWithoutWitnesses, LeadWithoutWitnesses];
+            }
+            plan
+        };
+        let plans = (0..).map(draw).filter(|plan| plan.rollback == Some(rollback)).take(300).map(|plan| {
+            let trusting = Settings { planted: Some(NodeFault::UntrustedVotes), ..plan.node.group };
+            Plan { witnessed_settings: Some(trusting), ..plan }
+        });
         let wrong =
             |soak: &Soak| soak.failed.iter().find(|it| it.1.is_wrong_answer()).map(ToString::to_string);
         let soak = soak(plans, 4, |soak| wrong(soak).is_none());
         let found = wrong(&soak).unwrap_or_else(|| panic!("{rollback:?} was missed"));
         println!("{rollback:?}, after {} seeds: {found}", soak.passed.len());
+        let seeds = Vec::from_iter(soak.failed.iter().filter(|it| it.1.is_wrong_answer()).map(|it| it.0));
+        let without = parvol_sim::soak(seeds.into_iter().map(draw), 1, |_| true);
+        assert_eq!(wrong(&without), None, "{rollback:?} gives a wrong answer without the mistake");
     }
 }
 
@@ -404,7 +418,9 @@ fn read_from_the_new_members(cluster: &mut Simulation, [a, _, _, d]: [NodeId; 4]
 
 #[test]
 fn a_voter_that_may_have_been_removed_does_not_count() {
-    guards(&[Mistake::Node(NodeFault::VouchOutsideTarget)], |cluster, nodes @ [a, b, c, d]| {
+    let mistakes =
+        [Mistake::Node(NodeFault::VouchOutsideTarget), Mistake::NodeAlso(&[NodeFault::IgnorePositions])];
+    guards(&mistakes, |cluster, nodes @ [a, b, c, d]| {
         forget(cluster, [a, b, c], |cluster| {
             // The owner's layout stays the one that lists all four.
             cluster.inflict(Fault::Pause, d);

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::store_report::{JournalSpan, StoreReport};
 use crate::access::CredentialId;
+use crate::lineage::DiskPosition;
 use crate::meters::NodeMeters;
 use crate::set_back::Testimony;
 use crate::trust::{LossMarks, ScopedWord};
@@ -55,6 +56,10 @@ pub struct Layout {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[cfg_attr(feature = "schema", schema(value_type = Option<Object>))]
     pub watermarks: Option<Watermarks>,
+    /// How far those nodes' disks had got. A disk that lacks that is asked nothing. It is empty below level 3.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[cfg_attr(feature = "schema", schema(value_type = Vec<Object>))]
+    pub positions: Vec<(NodeId, DiskId, DiskPosition)>,
 }
 
 /// The most that a volume's gateway sends in a second, reads and writes together. Zero is no limit.

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use parvol_types::freshness::{Freshness, Tick};
 use parvol_types::limits::{DISPLACED_TRUST_IDS, HELLO_TRUST_IDS};
+use parvol_types::lineage::DiskPosition;
 use parvol_types::reader::{Borders, LiveQuery};
 use parvol_types::request::{Applied, Command, Outcome, RequestError};
 use parvol_types::salvage::{Holdings, Patch, SalvageRequest};
@@ -173,6 +174,8 @@ pub enum RequestBody {
     WithWatermark(Box<Watermark>, FenceOrLive),
     /// Since level 3: the owner's answer to a [`ResponseBody::Announcement`]. It gets none itself.
     Echo(Box<OwnerEcho>),
+    /// From level 3: how far a manager says that this disk had got. It gets no answer, and a disk that lacks it hangs up.
+    Position(Box<(DiskId, DiskPosition)>),
 }
 
 /// The requests that carry a watermark.
@@ -236,6 +239,7 @@ impl RequestBody {
             | Self::WithWatermark(..)
             | Self::Ping
             | Self::Lead
+            | Self::Position(_)
             | Self::Identify => None,
         }
     }

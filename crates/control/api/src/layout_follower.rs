@@ -57,6 +57,8 @@ fn complete(layout: &mut Layout, changed: &[u32], last: Layout) -> Option<()> {
     layout.floors.extend(last.floors.into_iter().filter(|(index, _)| !changed.contains(index)));
     layout.floors.sort();
     layout.watermarks = layout.watermarks.take().or(last.watermarks);
+    let positions = BTreeMap::from_iter(last.positions.iter().chain(&layout.positions).map(|it| (it.0, *it)));
+    layout.positions = layout.nodes.iter().filter_map(|it| positions.get(&it.node).copied()).collect();
     Some(())
 }
 

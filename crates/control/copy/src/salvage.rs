@@ -62,6 +62,7 @@ impl Salvage {
             chunks: members.map(Iterator::collect).collect(),
             floors: volume.chunks.iter().map(|chunk| (chunk.index, chunk.floor)).collect(),
             watermarks: None,
+            positions: Vec::new(),
             nodes: addresses,
         };
         let nodes = Nodes::connect(&layout, managers.credential().cloned())?;

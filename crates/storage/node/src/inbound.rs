@@ -64,6 +64,8 @@ enum CloseReason {
     Overtaken,
     #[error("it runs on an old copy of its disk, at an address that the managers have not given it")]
     LeftBehind,
+    #[error("it says that this disk is an older copy, which only a manager or a peer can confirm")]
+    OlderCopy,
 }
 
 #[derive(Default)]
@@ -318,6 +320,12 @@ impl InboundState {
                 }
                 Self::Client(volume, held, checked) => {
                     let Some(mut frame) = next_frame(turn, conn, held)? else { return Ok(Flow::Drained) };
+                    if let RequestBody::Position(known) = &frame.header.ask {
+                        if turn.context.lacks_position(known.0, known.1) {
+                            return Err(CloseReason::OlderCopy);
+                        }
+                        continue;
+                    }
                     frame.header.unpack();
                     if let Some(epoch) = frame.header.ask.epoch() {
                         *checked = Some((turn.context.now, epoch));

@@ -221,6 +221,13 @@ impl NodeContext {
         }
     }
 
+    /// The same comparison for a client's word. That may be made up, so it changes nothing, and only that client is refused.
+    pub fn lacks_position(&self, disk: DiskId, position: DiskPosition) -> bool {
+        disk == self.disk
+            && !planted!(self.config.group, IgnorePositions)
+            && self.positions.lineage().lacks(position, self.store.journal_span().end)
+    }
+
     pub fn note_node_spec(&mut self, position: Option<DiskPosition>) {
         self.positions.awaits_manager_until = None;
         position.into_iter().for_each(|it| self.check_position(it));

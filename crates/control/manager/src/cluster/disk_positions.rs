@@ -51,6 +51,12 @@ impl Node {
 }
 
 impl Cluster {
+    /// For gateways, which may reach a node that no manager does.
+    pub(super) fn position_of(&self, id: NodeId) -> Option<(NodeId, DiskId, DiskPosition)> {
+        let node = &self.nodes[&id];
+        Some((id, node.record.disk, node.reached_by(node.record.disk)?))
+    }
+
     /// At once for a node that has fallen silent, since its disk may be restored next.
     pub(super) fn store_positions(&self, now: Time) -> Vec<Change> {
         let unstored = self.nodes.iter().filter_map(|(&id, node)| {

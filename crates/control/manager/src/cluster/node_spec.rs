@@ -139,13 +139,15 @@ impl Cluster {
             })
             .collect();
         let floors = records.map(|(chunk, record)| (chunk.index, record.floor));
+        let nodes = BTreeSet::from_iter(chunks.iter().flatten().copied());
         let layout = Layout {
             cluster: self.id,
             level: self.level,
             volume: id,
             size_bytes: volume.size_bytes,
             chunk_bytes: volume.chunk_bytes,
-            nodes: self.addresses(chunks.iter().flatten().copied().collect::<BTreeSet<_>>()),
+            positions: nodes.iter().filter_map(|&node| self.position_of(node)).collect(),
+            nodes: self.addresses(nodes),
             chunks,
             floors: floors.filter(|&(_, floor)| floor > Term(0)).collect(),
             watermarks,

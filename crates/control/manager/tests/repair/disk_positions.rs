@@ -54,6 +54,8 @@ fn a_new_manager_knows_how_far_a_disk_had_got_when_its_node_fell_silent() {
         let position = report_position(&mut world, 500);
         (0..4).for_each(|_| tick(&mut world));
         world.restart_manager();
+        let layout = world.cluster.attachment(world.now, parvol_types::VolumeId(1)).unwrap().layout;
+        assert_eq!(layout.positions, [(B, world.heartbeat(B).report.disk, position)]);
         start_from(&mut world, end);
         assert_eq!(world.cluster.trust(world.now, B).err(), refusal);
         assert_eq!(world.cluster.node_spec(B, 0).unwrap().trusted.reached, Some(position));

@@ -91,6 +91,7 @@ impl Chunk {
             RequestBody::Digest { .. }
             | RequestBody::Salvage(_)
             | RequestBody::WithWatermark(..)
+            | RequestBody::Position(_)
             | RequestBody::Live(_)
             | RequestBody::Ping
             | RequestBody::Lead

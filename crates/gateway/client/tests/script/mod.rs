@@ -90,6 +90,7 @@ impl Script {
             level: self.level,
             floors: Vec::new(),
             watermarks: None,
+            positions: Vec::new(),
             cluster: ClusterId(1),
             volume: VolumeId(1),
             size_bytes: chunks as u64 * CHUNK,

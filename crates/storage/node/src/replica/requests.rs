@@ -152,7 +152,10 @@ impl Replica {
                 };
                 Ok(Some(started))
             }
-            RequestBody::Salvage(_) | RequestBody::WithWatermark(..) | RequestBody::Echo(_) => {
+            RequestBody::Salvage(_)
+            | RequestBody::WithWatermark(..)
+            | RequestBody::Echo(_)
+            | RequestBody::Position(_) => {
                 unreachable!("the node sees to it")
             }
             RequestBody::Check(epoch) => {

@@ -143,6 +143,8 @@ pub struct Cluster {
     /// The term of each chunk's last vouch.
     floors: BTreeMap<u32, Term>,
     pub watermarks: BTreeMap<u32, parvol_types::watermark::Watermark>,
+    /// Those that the layout gives.
+    pub positions: Vec<(NodeId, parvol_types::DiskId, parvol_types::lineage::DiskPosition)>,
     /// Whether the manager tells replicas that nobody hears the owner.
     pub is_owner_gone: bool,
     pub volume: Volume,
@@ -278,6 +280,7 @@ impl Cluster {
             takes_snapshots: false,
             floors: BTreeMap::new(),
             watermarks: BTreeMap::new(),
+            positions: Vec::new(),
             is_owner_gone: false,
             rng: ChaCha8Rng::seed_from_u64(seeds::current().wrapping_add(1)),
             pages: BTreeMap::new(),
@@ -494,5 +497,6 @@ fn layout(machines: &[Machine], chunks: u32, level: Level) -> Layout {
         nodes: nodes.into_values().collect(),
         floors: Vec::new(),
         watermarks: None,
+        positions: Vec::new(),
     }
 }

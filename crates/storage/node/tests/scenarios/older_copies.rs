@@ -1,6 +1,6 @@
 //! Peers keep how far each disk had got, so no plain trust and no vouch covers one that has gone back (bug 1466, C9).
 
-use parvol_client::Request;
+use parvol_client::{Reply, Request};
 use parvol_io::virt::Image;
 use parvol_types::Range;
 use parvol_types::trust::OperatorsWord;
@@ -128,6 +128,72 @@ fn older_copies_of_all_three_disks_stop_on_the_managers_position() {
         idle(&mut cluster, 1);
         assert!(!cluster.run_within(20 * SECOND, serves), "the old data is served");
     }
+}
+
+/// The manager hears how far the three disks have got, so the next layout says that.
+fn note_positions(cluster: &mut Cluster) {
+    let of = |report: parvol_types::control::NodeReport, node| {
+        (node, report.disk, report.store.lineage.unwrap().1.unwrap())
+    };
+    cluster.positions = [A, B, C].map(|at| of(cluster.report(at), group(cluster, at, 0).id().node)).to_vec();
+}
+
+/// All three disks are restored, and reach nobody who knows better. Says whether a later page is read as it was before.
+fn reads_old_data(cluster: &mut Cluster, backups: &[Image; 3], attach: fn(&mut Cluster)) -> bool {
+    cluster.cut_power(3);
+    (0..3).for_each(|at| restore(cluster, at, backups));
+    cluster.has_manager = false;
+    (0..3).for_each(|at| cluster.boot(at));
+    cluster.run_until(serves);
+    attach(cluster);
+    cluster.submit(Request::Read(Range::new(8 * PAGE, PAGE)));
+    cluster.reply_within(20 * SECOND) == Some(Reply::Data(vec![0; PAGE as usize].into()))
+}
+
+#[test]
+fn nor_do_they_serve_a_gateway_that_has_the_managers_positions() {
+    for attach in [Cluster::take_over, Cluster::attach_reader] {
+        for has_positions in [false, true] {
+            let (mut cluster, backups) = backed_up();
+            if has_positions {
+                note_positions(&mut cluster);
+            }
+            assert_eq!(reads_old_data(&mut cluster, &backups, attach), !has_positions);
+            assert!((0..3).all(|at| !is_older(&cluster, at)), "a client's word has changed a node");
+        }
+    }
+}
+
+#[test]
+fn disks_that_have_only_lost_power_serve_that_gateway() {
+    let (mut cluster, _) = backed_up();
+    note_positions(&mut cluster);
+    (0..3).for_each(|at| cluster.cut_power(at));
+    (0..3).for_each(|at| cluster.boot(at));
+    cluster.take_over();
+    cluster.read_back();
+}
+
+#[test]
+fn so_do_older_copies_whose_loss_is_accepted() {
+    let (mut cluster, backups) = backed_up();
+    note_positions(&mut cluster);
+    (0..3).for_each(|at| restore(&mut cluster, at, &backups));
+    (0..3).for_each(|at| cluster.boot(at));
+    idle(&mut cluster, 5);
+    (0..3).for_each(|at| cluster.say(at, OperatorsWord::AcceptLoss));
+    cluster.take_over();
+    cluster.write([0]);
+}
+
+/// Bug 1466.
+#[test]
+#[should_panic(expected = "a stale page was read")]
+fn known_issue_they_serve_a_reader_whose_layout_is_as_old_as_they_are() {
+    let (mut cluster, backups) = backed_up();
+    cluster.attach_reader();
+    note_positions(&mut cluster);
+    assert!(!reads_old_data(&mut cluster, &backups, |_| {}), "a stale page was read");
 }
 
 #[test]

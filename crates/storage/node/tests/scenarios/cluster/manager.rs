@@ -145,6 +145,7 @@ impl Cluster {
         Layout {
             floors: Vec::from_iter(self.floors.clone()),
             watermarks: self.all_watermarks(),
+            positions: self.positions.clone(),
             ..layout(&self.machines, self.chunks, self.level)
         }
     }
