@@ -11,3 +11,4 @@
 | `two_restored_disks_beside_a_third_that_was_away_need_accept_loss` | Waits for the health `unavailable`, and not `degraded` | The chunk now waits for the operator. It is `degraded` only during the first seconds, which a busy machine missed. Not checked by anyone else. |
 | `followers_replace_a_hung_leader_as_soon_as_the_untrusted_replica_is_trusted` | None any longer | One of its 40 cases had 10 s in place of 2, until [bug 1985](../bugs/1985-late-election-after-a-trust.md) was fixed. |
 | `a_voter_that_may_have_been_removed_does_not_count`, `the_rule_that_trusts_a_witness_is_caught` | The first also plants `IgnorePositions` beside its mistake. For a replaced disk, the second also plants that, `PromoteUninformed` and the lack of witnesses; it now checks that its seed gives no wrong answer without the mistake. | They must reach a wrong answer. The position that a gateway brings prevented it in the first. The second found none in 300 seeds, and now does in under 100. Not checked by anyone else. |
+| `two_restored_disks_beside_a_third_that_was_away_need_accept_loss` | Waits for the health `unavailable`, and not `degraded`, and detaches its dead owner | The chunk now waits for the operator. It is `degraded` only during the first seconds, which a busy machine missed. Not checked by anyone else. |

@@ -39,3 +39,4 @@ Files are in `crates/parvol/tests/mount` unless a path is given. A plain mount n
 The recipe test of `volumes.md` now removes the mount point after it has killed a mount. It hung once, probably because another test's mount namespace had copied the next mount, which frees such copies only if it made the directory. Not checked by anyone else.
 
 Since a frozen cgroup is [pinned](../bugs/2024-remade-cgroup-runs-unfrozen.md), the tests' `Cgroup` unmounts the pin when it is dropped, and `a_plain_mount_that_is_given_cgroups_can_be_replaced_while_it_is_silent` makes its third cgroup before the mount, so that it is dropped after it. No assertion changed.
+`a_mount_that_is_taken_over_or_killed…` waits for the line that follows the shutdown, and not for the one that announces it. A write between the two is rightly answered, since the takeover has not fenced anything yet. Not checked by anyone else.

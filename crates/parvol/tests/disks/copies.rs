@@ -141,9 +141,12 @@ fn two_restored_disks_beside_a_third_that_was_away_need_accept_loss() {
     cluster.restart("node-3");
     cluster.wait_for_status("both copies are named", |status| {
         status["problems"].to_string().contains("`parvol node trust 1 2 --accept-loss`")
+            && status["problems"].to_string().contains("waiting for a leader to be elected")
             && status["health"] == "unavailable"
     });
     cluster.run("node trust 1 2 --accept-loss");
+    // The health is unknown while a dead owner is recorded.
+    cluster.run("volume detach db --force");
     cluster.wait_healthy();
 }
 

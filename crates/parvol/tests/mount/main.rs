@@ -310,7 +310,7 @@ fn a_mount_that_is_taken_over_or_killed_loses_nothing_that_was_synced() {
     let mut first = Mount::start(&cluster, "--format --on-fence wait");
     let open = first.save("first", &data).unwrap();
     let mut second = Mount::begin(&cluster, "--force");
-    first.await_words("was fenced");
+    first.await_words("nothing more can be read");
     first.save("refused", &data).unwrap_err();
     drop(open);
     first.ends(false, "was fenced");
