@@ -135,6 +135,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [final-check-of-0.3.md](final-check-of-0.3.md): the first result of each long check on 0.3.0, and what its fixes cost.
 - [checks-with-standby-room.md](checks-with-standby-room.md): the scripts of the bugs of 0.2.0, wider rounds of faults, and what standby room cost.
 - [changed-tests.md](changed-tests.md): each test that was changed after it failed, and whether rightly.
+- [changed-tests-0.4/](changed-tests-0.4): the same for 0.4, with an [independent review](changed-tests-0.4/review.md).
 - [audit.md](audit.md): every promise checked from outside, on one machine and on six.
 
 ## Bugs

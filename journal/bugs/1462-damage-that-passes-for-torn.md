@@ -1,6 +1,6 @@
 # 1462. A damaged batch header, or last page of the journal, passes for a torn one
 
-**Fixed for flipped bits and destroyed sectors. Open for a wholly replaced block,** for which three attempts have failed.
+**This bug is open.** It is fixed for flipped bits and destroyed sectors. For a wholly replaced block, three attempts have failed.
 
 ## How it showed
 The [review of the proofs](../review-of-proofs.md) found that this limit is a choice of format. A node crashes within about 20 ms of a write, and that write's header is damaged. Or both copies of its journal's last page are, and no batch follows.

@@ -1,6 +1,6 @@
 # 1466. Some older copies of a disk were not held to its last report
 
-**A part of this bug is open.** The rest is fixed from level 3 on.
+**This bug is open.** Most of it is fixed from level 3 on.
 
 ## How it showed
 It is what the fix of [bug 1463](1463-older-disk-not-compared.md) left.

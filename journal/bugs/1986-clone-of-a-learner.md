@@ -1,6 +1,6 @@
 # 1986. A voter could elect with the original of a learner's copied disk
 
-**A part of this bug is open.** It was found by reading, with [bug 1984](1984-newcomer-elects-with-a-superseded-original.md). No test has shown the loss itself.
+**This bug is open.** It was found by reading, with [bug 1984](1984-newcomer-elects-with-a-superseded-original.md). No test has shown the loss itself.
 
 ## Cause
 A learner was readmitted although no voter but its leader had stored its trust id. So a copy of its disk could be promoted and acknowledge writes, while the third voter would still elect with the original.

@@ -1,6 +1,6 @@
 # 984. A replica that is in doubt waits beside a log-only voter
 
-**Fixed from level 3 on**, by [marks on applied entries](../applied-marks.md). It remains for what is stored at level 2.
+**This bug is open.** It is fixed from level 3 on, by [marks on applied entries](../applied-marks.md). It remains for what is stored at level 2.
 
 ## How it showed
 A review of the known bugs found it on the page of [bug 292](292-needless-divergence-beside-a-log-only-leader.md), and the model reproduces it. C is log-only. A crashes with an entry that only it has, and has applied a later one.

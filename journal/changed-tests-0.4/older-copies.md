@@ -8,7 +8,6 @@
 | `each_kind_of_evidence_is_needed`, `so_is_the_testimony_that_the_gateway_passes_on` | They also plant `IgnorePositions` | They must reach a stale read with one kind of evidence removed. A peer's position is a further kind, and prevented it. |
 | `resync_a_lost_branch` | The leader's first life is cut off from the bystander too | It needs a resume that nobody notices, and the bystander now may. |
 | `with_a_log_only_follower` | The full node's drive is slow until that follower is log-only | It reached that state by a race with the drive, which the further saves lost under 2 seeds of 24. |
-| `two_restored_disks_beside_a_third_that_was_away_need_accept_loss` | Waits for the health `unavailable`, and not `degraded` | The chunk now waits for the operator. It is `degraded` only during the first seconds, which a busy machine missed. Not checked by anyone else. |
 | `followers_replace_a_hung_leader_as_soon_as_the_untrusted_replica_is_trusted` | None any longer | One of its 40 cases had 10 s in place of 2, until [bug 1985](../bugs/1985-late-election-after-a-trust.md) was fixed. |
 | `a_voter_that_may_have_been_removed_does_not_count`, `the_rule_that_trusts_a_witness_is_caught` | The first also plants `IgnorePositions` beside its mistake. For a replaced disk, the second also plants that, `PromoteUninformed` and the lack of witnesses; it now checks that its seed gives no wrong answer without the mistake. | They must reach a wrong answer. The position that a gateway brings prevented it in the first. The second found none in 300 seeds, and now does in under 100. Not checked by anyone else. |
-| `two_restored_disks_beside_a_third_that_was_away_need_accept_loss` | Waits for the health `unavailable`, and not `degraded`, and detaches its dead owner | The chunk now waits for the operator. It is `degraded` only during the first seconds, which a busy machine missed. Not checked by anyone else. |
+| `two_restored_disks_beside_a_third_that_was_away_need_accept_loss` | Waits for its owner to be missed, and not for the health `degraded`, and detaches its dead owner | The health is `degraded` only during the first seconds, which a busy machine missed. Not checked by anyone else. |

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use parvol_tls::{Credential, Grant};
 use parvol_types::access::CredentialId;
-use parvol_types::control::Inventory;
+use parvol_types::control::{Inventory, NodeReport};
 use parvol_types::limits::{MAX_CONTROL_BYTES, MAX_MESSAGE_BYTES};
 use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::text::printable;
@@ -463,7 +463,7 @@ impl Managers {
 
     /// Reports as a node.
     pub fn heartbeat(&self, beat: &Heartbeat) -> Result<HeartbeatReply, CallError> {
-        let send = |path: &str| self.post_packed(path, beat);
+        let send = |path: &str| self.post_report(path, beat, |beat| &mut beat.report);
         let mut heard = send("heartbeats")?;
         for _ in 1..RACES {
             let HeartbeatReply::Repeat(revision) = heard else { return Ok(heard) };
@@ -474,7 +474,7 @@ impl Managers {
 
     /// Answers [`HeartbeatReply::SendInventory`].
     pub fn send_inventory(&self, location: &Location, inventory: &Inventory) -> Result<(), CallError> {
-        self.post_packed("inventories", &(location, inventory))
+        self.post_report("inventories", &(location.clone(), inventory.clone()), |body| &mut body.1.report)
     }
 
     /// Waits a while for orders other than those `seen`. The default tag gets some at once.
@@ -516,8 +516,34 @@ impl Managers {
     }
 
     fn post_packed<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, CallError> {
+        unpack(&body_of(self.exchange_packed(path, body)?)?)
+    }
+
+    /// Posts a body that has a node's report in it. A manager of level 2 cannot read what level 3 adds, so it is sent
+    /// the report again without. It must still learn from the report that the cluster has been upgraded.
+    fn post_report<Body: Clone + Serialize, T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &Body,
+        report: impl Fn(&mut Body) -> &mut NodeReport,
+    ) -> Result<T, CallError> {
+        let response = self.exchange_packed(path, body)?;
+        let is_older = program_of(response.headers()).is_some_and(|it| it.levels.newest < Level::THIRD);
+        if response.status() != StatusCode::BAD_REQUEST || !is_older {
+            return unpack(&body_of(response)?);
+        }
+        let mut older = body.clone();
+        let report = report(&mut older);
+        (report.store.waiver, report.store.lineage) = (None, None);
+        for replica in &mut report.replicas {
+            replica.marks.has_older_history = false;
+        }
+        self.post_packed(path, &older)
+    }
+
+    fn exchange_packed(&self, path: &str, body: &impl Serialize) -> Result<Response<Vec<u8>>, CallError> {
         let body = postcard::to_stdvec(body).expect("requests serialise");
-        unpack(&self.call(&Method::POST, path, Some(("application/octet-stream", &body)))?)
+        self.exchange(&Method::POST, &format!("/v1/{path}"), Some(("application/octet-stream", &body)))
     }
 
     fn post_batch<T: DeserializeOwned>(

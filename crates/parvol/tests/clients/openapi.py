@@ -78,6 +78,10 @@ call("post", "/v1/layouts/{volume}/grant", owner, volume=volume)
 call("post", "/v1/layouts/{volume}/report", b"", 400, volume=volume)
 call("post", "/v1/layouts/{volume}/floors", b"", 400, volume=volume)
 call("post", "/v1/layouts/{volume}/resumable-session", b"", 400, volume=volume)
+call("post", "/v1/layouts/{volume}/handover", b"", 400, volume=volume)
+call("post", "/v1/nodes/{id}/owner-questions", b"", 400, id=1)
+call("post", "/v1/layouts/{volume}/mount", {"host": 1, "pid": 1, "start": 1}, volume=volume)
+call("post", "/v1/volumes/{name}/request-release", {"host_is_off": False}, name="db")
 call("post", "/v1/layouts/{volume}/release", {"epoch": epoch}, volume=volume)
 assert call("post", "/v1/volumes/{name}/detach", name="db")["owner"] is None
 

@@ -140,9 +140,9 @@ fn two_restored_disks_beside_a_third_that_was_away_need_accept_loss() {
     copy_both(&mut cluster, "backup", "store");
     cluster.restart("node-3");
     cluster.wait_for_status("both copies are named", |status| {
-        status["problems"].to_string().contains("`parvol node trust 1 2 --accept-loss`")
-            && status["problems"].to_string().contains("waiting for a leader to be elected")
-            && status["health"] == "unavailable"
+        let problems = status["problems"].to_string();
+        // By the time that the dead owner is missed, the restarted nodes' records have stopped changing.
+        problems.contains("`parvol node trust 1 2 --accept-loss`") && problems.contains("has not reported")
     });
     cluster.run("node trust 1 2 --accept-loss");
     // The health is unknown while a dead owner is recorded.

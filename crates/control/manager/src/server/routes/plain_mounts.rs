@@ -38,7 +38,7 @@ async fn request_release(
 ///
 /// The answer is true if the mount is to stop its users and release the volume.
 #[utoipa::path(post, path = "/v1/layouts/{volume}/mount", tag = "gateways", params(("volume" = VolumeId, Path)),
-    responses((status = OK, body = bool)))]
+    responses((status = OK, body = bool, content_type = "application/json")))]
 async fn report_mount(
     active: Active,
     Extension(caller): Extension<Caller>,
