@@ -1,5 +1,7 @@
 # 2024. A cgroup that was made again ran unfrozen for up to 0.1 s
 
+**This bug is open.** Most of it is fixed, and what is left has no test yet.
+
 ## How it showed
 An independent test cut a host off, took its volume over, and restarted the old service, which removed its cgroup and made it again. In 9 of 10 restarts it read old data.
 

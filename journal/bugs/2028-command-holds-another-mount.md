@@ -1,12 +1,6 @@
 # 2028. The command of one mount held up the takeover or the stop of another
 
-<<<<<<< HEAD
 ## How it showed
-=======
-**This bug is open.**
-
-## How it shows
->>>>>>> b00e08a3 (Let a manager of 0.3.0 read the reports of an upgraded cluster)
 Mounts are private, as in a container or without systemd. Volume a is mounted, with no cgroup, on a directory that existed. Then `parvol mount b DIR -- COMMAND` starts. A takeover of a waits until b stops, although nothing uses a.
 
 ## Cause
