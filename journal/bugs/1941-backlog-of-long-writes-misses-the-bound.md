@@ -11,4 +11,4 @@ and other requests are answered until 4.3 s. One leader then slows its writes to
 Not traced, so it is not known whether the writes are only slow. The last resume was 1.7 s before the wait began, and was of the broken node.
 
 ## Test
-`known_issue_a_backlog_of_long_writes_outlasts_the_bound` in `sim/tests/waived.rs` plays the seed, which still stalls with witnesses. It then heals the cluster and audits it.
+None shows it today, and no fix was aimed at it. The seed stalls at 76a1f611, and has passed since later changes shifted its timing.

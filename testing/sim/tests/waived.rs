@@ -37,9 +37,3 @@ fn signalled_resumes_keep_every_promise() {
         assert!(soak.reached.get(what).is_some_and(|&times| times > 0), "never reached: {what}");
     }
 }
-
-/// Bug 1941. The seed is expected to stall, as `known-stalls.txt` says.
-#[test]
-fn known_issue_a_backlog_of_long_writes_outlasts_the_bound() {
-    play("backlog", [Plan::draw(4_000_000_000_636)].into_iter());
-}
