@@ -12,9 +12,14 @@ An independent test lost the write in 6 of 6 runs. With an owner that attached b
 ## Cause
 `hear_gateway` and `hand_over` drop what comes from an epoch above the latest that the manager knows. Such an epoch shows that the metadata is old, and no node in reach can show it.
 
+## What is fixed
+Replicas keep that owner's [objection](1963-takeover-from-an-unheard-owner.md#what-is-fixed), so they serve no reader and admit no other owner while it is connected.
+
+## What is left
+The manager still ignores it. So a plain trust passes, `status` does not name the wait, and the writes are lost once the owner stops, even in good order, or if others come before it has asked the chunk.
+
 ## Fixes to try
-- Count that owner as the volume's, and admit no reader or owner of the volume while it reports. It must hold up no other volume, since any client can invent an epoch (C15).
-- Take its handover as a watermark, so that the chunk also waits once it has left.
+- Count that owner as the volume's, and take its handover as a watermark. Any client can invent an epoch, so that must hold up no other volume, and must not use up this one's epochs (C15).
 
 ## Test
-`testing/cases/operator/live-owner-is-ignored.py`, also with `--two`.
+`testing/cases/operator/live-owner-is-ignored.py`, also with `--two`. With `--stop` it shows what is left.

@@ -14,14 +14,21 @@ This is from reading the code. If the owner of the last fence knows more than th
 It takes the echo of a later epoch that has yet to fence as a stand-in. The manager waits 0.2 s for a handover, and only from an owner that it hears.
 The [proof](../impossible.md#1-a-resume-that-looks-like-a-pause) does not cover this, since the owner would answer.
 
+## What is fixed
+A replica keeps an owner's *objection*: the answered commands that it names and that the replica lacks (`node/src/replica/watermarks.rs`). That counts as a watermark for every other owner, for readers and for a manager's stand-in.
+With it, the guest lost nothing in 6 resumes. An owner can invent an objection. So it holds up only its own chunk, and ends with that owner's connection or with `--accept-loss`. The model has watermarks, but not this source of them.
+
+## What is left
+A takeover that comes before the owner has asked that replica anything, or after its connection has broken, still loses the writes. An idle owner checks one chunk every 0.4 s. No test shows this.
+`status` does not say why a takeover waits for an objection.
+
 ## Fixes to try
-- A replica keeps an owner's objection as a watermark, and counts no stand-in until its log has reached that. Accepting a loss must clear it, and an invented one may hold up only its own volume (C15).
-- No successor stands in while the last owner has a connection to a voter and is not lost. A takeover must still end beside one that is paused.
+- No successor stands in until the last owner has answered, if that has a connection to a voter and is not lost. A takeover must still end beside one that is paused.
 - Nodes pass objections on to the manager, as handovers. That would also let `status` say why the chunk waits.
 
 ## Test
-`testing/cases/operator/live-owner-is-ignored.py --unheard` has the old disk.
-The resume needs root, QEMU, and an unpacked Debian kernel in `GUEST`. With `owner=replaced-after`, the owner reaches the manager.
+`testing/cases/operator/live-owner-is-ignored.py --unheard` has the old disk, and the node's `scenarios/watermarks.rs` a simulated resume.
+A real resume needs root, QEMU, and an unpacked Debian kernel in `GUEST`. With `owner=replaced-after`, the owner reaches the manager.
 
 ```sh
 python3 journal/bugs/1963-rig/guests.py 9 120 gateway=host behind=cut life=0.15 manager=cut-from-guest knower=killed leads=1 owner=unheard

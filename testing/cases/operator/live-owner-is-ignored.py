@@ -1,8 +1,9 @@
-"""Bugs 1962 and 1963. An owner that runs, and knows that a disk is old, does not keep others from reading that disk's data.
+"""Bugs 1962 and 1963. An owner that runs, and knows that a disk is old, must keep others from reading that disk's data.
 
 Node 3 is down. Node 1's disk and the metadata are backed up. An owner attaches and writes. Node 2 dies, the backups are restored, and
 node 3 returns. The operator trusts the two, and attaches a reader and an owner.
 --two      Node 2's disk is restored too. All nodes run, and no trust is given.
+--stop     The first owner stops in good order before the others attach.
 --control  The owner attaches before the backup, so the second needs --force.
 --unheard  As --control, but after the restore the owner reaches only the nodes (bug 1963).
 """
@@ -57,6 +58,8 @@ def test():
         if OLD == [1]:
             rig.say("node", "trust", "--without", 2)
         assert rig.running["gateway-db"].poll() is None
+        if "--stop" in sys.argv:
+            rig.release("db")
         seen["reader"] = read_as_another(rig, "reader", "--read-only")
         seen["new owner"] = read_as_another(rig, "successor", *["--force"] * IS_RECORDED)
         rig.say("status")

@@ -364,6 +364,9 @@ fn forget_a_takeover(cluster: &mut Simulation, nodes: [NodeId; 3]) -> Outcome {
     })
 }
 
+/// The second owner's objection would stop the first too, and hide the rule that is tested.
+const NO_WATERMARKS: Mistake = Mistake::Always(&[NodeFault::ServeBelowWatermark]);
+
 fn wake_the_first_owner(cluster: &mut Simulation) -> Outcome {
     cluster.cure(Fault::TakeOverFromPaused, NodeId(1));
     cluster.burst(10);
@@ -372,7 +375,7 @@ fn wake_the_first_owner(cluster: &mut Simulation) -> Outcome {
 
 #[test]
 fn a_fenced_owner_cannot_vouch() {
-    guards(&[Mistake::Manager(MetadataMistake::AnyOwnerConfirmed)], |cluster, nodes| {
+    guards(&[Mistake::Manager(MetadataMistake::AnyOwnerConfirmed), NO_WATERMARKS], |cluster, nodes| {
         forget_a_takeover(cluster, nodes)?;
         wake_the_first_owner(cluster)?;
         heal_and_audit(cluster)
@@ -381,7 +384,7 @@ fn a_fenced_owner_cannot_vouch() {
 
 #[test]
 fn nor_can_it_with_a_manager_that_has_forgotten_the_takeover() {
-    guards(&[Mistake::Owner(OwnerFault::VouchUnarmed)], |cluster, nodes| {
+    guards(&[Mistake::Owner(OwnerFault::VouchUnarmed), NO_WATERMARKS], |cluster, nodes| {
         let metadata = cluster.back_up_metadata();
         forget_a_takeover(cluster, nodes)?;
         cluster.restore_metadata(metadata);

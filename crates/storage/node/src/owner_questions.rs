@@ -15,7 +15,9 @@ impl Node {
     /// Takes the answers to some of them. The next step acts on them.
     pub fn on_owners_gone(&mut self, answers: Vec<OwnerGone>) {
         for OwnerGone { chunk, id, watermark } in answers {
-            self.replicas.touch(chunk).into_iter().for_each(|replica| replica.on_owner_gone(id, &watermark));
+            if let Some(replica) = self.replicas.touch(chunk) {
+                replica.on_owner_gone(&self.context, id, &watermark);
+            }
         }
     }
 }

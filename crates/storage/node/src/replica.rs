@@ -79,6 +79,7 @@ pub(crate) struct Replica {
     leader_choice: LeaderChoice,
     /// When it last refused a request for its watermark.
     fell_short_at: Option<Time>,
+    objection: watermarks::Objection,
 }
 
 impl Replica {
@@ -112,6 +113,7 @@ impl Replica {
             group,
             timer: Default::default(),
             fell_short_at: None,
+            objection: watermarks::Objection::default(),
             fresh: Vec::new(),
             unconfirmed: Default::default(),
             urgent_saves: VecDeque::new(),
@@ -390,7 +392,10 @@ impl Replica {
         match word {
             OperatorsWord::None => {}
             OperatorsWord::Trust(_) => self.quorum.trust(&mut self.group, false),
-            OperatorsWord::AcceptLoss(_) => self.quorum.trust(&mut self.group, true),
+            OperatorsWord::AcceptLoss(_) => {
+                self.objection.give_up(self.group.chunk_state().epoch);
+                self.quorum.trust(&mut self.group, true)
+            }
             OperatorsWord::DiscardLostWrites(_) => self.group.discard_lost_writes(),
         }
         self.timer.on_voter_trusted();

@@ -37,6 +37,10 @@ impl OwnerConnections {
         self.0.retain(|_, known| *known != conn);
     }
 
+    pub fn has(&self, volume: VolumeId, epoch: Epoch) -> bool {
+        self.0.contains_key(&(volume, epoch))
+    }
+
     fn since(&self, volume: VolumeId, epoch: Epoch) -> impl Iterator<Item = Conn> {
         self.0.range((volume, epoch)..).take_while(move |(key, _)| key.0 == volume).map(|(_, &conn)| conn)
     }
@@ -72,6 +76,12 @@ impl Replica {
         freshness: Option<&Freshness>,
     ) {
         let is_beside_a_voter = self.is_beside_a_voter(turn.context, freshness);
-        self.group.on_owner_echo(echo, expected, is_beside_a_voter);
+        let watermark = self.with_objection(turn.context, Some(echo.epoch), expected.watermark.as_deref());
+        match watermark.map(Box::new) {
+            None => self.group.on_owner_echo(echo, expected, is_beside_a_voter),
+            watermark => {
+                self.group.on_owner_echo(echo, &Expected { watermark, ..expected.clone() }, is_beside_a_voter)
+            }
+        }
     }
 }

@@ -59,6 +59,7 @@ impl Replica {
         freshness: Option<Freshness>,
         payload: Payload,
     ) {
+        self.note_objection(turn.context, &ask, &expected);
         match &ask {
             RequestBody::Echo(echo) => return self.on_owner_echo(turn, echo, &expected, freshness.as_ref()),
             // An owner looks for its leader with these.
@@ -260,7 +261,7 @@ impl Replica {
         ask: &RequestBody,
         expected: &Expected,
     ) -> Result<(), RequestError> {
-        self.check_watermark(context.now, expected)?;
+        self.check_watermark(context, ask, expected)?;
         if ask.is_readers() { self.check_reader(context, ask, expected) } else { Ok(()) }
     }
 

@@ -148,7 +148,7 @@ pub struct Cluster {
     /// Whether the manager tells replicas that nobody hears the owner.
     pub is_owner_gone: bool,
     pub volume: Volume,
-    net: VirtNet,
+    pub net: VirtNet,
     rng: ChaCha8Rng,
     /// The last page written at each offset.
     pub pages: BTreeMap<u64, Bytes>,

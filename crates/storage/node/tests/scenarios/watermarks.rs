@@ -124,3 +124,26 @@ fn a_leader_that_has_forgotten_a_finished_move_admits_no_fence() {
         assert_refused(&mut cluster);
     });
 }
+
+/// Bug 1963. The owner hands on nothing.
+#[test]
+fn a_takeover_waits_for_what_a_connected_owner_was_promised_until_that_has_gone() {
+    under_seeds(|| {
+        let (mut cluster, image) = with_an_image();
+        cut_apart(&cluster, A, C);
+        cut_apart(&cluster, B, C);
+        let first = cluster.page(0);
+        cluster.write([0]);
+        cluster.kill(B);
+        restore(&mut cluster, A, &image);
+        cluster.submit(Request::Read(Range::new(0, PAGE)));
+        assert!(cluster.reply_within(10 * SECOND).is_none(), "the owner read a stale page");
+
+        let connections = std::mem::replace(&mut cluster.net, cluster.world.host([10, 0, 1, 9]).start());
+        cluster.take_over();
+        cluster.submit(Request::Read(Range::new(0, PAGE)));
+        assert!(cluster.reply_within(10 * SECOND).is_none(), "its successor read a stale page");
+        drop(connections);
+        assert!(cluster.reply_within(20 * SECOND) == Some(Reply::Data(first)));
+    });
+}
