@@ -10,6 +10,7 @@ use parvol_types::control::Layout;
 use parvol_types::limits::{KIB, MIB};
 use parvol_types::ownership::OwnerReply;
 use parvol_types::request::{Command, Op};
+use parvol_types::resumes::Waiver;
 use parvol_types::{ChunkId, Epoch, Range, Seq, Time, VolumeId};
 use parvol_wire::{Caller, Hello, Payload, RequestBody};
 
@@ -196,7 +197,19 @@ fn long_writes_gain_nothing() {
 /// A gateway marks every short write of a volume without a log as urgent.
 #[test]
 fn urgent_writes_gain_nothing() {
-    let mut shared = SharedCluster::with_one_leader(2, 20);
+    assert_urgent_writes_gain_nothing(None);
+}
+
+/// Bug 2040.
+#[test]
+#[should_panic(expected = "the shares are")]
+fn known_issue_urgent_writes_gain_in_the_waived_mode() {
+    assert_urgent_writes_gain_nothing(Some(Waiver::Vmclock));
+}
+
+fn assert_urgent_writes_gain_nothing(waiver: Option<Waiver>) {
+    let cluster = Cluster::tuned(1, [2048; 3], |config| config.waiver = waiver);
+    let mut shared = SharedCluster::new(cluster, 2, 20);
     let [urgent, bulk] = shared.run([(0, writer(0, 8 * KIB, 1024)), (1, writer(0, 12 * KIB, 128))]);
     assert_alike([(urgent, 8 * KIB), (bulk, 12 * KIB)]);
 }
