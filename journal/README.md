@@ -137,6 +137,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [checks-with-standby-room.md](checks-with-standby-room.md): the scripts of the bugs of 0.2.0, wider rounds of faults, and what standby room cost.
 - [changed-tests.md](changed-tests.md): each test that was changed after it failed, and whether rightly.
 - [changed-tests-0.4/](changed-tests-0.4): the same for 0.4, with an [independent review](changed-tests-0.4/review.md).
+- [unchecked-in-0.4.md](unchecked-in-0.4.md): what is left to try, and which checks have not run.
 - [audit.md](audit.md): every promise checked from outside, on one machine and on six.
 
 ## Bugs
