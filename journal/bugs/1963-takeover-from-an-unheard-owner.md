@@ -31,5 +31,5 @@ A takeover that comes before the owner has asked that replica anything, or after
 A real resume needs root, QEMU, and an unpacked Debian kernel in `GUEST`. With `owner=replaced-after`, the owner reaches the manager.
 
 ```sh
-python3 journal/bugs/1963-rig/guests.py 9 120 gateway=host behind=cut life=0.15 manager=cut-from-guest knower=killed leads=1 owner=unheard
+python3 journal/1963-rig/guests.py 9 120 gateway=host behind=cut life=0.15 manager=cut-from-guest knower=killed leads=1 owner=unheard
 ```
