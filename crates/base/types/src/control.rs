@@ -58,7 +58,7 @@ pub struct Layout {
     pub watermarks: Option<Watermarks>,
     /// How far those nodes' disks had got. A disk that lacks that is asked nothing. It is empty below level 3.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    #[cfg_attr(feature = "schema", schema(value_type = Vec<Object>))]
+    #[cfg_attr(feature = "schema", schema(value_type = Vec<Vec<Value>>))]
     pub positions: Vec<(NodeId, DiskId, DiskPosition)>,
 }
 
