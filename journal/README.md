@@ -613,10 +613,11 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2021](bugs/2021-the-search-for-users-harms-the-host.md): In an outage, the search for a mount's users starved the host, and their suspension failed their calls.
 - [2022](bugs/2022-unmount-on-a-closed-nbd-connection.md): With the NBD driver, a mount that lost its volume while it unmounted never ended.
 - [2023](bugs/2023-twin-containers-share-an-identity.md): Two mounts in different containers could have one identity.
-- [2024](bugs/2024-remade-cgroup-runs-unfrozen.md): A cgroup that was made again ran unfrozen for up to 0.1 s.
+- [2024](bugs/2024-remade-cgroup-runs-unfrozen.md): A cgroup that was made again ran unfrozen for up to 0.1 s. **Open.**
 - [2025](bugs/2025-freeze-during-a-stop.md): A stop never ended if the file system was frozen after it had begun.
 - [2027](bugs/2027-detach-under-an-old-manager.md): Under a manager of 0.3.0, `volume detach` did not wait for a plain mount's users.
 - [2028](bugs/2028-command-holds-another-mount.md): The command of one mount held up the takeover or the stop of another.
+- [2160](bugs/2160-thaw-before-the-shutdown.md): A killed mount's cgroups were thawed before its file system was shut down.
 - [1161](bugs/1161-needless-stops-and-waits-of-the-lease.md): A mount's lease causes needless waits. **Open.**
 - [1162](bugs/1162-session-with-no-file-open.md): A session with no file open answered after a takeover.
 - [1163](bugs/1163-sentinel-suspends-the-evictor.md): The sentinel held up the shutdown of its file system.
@@ -713,6 +714,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1571](bugs/1571-silent-successor.md): A replaced NBD client overwrote a successor that was silent.
 - [1572](bugs/1572-lone-client-locked-out.md): A lone NBD client that returns to an earlier address can be locked out. **Open.**
 - [1590](bugs/1590-successor-whose-connection-has-closed.md): A replaced NBD client without a name can overwrite its successor's data once that one's TCP connection has closed.
+- [2161](bugs/2161-lookalikes-with-the-printed-name-or-after-a-restart.md): A replaced NBD client overwrote its successor if both had the printed name, or after a restart of the gateway.
 - [1580](bugs/1580-trim-frees-nothing.md): On a full cluster, the trim that would make room waited for a stalled write.
 - [1581](bugs/1581-split-trim-lands-in-part.md): A trim that is split to make room can land in part.
 - [1582](bugs/1582-salvage-skips-a-trim.md): A salvage from a log-only replica skipped changes across chunk borders.

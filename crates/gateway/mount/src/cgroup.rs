@@ -11,17 +11,14 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use rustix::io::Errno;
-use rustix::mount::{UnmountFlags, mount_bind, unmount};
+use rustix::process::Pid;
 
 /// Where a host has the hierarchy: alone, or beside those of version 1.
 const HIERARCHIES: [&str; 2] = ["/sys/fs/cgroup", "/sys/fs/cgroup/unified"];
 const CGROUP2_SUPER_MAGIC: i64 = 0x6367_7270;
 /// Begins the name of a cgroup that a mount has made for its command.
 pub(crate) const COMMAND_PREFIX: &str = "parvol-command-";
-/// The child that keeps a frozen cgroup from being removed.
-pub(crate) const PIN: &str = "parvol-pin";
 /// How long killed processes are given to end.
 const EXIT_WAIT: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(20);
@@ -102,6 +99,26 @@ impl Cgroup {
         self.write("cgroup.procs", "0")
     }
 
+    /// Moves that process here.
+    pub(crate) fn take(&self, process: Pid) -> io::Result<()> {
+        self.write("cgroup.procs", &process.as_raw_pid().to_string())
+    }
+
+    /// Whether that process is here, and not in a child.
+    pub(crate) fn has(&self, process: Pid) -> bool {
+        self.read("cgroup.procs").lines().any(|id| id.parse() == Ok(process.as_raw_pid()))
+    }
+
+    /// It may not exist.
+    pub(crate) fn child(&self, name: &str) -> Self {
+        Self(self.0.join(name))
+    }
+
+    /// Whether a mount has made it for its command. Nothing else enters such a one, or makes it again.
+    pub(crate) fn is_commands(&self) -> bool {
+        self.0.file_name().is_some_and(|it| it.to_string_lossy().starts_with(COMMAND_PREFIX))
+    }
+
     /// None of its processes runs another instruction of its own once this has succeeded. That does not wait for those in
     /// the kernel, which may be waiting for the volume. Gives no hold if the cgroup does not exist.
     pub(crate) fn freeze(&self) -> io::Result<Option<Hold>> {
@@ -115,31 +132,10 @@ impl Cgroup {
         unless_gone(freeze())
     }
 
-    /// Makes it exist until it is thawed, since one that is made anew is not frozen. Gives whether that is news, in which
-    /// case it needs freezing again.
-    ///
-    /// A cgroup cannot be removed while it has a child, nor that child while it is a mount point.
-    pub(crate) fn pin(&self) -> bool {
-        let pin = self.0.join(PIN);
-        let is_commands =
-            self.0.file_name().is_some_and(|it| it.to_string_lossy().starts_with(COMMAND_PREFIX));
-        let is_pinned = statx(CWD, &pin, AtFlags::empty(), StatxFlags::empty())
-            .is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT));
-        if is_commands || is_pinned {
-            return false;
-        }
-        fs::create_dir_all(&pin).ok();
-        mount_bind(&pin, &pin).ok();
-        true
-    }
-
     /// It stays frozen and pinned while another mount has a hold.
     pub(crate) fn thaw(&self, hold: Hold) {
         if hold.0.unlock().is_ok() && hold.0.try_lock().is_ok() {
-            let pin = self.0.join(PIN);
-            // Two mounts may have pinned it at once.
-            while unmount(&pin, UnmountFlags::DETACH).is_ok() {}
-            fs::remove_dir(pin).ok();
+            crate::pin::remove_child(self);
             self.write("cgroup.freeze", "0").ok();
         }
     }
@@ -197,8 +193,7 @@ fn is_in_hierarchy(path: &Path) -> bool {
 
 /// This process's cgroup, if it is that or below it. In a cgroup namespace, `/proc/self/cgroup` does not give the path.
 fn find_self(cgroup: &Path) -> Option<PathBuf> {
-    let members = fs::read_to_string(cgroup.join("cgroup.procs")).unwrap_or_default();
-    if members.lines().any(|id| id.parse() == Ok(std::process::id())) {
+    if Cgroup(cgroup.into()).has(rustix::process::getpid()) {
         return Some(cgroup.into());
     }
     let mut children =

@@ -2,11 +2,13 @@
 //!
 //! | When | What happens to them | Who does it |
 //! |---|---|---|
-//! | The [`Lease`] expires, and is renewed | They are frozen and pinned, and thawed | A thread of the mount |
+//! | The [`Lease`] expires, and is renewed | They are frozen and [pinned](Pin), and thawed | A thread of the mount |
 //! | The volume is lost | They are frozen and killed | The same |
-//! | That thread is late | The mount is continued if it is stopped, and otherwise killed | The kernel, by a [`Deadline`] |
-//! | The mount dies | They are frozen and killed | A [`Guard`] |
+//! | That thread is late, or cannot freeze or pin one | The mount is continued if it is stopped, and otherwise killed | The kernel, by a [`Deadline`] |
+//! | The mount dies | They are frozen and killed, and thawed once the file system is shut down | A [`Guard`] |
 
+use std::io::{self, PipeReader, PipeWriter};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -19,6 +21,7 @@ use tracing::{info, warn};
 
 use crate::cgroup::{Cgroup, Hold};
 use crate::guard::Guard;
+use crate::pin::Pin;
 use crate::tasks;
 
 /// How late the freezing may be. A successor waits 2 s beyond the lease, and the rest of that is the guard's.
@@ -36,23 +39,40 @@ struct Shared {
     /// A snapshot has none.
     lease: Option<Lease>,
     state: Mutex<State>,
+    /// See [`Freezer::lifeline`]. It is dropped before the guard, which waits for its end.
+    lifeline: (PipeReader, PipeWriter),
     /// It has a lock of its own, so that starting a process does not hold up the freezing.
     guard: Mutex<Option<Guard>>,
 }
 
 #[derive(Default)]
 struct State {
-    cgroups: Vec<(Cgroup, Option<Hold>)>,
+    cgroups: Vec<Member>,
     /// From the first cgroup on.
     deadline: Option<Deadline>,
     is_lost: bool,
     is_closed: bool,
 }
 
+struct Member {
+    cgroup: Cgroup,
+    /// While it is frozen.
+    hold: Option<Hold>,
+    /// A command's cgroup needs none, and nor does any once the file system gives no more old data.
+    pin: Option<Pin>,
+}
+
 impl Freezer {
     /// `lease` has been renewed by the time of the first [`add`](Self::add).
-    pub fn new(lease: Option<Lease>) -> Self {
-        Self(Arc::new(Shared { lease, state: Mutex::default(), guard: Mutex::default() }))
+    pub fn new(lease: Option<Lease>) -> io::Result<Self> {
+        let (state, guard) = Default::default();
+        Ok(Self(Arc::new(Shared { lease, state, lifeline: io::pipe()?, guard })))
+    }
+
+    /// If this process dies, the cgroups stay frozen until every copy of this is closed. It is for whoever then shuts
+    /// the file system down.
+    pub fn lifeline(&self) -> BorrowedFd<'_> {
+        self.0.lifeline.1.as_fd()
     }
 
     /// Whether it has ever been given a cgroup.
@@ -61,6 +81,7 @@ impl Freezer {
     }
 
     /// Takes on a cgroup that has been [checked](Cgroup::check). If the lease has expired, that is frozen at once.
+    /// The calling thread must last as long as the mount.
     pub fn add(&self, cgroup: Cgroup) -> Result<()> {
         let mut guard = self.guard();
         let mut all = self.cgroups();
@@ -69,8 +90,10 @@ impl Freezer {
             all.push(cgroup.clone());
         }
         self.state().check_open()?;
+        let needs_pin = is_new && self.0.lease.is_some() && !cgroup.is_commands();
+        let pin = needs_pin.then(Pin::new).transpose()?;
         if is_new {
-            guard.replace(Guard::killing(&all)?).into_iter().for_each(Guard::dismiss);
+            guard.replace(Guard::killing(&all, &self.0.lifeline.0)?).into_iter().for_each(Guard::dismiss);
         }
         let mut state = self.state();
         if state.deadline.is_none() {
@@ -81,7 +104,7 @@ impl Freezer {
             state.deadline = Some(deadline);
         }
         if is_new {
-            state.cgroups.push((cgroup, None));
+            state.cgroups.push(Member { cgroup, hold: None, pin });
         }
         self.step(&mut state);
         state.check_open()
@@ -101,6 +124,7 @@ impl Freezer {
     /// After a loss, once the file system gives no more old data: thaws and forgets the cgroups if all are empty, so that
     /// another mount can use them.
     pub fn let_go(&self) {
+        self.state().drop_pins();
         if self.cgroups().iter().all(Cgroup::is_empty) {
             self.close();
         }
@@ -109,14 +133,13 @@ impl Freezer {
     /// The mount ends. After a loss, a process that could not be killed stays frozen.
     pub fn close(&self) {
         let mut guard = self.guard();
+        self.state().drop_pins();
         let is_lost = self.state().is_lost;
         let mut survivors = self.cgroups();
         survivors.retain(|cgroup| is_lost && !cgroup.await_empty());
         let mut state = self.state();
         state.is_closed = true;
-        for (cgroup, hold) in state.cgroups.drain(..).filter(|(it, _)| !survivors.contains(it)) {
-            hold.into_iter().for_each(|hold| cgroup.thaw(hold));
-        }
+        state.cgroups.drain(..).filter(|it| !survivors.contains(&it.cgroup)).for_each(|mut it| it.thaw());
         state.deadline.iter().for_each(Deadline::clear);
         drop(state);
         guard.take().into_iter().for_each(Guard::dismiss);
@@ -158,23 +181,17 @@ impl Freezer {
         if !*is_lost && !has_expired {
             // The deadline comes first, so that no pause can leave them thawed without one.
             end.inspect(|&end| deadline.set(end, GRACE));
-            for (cgroup, hold) in cgroups {
-                hold.take().into_iter().for_each(|hold| cgroup.thaw(hold));
-            }
+            cgroups.iter_mut().for_each(Member::thaw);
             return Some(end.map_or(SLOW_POLL, |end| end - now));
         }
-        let mut are_stopped = true;
-        for (cgroup, hold) in cgroups {
-            let mut freeze = || cgroup.freeze().map(|new| *hold = new).is_ok() || hold.is_some();
-            let mut is_frozen = freeze();
-            // No takeover returns before the lease has expired.
-            if has_expired && cgroup.pin() {
-                is_frozen = freeze();
-            }
-            if *is_lost {
-                cgroup.kill().ok();
-            }
-            are_stopped &= is_frozen;
+        // Pinning may take a while, so all are frozen first.
+        let mut are_stopped = cgroups.iter_mut().fold(true, |all, it| it.freeze() & all);
+        // No takeover returns before the lease has expired.
+        if has_expired {
+            are_stopped = cgroups.iter_mut().fold(true, |all, it| it.pin_and_freeze() & all);
+        }
+        if *is_lost {
+            cgroups.iter().for_each(|it| _ = it.cgroup.kill());
         }
         if are_stopped {
             deadline.clear();
@@ -194,7 +211,7 @@ impl Freezer {
             }
             let mut guard = self.guard();
             if guard.as_mut().is_some_and(Guard::has_ended)
-                && let Ok(successor) = Guard::killing(&self.cgroups())
+                && let Ok(successor) = Guard::killing(&self.cgroups(), &self.0.lifeline.0)
             {
                 *guard = Some(successor);
                 warn!("the process that guards the cgroups has ended, and another replaces it");
@@ -203,7 +220,7 @@ impl Freezer {
     }
 
     fn cgroups(&self) -> Vec<Cgroup> {
-        self.state().cgroups.iter().map(|(cgroup, _)| cgroup.clone()).collect()
+        self.state().cgroups.iter().map(|it| it.cgroup.clone()).collect()
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -215,7 +232,28 @@ impl Freezer {
     }
 }
 
+impl Member {
+    /// Gives whether it is frozen or does not exist.
+    fn freeze(&mut self) -> bool {
+        self.cgroup.freeze().map(|hold| self.hold = hold).is_ok() || self.hold.is_some()
+    }
+
+    /// Gives whether it is frozen, and will stay so.
+    fn pin_and_freeze(&mut self) -> bool {
+        self.pin.as_mut().is_none_or(|pin| pin.insert(&self.cgroup)) & self.freeze()
+    }
+
+    fn thaw(&mut self) {
+        self.pin.iter_mut().for_each(Pin::pull);
+        self.hold.take().into_iter().for_each(|hold| self.cgroup.thaw(hold));
+    }
+}
+
 impl State {
+    fn drop_pins(&mut self) {
+        self.cgroups.iter_mut().for_each(|it| it.pin = None);
+    }
+
     fn check_open(&self) -> Result<()> {
         ensure!(
             !self.is_lost && !self.is_closed,

@@ -1,6 +1,7 @@
 //! Child processes that end with their owner, and tidy up even if this process is killed.
 
 use std::fs::{File, Permissions};
+use std::io::PipeReader;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -10,7 +11,8 @@ use anyhow::{Context, Result, ensure};
 use tempfile::TempDir;
 
 use crate::DeviceNode;
-use crate::cgroup::{self, COMMAND_PREFIX, Cgroup, PIN};
+use crate::cgroup::{self, COMMAND_PREFIX, Cgroup};
+use crate::pin::PIN;
 use crate::queue::Setting;
 use crate::tool::{SH, UMOUNT, run};
 
@@ -18,10 +20,12 @@ use crate::tool::{SH, UMOUNT, run};
 pub(crate) struct Guard(Child);
 
 impl Guard {
-    /// One that freezes and kills these cgroups. It unpins and thaws each that it sees empty, and removes a command's.
-    pub fn killing(cgroups: &[Cgroup]) -> Result<Self> {
+    /// One that freezes and kills these cgroups. Once `shutdown` has ended too, it unpins and thaws each that it sees
+    /// empty, and removes a command's.
+    pub fn killing(cgroups: &[Cgroup], shutdown: &PipeReader) -> Result<Self> {
         let mut shell = Self::shell(&format!(
             r#"for it; do echo 1 >"$it/cgroup.freeze"; echo 1 >"$it/cgroup.kill"; done
+            read -r _ <&1
             for it; do
                 tries=600; while read -r _ full <"$it/cgroup.events" && [ $full = 1 ]; do
                     [ $((tries -= 1)) -gt 0 ] || continue 2; sleep 0.1
@@ -30,6 +34,7 @@ impl Guard {
                 echo 0 >"$it/cgroup.freeze"; case ${{it##*/}} in {COMMAND_PREFIX}*) rmdir "$it"; esac
             done"#
         ))?;
+        shell.stdout(shutdown.try_clone()?);
         let guard = Self::start(shell.arg(UMOUNT.find()?).args(cgroups.iter().map(Cgroup::path)))?;
         // There it outlives whatever kills or freezes the mount's own cgroup. A container's top may take no processes.
         std::fs::write(cgroup::hierarchy()?.join("cgroup.procs"), guard.0.id().to_string()).ok();

@@ -18,6 +18,7 @@ mod identity;
 mod kernel;
 mod netlink;
 mod node;
+mod pin;
 mod point;
 mod processes;
 mod queue;

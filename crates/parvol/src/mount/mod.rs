@@ -69,7 +69,7 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
     let (connection, export) = driver.open(&directory.path().join("volume"))?;
     let lease = Lease::new()?;
     // A snapshot never changes.
-    let freezer = Freezer::new(overlay.is_none().then(|| lease.clone()));
+    let freezer = Freezer::new(overlay.is_none().then(|| lease.clone()))?;
     let fence = &Fence::new(freezer.clone());
     let sentinel = Sentinel::start(&connection, fence)?;
     let gateways = Gateways::new(global, options, driver, connection, overlay.as_ref(), fence, lease)?;

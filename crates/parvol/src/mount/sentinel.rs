@@ -28,7 +28,7 @@ const POLL: Duration = Duration::from_millis(100);
 /// From the mount. Each comes with descriptors.
 #[derive(Serialize, Deserialize)]
 enum Message {
-    /// The kernel's connection, to keep open.
+    /// The kernel's connection and the freezer's lifeline, to keep open.
     Connection,
     /// With the device's lifeline, to keep open.
     Mounted(Target),
@@ -60,7 +60,8 @@ impl Sentinel {
         let sentinel = Self(Arc::new(Mutex::new(Some(Running { child, socket, sent: Vec::new() }))));
         let (ended, kept) = (sentinel.clone(), sentinel.clone());
         fence.set_sentinel(move || *ended.running() = None);
-        sentinel.send(Message::Connection, &[connection.device.as_fd(), connection.requests.as_fd()])?;
+        let held = [connection.device.as_fd(), connection.requests.as_fd(), fence.freezer().lifeline()];
+        sentinel.send(Message::Connection, &held)?;
         mailbox::spawn("keep sentinel", move || {
             while kept.running().as_mut().map(Running::revive).is_some() {
                 thread::sleep(POLL);
@@ -135,7 +136,7 @@ pub fn run() -> Result<()> {
     let _reserved = device.reserve()?;
     warn!("the mount of {} has died; shutting the file system down", point.display());
     let (fence, target) =
-        (Fence::new(Freezer::new(None)), FileSystemId::new(point.as_ref(), device.path(), number)?);
+        (Fence::new(Freezer::new(None)?), FileSystemId::new(point.as_ref(), device.path(), number)?);
     fence.set_target(Some(&target));
     fence.shut_down(kills_writers);
     // The device's last close waits for I/O, which only this fails.

@@ -1,13 +1,16 @@
 //! Naming a mount's cgroups: several for one mount, one for several mounts, and one for a mount that runs already.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use parvol_testbed::cgroup_hierarchy;
 
 use crate::harness::{Cluster, PARVOL, Process, Signal, as_root, succeed, wait_until};
-use crate::lease::{EVERYBODY, assert_silent, await_answer, mount_to_cut_off, mount_with_data, server};
+use crate::lease::{
+    EVERYBODY, assert_silent, await_answer, mount_to_cut_off, mount_with_data, sentinel, server,
+};
 use crate::loss::assert_killed;
 use crate::{Mount, cluster, cluster_with};
 
@@ -113,25 +116,87 @@ fn a_cgroup_that_is_removed_and_made_again_is_still_the_mounts() {
     assert_silent(&server);
 }
 
-/// Bug 2024. One service is stopped before the cut, and both are restarted after the takeover.
+/// Bug 2024. The services are restarted after the takeover: one that was stopped before the cut, one whose manager sees
+/// none of the mount's mounts, and one whose cgroup may have no child.
 #[test]
 fn a_cgroup_cannot_escape_its_freeze_by_being_made_again() {
-    let (cgroups, cluster) = ([Cgroup::new(), Cgroup::new()], cluster_with("--tls"));
+    let (cgroups, cluster) = ([(); 3].map(|()| Cgroup::new()), cluster_with("--tls"));
+    cgroups[2].shell("echo 0 >$0/cgroup.max.descendants");
     let (mut mount, cut_off) = mount_to_cut_off(&cluster, &cgroups.each_ref().map(Cgroup::option).join(" "));
     cgroups[0].shell("rmdir $0");
     cut_off();
     let _successor = cluster.attach("db", "--force");
-    for cgroup in &cgroups {
-        cgroup.shell(
-            "for _ in $(seq 10); do
-                mkdir -p $0; grep -qx 1 $0/cgroup.freeze; find $0 -depth -type d -delete || true
-            done",
-        );
-    }
+    let restarts = "for _ in $(seq 10); do
+        echo 1 >$0/cgroup.kill; find $0 -depth -type d -delete || true; mkdir -p $0; grep -qx 1 $0/cgroup.freeze
+    done";
+    cgroups[0].shell(restarts);
+    cgroups[1].shell(&format!("unshare --mount sh -ec 'umount $0/parvol-pin; {restarts}' $0"));
+    cgroups[2].shell(restarts);
     mount.signal("KILL");
     mount.process.wait();
     cgroups.iter().for_each(|it| wait_until("the guard has thawed it", || !it.is_frozen()));
     cgroups.iter().for_each(|it| it.shell("rmdir $0"));
+}
+
+/// What is left of bug 2024.
+#[test]
+#[should_panic(expected = "it was removed")]
+fn known_issue_a_frozen_cgroup_is_removed_by_a_program_that_moves_processes_out_from_another_mount_namespace()
+{
+    let (cgroup, cluster) = (Cgroup::new(), cluster());
+    let mount = mount_with_data(&cluster, &cgroup.option());
+    signal_all(&cluster, Signal::STOP);
+    wait_until("it is pinned", || mount.process.log().contains("are frozen"));
+    let pinned = fs::metadata(&cgroup.0).unwrap().ino();
+    cgroup.shell(
+        "unshare --mount sh -c 'for _ in $(seq 100); do
+            umount $0/parvol-pin; cat $0/parvol-pin/cgroup.procs >$0/../cgroup.procs; rmdir $0/parvol-pin $0 && break
+        done; true' $0",
+    );
+    signal_all(&cluster, Signal::CONT);
+    assert!(fs::metadata(&cgroup.0).is_ok_and(|it| it.ino() == pinned), "it was removed");
+}
+
+#[test]
+fn a_cgroup_can_be_removed_again_after_an_outage() {
+    let (cgroup, cluster) = (Cgroup::new(), cluster());
+    let mount = mount_with_data(&cluster, &cgroup.option());
+    signal_all(&cluster, Signal::STOP);
+    wait_until("it is pinned", || mount.process.log().contains("are frozen"));
+    signal_all(&cluster, Signal::CONT);
+    wait_until("it is thawed", || mount.process.log().contains("its users go on"));
+    cgroup.shell("rmdir $0");
+}
+
+/// It is missing, and its parent has no room for it just now.
+#[test]
+fn a_cgroup_that_cannot_be_pinned_ends_the_mount_in_an_outage() {
+    let (parent, cluster) = (Cgroup::new(), cluster());
+    parent.shell("mkdir $0/service");
+    let mut mount = mount_with_data(&cluster, &format!("{}/service", parent.option()));
+    parent.shell("rmdir $0/service; echo 0 >$0/cgroup.max.descendants");
+    signal_all(&cluster, Signal::STOP);
+    assert_killed(&mut mount.process);
+    signal_all(&cluster, Signal::CONT);
+}
+
+/// Bug 2160.
+#[test]
+fn the_cgroup_of_a_killed_mount_stays_frozen_until_the_file_system_is_shut_down() {
+    let (cgroup, of_sentinel, cluster) = (Cgroup::new(), Cgroup::new(), cluster());
+    let mut mount = mount_with_data(&cluster, &cgroup.option());
+    let mut database = server(&cluster, cgroup.python(), &mount, "pass");
+    let sentinel = sentinel(&mount).file_name().unwrap().display().to_string();
+    of_sentinel.shell(&format!("echo {sentinel} >$0/cgroup.procs; echo 1 >$0/cgroup.freeze"));
+    mount.signal("KILL");
+    mount.process.wait();
+    assert_killed(&mut database);
+    // Nothing is meant to happen in this time, so there is no condition to wait for.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    assert!(cgroup.is_frozen());
+    of_sentinel.shell("echo 0 >$0/cgroup.freeze");
+    wait_until("the guard has thawed it", || !cgroup.is_frozen());
+    assert!(!as_root("cat").arg(mount.point.join("data")).output().unwrap().status.success());
 }
 
 /// Bugs 1562 and 1803. The volumes are of two clusters, so that each has outages of its own.
