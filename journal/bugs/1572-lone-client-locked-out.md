@@ -7,7 +7,7 @@ An independent test of the fix of [1309](1309-tcp-fence-by-address.md) found it,
 
 Since [1571](1571-silent-successor.md) it is enough that the second address stays cut off. Since [1570](1570-successor-that-only-reads.md), so is a reader without a name at the second address, or one that has connected later from a third.
 
-Since the fix of [1590](1590-successor-whose-connection-has-closed.md), any second broken connection does it, whatever the addresses.
+Since the fix of [1590](1590-successor-whose-connection-has-closed.md), any second broken connection does it, whatever the addresses. Since that of [2161](2161-lookalikes-with-the-printed-name-or-after-a-restart.md), so it does with the printed URI, and a restart of the gateway counts as a break and clears nothing.
 
 ## Why it cannot be fixed
 Its second return sends [the same bytes](../impossible-at-the-edges.md#row-15-a-replaced-client-that-looks-like-its-successor) as a replaced client's, which must be refused. A client with a name of its own is not affected.

@@ -11,8 +11,8 @@ A lone client whose route fails over and back [looks the same](../impossible-at-
 Once a writer is replaced without a goodbye, nobody who looks like it may write. Addresses and the probing of connections are deleted.
 
 - fio and libnbd's scripts close without `NBD_CMD_DISC`, so an orderly close after every answer was delivered counts as a goodbye too.
-- The printed URI has a name. It is easily given to two starts of a client, so the gateway trusts it less than one that the user chose: two connections with it at once bar it.
-- Names and processes are kept in a file for the next gateway. A client with neither is not, since it would bar all such clients for ever, and the operator would have no way to start one.
+- The printed URI has a name. It is easily given to two starts of a client, so the gateway does not trust it ([2161](2161-lookalikes-with-the-printed-name-or-after-a-restart.md)).
+- Clients are kept in a file for the next gateway.
 - A service keeps that file in its state directory. It first lay beside the socket, where systemd removed it at each stop.
 
 Probing the old connection when it is replaced was not built. It would miss a client that is cut off.

@@ -197,21 +197,45 @@ fn a_replaced_client_is_refused_although_its_successor_has_left() {
     }
 }
 
+/// Bug 2161.
 #[test]
-fn the_printed_uri_has_a_name_that_outlives_broken_connections() {
+fn a_replaced_client_is_refused_although_its_successor_shares_the_printed_uri() {
     let (_cluster, gateway, port) = three_chunks_over_tcp("");
     let log = gateway.log();
     let name = log.split_once(&format!("{port}/disk/")).and_then(|it| it.1.split_whitespace().next());
     run_returning_clients(&port, &format!("printed {}", name.expect("the URI has no name")));
 }
 
+/// Plays each case with a gateway of its own, which is then killed.
+fn play_across_restarts(options: &str, cases: &[&str]) {
+    let (cluster, mut gateway, port) = three_chunks_over_tcp(options);
+    for (index, case) in cases.iter().enumerate() {
+        if index > 0 {
+            drop(gateway);
+            let options = format!("--listen 127.0.0.1:{port} --force {options}");
+            gateway = listen(&cluster, &options, &format!("{index}.log")).0;
+        }
+        run_returning_clients(&port, case);
+    }
+}
+
 #[test]
 fn a_gateway_that_was_killed_still_refuses_the_client_that_it_had_replaced() {
-    let (cluster, gateway, port) = three_chunks_over_tcp("");
-    run_returning_clients(&port, "before_restart");
-    drop(gateway);
-    let _next = listen(&cluster, &format!("--listen 127.0.0.1:{port} --force"), "next.log");
-    run_returning_clients(&port, "after_restart");
+    play_across_restarts("", &["before_restart", "after_restart"]);
+}
+
+/// Bug 2161.
+#[test]
+fn a_replaced_client_without_a_name_is_refused_across_restarts_of_the_gateway() {
+    for successor in ["named", "nameless"] {
+        play_across_restarts("", &["nameless", successor, "nameless_is_refused"]);
+    }
+}
+
+#[test]
+fn restarts_of_the_gateway_lock_out_no_client_that_says_goodbye_or_shares_the_export() {
+    play_across_restarts("", &["nameless_leaves"; 3]);
+    play_across_restarts("--shared", &["nameless"; 3]);
 }
 
 #[test]

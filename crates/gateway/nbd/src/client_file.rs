@@ -1,8 +1,7 @@
 //! The file in which a gateway tells the next one at its endpoint who was writing, and whom that one had replaced (C3).
 //!
 //! It is text. The first line names the volume, and each other line is `writer` or `replaced` and then a client:
-//! `name NAME`, percent-encoded, or `process BOOT PID INSTANCE`. A client with neither is left out, since it
-//! would bar every client without a name for ever. The file exists only while it lists somebody.
+//! `name NAME`, percent-encoded, `process BOOT PID INSTANCE`, `credential ID` or `unknown`. The file exists only while it lists somebody.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -56,8 +55,7 @@ impl ClientFile {
     /// Returns once it is stored.
     pub fn save<'a>(&mut self, writer: Option<&'a Client>, replaced: impl Iterator<Item = &'a Client>) {
         let listed = writer.map(|it| ("writer", it)).into_iter().chain(replaced.map(|it| ("replaced", it)));
-        let lines: String =
-            listed.filter_map(|(role, it)| Some(format!("{role} {}\n", self.describe(it)?))).collect();
+        let lines: String = listed.map(|(role, it)| format!("{role} {}\n", self.describe(it))).collect();
         if lines == self.lines {
             return;
         }
@@ -82,26 +80,30 @@ impl ClientFile {
         fs::remove_file(&draft).ok();
         let mut file = File::create_new(&draft)?;
         file.write_all(format!("{}{}", self.first_line, self.lines).as_bytes())?;
-        // No process outlives a power cut, but a client with a name may be on another machine.
-        let sync = |file: File| if self.lines.contains(" name ") { file.sync_all() } else { Ok(()) };
+        // No process outlives a power cut, but any other client may be on another machine.
+        let are_local = self.lines.lines().all(|line| line.split(' ').nth(1) == Some("process"));
+        let sync = |file: File| if are_local { Ok(()) } else { file.sync_all() };
         sync(file)?;
         fs::rename(draft, &self.path)?;
         sync(File::open(directory)?)
     }
 
-    fn describe(&self, client: &Client) -> Option<String> {
+    fn describe(&self, client: &Client) -> String {
         match client {
-            Client::Name(name) => Some(format!("name {}", percent_encode(name, NON_ALPHANUMERIC))),
+            Client::Name(name) => format!("name {}", percent_encode(name, NON_ALPHANUMERIC)),
             Client::Peer(PeerIdentity::Process { pid, instance }) => {
-                Some(format!("process {} {pid} {instance}", self.boot))
+                format!("process {} {pid} {instance}", self.boot)
             }
-            Client::Unknown | Client::Peer(PeerIdentity::Credential(_)) => None,
+            Client::Peer(PeerIdentity::Credential(id)) => format!("credential {id}"),
+            Client::Unknown => "unknown".into(),
         }
     }
 
     fn parse(&self, description: &str) -> Option<Client> {
         match Vec::from_iter(description.split(' '))[..] {
             ["name", name] => Some(Client::Name(percent_decode_str(name).collect())),
+            ["unknown"] => Some(Client::Unknown),
+            ["credential", id] => Some(Client::Peer(PeerIdentity::Credential(id.parse().ok()?))),
             ["process", boot, pid, instance] if boot.parse() == Ok(self.boot) => {
                 Some(Client::Peer(PeerIdentity::Process {
                     pid: pid.parse().ok()?,
@@ -124,16 +126,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn names_are_recalled_for_the_same_volume_and_processes_only_until_a_reboot() {
+    fn clients_are_recalled_for_the_same_volume_and_processes_only_until_a_reboot() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("state/clients");
         let open = |volume, boot| ClientFile::open(path.clone(), VolumeId(volume), Some(BootId(boot)));
         let name = Client::Name(b"a b\n%\xff".as_slice().into());
         let process = Client::Peer(PeerIdentity::Process { pid: 7, instance: 8 });
+        let credential = Client::Peer(PeerIdentity::Credential("00000000000000ff".parse().unwrap()));
+        let replaced = vec![Client::Unknown, name, credential];
 
-        open(1, 1).0.save(Some(&process), [&Client::Unknown, &name].into_iter());
-        assert_eq!(open(1, 1).1, Recalled { writer: Some(process), replaced: vec![name.clone()] });
-        assert_eq!(open(1, 2).1, Recalled { writer: None, replaced: vec![name] });
+        open(1, 1).0.save(Some(&process), replaced.iter());
+        assert_eq!(open(1, 1).1, Recalled { writer: Some(process), replaced: replaced.clone() });
+        assert_eq!(open(1, 2).1, Recalled { writer: None, replaced });
         assert_eq!(open(2, 1).1, Recalled::default());
 
         open(1, 1).0.save(None, [].into_iter());

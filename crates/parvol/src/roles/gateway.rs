@@ -35,7 +35,7 @@ pub fn run(global: &Global, options: &Attach) -> Result<()> {
             output::announce(global.json, &json!({ "name": name, "uri": uri }), &sentence);
             if options.listen.is_some() && !options.read_only && !options.shared {
                 info!(
-                    "that URI is for one start of one client; give each other start a new name after \"{name}/\""
+                    "with that URI a client outlives only one broken connection; for more, give each of its starts a new name after \"{name}/\""
                 );
             }
         }

@@ -126,13 +126,13 @@ def twice_broken():
 
 
 def printed():
-    """The name in the printed URI outlives broken connections, but is not good for two clients at once."""
+    """Two clients share the printed URI. The first's connection breaks, and so does its successor's."""
     name = sys.argv[3]
-    for host in 2, 3, 2:
-        Client(host, name).writes().reset()
-    successor = Client(3, name).writes()
+    Client(2, name).writes().close()
+    Client(2, name).writes().disk.shutdown()
+    Client(2, name).writes().reset()
+    Client(3, name).writes().reset()
     Client(2, name).is_refused()
-    successor.writes()
 
 
 def before_restart():
@@ -143,6 +143,22 @@ def before_restart():
 def after_restart():
     Client(2, "old").is_refused()
     Client(2, "new").writes()
+
+
+def nameless():
+    Client(2).writes().reset()
+
+
+def named():
+    Client(3, "new").writes()
+
+
+def nameless_is_refused():
+    Client(2).is_refused()
+
+
+def nameless_leaves():
+    Client(2).writes().disk.shutdown()
 
 
 def names():
