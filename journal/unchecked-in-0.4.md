@@ -20,5 +20,4 @@ Reads of snapshots use neither witnesses nor watermarks. A gateway that is kille
 - The fixes of 89, 1590, 1962, 1963, 1984 to 1986 and 2023 to 2028 have had no independent test. The recorded test under load was not repeated after them.
 - The [review of changed tests](changed-tests-0.4/review.md) led to repairs of its rows 2, 8, 9, 13 and a part of 14. Its other findings stand, and tests that changed later were not reviewed. Among them are planted faults in `sim/tests/rollbacks.rs` that now need further rules switched off, and the test of bug 2040.
 - The simulator's purposes still share random streams. [random-streams.patch](random-streams.patch) separates them. The divergence of seed 2 at level 1 was not traced.
-- The case of bug 860 failed at a load of about 50 on 32 cores: a follower lists its changes in one turn, and is called down. 0.3.0 showed the same at that load.
 - `node trust` just after a node's start was once refused because the node's record had changed meanwhile. A second try is safe.

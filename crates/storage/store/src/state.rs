@@ -157,7 +157,7 @@ impl State {
             }
             Record::Zeroed { layer, span, stamp } => {
                 self.index.edit_zeroed(layer, |layer| {
-                    layer.zeroed.raise(span, stamp);
+                    layer.note_zeroed(span, stamp);
                     // A checkpoint repeats a layer's stamps before the leaves that allow for them.
                     if releases.is_some() {
                         layer.bound_zeroed();

@@ -228,7 +228,8 @@ impl<D: Disk> Store<D> {
     /// The first ranges from `offset` on that an operation with a stamp above `stamp` may have
     /// written or zeroed.
     pub fn changed_since(&mut self, view: impl Into<View>, stamp: Index, offset: u64) -> Walk<Change> {
-        let layers: Vec<_> = self.layers(view.into()).collect();
+        let has_changed = |&layer: &LayerId| self.state.index.layer(layer).top_stamp > stamp;
+        let layers: Vec<_> = self.layers(view.into()).filter(has_changed).collect();
         let sector = |offset| sectors(Range::new(offset, 0)).start;
         let releases = &mut Releases { space: &mut self.space, position: self.journal.issued() };
         let walk = self.state.index.changed_since(&layers, stamp, sector(offset), releases);

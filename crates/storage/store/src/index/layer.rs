@@ -21,6 +21,8 @@ pub struct Layer {
     /// By first sector.
     pub leaves: BTreeMap<u32, Leaf>,
     pub zeroed: ZeroedRanges,
+    /// At least the highest stamp of its leaves and its zeroed space, so that a search can skip all of it.
+    pub top_stamp: Index,
     /// The data that its settled changes map.
     pub data_bytes: u64,
     /// Whether no chunk has it any more. It goes when its last leaf has.
@@ -65,6 +67,11 @@ impl Layer {
     pub fn max_stamp(&self, span: Span) -> Index {
         let written = self.max_written_stamp(span.clone());
         self.zeroed.within(span).map(|(_, stamp)| stamp).fold(written, Index::max)
+    }
+
+    pub fn note_zeroed(&mut self, span: Span, stamp: Index) {
+        self.zeroed.raise(span, stamp);
+        self.top_stamp = self.top_stamp.max(stamp);
     }
 
     pub fn bound_zeroed(&mut self) {

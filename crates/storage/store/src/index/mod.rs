@@ -154,6 +154,7 @@ impl BlockIndex {
     /// A layer, which is empty if it does not exist.
     pub fn layer(&self, id: LayerId) -> &Layer {
         static EMPTY: Layer = Layer {
+            top_stamp: Index(0),
             leaves: BTreeMap::new(),
             zeroed: zeroed_ranges::ZeroedRanges::new(),
             data_bytes: 0,
@@ -196,6 +197,7 @@ impl BlockIndex {
         let (old_bytes, was_due, was_deferred) = (leaf.occupancy.data_bytes, leaf.is_due, leaf.is_deferred);
         leaf.expand_trim(key.span());
         let result = change(leaf);
+        layer.top_stamp = layer.top_stamp.max(leaf.saved.top_stamp);
         let new = Totals::of(leaf);
         self.totals.replace(old, new);
         self.waste_sectors_made += new.waste_sectors.saturating_sub(old.waste_sectors);
@@ -292,7 +294,7 @@ impl BlockIndex {
 
     fn note_zeroed(&mut self, layer: LayerId, span: Span, stamp: Index) {
         self.edit_zeroed(layer, |layer| {
-            layer.zeroed.raise(span, stamp);
+            layer.note_zeroed(span, stamp);
             layer.bound_zeroed();
         });
     }

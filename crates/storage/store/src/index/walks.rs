@@ -66,7 +66,9 @@ impl BlockIndex {
     }
 
     pub fn max_stamp(&self, layers: impl Iterator<Item = LayerId>, span: Span) -> Index {
-        layers.map(|layer| self.layer(layer).max_stamp(span.clone())).max().unwrap_or_default()
+        layers.map(|layer| self.layer(layer)).fold(Index(0), |most, layer| {
+            if layer.top_stamp > most { most.max(layer.max_stamp(span.clone())) } else { most }
+        })
     }
 
     /// Spans in no order, which cover all that has a stamp above `since` in these layers. It visits each of their leaves
@@ -86,9 +88,16 @@ impl BlockIndex {
             }
         }
         for key in fine {
-            self.settle(key, releases);
-            let grains = key.span().step_by(GRAIN_SECTORS as usize).map(|start| start..start + GRAIN_SECTORS);
-            spans.extend(grains.filter(|grain| self.layer(key.layer).max_stamp(grain.clone()) > since));
+            let Some(extents) = self.settle(key, releases) else {
+                whole.insert(key.first);
+                continue;
+            };
+            let mut listed_to = key.first;
+            for extent in extents.within(key.span()).filter(|extent| extent.stamp > since) {
+                let start = listed_to.max(extent.start - extent.start % GRAIN_SECTORS);
+                listed_to = extent.end().next_multiple_of(GRAIN_SECTORS);
+                spans.extend((start < listed_to).then_some(start..listed_to));
+            }
         }
         spans.extend(whole.into_iter().map(|first| first..first + LEAF_SECTORS));
         spans

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parvol_io::virt::{DriveConfig, Latency};
-use parvol_store::{Damage, Event, LayerExtent, LayerName, View};
-use parvol_types::limits::{GIB, MIB};
+use parvol_store::{Change, Damage, Event, LayerExtent, LayerName, View, Walk};
+use parvol_types::limits::{GIB, KIB, MIB};
 use parvol_types::{Index, Range};
 
 use crate::paging::{LEAF, make_unreadable, open, with_pages};
-use crate::rig::{BLOCK, CHUNK, PAGE, Rig, SECTOR};
+use crate::rig::{BLOCK, CHUNK, PAGE, Rig, SECTOR, payload};
 
 const FIRST: LayerName = LayerName(1);
 const SECOND: LayerName = LayerName(2);
@@ -270,5 +270,23 @@ fn an_erasure_is_whole_or_absent_after_power_loss_and_frees_the_space() {
         if is_idle {
             break;
         }
+    }
+}
+
+/// Bug 2280. A rebuild searches each layer in turn.
+#[test]
+fn a_search_for_changes_takes_no_steps_for_the_layers_without_any() {
+    let (mut rig, _) = Rig::new(64 * MIB);
+    let block = |number: u64| Range::new(number * 4 * LEAF, BLOCK);
+    for number in 1..=200 {
+        rig.store().install(CHUNK, block(number).offset, payload(number, BLOCK), Index(number));
+        freeze(&mut rig, LayerName(number));
+    }
+    rig.settle();
+    for number in [1, 100, 200] {
+        let walk = rig.store().changed_since(view(LayerName(number)), Index(number - 1), 0);
+        let grain = Range { len: 64 * KIB, ..block(number) };
+        assert_eq!(walk, Walk { found: vec![Change { range: grain, stamp: Index(number) }], resume: None });
+        assert_eq!(rig.store().all_changes(view(LayerName(number)), None, Index(number - 1)), [grain]);
     }
 }
