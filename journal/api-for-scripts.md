@@ -33,3 +33,10 @@ That had been only a wrong line in the log. The loser now reads the lock again.
 ## Errors
 Wrapping each extractor would have to be remembered in every new route. One layer rewrites any error that is not JSON. It is applied twice: at the listener, which covers
 unknown paths and the metrics ports, and inside the checksum, which must cover the final body.
+
+## Codes
+A restart loop never ended for a mistyped host, since "no such host" and "not now" both exited with 1. `Rejection::code` now sorts every refusal, and the HTTP status follows from the code, so the two cannot disagree.
+The API's `error` stays a string, because scripts and 0.3.0 read it. "Not now" is 75, `EX_TEMPFAIL`: 2 and 3 are `status --check`'s.
+
+A create that succeeds for any volume of the name would hand a script someone else's data, so it takes a flag and compares the shape.
+The cluster's id could not become a string in the API, which 0.3.0 reads as a number. New ids have 53 bits, and the command adds a string for the old ones.

@@ -12,6 +12,7 @@ use parvol_types::limits::{DEFAULT_CHUNK_BYTES, SERVER_DISKS};
 
 use crate::config::{self, Ordering};
 use crate::examples;
+use crate::setting::{duration, timeout};
 use crate::size::{NewSize, Size};
 
 /// A replicated block volume for databases
@@ -180,7 +181,7 @@ pub struct Dev {
     #[arg(long, value_name = "BOOL")]
     pub rebalance: Option<bool>,
     /// How long a node's peers wait for it before they elect new leaders
-    #[arg(long, value_name = "DURATION", value_parser = duration)]
+    #[arg(long, value_name = "DURATION", value_parser = timeout)]
     pub peer_timeout: Option<Duration>,
     /// How long a node rests before each pass of its scrub
     #[arg(long, value_name = "DURATION", value_parser = duration)]
@@ -229,7 +230,7 @@ pub struct Attach {
     #[arg(long)]
     pub shared: bool,
     /// Fail a request that has waited this long, such as 30s [default: wait for ever]
-    #[arg(long, value_name = "DURATION", value_parser = duration)]
+    #[arg(long, value_name = "DURATION", value_parser = timeout)]
     pub io_timeout: Option<Duration>,
     /// Serve /metrics for Prometheus on this address; the active manager relays them in any case
     #[arg(long, value_name = "ADDR")]
@@ -385,6 +386,9 @@ pub enum VolumeCommand {
         /// How much of it one group of three replicas holds, from 64M up
         #[arg(long, value_name = "SIZE", default_value_t = Size(DEFAULT_CHUNK_BYTES))]
         chunk_size: Size,
+        /// Succeed if a volume of that name exists, and is at least that large with that size of chunks
+        #[arg(long)]
+        if_not_exists: bool,
     },
     /// List the volumes
     List,
@@ -462,6 +466,9 @@ pub enum VolumeCommand {
         /// Do not ask first; without a terminal, nothing is deleted unless this is given
         #[arg(long, short)]
         yes: bool,
+        /// Succeed if there is no such volume
+        #[arg(long)]
+        if_exists: bool,
     },
 }
 
@@ -584,7 +591,7 @@ pub enum ManagerCommand {
 #[derive(Debug, Args)]
 pub struct Recover {
     /// How long to wait for nodes that do not report
-    #[arg(long, default_value = "15s", value_parser = humantime::parse_duration, value_name = "DURATION")]
+    #[arg(long, default_value = "15s", value_parser = duration, value_name = "DURATION")]
     pub wait: Duration,
     /// Vouch that the nodes that do not report are gone for good. A chunk of which no replica is found is
     /// then made again, and reads as zeroes
@@ -685,10 +692,4 @@ pub fn parse() -> Result<Cli> {
         let paragraph = text.trim_start_matches("error: ").split("\n\n").next().unwrap_or_default();
         anyhow!("{}; see --help", paragraph.split_whitespace().collect::<Vec<_>>().join(" "))
     })
-}
-
-/// A bare number is seconds.
-fn duration(text: &str) -> Result<Duration, &'static str> {
-    let bare = || Duration::try_from_secs_f64(text.parse().ok()?).ok();
-    humantime::parse_duration(text).ok().or_else(bare).ok_or("write a duration like 500ms, 30s or 10m")
 }

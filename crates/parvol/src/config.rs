@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use parvol_api::ErrorCode;
 use parvol_api::remote::Managers;
 use parvol_manager::cluster::Policy;
 use parvol_tls::Credential;
@@ -16,6 +17,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::cli::Global;
+use crate::setting::{read_duration, read_path, read_rate, read_timeout};
 use crate::size::Size;
 
 /// For commands and gateways. A node's file serves as one too.
@@ -24,6 +26,7 @@ pub struct ClientConfig {
     /// Each as `host:port`.
     pub managers: Vec<String>,
     /// A directory from `parvol tls issue`, if the cluster uses TLS.
+    #[serde(default, deserialize_with = "read_path")]
     pub credential: Option<PathBuf>,
     /// See [`ServerConfig::never_restored`].
     pub never_restored: Option<bool>,
@@ -38,7 +41,9 @@ pub struct ServerConfig {
     pub advertise: Option<SocketAddr>,
     pub managers: Vec<String>,
     /// A directory from `parvol tls issue node ID...`. With it, every connection needs mutual TLS.
+    #[serde(default, deserialize_with = "read_path")]
     pub credential: Option<PathBuf>,
+    #[serde(default, deserialize_with = "read_path")]
     pub data: Option<PathBuf>,
     /// Whether `data` may be in memory, where nothing is durable.
     #[serde(default)]
@@ -61,20 +66,23 @@ pub struct ServerConfig {
     #[serde(default)]
     pub ordering: Ordering,
     /// A peer that leaves a ping unanswered this long is taken to be down.
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, serialize_with = "humantime_serde::serialize", deserialize_with = "read_timeout")]
     pub peer_timeout: Option<Duration>,
     /// While a write has been in flight this long, the node's peers do without it.
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, serialize_with = "humantime_serde::serialize", deserialize_with = "read_timeout")]
     pub disk_timeout: Option<Duration>,
     /// How much it copies in a second while it also serves clients.
+    #[serde(default, deserialize_with = "read_rate")]
     pub copy_rate: Option<Size>,
     /// How much the scrub reads in a second.
+    #[serde(default, deserialize_with = "read_rate")]
     pub scrub_rate: Option<Size>,
     /// The rest before each pass of the scrub.
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, serialize_with = "humantime_serde::serialize", deserialize_with = "read_duration")]
     pub scrub_pause: Option<Duration>,
     /// A port of its own for Prometheus. The active manager relays its metrics in any case.
     pub metrics: Option<SocketAddr>,
+    #[serde(default, deserialize_with = "read_path")]
     pub pid_file: Option<PathBuf>,
     #[serde(default, rename = "disk", skip_serializing_if = "Vec::is_empty")]
     pub more_disks: Vec<DiskConfig<Option<Size>>>,
@@ -89,6 +97,7 @@ pub struct DiskConfig<Capacity = Size> {
     /// Where others reach it, if not at `listen`.
     pub advertise: Option<SocketAddr>,
     /// A directory for all of its data, or a block device.
+    #[serde(deserialize_with = "read_path")]
     pub data: PathBuf,
     pub capacity: Capacity,
 }
@@ -155,8 +164,10 @@ pub struct ManagerConfig {
     /// Where others reach it, if not at `listen`.
     pub advertise: Option<SocketAddr>,
     /// A directory from `parvol tls issue manager`. With it, every caller needs a credential.
+    #[serde(default, deserialize_with = "read_path")]
     pub credential: Option<PathBuf>,
     /// The metadata file, for a cluster with one manager and no etcd.
+    #[serde(default, deserialize_with = "read_path")]
     pub metadata: Option<PathBuf>,
     /// The URLs of etcd's members.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -164,12 +175,14 @@ pub struct ManagerConfig {
     /// What this cluster's keys in etcd start with; by default `/parvol`.
     pub etcd_prefix: Option<String>,
     /// A directory like `credential`, of etcd's own authority.
+    #[serde(default, deserialize_with = "read_path")]
     pub etcd_credential: Option<PathBuf>,
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, serialize_with = "humantime_serde::serialize", deserialize_with = "read_duration")]
     pub repair_wait: Option<Duration>,
     pub copies_per_node: Option<std::num::NonZeroUsize>,
     pub rebalance: Option<bool>,
     pub allow_shared_hosts: Option<bool>,
+    #[serde(default, deserialize_with = "read_path")]
     pub pid_file: Option<PathBuf>,
 }
 
@@ -200,8 +213,9 @@ impl Global {
     /// The configuration, and the directory that its paths are relative to.
     pub fn load<T: DeserializeOwned>(&self) -> Result<(T, &Path)> {
         let missing = "no configuration was given; pass --config FILE or set PARVOL_CONFIG";
-        let path = self.config.as_deref().context(missing)?;
-        Ok((read(path)?, path.parent().unwrap_or(Path::new(""))))
+        let path = self.config.as_deref().context(ErrorCode::Invalid.because(missing))?;
+        let config = read(path).map_err(|error| ErrorCode::Invalid.because(format!("{error:#}")))?;
+        Ok((config, path.parent().unwrap_or(Path::new(""))))
     }
 
     /// Nothing listens beyond loopback without TLS, unless the operator says so (C14).

@@ -6,12 +6,14 @@ mod cli;
 mod config;
 mod dev;
 mod examples;
+mod failure;
 mod log;
 mod mount;
 mod output;
 mod process;
 mod roles;
 mod security;
+mod setting;
 mod size;
 mod systemd;
 
@@ -19,6 +21,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::CommandFactory;
+use parvol_api::ErrorCode;
 use parvol_api::remote::Managers;
 use parvol_manager::metadata::Embedded;
 
@@ -26,16 +29,10 @@ use crate::admin::Admin;
 use crate::cli::{Cli, Command, ManagerCommand, NodeCommand, TlsCommand, VolumeCommand};
 
 fn main() -> ExitCode {
-    let result = cli::parse().and_then(|cli| run(&cli));
+    let result =
+        cli::parse().map_err(|error| ErrorCode::Invalid.because(error).into()).and_then(|cli| run(&cli));
     log::finish();
-    match result {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("parvol: {error:#}");
-            let of_command = error.downcast_ref().map(mount::command::CommandFailed::exit_code);
-            of_command.or(error.downcast_ref().map(admin::Unhealthy::exit_code)).unwrap_or(ExitCode::FAILURE)
-        }
-    }
+    result.map_or_else(|error| failure::report(&error), |()| ExitCode::SUCCESS)
 }
 
 fn run(cli: &Cli) -> Result<()> {
@@ -65,7 +62,9 @@ fn run(cli: &Cli) -> Result<()> {
         Command::Top { once } => admin()?.top(*once),
         Command::Backup(command) => admin::backups::run(global, command),
         Command::Volume(command) => match command {
-            VolumeCommand::Create { name, size, chunk_size } => admin()?.create(name, *size, *chunk_size),
+            VolumeCommand::Create { name, size, chunk_size, if_not_exists } => {
+                admin()?.create(name, *size, *chunk_size, *if_not_exists)
+            }
             VolumeCommand::Verify { name } => admin()?.verify(name),
             VolumeCommand::List => admin()?.list_volumes(),
             VolumeCommand::Show { name } => admin()?.show(name),
@@ -74,7 +73,9 @@ fn run(cli: &Cli) -> Result<()> {
             VolumeCommand::Clone { name, new, bandwidth } => admin()?.clone_snapshot(name, new, *bandwidth),
             VolumeCommand::Salvage { name, new, yes } => admin()?.salvage(name, new, *yes),
             VolumeCommand::Detach { name, force, host_is_off } => admin()?.detach(name, *force, *host_is_off),
-            VolumeCommand::Delete { name, force, yes } => admin()?.delete(name, *force, *yes),
+            VolumeCommand::Delete { name, force, yes, if_exists } => {
+                admin()?.delete(name, *force, *yes, *if_exists)
+            }
         },
         Command::Snapshot(command) => admin()?.snapshot(command),
         Command::Node(command) => match command {

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{self, IsTerminal, Write};
 use std::os::fd::AsFd;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
@@ -11,6 +12,8 @@ use serde::Serialize;
 
 use crate::log::Stream;
 use crate::systemd;
+
+static HAS_REPORTED: AtomicBool = AtomicBool::new(false);
 
 /// Prints a report in the form that was asked for. A reader that has stopped reading is no failure.
 pub fn report<T: Serialize>(json: bool, value: &T, text: impl FnOnce(&T) -> String) -> Result<()> {
@@ -27,7 +30,15 @@ pub fn deliver<T: Serialize>(json: bool, value: &T, text: impl FnOnce(&T) -> Str
     if output.metadata()?.is_file() { output.sync_all() } else { Ok(()) }
 }
 
+/// Prints JSON, unless the command has printed its own: a program expects one document.
+pub fn report_unless_reported(value: &serde_json::Value) {
+    if !HAS_REPORTED.load(Ordering::Relaxed) {
+        print(true, value, |_| String::new()).ok();
+    }
+}
+
 fn print<T: Serialize>(json: bool, value: &T, text: impl FnOnce(&T) -> String) -> io::Result<()> {
+    HAS_REPORTED.store(true, Ordering::Relaxed);
     let text = if json { serde_json::to_string_pretty(value)? } else { text(value) };
     writeln!(io::stdout(), "{text}")
 }
@@ -35,6 +46,7 @@ fn print<T: Serialize>(json: bool, value: &T, text: impl FnOnce(&T) -> String) -
 /// Tells systemd and the operator that a gateway is ready. Unlike [`report`], it does not wait for a reader.
 pub fn announce(json: bool, value: &serde_json::Value, sentence: &str) {
     systemd::ready(&sentence);
+    HAS_REPORTED.store(true, Ordering::Relaxed);
     let line = if json { format!("{value:#}\n") } else { format!("{sentence}\n") };
     Stream::Stdout.write_all(line.as_bytes()).ok();
 }

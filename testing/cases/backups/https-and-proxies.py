@@ -53,6 +53,7 @@ def test():
         cluster.run("snapshot", "create", "db@a")
         for name, env, is_proxied in [
             ("direct", {**near, **trust, "https_proxy": proxy}, False),
+            ("bundle", {**near, "AWS_CA_BUNDLE": trust["SSL_CERT_FILE"]}, False),
             ("proxy", {**far, **trust, "https_proxy": proxy}, True),
             ("aws-proxy", {**far, **trust, "AWS_PROXY_URL": proxy}, True),
         ]:
@@ -67,7 +68,7 @@ def test():
         for name, env in [("untrusted", near), ("other host", {"AWS_ENDPOINT_URL": "https://other.test", **trust, "https_proxy": proxy})]:
             done = backup(env, "list", "--from", "s3://bucket/direct")
             wrong += [name] * (not done.returncode or "certificate" not in done.stderr)
-        return not wrong, "three routes work, and two certificates are refused", f"wrong: {wrong}"
+        return not wrong, "four routes work, and two certificates are refused", f"wrong: {wrong}"
 
 
 main(test)

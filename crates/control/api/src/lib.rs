@@ -6,6 +6,7 @@ mod audit;
 mod batcher;
 pub mod checksum;
 mod credentials;
+mod failure;
 mod fill;
 mod health;
 pub mod https;
@@ -38,6 +39,7 @@ use utoipa::{IntoParams, ToSchema};
 
 pub use self::audit::{AuditEvent, AuditQuery};
 pub use self::credentials::{CredentialState, CredentialView, Revoke, Revoked};
+pub use self::failure::{ErrorCode, Failure};
 pub use self::fill::{BeginFill, FillProgress, FillView};
 pub use self::health::{GatewayState, Health, Obstacle};
 pub use self::overview::{Event, GatewayReport, NodeRow, Overview, Rate, Repair, Sample, Tone, VolumeRow};
@@ -559,11 +561,4 @@ pub struct ChunkView {
     /// The term of the last vouch of any owner. No answer from a lower term counts.
     #[schema(value_type = u64)]
     pub floor: Term,
-}
-
-/// The body of every answer that is not a success.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct Failure {
-    /// One sentence for the operator.
-    pub error: String,
 }

@@ -9,6 +9,8 @@ use parvol_types::limits::{
 use parvol_types::ownership::SnapshotFailure;
 use parvol_types::version::{Level, Program};
 
+use crate::ErrorCode;
+
 /// A request that cannot be granted. Repeating it unchanged will not help, unless it is answered with 425.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message says it")]
@@ -266,4 +268,32 @@ pub enum Rejection {
     BadNode,
     #[error("node {0} reports more than a node can have: too many replicas, peers or members of a group")]
     OversizedReport(NodeId),
+}
+
+impl Rejection {
+    /// Its kind, which also decides the answer's status.
+    pub fn code(&self) -> ErrorCode {
+        use Rejection::*;
+        match self {
+            BadBandwidth | BadName | BadOwner | BadSize | BadChunkSize | BadSnapshotName | BadNode
+            | TooManyChunks(_) | Shrinks(_) | TokenUsed | TokenReused => ErrorCode::Invalid,
+            Forbidden => ErrorCode::Forbidden,
+            NoSuchVolume(_) | NoSuchSnapshot(_) | NoSuchNode(_) | VolumeGone => ErrorCode::NotFound,
+            NameTaken(_) | SnapshotNameTaken(_) => ErrorCode::Exists,
+            Owned { .. }
+            | OwnerRuns { .. }
+            | OwnerReachesNodes { .. }
+            | LaterTakeoverWon(_)
+            | HasSnapshots(_) => ErrorCode::InUse,
+            ReplicaLimit { .. } | NoRoomForSnapshot(_) | TooManySnapshots(_) | TooManyRevocations => {
+                ErrorCode::NoRoom
+            }
+            EpochChanged | LimitsChanged | NodeChanged(_) => ErrorCode::Changed,
+            Unconfirmed | NotYetStored | NodeIsolated(_) | LaterTakeoverWaits | OwnerWatched
+            | OwnerHidden(_) | LeaseRuns | UsersMayRun(_) | OwnerNotYetHeard | MembersNotYetHeard
+            | VersionUnknown(_) | SnapshotUnderWay(_) | StillFencing(_) => ErrorCode::NotYet,
+            TooFewNodes | NodeDown(_) | SnapshotFailed(_) | SnapshotsBeingDeleted(_) => ErrorCode::Unhealthy,
+            _ => ErrorCode::Refused,
+        }
+    }
 }

@@ -22,10 +22,10 @@ use crate::lease::{ReleaseProgress, RequestRelease};
 use crate::server_link::{NewNodeSpec, NodeSpecPoll};
 use crate::{
     AdminState, Attach, Attachment, AuditEvent, AuditQuery, BeginFill, CUT_OFF, Create, CreateSnapshot,
-    CredentialView, Edition, Failure, FillProgress, GatewayReport, Heartbeat, HeartbeatReply, LONG_POLL,
-    Location, NodeView, Overview, Owner, Ping, Rejection, Release, Reserve, Resize, Revoke, Revoked,
-    SetLimits, SnapshotView, Status, StopCheck, Upgrade, Versions, VolumeIdentity, VolumeSummary, VolumeView,
-    WatchCursor, check_name, check_snapshot_name, checksum, https, names, version_header,
+    CredentialView, Edition, ErrorCode, Failure, FillProgress, GatewayReport, Heartbeat, HeartbeatReply,
+    LONG_POLL, Location, NodeView, Overview, Owner, Ping, Rejection, Release, Reserve, Resize, Revoke,
+    Revoked, SetLimits, SnapshotView, Status, StopCheck, Upgrade, Versions, VolumeIdentity, VolumeSummary,
+    VolumeView, WatchCursor, check_name, check_snapshot_name, checksum, https, names, version_header,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -46,7 +46,7 @@ pub enum CallError {
     NotFound(String),
     /// The active manager said no.
     #[error("{0}")]
-    Rejected(String),
+    Rejected(String, ErrorCode),
     /// The volume or node changed after the caller had read it.
     #[error("{0}")]
     Changed(String),
@@ -60,7 +60,29 @@ pub enum CallError {
     Unreachable(String),
 }
 
+impl From<Rejection> for CallError {
+    fn from(rejection: Rejection) -> Self {
+        Self::Rejected(rejection.to_string(), rejection.code())
+    }
+}
+
 impl CallError {
+    /// Its kind.
+    pub fn code(&self) -> ErrorCode {
+        match self {
+            Self::NotFound(_) => ErrorCode::NotFound,
+            Self::Rejected(_, code) => *code,
+            Self::Changed(_) => ErrorCode::Changed,
+            Self::TooEarly(_) => ErrorCode::NotYet,
+            Self::Unreachable(_) => ErrorCode::Unreachable,
+        }
+    }
+
+    /// A refusal that lasts until the operator has done what `sentence` says.
+    pub fn refused(sentence: impl Into<String>) -> Self {
+        Self::Rejected(sentence.into(), ErrorCode::Refused)
+    }
+
     /// Whether a manager hung up because the caller's credential is revoked.
     pub fn is_revocation(&self) -> bool {
         matches!(self, Self::Unreachable(excuses) if excuses.contains(https::REVOKED))
@@ -212,8 +234,7 @@ impl Managers {
     /// Adds to the size that it has now. The request names the sum, so a repeat of it adds nothing.
     pub fn grow_by(&self, name: &str, bytes: u64) -> Result<VolumeView, CallError> {
         let seen = self.volume(name)?.summary;
-        let size =
-            seen.size.checked_add(bytes).ok_or(CallError::Rejected("no volume is that large".into()))?;
+        let size = seen.size.checked_add(bytes).ok_or(CallError::refused("no volume is that large"))?;
         self.post(&format!("{}/resize?id={}", volume_path(name)?, seen.id), &Resize { size })
     }
 
@@ -612,7 +633,7 @@ impl Managers {
             }
             if Instant::now() >= name_deadline.map_or(deadline, |it| it.max(deadline)) || excuses.is_empty() {
                 return Err(
-                    refusal.map_or_else(|| CallError::Unreachable(excuses.join("; ")), CallError::Rejected)
+                    refusal.map_or_else(|| CallError::Unreachable(excuses.join("; ")), CallError::refused)
                 );
             }
             thread::sleep(RETRY_PAUSE);
@@ -692,7 +713,11 @@ fn body_of(response: Response<Vec<u8>>) -> Result<Vec<u8>, CallError> {
         StatusCode::NOT_FOUND => Err(CallError::NotFound(reason(&response))),
         StatusCode::TOO_EARLY => Err(CallError::TooEarly(reason(&response))),
         StatusCode::PRECONDITION_FAILED => Err(CallError::Changed(reason(&response))),
-        _ => Err(CallError::Rejected(reason(&response))),
+        status => {
+            let code = from_json::<Failure>(response.body()).map(|failure| failure.code).ok();
+            let code = code.filter(|&code| code != ErrorCode::Failed).unwrap_or(ErrorCode::of_status(status));
+            Err(CallError::Rejected(reason(&response), code))
+        }
     }
 }
 
@@ -717,12 +742,12 @@ fn other_version(address: &str, program: Option<Program>) -> String {
 }
 
 fn volume_path(name: &str) -> Result<String, CallError> {
-    check_name(name).map_err(|rejection| CallError::Rejected(rejection.to_string()))?;
+    check_name(name)?;
     Ok(format!("volumes/{name}"))
 }
 
 fn snapshot_path(volume: &str, name: &str) -> Result<String, CallError> {
-    check_snapshot_name(name).map_err(|rejection| CallError::Rejected(rejection.to_string()))?;
+    check_snapshot_name(name)?;
     Ok(format!("{}/snapshots/{name}", volume_path(volume)?))
 }
 
@@ -743,7 +768,5 @@ fn unpack<T: DeserializeOwned>(body: &[u8]) -> Result<T, CallError> {
 }
 
 pub(crate) fn garbled() -> CallError {
-    CallError::Rejected(
-        "the answer is garbled; check that the address is a manager of this version of parvol".into(),
-    )
+    CallError::refused("the answer is garbled; check that the address is a manager of this version of parvol")
 }

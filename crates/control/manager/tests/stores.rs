@@ -367,7 +367,7 @@ fn a_backup_that_a_node_has_shown_to_be_old_stays_refused(store: Arc<dyn Metadat
     drop(server);
     // The next manager needs no node to tell it.
     let (_server, managers) = start_as_the_only_one(&store);
-    assert!(matches!(managers.node_spec(NodeId(3), WatchCursor::default()), Err(CallError::Rejected(_))));
+    assert!(matches!(managers.node_spec(NodeId(3), WatchCursor::default()), Err(CallError::Rejected(..))));
 }
 
 #[test]
@@ -487,7 +487,7 @@ fn of_takeovers_that_wait_for_nodes_the_later_wins_whichever_asks_first() {
             assert!(ask(1).is_err(), "the earlier one has won");
             ask(2).is_ok()
         });
-        assert!(matches!(ask(1), Err(CallError::Rejected(why)) if why.contains("began after this one")));
+        assert!(matches!(ask(1), Err(CallError::Rejected(why, _)) if why.contains("began after this one")));
         ask(3).unwrap();
     });
 }

@@ -75,7 +75,7 @@ impl LayoutWatcher {
                     continue;
                 }
                 Err(error) => {
-                    if let CallError::Rejected(refusal) = error
+                    if let CallError::Rejected(refusal, _) = error
                         && last_refusal.as_ref() != Some(&refusal)
                     {
                         warn!("the managers refuse this attachment: {}", last_refusal.insert(refusal));

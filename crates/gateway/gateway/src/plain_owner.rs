@@ -24,7 +24,7 @@ pub fn await_plain_owner(
 ) -> Result<bool, CallError> {
     let (name, own) = (&volume.summary.name, identity::this_process());
     if volume.summary.owner.as_deref() == Some(UNRECORDED_OWNER) && !host_is_off {
-        return Err(CallError::Rejected(format!(
+        return Err(CallError::refused(format!(
             "{name} is attached by {UNRECORDED_OWNER}, which may be a mount whose users answer from their caches; make \
              sure that they have stopped, and then repeat this with --force --host-is-off"
         )));
@@ -41,7 +41,7 @@ pub fn await_plain_owner(
     if progress == ReleaseProgress::Silent && !host_is_off {
         let local = volume.owner_process.filter(|it| own.is_some_and(|own| own.host == it.host));
         if !local.map_or(Ok(false), has_gone)? {
-            return Err(CallError::Rejected(format!(
+            return Err(CallError::refused(format!(
                 "{name} is attached by {owner}, which does not answer, so its users may still be answering from their \
                  caches; turn that host off or stop them, and then repeat this with --force --host-is-off"
             )));
@@ -72,7 +72,7 @@ pub fn is_unguarded(managers: &Managers, volume: &VolumeView) -> Result<bool, Ca
 }
 
 fn is_unknown_call(error: &CallError) -> bool {
-    matches!(error, CallError::Rejected(why) if why.contains("does not have this call"))
+    matches!(error, CallError::Rejected(why, _) if why.contains("does not have this call"))
 }
 
 /// The number by which a mount's block device can be found from anywhere on its host, also after the mount's death.

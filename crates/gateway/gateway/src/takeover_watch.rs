@@ -162,7 +162,7 @@ impl Watcher {
 
     /// Takes up a configuration and a credential, if the volume's managers accept them.
     fn renew(&self, managers: Option<Managers>, epoch: Epoch, owner: &Owner) -> Result<Managers, CallError> {
-        let unusable = || CallError::Rejected("the configuration does not name the volume's cluster".into());
+        let unusable = || CallError::refused("the configuration does not name the volume's cluster");
         let managers = managers.ok_or_else(unusable)?;
         if managers.cluster()? != self.id.cluster {
             return Err(unusable());

@@ -21,9 +21,9 @@ pub enum Driver {
 }
 
 impl Driver {
-    /// The better one of those that this kernel has.
+    /// The better one of those that this process can use.
     pub fn best() -> Self {
-        if kernel::is_present() { Self::Nbd } else { Self::Fuse }
+        if kernel::is_usable() { Self::Nbd } else { Self::Fuse }
     }
 
     /// Says what is missing for a mount through this driver.

@@ -29,12 +29,18 @@ const ATTR_BACKEND_IDENTIFIER: u16 = 10;
 const SOCK_ITEM: u16 = 1;
 const SOCK_FD: u16 = 1;
 
-pub fn is_present() -> bool {
+/// Older kernels offer the driver only in the first network namespace.
+pub fn is_usable() -> bool {
+    is_present() && netlink::look_up(FAMILY).is_ok()
+}
+
+fn is_present() -> bool {
     Path::new("/sys/module/nbd").exists() || MODPROBE.command().and_then(|mut it| run(it.arg("nbd"))).is_ok()
 }
 
 pub fn check() -> Result<()> {
     ensure!(is_present(), "this kernel has no NBD driver; use --driver fuse");
+    ensure!(is_usable(), "this network namespace cannot reach the kernel's NBD driver; use --driver fuse");
     NBD_CLIENT.find().map(drop)
 }
 

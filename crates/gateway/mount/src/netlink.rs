@@ -45,9 +45,13 @@ impl Attributes {
 
 /// Gives the reply, which is empty if the command has none.
 pub fn call(family: &str, command: u8, request: Attributes) -> io::Result<Attributes> {
+    exchange(look_up(family)?, command, request)
+}
+
+/// A family's id, if this network namespace has it.
+pub fn look_up(family: &str) -> io::Result<u16> {
     let name = Attributes::default().with(FAMILY_NAME, format!("{family}\0"));
-    let id = exchange(CONTROLLER, GET_FAMILY, name)?.get(FAMILY_ID)?;
-    exchange(u16::from_ne_bytes(id), command, request)
+    exchange(CONTROLLER, GET_FAMILY, name)?.get(FAMILY_ID).map(u16::from_ne_bytes)
 }
 
 fn exchange(family: u16, command: u8, Attributes(body): Attributes) -> io::Result<Attributes> {

@@ -2,6 +2,7 @@
 
 use anyhow::{Result, anyhow, ensure};
 use clap::{Args, Subcommand};
+use parvol_api::ErrorCode;
 use parvol_backup::{Bucket, Name, Repository, S3Settings, Source, Summary};
 use parvol_copy::{Origin, Unconfirmed};
 use serde_json::json;
@@ -11,6 +12,7 @@ use self::prune::Prune;
 use super::Admin;
 use super::copies::with_bar;
 use crate::cli::Global;
+use crate::failure::unless;
 use crate::output::{confirm, date_of, list, report, table, word};
 use crate::size::Size;
 
@@ -70,6 +72,9 @@ pub enum BackupCommand {
         /// Do not ask first; without a terminal, nothing is deleted unless this is given
         #[arg(long, short)]
         yes: bool,
+        /// Succeed if there is no such backup
+        #[arg(long)]
+        if_exists: bool,
     },
     /// Delete a volume's old backups
     ///
@@ -124,7 +129,9 @@ pub fn run(global: &Global, command: &BackupCommand) -> Result<()> {
             report(global.json, &Repository::new(&from.open()?).list()?, |it| listing(it))
         }
         BackupCommand::Verify { name, from } => verify(global.json, name, &from.open()?),
-        BackupCommand::Delete { name, from, yes } => delete(global.json, name, &from.open()?, *yes),
+        BackupCommand::Delete { name, from, yes, if_exists } => {
+            delete(global.json, name, &from.open()?, *yes, *if_exists)
+        }
         BackupCommand::Prune(prune) => Admin::connect(global)?.prune(prune),
     }
 }
@@ -190,13 +197,19 @@ fn verify(json: bool, name: &Name, bucket: &Bucket) -> Result<()> {
     Ok(())
 }
 
-fn delete(json: bool, name: &Name, bucket: &Bucket, yes: bool) -> Result<()> {
+fn delete(json: bool, name: &Name, bucket: &Bucket, yes: bool, if_exists: bool) -> Result<()> {
     if !yes {
         confirm("nothing was deleted", &format!("delete the backup {name}"))?;
     }
-    let freed = Repository::new(bucket).delete(name)?.freed_bytes;
-    let freed =
-        freed.map_err(|error| anyhow!("{name} is deleted, but its space is not yet free: {error}"))?;
+    let deleted = Repository::new(bucket).delete(name).map_err(Into::into);
+    let Some(deleted) = unless(ErrorCode::NotFound, if_exists, deleted)? else {
+        return report(json, &json!({ "name": name, "deleted": false }), |_| {
+            format!("There is no backup {name}.")
+        });
+    };
+    let freed = deleted
+        .freed_bytes
+        .map_err(|error| anyhow!("{name} is deleted, but its space is not yet free: {error}"))?;
     let value = json!({ "name": name, "deleted": true, "freed_bytes": freed });
     report(json, &value, |_| format!("Deleted the backup {name}, which freed {}.", Size(freed).roughly()))
 }

@@ -4,7 +4,7 @@ use std::fmt;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
-use parvol_api::{Health, StopCheck};
+use parvol_api::{ErrorCode, Health, StopCheck};
 
 use super::Admin;
 use crate::cli::Nodes;
@@ -47,7 +47,7 @@ impl Admin {
             })?;
         }
         if !check.ok {
-            bail!("without node {ids}, {}", explain(&check));
+            bail!(ErrorCode::Unhealthy.because(format!("without node {ids}, {}", explain(&check))));
         }
         Ok(())
     }

@@ -18,8 +18,8 @@ use std::net::{Ipv4Addr, TcpListener};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use parvol_api::Status;
 use parvol_api::remote::Managers;
+use parvol_api::{ErrorCode, Status};
 use parvol_manager::server::DashboardProxy;
 use serde_json::json;
 
@@ -29,7 +29,7 @@ pub use self::snapshots::SnapshotCommand;
 use crate::cli::Global;
 use crate::config::{self, ClientConfig};
 use crate::output::report;
-use crate::{process, security};
+use crate::{failure, process, security};
 
 /// Long enough for a standby manager to take over and hear from the nodes.
 pub const TIMEOUT: Duration = Duration::from_secs(6);
@@ -67,6 +67,19 @@ impl Admin {
         signals.forever().next();
         Ok(())
     }
+}
+
+/// Runs `delete`, and says what became of `name`.
+fn report_deletion(
+    json: bool,
+    name: &str,
+    if_exists: bool,
+    delete: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    let deleted = failure::unless(ErrorCode::NotFound, if_exists, delete())?.is_some();
+    report(json, &json!({ "name": name, "deleted": deleted }), |_| {
+        if deleted { format!("Deleted {name}.") } else { format!("There is no {name}.") }
+    })
 }
 
 /// Where a browser finds the dashboard, or how.

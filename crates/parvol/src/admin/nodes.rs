@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use parvol_api::remote::{CallError, Managers};
-use parvol_api::{AdminState, NodeState, NodeView, Reserve};
+use parvol_api::{AdminState, ErrorCode, NodeState, NodeView, Reserve};
 use parvol_types::NodeId;
 use serde_json::json;
 
@@ -182,7 +182,8 @@ impl Admin {
         found.retain(|node| node.location.host == *host);
         ensure!(
             !found.is_empty(),
-            "no node has the host {host:?}; `parvol node list` shows those that exist"
+            ErrorCode::NotFound
+                .because(format!("no node has the host {host:?}; `parvol node list` shows those that exist"))
         );
         Ok(found)
     }

@@ -5,10 +5,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use clap::Subcommand;
 use parvol_api::remote::CallError;
-use parvol_api::{CreateSnapshot, SnapshotView, check_snapshot_name, split_snapshot_name};
-use serde_json::json;
+use parvol_api::{CreateSnapshot, ErrorCode, SnapshotView, check_snapshot_name, split_snapshot_name};
 
-use super::Admin;
+use super::{Admin, report_deletion};
 use crate::output::{confirm, date_of, report, table, word};
 use crate::size::Size;
 
@@ -36,6 +35,9 @@ pub enum SnapshotCommand {
         /// Do not ask first; without a terminal, nothing is deleted unless this is given
         #[arg(long, short)]
         yes: bool,
+        /// Succeed if there is no such snapshot
+        #[arg(long)]
+        if_exists: bool,
     },
 }
 
@@ -49,15 +51,20 @@ impl Admin {
             SnapshotCommand::List { volume } => {
                 report(self.json, &self.managers.snapshots(volume.as_deref())?, |list| listing(list))
             }
-            SnapshotCommand::Delete { name, yes } => {
-                let (volume, snapshot) = split(name)?;
-                let found = self.managers.snapshot(volume, snapshot)?;
-                if !yes {
-                    confirm("nothing was deleted", &format!("delete {name}, taken at {}", created(&found)))?;
-                }
-                self.managers.delete_snapshot(&found)?;
-                self.await_storing_of_deletion(volume);
-                report(self.json, &json!({ "name": name, "deleted": true }), |_| format!("Deleted {name}."))
+            SnapshotCommand::Delete { name, yes, if_exists } => {
+                report_deletion(self.json, name, *if_exists, || {
+                    let (volume, snapshot) = split(name)?;
+                    let found = self.managers.snapshot(volume, snapshot)?;
+                    if !yes {
+                        confirm(
+                            "nothing was deleted",
+                            &format!("delete {name}, taken at {}", created(&found)),
+                        )?;
+                    }
+                    self.managers.delete_snapshot(&found)?;
+                    self.await_storing_of_deletion(volume);
+                    Ok(())
+                })
             }
         }
     }
@@ -77,7 +84,8 @@ impl Admin {
 }
 
 fn split(name: &str) -> Result<(&str, &str)> {
-    split_snapshot_name(name).context("a snapshot is named VOLUME@SNAPSHOT, such as db@monday")
+    split_snapshot_name(name)
+        .context(ErrorCode::Invalid.because("a snapshot is named VOLUME@SNAPSHOT, such as db@monday"))
 }
 
 fn created(snapshot: &SnapshotView) -> String {

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use parvol_api::{Health, Repair, Status};
+use parvol_api::{ErrorCode, Health, Repair, Status};
 
 use super::cluster::versions_line;
 use super::{Admin, dashboard};
@@ -20,7 +20,14 @@ const CALM_POLLS: usize = 4;
 impl Admin {
     pub fn status(&self) -> Result<Health> {
         let status = self.managers.status()?;
-        report(self.json, &status, describe).map(|()| status.health)
+        self.report_status(&status).map(|()| status.health)
+    }
+
+    /// The id of a cluster that began before 0.4.0 may be too long for jq, so it is also given as a string.
+    fn report_status(&self, status: &Status) -> Result<()> {
+        let mut value = serde_json::to_value(status)?;
+        value["cluster_digits"] = status.cluster.to_string().into();
+        report(self.json, &value, |_| describe(status))
     }
 
     pub fn wait_until_settled(&self, limit: Duration) -> Result<()> {
@@ -30,8 +37,9 @@ impl Admin {
             calm = if status.health == Health::Ok && status.repair.is_none() { calm + 1 } else { 0 };
             if calm == CALM_POLLS || (calm == 0 && start.elapsed() >= limit) {
                 bar.finish_and_clear();
-                report(self.json, &status, describe)?;
-                ensure!(calm > 0, "the cluster has not settled; see to what is wrong, or wait longer");
+                self.report_status(&status)?;
+                let unsettled = "the cluster has not settled; see to what is wrong, or wait longer";
+                ensure!(calm > 0, ErrorCode::Unhealthy.because(unsettled));
                 return Ok(());
             }
             let (done, left) = status.repair.map_or((0, 1), |it| (it.bytes_done, it.bytes_left));

@@ -3,12 +3,12 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
-use parvol_api::{Create, Rejection, VolumeSummary, VolumeView};
+use anyhow::{Result, bail};
+use parvol_api::{Create, ErrorCode, Rejection, VolumeSummary, VolumeView};
 use parvol_types::control::IoLimits;
-use serde_json::json;
 
-use super::Admin;
+use super::{Admin, report_deletion};
+use crate::failure::unless;
 use crate::output::{confirm, date_of, list, report, table, with_sentences, word};
 use crate::size::{NewSize, Size};
 
@@ -18,11 +18,22 @@ const SETTLING: Duration = Duration::from_secs(3);
 const STORING: Duration = Duration::from_secs(10);
 
 impl Admin {
-    pub fn create(&self, name: &str, size: Size, chunk_size: Size) -> Result<()> {
+    pub fn create(&self, name: &str, size: Size, chunk_size: Size, if_not_exists: bool) -> Result<()> {
         let request =
             Create { name: name.into(), size: size.0, chunk_size: chunk_size.0, token: rand::random() };
-        self.managers.create(&request)?;
-        report(self.json, &self.once_led(name)?, |volume| format!("Created {}.", outline(volume)))
+        let made =
+            unless(ErrorCode::Exists, if_not_exists, self.managers.create(&request).map_err(Into::into))?;
+        let volume = self.once_led(name)?;
+        let found = &volume.summary;
+        if made.is_none() && (found.size < size.0 || found.chunk_size != chunk_size.0 || found.fill.is_some())
+        {
+            let advice = "is not what was asked for; choose another name, or see `parvol volume show`";
+            bail!(ErrorCode::Exists.because(format!("the existing volume {} {advice}", outline(&volume))));
+        }
+        report(self.json, &volume, |volume| match made {
+            Some(_) => format!("Created {}.", outline(volume)),
+            None => format!("{} exists already.", outline(volume)),
+        })
     }
 
     pub fn resize(&self, name: &str, size: NewSize) -> Result<()> {
@@ -40,15 +51,15 @@ impl Admin {
         })
     }
 
-    pub fn delete(&self, name: &str, force: bool, yes: bool) -> Result<()> {
-        if yes {
-            self.managers.delete(name, force)?;
-        } else {
+    pub fn delete(&self, name: &str, force: bool, yes: bool, if_exists: bool) -> Result<()> {
+        report_deletion(self.json, name, if_exists, || {
+            if yes {
+                return Ok(self.managers.delete(name, force)?);
+            }
             let volume = self.managers.volume(name)?;
             confirm("nothing was deleted", &format!("delete {} and all its data", outline(&volume)))?;
-            self.managers.delete_exactly(name, volume.summary.id, force)?;
-        }
-        report(self.json, &json!({ "name": name, "deleted": true }), |_| format!("Deleted {name}."))
+            Ok(self.managers.delete_exactly(name, volume.summary.id, force)?)
+        })
     }
 
     pub fn list_volumes(&self) -> Result<()> {

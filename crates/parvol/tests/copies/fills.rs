@@ -10,8 +10,7 @@ use crate::harness::{Cluster, LIMIT, Signal, qemu_io};
 use crate::{GIB, MIB};
 
 pub fn managers(cluster: &Cluster) -> Managers {
-    let config: toml::Table = fs::read_to_string(cluster.path("client.toml")).unwrap().parse().unwrap();
-    Managers::new(config["managers"].clone().try_into().unwrap()).with_retry_for(LIMIT)
+    cluster.api().with_retry_for(LIMIT)
 }
 
 fn open(cluster: &Cluster, description: &str, contents: &str) -> Result<NewVolume, String> {

@@ -50,3 +50,29 @@ fn printed_uris_and_commands_work_whatever_the_directory_is_called() {
     qemu_io(&uri, &["read -P 42 0 1M"]);
     succeed(Command::new("nbdinfo").arg(&uri));
 }
+
+#[test]
+fn a_setting_that_cannot_be_meant_is_refused_with_what_is_allowed() {
+    let dir = parvol_testbed::memory_dir("test").unwrap();
+    let node = "id = 1\nlisten = '127.0.0.1:1'\nmanagers = ['127.0.0.1:1']\n";
+    let refusal = |role: &str, text: String| {
+        std::fs::write(dir.path().join("file"), text).unwrap();
+        let mut command = Command::new(PARVOL);
+        let output = command.args([role, "run", "--config"]).arg(dir.path().join("file")).output().unwrap();
+        String::from_utf8(output.stderr).unwrap()
+    };
+    for (line, advice) in [
+        ("copy_rate = '0'", "from \"64K\" to"),
+        ("scrub_rate = 128", "this is 128 bytes"),
+        ("peer_timeout = '0s'", "at least 10ms"),
+        ("disk_timeout = 650", "with its unit"),
+        ("scrub_pause = '500years'", "at most 100years"),
+        ("data = ''", "may not be empty"),
+        ("data = '~/store'", "not expanded"),
+        ("credential = '$HOME/tls'", "not expanded"),
+    ] {
+        let said = refusal("node", format!("{node}{line}\n"));
+        assert!(said.contains("correct line 4") && said.contains(advice), "{line}: {said}");
+    }
+    assert!(refusal("manager", "listen = '127.0.0.1:1'\nmetadata = '~/m'\n".into()).contains("not expanded"));
+}

@@ -158,6 +158,11 @@ fn a_mount_through_fuse_outlives_its_gateway() {
     let cluster = cluster();
     let mut guest = Guest::boot(&cluster, None);
     guest.run("modprobe -a fuse loop; head -c 2000000 /dev/urandom >/data");
+    // In a network namespace of its own, it cannot reach the NBD driver, and so gets as far as asking for a manager.
+    guest.run("unshare -n parvol mount db /mnt --driver nbd 2>&1 | grep 'namespace cannot reach'");
+    guest.run("unshare -n parvol mount db /mnt >/tmp/log 2>&1 & mount=$!");
+    guest.await_that("grep -q manager /tmp/log");
+    guest.run("kill $mount; wait $mount; true");
     guest.run("parvol mount db /mnt --format --driver fuse >/tmp/log 2>&1 & mount=$!");
     guest.await_that("grep -q 'is mounted at /mnt from /dev/loop' /tmp/log");
     let majority = |signal| ["node-1", "node-2"].map(|node| cluster.signal(node, signal));

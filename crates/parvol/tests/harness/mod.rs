@@ -274,6 +274,12 @@ impl Cluster {
         serde_json::from_str(&self.run(&format!("{arguments} --json"))).unwrap()
     }
 
+    /// A client of the API, which tries each call once.
+    pub fn api(&self) -> parvol_api::remote::Managers {
+        let config: toml::Table = fs::read_to_string(self.path("client.toml")).unwrap().parse().unwrap();
+        parvol_api::remote::Managers::new(config["managers"].clone().try_into().unwrap())
+    }
+
     /// Waits until every chunk has three replicas in sync and none is moving.
     #[track_caller]
     pub fn wait_healthy(&self) {

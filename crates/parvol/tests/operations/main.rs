@@ -9,6 +9,7 @@ mod guards;
 mod harness;
 mod renewal;
 mod revocation;
+mod scripts;
 
 use harness::Cluster;
 

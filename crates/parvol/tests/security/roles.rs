@@ -32,7 +32,10 @@ fn two_volumes() -> Cluster {
 /// repeated, so each needs a new connection.
 #[track_caller]
 fn assert_forbidden<T: std::fmt::Debug>(result: Result<T, CallError>) {
-    assert!(matches!(&result, Err(CallError::Rejected(why)) if why.contains("does not allow")), "{result:?}");
+    assert!(
+        matches!(&result, Err(CallError::Rejected(why, _)) if why.contains("does not allow")),
+        "{result:?}"
+    );
 }
 
 #[test]

@@ -99,9 +99,9 @@ fn credentials_keep_their_rights_and_their_authority_issues_more() {
         image.run("tls issue viewer --authority tls/authority --out tls/new")?;
         for viewer in ["viewer", "new"] {
             image.managers(viewer)?.status()?;
-            assert!(matches!(image.managers(viewer)?.delete("db", true), Err(CallError::Rejected(_))));
+            assert!(matches!(image.managers(viewer)?.delete("db", true), Err(CallError::Rejected(..))));
         }
-        assert!(matches!(image.managers("client")?.volume("unwritten"), Err(CallError::Rejected(_))));
+        assert!(matches!(image.managers("client")?.volume("unwritten"), Err(CallError::Rejected(..))));
         let config = image.path("client.toml");
         fs::write(&config, fs::read_to_string(&config)?.replace("tls/admin", "tls/client"))?;
         image.check_volume("db")

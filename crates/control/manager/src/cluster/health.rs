@@ -56,6 +56,8 @@ pub(super) enum Fault {
     Unseen,
     /// It served a moment ago, and its next leader may have yet to report.
     ChangingLeaders,
+    /// It has just been made, and its first leader has yet to report.
+    New,
     /// A growth added it, and it is not made until that is confirmed. No gateway knows of it.
     Unassigned,
     /// It serves with fewer than three replicas in sync.
@@ -71,7 +73,8 @@ pub(super) enum Fault {
 impl Fault {
     pub fn health(&self) -> Health {
         match self {
-            Self::Unassigned
+            Self::New
+            | Self::Unassigned
             | Self::OutOfSync
             | Self::OnFullNode
             | Self::OnSilentNode
@@ -200,6 +203,7 @@ impl<'a> Assessment<'a> {
                 Fault::Electing { .. } if cluster.handovers.may_have_new_leader(now, chunk) => {
                     Fault::ChangingLeaders
                 }
+                Fault::Electing { .. } if cluster.handovers.is_new(now, chunk) => Fault::New,
                 fault => fault,
             }),
             Some(serving) if serving.in_sync < REPLICAS => Some(Fault::OutOfSync),

@@ -161,6 +161,7 @@ impl Cluster {
             Fault::ChangingLeaders => {
                 format!("{which} changing leaders, and the new one has not reported yet.")
             }
+            Fault::New => format!("{which} new, and electing a first leader."),
             Fault::Unassigned => format!(
                 "{which} not in use yet: the volume keeps its old size until most nodes of its chunk 0 have reported the new one."
             ),

@@ -154,7 +154,10 @@ impl ActiveManager {
             if let [Change::Outdated(node)] = changes[..] {
                 tracing::error!("{}", Rejection::Outdated(node));
             }
-            self.update(|cluster, _| cluster.apply(revision, changes));
+            self.update(|cluster, now| {
+                cluster.note_new_chunks(now, &changes);
+                cluster.apply(revision, changes)
+            });
         }
         Ok(self.update(outcome)?)
     }

@@ -49,7 +49,7 @@ impl ManagerLock {
         let timeline = random_timeline();
         let holder = match &entry {
             Some(entry) => schema::decode(entry)?,
-            None => Holder { cluster: ClusterId(rand::random()), address: address.to_owned(), timeline },
+            None => Holder { cluster: new_cluster_id(), address: address.to_owned(), timeline },
         };
         // Whoever has won a race for the seat is not the holder that was read.
         let winner = || Ok(Err(Self::inspect(store)?.1.map_or(holder.address.clone(), |(_, winner)| winner)));
@@ -135,4 +135,9 @@ impl ManagerLock {
     pub fn guard(self) -> (String, u64) {
         (MANAGER_LOCK.into(), self.manager_term)
     }
+}
+
+/// It fits a double, since jq and JavaScript round longer numbers.
+fn new_cluster_id() -> ClusterId {
+    ClusterId(rand::random_range(1..1 << f64::MANTISSA_DIGITS))
 }

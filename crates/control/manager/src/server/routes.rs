@@ -26,7 +26,7 @@ use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router, middleware};
-use parvol_api::{CUT_OFF, Failure, Ping, Rejection, WatchCursor, version_header};
+use parvol_api::{CUT_OFF, ErrorCode, Failure, Ping, Rejection, WatchCursor, version_header};
 use parvol_types::limits::MAX_API_REQUEST_BYTES;
 use parvol_types::{ClusterId, Time};
 use serde::Serialize;
@@ -288,52 +288,30 @@ pub(super) fn garbled() -> Response {
 }
 
 pub(crate) fn failure(status: StatusCode, error: impl ToString) -> Response {
-    (status, Json(Failure { error: error.to_string() })).into_response()
+    (status, Json(ErrorCode::of_status(status).because(error))).into_response()
 }
 
 impl IntoResponse for Denial {
     fn into_response(self) -> Response {
-        use Rejection::{
-            EmptyMetadata, EpochChanged, ForeignDisk, NoSuchNode, NoSuchVolume, NodeChanged, VolumeGone,
-            VolumeUnknown,
-        };
-        let status = match &self {
+        use Rejection::{EmptyMetadata, FirstLevel, ForeignDisk, OtherLevel, VolumeUnknown};
+        let rejection = match &self {
             Self::Standby { location, .. } => {
                 let redirect = failure(StatusCode::TEMPORARY_REDIRECT, &self);
                 return ([(header::LOCATION, location)], redirect).into_response();
             }
-            Self::Rejected(NoSuchVolume(_) | Rejection::NoSuchSnapshot(_) | NoSuchNode(_) | VolumeGone) => {
-                StatusCode::NOT_FOUND
-            }
-            Self::Rejected(Rejection::Forbidden) => StatusCode::FORBIDDEN,
-            Self::Rejected(
-                Rejection::Unconfirmed
-                | Rejection::NotYetStored
-                | Rejection::NodeIsolated(_)
-                | Rejection::LaterTakeoverWaits
-                | Rejection::OwnerWatched
-                | Rejection::OwnerHidden(_)
-                | Rejection::LeaseRuns
-                | Rejection::UsersMayRun(_)
-                | Rejection::OwnerNotYetHeard
-                | Rejection::MembersNotYetHeard
-                | Rejection::VersionUnknown(_)
-                | Rejection::SnapshotUnderWay(_)
-                | Rejection::StillFencing(_),
-            ) => StatusCode::TOO_EARLY,
-            Self::Rejected(EpochChanged | Rejection::LimitsChanged | NodeChanged(_)) => {
-                StatusCode::PRECONDITION_FAILED
-            }
-            Self::Rejected(
-                ForeignDisk(_)
-                | EmptyMetadata(_)
-                | VolumeUnknown
-                | Rejection::OtherLevel { .. }
-                | Rejection::FirstLevel,
-            ) => StatusCode::MISDIRECTED_REQUEST,
-            Self::Rejected(_) => StatusCode::CONFLICT,
-            Self::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
+            Self::Unavailable(_) => return failure(StatusCode::SERVICE_UNAVAILABLE, self),
+            Self::Rejected(rejection) => rejection,
         };
-        failure(status, self)
+        let status = match (rejection, rejection.code()) {
+            (ForeignDisk(_) | EmptyMetadata(_) | VolumeUnknown | OtherLevel { .. } | FirstLevel, _) => {
+                StatusCode::MISDIRECTED_REQUEST
+            }
+            (_, ErrorCode::NotFound) => StatusCode::NOT_FOUND,
+            (_, ErrorCode::Forbidden) => StatusCode::FORBIDDEN,
+            (_, ErrorCode::NotYet) => StatusCode::TOO_EARLY,
+            (_, ErrorCode::Changed) => StatusCode::PRECONDITION_FAILED,
+            _ => StatusCode::CONFLICT,
+        };
+        (status, Json(rejection.code().because(&self))).into_response()
     }
 }

@@ -28,7 +28,7 @@ fn no_change_is_sent_to_a_manager_of_another_version() {
         assert!(requests.try_iter().all(|request| request.starts_with(b"GET")));
         for error in errors {
             assert!(
-                matches!(error, Some(CallError::Rejected(why)) if why.contains("versions cannot be mixed"))
+                matches!(error, Some(CallError::Rejected(why, _)) if why.contains("versions cannot be mixed"))
             );
         }
     }
@@ -80,7 +80,7 @@ fn a_node_passes_over_a_manager_of_another_cluster() {
     let mut beat = heartbeat(1);
     beat.report.cluster = Some(own.direct.cluster().unwrap());
     let refusal = other.direct.heartbeat(&beat).unwrap_err();
-    assert!(matches!(refusal, CallError::Rejected(why) if why.contains("another cluster")));
+    assert!(matches!(refusal, CallError::Rejected(why, _) if why.contains("another cluster")));
     assert!(matches!(
         reach(&[&other.address, &own.address]).heartbeat(&beat),
         Ok(HeartbeatReply::Current(_))

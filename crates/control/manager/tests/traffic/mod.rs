@@ -52,7 +52,7 @@ fn each_node_of_a_batch_gets_the_answer_that_it_would_get_alone() {
     assert_eq!(known.unwrap().unwrap().1.disk, beats[0].report.disk);
     assert!(matches!(unknown, Err(CallError::NotFound(_))), "{unknown:?}");
     for count in [0, SERVER_DISKS + 1] {
-        assert!(matches!(managers.heartbeats(&vec![heartbeat(1); count]), Err(CallError::Rejected(_))));
+        assert!(matches!(managers.heartbeats(&vec![heartbeat(1); count]), Err(CallError::Rejected(..))));
     }
 }
 

@@ -143,7 +143,7 @@ fn report(
         };
         match (&trouble, &error) {
             (None, Some(error)) => warn!("serving on alone, since {error}"),
-            (Some(CallError::Unreachable(_)), Some(error @ CallError::Rejected(_))) => warn!("{error}"),
+            (Some(CallError::Unreachable(_)), Some(error @ CallError::Rejected(..))) => warn!("{error}"),
             (Some(_), None) => info!("a manager hears this node again"),
             _ => {}
         }

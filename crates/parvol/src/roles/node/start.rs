@@ -143,10 +143,9 @@ fn settings(plan: &NodePlan) -> Config {
     settings.server = Some(plan.shared.id);
     settings.peer_timeout = config.peer_timeout.unwrap_or(settings.peer_timeout);
     settings.disk_timeout = config.disk_timeout.unwrap_or(settings.disk_timeout);
-    settings.copy_bytes_per_second =
-        config.copy_rate.map_or(settings.copy_bytes_per_second, |rate| rate.0.max(1));
+    settings.copy_bytes_per_second = config.copy_rate.map_or(settings.copy_bytes_per_second, |rate| rate.0);
     settings.scrub_bytes_per_second =
-        config.scrub_rate.map_or(settings.scrub_bytes_per_second, |rate| rate.0.max(1));
+        config.scrub_rate.map_or(settings.scrub_bytes_per_second, |rate| rate.0);
     settings.scrub_pause = config.scrub_pause.unwrap_or(settings.scrub_pause);
     settings
 }

@@ -37,7 +37,8 @@ impl S3Settings {
             let advice = "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or give --instance-credentials to use this machine's role";
             return Err(Error::Invalid(format!("there are no credentials for S3; {advice}")));
         }
-        let options = variables.transport_options()?;
+        let mut options = variables.transport_options()?;
+        options.authorities.extend(self.bundled_authorities()?);
         if let Some((_, endpoint)) = variables.0.get(&Key::S3Endpoint).or(variables.0.get(&Key::Endpoint))
             && endpoint.parse().is_ok_and(|uri| is_plain(&uri) && !is_loopback(&uri) && !options.allows_http)
         {
@@ -60,6 +61,20 @@ impl S3Settings {
         }
         builder.build().map_err(|error| Error::Invalid(error.to_string()))
     }
+
+    /// Those in the file that `AWS_CA_BUNDLE` names.
+    fn bundled_authorities(&self) -> Result<Vec<Certificate>, Error> {
+        let bundle = self.variables.iter().find(|(name, path)| name == "AWS_CA_BUNDLE" && !path.is_empty());
+        let Some((name, path)) = bundle else { return Ok(Vec::new()) };
+        let pem = fs::read(path)
+            .map_err(|error| Error::Invalid(format!("cannot read {path}, which {name} names: {error}")))?;
+        certificates(&pem)
+            .ok_or_else(|| Error::Invalid(format!("{path}, which {name} names, holds no PEM certificate")))
+    }
+}
+
+fn certificates(pem: &[u8]) -> Option<Vec<Certificate>> {
+    Certificate::from_pem_bundle(pem).ok().filter(|it| !it.is_empty())
 }
 
 /// The name and the value of each variable that is set and has a meaning.
@@ -102,16 +117,14 @@ impl<'a> Variables<'a> {
         let time = |key| self.parse(key, "a time, such as 30s", |it| humantime::parse_duration(it).ok());
         let excluded = self.parse(Client::ProxyExcludes, "a list of hosts", NoProxy::from_string)?;
         let proxy = self.parse(Client::ProxyUrl, "a URL", |it| Proxy::all(it).ok())?;
-        let certificate =
-            |pem: &str| Certificate::from_pem_bundle(pem.as_bytes()).ok().filter(|it| !it.is_empty());
         Ok(Options {
             allows_http: flag(Client::AllowHttp)?.unwrap_or(false),
             allows_invalid_certificates: flag(Client::AllowInvalidCertificates)?.unwrap_or(false),
             timeout: time(Client::Timeout)?.unwrap_or(REQUEST_TIMEOUT),
             connect_timeout: time(Client::ConnectTimeout)?.unwrap_or(CONNECT_TIMEOUT),
             proxy: proxy.map(|proxy| proxy.no_proxy(excluded)),
-            proxy_authority: self
-                .parse(Client::ProxyCaCertificate, "a PEM certificate", certificate)?
+            authorities: self
+                .parse(Client::ProxyCaCertificate, "a PEM certificate", |pem| certificates(pem.as_bytes()))?
                 .unwrap_or_default(),
         })
     }

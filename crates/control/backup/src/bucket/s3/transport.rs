@@ -21,7 +21,8 @@ pub(super) struct Options {
     pub connect_timeout: Duration,
     /// Takes the place of those that `https_proxy` and its like name.
     pub proxy: Option<Proxy>,
-    pub proxy_authority: Vec<Certificate>,
+    /// Trusted beside the system's.
+    pub authorities: Vec<Certificate>,
 }
 
 #[derive(Clone, Debug)]
@@ -41,7 +42,7 @@ impl Transport {
                 .redirect(redirect::Policy::none())
                 .timeout(options.timeout)
                 .connect_timeout(options.connect_timeout)
-                .tls_certs_merge(options.proxy_authority.clone())
+                .tls_certs_merge(options.authorities.clone())
                 .danger_accept_invalid_certs(options.allows_invalid_certificates)
         };
         let proxied = options.proxy.clone().map_or_else(builder, |proxy| builder().proxy(proxy)).build()?;

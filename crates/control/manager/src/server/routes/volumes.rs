@@ -83,7 +83,7 @@ async fn identify(
 
 /// Make a volume
 ///
-/// It can be attached at once, although its chunks show as unavailable until their first leaders have reported.
+/// It can be attached at once, although its chunks show as degraded until their first leaders have reported.
 #[utoipa::path(post, path = "/v1/volumes", tag = "volumes", responses((status = OK, body = VolumeView)))]
 async fn create(active: Active, Extension(caller): Extension<Caller>, Json(request): Json<Create>) -> Answer {
     let (name, detail) = (request.name.clone(), format!("{} bytes", request.size));
