@@ -7,7 +7,10 @@ TESTED = --workspace --features planted-faults --locked
 export PATH := $(CURDIR)/target/tools/bin:$(PATH)
 SEEDS ?= 10000
 
+# Tests with timeouts must not run beside each other. Only `prepare` does several things at once.
+ifndef AT_ONCE
 .NOTPARALLEL:
+endif
 
 .PHONY: help
 help: ## This list
@@ -31,9 +34,18 @@ package: ## A Debian package, in target/package/
 	scripts/package target/release/parvol target/package
 
 ##@ Test it
-.PHONY: test check golden lint crates short-faults cases try-install need-test-tools other-versions
+.PHONY: test prepare test-build check golden lint crates short-faults cases try-install need-test-tools other-versions
 
-test: lint crates short-faults cases try-install ## Everything: the last five below
+test: prepare crates short-faults cases ## Everything: the last five below
+
+# Each of these builds leaves most cores idle for much of its time. Packages come first, since apt takes one at a time.
+prepare: need-compiler
+	scripts/need git patch
+	cargo fetch --locked
+	$(MAKE) --jobs --output-sync=target AT_ONCE=1 lint test-build need-test-tools other-versions try-install
+
+test-build:
+	cargo test $(TESTED) --no-run --quiet
 
 check: lint need-test-tools ## For each commit: lint, and all but the longest tests           ARGS="a_test_name"
 	cargo nextest run $(TESTED) --profile check $(ARGS)
@@ -52,14 +64,12 @@ crates: need-test-tools other-versions ## Every crate's tests, with real clients
 	$(if $(ARGS),,SCENARIO_MODE=waived cargo nextest run $(TESTED) -E '$(WAIVED_SCENARIOS)')
 	cargo test $(TESTED) --doc --quiet
 
-short-faults: ## The brief part of `make faults`
+short-faults: test-build ## The brief part of `make faults`
 	scripts/need $(FAULT_TOOLS)
-	cargo test $(TESTED) --no-run --quiet
 	target/debug/parvol-faults run --short
 
-cases: need-test-tools ## Scripts that show a bug on real processes; an open one must show ARGS="840 842"
+cases: need-test-tools test-build ## Scripts that show a bug on real processes; an open one must show ARGS="840 842"
 	scripts/need $(FAULT_TOOLS) exfat-fuse exfatprogs python3
-	cargo test $(TESTED) --no-run --quiet
 	testing/cases/run $(ARGS)
 
 try-install: ## `cargo install --git`, from a repository made of this tree
@@ -159,6 +169,6 @@ need-databases:
 	$(RELEASE) --package parvol-databases
 
 # Rust links with the C compiler, and the TLS library has parts in C.
-run package try-install golden lint need-test-tools other-versions short-faults faults audit soak prove bench failover scale scale-peers scale-managers need-databases: need-compiler
+run package try-install test-build golden lint need-test-tools other-versions short-faults faults audit soak prove bench failover scale scale-peers scale-managers need-databases: need-compiler
 need-compiler:
 	scripts/need gcc libc6-dev
