@@ -703,8 +703,9 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1470](bugs/1470-resumes-beyond-the-proof.md): A resume loses writes in cases that its proof does not cover.
 - [1960](bugs/1960-detach-fences-an-owner-that-reaches-the-nodes.md): A plain detach fenced an owner that still reached the nodes.
 - [1961](bugs/1961-a-change-succeeds-before-nodes-have-it.md): A change succeeded before any node had it.
-- [1962](bugs/1962-owner-newer-than-the-metadata.md): An owner that is newer than the metadata is ignored. **Open.**
-- [1963](bugs/1963-takeover-from-an-unheard-owner.md): A takeover overrides the objection of an owner that reaches no manager. **Open.**
+- [1962](bugs/1962-owner-newer-than-the-metadata.md): An owner that was newer than the metadata was ignored.
+- [1963](bugs/1963-takeover-from-an-unheard-owner.md): A takeover overrode an owner that reached no manager.
+- [2240](bugs/2240-owner-that-reaches-no-node.md): An owner that reached only the managers stalled readers and repair.
 - [1700](bugs/1700-restored-voter-gives-up-its-blocks.md): A restored voter that was vouched for gave up its blocks beside a log-only one.
 - [1701](bugs/1701-resync-stores-a-snapshot-again.md): A resync stored a snapshot's data a second time, and could fill the follower.
 - [1702](bugs/1702-missed-trim-of-written-zeroes.md): A follower that misses a trim of written zeroes can keep their space. **Open.**

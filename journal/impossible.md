@@ -88,3 +88,19 @@ At the originals' own addresses, with the owner out of reach and no later report
 ## 7. Two destroyed disks
 Row 18. In the bad run A and B acknowledge *w* before it reaches C, as R2 demands, and both disks are destroyed. In the twin *w* had other bytes, or was never sent.
 C's disk is the same in all of these, so nothing can compute *w* from it. The chunk gives no wrong answer: it never serves again, and a salvage makes a new volume that is known to be in doubt.
+
+## 8. An owner that is silent
+The runs are those of section 1 or 5. In the bad run the owner lives and knows of *w*, but from before B's loss nothing that it sends reaches A, C or a manager, directly or through another node.
+It may be paused or cut off, or be a mount whose gateway has died and whose next one has found no manager, and so no node. In the twin it died with B, and *w* was never sent.
+
+R1 demands that a takeover ends in the twin, after some wait. parvol's is 2 s from the last word of the owner, or 0.8 s from the start of a manager whose metadata names none. A reader does not wait for an owner that the metadata does not name.
+A longer wait only moves the bound. An owner that was killed with no mount around it is the same run, with nothing left to wait for.
+
+*Not covered:* an owner that reaches only some of a large volume's nodes tries the replicas of one chunk every 0.4 s, and may find those later than that.
+
+## 9. A decision that only the metadata had
+In the bad run a volume's nodes are out of the manager's reach, the operator deletes it or its owner releases it, and the metadata is then destroyed. In the twin that command was never given, and any owner died.
+The nodes are the same in both. The command must succeed in the bad run, or a volume whose nodes are lost could never be deleted, and an owner could not stop in an outage.
+
+*Not covered:* nodes that were in reach. They learn of a deletion within a second, but keep no copy of a watermark. Losing that matters only in the runs of sections 1 and 5,
+so it takes a replica that is set back unnoticed, a second that is lost, a third that lacked the write, and the loss of the metadata. No fix was tried.

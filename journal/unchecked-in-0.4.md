@@ -6,13 +6,12 @@ This is the state at 52206e02. [Known issues](../docs/known-issues.md) lists the
 
 | Bug | State |
 |---|---|
-| 1962, 1963 | Narrowed in the node. The manager still ignores an owner that is newer than its metadata, and `status` does not name the new wait. The model lacks the rule. What is left of 1963 has no expected failure. |
 | 1126 | Most of it is closed by disk positions. No fix was tried for the rest. |
 | 1986, 2024 | Found by reading, or left by a fix. Neither has an expected failure. |
 | 1466 | A reader that was attached before the backup still gets old data. It has an expected failure, but no proof that it cannot be fixed. |
 | 1462 | The fix for a wholly replaced block made more power cuts need `--accept-loss`. |
 
-Reads of snapshots use neither witnesses nor watermarks. A gateway that is killed hands no watermark on. Two clients that share the printed NBD URI cannot be told apart, nor can nameless ones after a restart of their gateway.
+Reads of snapshots use neither witnesses nor watermarks. Two clients that share the printed NBD URI cannot be told apart, nor can nameless ones after a restart of their gateway.
 
 ## Checks
 

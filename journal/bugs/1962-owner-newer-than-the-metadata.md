@@ -1,7 +1,5 @@
 # 1962. An owner that is newer than the metadata is ignored
 
-**This bug is open.**
-
 ## How it showed
 Node 3 is down, and node 1's disk and the metadata are backed up. An owner attaches and writes. Node 2 dies, the backups are restored, and node 3 returns.
 The `node trust --without 2` that `status` advises is accepted. A reader and a plain `attach` then read old data, while the first owner runs, reaches the nodes and the manager, and only stalls.
@@ -12,14 +10,14 @@ An independent test lost the write in 6 of 6 runs. With an owner that attached b
 ## Cause
 `hear_gateway` and `hand_over` drop what comes from an epoch above the latest that the manager knows. Such an epoch shows that the metadata is old, and no node in reach can show it.
 
-## What is fixed
-Replicas keep that owner's [objection](1963-takeover-from-an-unheard-owner.md#what-is-fixed), so they serve no reader and admit no other owner while it is connected.
+## Fix
+An owner hands over as soon as a manager names an earlier epoch, and through the nodes while none answers. The manager stores that as the watermark, and counts its epoch as it does one that a replica reports.
+So a plain `attach` is refused, the owner's stop releases the volume, and `status` names the chunk that falls short. A plain trust still passes, and serves nobody without the writes.
+
+Any client can invent an epoch. So one manager believes at most 16,384 beyond the metadata's, for each volume, of about 8 million.
 
 ## What is left
-The manager still ignores it. So a plain trust passes, `status` does not name the wait, and the writes are lost once the owner stops, even in good order, or if others come before it has asked the chunk.
-
-## Fixes to try
-- Count that owner as the volume's, and take its handover as a watermark. Any client can invent an epoch, so that must hold up no other volume, and must not use up this one's epochs (C15).
+An owner that says nothing to a manager or to a node before the newcomer is served. That [cannot be fixed](../impossible.md#8-an-owner-that-is-silent).
 
 ## Test
-`testing/cases/operator/live-owner-is-ignored.py`, also with `--two`. With `--stop` it shows what is left.
+`testing/cases/operator/live-owner-is-ignored.py --stop` and `idle-owner-is-ignored.py`, which both fail at 085a9b93. `manager/tests/owners.rs` has the bound.

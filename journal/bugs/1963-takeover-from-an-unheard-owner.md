@@ -1,7 +1,5 @@
 # 1963. A takeover overrides the objection of an owner that reaches no manager
 
-**This bug is open.**
-
 ## How it showed
 A leader in a QEMU guest is resumed unnoticed, and the other holder of its last writes is killed or cut off. The owner lives and reaches the nodes, but no manager.
 The chunk rightly waits, until `attach --force`. The successor and readers then get old data. Once `status` ended ok and `verify` found the replicas equal. That breaks C1, C2 and C8.
@@ -14,20 +12,18 @@ This is from reading the code. If the owner of the last fence knows more than th
 It takes the echo of a later epoch that has yet to fence as a stand-in. The manager waits 0.2 s for a handover, and only from an owner that it hears.
 The [proof](../impossible.md#1-a-resume-that-looks-like-a-pause) does not cover this, since the owner would answer.
 
-## What is fixed
-A replica keeps an owner's *objection*: the answered commands that it names and that the replica lacks (`node/src/replica/watermarks.rs`). That counts as a watermark for every other owner, for readers and for a manager's stand-in.
-With it, the guest lost nothing in 6 resumes. An owner can invent an objection. So it holds up only its own chunk, and ends with that owner's connection or with `--accept-loss`. The model has watermarks, but not this source of them.
+## Fix
+An owner that reaches no manager [hands over through the nodes](../watermarks.md#an-owner-that-reaches-no-manager), and a takeover waits for that.
+
+A replica also keeps an owner's *objection*: the answered commands that it names and that the replica lacks. That counts as a watermark for everyone else, and needs no manager.
+With it alone, the guest lost nothing in 6 resumes. But it missed an idle owner, which checks one chunk every 0.4 s, and one whose connection had broken.
 
 ## What is left
-A takeover that comes before the owner has asked that replica anything, or after its connection has broken, still loses the writes. An idle owner checks one chunk every 0.4 s. No test shows this.
-`status` does not say why a takeover waits for an objection.
-
-## Fixes to try
-- No successor stands in until the last owner has answered, if that has a connection to a voter and is not lost. A takeover must still end beside one that is paused.
-- Nodes pass objections on to the manager, as handovers. That would also let `status` say why the chunk waits.
+An owner that no manager has heard for 2 s, directly or through a node. That [cannot be fixed](../impossible.md#8-an-owner-that-is-silent).
 
 ## Test
-`testing/cases/operator/live-owner-is-ignored.py --unheard` has the old disk, and the node's `scenarios/watermarks.rs` a simulated resume.
+`testing/cases/operator/idle-owner-is-ignored.py --unheard`, also with `--stop`, reads old data at 085a9b93. `live-owner-is-ignored.py --unheard` has an owner that asks.
+The node's and the model's `scenarios/watermarks.rs` have the objection after a resume.
 A real resume needs root, QEMU, and an unpacked Debian kernel in `GUEST`. With `owner=replaced-after`, the owner reaches the manager.
 
 ```sh

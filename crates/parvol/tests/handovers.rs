@@ -2,8 +2,6 @@
 
 mod harness;
 
-use std::fs;
-
 use harness::{Attachment, Cluster, Process, Signal, qemu_io};
 use parvol_api::remote::Managers;
 use parvol_types::watermark::{Handover, Watermark};
@@ -15,8 +13,7 @@ fn with_three_writes() -> (Cluster, Managers, VolumeId, Epoch, Attachment) {
     cluster.run("volume create db --size 128M --chunk-size 64M");
     let owner = cluster.attach("db", "");
     qemu_io(&owner.uri, &["write -P 1 0 4k", "write -P 2 0 4k", "write -P 3 0 4k"]);
-    let config = fs::read_to_string(cluster.path("client.toml")).unwrap();
-    let managers = Managers::new(vec![config.split('"').nth(1).unwrap().into()]);
+    let managers = cluster.api();
     let volume = managers.volume("db").unwrap().summary;
     (cluster, managers, volume.id, volume.epoch, owner)
 }
@@ -68,7 +65,7 @@ fn the_next_owner_waits_for_a_write_that_no_replica_has_until_its_loss_is_accept
     owner.process.stop();
     // To the nodes this is a fourth write that they have all forgotten.
     let acked = vec![(0, IndexSet::through(Seq(4)))];
-    managers.hand_over(volume, &Handover { epoch, acked, is_last: true }).unwrap();
+    managers.hand_over(volume, &Handover { epoch, acked, is_last: true, ..Default::default() }).unwrap();
 
     let mut next = cluster.begin_attach("db", "");
     cluster.wait_for_status("the wait is named", |status| {

@@ -76,6 +76,8 @@ fn golden_bodies_of_calls() {
         packed::<(OwnerQuery, Option<GatewayReport>, Option<u64>)>("owner's resumable session"),
         packed::<(OwnerReply, Option<u32>, Option<u64>)>("its answer"),
         packed::<Handover>("handover"),
+        packed::<(parvol_types::VolumeId, Handover)>("relayed handover"),
+        packed::<Option<parvol_types::Epoch>>("its answer"),
         packed::<(Vec<(u32, Term)>, Option<Watermarks>)>("floors for a reader"),
         packed::<OwnerQuestion>("question about an owner"),
         packed::<OwnerGone>("its answer"),

@@ -10,7 +10,7 @@ use parvol_types::limits::{SECTOR_BYTES, space_for_entry};
 use parvol_types::request::{Op, Outcome, RequestError};
 use parvol_types::version::Level;
 use parvol_types::vouch::era;
-use parvol_types::watermark::Watermark;
+use parvol_types::watermark::{Objection, Watermark};
 use parvol_types::witness::{Announcement, OwnerEcho};
 use parvol_types::{EntryId, Epoch, Incarnation, Index, NodeId, Range, ReplicaId, Term};
 
@@ -78,6 +78,8 @@ pub struct Beliefs {
     pub loses_the_silent: bool,
     pub has_witnesses: bool,
     pub is_owner_beside_a_voter: bool,
+    /// Whether the owners are connected, so that an objection stands.
+    pub keeps_objections: bool,
     /// Each learner that the present poll has told of the old copies of a voter's disk, and that voter.
     pub told_of_copies: Vec<(NodeId, NodeId)>,
 }
@@ -229,6 +231,7 @@ pub struct Process {
     agreed: Round,
     /// What it has asked the manager since its last timeout.
     pub question: Option<u64>,
+    objection: Objection,
     damaged: Vec<EntryId>,
     outgoing: Vec<Outgoing>,
     incoming: Option<Incoming>,
@@ -382,6 +385,7 @@ impl Host {
             unwitnessed_reads: Vec::new(),
             agreed: Round(0),
             question: None,
+            objection: Objection::default(),
             damaged: Vec::new(),
             outgoing: Vec::new(),
             incoming: None,
@@ -415,9 +419,15 @@ impl Host {
             }
             Packet::FromOwner(echo, expected) => {
                 out.sights.note(Sight::OwnerEchoed, true);
+                process.note_objection(echo.epoch, &expected);
+                let watermark = process.watermark_for(Some(echo.epoch), expected.watermark.as_deref());
+                let expected = Expected { watermark: watermark.map(Box::new), ..expected };
                 process.group.on_owner_echo(&echo, &expected, process.links.is_owner_beside_a_voter)
             }
-            Packet::FromManager(question, watermark) => process.group.on_owner_gone(question, &watermark),
+            Packet::FromManager(question, watermark) => {
+                let watermark = process.watermark_for(None, Some(&watermark)).expect("one is carried");
+                process.group.on_owner_gone(question, &watermark)
+            }
             Packet::ToOwner(..) | Packet::ToManager(_) => {}
             Packet::Piece(stream, n, piece) => process.on_piece(&mut self.disk, from, stream, n, piece, out),
             Packet::Next(stream, n) => process.on_next(&self.disk, from, stream, n, out),
@@ -440,7 +450,11 @@ impl Host {
     /// Takes a request. The answer, now or later, reaches the owner only if it is `heard`.
     pub fn submit(&mut self, request: &Request, expected: &Expected, heard: bool, out: &mut Outbox) {
         let Some(process) = &mut self.process else { return };
-        if process.group.is_short_of(expected.watermark.as_deref()) {
+        process.note_objection(request.epoch, expected);
+        let carried = expected.watermark.as_deref();
+        let raised =
+            process.watermark_for(Some(request.epoch), carried).filter(|_| request.command.is_none());
+        if process.group.is_short_of(raised.as_ref().or(carried)) {
             return;
         }
         let admission =
@@ -473,6 +487,7 @@ impl Host {
 
     /// With the owner's `session` with the manager, it is a check, whose answer is the chunk's status.
     pub fn read(&mut self, reading: Reading, range: Range, expected: &Expected, session: Option<u64>) {
+        self.process.iter_mut().for_each(|process| process.note_objection(reading.epoch, expected));
         if let Some(process) = &mut self.process
             && process.group.check_owner(reading.epoch, expected).is_ok()
             && !(process.links.is_owner_beside_a_voter && process.group.is_undecided(reading.epoch, range))
@@ -490,6 +505,9 @@ impl Host {
     /// A read that has passed an intent needs the next chunk's word, which `readers` models.
     pub fn read_live(&mut self, reading: Reading, range: Range) {
         let Some(process) = &mut self.process else { return };
+        if process.group.is_short_of(process.watermark_for(None, None).as_ref()) {
+            return;
+        }
         if !process.links.has_witnesses {
             process.start_live_read(reading, range, None);
         } else if let Ok(round) = process.group.watch_round() {
@@ -517,6 +535,18 @@ impl Host {
 }
 
 impl Process {
+    fn note_objection(&mut self, epoch: Epoch, expected: &Expected) {
+        let state = self.group.chunk_state();
+        if self.links.keeps_objections {
+            self.objection.note((epoch, &expected.acked), (state.epoch, &state.done), |_| true);
+        }
+    }
+
+    /// The `carried` watermark, with the objection of any owner but the `sender`.
+    fn watermark_for(&self, sender: Option<Epoch>, carried: Option<&Watermark>) -> Option<Watermark> {
+        self.objection.raise(sender, carried, |_| self.links.keeps_objections).or_else(|| carried.cloned())
+    }
+
     /// Whether it has nothing under way.
     pub fn is_idle(&self) -> bool {
         self.group.timer(&self.links).is_none()

@@ -47,6 +47,8 @@ pub const FORKS: u64 = 7_000_000_000;
 pub const FORKS_OF_SHORT_LOGS: u64 = 8_000_000_000;
 /// From this seed on, a machine is resumed and nobody notices. Replicas need witnesses.
 pub const RESUMES: u64 = 9_000_000_000;
+/// From this seed on, those walks also keep owners' objections.
+pub const OBJECTIONS: u64 = RESUMES + 500_000;
 /// Such a walk tries the death of one host and the restart of others after this many turns.
 const TURNS_BETWEEN_TWO_FAULTS: u32 = 2_000;
 /// While a replica is log-only, such a walk tries the loss of each disk after this many turns.
@@ -240,6 +242,9 @@ impl Walk {
         }
         if (WITNESSES..OLDEST_LEVEL).contains(&seed) || seed >= RESUMES {
             world.require_witnesses();
+        }
+        if seed >= OBJECTIONS {
+            world.keep_objections();
         }
         world.may_fork = seed >= FORKS;
         Self {

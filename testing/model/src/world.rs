@@ -201,6 +201,7 @@ pub struct World {
     /// Whether replicas compare their logs.
     calls_rolls: bool,
     pub(crate) has_witnesses: bool,
+    keeps_objections: bool,
     is_owner_gone: bool,
     /// The host on whose machine the owners run.
     owners_host: Option<HostId>,
@@ -248,6 +249,7 @@ impl World {
             batching: false,
             calls_rolls: false,
             has_witnesses: false,
+            keeps_objections: false,
             is_owner_gone: false,
             owners_host: None,
             may_fork: false,
@@ -570,6 +572,7 @@ impl World {
             process.links.clock.get_or_insert(0);
             (process.links.gone, process.links.loses_the_silent) = (gone, !self.may_fork);
             process.links.has_witnesses = self.has_witnesses;
+            process.links.keeps_objections = self.keeps_objections && !self.is_owner_gone;
             process.links.is_owner_beside_a_voter = self.owners_host.is_some();
         }
     }

@@ -3,7 +3,7 @@
 //! `scenarios/witnesses.rs` has the conditions that these walks seldom need.
 
 use parvol_consensus::Fault;
-use parvol_model::walk::{RESUMES, WITNESSES, Walked, walk_all};
+use parvol_model::walk::{OBJECTIONS, RESUMES, WITNESSES, Walked, walk_all};
 use parvol_model::{Promise, Sight, threads};
 
 const WALKS: u64 = 10_000;
@@ -19,6 +19,13 @@ fn no_walk_with_witnesses_forks_or_breaks_a_promise() {
     }
     for sight in [Sight::Forgot, Sight::OwnerEchoed, Sight::OwnerGone, Sight::Unwitnessed] {
         assert!(walks.iter().any(|walk| walk.sights.contains(sight)), "never reached: {}", sight.text());
+    }
+}
+
+#[test]
+fn nor_does_one_in_which_owners_object() {
+    for walk in walk_all(OBJECTIONS..OBJECTIONS + WALKS / 4, threads(), |_| {}, |it| it.violation.is_some()) {
+        assert_eq!(walk.violation, None, "seed {}", walk.seed);
     }
 }
 

@@ -331,6 +331,9 @@ pub const MAX_ASSIGNED_MEMBERS: usize = 1024;
 /// The most that one volume's watermarks spend on what was answered beyond a stalled command. That is enough for 32 chunks
 /// whose sessions are full, and keeps the largest volume's record under 700 KiB.
 pub const WATERMARK_BITMAP_BYTES: usize = 128 << 10;
+/// By how many epochs an owner may be ahead of the metadata, and be believed. Any client can invent an epoch, so this is
+/// the most that a volume can lose that way under one manager.
+pub const UNRECORDED_EPOCHS: u64 = 1 << 14;
 /// The most records that one decision changes: etcd's default limit on a transaction, less one for the head.
 pub const TRANSACTION_OPS: usize = 127;
 /// The most keys and values in one metadata transaction: etcd's default, less room for framing.

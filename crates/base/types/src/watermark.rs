@@ -3,13 +3,24 @@
 //! Three parties know of an answered write: two replicas and the owner. An owner that releases its volume, or hears of a
 //! takeover, tells the manager which commands each chunk has answered. From that and the chunk's members the manager makes
 //! a [`Watermark`]. The next fence and each reader carry it, and a leader that has not reached it refuses them.
+//!
+//! An owner that reaches no manager keeps handing over through the nodes, which *relay* that, and which tell it of a
+//! takeover. So a takeover need only wait a moment for any owner that can still be heard.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::limits::MAX_API_REQUEST_BYTES;
+use crate::limits::{MAX_API_REQUEST_BYTES, MAX_VOLUME_CHUNKS, WATERMARK_BITMAP_BYTES};
 use crate::{ChunkId, Epoch, IndexSet, Seq};
+
+/// An owner hands over through the nodes once no manager has answered it for this long. It asks one each second.
+pub const RELAY_AFTER: Duration = Duration::from_millis(1200);
+/// It then does so this often.
+pub const RELAY_EVERY: Duration = Duration::from_millis(400);
+/// How long a takeover waits for the owner that it replaces, and the silence after which it does not. It leaves time for two relays.
+pub const HANDOVER_WAIT: Duration = Duration::from_secs(2);
 
 /// How far a chunk has got. The default is reached by every chunk.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -33,8 +44,19 @@ impl Watermark {
 /// The chunks that have answered an owner's fence, each with the commands that it has answered since.
 pub type Acked = Vec<(u32, IndexSet<Seq>)>;
 
-/// From an owner that is leaving to the manager. It may be repeated, and adds to earlier ones.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Holes come only from stalled commands. If too many of a volume's chunks have long ones, some keep only what precedes the first.
+pub fn bound_bitmaps<'a>(sets: impl Iterator<Item = &'a mut IndexSet<Seq>>) {
+    let mut room = WATERMARK_BITMAP_BYTES;
+    for acked in sets {
+        match room.checked_sub((acked.last().0 - acked.prefix().0).div_ceil(8) as usize) {
+            Some(rest) => room = rest,
+            None => *acked = IndexSet::through(acked.prefix()),
+        }
+    }
+}
+
+/// From an owner to the manager. It may be repeated, and adds to earlier ones.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Handover {
     /// The owner's.
     pub epoch: Epoch,
@@ -42,16 +64,91 @@ pub struct Handover {
     pub acked: Acked,
     /// Whether the owner has nothing to add.
     pub is_last: bool,
+    /// The chunks that want it as a witness, and of which it has long reached no majority. The manager stands in for it there.
+    pub unreached: Vec<u32>,
 }
 
 impl Handover {
+    /// As much of it as a manager would take from a node, which fits in one frame.
+    pub fn bounded(mut self) -> Self {
+        self.acked.truncate(MAX_VOLUME_CHUNKS as usize);
+        self.acked.shrink_to_fit();
+        self.unreached = Vec::new();
+        bound_bitmaps(self.acked.iter_mut().map(|(_, acked)| acked));
+        self
+    }
+
     /// The same in parts that each fit in a request.
     pub fn split(self) -> Vec<Self> {
-        let Self { epoch, acked, is_last } = self;
-        let batches = in_batches(acked);
-        let count = batches.len();
-        let part = |(acked, nth)| Self { epoch, acked, is_last: is_last && nth == count };
-        batches.into_iter().zip(1..).map(part).collect()
+        let Self { epoch, acked, is_last, unreached } = self;
+        let empty = Self { epoch, ..Self::default() };
+        let mut parts =
+            Vec::from_iter(in_batches(acked).into_iter().map(|acked| Self { acked, ..empty.clone() }));
+        parts.extend((!unreached.is_empty()).then_some(Self { unreached, ..empty }));
+        parts.last_mut().expect("there is a batch").is_last = is_last;
+        parts
+    }
+}
+
+/// An owner's word to a replica that the chunk has answered commands which that had not applied. It counts as a watermark for
+/// everyone else. Any owner can make it up, so it stands only while that one is connected.
+#[derive(Clone, Debug, Default, Hash)]
+pub struct Objection {
+    watermark: Option<Box<Watermark>>,
+    /// The operator has accepted the loss of what the owners through this one were promised.
+    given_up: Epoch,
+}
+
+impl Objection {
+    /// Takes what an owner's request says was answered, given the epoch and the commands that the replica has applied.
+    /// It keeps the latest owner's word, and gives whether this request objects.
+    pub fn note(
+        &mut self,
+        (epoch, acked): (Epoch, &IndexSet<Seq>),
+        (applied_epoch, done): (Epoch, &IndexSet<Seq>),
+        is_connected: impl Fn(Epoch) -> bool,
+    ) -> bool {
+        let is_met = epoch < applied_epoch
+            || *acked == IndexSet::default()
+            || epoch == applied_epoch && done.includes(acked);
+        if is_met || epoch <= self.given_up {
+            return false;
+        }
+        let mut acked = acked.clone();
+        match self.watermark.as_deref().filter(|it| is_connected(it.epoch)) {
+            Some(known) if known.epoch > epoch => return true,
+            Some(known) if known.epoch == epoch => acked.extend(&known.acked),
+            _ => {}
+        }
+        self.watermark = Some(Box::new(Watermark { epoch, acked, voter_serial: 0 }));
+        true
+    }
+
+    /// The watermark that holds in place of the `carried` one, if an owner other than the `sender` objects.
+    pub fn raise(
+        &self,
+        sender: Option<Epoch>,
+        carried: Option<&Watermark>,
+        is_connected: impl Fn(Epoch) -> bool,
+    ) -> Option<Watermark> {
+        let standing =
+            self.watermark.as_deref().filter(|it| Some(it.epoch) != sender && is_connected(it.epoch));
+        let mut watermark = standing?.clone();
+        if let Some(carried) = carried {
+            if carried.epoch > watermark.epoch {
+                return None;
+            } else if carried.epoch == watermark.epoch {
+                watermark.acked.extend(&carried.acked);
+            }
+            watermark.voter_serial = carried.voter_serial;
+        }
+        Some(watermark)
+    }
+
+    /// The operator has accepted the loss of all that the chunk's owners so far were promised.
+    pub fn give_up(&mut self, chunks_epoch: Epoch) {
+        let objector = self.watermark.take().map(|it| it.epoch).unwrap_or_default();
+        self.given_up = self.given_up.max(chunks_epoch).max(objector);
     }
 }
 

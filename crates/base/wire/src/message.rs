@@ -11,7 +11,7 @@ use parvol_types::salvage::{Holdings, Patch, SalvageRequest};
 use parvol_types::set_back::Testimony;
 use parvol_types::version::Levels;
 use parvol_types::vouch::{ChunkStatus, Expected, Identity, Vouch};
-use parvol_types::watermark::Watermark;
+use parvol_types::watermark::{Handover, Watermark};
 use parvol_types::witness::{Announcement, OwnerEcho};
 use parvol_types::{
     ChunkId, ClusterId, DiskId, Epoch, Index, NodeId, Range, ReplicaId, SnapshotId, Term, TrustId, VolumeId,
@@ -176,6 +176,9 @@ pub enum RequestBody {
     Echo(Box<OwnerEcho>),
     /// From level 3: how far a manager says that this disk had got. It gets no answer, and a disk that lacks it hangs up.
     Position(Box<(DiskId, DiskPosition)>),
+    /// From level 3: for any replica's node to relay to a manager. It is answered at once by [`ResponseBody::Pong`], and
+    /// later by [`RequestError::Fenced`] if the manager names a later owner.
+    Handover(Box<Handover>),
 }
 
 /// The requests that carry a watermark.
@@ -232,6 +235,7 @@ impl RequestBody {
             Self::Command(ref command) => Some(command.epoch),
             Self::Vouch(ref vouch) => Some(vouch.epoch),
             Self::Echo(ref echo) => Some(echo.epoch),
+            Self::Handover(ref handover) => Some(handover.epoch),
             Self::Digest { .. }
             | Self::Snapshot(..)
             | Self::Salvage(_)

@@ -370,6 +370,17 @@ impl Managers {
         handover.clone().split().iter().try_for_each(|part| self.post_packed(&path, part))
     }
 
+    /// The same as a node, for an owner that may reach no manager. Gives the volume's latest epoch, if the node holds part of it.
+    pub fn relay_handover(
+        &self,
+        node: NodeId,
+        volume: VolumeId,
+        handover: &Handover,
+    ) -> Result<Option<Epoch>, CallError> {
+        let path = format!("nodes/{node}/handover");
+        handover.clone().split().iter().try_fold(None, |_, part| self.post_packed(&path, &(volume, part)))
+    }
+
     /// Asks as a node, with [few enough](parvol_types::watermark::in_batches) questions for one request.
     pub fn ask_about_owners(
         &self,

@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use parvol_api::{AdminState, Attach, GATEWAY_SILENCE, GatewayReport, HEARTBEAT, Health, Owner};
 use parvol_manager::cluster::OwnerPresence;
-use parvol_types::limits::{MAX_API_REQUEST_BYTES, MAX_COUNTER, MAX_VOLUME_CHUNKS, SESSION_COMMANDS};
-use parvol_types::watermark::{Handover, OwnerQuestion, Watermark};
+use parvol_types::limits::{
+    MAX_API_REQUEST_BYTES, MAX_COUNTER, MAX_VOLUME_CHUNKS, SESSION_COMMANDS, UNRECORDED_EPOCHS,
+};
+use parvol_types::watermark::{HANDOVER_WAIT, Handover, OwnerQuestion, Watermark};
 use parvol_types::{ChunkId, Epoch, IndexSet, NodeId, Seq, TimelineId};
 use world::World;
 
@@ -37,13 +39,21 @@ fn take_over(world: &mut World) -> Epoch {
 }
 
 fn hand_over(world: &mut World, chunk: ChunkId, epoch: Epoch, last: u64) {
-    let handover =
-        Handover { epoch, acked: vec![(chunk.index, IndexSet::through(Seq(last)))], is_last: true };
+    let handover = Handover {
+        epoch,
+        acked: vec![(chunk.index, IndexSet::through(Seq(last)))],
+        is_last: true,
+        ..Default::default()
+    };
     world.decide(|cluster, _| Ok(cluster.hand_over(chunk.volume, &handover))).unwrap();
 }
 
 fn through(epoch: Epoch, last: u64) -> Watermark {
     Watermark { epoch, acked: IndexSet::through(Seq(last)), voter_serial: 0 }
+}
+
+fn ahead(epoch: Epoch, by: u64) -> Epoch {
+    Epoch { number: epoch.number + by, ..epoch }
 }
 
 /// Gives the watermark if the owner is gone.
@@ -70,8 +80,8 @@ fn a_watermark_never_goes_back_and_outlasts_the_manager() {
     let (mut world, chunk, first) = attached(3, 2);
     hand_over(&mut world, chunk, first, 9);
     hand_over(&mut world, chunk, first, 5);
-    hand_over(&mut world, chunk, first.next(), 1);
-    assert_eq!(world.cluster.watermark(chunk), through(first, 9), "that epoch has not been issued");
+    hand_over(&mut world, chunk, ahead(first, UNRECORDED_EPOCHS + 1), 1);
+    assert_eq!(world.cluster.watermark(chunk), through(first, 9), "that epoch cannot have been issued");
 
     let (second, other) = (take_over(&mut world), ChunkId { index: 1, ..chunk });
     hand_over(&mut world, other, second, 2);
@@ -105,7 +115,7 @@ fn the_largest_volume_hands_over_in_requests_that_fit() {
         (index, acked)
     };
     let acked = Vec::from_iter((0..MAX_VOLUME_CHUNKS as u32).map(stalled));
-    for part in (Handover { epoch, acked: acked.clone(), is_last: true }).split() {
+    for part in (Handover { epoch, acked: acked.clone(), is_last: true, ..Default::default() }).split() {
         assert!(postcard::to_stdvec(&part).unwrap().len() <= MAX_API_REQUEST_BYTES);
         world.decide(|cluster, _| Ok(cluster.hand_over(chunk.volume, &part))).unwrap();
     }
@@ -124,6 +134,9 @@ fn status_names_a_leader_that_falls_short_until_its_loss_is_accepted() {
     ask(&mut world, leader, chunk, through(epoch, 9));
     assert_eq!(world.status().health, Health::Ok, "a client has made a watermark up");
 
+    ask(&mut world, leader, chunk, through(epoch, 8));
+    assert_eq!(world.status().health, Health::Ok, "the question may be older than the watermark");
+    world.now = world.now + HEARTBEAT;
     ask(&mut world, leader, chunk, through(epoch, 8));
     let status = world.status();
     assert_eq!((status.health, status.chunks.leaderless), (Health::Unavailable, 1));
@@ -171,4 +184,72 @@ fn an_owner_is_gone_only_when_no_manager_and_no_node_can_be_hearing_it() {
     assert_eq!(look(&mut world), OwnerPresence::Unwatched);
     report_for(&mut world, 1, &[1, 2, 3], &[]);
     assert_eq!(look(&mut world), OwnerPresence::Gone(GATEWAY_SILENCE));
+}
+
+/// Bug 1962.
+#[test]
+fn an_owner_that_is_newer_than_the_metadata_becomes_the_owner_and_cannot_use_up_the_epochs() {
+    let (mut world, chunk, first) = attached(3, 1);
+    world.decide(|cluster, _| Ok(cluster.release(chunk.volume, first))).unwrap();
+    let newer = ahead(first, UNRECORDED_EPOCHS - 1);
+    hand_over(&mut world, chunk, newer, 9);
+    hand_over(&mut world, chunk, ahead(newer, 2), 1);
+    assert_eq!(world.cluster.owner_that_hands_over(chunk.volume, None), Some(newer));
+
+    world.restart_manager();
+    world.settle();
+    assert_eq!(world.cluster.watermark(chunk), through(newer, 9));
+    let plain = Attach { owner: Owner { name: "other".into(), token: 99, process: None }, force: false };
+    assert!(matches!(world.cluster.attach("db", &plain), Err(parvol_api::Rejection::Owned { .. })));
+    assert_eq!(take_over(&mut world).number, newer.number + 1);
+}
+
+/// Bug 1963.
+#[test]
+fn a_takeover_waits_for_an_owner_that_is_heard_only_through_a_node() {
+    let (mut world, chunk, first) = attached(4, 1);
+    let (volume, holders) = (chunk.volume, world.chunks("db")[0].replicas.clone());
+    let bystander = (1..=4).map(NodeId).find(|node| !holders.contains(node)).unwrap();
+    let acked = vec![(0, IndexSet::through(Seq(9)))];
+    let handover = Handover { epoch: first, acked, ..Default::default() };
+    let replace = |world: &mut World, epoch| {
+        world.cluster.note_replaced_owner(world.now, volume, epoch);
+        (take_over(world), world.cluster.awaits_handover(world.now, volume))
+    };
+    report_for(&mut world, 30, &[1, 2, 3, 4], &[]);
+    assert_eq!(world.cluster.hear_relay(world.now, (bystander, volume), &handover), Ok(None));
+    assert_eq!(world.cluster.watermark(chunk), Watermark::default());
+    assert_eq!(world.cluster.hear_relay(world.now, (holders[0], volume), &handover), Ok(Some(false)));
+    assert_eq!(world.cluster.watermark(chunk), through(first, 9));
+
+    let (second, waits) = replace(&mut world, first);
+    assert!(waits);
+    let last = Handover { is_last: true, ..handover };
+    assert_eq!(world.cluster.hear_relay(world.now, (holders[0], volume), &last), Ok(Some(true)));
+    world.cluster.note_handover(world.now, volume, &last);
+    assert!(!world.cluster.awaits_handover(world.now, volume));
+
+    let (third, waits) = replace(&mut world, second);
+    assert!(waits);
+    world.now = world.now + HANDOVER_WAIT;
+    world.cluster.hear_gateway(world.now, volume, &GatewayReport { epoch: second, ..Default::default() });
+    assert!(
+        !world.cluster.awaits_handover(world.now, volume),
+        "an owner that never hands over has held it up"
+    );
+    assert!(!replace(&mut world, third).1, "it has waited for a silent owner");
+}
+
+/// Bug 2240.
+#[test]
+fn the_manager_stands_in_for_an_owner_while_that_says_that_it_cannot_reach_the_chunk() {
+    let (mut world, chunk, epoch) = attached(3, 2);
+    let other = ChunkId { index: 1, ..chunk };
+    hand_over(&mut world, chunk, epoch, 9);
+    let handover = Handover { epoch, unreached: vec![0], ..Default::default() };
+    world.cluster.note_handover(world.now, chunk.volume, &handover);
+    let answers = |world: &mut World| [chunk, other].map(|it| ask(world, NodeId(1), it, through(epoch, 9)));
+    assert_eq!(answers(&mut world), [Some(through(epoch, 9)), None]);
+    report_for(&mut world, 2, &[1, 2, 3], &[]);
+    assert_eq!(answers(&mut world), [None, None]);
 }

@@ -7,13 +7,18 @@
 //!
 //! The memory is an array of entries, each under a checksum, since a process may die while it writes one. The first
 //! holds the mount's first epoch. The others hold each chunk's last command and those that are unanswered.
+//!
+//! From level 3 the checksum of a last command is inverted when that is answered. The record then says all that a gateway
+//! would have [handed on](parvol_types::watermark), had it not died.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use parvol_io::SharedMemory;
 use parvol_types::limits::RECORDED_COMMANDS;
 use parvol_types::request::{Applied, Command};
-use parvol_types::{Epoch, Fingerprint, Seq, TimelineId};
+use parvol_types::version::Level;
+use parvol_types::watermark::{Acked, Handover};
+use parvol_types::{Epoch, Fingerprint, IndexSet, Seq, TimelineId};
 use twox_hash::XxHash3_64;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -44,6 +49,42 @@ impl Entry {
     fn checksum(&self) -> [u8; 8] {
         XxHash3_64::oneshot(self.as_bytes()).to_ne_bytes()
     }
+
+    /// What a slot holds, and whether it is marked as answered.
+    fn read(slot: &[u8]) -> Option<(Self, bool)> {
+        let (entry, found) = Self::read_from_prefix(slot).ok()?;
+        let is_answered = found == entry.checksum().map(|byte| !byte);
+        (is_answered || found == entry.checksum()).then_some((entry, is_answered))
+    }
+}
+
+fn used_slots(memory: &[u8]) -> impl Iterator<Item = &[u8]> {
+    memory.chunks_exact(SLOT_BYTES).take_while(|it| *it != [0; SLOT_BYTES])
+}
+
+/// What the gateways that have [used this memory](crate::Volume::record_commands), and have ended, were promised.
+pub fn recorded_handovers(memory: &[u8]) -> Vec<Handover> {
+    // An unanswered command that found no room would pass for answered.
+    if used_slots(memory).count() == memory.len() / SLOT_BYTES {
+        return Vec::new();
+    }
+    let mut chunks = BTreeMap::<(Epoch, u32), (u64, BTreeSet<u64>)>::new();
+    for (entry, is_answered) in used_slots(memory).skip(1).filter_map(Entry::read) {
+        let (last, unanswered) = chunks.entry((entry.epoch(), entry.chunk as u32)).or_default();
+        *last = entry.seq.max(*last);
+        unanswered.extend((!is_answered).then_some(entry.seq));
+    }
+    let mut owners = BTreeMap::<Epoch, Acked>::new();
+    for ((epoch, chunk), (last, unanswered)) in chunks {
+        let first_hole = unanswered.first().copied().unwrap_or(last + 1);
+        let mut acked = IndexSet::through(Seq(first_hole - 1));
+        (first_hole..=last).filter(|seq| !unanswered.contains(seq)).for_each(|seq| acked.insert(Seq(seq)));
+        owners.entry(epoch).or_default().push((chunk, acked));
+    }
+    owners
+        .into_iter()
+        .map(|(epoch, acked)| Handover { epoch, acked, is_last: true, ..Handover::default() })
+        .collect()
 }
 
 /// One chunk's entries, with their slots.
@@ -93,12 +134,15 @@ impl CommandRecord {
         self.slots.remove(state.answered_last.take());
     }
 
-    /// The command has taken effect.
-    pub fn answered(&mut self, chunk: usize, seq: Seq) {
+    /// The command has taken effect. Below level 3 the next gateway may be of a release that knows no marks.
+    pub fn answered(&mut self, chunk: usize, seq: Seq, level: Option<Level>) {
         let state = self.chunks.entry(chunk).or_default();
         self.slots.remove(state.inherited.drain(..).map(|(_, slot)| slot));
         match state.unanswered.remove(&seq) {
-            slot if seq == state.last => state.answered_last = slot,
+            slot if seq == state.last => {
+                state.answered_last = slot;
+                slot.filter(|_| level >= Some(Level::THIRD)).inspect(|&slot| self.slots.mark_answered(slot));
+            }
             slot => self.slots.remove(slot),
         }
     }
@@ -136,12 +180,10 @@ impl Slots {
     /// Also gives the entries and their slots, in order.
     fn open(memory: SharedMemory) -> (Self, Vec<(Entry, usize)>) {
         let (mut entries, mut free) = (Vec::new(), Vec::new());
-        for (slot, bytes) in
-            memory.chunks_exact(SLOT_BYTES).take_while(|it| *it != [0; SLOT_BYTES]).enumerate()
-        {
-            match Entry::read_from_prefix(bytes) {
-                Ok((entry, checksum)) if checksum == entry.checksum() => entries.push((entry, slot)),
-                _ => free.push(slot),
+        for (slot, bytes) in used_slots(&memory).enumerate() {
+            match Entry::read(bytes) {
+                Some((entry, _)) => entries.push((entry, slot)),
+                None => free.push(slot),
             }
         }
         (Self { memory, first_unused: entries.len() + free.len(), free }, entries)
@@ -155,6 +197,13 @@ impl Slots {
         checksum.copy_from_slice(&entry.checksum());
         self.first_unused = self.first_unused.max(slot + 1);
         Some(slot)
+    }
+
+    /// It is one store, so a process that dies leaves the entry whole.
+    fn mark_answered(&mut self, slot: usize) {
+        let checksum = &mut self.memory[slot * SLOT_BYTES..][size_of::<Entry>()..SLOT_BYTES];
+        let checksum = u64::mut_from_bytes(checksum).expect("the memory and its slots are aligned");
+        *checksum = !*checksum;
     }
 
     fn remove(&mut self, slots: impl IntoIterator<Item = usize>) {

@@ -49,7 +49,7 @@ mod verify;
 mod volume;
 mod vouching;
 
-pub use command_record::COMMAND_RECORD_BYTES;
+pub use command_record::{COMMAND_RECORD_BYTES, recorded_handovers};
 pub use digest::write_digest;
 pub use layout::LayoutError;
 #[cfg(feature = "planted-faults")]

@@ -26,6 +26,7 @@ use tracing::warn;
 
 use self::call::Call;
 use self::held_reads::{HeldRead, HeldReads};
+use self::relays::{RELAY_TAG, Relays};
 use self::route::Route;
 pub(crate) use self::watermarks::CarriedWatermarks;
 use crate::RequestId;
@@ -38,6 +39,7 @@ use crate::vouching::Vouching;
 
 mod call;
 mod held_reads;
+mod relays;
 mod route;
 mod watermarks;
 
@@ -79,6 +81,7 @@ pub(crate) enum View {
 pub(crate) struct Router {
     pub vouching: Vouching,
     pub held_reads: HeldReads,
+    pub relays: Relays,
     pub record: Option<CommandRecord>,
     pub machine: OwnMachine,
     /// When the latest call that has succeeded was made.
@@ -113,6 +116,7 @@ impl Router {
         let mut router = Self {
             vouching: Vouching::new(epoch),
             held_reads: HeldReads::default(),
+            relays: Relays::default(),
             record: None,
             machine: OwnMachine::default(),
             confirmed_at: Time::default(),
@@ -400,6 +404,9 @@ impl Router {
             };
             return self.vouching.identified((tag & !IDENTIFY_TAG) as usize, node, identity);
         }
+        if tag & RELAY_TAG != 0 {
+            return self.relays.answered(tag, &answer);
+        }
         let (tag, watermark_version) = CarriedWatermarks::split_tag(tag);
         let Some(call) = self.calls.get_mut(&CallId(tag)) else { return };
         let route = &mut self.routes[call.chunk()];
@@ -467,12 +474,8 @@ impl Router {
                     self.vouching.raise_floor(chunk, term);
                 }
                 self.make_checks();
-                if let (Some(command), Ok(_)) = (call.command(), &result) {
-                    self.issued[chunk].answered(command);
-                    self.record.iter_mut().for_each(|record| record.answered(chunk, command.seq));
-                }
-                if let (RequestBody::Fence(_), Ok(_)) = (&call.message.ask, &result) {
-                    self.record.iter_mut().for_each(|record| record.fenced(chunk, applied_epoch));
+                if result.is_ok() {
+                    self.note_done(&call, applied_epoch);
                 }
                 let (ask, shows_restore) = (call.message.ask.clone(), origin == Origin::Foreign);
                 let needs_floor =
@@ -484,6 +487,17 @@ impl Router {
                     self.answers.push_back(answer);
                 }
             }
+        }
+    }
+
+    /// Records that a command or a fence has taken effect.
+    fn note_done(&mut self, call: &Call, applied_epoch: Option<Epoch>) {
+        let (chunk, level) = (call.chunk(), self.machine.level);
+        if let Some(command) = call.command() {
+            self.issued[chunk].answered(command);
+            self.record.iter_mut().for_each(|record| record.answered(chunk, command.seq, level));
+        } else if let RequestBody::Fence(_) = call.message.ask {
+            self.record.iter_mut().for_each(|record| record.fenced(chunk, applied_epoch));
         }
     }
 

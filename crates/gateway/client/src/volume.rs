@@ -350,7 +350,31 @@ impl Volume {
             epoch,
             acked,
             is_last,
+            ..Handover::default()
         })
+    }
+
+    /// The same for those of these chunks that have been out of reach for this long, if there are any.
+    pub fn handover_of_unreached(&self, now: Time, chunks: &[u32], timeout: Duration) -> Option<Handover> {
+        let stalled = BTreeSet::from_iter(self.stalled_chunks(now, timeout));
+        let is_unreached =
+            |&chunk: &u32| stalled.contains(&chunk) && !self.sessions.router.reaches_majority(now, chunk);
+        let unreached = Some(BTreeSet::from_iter(chunks.iter().copied().filter(is_unreached)))
+            .filter(|it| !it.is_empty())?;
+        let mut handover = self.handover(false)?;
+        handover.acked.retain(|(chunk, _)| unreached.contains(chunk));
+        Some(Handover { unreached: Vec::from_iter(unreached), ..handover })
+    }
+
+    /// Asks some nodes to take a [handover](Self::handover) to the manager. They tell of any later owner in return.
+    /// The volume then needs a step.
+    pub fn relay(&mut self, now: Time, net: &mut impl Transport, handover: Handover) {
+        self.sessions.router.relay(now, net, handover);
+    }
+
+    /// Whether those nodes have all taken it.
+    pub fn has_relayed(&self) -> bool {
+        self.sessions.router.relays.awaited == 0
     }
 
     /// What to ask the manager, if that is due. Each query needs one call of
@@ -492,6 +516,9 @@ impl Volume {
         self.sessions.router.handle(now, net, event);
         while let Some(answered) = self.sessions.router.poll() {
             self.answered(now, answered);
+        }
+        if let Some(epoch) = self.sessions.router.relays.later_owner.take() {
+            self.set_owner(epoch);
         }
         while let Some((id, chunk, full_for)) = self.sessions.router.poll_stalled() {
             self.has_stalled = true;

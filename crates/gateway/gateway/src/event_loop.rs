@@ -10,6 +10,7 @@ use parvol_io::{Reactor, ResumeSignals, now};
 use parvol_tls::{Credential, Grant};
 use parvol_types::control::IoLimits;
 use parvol_types::ownership::{OwnerQuery, OwnerReply};
+use parvol_types::timing::SILENCE;
 use parvol_types::version::Program;
 use parvol_types::watermark::Handover;
 use parvol_types::{Epoch, Time};
@@ -17,6 +18,7 @@ use parvol_workers::ThreadedTransport;
 use tracing::{info, warn};
 
 use crate::blank_check::BlankCheck;
+use crate::handovers::Handovers;
 use crate::stall_log::StallLog;
 use crate::{Config, DataPath, Error, Event, FrontEnd, Lease, Loss};
 
@@ -71,9 +73,8 @@ pub(crate) struct EventLoop<F> {
     next_check: Time,
     stop_by: Option<Time>,
     was_ready: bool,
-    /// Where to hand over once the volume is lost, until the last handover has gone there.
-    handovers: Option<Sender<Handover>>,
-    has_handed_over: bool,
+    /// A reader has none.
+    handovers: Option<Handovers>,
 }
 
 impl<F: FrontEnd> EventLoop<F> {
@@ -108,7 +109,6 @@ impl<F: FrontEnd> EventLoop<F> {
             stop_by: None,
             was_ready: false,
             handovers: None,
-            has_handed_over: false,
         }
     }
 
@@ -123,22 +123,27 @@ impl<F: FrontEnd> EventLoop<F> {
     }
 
     pub fn hand_over_to(&mut self, handovers: Sender<Handover>) {
-        self.handovers = Some(handovers);
+        self.handovers = Some(Handovers::new(now(), handovers));
     }
 
-    /// For after [`Self::run`].
-    pub fn last_handover(&self) -> Option<Handover> {
-        self.data_path.volume.handover(true)
+    /// For after [`Self::run`]. It leaves a copy with some nodes.
+    pub fn last_handover(&mut self) -> Option<Handover> {
+        let (volume, deadline) = (&mut self.data_path.volume, now() + SILENCE);
+        let handover = volume.handover(true)?;
+        volume.relay(now(), &mut self.transport.over(self.reactor.net()), handover);
+        loop {
+            volume.step(now(), &mut self.transport.over(self.reactor.net()));
+            if volume.has_relayed() || now() >= deadline {
+                return volume.handover(true);
+            }
+            self.transport.wait(&mut self.reactor, Some(deadline));
+        }
     }
 
-    /// Hands over at once, and again when the requests in progress have had their answers.
-    fn hand_over_lost_volume(&mut self) {
-        let is_last = self.data_path.volume.is_idle();
-        if (!std::mem::replace(&mut self.has_handed_over, true) || is_last)
-            && let Some(handovers) = &self.handovers
-        {
-            self.data_path.volume.handover(is_last).map(|handover| handovers.send(handover));
-            self.handovers.take_if(|_| is_last);
+    fn relay_if_due(&mut self, now: Time) {
+        let volume = &mut self.data_path.volume;
+        if let Some(handover) = self.handovers.as_mut().and_then(|it| it.poll_relay(now, volume)) {
+            volume.relay(now, &mut self.transport.over(self.reactor.net()), handover);
         }
     }
 
@@ -155,6 +160,7 @@ impl<F: FrontEnd> EventLoop<F> {
                 self.take(now, message, tell)?;
             }
             self.check_next_chunk_if_due(now, tell);
+            self.relay_if_due(now);
             let had_clients = self.data_path.front_end.clients() > 0;
             self.step(now, tell)?;
             if let Some(mut query) = self.data_path.volume.poll_manager_query(now) {
@@ -174,7 +180,7 @@ impl<F: FrontEnd> EventLoop<F> {
             // Clients of a lost volume get errors for as long as they stay.
             match self.loss() {
                 Some(loss) if stopped || self.data_path.front_end.clients() == 0 => return Err(loss.into()),
-                Some(_) => self.hand_over_lost_volume(),
+                Some(_) => self.handovers.iter_mut().for_each(|it| it.on_lost(now, &self.data_path.volume)),
                 None if stopped => return Ok(()),
                 None => {}
             }
@@ -185,6 +191,7 @@ impl<F: FrontEnd> EventLoop<F> {
                 self.stall_log.deadline(due.is_some()),
                 self.stop_by,
                 self.opens_at,
+                self.handovers.as_ref().and_then(Handovers::deadline),
                 Some(self.next_check),
             ];
             self.transport.wait(&mut self.reactor, deadlines.into_iter().flatten().min());
@@ -255,6 +262,9 @@ impl<F: FrontEnd> EventLoop<F> {
                     && reply.as_ref().is_some_and(|reply| reply.epoch == self.epoch)
                 {
                     lease.renew(asked_at);
+                }
+                if let Some((handovers, reply)) = self.handovers.as_mut().zip(reply.as_ref()) {
+                    handovers.on_reply(now, self.epoch, reply, volume);
                 }
                 volume.handle_manager_reply(now, reply);
             }

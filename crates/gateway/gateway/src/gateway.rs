@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parvol_api::remote::Managers;
 use parvol_api::{Attachment, GatewayReport, Owner, OwnerProcess, split_snapshot_name};
-use parvol_client::{Options, Volume};
+use parvol_client::{Options, Volume, recorded_handovers};
 use parvol_io::mailbox::{self, Mailbox};
 use parvol_io::{Reactor, ResumeSignals, SharedMemory};
 use parvol_tls::{Callers, Grant, TlsTransport};
@@ -156,12 +156,13 @@ impl Gateway {
         let token = config.token.unwrap_or_else(rand::random);
         let owner = Owner { name: config.owner.clone(), token, process: config.process };
         let is_stopped = || messages.try_iter().any(|message| matches!(message, Message::Stop));
+        let inherited = command_record.as_deref().map(recorded_handovers).unwrap_or_default();
         let Some(Taken {
             attachment: Attachment { epoch, layout, limits, grant, reserve_bytes, revoked, .. },
             is_takeover,
             is_leased,
             owner,
-        }) = ownership::take(&managers, &config, &owner, is_stopped, TAKEOVER_TIMEOUT)?
+        }) = ownership::take(&managers, &config, (&owner, &inherited), is_stopped, TAKEOVER_TIMEOUT)?
         else {
             return Ok(());
         };
@@ -207,7 +208,9 @@ impl Gateway {
         } else if config.withholds_release.load(Ordering::SeqCst) {
             handover.inspect(|it| ownership::hand_over(&managers, key.volume, it, || true));
         } else if let Err(error) =
-            ownership::release(&managers, (key.volume, epoch), handover, || served.is_err() || is_stopped())
+            ownership::release(&managers, (key.volume, epoch), handover.as_slice(), || {
+                served.is_err() || is_stopped()
+            })
         {
             warn!("the volume was not released, so the next attach will need --force: {error}");
         }
@@ -260,7 +263,7 @@ fn transport(
     ThreadedTransport::new(tls, Policy::for_this_machine()).with_digester(Arc::new(front_end.digester()))
 }
 
-/// Starts the thread that hands over while the clients of a lost volume are still connected.
+/// Starts the thread that hands over while the event loop runs.
 fn start_handovers(managers: &Managers, volume: VolumeId) -> Result<Sender<Handover>, Error> {
     let (managers, (handovers, received)) = (managers.clone(), mpsc::channel());
     let carry = move || received.iter().for_each(|it| ownership::hand_over(&managers, volume, &it, || false));

@@ -28,6 +28,7 @@ mod error;
 mod event_loop;
 mod front_end;
 mod gateway;
+mod handovers;
 mod identity;
 pub mod kernel;
 mod layout_watcher;

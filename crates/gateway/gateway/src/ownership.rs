@@ -53,10 +53,12 @@ pub(crate) struct Taken {
 }
 
 /// Waits for a manager, and for as long as that waits for the volume's nodes. Gives `None` if told to stop first.
+///
+/// `inherited` is what the gateways that this one succeeds may have failed to hand on.
 pub(crate) fn take(
     managers: &Managers,
     config: &Config,
-    owner: &Owner,
+    (owner, inherited): (&Owner, &[Handover]),
     is_stopped: impl Fn() -> bool,
     takeover_timeout: Duration,
 ) -> Result<Option<Taken>, Error> {
@@ -89,7 +91,7 @@ pub(crate) fn take(
             managers.attach_exactly(&config.name, seen, &request())
         };
         let answer = match (config.succeeds, replaces) {
-            (Some(last), _) => succeed(managers, &config.name, last, &request())?,
+            (Some(last), _) => succeed(managers, &config.name, (last, inherited), &request())?,
             (None, Some(seen)) => replace(seen),
             (None, None) if config.resume => match look_at_owner(managers, config, &mut watch)? {
                 Ok(Verdict::Free(seen)) => match managers.attach_exactly(&config.name, seen, &request()) {
@@ -188,11 +190,11 @@ fn look_at_owner(
     verdict.map(Ok).map_err(|reason| Error::NotResumed { name, owner, reason })
 }
 
-/// Asks for the epoch after `last`, and gives the managers' answer. Fails if the volume has gone to someone else.
+/// Hands over for `last`, asks for the epoch after it, and gives the managers' answer. Fails if the volume has gone to someone else.
 fn succeed(
     managers: &Managers,
     name: &str,
-    last: AttachmentId,
+    (last, handovers): (AttachmentId, &[Handover]),
     request: &Attach,
 ) -> Result<Result<Attachment, CallError>, Error> {
     let latest = match managers.layout(last.volume, WatchCursor::default()) {
@@ -203,6 +205,9 @@ fn succeed(
         Ok(_) => return Ok(Err(CallError::Unreachable("none knows the volume's cluster".into()))),
         Err(error) => return Ok(Err(error)),
     };
+    if let Err(error) = try_hand_over(managers, last.volume, handovers) {
+        return Ok(Err(error));
+    }
     let fenced = Loss::Fenced { name: name.into(), by: latest };
     // The request names only the epoch's number, which restored metadata may have given to another owner too.
     if latest.number == last.epoch.number && latest != last.epoch {
@@ -220,16 +225,20 @@ fn succeed(
 pub(crate) fn release(
     managers: &Managers,
     (volume, epoch): (VolumeId, Epoch),
-    handover: Option<Handover>,
+    handovers: &[Handover],
     is_stopped: impl Fn() -> bool,
 ) -> Result<(), CallError> {
     persist(managers, is_stopped, |managers| {
-        match handover.as_ref().map_or(Ok(()), |handover| managers.hand_over(volume, handover)) {
-            Err(error @ CallError::Unreachable(_)) => Err(error),
-            // Whatever else refuses the handover, the release has the more useful answer.
-            _ => managers.release(volume, epoch),
-        }
+        try_hand_over(managers, volume, handovers).and_then(|()| managers.release(volume, epoch))
     })
+}
+
+/// Fails only if no manager answers. Whatever else refuses a handover, the call that follows has the more useful answer.
+fn try_hand_over(managers: &Managers, volume: VolumeId, handovers: &[Handover]) -> Result<(), CallError> {
+    match handovers.iter().try_for_each(|handover| managers.hand_over(volume, handover)) {
+        Err(error @ CallError::Unreachable(_)) => Err(error),
+        _ => Ok(()),
+    }
 }
 
 /// Tells the managers what the chunks have answered, and keeps the volume.
@@ -271,15 +280,15 @@ fn persist(
 pub fn release_abandoned(
     managers: &Managers,
     name: &str,
-    last: AttachmentId,
+    (last, handovers): (AttachmentId, &[Handover]),
     attaching: Option<Owner>,
 ) -> Result<(), Error> {
     let epoch = match attaching {
         // Its request may be on its way still. Once it has been carried out, a repeat changes nothing.
-        Some(owner) => succeed(managers, name, last, &Attach { owner, force: true })??.epoch,
+        Some(owner) => succeed(managers, name, (last, handovers), &Attach { owner, force: true })??.epoch,
         None => last.epoch,
     };
-    Ok(release(managers, (last.volume, epoch), None, || false)?)
+    Ok(release(managers, (last.volume, epoch), handovers, || false)?)
 }
 
 /// The credential that the gateway began with may have expired, or its authority may have been replaced.
@@ -304,7 +313,7 @@ mod tests {
         let owner = Owner { name: "test".into(), token: 1, process: None };
         let stop_at = now() + Duration::from_secs(30);
         let managers = Managers::new(vec!["127.0.0.1:1".into()]);
-        let error = take(&managers, &config, &owner, || now() >= stop_at, Duration::from_millis(250))
+        let error = take(&managers, &config, (&owner, &[]), || now() >= stop_at, Duration::from_millis(250))
             .expect_err("it went on waiting");
         assert!(error.to_string().contains("repeat the takeover"), "{error}");
     }

@@ -189,6 +189,8 @@ impl<'a> Gateways<'a> {
         let unreleased = last.filter(|_| !self.is_releasing).map(|last| Unreleased {
             name: self.name.into(),
             last,
+            handovers: parvol_io::SharedMemory::map(&self.memory, COMMAND_RECORD_BYTES)
+                .map_or_else(|_| Vec::new(), |memory| parvol_client::recorded_handovers(&memory)),
             attaching: self.is_attaching.then(|| self.owner()),
             has_served: self.has_served,
             is_owned: served.is_ok() && self.has_served,

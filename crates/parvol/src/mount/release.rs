@@ -13,6 +13,7 @@ use parvol_api::{Attach, HEARTBEAT, Owner, OwnerProcess, VolumeIdentity};
 use parvol_gateway::{AttachmentId, Error};
 use parvol_io::mailbox;
 use parvol_tls::Credential;
+use parvol_types::watermark::Handover;
 use tracing::warn;
 
 use crate::admin::Admin;
@@ -59,6 +60,8 @@ pub fn start_reports(
 pub struct Unreleased {
     pub name: String,
     pub last: AttachmentId,
+    /// What its gateways may have failed to hand on.
+    pub handovers: Vec<Handover>,
     /// Who may have been given the epoch after that.
     pub attaching: Option<Owner>,
     /// Whether every earlier owner is known to have been fenced, and its users stopped.
@@ -85,7 +88,12 @@ impl Unreleased {
     fn try_release(self, global: &Global) -> Result<()> {
         let managers = Admin::connect(global)?.managers;
         let released = if self.has_served {
-            parvol_gateway::release_abandoned(&managers, &self.name, self.last, self.attaching)
+            parvol_gateway::release_abandoned(
+                &managers,
+                &self.name,
+                (self.last, &self.handovers),
+                self.attaching,
+            )
         } else {
             self.disown(&managers).map_err(Error::from)
         };

@@ -34,6 +34,22 @@ fn requests_that_a_killed_gateway_had_taken_are_answered_by_the_next() {
     assert!(Mount::start(&cluster, "").load("data") == data);
 }
 
+#[test]
+fn what_a_killed_gateway_was_promised_is_handed_on() {
+    let cluster = cluster();
+    let mount = Mount::start(&cluster, "--format");
+    mount.save("data", &noise()).unwrap();
+    let managers = cluster.api();
+    let volume = managers.volume("db").unwrap().summary;
+    let watermark = || managers.floors(volume.id, &[0]).ok()?.watermarks?.by_chunk().remove(&0);
+    assert_eq!(watermark(), None);
+    mount.kill_gateway();
+    wait_until("the next gateway has an epoch", || {
+        managers.volume("db").unwrap().summary.epoch > volume.epoch
+    });
+    assert!(watermark().is_some_and(|it| it.epoch == volume.epoch && it.acked.prefix().0 > 0));
+}
+
 /// Even one that has come and gone has made the page cache stale.
 #[test]
 fn a_new_gateway_never_takes_the_volume_back_from_a_later_owner() {

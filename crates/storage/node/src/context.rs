@@ -18,6 +18,7 @@ use crate::links::GroupLinks;
 use crate::meters::Meters;
 use crate::older_copy::PositionKeeper;
 use crate::peers::Peers;
+use crate::relays::Relays;
 use crate::replica::OwnerConnections;
 use crate::resync::ResyncSlots;
 use crate::schedule::Scheduler;
@@ -40,6 +41,7 @@ pub(crate) struct NodeContext {
     pub positions: PositionKeeper,
     pub peers: Peers,
     pub owners: OwnerConnections,
+    pub relays: Relays,
     pub resumes: ResumeWatch,
     pub health: NodeHealth,
     pub scheduler: Scheduler,

@@ -556,6 +556,9 @@ fn from_client(
         client.answer(turn, Err(RequestError::Invalid));
     } else if let RequestBody::Salvage(ask) = ask {
         crate::salvage::on_request(turn, replicas.get(chunk), client, ask);
+    } else if let (RequestBody::Handover(handover), Some(_)) = (&ask, replicas.get(chunk)) {
+        turn.context.relays.hold(volume, client, handover);
+        client.answer(turn, Ok(ResponseBody::Pong));
     } else if !turn.context.peers.continuity.is_isolated()
         && let Some(replica) = replicas.touch(chunk)
     {

@@ -27,6 +27,7 @@ mod node_spec;
 mod older_copy;
 mod owner_questions;
 mod peers;
+mod relays;
 mod reopen;
 mod replica;
 mod replicas;

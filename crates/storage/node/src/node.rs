@@ -134,6 +134,7 @@ impl Node {
                 trust: found.trust,
                 has_run_replicas: false,
                 owners: Default::default(),
+                relays: Default::default(),
                 stale_disk_detector: StaleDiskDetector::new(disks, config.id, found.disk, found.trust),
                 positions,
                 peers: Peers::new(&config, found.trust, now),

@@ -34,6 +34,7 @@ use parvol_types::timing::HANG_UP;
 use parvol_types::trust::OperatorsWord;
 use parvol_types::version::Level;
 use parvol_types::vouch::era;
+use parvol_types::watermark::Objection;
 use parvol_types::{ChunkId, EntryId, Incarnation, Index, NodeId, Range, ReplicaId, SnapshotId, Term, Time};
 use parvol_wire::Payload;
 use rand::Rng;
@@ -79,7 +80,7 @@ pub(crate) struct Replica {
     leader_choice: LeaderChoice,
     /// When it last refused a request for its watermark.
     fell_short_at: Option<Time>,
-    objection: watermarks::Objection,
+    objection: Objection,
 }
 
 impl Replica {
@@ -113,7 +114,7 @@ impl Replica {
             group,
             timer: Default::default(),
             fell_short_at: None,
-            objection: watermarks::Objection::default(),
+            objection: Objection::default(),
             fresh: Vec::new(),
             unconfirmed: Default::default(),
             urgent_saves: VecDeque::new(),

@@ -20,6 +20,11 @@ impl World {
         self.has_witnesses = true;
     }
 
+    /// From now on replicas keep owners' objections. Those cover for other rules, so most runs do without them.
+    pub fn keep_objections(&mut self) {
+        self.keeps_objections = true;
+    }
+
     /// The owners run on this host's machine. An image of it holds what they have heard and agreed to.
     pub fn put_owners_beside(&mut self, at: HostId) {
         self.owners_host = Some(at);

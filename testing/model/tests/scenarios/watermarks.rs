@@ -1,6 +1,6 @@
 //! The owner has left, and the only replica that holds its last write is lost (bug 1470).
 
-use parvol_model::{Link, Step, World};
+use parvol_model::{Link, Promise, Step, World};
 
 use super::restores::{FIRST, Run, attached, guards, take_over, then, write};
 use super::roll_calls::snapshot;
@@ -17,3 +17,26 @@ guards!(ServeBelowWatermark, Fresh, fn a_restored_leader_admits_no_fence_without
     then(&mut world, &[Step::Submit(1, A)], &[A, C])?;
     then(&mut world, &[Step::Read(FIRST.next(), P, A)], &[A, C])?;
 });
+
+/// The owner hands on nothing, but asks the leader after the resume.
+fn take_over_from_an_unheard_owner(mut world: World) -> Run {
+    world.require_witnesses();
+    snapshot(&mut world, A)?;
+    write(&mut world, A, P, &[A, B])?;
+    world.step(Step::ResumeUnnoticed(A))?;
+    then(&mut world, &[Step::Crash(B), Step::Link(A, B, Link::Down), Step::Read(FIRST, P, A)], &[A, C])?;
+    take_over(&mut world, 1, &[A, C])?;
+    then(&mut world, &[Step::Submit(1, A)], &[A, C])?;
+    then(&mut world, &[Step::Read(FIRST.next(), P, A)], &[A, C])?;
+    world.heal_or_name_a_fork()
+}
+
+/// Bug 1963.
+#[test]
+fn nor_without_what_a_connected_owner_has_objected_with() -> Run {
+    let mut world = attached(|setup| setup.black_box = true)?;
+    let violation = take_over_from_an_unheard_owner(world.clone()).expect_err("it needs no objection");
+    assert_eq!(violation.promise, Promise::Unforked, "the fence takes the slot of the write: {violation}");
+    world.keep_objections();
+    take_over_from_an_unheard_owner(world)
+}

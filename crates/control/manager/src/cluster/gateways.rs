@@ -107,6 +107,7 @@ impl Gateways {
 impl Cluster {
     /// Takes in a gateway's report, and gives whether it is from the volume's latest owner.
     pub fn hear_gateway(&mut self, now: Time, volume: VolumeId, report: &GatewayReport) -> bool {
+        self.note_owner_alive(now, volume, report.epoch);
         let is_latest = self.latest_epoch(volume) == Some(report.epoch);
         if is_latest {
             self.gateways.hear(now, volume, report);

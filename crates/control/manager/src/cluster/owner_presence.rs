@@ -52,7 +52,7 @@ impl Cluster {
         }
     }
 
-    fn holds_part_of(&self, node: NodeId, volume: VolumeId) -> bool {
+    pub(super) fn holds_part_of(&self, node: NodeId, volume: VolumeId) -> bool {
         self.nodes[&node].chunks.range(all_chunks(volume)).next().is_some()
     }
 

@@ -61,6 +61,7 @@ impl Cluster {
         self.check_metadata(now)?;
         let missing = if self.is_unknown(volume) { Rejection::VolumeUnknown } else { Rejection::VolumeGone };
         let epoch = self.latest_epoch(volume).ok_or(missing)?;
+        self.note_owner_alive(now, volume, query.epoch);
         if epoch != query.epoch {
             return Ok(OwnerReply { epoch, ..OwnerReply::default() });
         }

@@ -10,7 +10,7 @@ use parvol_types::vouch::MAX_EARLIER_TARGETS;
 use parvol_types::{Epoch, NodeId, Time};
 
 use super::ChunkRecord;
-use super::watermarks::Shortfall;
+use super::watermarks::{HandedOn, Replaced, Shortfall};
 
 #[derive(Debug, Default)]
 pub(super) struct Recent {
@@ -26,6 +26,17 @@ pub(super) struct Recent {
     pub takeovers: BTreeMap<u64, Time>,
     /// The last owner that a node has reported to hear, that node, and when it did.
     pub owner_heard: Option<(Epoch, NodeId, Time)>,
+    /// When the latest owner last called this manager, directly or through a node.
+    pub owner_called_at: Option<Time>,
+    pub replaced: Option<Replaced>,
+    /// What nodes have relayed from owners that were not leaving.
+    pub relayed: HandedOn,
+    /// The chunks that an owner has said it cannot reach, and when it last did.
+    pub unreached: BTreeMap<u32, (Epoch, Time)>,
+    /// Fixed when the first owner that is newer than the metadata is believed.
+    pub last_believed_epoch: Option<u64>,
+    /// Whether the volume is older than this manager.
+    pub was_loaded: bool,
     /// The last owner that has said that it has no more to hand on.
     pub handed_over_by: Option<Epoch>,
     /// The revision at which the watermarks last changed, if they have under this manager.

@@ -135,7 +135,8 @@ impl Cluster {
             Fault::ShortOfWatermark(node) => format!(
                 "{which} stalled: node {node} lacks writes that an earlier owner was promised, or a finished move, so a \
                  machine or a disk has gone back in time. Bring back every node that has held the chunk. If you cannot, \
-                 `parvol node trust {node} --accept-loss` goes on, and loses those writes."
+                 `parvol node trust {node} --accept-loss` goes on, and loses those writes; an owner that was promised \
+                 them must then be stopped."
             ),
             Fault::Untrusted(_) => return None,
             Fault::Isolated(nodes) => format!(

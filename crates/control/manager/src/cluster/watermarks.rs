@@ -4,22 +4,40 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parvol_api::{HEARTBEAT, OwnerProcess, Rejection};
-use parvol_types::limits::{REPLICAS, TRANSACTION_BYTES, TRANSACTION_OPS, WATERMARK_BITMAP_BYTES};
+use parvol_types::limits::{MAX_COUNTER, REPLICAS, TRANSACTION_BYTES, TRANSACTION_OPS, UNRECORDED_EPOCHS};
 use parvol_types::version::Level;
-use parvol_types::watermark::{Handover, OwnerGone, OwnerQuestion, Watermark, Watermarks};
+use parvol_types::watermark::{
+    HANDOVER_WAIT, Handover, OwnerGone, OwnerQuestion, RELAY_EVERY, Watermark, Watermarks, bound_bitmaps,
+};
 use parvol_types::{ChunkId, Epoch, IndexSet, NodeId, Seq, Time, VolumeId};
 
 use super::owner_presence::OwnerPresence;
-use super::{Change, ChunkRecord, Cluster, Topic, format};
+use super::{Change, ChunkRecord, Cluster, Topic, Volume, format};
 
 /// A replica that falls short asks with each heartbeat.
 const SHORTFALL_COUNTS: Duration = HEARTBEAT.saturating_mul(3);
 
+const SHORTFALL_LASTS: Duration = HEARTBEAT;
+/// An owner that cannot reach a chunk says so after each query.
+const UNREACHED_COUNTS: Duration = HEARTBEAT.saturating_mul(2);
+/// An owner that has had no manager reaches a new one through the nodes within this time.
+const FIRST_RELAYS: Duration = RELAY_EVERY.saturating_mul(2);
+
+/// For each chunk, the latest owner that has handed it on, and that owner's answered commands.
+pub(super) type HandedOn = BTreeMap<u32, (Epoch, IndexSet<Seq>)>;
+
+/// The owner that the last takeover replaced.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Replaced {
+    epoch: Epoch,
+    at: Time,
+    awaited_until: Time,
+}
+
 /// One volume's record. Nodes keep no copy: without it, the last owner counts as having died.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct WatermarkRecord {
-    /// For each chunk, the latest owner that has handed it on, and that owner's answered commands.
-    pub(super) acked: BTreeMap<u32, (Epoch, IndexSet<Seq>)>,
+    pub(super) acked: HandedOn,
     /// For each chunk whose loss the operator has accepted, the latest epoch and voter's serial then. No watermark
     /// insists on those or earlier ones.
     pub(super) given_up: BTreeMap<u32, (Epoch, u32)>,
@@ -33,17 +51,21 @@ pub(super) struct Shortfall {
     last_at: Time,
 }
 
-impl WatermarkRecord {
-    /// Holes come only from stalled commands. If too many chunks have long ones, some keep only what precedes the first.
-    fn bound(&mut self) {
-        let mut room = WATERMARK_BITMAP_BYTES;
-        for (_, acked) in self.acked.values_mut() {
-            match room.checked_sub((acked.last().0 - acked.prefix().0).div_ceil(8) as usize) {
-                Some(rest) => room = rest,
-                None => *acked = IndexSet::through(acked.prefix()),
-            }
-        }
+/// Adds to what is known of one chunk. Only the latest owner's commands are kept.
+fn merge(known: &mut (Epoch, IndexSet<Seq>), epoch: Epoch, acked: &IndexSet<Seq>) {
+    if known.0 < epoch {
+        *known = (epoch, acked.clone());
+    } else if known.0 == epoch {
+        known.1.extend(acked);
     }
+}
+
+/// Adds a handover to what is known of a volume that has this many chunks.
+fn merge_handover(known: &mut HandedOn, handover: &Handover, chunks: usize) {
+    for (index, acked) in handover.acked.iter().filter(|it| (it.0 as usize) < chunks) {
+        merge(known.entry(*index).or_default(), handover.epoch, acked);
+    }
+    bound_bitmaps(known.values_mut().map(|(_, acked)| acked));
 }
 
 impl ChunkRecord {
@@ -57,51 +79,127 @@ impl ChunkRecord {
 
 impl Cluster {
     /// Stores what an owner hands on. [`Self::note_handover`] follows.
+    ///
+    /// One that is newer than the metadata becomes the volume's owner by that, as if a replica had reported it (C16).
     pub fn hand_over(&self, id: VolumeId, handover: &Handover) -> Vec<Change> {
-        let is_issued = self.latest_epoch(id).is_some_and(|latest| handover.epoch <= latest);
-        let Some(volume) = self.volumes.get(&id).filter(|_| is_issued && self.level >= Level::THIRD) else {
+        let Some(volume) = self.volumes.get(&id).filter(|_| self.level >= Level::THIRD) else {
             return Vec::new();
         };
-        let mut record = volume.watermarks.clone();
-        for (index, acked) in handover.acked.iter().filter(|it| (it.0 as usize) < volume.chunks.len()) {
-            let known = record.acked.entry(*index).or_default();
-            if known.0 < handover.epoch {
-                *known = (handover.epoch, acked.clone());
-            } else if known.0 == handover.epoch {
-                known.1.extend(acked);
-            }
+        if self.is_newer_owner(id, handover) && handover.epoch.number > self.last_believed_epoch(id) {
+            return Vec::new();
         }
-        record.bound();
+        let mut record = volume.watermarks.clone();
+        for (index, (epoch, acked)) in &volume.recent.relayed {
+            merge(record.acked.entry(*index).or_default(), *epoch, acked);
+        }
+        merge_handover(&mut record.acked, handover, volume.chunks.len());
         Vec::from_iter((record != volume.watermarks).then_some(Change::Watermarks(id, record)))
     }
 
-    /// Notes whether that owner has more to hand on.
-    pub fn note_handover(&mut self, id: VolumeId, handover: &Handover) {
-        if let Some(volume) = self.volumes.get_mut(&id).filter(|_| handover.is_last) {
-            volume.recent.handed_over_by = Some(handover.epoch);
+    fn is_newer_owner(&self, id: VolumeId, handover: &Handover) -> bool {
+        self.latest_epoch(id).is_some_and(|latest| handover.epoch > latest)
+    }
+
+    /// The highest number that this manager takes from an owner of which it knows nothing.
+    fn last_believed_epoch(&self, id: VolumeId) -> u64 {
+        let Volume { record, recent, .. } = &self.volumes[&id];
+        recent.last_believed_epoch.unwrap_or(record.epoch.number + UNRECORDED_EPOCHS).min(MAX_COUNTER)
+    }
+
+    /// Notes whether that owner has more to hand on, and where it cannot be a witness.
+    pub fn note_handover(&mut self, now: Time, id: VolumeId, handover: &Handover) {
+        let Some(latest) = self.latest_epoch(id).filter(|&latest| handover.epoch <= latest) else { return };
+        let Volume { chunks, recent, .. } = &mut self.volumes[&id];
+        if handover.is_last {
+            recent.handed_over_by = recent.handed_over_by.max(Some(handover.epoch));
+        }
+        recent.unreached.retain(|_, (_, at)| now - *at < UNREACHED_COUNTS);
+        let unreached =
+            handover.unreached.iter().filter(|&&it| handover.epoch == latest && (it as usize) < chunks.len());
+        recent.unreached.extend(unreached.map(|&index| (index, (latest, now))));
+    }
+
+    /// Whether the owner has just handed the chunk on because it cannot reach it.
+    fn is_out_of_owners_reach(&self, now: Time, chunk: ChunkId) -> bool {
+        let said = self.volumes[&chunk.volume].recent.unreached.get(&chunk.index);
+        said.is_some_and(|&(epoch, at)| {
+            Some(epoch) == self.latest_epoch(chunk.volume) && now - at < UNREACHED_COUNTS
+        })
+    }
+
+    /// Takes a handover that a node has relayed. Gives whether it must also be [stored](Self::hand_over), or `None` if the
+    /// node holds no part of the volume.
+    ///
+    /// An owner that is cut off sends several a second, and so may all owners at once. So most are kept only in memory.
+    pub fn hear_relay(
+        &mut self,
+        now: Time,
+        (node, id): (NodeId, VolumeId),
+        handover: &Handover,
+    ) -> Result<Option<bool>, Rejection> {
+        self.check_metadata(now)?;
+        self.node(node)?;
+        if !self.volumes.contains_key(&id) || !self.holds_part_of(node, id) || self.level < Level::THIRD {
+            return Ok(None);
+        }
+        self.note_owner_alive(now, id, handover.epoch);
+        if handover.is_last || self.is_newer_owner(id, handover) {
+            return Ok(Some(true));
+        }
+        let Volume { chunks, recent, .. } = &mut self.volumes[&id];
+        let before = recent.relayed.clone();
+        merge_handover(&mut recent.relayed, handover, chunks.len());
+        if recent.relayed != before {
+            // Whoever has seen the present revision has yet to see this.
+            recent.watermarks_changed = self.revision + 1;
+            self.news.insert(Topic::Layout(id));
+        }
+        Ok(Some(false))
+    }
+
+    /// An owner has called, directly or through a node.
+    pub(super) fn note_owner_alive(&mut self, now: Time, id: VolumeId, epoch: Epoch) {
+        if self.latest_epoch(id) == Some(epoch) {
+            self.volumes[&id].recent.owner_called_at = Some(now);
+        } else if let Some(replaced) = self.volumes.get_mut(&id).and_then(|it| it.recent.replaced.as_mut())
+            && replaced.epoch == epoch
+        {
+            replaced.awaited_until = replaced.at + HANDOVER_WAIT;
         }
     }
 
-    /// The epoch of the volume's owner, if that will hand on its watermarks as soon as it hears of a takeover by
-    /// this process. A mount replaces its own gateway only when that has ended.
-    pub fn owner_that_hands_over(
-        &self,
-        now: Time,
-        id: VolumeId,
-        successor: Option<OwnerProcess>,
-    ) -> Option<Epoch> {
-        let record = &self.volumes.get(&id).filter(|_| self.level >= Level::THIRD)?.record;
-        let is_other = record.owner.as_ref()?.process.is_some_and(|it| Some(it) != successor);
-        (is_other && self.gateway_silence(now, id).is_none()).then_some(record.epoch)
+    /// The epoch of the volume's owner, if that would hand on its watermarks on hearing of a takeover by this process.
+    /// A mount replaces its own gateway only when that has ended.
+    pub fn owner_that_hands_over(&self, id: VolumeId, successor: Option<OwnerProcess>) -> Option<Epoch> {
+        let recorded = self.volumes.get(&id).filter(|_| self.level >= Level::THIRD)?.record.epoch;
+        let record = self.with_reported_owner(id);
+        let is_other = record.owner?.process.is_some_and(|it| Some(it) != successor);
+        (is_other || record.epoch > recorded).then_some(record.epoch)
     }
 
-    /// Whether that owner has handed on all that it knows.
-    pub fn has_handed_over(&self, id: VolumeId, epoch: Epoch) -> bool {
-        self.volumes.get(&id).is_none_or(|volume| volume.recent.handed_over_by == Some(epoch))
+    /// That owner has just been replaced. Call it before the new one is [heard](Self::hear_gateway).
+    pub fn note_replaced_owner(&mut self, now: Time, id: VolumeId, epoch: Epoch) {
+        let recent = &mut self.volumes[&id].recent;
+        let awaited_until = recent.owner_called_at.unwrap_or(self.started) + HANDOVER_WAIT;
+        recent.replaced = Some(Replaced { epoch, at: now, awaited_until });
+    }
+
+    /// Whether the volume's new owner must fence nothing yet, because an earlier one may be about to hand over. That is the
+    /// one that it has replaced, or one of which the metadata that this manager has just loaded knows nothing.
+    pub fn awaits_handover(&self, now: Time, id: VolumeId) -> bool {
+        let Some(Volume { recent, .. }) = self.volumes.get(&id) else { return false };
+        recent.replaced.is_some_and(|it| now < it.awaited_until && recent.handed_over_by < Some(it.epoch))
+            || recent.was_loaded && self.level >= Level::THIRD && now - self.started < FIRST_RELAYS
     }
 
     pub(super) fn put_watermarks(&mut self, id: VolumeId, record: WatermarkRecord) {
+        let newest = record.acked.values().map(|(epoch, _)| *epoch).max();
+        let is_newer = newest > self.latest_epoch(id);
+        let last_believed = self.last_believed_epoch(id);
         let volume = &mut self.volumes[&id];
+        if let Some(epoch) = newest.filter(|_| is_newer) {
+            (volume.reported_epoch, volume.recent.last_believed_epoch) = (epoch, Some(last_believed));
+        }
         (volume.watermarks, volume.recent.watermarks_changed) = (record, self.revision);
         volume.recent.shortfalls.clear();
         self.news.insert(Topic::Layout(id));
@@ -109,10 +207,13 @@ impl Cluster {
 
     /// How far a chunk that exists is known to have got.
     pub fn watermark(&self, chunk: ChunkId) -> Watermark {
-        let record = &self.volumes[&chunk.volume].watermarks;
+        let Volume { watermarks: record, recent, .. } = &self.volumes[&chunk.volume];
         let (lost_epoch, lost_serial) = record.given_up.get(&chunk.index).copied().unwrap_or_default();
-        let (epoch, acked) =
-            record.acked.get(&chunk.index).filter(|it| it.0 > lost_epoch).cloned().unwrap_or_default();
+        let mut known = record.acked.get(&chunk.index).cloned().unwrap_or_default();
+        if let Some((epoch, acked)) = recent.relayed.get(&chunk.index) {
+            merge(&mut known, *epoch, acked);
+        }
+        let (epoch, acked) = Some(known).filter(|it| it.0 > lost_epoch).unwrap_or_default();
         let voter_serial = Some(self.chunk(chunk).least_newest_voter()).filter(|&it| it > lost_serial);
         Watermark { epoch, acked, voter_serial: voter_serial.unwrap_or(0) }
     }
@@ -149,6 +250,8 @@ impl Cluster {
                 let shortfalls = &mut self.volumes[&chunk.volume].recent.shortfalls;
                 shortfalls.retain(|_, it| now - it.last_at < SHORTFALL_COUNTS);
                 shortfalls.insert(chunk.index, Shortfall { node, first_at, last_at: now });
+            } else if self.last_shortfall(now, chunk).is_some_and(|it| it.node == node) {
+                self.volumes[&chunk.volume].recent.shortfalls.remove(&chunk.index);
             }
             let presence =
                 *presences.entry(chunk.volume).or_insert_with(|| self.owner_presence(now, chunk.volume));
@@ -157,7 +260,8 @@ impl Cluster {
                 // The node cannot call the owner, which may be idle.
                 self.volumes[&chunk.volume].recent.chunks_to_check.insert(chunk.index);
             }
-            answers.extend(id.filter(|_| is_gone).map(|id| OwnerGone { chunk, id, watermark }));
+            let stands_in = is_gone || self.is_out_of_owners_reach(now, chunk);
+            answers.extend(id.filter(|_| stands_in).map(|id| OwnerGone { chunk, id, watermark }));
         }
         Ok(answers)
     }
@@ -167,12 +271,12 @@ impl Cluster {
         last.copied().filter(|it| now - it.last_at < SHORTFALL_COUNTS)
     }
 
-    /// The node whose replica keeps the chunk waiting, because it has not reached the watermark. A candidate may be
-    /// about to fetch what it lacks.
+    /// The node whose replica keeps the chunk waiting, because it has not reached the watermark. One question does not show
+    /// that: it may be older than the watermark, or from a candidate that is about to fetch what it lacks.
     pub(super) fn short_of_watermark(&self, now: Time, chunk: ChunkId) -> Option<NodeId> {
         let Shortfall { node, first_at, last_at } = self.last_shortfall(now, chunk)?;
         let leader = self.serving(now, chunk, self.chunk(chunk)).map(|serving| serving.leader);
-        leader.map_or(last_at - first_at >= HEARTBEAT, |leader| leader == node).then_some(node)
+        (last_at - first_at >= SHORTFALL_LASTS && leader.is_none_or(|leader| leader == node)).then_some(node)
     }
 
     /// The chunks of which that may be true.
@@ -190,8 +294,9 @@ impl Cluster {
             // An owner that is still attached has yet to hand on what it was promised.
             let lost = (self.latest_epoch(chunk.volume).unwrap_or_default(), record.least_newest_voter());
             if known.given_up.get(&chunk.index) != Some(&lost)
-                && (self.serving(now, chunk, record).is_none()
-                    || self.short_of_watermark(now, chunk).is_some())
+                && self.serving(now, chunk, record).is_none_or(|serving| {
+                    self.last_shortfall(now, chunk).is_some_and(|it| it.node == serving.leader)
+                })
             {
                 records
                     .entry(chunk.volume)
@@ -214,7 +319,7 @@ impl Cluster {
 #[cfg(test)]
 mod tests {
     use parvol_types::TimelineId;
-    use parvol_types::limits::{MAX_COUNTER, MAX_VOLUME_CHUNKS};
+    use parvol_types::limits::MAX_VOLUME_CHUNKS;
 
     use super::*;
 
@@ -227,7 +332,7 @@ mod tests {
             acked: chunks.clone().map(|chunk| (chunk, (epoch, acked.clone()))).collect(),
             given_up: chunks.map(|chunk| (chunk, (epoch, u32::MAX))).collect(),
         };
-        record.bound();
+        bound_bitmaps(record.acked.values_mut().map(|(_, acked)| acked));
         assert!(
             format::encode(&[], &Change::Watermarks(VolumeId(u64::MAX), record)).len()
                 <= TRANSACTION_BYTES / 2

@@ -120,7 +120,7 @@ fn allows(role: &Role, method: &Method, route: &str, node: Option<NodeId>) -> bo
         ("/v1/heartbeats" | "/v1/inventories" | "/v1/batch/heartbeats" | "/v1/batch/orders", role) => {
             matches!(role, Role::Node(_))
         }
-        ("/v1/nodes/{id}/orders" | "/v1/nodes/{id}/owner-questions", role) => {
+        ("/v1/nodes/{id}/orders" | "/v1/nodes/{id}/owner-questions" | "/v1/nodes/{id}/handover", role) => {
             node.is_some_and(|node| role.may_be(node))
         }
         (_, Role::Admin) => true,

@@ -85,6 +85,10 @@ impl Route {
         self.replicas.iter().copied().filter(|&node| links.is_reachable(now, node)).collect()
     }
 
+    pub fn replicas(&self) -> impl Iterator<Item = NodeId> {
+        self.replicas.iter().copied()
+    }
+
     /// For how long the chunk has answered no call, if its oldest was made at that time.
     pub fn silence(&self, now: Time, oldest_made: Time) -> Duration {
         now - oldest_made.max(self.last_answer)

@@ -92,6 +92,7 @@ impl Chunk {
             | RequestBody::Salvage(_)
             | RequestBody::WithWatermark(..)
             | RequestBody::Position(_)
+            | RequestBody::Handover(_)
             | RequestBody::Live(_)
             | RequestBody::Ping
             | RequestBody::Lead

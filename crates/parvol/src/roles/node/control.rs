@@ -1,4 +1,5 @@
-//! A node's threads that speak to the managers: one reports, one waits for node specs, and one asks about owners.
+//! A node's threads that speak to the managers: one reports, one waits for node specs, one asks about owners, and one
+//! relays their handovers.
 //!
 //! Each report is asked of the event loop, so a loop that is stuck falls silent and is seen to be down.
 
@@ -15,10 +16,10 @@ use parvol_api::reporter::Reporter;
 use parvol_api::server_link::NodeLink;
 use parvol_api::{Heartbeat, HeartbeatReply, WatchCursor};
 use parvol_io::mailbox::{self, Mailbox};
-use parvol_types::NodeId;
 use parvol_types::control::{Inventory, NodeReport, NodeSpec};
 use parvol_types::set_back::Cookie;
-use parvol_types::watermark::{OwnerGone, OwnerQuestion, in_batches};
+use parvol_types::watermark::{Handover, OwnerGone, OwnerQuestion, in_batches};
+use parvol_types::{Epoch, NodeId, VolumeId};
 use tracing::{Span, info, warn};
 
 /// The least pause between two reports, in which changes gather.
@@ -39,6 +40,8 @@ pub enum Request {
     Keep(Cookie),
     /// The manager has said this in answer to [`Control::ask`].
     OwnersGone(Vec<OwnerGone>),
+    /// The same, to [`Control::relay`].
+    Relayed(Vec<(VolumeId, Epoch)>),
     /// For a recovery of the metadata.
     Inventory(SyncSender<Inventory>),
     /// The manager knows another copy of this disk as the node. Stop at once.
@@ -52,15 +55,23 @@ pub struct Control {
     changed: SyncSender<()>,
     reports: SyncSender<NodeReport>,
     questions: Sender<(NodeId, Vec<OwnerQuestion>)>,
+    handovers: Sender<Vec<(VolumeId, Handover)>>,
 }
 
 impl Control {
-    pub fn start(link: Arc<NodeLink>, reporter: Reporter, mailbox: Mailbox<Request>) -> Result<Self> {
+    pub fn start(
+        node: NodeId,
+        link: Arc<NodeLink>,
+        reporter: Reporter,
+        mailbox: Mailbox<Request>,
+    ) -> Result<Self> {
         let ((changed, changes), (reports, delivered)) = (mpsc::sync_channel(1), mpsc::sync_channel(1));
         let ((questions, asked), callee, told) = (mpsc::channel(), link.clone(), mailbox.clone());
         spawn("owners", move || ask_about_owners(&callee, &asked, &told))?;
+        let ((handovers, held), callee, told) = (mpsc::channel(), link.clone(), mailbox.clone());
+        spawn("relay", move || relay(node, &callee, &held, &told))?;
         spawn("report", move || report(&link, reporter, &mailbox, &changes, &delivered))?;
-        Ok(Self { changed, reports, questions })
+        Ok(Self { changed, reports, questions, handovers })
     }
 
     /// Says that the report has news.
@@ -72,6 +83,13 @@ impl Control {
     pub fn ask(&self, node: NodeId, questions: Vec<OwnerQuestion>) {
         if !questions.is_empty() {
             self.questions.send((node, questions)).ok();
+        }
+    }
+
+    /// Unless there are none, it is answered once a manager has had them all.
+    pub fn relay(&self, handovers: Vec<(VolumeId, Handover)>) {
+        if !handovers.is_empty() {
+            self.handovers.send(handovers).ok();
         }
     }
 
@@ -179,6 +197,31 @@ fn ask_about_owners(
             let Ok(answers) = link.managers().ask_about_owners(node, &batch) else { break };
             mailbox.send(Request::OwnersGone(answers));
         }
+    }
+}
+
+fn relay(
+    node: NodeId,
+    link: &NodeLink,
+    held: &Receiver<Vec<(VolumeId, Handover)>>,
+    mailbox: &Mailbox<Request>,
+) {
+    while let Ok(handovers) = held.recv() {
+        let mut latest = Vec::new();
+        for (volume, handover) in handovers {
+            let epoch = loop {
+                match link.managers().relay_handover(node, volume, &handover) {
+                    Err(CallError::Unreachable(_) | CallError::TooEarly(_)) => {}
+                    answer => break answer.ok().flatten(),
+                }
+                // Nothing else is sent before the answer.
+                if held.recv_timeout(RETRY) == Err(RecvTimeoutError::Disconnected) {
+                    return;
+                }
+            };
+            latest.extend(epoch.map(|epoch| (volume, epoch)));
+        }
+        mailbox.send(Request::Relayed(latest));
     }
 }
 

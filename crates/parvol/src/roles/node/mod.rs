@@ -81,7 +81,7 @@ fn run_node(handle: &NodeHandle, requests: Receiver<Request>) -> Result<()> {
         config.id, config.listen
     );
     info!("{}", ResumeSignals::own().describe(plan.shared.config.never_restored));
-    let control = Control::start(link.clone(), reporter, handle.mailbox())?;
+    let control = Control::start(config.id, link.clone(), reporter, handle.mailbox())?;
     handle.note_serving();
 
     let failed = |error| plan.shared.retired.note(&label, &error);
@@ -134,6 +134,7 @@ fn serve(
                     control.deliver(report);
                 }
                 Request::OwnersGone(answers) => node.on_owners_gone(answers),
+                Request::Relayed(latest) => node.on_relayed(&mut transport.over(reactor.net()), &latest),
                 Request::Measure(reply) => measurements.push(reply),
                 Request::Keep(cookie) => node.keep_cookie(now(), cookie),
                 Request::Inventory(reply) => _ = reply.send(node.inventory()),
@@ -151,6 +152,7 @@ fn serve(
         node.step(now(), &mut transport.over(reactor.net()), fresh_seed)?;
         // Only a step notices that the process was paused, which makes its replicas untrusted.
         measurements.into_iter().for_each(|reply| _ = reply.send(node.report()));
+        control.relay(node.take_handovers());
         if node.is_superseded_by_majority() {
             return Ok(End::Replaced);
         }

@@ -156,6 +156,7 @@ impl Replica {
             RequestBody::Salvage(_)
             | RequestBody::WithWatermark(..)
             | RequestBody::Echo(_)
+            | RequestBody::Handover(_)
             | RequestBody::Position(_) => {
                 unreachable!("the node sees to it")
             }

@@ -13,63 +13,27 @@ use parvol_wire::RequestBody;
 use super::Replica;
 use crate::context::NodeContext;
 
-/// An owner's word that the chunk has answered commands which this replica had not applied. Any owner can make that up,
-/// so it counts only while that one is connected.
-#[derive(Default)]
-pub(super) struct Objection {
-    watermark: Option<Box<Watermark>>,
-    /// The operator has accepted the loss of what the owners through this one were promised.
-    given_up: Epoch,
-}
-
-impl Objection {
-    pub fn give_up(&mut self, chunks_epoch: Epoch) {
-        let objector = self.watermark.take().map(|it| it.epoch).unwrap_or_default();
-        self.given_up = self.given_up.max(chunks_epoch).max(objector);
-    }
-}
-
 impl Replica {
-    /// Keeps the latest owner's word.
     pub(super) fn note_objection(&mut self, context: &NodeContext, ask: &RequestBody, expected: &Expected) {
-        let Some(epoch) = ask.epoch().filter(|&it| it > self.objection.given_up) else { return };
+        let Some(epoch) = ask.epoch().filter(|_| self.group.uses_witnesses()) else { return };
         let state = self.group.chunk_state();
-        let is_met = epoch < state.epoch
-            || expected.acked == Default::default()
-            || epoch == state.epoch && state.done.includes(&expected.acked);
-        if is_met || !self.group.uses_witnesses() || planted!(context.config.group, ServeBelowWatermark) {
-            return;
+        let is_connected = |epoch| context.owners.has(self.chunk.volume, epoch);
+        if !planted!(context.config.group, ServeBelowWatermark)
+            && self.objection.note((epoch, &expected.acked), (state.epoch, &state.done), is_connected)
+            && self.group.is_serving()
+        {
+            self.fell_short_at = Some(context.now);
         }
-        let mut acked = expected.acked.clone();
-        match self.standing_objection(context) {
-            Some(known) if known.epoch > epoch => return,
-            Some(known) if known.epoch == epoch => acked.extend(&known.acked),
-            _ => {}
-        }
-        self.objection.watermark = Some(Box::new(Watermark { epoch, acked, voter_serial: 0 }));
     }
 
-    fn standing_objection(&self, context: &NodeContext) -> Option<&Watermark> {
-        self.objection.watermark.as_deref().filter(|it| context.owners.has(self.chunk.volume, it.epoch))
-    }
-
-    /// The watermark that holds in place of the `carried` one, if an owner other than the `sender` objects.
+    /// See [`Objection::raise`](parvol_types::watermark::Objection::raise).
     pub(super) fn with_objection(
         &self,
         context: &NodeContext,
         sender: Option<Epoch>,
         carried: Option<&Watermark>,
     ) -> Option<Watermark> {
-        let mut watermark = self.standing_objection(context).filter(|it| Some(it.epoch) != sender)?.clone();
-        if let Some(carried) = carried {
-            if carried.epoch > watermark.epoch {
-                return None;
-            } else if carried.epoch == watermark.epoch {
-                watermark.acked.extend(&carried.acked);
-            }
-            watermark.voter_serial = carried.voter_serial;
-        }
-        Some(watermark)
+        self.objection.raise(sender, carried, |epoch| context.owners.has(self.chunk.volume, epoch))
     }
 
     /// Any client can make a watermark up. So a refusal changes nothing, and only the manager's own is reported.

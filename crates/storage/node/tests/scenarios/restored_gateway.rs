@@ -276,3 +276,22 @@ fn gateways_whose_commands_are_never_answered_do_not_fill_the_record() {
     answers(&mut cluster, write(0, 3), "a write after the stall");
     assert_eq!(succeed(&mut cluster, &record), State::Ready);
 }
+
+#[test]
+fn the_record_has_what_a_gateway_would_hand_over_at_any_moment() {
+    let (mut cluster, record) = mounted();
+    for offset in [MIN_CHUNK_BYTES, 0, MIB, PAGE, MIN_CHUNK_BYTES - 512, 0] {
+        cluster.submit(write(offset, 2));
+    }
+    let (memory, mut answered) = (SharedMemory::map(&record, RECORD_BYTES).unwrap(), 0);
+    cluster.run_until(|cluster| {
+        let mut expected = cluster.volume.handover(true).unwrap();
+        let [mut recorded] = parvol_client::recorded_handovers(&memory).try_into().unwrap();
+        for handover in [&mut expected, &mut recorded] {
+            handover.acked.retain(|(_, acked)| *acked != Default::default());
+        }
+        assert_eq!(recorded, expected);
+        answered += std::iter::from_fn(|| cluster.volume.poll()).count();
+        answered == 6
+    });
+}

@@ -233,7 +233,7 @@ async fn attach(
         await_confirmation(&active.0, volume).await;
     }
     let replaced = volume.as_ref().ok().and_then(|&volume| {
-        active.0.read(|cluster, now| cluster.owner_that_hands_over(now, volume, request.owner.process))
+        active.0.read(|cluster, _| cluster.owner_that_hands_over(volume, request.owner.process))
     });
     let attach = move |active_manager: &ActiveManager| {
         let answer = active_manager.decide(
@@ -251,6 +251,9 @@ async fn attach(
             },
             |cluster, now| {
                 let attachment = cluster.attachment(now, cluster.lookup(&name)?)?;
+                if let Some(replaced) = replaced.filter(|&it| it < attachment.epoch) {
+                    cluster.note_replaced_owner(now, attachment.layout.volume, replaced);
+                }
                 // The request is the new owner's first sign of life.
                 let report = GatewayReport { epoch: attachment.epoch, ..GatewayReport::default() };
                 cluster.hear_gateway(now, attachment.layout.volume, &report);
@@ -274,9 +277,7 @@ async fn attach(
         Ok(attachment)
     };
     let mut attachment = active.clone().informed()?.block(attach).await?;
-    if let Some(replaced) = replaced.filter(|&it| it < attachment.epoch) {
-        watermarks::await_handover(&active.0, &mut attachment, replaced).await;
-    }
+    watermarks::await_handover(&active.0, &mut attachment).await;
     json(attachment)
 }
 

@@ -1,13 +1,12 @@
 //! What owners [hand on](parvol_types::watermark), and what replicas ask about them.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::Extension;
 use axum::extract::Path;
 use parvol_api::Attachment;
-use parvol_types::timing::SILENCE;
 use parvol_types::watermark::{Handover, OwnerQuestion};
-use parvol_types::{Epoch, NodeId, VolumeId};
+use parvol_types::{NodeId, VolumeId};
 use utoipa_axum::routes;
 
 use super::{Active, Answer, Routes, garbled, pack};
@@ -18,7 +17,7 @@ use crate::server::packed::Packed;
 const POLL: Duration = Duration::from_millis(2);
 
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(hand_over)).routes(routes!(owner_questions))
+    Routes::new().routes(routes!(hand_over)).routes(routes!(relay)).routes(routes!(owner_questions))
 }
 
 /// Hand on which commands the chunks have answered, in postcard
@@ -46,24 +45,33 @@ pub(super) fn store(
 ) -> Result<(), Denial> {
     active_manager.decide(
         |cluster, _| Ok(cluster.hand_over(volume, handover)),
-        |cluster, _| {
-            cluster.note_handover(volume, handover);
+        |cluster, now| {
+            cluster.note_handover(now, volume, handover);
             Ok(())
         },
     )
 }
 
-/// Gives the owner that has just been replaced a moment to hear of that and to hand over. One that is later still does, and
-/// its watermarks then reach the fences that have yet to be admitted.
-pub(super) async fn await_handover(
-    active_manager: &ActiveManager,
-    attachment: &mut Attachment,
-    replaced: Epoch,
-) {
-    let (volume, deadline) = (attachment.layout.volume, Instant::now() + SILENCE);
-    while !active_manager.read(|cluster, _| cluster.has_handed_over(volume, replaced))
-        && Instant::now() < deadline
-    {
+/// Relay an owner's handover, in postcard
+///
+/// The answer is the volume's latest epoch, from which an owner that reaches no manager learns of a takeover.
+#[utoipa::path(post, path = "/v1/nodes/{id}/handover", tag = "internal", params(("id" = NodeId, Path)),
+    request_body(content_type = "application/octet-stream"),
+    responses((status = OK, content_type = "application/octet-stream")))]
+async fn relay(active: Active, Path(id): Path<NodeId>, body: Packed) -> Answer {
+    let Some((volume, handover)) = body.unpack::<(VolumeId, Handover)>() else { return Ok(garbled()) };
+    let must_store = active.0.update(|cluster, now| cluster.hear_relay(now, (id, volume), &handover))?;
+    if must_store == Some(true) {
+        active.block(move |active_manager| store(active_manager, volume, &handover)).await?;
+    }
+    pack(must_store.and(active.0.read(|cluster, _| cluster.latest_epoch(volume))))
+}
+
+/// Gives an earlier owner time to hear of the takeover and to hand over. One that is later still does, and its watermarks
+/// then reach the fences that have yet to be admitted.
+pub(super) async fn await_handover(active_manager: &ActiveManager, attachment: &mut Attachment) {
+    let volume = attachment.layout.volume;
+    while active_manager.read(|cluster, now| cluster.awaits_handover(now, volume)) {
         tokio::time::sleep(POLL).await;
     }
     attachment.layout.watermarks = active_manager.read(|cluster, _| cluster.all_watermarks(volume));
