@@ -102,5 +102,7 @@ A longer wait only moves the bound. An owner that was killed with no mount aroun
 In the bad run a volume's nodes are out of the manager's reach, the operator deletes it or its owner releases it, and the metadata is then destroyed. In the twin that command was never given, and any owner died.
 The nodes are the same in both. The command must succeed in the bad run, or a volume whose nodes are lost could never be deleted, and an owner could not stop in an outage.
 
-*Not covered:* nodes that were in reach. They learn of a deletion within a second, but keep no copy of a watermark. Losing that matters only in the runs of sections 1 and 5,
-so it takes a replica that is set back unnoticed, a second that is lost, a third that lacked the write, and the loss of the metadata. No fix was tried.
+The same holds for the watermark of a release, if the nodes that were in reach have been lost or set back since.
+
+*Not covered:* nodes that were in reach learn of a deletion within a second, and three of them keep the last handover. They keep it only in memory, so a power cut on all three ends that copy.
+The watermark then matters only if, besides the metadata, one replica is lost, a second is set back unnoticed, and the third lacked the write.

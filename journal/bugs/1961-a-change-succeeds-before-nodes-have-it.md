@@ -12,7 +12,7 @@ A loss of the metadata can still undo these. [No fix is possible](../impossible.
 | What | Why it does not wait for the nodes | If it is forgotten |
 |---|---|---|
 | A snapshot's or a volume's deletion | It must work on a full cluster, and for a volume whose nodes are lost | It is listed again. A volume is not served unless a majority of each chunk still has it |
-| A release and its watermarks | A stop must end while nodes are down | The volume needs a detach, and its last owner counts as having died |
+| A release | A stop must end while nodes are down | The volume needs a detach. Its watermarks return from the nodes that relayed them, unless all three have restarted |
 | A drain, a backup's time | The same holds for the drain of a dead node | The node stays in use, or the backup seems older |
 
 The HTTP API answers at once, and `has_unstored_change` tells.

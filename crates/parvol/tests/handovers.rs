@@ -36,6 +36,19 @@ fn a_release_hands_on_the_answered_writes_and_the_next_manager_has_them() {
 }
 
 #[test]
+fn so_has_one_whose_metadata_was_rebuilt_from_the_nodes() {
+    let (mut cluster, managers, volume, epoch, mut owner) = with_three_writes();
+    owner.process.stop();
+    cluster.signal("manager", Signal::KILL);
+    std::fs::remove_file(cluster.path("manager.redb")).unwrap();
+    cluster.run(&format!("manager recover --config {}", cluster.path("manager.toml").display()));
+    cluster.restart("manager");
+    cluster.wait_for_status("the handover", |status| {
+        status["health"] != "unknown" && has_watermarks(&managers, volume, epoch)
+    });
+}
+
+#[test]
 fn so_does_an_owner_that_is_replaced_whether_or_not_a_client_stays() {
     for has_client in [false, true] {
         let (cluster, managers, volume, epoch, owner) = with_three_writes();

@@ -34,7 +34,7 @@ pub(super) struct Replaced {
     awaited_until: Time,
 }
 
-/// One volume's record. Nodes keep no copy: without it, the last owner counts as having died.
+/// One volume's record. If it is lost, the nodes that relayed the last handover repeat that.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct WatermarkRecord {
     pub(super) acked: HandedOn,

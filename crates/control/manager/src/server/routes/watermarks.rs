@@ -10,6 +10,7 @@ use parvol_types::{NodeId, VolumeId};
 use utoipa_axum::routes;
 
 use super::{Active, Answer, Routes, garbled, pack};
+use crate::cluster::Cluster;
 use crate::server::access::Caller;
 use crate::server::active_manager::{ActiveManager, Denial};
 use crate::server::packed::Packed;
@@ -61,7 +62,12 @@ pub(super) fn store(
 async fn relay(active: Active, Path(id): Path<NodeId>, body: Packed) -> Answer {
     let Some((volume, handover)) = body.unpack::<(VolumeId, Handover)>() else { return Ok(garbled()) };
     let must_store = active.0.update(|cluster, now| cluster.hear_relay(now, (id, volume), &handover))?;
-    if must_store == Some(true) {
+    let is_stored = |cluster: &mut Cluster, now| {
+        let is_stored = cluster.hand_over(volume, &handover).is_empty();
+        is_stored.then(|| cluster.note_handover(now, volume, &handover)).is_some()
+    };
+    // Every node repeats the last handovers to a new manager, which must not ask the metadata's store about each.
+    if must_store == Some(true) && !active.0.update(is_stored) {
         active.block(move |active_manager| store(active_manager, volume, &handover)).await?;
     }
     pack(must_store.and(active.0.read(|cluster, _| cluster.latest_epoch(volume))))
