@@ -232,6 +232,39 @@ fn a_replaced_client_without_a_name_is_refused_across_restarts_of_the_gateway() 
     }
 }
 
+/// Bug 2161. A directory is in the way, first of the file's draft and then of the file.
+#[test]
+fn nobody_writes_while_the_gateway_cannot_keep_its_file_of_clients() {
+    let (cluster, gateway, port) = three_chunks_over_tcp("");
+    let file = cluster.path(&format!("state/parvol/disk.{port}.clients"));
+    let draft = file.with_extension("clients.new");
+    run_returning_clients(&port, "nameless");
+    fs::create_dir(&draft).unwrap();
+    run_returning_clients(&port, "named_is_refused");
+    fs::remove_dir(&draft).unwrap();
+    run_returning_clients(&port, "named");
+
+    drop(gateway);
+    fs::remove_file(&file).and_then(|()| fs::create_dir(&file)).unwrap();
+    let _next = listen(&cluster, &format!("--listen 127.0.0.1:{port} --force"), "next.log");
+    run_returning_clients(&port, "nameless_is_refused");
+    let mut attach = cluster.command("attach disk --listen 127.0.0.1:0 --force");
+    let refusal = attach.env("STATE_DIRECTORY", cluster.path("client.toml/state")).output().unwrap().stderr;
+    assert!(String::from_utf8_lossy(&refusal).contains("name another in STATE_DIRECTORY"));
+}
+
+/// Bug 2162. The gateway's address has moved to a host that lacks its file.
+#[test]
+#[should_panic(expected = "a replaced client has written over its successor")]
+fn known_issue_a_gateway_on_another_host_does_not_know_the_replaced_clients() {
+    let (cluster, gateway, port) = three_chunks_over_tcp("");
+    run_returning_clients(&port, "before_restart");
+    drop(gateway);
+    fs::remove_dir_all(cluster.path("state")).unwrap();
+    let _next = listen(&cluster, &format!("--listen 127.0.0.1:{port} --force"), "next.log");
+    run_returning_clients(&port, "after_restart");
+}
+
 #[test]
 fn restarts_of_the_gateway_lock_out_no_client_that_says_goodbye_or_shares_the_export() {
     play_across_restarts("", &["nameless_leaves"; 3]);

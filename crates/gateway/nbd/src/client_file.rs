@@ -28,44 +28,57 @@ pub(crate) struct ClientFile {
     path: PathBuf,
     first_line: String,
     boot: u64,
-    /// The lines after the first, as last read or stored.
+    /// The lines after the first, as last read or saved.
     lines: String,
+    /// Whether storing those has failed.
+    is_behind: bool,
+    /// Whether it exists and could not be read. It is then left as it is.
+    is_unread: bool,
 }
 
 impl ClientFile {
     /// The file of another volume says nothing, and nor does a line that makes no sense.
     pub fn open(path: PathBuf, volume: VolumeId, boot: Option<BootId>) -> (Self, Recalled) {
-        let text = fs::read(&path).unwrap_or_else(|error| {
-            if error.kind() != ErrorKind::NotFound {
+        let (text, is_unread) = match fs::read(&path) {
+            Err(error) if error.kind() != ErrorKind::NotFound => {
                 warn!(
-                    "cannot read {}, so the NBD clients replaced so far may write: {error}",
+                    "cannot read {}, so no NBD client may write until a restart can: {error}",
                     path.display()
                 );
+                (Vec::new(), true)
             }
-            Vec::new()
-        });
+            text => (text.unwrap_or_default(), false),
+        };
         let first_line = format!("volume {}\n", volume.0);
         let lines = String::from_utf8_lossy(&text).strip_prefix(&first_line).unwrap_or_default().to_owned();
-        let file = Self { path, first_line, boot: boot.map_or(0, |it| it.0), lines };
+        let file =
+            Self { path, first_line, boot: boot.map_or(0, |it| it.0), lines, is_behind: false, is_unread };
         let listed = |role| file.lines.lines().filter_map(|it| file.parse(it.strip_prefix(role)?)).collect();
         let (mut writers, replaced): (Vec<_>, _) = (listed("writer "), listed("replaced "));
         (file, Recalled { writer: writers.pop(), replaced })
     }
 
-    /// Returns once it is stored.
+    /// Whether the next gateway would know all that it must.
+    pub fn is_current(&self) -> bool {
+        !self.is_behind && !self.is_unread
+    }
+
+    /// Returns once it is stored, or that has failed.
     pub fn save<'a>(&mut self, writer: Option<&'a Client>, replaced: impl Iterator<Item = &'a Client>) {
         let listed = writer.map(|it| ("writer", it)).into_iter().chain(replaced.map(|it| ("replaced", it)));
         let lines: String = listed.map(|(role, it)| format!("{role} {}\n", self.describe(it))).collect();
-        if lines == self.lines {
+        if self.is_unread || lines == self.lines && !self.is_behind {
             return;
         }
         self.lines = lines;
-        if let Err(error) = self.store() {
+        let stored = self.store();
+        if let (Err(error), false) = (&stored, self.is_behind) {
             warn!(
-                "cannot write {}, so a restart would let replaced NBD clients write: {error}",
+                "cannot write {}, so no NBD client may write until that works: {error}",
                 self.path.display()
             );
         }
+        self.is_behind = stored.is_err();
     }
 
     fn store(&self) -> io::Result<()> {

@@ -38,6 +38,8 @@ pub(crate) enum Error {
         "this client looks like one that was replaced as the writer; to write, restart it with the export VOLUME/NAME and a new NAME"
     )]
     ReplacedClient,
+    #[error("the gateway cannot keep its file of clients; its log says why")]
+    Unrecorded,
     #[error(
         "another connection wrote while this change waited; repeat it, or attach the volume with --shared"
     )]
@@ -60,6 +62,7 @@ impl Error {
             Self::Volume(Failure::Fenced { certain: true } | Failure::ReadOnly)
             | Self::NewerWriter
             | Self::ReplacedClient
+            | Self::Unrecorded
             | Self::Overtaken => EPERM,
             Self::Volume(_) => EIO,
             Self::HungUp => ESHUTDOWN,

@@ -1,15 +1,16 @@
 //! `parvol attach`: a gateway with the NBD front end.
 
-use std::env;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::{env, fs};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use parvol_api::remote::Managers;
 use parvol_gateway::{Config, Event, Gateway};
 use parvol_io::mailbox;
 use parvol_manager::metrics::Page;
 use parvol_nbd::{Endpoint, Server, Writers};
+use rustix::fs::{Access, access};
 use serde_json::json;
 use tracing::{error, info};
 
@@ -78,6 +79,7 @@ fn serve(
         never_restored,
         ..Config::default()
     };
+    let is_writable = !options.read_only && parvol_api::split_snapshot_name(&options.name).is_none();
     let gateway = prepare(global, managers.clone(), config, options.metrics, stops)?;
     let endpoint = match (&options.socket, options.listen) {
         (Some(path), _) => Endpoint::Unix(path.clone()),
@@ -89,6 +91,16 @@ fn serve(
     let writers = if options.shared { Writers::All } else { Writers::Newest };
     let handle = gateway.handle();
     let state = state_directory(&endpoint);
+    if let Some(directory) = state.as_ref().filter(|_| is_writable) {
+        fs::create_dir_all(directory).and_then(|()| Ok(access(directory, Access::WRITE_OK)?)).with_context(
+            || {
+                format!(
+                    "cannot keep the file of NBD clients in {}; name another in STATE_DIRECTORY",
+                    directory.display()
+                )
+            },
+        )?;
+    }
     let server = Server::new(&options.name, endpoint, writers).with_state_directory(state);
     gateway.serve(server, &|event| {
         match &event {

@@ -157,6 +157,10 @@ def nameless_is_refused():
     Client(2).is_refused()
 
 
+def named_is_refused():
+    Client(3, "new").is_refused()
+
+
 def nameless_leaves():
     Client(2).writes().disk.shutdown()
 
