@@ -118,6 +118,15 @@ groups:
         annotations:
           summary: "The cluster stays degraded with every replica in sync, as when one host holds two; `parvol status` says why."
 
+      # It ends by itself a day after a standby was retired.
+      - alert: ParvolStandbyGone
+        expr: >
+          max by (volume) (max_over_time(parvol_cluster_volume_standbys[1d])) > max by (volume) (parvol_cluster_volume_standbys)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.volume }} has fewer standby hosts than it had; `parvol status` names those that wait."
+
       - alert: ParvolRepairStuck
         expr: max(parvol_cluster_repair_replicas) + max(parvol_cluster_repair_bytes) > 0 unless max(parvol_cluster_repair_seconds)
         for: 10m

@@ -113,6 +113,20 @@ tests:
             exp_annotations:
               summary: "A repair cannot finish; `parvol status` says why."
 
+  # A planned move takes a standby away only for a moment.
+  - interval: 1m
+    input_series:
+      - { series: 'parvol_cluster_volume_standbys{volume="db"}', values: 2x5 1 2x5 1x10 }
+      - { series: 'parvol_cluster_volume_standbys{volume="alone"}', values: 0x23 }
+    alert_rule_test:
+      - { alertname: ParvolStandbyGone, eval_time: 12m }
+      - alertname: ParvolStandbyGone
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: warning, volume: db }
+            exp_annotations:
+              summary: "db has fewer standby hosts than it had; `parvol status` names those that wait."
+
   # Old failures are no news.
   - interval: 1m
     input_series:

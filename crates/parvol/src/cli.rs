@@ -45,6 +45,16 @@ pub struct Global {
     pub supervised: bool,
 }
 
+impl Global {
+    /// The options that make a child process find the same cluster, and log alike.
+    pub fn for_child(&self) -> Vec<OsString> {
+        let mut options = vec![format!("--log={}", self.log).into()];
+        options.extend(self.config.iter().flat_map(|config| ["--config".into(), config.into()]));
+        options.extend(self.insecure.then(|| "--insecure".into()));
+        options
+    }
+}
+
 #[derive(Debug, Subcommand)]
 pub enum Command {
     /// Run a whole cluster on this machine, in the foreground
@@ -258,6 +268,21 @@ pub struct Mount {
     /// Take the volume back if its owner was a process of this host and is dead, as after a power cut
     #[arg(long, conflicts_with = "force")]
     pub resume: bool,
+    /// Wait until the owner is gone and take over, and wait again after losing the volume; one that is free at the start is mounted
+    #[arg(long, conflicts_with = "force")]
+    pub standby: bool,
+    /// With --standby: for how long neither a manager nor a node must have heard the owner [default: 5s]
+    #[arg(long, requires = "standby", value_name = "DURATION", value_parser = silence)]
+    pub after: Option<Duration>,
+    /// With --standby: a further volume of the same database, which is taken over, moved and lost together with the first
+    #[arg(long, requires = "standby", value_name = "NAME=MOUNTPOINT", value_parser = further_volume)]
+    pub with: Vec<(String, PathBuf)>,
+    /// With --standby: the signal that stops the command for a planned move [default: term]
+    #[arg(long, requires = "standby", value_name = "SIGNAL", ignore_case = true)]
+    pub stop_signal: Option<StopSignal>,
+    /// From the standby that has started this mount
+    #[arg(long, hide = true, conflicts_with_all = ["standby", "force", "resume"])]
+    pub assignment: Option<crate::mount::standby::Assignment>,
     /// Leave the file system's size alone [default: it grows with the volume]
     #[arg(long)]
     pub no_grow: bool,
@@ -358,6 +383,23 @@ pub enum OnFence {
 }
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
+pub enum StopSignal {
+    /// SIGTERM
+    Term,
+    /// SIGINT, which is PostgreSQL's fast shutdown
+    Int,
+}
+
+impl From<StopSignal> for i32 {
+    fn from(signal: StopSignal) -> Self {
+        match signal {
+            StopSignal::Term => signal_hook::consts::SIGTERM,
+            StopSignal::Int => signal_hook::consts::SIGINT,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
 pub enum Driver {
     /// The kernel's NBD driver
     Nbd,
@@ -444,6 +486,17 @@ pub enum VolumeCommand {
         /// Do not ask first; without a terminal, nothing is copied unless this is given
         #[arg(long, short)]
         yes: bool,
+    },
+    /// Stop a volume's database, and start it on a standby host
+    ///
+    /// The owner must have been started with `mount --standby`, and then stands by itself. A volume that has no owner is just
+    /// mounted. The volumes that were given with `--with` move too.
+    Move {
+        /// The volume
+        name: String,
+        /// The standby's host, or its whole name as `parvol status` shows it [default: any]
+        #[arg(long, value_name = "HOST")]
+        to: Option<String>,
     },
     /// Fence an owner that has died, and leave the volume with none
     Detach {
@@ -692,4 +745,14 @@ pub fn parse() -> Result<Cli> {
         let paragraph = text.trim_start_matches("error: ").split("\n\n").next().unwrap_or_default();
         anyhow!("{}; see --help", paragraph.split_whitespace().collect::<Vec<_>>().join(" "))
     })
+}
+
+fn silence(text: &str) -> Result<Duration, &'static str> {
+    let allowed = parvol_api::GATEWAY_SILENCE..=Duration::from_secs(24 * 3600);
+    duration(text).ok().filter(|it| allowed.contains(it)).ok_or("write a duration from 4s to 24h")
+}
+
+fn further_volume(text: &str) -> Result<(String, PathBuf), &'static str> {
+    let pair = text.split_once('=').filter(|(name, point)| !name.is_empty() && !point.is_empty());
+    pair.map(|(name, point)| (name.into(), point.into())).ok_or("write it like wal=/srv/wal")
 }

@@ -72,6 +72,7 @@ fn run(cli: &Cli) -> Result<()> {
             VolumeCommand::Set { name, iops, bandwidth } => admin()?.set_limits(name, *iops, *bandwidth),
             VolumeCommand::Clone { name, new, bandwidth } => admin()?.clone_snapshot(name, new, *bandwidth),
             VolumeCommand::Salvage { name, new, yes } => admin()?.salvage(name, new, *yes),
+            VolumeCommand::Move { name, to } => admin()?.move_volume(name, to.as_deref()),
             VolumeCommand::Detach { name, force, host_is_off } => admin()?.detach(name, *force, *host_is_off),
             VolumeCommand::Delete { name, force, yes, if_exists } => {
                 admin()?.delete(name, *force, *yes, *if_exists)

@@ -124,6 +124,8 @@ pub const READER_BUFFERED_BYTES: u64 = 128 * CLIENT_UNSENT_BYTES;
 pub const SHOWN_READERS: usize = 64;
 /// The standby managers whose versions the active one keeps.
 pub const STANDBY_MANAGERS: usize = 64;
+/// The standby hosts of one volume that a manager keeps track of.
+pub const STANDBY_HOSTS: usize = 16;
 /// A reader's request is taken only while its replica has fewer requests than this, which leaves the owner the rest.
 pub const READER_REQUESTS: usize = REPLICA_REQUESTS / 4;
 /// The same for what its node holds with it. Nothing of an owner's is refused below this.

@@ -59,6 +59,11 @@ pub fn is_plain_mount(owner: &str) -> bool {
     owner.ends_with(PLAIN)
 }
 
+/// Whether this owner is a mount that stops its users by itself, when its lease ends.
+pub fn has_cgroup(owner: &str) -> bool {
+    owner.ends_with(WITH_CGROUP)
+}
+
 /// Whether a lease may be running while the volume has this owner. A plain mount may have replaced one that has a lease.
 pub fn may_be_leased(owner: &str) -> bool {
     owner.ends_with(MOUNT) || owner.ends_with(AFTER_MOUNT) || owner == UNRECORDED_OWNER

@@ -20,9 +20,11 @@ pub mod remote;
 pub mod reporter;
 pub mod server_link;
 mod snapshots;
+pub mod standby;
 mod stop_check;
 mod versions;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -375,6 +377,9 @@ pub struct Status {
     pub warnings: Vec<String>,
     /// The nodes that chunks wait for, because their other replicas cannot prove that they are current.
     pub waiting: Vec<AwaitedNode>,
+    /// The standby hosts that wait, for each volume that has some.
+    #[serde(default)]
+    pub standbys: BTreeMap<String, Vec<String>>,
 }
 
 /// A node without which some chunks serve only after `parvol node trust` (C9).
@@ -509,6 +514,9 @@ pub struct VolumeSummary {
     pub fill: Option<FillView>,
     /// Who reads it or its snapshots without owning it: read-only attachments, backups and clones.
     pub readers: Vec<String>,
+    /// The standby hosts that wait to take it over.
+    #[serde(default)]
+    pub standbys: Vec<String>,
     /// When the latest snapshot that has been backed up was taken, in seconds since 1970.
     pub last_backup: Option<u64>,
     /// What its owner says of its I/O, if it is attached.

@@ -138,6 +138,20 @@ pub enum Rejection {
         crate::lease::LEASE_WAIT.as_secs()
     )]
     LeaseRuns,
+    #[error("a standby may not replace {0}, which is not known to be gone")]
+    OwnerNotGone(String),
+    #[error(
+        "{volume} has no standby{} that waits; {}",
+        .to.as_ref().map(|to| format!(" on {to}")).unwrap_or_default(),
+        if .waiting.is_empty() { "start `parvol mount --standby` on another host".into() } else { format!("it has {}", .waiting.join(", ")) }
+    )]
+    NoStandby { volume: String, to: Option<String>, waiting: Vec<String> },
+    #[error("{0} does not answer as a mount that was started with --standby; stop it, and repeat the move")]
+    CannotGiveWay(String),
+    #[error("the volume is being moved to another standby; wait until that has ended")]
+    OtherMove,
+    #[error("a chunk of the volume has no majority, so a move could not finish; see `parvol status`")]
+    MoveWithoutMajority,
     #[error(
         "the users of {0} are not known to have stopped; stop that mount, or use parvol 0.4.0 or later, which asks it to \
          release the volume"
@@ -284,6 +298,7 @@ impl Rejection {
             | OwnerRuns { .. }
             | OwnerReachesNodes { .. }
             | LaterTakeoverWon(_)
+            | OwnerNotGone(_)
             | HasSnapshots(_) => ErrorCode::InUse,
             ReplicaLimit { .. } | NoRoomForSnapshot(_) | TooManySnapshots(_) | TooManyRevocations => {
                 ErrorCode::NoRoom
@@ -292,7 +307,11 @@ impl Rejection {
             Unconfirmed | NotYetStored | NodeIsolated(_) | LaterTakeoverWaits | OwnerWatched
             | OwnerHidden(_) | LeaseRuns | UsersMayRun(_) | OwnerNotYetHeard | MembersNotYetHeard
             | VersionUnknown(_) | SnapshotUnderWay(_) | StillFencing(_) => ErrorCode::NotYet,
-            TooFewNodes | NodeDown(_) | SnapshotFailed(_) | SnapshotsBeingDeleted(_) => ErrorCode::Unhealthy,
+            TooFewNodes
+            | MoveWithoutMajority
+            | NodeDown(_)
+            | SnapshotFailed(_)
+            | SnapshotsBeingDeleted(_) => ErrorCode::Unhealthy,
             _ => ErrorCode::Refused,
         }
     }

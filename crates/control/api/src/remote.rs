@@ -20,6 +20,7 @@ use ureq::http::{HeaderMap, Method, Request, Response, StatusCode, header};
 
 use crate::lease::{ReleaseProgress, RequestRelease};
 use crate::server_link::{NewNodeSpec, NodeSpecPoll};
+use crate::standby::{Claim, Move, MoveProgress, StandbyAdvice, StandbyReport};
 use crate::{
     AdminState, Attach, Attachment, AuditEvent, AuditQuery, BeginFill, CUT_OFF, Create, CreateSnapshot,
     CredentialView, Edition, ErrorCode, Failure, FillProgress, GatewayReport, Heartbeat, HeartbeatReply,
@@ -284,6 +285,31 @@ impl Managers {
         request: &Attach,
     ) -> Result<Attachment, CallError> {
         self.post(&format!("{}/attach?id={}&epoch={}", volume_path(name)?, seen.id, seen.epoch), request)
+    }
+
+    /// The same as a standby.
+    pub fn claim(&self, name: &str, claim: Claim, request: &Attach) -> Result<Attachment, CallError> {
+        let (VolumeIdentity { id, epoch }, millis) = (claim.seen, claim.after.as_millis());
+        self.post(&format!("{}/attach?id={id}&epoch={epoch}&gone_for={millis}", volume_path(name)?), request)
+    }
+
+    /// Reports as a standby host.
+    pub fn report_standby(
+        &self,
+        volume: VolumeId,
+        report: &StandbyReport,
+    ) -> Result<StandbyAdvice, CallError> {
+        self.post(&format!("layouts/{volume}/standby"), report)
+    }
+
+    /// Asks the owner that was `seen` to make way for a standby.
+    pub fn request_move(
+        &self,
+        name: &str,
+        seen: VolumeIdentity,
+        request: &Move,
+    ) -> Result<MoveProgress, CallError> {
+        self.post(&format!("{}/move?id={}&epoch={}", volume_path(name)?, seen.id, seen.epoch), request)
     }
 
     /// Fences the owner that was `seen`, and leaves the volume with none. Repeat it while it is too early.

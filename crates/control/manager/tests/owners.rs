@@ -4,7 +4,11 @@ mod world;
 
 use std::time::Duration;
 
-use parvol_api::{AdminState, Attach, GATEWAY_SILENCE, GatewayReport, HEARTBEAT, Health, Owner};
+use parvol_api::lease::mount_name;
+use parvol_api::standby::{StandbyReport, StandbyState, Verdict};
+use parvol_api::{
+    AdminState, Attach, GATEWAY_SILENCE, GatewayReport, HEARTBEAT, Health, Owner, OwnerProcess,
+};
 use parvol_manager::cluster::OwnerPresence;
 use parvol_types::limits::{
     MAX_API_REQUEST_BYTES, MAX_COUNTER, MAX_VOLUME_CHUNKS, SESSION_COMMANDS, UNRECORDED_EPOCHS,
@@ -252,4 +256,52 @@ fn the_manager_stands_in_for_an_owner_while_that_says_that_it_cannot_reach_the_c
     assert_eq!(answers(&mut world), [Some(through(epoch, 9)), None]);
     report_for(&mut world, 2, &[1, 2, 3], &[]);
     assert_eq!(answers(&mut world), [None, None]);
+}
+
+fn standby(pid: u32) -> StandbyReport {
+    let process = OwnerProcess { host: 1, pid, start: 1 };
+    StandbyReport {
+        host: "b".into(),
+        process,
+        after_millis: 5000,
+        state: StandbyState::Waiting,
+        mount_pid: None,
+    }
+}
+
+/// C25. The owner is a mount with a cgroup. Gives a check that a second passes with these nodes' reports, the first of which
+/// may name the owner, and that then says whether a standby may take over.
+fn mounted() -> (World, impl Fn(&mut World, &[u32], bool) -> bool) {
+    let (mut world, chunk, _) = attached(3, 2);
+    let owner = |token| Owner { name: mount_name("a", true), token, process: None };
+    world.decide(|cluster, _| cluster.attach("db", &Attach { owner: owner(70), force: true })).unwrap();
+    let epoch = world.cluster.latest_epoch(chunk.volume).unwrap();
+    world.cluster.hear_gateway(world.now, chunk.volume, &GatewayReport { epoch, ..Default::default() });
+    let may_take = move |world: &mut World, nodes: &[u32], is_heard: bool| {
+        report_for(world, 1, nodes, is_heard.then_some((chunk, epoch)).as_slice());
+        let verdict = world.cluster.hear_standby_host(world.now, chunk.volume, standby(1)).unwrap().verdict;
+        let claim = world.cluster.check_gone(world.now, chunk.volume, &owner(71), Duration::from_secs(5));
+        assert_eq!(verdict == Verdict::Gone, claim.is_ok());
+        claim.is_ok()
+    };
+    (world, may_take)
+}
+
+#[test]
+fn a_standbys_claim_is_good_only_while_nobody_hears_the_owner() {
+    let (mut world, may_take) = mounted();
+    assert!((0..20).all(|_| !may_take(&mut world, &[1, 2, 3], true)));
+    let verdicts = [(); 4].map(|()| may_take(&mut world, &[1, 2, 3], false));
+    assert_eq!(verdicts, [false, false, false, true]);
+    assert!(!may_take(&mut world, &[1, 2, 3], true), "it has come back");
+}
+
+#[test]
+fn a_standby_leaves_an_owner_that_may_be_beyond_a_partition_with_a_majority() {
+    let (mut world, may_take) = mounted();
+    [2, 3].into_iter().for_each(|id| world.node(id).up = false);
+    assert!((0..20).all(|_| !may_take(&mut world, &[1], false)));
+    world.node(2).up = true;
+    let verdicts = [(); 5].map(|()| may_take(&mut world, &[1, 2], false));
+    assert_eq!(verdicts, [false, false, false, false, true], "the owner is given time to find the node");
 }

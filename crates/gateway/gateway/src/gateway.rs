@@ -6,6 +6,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
 use parvol_api::remote::Managers;
+use parvol_api::standby::Claim;
 use parvol_api::{Attachment, GatewayReport, Owner, OwnerProcess, split_snapshot_name};
 use parvol_client::{Options, Volume, recorded_handovers};
 use parvol_io::mailbox::{self, Mailbox};
@@ -51,6 +52,8 @@ pub struct Config {
     pub withholds_release: Arc<AtomicBool>,
     /// Whether to take it from an owner that was a process of this host, and is dead.
     pub resume: bool,
+    /// Takes the volume as a standby does: only if it is still free, or its owner is still gone (C25).
+    pub claim: Option<Claim>,
     /// With `resume`, this must be the volume's latest attachment, whether it was released or not.
     pub resumes_only: Option<AttachmentId>,
     /// Those that have tried to resume that. One may have become the owner, and ended before it was told.

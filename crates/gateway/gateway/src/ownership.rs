@@ -62,7 +62,9 @@ pub(crate) fn take(
     is_stopped: impl Fn() -> bool,
     takeover_timeout: Duration,
 ) -> Result<Option<Taken>, Error> {
-    let (mut force, is_leased) = (config.force || config.succeeds.is_some(), Cell::new(false));
+    // A standby replaces only a mount that has a lease.
+    let is_leased = Cell::new(config.claim.is_some_and(|claim| claim.is_takeover));
+    let mut force = config.force || config.succeeds.is_some() || is_leased.get();
     let (mut replaces, mut watch) = (None, OwnerWatch::default());
     let (mut warned_of, mut last_heard) = (None, now());
     let mut takeover = Takeover { began: now(), timeout: takeover_timeout, seen: None };
@@ -90,10 +92,11 @@ pub(crate) fn take(
             }
             managers.attach_exactly(&config.name, seen, &request())
         };
-        let answer = match (config.succeeds, replaces) {
-            (Some(last), _) => succeed(managers, &config.name, (last, inherited), &request())?,
-            (None, Some(seen)) => replace(seen),
-            (None, None) if config.resume => match look_at_owner(managers, config, &mut watch)? {
+        let answer = match (config.succeeds, replaces, config.claim) {
+            (Some(last), ..) => succeed(managers, &config.name, (last, inherited), &request())?,
+            (None, Some(seen), _) => replace(seen),
+            (None, None, Some(claim)) => managers.claim(&config.name, claim, &request()),
+            _ if config.resume => match look_at_owner(managers, config, &mut watch)? {
                 Ok(Verdict::Free(seen)) => match managers.attach_exactly(&config.name, seen, &request()) {
                     Err(CallError::Changed(_)) => continue,
                     answer => answer,
@@ -109,8 +112,8 @@ pub(crate) fn take(
                 }
                 Err(error) => Err(error),
             },
-            (None, None) if config.force => takeover.ask(|| managers.identify(&config.name), replace)?,
-            (None, None) => managers.attach(&config.name, &request()),
+            _ if config.force => takeover.ask(|| managers.identify(&config.name), replace)?,
+            _ => managers.attach(&config.name, &request()),
         };
         if let Err(CallError::TooEarly(_)) = answer {
             last_heard = now();

@@ -44,7 +44,7 @@ pub use crate::growth::Growth;
 pub use crate::guard::{PrivateDirectory, socket_path};
 pub use crate::identity::FileSystemId;
 pub use crate::node::DeviceNode;
-pub use crate::point::MountPoint;
+pub use crate::point::{MountPoint, clear_dead_mount};
 pub use crate::reclaim::become_io_flusher;
 pub use crate::supervisor::{Message, SIGNAL_ECHO, Supervisor};
 pub use crate::trial::try_mount;

@@ -42,6 +42,11 @@ impl DeviceNode {
         self.check().map(|()| reserve(self.path.clone()))
     }
 
+    pub(crate) fn has_sectors(&self) -> bool {
+        let size = Path::new("/sys/block").join(self.path.file_name().unwrap_or_default()).join("size");
+        !std::fs::read_to_string(size).is_ok_and(|size| size.trim() == "0")
+    }
+
     fn check(&self) -> Result<()> {
         ensure!(disk_sequence(&self.path) == self.disk_sequence, "{} has been detached", self.path.display());
         Ok(())

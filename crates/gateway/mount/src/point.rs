@@ -6,13 +6,16 @@ use std::{fs, io, thread};
 
 use anyhow::{Context, Error, Result, bail, ensure};
 
-use crate::table;
-use crate::tool::{RMDIR, run};
+use crate::filesystem::read_command;
+use crate::tool::{RMDIR, UMOUNT, run};
+use crate::{DeviceNode, FileSystemId, table};
 
 /// How many of a directory's files a refusal names.
 const NAMED_FILES: usize = 3;
 /// How long the removal waits at a cgroup's limit of tasks, which an evictor's threads can reach for a moment.
 const TASK_WAIT: Duration = Duration::from_secs(10);
+/// How long the killed users of a dead mount have to let go of it.
+const EXIT_WAIT: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(50);
 
 /// An empty directory with nothing mounted on it. If it had to be made, it is removed again.
@@ -76,6 +79,23 @@ impl Drop for MountPoint {
             thread::sleep(POLL);
         }
     }
+}
+
+/// Unmounts what a mount that was killed has left there, which is known by a device that fails.
+pub fn clear_dead_mount(point: &Path) -> Result<()> {
+    let deadline = Instant::now() + EXIT_WAIT;
+    while let Some(left) = FileSystemId::at(point)? {
+        let device = DeviceNode::new(left.device());
+        // A device that has been disconnected has no sectors, and reading none succeeds.
+        if device.has_sectors() && device.run(&mut read_command(&device)?).is_ok() {
+            break;
+        }
+        if let Err(error) = run(UMOUNT.command()?.arg("--no-canonicalize").arg(&left.point)) {
+            ensure!(Instant::now() < deadline, "cannot unmount what a dead mount has left: {error:#}");
+            thread::sleep(POLL);
+        }
+    }
+    Ok(())
 }
 
 fn is_limit_of_tasks(error: Error) -> bool {

@@ -8,6 +8,7 @@ mod detach;
 mod events;
 mod guards;
 mod nodes;
+mod planned_move;
 mod snapshots;
 mod status;
 mod top;

@@ -16,6 +16,8 @@ const POLL: Duration = Duration::from_millis(250);
 /// How many polls in a row must find it settled. A failure takes a moment to be reported, and
 /// balancing pauses between its rounds.
 const CALM_POLLS: usize = 4;
+/// For how many volumes the standbys are named.
+const NAMED_STANDBYS: usize = 5;
 
 impl Admin {
     pub fn status(&self) -> Result<Health> {
@@ -97,6 +99,17 @@ fn promised(status: &Status) -> String {
     }
 }
 
+fn standby_lines(status: &Status) -> Vec<String> {
+    let named = status.standbys.iter().take(NAMED_STANDBYS);
+    let mut lines =
+        Vec::from_iter(named.map(|(volume, names)| format!("standbys   {volume}: {}", names.join(", "))));
+    let more = status.standbys.len() - lines.len();
+    lines.extend(
+        (more > 0).then(|| format!("standbys   of {more} more volumes, which `parvol volume show` names")),
+    );
+    lines
+}
+
 fn describe(status: &Status) -> String {
     let Status { chunks, nodes, .. } = status;
     let [used, capacity] = [status.used_bytes, status.capacity_bytes].map(|bytes| Size(bytes).roughly());
@@ -120,6 +133,7 @@ fn describe(status: &Status) -> String {
         format!("promised   {}", promised(status)),
     ];
     lines.extend(status.repair.map(|repair| format!("repair     {}", progress(repair))));
+    lines.extend(standby_lines(status));
     lines.push(format!("version    {}", versions_line(status)));
     lines.push(format!("dashboard  {}", dashboard(status)));
     let warnings = status.warnings.iter().map(|warning| format!("Warning: {warning}"));

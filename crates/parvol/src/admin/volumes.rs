@@ -149,7 +149,11 @@ fn describe_fill(volume: &VolumeSummary) -> Option<String> {
 /// A sentence for each reader, and one for the last backup.
 fn describe_copies(volume: &VolumeSummary) -> impl Iterator<Item = String> {
     let readers = volume.readers.iter().map(|reader| format!("{} is read by {reader}.", volume.name));
-    readers.chain(volume.last_backup.map(|taken| format!("Its latest backup is of {}.", date_of(taken))))
+    let standbys =
+        volume.standbys.iter().map(|standby| format!("{} has the standby {standby}.", volume.name));
+    readers
+        .chain(standbys)
+        .chain(volume.last_backup.map(|taken| format!("Its latest backup is of {}.", date_of(taken))))
 }
 
 fn summaries(volumes: &[VolumeSummary]) -> String {

@@ -133,6 +133,15 @@ impl Handle {
         state.process.is_some()
     }
 
+    pub fn is_running(&self) -> bool {
+        self.state().process.is_some()
+    }
+
+    /// Kills all its processes.
+    pub fn kill(&self) {
+        self.state().process.iter().for_each(|process| _ = pidfd_send_signal(process, Signal::KILL));
+    }
+
     /// Needs a thread of its own, and returns when the command has ended.
     fn run(
         &self,

@@ -9,6 +9,7 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use parvol_api::OwnerProcess;
+use parvol_api::standby::Claim;
 use parvol_gateway::AttachmentId;
 use parvol_mount::Driver;
 use rustix::event::{PollFd, PollFlags, Timespec};
@@ -58,6 +59,8 @@ pub struct Start {
     pub withholds_release: bool,
     #[serde(default)]
     pub host_is_off: bool,
+    #[serde(default)]
+    pub claim: Option<Claim>,
 }
 
 /// From the gateway.

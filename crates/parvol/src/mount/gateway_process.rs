@@ -82,6 +82,7 @@ fn serve(global: &Global, options: &MountGateway) -> Result<()> {
         lease,
         never_restored,
         host_is_off: start.host_is_off,
+        claim: start.claim,
         withholds_release: withholds_release.clone(),
         ..Config::default()
     };

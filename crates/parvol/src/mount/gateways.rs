@@ -143,6 +143,7 @@ impl<'a> Gateways<'a> {
             withholds_refusals: true,
             withholds_release: true,
             host_is_off: options.host_is_off,
+            claim: options.assignment.map(|it| it.claim),
         };
         let memory = overlay.map_or_else(new_command_record, |overlay| overlay.0.try_clone())?;
         let (sender, inputs) = mpsc::channel();
@@ -359,6 +360,7 @@ impl<'a> Gateways<'a> {
         let owner = self.owner();
         (self.start.succeeds, self.start.token) = (Some(attachment), rand::random());
         (self.start.force, self.start.checks_blank, self.is_attaching) = (false, false, false);
+        self.start.claim = None;
         self.is_plain.store(is_plain_mount(&owner.name), Ordering::SeqCst);
         if let Some(watch) = &self.watch {
             watch.note_attachment(attachment.epoch, owner);

@@ -35,13 +35,8 @@ pub struct Launcher {
 
 impl Launcher {
     pub fn new(global: &Global, options: &cli::Mount) -> Result<Self> {
-        let mut arguments: Vec<OsString> = vec![
-            "mount-gateway".into(),
-            format!("--protocol={PROTOCOL}").into(),
-            format!("--log={}", global.log).into(),
-        ];
-        arguments.extend(global.config.iter().flat_map(|config| ["--config".into(), config.into()]));
-        arguments.extend(global.insecure.then(|| "--insecure".into()));
+        let mut arguments = vec!["mount-gateway".into(), format!("--protocol={PROTOCOL}").into()];
+        arguments.extend(global.for_child());
         arguments.extend(options.metrics.map(|address| format!("--metrics={address}").into()));
         arguments.extend(["--".into(), options.name.clone().into()]);
         let installed = called_path().map_or_else(env::current_exe, path::absolute)?;

@@ -15,6 +15,7 @@ mod release;
 pub mod sentinel;
 mod signals;
 mod snapshot;
+pub mod standby;
 
 use std::path::Path;
 use std::sync::{Mutex, mpsc};
@@ -38,25 +39,45 @@ use crate::process::PidFile;
 /// How long killed writers have to let go of the device, after a mount was cut off.
 const EXIT_WAIT: Duration = Duration::from_secs(1);
 
+/// What the options mean on a host that has been found fit for them.
+struct Checked {
+    driver: Driver,
+    is_read_only: bool,
+    /// With the command's.
+    cgroups: Vec<Cgroup>,
+    command: Option<Command>,
+}
+
+impl Checked {
+    fn new(options: &cli::Mount) -> Result<Self> {
+        let driver = options.driver.map_or_else(Driver::best, Driver::from);
+        driver.check()?;
+        let is_read_only =
+            options.name.contains('@') || options.options.as_deref().is_some_and(parvol_mount::is_read_only);
+        if options.on_fence == OnFence::Stop && !is_read_only {
+            parvol_mount::check_privileges()?;
+        }
+        parvol_mount::become_io_flusher()?;
+        if options.format {
+            parvol_mount::check_formatter()?;
+        }
+        let mut cgroups = Result::<Vec<_>>::from_iter(options.cgroup.iter().map(|path| Cgroup::at(path)))?;
+        cgroups.iter().try_for_each(Cgroup::check)?;
+        let command = Command::prepare(&options.command, cgroups.first(), &options.mountpoint)?;
+        cgroups.extend(command.as_ref().map(|command| command.cgroup.clone()));
+        Ok(Self { driver, is_read_only, cgroups, command })
+    }
+}
+
 pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
+    if options.standby {
+        return standby::run(global, options);
+    }
+    options.assignment.iter().try_for_each(standby::Assignment::follow_parent)?;
     let overlay = snapshot::prepare(options)?;
-    let driver = options.driver.map_or_else(Driver::best, Driver::from);
-    driver.check()?;
-    let is_read_only =
-        overlay.is_some() || options.options.as_deref().is_some_and(parvol_mount::is_read_only);
-    let kills_writers = options.on_fence == OnFence::Stop;
-    if kills_writers && !is_read_only {
-        parvol_mount::check_privileges()?;
-    }
-    parvol_mount::become_io_flusher()?;
     let mut signals = signals::catch()?;
-    if options.format {
-        parvol_mount::check_formatter()?;
-    }
-    let mut cgroups = Result::<Vec<_>>::from_iter(options.cgroup.iter().map(|path| Cgroup::at(path)))?;
-    cgroups.iter().try_for_each(Cgroup::check)?;
-    let command = Command::prepare(&options.command, cgroups.first(), &options.mountpoint)?;
-    cgroups.extend(command.as_ref().map(|command| command.cgroup.clone()));
+    let Checked { driver, is_read_only, cgroups, command } = Checked::new(options)?;
+    let kills_writers = options.on_fence == OnFence::Stop;
     let point = MountPoint::prepare(&options.mountpoint)?;
     let directory = PrivateDirectory::new()?;
     if options.force {

@@ -84,6 +84,9 @@ call("post", "/v1/nodes/{id}/owner-questions", b"", 400, id=1)
 call("post", "/v1/layouts/{volume}/mount", {"host": 1, "pid": 1, "start": 1}, volume=volume)
 call("post", "/v1/volumes/{name}/request-release", {"host_is_off": False}, name="db")
 call("post", "/v1/layouts/{volume}/release", {"epoch": epoch}, volume=volume)
+standby = {"host": "b", "process": {"host": 1, "pid": 1, "start": 1}, "after_millis": 5000, "state": "waiting"}
+assert call("post", "/v1/layouts/{volume}/standby", standby, volume=volume)["verdict"] == "free"
+assert call("post", "/v1/volumes/{name}/move", {"to": "b"}, name="db")["to"] == "process 1 on b"
 assert call("post", "/v1/volumes/{name}/detach", name="db")["owner"] is None
 
 call("get", "/v1/credentials")

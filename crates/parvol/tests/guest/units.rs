@@ -13,11 +13,13 @@ struct Database {
     /// Shell that runs the SQL which follows it.
     client: &'static str,
     process: &'static str,
+    /// The shipped unit that runs it with `--standby`.
+    standby_unit: &'static str,
 }
 
 /// Moves the database to a volume, and takes it through a slow start, an outage, a stop, a takeover, a crash and a shutdown.
 fn exercise(cluster: &Cluster, mut guest: Guest, database: &Database) {
-    let Database { unit, volume, local_data, configure, client, process } = database;
+    let Database { unit, volume, local_data, configure, client, process, standby_unit } = database;
     let mount = format!("parvol-mount@{volume}");
     let is_released = || cluster.json(&format!("volume show {volume}"))["owner"].is_null();
     let balance = format!("{client} 'select balance from account'");
@@ -59,6 +61,13 @@ fn exercise(cluster: &Cluster, mut guest: Guest, database: &Database) {
     assert_eq!(guest.fail(&format!("systemctl is-active {unit} {mount}")), "inactive\ninactive");
     assert!(is_released());
 
+    // The unit for standby hosts runs the same data.
+    guest.run(&format!("systemctl start {standby_unit}@{volume}"));
+    guest.await_that(&format!("{balance} | grep -qx 100"));
+    guest.run(&format!("systemctl stop {standby_unit}@{volume}"));
+    assert_eq!(guest.run(&format!("systemctl show --value -p Result {standby_unit}@{volume}")), "success");
+    assert!(is_released());
+
     // This shell keeps the mount from ending, and the database must stop all the same.
     assert_eq!(guest.run(&format!("systemctl start {unit} && cd /srv/{volume} && {balance}")), "100");
     wait_until("the drop-in has given the mount its cgroup", || owner().contains("with a cgroup"));
@@ -93,6 +102,7 @@ fn postgresql_runs_only_while_its_volume_is_mounted() {
         configure: "pg_conftool set data_directory $data && pg_conftool set listen_addresses '*'".into(),
         client: "setpriv --reuid postgres psql -Atc",
         process: "postgres",
+        standby_unit: "parvol-postgresql",
     };
     exercise(&cluster, guest, &database);
 }
@@ -108,6 +118,7 @@ fn mariadb_runs_only_while_its_volume_is_mounted() {
             .into(),
         client: "mariadb mysql -NBe",
         process: "mariadbd",
+        standby_unit: "parvol-mariadb",
     };
     exercise(&cluster, Guest::boot_systemd(&cluster), &database);
 }

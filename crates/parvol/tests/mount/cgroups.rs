@@ -193,8 +193,9 @@ fn the_cgroup_of_a_killed_mount_stays_frozen_until_the_file_system_is_shut_down(
     assert_killed(&mut database);
     // Nothing is meant to happen in this time, so there is no condition to wait for.
     std::thread::sleep(std::time::Duration::from_secs(1));
-    assert!(cgroup.is_frozen());
+    let was_frozen = cgroup.is_frozen();
     of_sentinel.shell("echo 0 >$0/cgroup.freeze");
+    assert!(was_frozen);
     wait_until("the guard has thawed it", || !cgroup.is_frozen());
     assert!(!as_root("cat").arg(mount.point.join("data")).output().unwrap().status.success());
 }

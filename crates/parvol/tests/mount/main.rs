@@ -16,6 +16,7 @@ mod memory;
 mod plain;
 mod restart;
 mod snapshots;
+mod standby;
 mod start;
 mod stop;
 mod takeover;

@@ -50,6 +50,7 @@ mod sites;
 mod snapshots;
 mod space;
 mod staleness;
+mod standbys;
 mod status;
 mod stop_check;
 mod stored_changes;

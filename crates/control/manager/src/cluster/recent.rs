@@ -42,6 +42,7 @@ pub(super) struct Recent {
     /// The revision at which the watermarks last changed, if they have under this manager.
     pub watermarks_changed: u64,
     pub shortfalls: BTreeMap<u32, Shortfall>,
+    pub standbys: super::standbys::Standbys,
     pub plain_mount: Option<super::plain_mounts::PlainMount>,
 }
 

@@ -77,6 +77,7 @@ impl Cluster {
             problems,
             warnings: self.warnings(now),
             waiting,
+            standbys: self.waiting_standbys(now),
         };
         status.warnings.extend(abridge(self.explain_fills(now, false), |sentence| sentence));
         self.add_metadata_problem(now, &mut status);

@@ -80,6 +80,7 @@ impl Cluster {
             epoch: record.epoch,
             owner: record.owner.as_ref().map(|owner| owner.name.clone()),
             readers: self.readers.of(assessment.now, id),
+            standbys: self.volumes[&id].recent.standbys.waiting(assessment.now),
             last_backup: record.last_backup,
             fill: record.fill_view(),
             gateway: self.gateway(assessment.now, id).map(|(state, _)| state),

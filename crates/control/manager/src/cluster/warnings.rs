@@ -15,6 +15,7 @@ impl Cluster {
             .into_iter()
             .chain(self.slowness_warnings(now))
             .chain(self.space_warnings(now))
+            .chain(self.standby_warnings(now))
             .chain(self.rack_warning())
             .chain(self.upgrade_warning(now))
             .collect()

@@ -139,7 +139,7 @@ fn allows(role: &Role, method: &Method, route: &str, node: Option<NodeId>) -> bo
         (_, Role::Reader(_)) => false,
         ("/v1/volumes/{name}/attach" | "/v1/volumes/{name}/identity", Role::Client(_)) => true,
         ("/v1/volumes/{name}/detach" | "/v1/volumes/{name}/request-release", Role::Client(_)) => true,
-        ("/v1/volumes/{name}/snapshots", Role::Client(_)) => true,
+        ("/v1/volumes/{name}/snapshots" | "/v1/volumes/{name}/move", Role::Client(_)) => true,
         ("/v1/volumes/{name}/snapshots/{snapshot}", Role::Client(_)) => method == Method::GET,
         ("/v1/volumes/{name}/identity", _) => false,
         (_, Role::Client(_)) if route.starts_with("/v1/layouts/{volume}") => true,

@@ -9,6 +9,7 @@ mod nodes;
 mod own_attachment;
 mod plain_mounts;
 mod snapshots;
+mod standbys;
 mod status_routes;
 mod versions;
 mod volumes;
@@ -84,6 +85,7 @@ pub(super) fn router(manager: Arc<Manager>, on_loopback: bool) -> Router {
         detach::routes(),
         watermarks::routes(),
         plain_mounts::routes(),
+        standbys::routes(),
         nodes::routes(),
         node_calls::routes(),
         credentials::routes(),

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
+use parvol_api::standby::IfGone;
 use parvol_api::{
     Attach, Attachment, BeginFill, Create, Delete, Edition, FillProgress, GatewayReport, LONG_POLL,
     LayoutSeen, Owner, Purpose, Rejection, Release, Resize, SetLimits, VolumeIdentity, VolumeSeen,
@@ -218,13 +219,14 @@ async fn delete(
 ///
 /// The caller must then fence every chunk, which shuts the last owner out.
 #[utoipa::path(post, path = "/v1/volumes/{name}/attach", tag = "gateways",
-    params(VolumeSeen), responses((status = OK, body = Attachment)))]
+    params(VolumeSeen, IfGone), responses((status = OK, body = Attachment)))]
 async fn attach(
     active: Active,
     State(manager): State<Arc<Manager>>,
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
     Query(seen): Query<VolumeSeen>,
+    Query(IfGone { gone_for }): Query<IfGone>,
     Json(request): Json<Attach>,
 ) -> Answer {
     let volume =
@@ -241,10 +243,16 @@ async fn attach(
                 caller.check_name(cluster, &name)?;
                 cluster.check_takeover_order(now, &name, &request.owner)?;
                 cluster.check_same_epoch(&name, seen, &request.owner)?;
-                let changes = cluster.attach(&name, &request)?;
                 let id = cluster.lookup(&name)?;
-                let last =
-                    cluster.owner(id).map(|(_, last)| last).or_else(|| cluster.requested_mount(now, id));
+                if let Some(millis) = gone_for {
+                    cluster.check_gone(now, id, &request.owner, Duration::from_millis(millis))?;
+                }
+                let changes = cluster.attach(&name, &request)?;
+                let last = cluster
+                    .owner(id)
+                    .map(|(_, last)| last)
+                    .or_else(|| cluster.requested_mount(now, id))
+                    .or_else(|| cluster.moved_owner(now, id));
                 let Some(last) = last else { return Ok(changes) };
                 let detail = format!("from {last} to {}", request.owner.name);
                 Ok(cluster.audited(changes, caller.did("takeover", &name, &detail)))

@@ -1,0 +1,143 @@
+//! `parvol mount --standby`: waits until the volumes' owner is gone, serves them, and waits again when it loses them (C25).
+//!
+//! This process owns nothing. For each [tenure](tenure) it starts an ordinary mount for each volume, and then the command.
+
+mod decision;
+mod reports;
+mod tenure;
+
+use std::path::PathBuf;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use parvol_api::standby::{StandbyAdvice, StandbyState, Verdict};
+use parvol_io::mailbox;
+use parvol_mount::{MountPoint, PrivateDirectory};
+use serde_json::json;
+use signal_hook::consts::SIGUSR1;
+use tracing::{info, warn};
+
+use self::decision::Decider;
+use self::reports::Reports;
+pub use self::tenure::Assignment;
+use self::tenure::{End, Tenure};
+use super::{Checked, signals};
+use crate::admin::Admin;
+use crate::cli::{self, Global};
+use crate::output;
+use crate::process::PidFile;
+
+const DEFAULT_AFTER: Duration = Duration::from_secs(5);
+
+enum Input {
+    Signal(i32),
+    /// For each volume, and when it was asked for.
+    Advice(Vec<StandbyAdvice>, Instant),
+    /// The managers will never advise this standby.
+    Refused(anyhow::Error),
+    /// The process with this id has mounted its volume.
+    Mounted(u32),
+}
+
+struct Standby<'a> {
+    global: &'a Global,
+    options: &'a cli::Mount,
+    /// In the order of the volumes' names, so that all hosts contend for the same one first.
+    points: Vec<PathBuf>,
+    after: Duration,
+    reports: Reports,
+    inputs: Receiver<Input>,
+    sender: Sender<Input>,
+}
+
+pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
+    let mut signals = signals::catch()?;
+    let mut volumes = options.with.clone();
+    volumes.push((options.name.clone(), options.mountpoint.clone()));
+    volumes.sort();
+    check(options, &volumes)?;
+    let _pid_file = options.pid_file.as_deref().map(PidFile::claim).transpose()?;
+    let (names, points): (Vec<_>, _) = volumes.into_iter().unzip();
+    let ((sender, inputs), after) = (mpsc::channel(), options.after.unwrap_or(DEFAULT_AFTER));
+    let reports = Reports::start(Admin::connect(global)?.managers, names, after, sender.clone())?;
+    let of_signals = sender.clone();
+    mailbox::spawn("signals", move || {
+        signals.forever().for_each(|it| _ = of_signals.send(Input::Signal(it)))
+    })?;
+    let standby = Standby { global, options, points, after, reports, inputs, sender };
+    let outcome = standby.run();
+    standby.reports.leave();
+    outcome
+}
+
+/// Whatever would keep a mount from starting must show now, and not when the owner has died.
+fn check(options: &cli::Mount, volumes: &[(String, PathBuf)]) -> Result<()> {
+    for (index, (name, point)) in volumes.iter().enumerate() {
+        ensure!(!name.contains('@'), "{name} is a snapshot, which has no owner; leave out --standby");
+        ensure!(
+            volumes[..index]
+                .iter()
+                .all(|it| it.0 != *name && !it.1.starts_with(point) && !point.starts_with(&it.1)),
+            "give each volume once, and each a mount point that is outside the others'"
+        );
+        parvol_mount::clear_dead_mount(point)?;
+        let Checked { driver, .. } = Checked::new(options)?;
+        let (point, directory) = (MountPoint::prepare(point)?, PrivateDirectory::new()?);
+        parvol_mount::try_mount(driver, &point, options.options.as_deref(), directory.path())
+            .with_context(|| format!("this host cannot stand by for {name}, because a trial mount failed"))?;
+    }
+    if options.command.is_empty() && options.cgroup.is_empty() {
+        warn!("with neither a command nor a --cgroup, no other standby can take over from this one");
+    }
+    Ok(())
+}
+
+impl Standby<'_> {
+    fn run(&self) -> Result<()> {
+        let mut decider = Decider::default();
+        while let Some(advice) = self.wait(&mut decider)? {
+            let (end, epochs) = Tenure::run(self, &advice)?;
+            decider = match end {
+                End::Stopped(outcome) => return outcome,
+                End::GaveWay => Decider::after_move(Instant::now(), epochs),
+                End::Failed(error) => Decider::after_failure(Instant::now(), epochs, error),
+            };
+            self.points.iter().try_for_each(|point| parvol_mount::clear_dead_mount(point))?;
+        }
+        Ok(())
+    }
+
+    /// Gives the advice on which to take the volumes, or `None` if told to stop.
+    fn wait(&self, decider: &mut Decider) -> Result<Option<Vec<StandbyAdvice>>> {
+        self.reports.set(StandbyState::Waiting, Vec::new());
+        let (began, mut is_announced, mut unsupported) = (Instant::now(), false, None);
+        loop {
+            let advice = match self.inputs.recv()? {
+                Input::Advice(advice, asked_at) if asked_at >= began => advice,
+                Input::Signal(SIGUSR1) | Input::Mounted(_) | Input::Advice(..) => continue,
+                Input::Signal(_) => return Ok(None),
+                Input::Refused(error) => bail!(error),
+            };
+            if decider.should_take(Instant::now(), &advice)? {
+                for StandbyAdvice { name, owner, .. } in &advice {
+                    owner.iter().for_each(|owner| info!("taking {name} over, since nobody hears {owner}"));
+                }
+                return Ok(Some(advice));
+            }
+            if !std::mem::replace(&mut is_announced, true) {
+                let name = &self.options.name;
+                let sentence = format!("standing by for {name}");
+                output::announce(self.global.json, &json!({ "name": name, "standby": true }), &sentence);
+            }
+            let found = advice.into_iter().find(|it| it.verdict == Verdict::Unsupported);
+            let found = found.and_then(|it| Some((it.name, it.owner?)));
+            if let Some((name, owner)) = found.as_ref().filter(|_| found != unsupported) {
+                warn!(
+                    "this standby will not take {name} over from {owner}, which is not a mount with a cgroup"
+                );
+            }
+            unsupported = found;
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! The thread through which a standby reports to the managers, and gets their advice.
+
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use parvol_api::HEARTBEAT;
+use parvol_api::lease::REQUEST_LAPSES;
+use parvol_api::remote::{CallError, Managers};
+use parvol_api::standby::{StandbyAdvice, StandbyReport, StandbyState, Verdict};
+use parvol_io::mailbox;
+use parvol_tls::Credential;
+use parvol_types::VolumeId;
+use tracing::{info, warn};
+
+use super::Input;
+
+/// How often it asks while something is about to happen.
+const HURRIED: Duration = Duration::from_millis(200);
+/// A manager that has died with the owner must not hold up the takeover for long.
+const ANSWER_WAIT: Duration = Duration::from_secs(1);
+
+/// What the standby is doing, and the process that mounts each volume.
+type Update = (StandbyState, Vec<u32>);
+
+pub struct Reports {
+    updates: Sender<Update>,
+    ids: Arc<OnceLock<Vec<VolumeId>>>,
+    ended: Receiver<()>,
+}
+
+struct Reporter {
+    managers: Managers,
+    names: Vec<String>,
+    /// A later volume of the same name is another database's.
+    ids: Arc<OnceLock<Vec<VolumeId>>>,
+    report: StandbyReport,
+    mounts: Vec<u32>,
+}
+
+impl Reports {
+    pub fn start(
+        managers: Managers,
+        names: Vec<String>,
+        after: Duration,
+        inputs: Sender<Input>,
+    ) -> Result<Self> {
+        let report = StandbyReport {
+            host: crate::process::host_name(),
+            process: parvol_gateway::this_process().context("a standby needs /proc")?,
+            after_millis: after.as_millis().try_into()?,
+            state: StandbyState::Waiting,
+            mount_pid: None,
+        };
+        let (managers, ids) =
+            (managers.with_retry_for(Duration::ZERO).with_timeout(ANSWER_WAIT), Arc::default());
+        let reporter = Reporter { managers, names, ids: Arc::clone(&ids), report, mounts: Vec::new() };
+        let ((updates, updated), (end, ended)) = (mpsc::channel(), mpsc::channel());
+        mailbox::spawn("standby reports", move || {
+            reporter.run(&updated, &inputs);
+            end.send(()).ok();
+        })?;
+        Ok(Self { updates, ids, ended })
+    }
+
+    pub fn set(&self, state: StandbyState, mounts: Vec<u32>) {
+        self.updates.send((state, mounts)).ok();
+    }
+
+    /// They are known from the first advice on.
+    pub fn ids(&self) -> &[VolumeId] {
+        self.ids.get().map_or(&[], Vec::as_slice)
+    }
+
+    /// Says that this standby is not to be missed, if a manager hears that soon.
+    pub fn leave(self) {
+        self.set(StandbyState::Leaving, Vec::new());
+        self.ended.recv_timeout(2 * ANSWER_WAIT).ok();
+    }
+}
+
+impl Reporter {
+    fn run(mut self, updates: &Receiver<Update>, inputs: &Sender<Input>) {
+        let mut has_warned = false;
+        loop {
+            let asked_at = Instant::now();
+            let pause = match self.ask() {
+                _ if self.report.state == StandbyState::Leaving => return,
+                Ok(advice) => {
+                    if std::mem::take(&mut has_warned) {
+                        info!("this standby reaches a manager again");
+                    }
+                    let is_hurried = self.report.state == StandbyState::Starting
+                        || advice.iter().any(|it| matches!(it.verdict, Verdict::Pending | Verdict::Offered));
+                    // A late answer may be about a move that has been given up.
+                    if asked_at.elapsed() < REQUEST_LAPSES {
+                        inputs.send(Input::Advice(advice, asked_at)).ok();
+                    }
+                    if is_hurried { HURRIED } else { HEARTBEAT }
+                }
+                Err(error) => {
+                    if self.is_final(&error) {
+                        inputs.send(Input::Refused(error.into())).ok();
+                    } else if !std::mem::replace(&mut has_warned, true) {
+                        warn!("no takeover or move can begin for now: {error}");
+                    }
+                    if let Some(renewed) = self.managers.credential().and_then(Credential::renewed) {
+                        self.managers = self.managers.with_credential(Some(renewed));
+                    }
+                    2 * HURRIED
+                }
+            };
+            match updates.recv_timeout(pause) {
+                Ok(first) => (self.report.state, self.mounts) = updates.try_iter().last().unwrap_or(first),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+        }
+    }
+
+    fn ask(&self) -> Result<Vec<StandbyAdvice>, CallError> {
+        let ids = match self.ids.get() {
+            Some(ids) => ids,
+            None => {
+                let ids = Result::from_iter(
+                    self.names.iter().map(|name| self.managers.identify(name).map(|it| it.id)),
+                )?;
+                self.ids.get_or_init(|| ids)
+            }
+        };
+        let report =
+            |index| StandbyReport { mount_pid: self.mounts.get(index).copied(), ..self.report.clone() };
+        ids.iter().enumerate().map(|(index, &id)| self.managers.report_standby(id, &report(index))).collect()
+    }
+
+    /// A refusal at the start is a mistake in the command. A later one, as for lost metadata, may pass.
+    fn is_final(&self, error: &CallError) -> bool {
+        match error {
+            CallError::NotFound(_) => true,
+            CallError::Rejected(..) => self.ids.get().is_none(),
+            _ => false,
+        }
+    }
+}
