@@ -58,6 +58,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [mounting-a-volume.md](mounting-a-volume.md): from an NBD export to a file system, and databases on it.
 - [stopping-the-old-host.md](stopping-the-old-host.md): a mount freezes the cgroups that it was given, and one that has none is asked to release its volume.
 - [standby-hosts.md](standby-hosts.md): a standby attaches on a condition that the manager checks, and starts ordinary mounts.
+- [maintenance.md](maintenance.md): maintenance ends by the wall clock, and the managers' addresses are stored so that a dead one is missed.
 - [kernel-nbd-socket.md](kernel-nbd-socket.md): a mount through the NBD driver outlives its gateway, without a reconnection.
 - [online-growth.md](online-growth.md): how a device and its file system follow their volume's size.
 - [resume.md](resume.md): how a host recognises its own dead attachment.

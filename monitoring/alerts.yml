@@ -75,8 +75,22 @@ groups:
         annotations:
           summary: "The active manager cannot reach or change its metadata. Attached volumes work on, but nothing is attached or repaired."
 
+      - alert: ParvolManagerDown
+        expr: max(parvol_cluster_managers_down) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A standby manager is down; `parvol status` names it."
+
+      - alert: ParvolEtcdMemberDown
+        expr: max(parvol_cluster_etcd_members_down) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A member of etcd does not serve; `parvol status` names it."
+
       - alert: ParvolNodeDown
-        expr: max by (node) (parvol_cluster_node_down) == 1
+        expr: max by (node) (parvol_cluster_node_down) == 1 unless max by (node) (parvol_cluster_node_maintenance) == 1
         for: 2m
         labels: { severity: warning }
         annotations:

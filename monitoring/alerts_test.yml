@@ -127,6 +127,35 @@ tests:
             exp_annotations:
               summary: "db has fewer standby hosts than it had; `parvol status` names those that wait."
 
+  # A server with a manager and a member of etcd is down, and its maintenance runs out.
+  - interval: 1m
+    input_series:
+      - { series: 'parvol_cluster_managers_down', values: 1x20 }
+      - { series: 'parvol_cluster_etcd_members_down', values: 1x20 }
+      - { series: 'parvol_cluster_node_down{node="4"}', values: 1x20 }
+      - { series: 'parvol_cluster_node_maintenance{node="4"}', values: 1x10 0x10 }
+    alert_rule_test:
+      - { alertname: ParvolManagerDown, eval_time: 4m }
+      - { alertname: ParvolNodeDown, eval_time: 10m }
+      - alertname: ParvolManagerDown
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "A standby manager is down; `parvol status` names it."
+      - alertname: ParvolEtcdMemberDown
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: "A member of etcd does not serve; `parvol status` names it."
+      - alertname: ParvolNodeDown
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: warning, node: "4" }
+            exp_annotations:
+              summary: "Node 4 is down; start it, or remove it."
+
   # Old failures are no news.
   - interval: 1m
     input_series:

@@ -552,9 +552,20 @@ pub enum NodeCommand {
     List,
     /// Succeed only if these nodes can be stopped together, now, without stalling any chunk
     ///
+    /// If they are all of a host's, a manager and a majority of etcd must be left without that host too.
     /// Replicas that are down, untrusted, catching up or on a full node do not count. Nothing is reserved, so ask
     /// from one place, and stop the nodes before you ask about others.
     OkToStop(Nodes),
+    /// Move the leaders off these nodes, and rebuild nothing of theirs elsewhere while they are down
+    ///
+    /// They are given no replicas meanwhile. Their chunks have only two copies for as long as they are down.
+    Maintenance {
+        #[command(flatten)]
+        nodes: Nodes,
+        /// How long it lasts from now, up to 7d; 0 ends it
+        #[arg(long = "for", value_name = "DURATION", value_parser = maintenance_length)]
+        length: Duration,
+    },
     /// Move all of a node's replicas to other nodes, and give it no more
     Drain(Evacuation),
     /// Rebuild a node's replicas elsewhere now, whether it is up or not, and forget it
@@ -636,6 +647,11 @@ pub enum ManagerCommand {
     Run,
     /// Rebuild lost, damaged or old metadata from the nodes, with every manager stopped
     Recover(Recover),
+    /// Stop missing a manager that has been retired
+    Forget {
+        /// Its address, as `parvol status` gives it
+        address: String,
+    },
     /// Open a metadata file and exit, as the other two commands do in a child process
     #[command(hide = true)]
     OpenFile { path: PathBuf },
@@ -755,4 +771,12 @@ fn silence(text: &str) -> Result<Duration, &'static str> {
 fn further_volume(text: &str) -> Result<(String, PathBuf), &'static str> {
     let pair = text.split_once('=').filter(|(name, point)| !name.is_empty() && !point.is_empty());
     pair.map(|(name, point)| (name.into(), point.into())).ok_or("write it like wal=/srv/wal")
+}
+
+fn maintenance_length(text: &str) -> Result<Duration, &'static str> {
+    let is_allowed = |it: &Duration| it.subsec_nanos() == 0 && *it <= parvol_api::LONGEST_MAINTENANCE;
+    humantime::parse_duration(text)
+        .ok()
+        .filter(is_allowed)
+        .ok_or("write a duration from 1s to 7d, or 0 to end it")
 }

@@ -58,6 +58,11 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("backup prune", &["parvol backup prune db --keep 7 --from s3://backups/parvol --yes"]),
     ("backup delete", &["parvol backup delete db@monday --from s3://backups/parvol --yes"]),
     ("volume salvage", &["parvol volume salvage db db-salvaged --yes"]),
+    (
+        "node maintenance",
+        &["parvol node maintenance --host s4 --for 2h", "parvol node maintenance --host s4 --for 0"],
+    ),
+    ("manager forget", &["parvol manager forget 10.0.0.3:7100"]),
     ("volume move", &["parvol volume move db", "parvol volume move db --to host-b"]),
     ("volume detach", &["parvol volume detach db"]),
     ("volume delete", &["parvol volume delete db", "parvol volume delete db --force --yes"]),

@@ -50,7 +50,7 @@ pub use self::rejection::Rejection;
 pub use self::snapshots::{
     CreateSnapshot, SnapshotSeen, SnapshotState, SnapshotView, check_snapshot_name, split_snapshot_name,
 };
-pub use self::stop_check::StopCheck;
+pub use self::stop_check::{ControlMember, ForgetManager, LONGEST_MAINTENANCE, Maintenance, StopCheck};
 pub use self::versions::{
     ClusterMember, MemberRole, Ping, ProgramCount, Upgrade, Versions, header as version_header,
 };
@@ -380,6 +380,12 @@ pub struct Status {
     /// The standby hosts that wait, for each volume that has some.
     #[serde(default)]
     pub standbys: BTreeMap<String, Vec<String>>,
+    /// The active manager, and every other that has run beside one.
+    #[serde(default)]
+    pub managers: Vec<ControlMember>,
+    /// The members of etcd that the active manager knows of, if there are several.
+    #[serde(default)]
+    pub etcd: Vec<ControlMember>,
 }
 
 /// A node without which some chunks serve only after `parvol node trust` (C9).
@@ -479,6 +485,9 @@ pub struct NodeView {
     /// Why it last reported the waived mode. Absent in the safe mode.
     #[serde(default)]
     pub waiver: Option<parvol_types::resumes::Waiver>,
+    /// For how many more seconds it is in maintenance, if it is.
+    #[serde(default)]
+    pub maintenance_seconds: Option<u64>,
     /// What it has done since it started.
     pub counters: NodeCounters,
     /// Changes with every command to it, and with its disk or its trust id. See [`NodeSeen`].

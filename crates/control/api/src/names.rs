@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::{Condvar, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -56,6 +56,14 @@ pub fn is_on_loopback(url: &str) -> bool {
     let address = url.parse().ok().as_ref().and_then(address_of);
     let found = address.and_then(|address| resolve(&address, Duration::MAX).ok());
     found.is_some_and(|found| found.iter().all(|address| address.ip().to_canonical().is_loopback()))
+}
+
+/// The host in a URL or a `host:port`, and those of its IP addresses that are found within a second.
+pub fn host_and_ips(address: &str) -> (String, Vec<IpAddr>) {
+    let url = if address.contains("://") { address.into() } else { format!("http://{address}") };
+    let Ok(uri) = url.parse::<Uri>() else { return Default::default() };
+    let found = address_of(&uri).and_then(|address| resolve(&address, Duration::from_secs(1)).ok());
+    (uri.host().unwrap_or_default().into(), found.iter().flatten().map(|it| it.ip().to_canonical()).collect())
 }
 
 /// Waits for the first look-up of a URL's host, which only the resolver's own limits end.

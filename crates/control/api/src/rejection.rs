@@ -152,6 +152,14 @@ pub enum Rejection {
     OtherMove,
     #[error("a chunk of the volume has no majority, so a move could not finish; see `parvol status`")]
     MoveWithoutMajority,
+    #[error("maintenance may last up to 7 days; drain a node that will be away for longer")]
+    BadMaintenance,
+    #[error("maintenance needs level 3; run `parvol cluster upgrade` first")]
+    MaintenanceNeedsUpgrade,
+    #[error("no manager at {0} is known; `parvol status` gives the address of each that is down")]
+    NoSuchManager(String),
+    #[error("the manager at {0} is not known to be down; stop it first")]
+    ManagerRuns(String),
     #[error(
         "the users of {0} are not known to have stopped; stop that mount, or use parvol 0.4.0 or later, which asks it to \
          release the volume"
@@ -289,10 +297,12 @@ impl Rejection {
     pub fn code(&self) -> ErrorCode {
         use Rejection::*;
         match self {
-            BadBandwidth | BadName | BadOwner | BadSize | BadChunkSize | BadSnapshotName | BadNode
-            | TooManyChunks(_) | Shrinks(_) | TokenUsed | TokenReused => ErrorCode::Invalid,
+            BadBandwidth | BadMaintenance | BadName | BadOwner | BadSize | BadChunkSize | BadSnapshotName
+            | BadNode | TooManyChunks(_) | Shrinks(_) | TokenUsed | TokenReused => ErrorCode::Invalid,
             Forbidden => ErrorCode::Forbidden,
-            NoSuchVolume(_) | NoSuchSnapshot(_) | NoSuchNode(_) | VolumeGone => ErrorCode::NotFound,
+            NoSuchVolume(_) | NoSuchSnapshot(_) | NoSuchNode(_) | NoSuchManager(_) | VolumeGone => {
+                ErrorCode::NotFound
+            }
             NameTaken(_) | SnapshotNameTaken(_) => ErrorCode::Exists,
             Owned { .. }
             | OwnerRuns { .. }

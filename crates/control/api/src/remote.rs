@@ -494,6 +494,21 @@ impl Managers {
         self.command_node(node, "duty", &admin_state)
     }
 
+    /// Begins or prolongs a node's maintenance. A length of zero ends it.
+    pub fn set_maintenance(&self, node: NodeId, length: Duration) -> Result<(), CallError> {
+        let request = crate::Maintenance { seconds: length.as_secs() };
+        // The first of two copies changes the node's revision, and then the second is refused.
+        match self.command_node(node, "maintenance", &request) {
+            Err(CallError::Changed(_)) => self.command_node(node, "maintenance", &request),
+            answer => answer,
+        }
+    }
+
+    /// Stops missing a manager that has been retired.
+    pub fn forget_manager(&self, address: &str) -> Result<(), CallError> {
+        self.post("managers/forget", &crate::ForgetManager { address: address.into() })
+    }
+
     /// Releases a node's reserve, or holds it again.
     pub fn set_reserve(&self, node: NodeId, reserve: Reserve) -> Result<(), CallError> {
         self.command_node(node, "reserve", &reserve)

@@ -4,7 +4,7 @@
 
 use std::fmt;
 
-use parvol_api::{GatewayState, NodeState, Status, VolumeSummary};
+use parvol_api::{ControlMember, GatewayState, NodeState, NodeView, Status, VolumeSummary};
 use parvol_types::Histogram;
 use parvol_types::control::{NodeReport, ReplicaReport};
 use parvol_types::meters::VolumeMeters;
@@ -51,8 +51,8 @@ pub struct ManagerFigures {
 pub struct ClusterFigures {
     /// The status.
     pub status: Status,
-    /// The number and the state of each node that has not been removed.
-    pub nodes: Vec<(String, NodeState)>,
+    /// Each node that has not been removed, by its number.
+    pub nodes: Vec<(String, NodeView)>,
     /// Each volume, by its name.
     pub volumes: Vec<(String, VolumeSummary)>,
     /// How long the metadata store has taken over each decision.
@@ -153,6 +153,8 @@ const CLUSTER: &[Metric<ClusterFigures>] = &[
     ("cluster_capacity_bytes", "The capacity of the nodes that are up", Gauge(|c| c.status.capacity_bytes as f64)),
     ("cluster_used_bytes", "How much of that is used", Gauge(|c| c.status.used_bytes as f64)),
     ("cluster_promised_bytes", "What the volumes would take if written in full", Gauge(|c| c.status.promised_bytes as f64)),
+    ("cluster_managers_down", "Managers that are down", Gauge(|c| count_down(&c.status.managers))),
+    ("cluster_etcd_members_down", "Members of etcd that do not serve", Gauge(|c| count_down(&c.status.etcd))),
     ("cluster_level", "The level of the messages and stored formats in use", Gauge(|c| c.status.level.0.into())),
     ("cluster_versions", "How many versions of parvol its members run", Gauge(|c| c.status.programs.len() as f64)),
     ("cluster_repair_replicas", "Replicas yet to be placed anew", Gauge(|c| c.status.repair.map_or(0.0, |r| r.replicas_left as f64))),
@@ -171,10 +173,11 @@ const MANAGER: &[Metric<ManagerFigures>] = &[
 ];
 
 #[rustfmt::skip]
-const MEMBER: &[Metric<NodeState>] = &[
-    ("cluster_node_down", "Whether a node that should hold replicas is down", Gauge(|&n| (n == NodeState::Down).into())),
-    ("cluster_node_failing", "Whether it reports while its replicas stay out of sync", Gauge(|&n| (n == NodeState::Failing).into())),
-    ("cluster_node_unknown", "Whether it does not report and may be running", Gauge(|&n| (n == NodeState::Unknown).into())),
+const MEMBER: &[Metric<NodeView>] = &[
+    ("cluster_node_down", "Whether a node that should hold replicas is down", Gauge(|n| (n.state == NodeState::Down).into())),
+    ("cluster_node_failing", "Whether it reports while its replicas stay out of sync", Gauge(|n| (n.state == NodeState::Failing).into())),
+    ("cluster_node_unknown", "Whether it does not report and may be running", Gauge(|n| (n.state == NodeState::Unknown).into())),
+    ("cluster_node_maintenance", "Whether it is in maintenance", Gauge(|n| n.maintenance_seconds.is_some().into())),
 ];
 
 #[rustfmt::skip]
@@ -192,6 +195,10 @@ const VOLUME: &[Metric<VolumeSummary>] = &[
     ("cluster_volume_owner_silent", "Whether it has an owner that does not report",
         Gauge(|v| (v.gateway == Some(GatewayState::Silent)).into())),
 ];
+
+fn count_down(members: &[ControlMember]) -> f64 {
+    members.iter().filter(|member| !member.up).count() as f64
+}
 
 fn known(value: Option<u64>) -> f64 {
     value.map_or(f64::NAN, |value| value as f64)

@@ -54,7 +54,10 @@ impl Admin {
 }
 
 fn explain(check: &StopCheck) -> String {
-    let StopCheck { chunks, volumes, shared_chunks, unready, .. } = check;
+    let StopCheck { chunks, volumes, shared_chunks, unready, control_plane, .. } = check;
+    if let Some(loss) = control_plane.as_ref().filter(|_| *chunks == 0) {
+        return loss.clone();
+    }
     let more =
         if volumes.len() > NAMED { format!(" and {} more", volumes.len() - NAMED) } else { String::new() };
     let remedy = if *shared_chunks > 0 {

@@ -7,6 +7,7 @@ mod credentials;
 mod detach;
 mod events;
 mod guards;
+mod maintenance;
 mod nodes;
 mod planned_move;
 mod snapshots;

@@ -30,6 +30,7 @@ pub fn state(node: &NodeView) -> String {
         + space
         + if node.reserve == Reserve::Released { ", reserve released" } else { "" }
         + if node.slow { ", slow" } else { "" }
+        + if node.maintenance_seconds.is_some() { ", in maintenance" } else { "" }
         + volatile
 }
 

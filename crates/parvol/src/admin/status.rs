@@ -133,6 +133,10 @@ fn describe(status: &Status) -> String {
         format!("promised   {}", promised(status)),
     ];
     lines.extend(status.repair.map(|repair| format!("repair     {}", progress(repair))));
+    for (label, members) in [("managers", &status.managers), ("etcd", &status.etcd)] {
+        let up = members.iter().filter(|member| member.up).count();
+        lines.extend((members.len() > 1).then(|| format!("{label:11}{up} up, {} down", members.len() - up)));
+    }
     lines.extend(standby_lines(status));
     lines.push(format!("version    {}", versions_line(status)));
     lines.push(format!("dashboard  {}", dashboard(status)));

@@ -7,6 +7,7 @@ mod events;
 mod guards;
 #[path = "../harness/mod.rs"]
 mod harness;
+mod maintenance;
 mod renewal;
 mod revocation;
 mod scripts;

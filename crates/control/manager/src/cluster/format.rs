@@ -229,6 +229,8 @@ layout!([V3, V4] {
         12 => EpochNotes(id: VolumeId, notes: EpochNotes),
         13 => Watermarks(id: VolumeId, record: WatermarkRecord),
         14 => Position(node: NodeId, disk: DiskId, position: DiskPosition),
+        20 => Maintenance(node: NodeId, until: Option<u64>),
+        21 => Managers(addresses: Vec<String>),
     };
     struct AuditEvent {
         id: u64,

@@ -9,6 +9,7 @@ mod cells;
 mod chunk_index;
 mod claims;
 mod cluster_summary;
+mod control_plane;
 mod disk_positions;
 mod disputes;
 mod epoch_notes;
@@ -24,6 +25,7 @@ mod invariants;
 mod inventories;
 mod loading;
 mod lost_writes;
+mod maintenance;
 mod node_spec;
 mod nodes;
 mod obstacles;
@@ -165,6 +167,7 @@ pub struct Cluster {
     staleness: Staleness,
     /// A node that has not reported is taken to have been silent since then.
     started: Time,
+    started_unix_seconds: u64,
     /// Until when it waits for the nodes that it has not heard.
     warm_at: Time,
     /// This and the next are in the order of their ids. Assessing a chunk takes a dozen lookups in them.
@@ -185,7 +188,7 @@ pub struct Cluster {
     audit_log: AuditLog,
     revocations: RevocationList,
     level: Level,
-    managers: versions::KnownManagers,
+    managers: control_plane::KnownManagers,
     /// Each with the token of the request that made it.
     deleted: BTreeMap<VolumeId, u64>,
     /// How many moves have ended since this manager started.
@@ -218,6 +221,7 @@ impl Cluster {
             timelines: Timelines::default(),
             staleness: Staleness::default(),
             started: now,
+            started_unix_seconds: 0,
             warm_at: now + WARM_UP,
             nodes: IndexMap::default(),
             volumes: IndexMap::default(),
@@ -262,6 +266,8 @@ impl Cluster {
                 Change::Snapshots(id, list) => self.put_snapshots(id, list),
                 Change::EpochNotes(id, notes) => self.volumes[&id].notes = notes,
                 Change::Watermarks(id, record) => self.put_watermarks(id, record),
+                Change::Maintenance(id, until) => self.put_maintenance(id, until),
+                Change::Managers(addresses) => self.managers.put(addresses),
                 Change::Timeline(timeline) => self.timelines.push(timeline),
                 Change::Outdated(node) => self.staleness.outdated = Some(node),
                 Change::Compared(node, disk, version) => {

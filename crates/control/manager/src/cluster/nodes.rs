@@ -66,6 +66,8 @@ pub(super) struct Node {
     pub positions: BTreeMap<DiskId, LastPosition>,
     pub kept_position: Option<KeptPosition>,
     pub stuck: StuckMembers,
+    /// When its [maintenance](super::maintenance) ends.
+    pub maintenance_until: Option<u64>,
     /// How often a copy of each chunk has been called off while this node's disk was full.
     pub misfits: BTreeMap<ChunkId, u64>,
 }
@@ -162,6 +164,7 @@ impl Node {
             heard: None,
             unused_at: None,
             foreign_at: None,
+            maintenance_until: None,
             stuck,
             claims,
             waiting_move: None,

@@ -39,6 +39,10 @@ pub enum Change {
     EpochNotes(VolumeId, EpochNotes),
     /// Since level 3: what a volume's owners have handed on is different.
     Watermarks(VolumeId, WatermarkRecord),
+    /// Since level 3: a node is in maintenance until this many seconds after 1970, or no longer.
+    Maintenance(NodeId, Option<u64>),
+    /// Since level 3: these managers are missed when they are down.
+    Managers(Vec<String>),
     /// A manager has loaded the metadata.
     Timeline(Timeline),
     /// This node has seen a decision that the metadata lacks. No decision follows this one.

@@ -48,6 +48,10 @@ impl Cluster {
         if !floors.is_empty() {
             return floors;
         }
+        let ended = self.end_maintenance(now);
+        if !ended.is_empty() {
+            return ended;
+        }
         let positions = self.store_positions(now);
         if !positions.is_empty() {
             return positions;
@@ -116,7 +120,8 @@ impl Cluster {
     }
 
     pub(super) fn is_dead(&self, now: Time, node: &Node) -> bool {
-        self.downtime(now, node).is_some_and(|down| down >= self.policy.repair_wait)
+        node.maintenance_until.is_none()
+            && self.downtime(now, node).is_some_and(|down| down >= self.policy.repair_wait)
     }
 
     /// One for each of these chunks that has any, the most endangered first.
@@ -137,7 +142,7 @@ impl Cluster {
                 || (node.record.admin_state != AdminState::Serve && node.live(now).is_none());
             self.is_lost(member)
                 || (silent && !follows(member))
-                || self.is_written_off(now, chunk, serving, member)
+                || node.maintenance_until.is_none() && self.is_written_off(now, chunk, serving, member)
         };
         let member = if record.leaving.is_empty() {
             // A healthy member stays while another is behind: the group would be left with one good copy.

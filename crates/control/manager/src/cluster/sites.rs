@@ -24,6 +24,7 @@ pub(super) struct Site {
     /// Whether it serves and has not been down for so long that it is written off.
     pub counts: bool,
     pub up: bool,
+    pub in_maintenance: bool,
     pub full: bool,
     pub failing: bool,
     /// Whether it is failing, and not yet due for a trial.
@@ -67,6 +68,7 @@ impl Site {
             serves: record.admin_state == AdminState::Serve,
             counts: record.admin_state == AdminState::Serve && !cluster.is_dead(now, node),
             up: live.is_some(),
+            in_maintenance: node.maintenance_until.is_some(),
             full: node.is_full(now),
             failing: node.is_failing(),
             avoided: node.is_avoided(),
@@ -139,7 +141,12 @@ impl Site {
 
     /// Whether it could take a replica, leaving aside how well it has worked.
     pub fn is_open(&self) -> bool {
-        self.serves && self.up && !self.full
+        self.serves && self.up && !self.full && !self.in_maintenance
+    }
+
+    /// Whether it should lead nothing that another node can.
+    pub fn sheds_leaders(&self) -> bool {
+        self.full || !self.serves || self.in_maintenance
     }
 
     pub fn is_welcoming(&self) -> bool {

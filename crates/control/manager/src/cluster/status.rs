@@ -78,6 +78,8 @@ impl Cluster {
             warnings: self.warnings(now),
             waiting,
             standbys: self.waiting_standbys(now),
+            managers: self.manager_views(now),
+            etcd: self.etcd_views(),
         };
         status.warnings.extend(abridge(self.explain_fills(now, false), |sentence| sentence));
         self.add_metadata_problem(now, &mut status);
@@ -319,6 +321,7 @@ impl Cluster {
             };
         };
         let (time, wait) = (roughly(downtime), self.policy.repair_wait.saturating_sub(downtime));
+        let wait = wait.max(self.maintenance_left(assessment.now, node).unwrap_or_default());
         let mut down = format!("Node {id} has been down for {time}");
         if self.is_outlived_by_its_server(assessment.now, node) {
             let host = &node.record.location.host;

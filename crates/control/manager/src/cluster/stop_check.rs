@@ -38,7 +38,7 @@ impl Cluster {
             unready.extend(missed);
         }
         let (volumes, unready) = (volumes.into_iter().cloned().collect(), unready.into_iter().collect());
-        Ok(StopCheck { ok: chunks == 0, chunks, volumes, shared_chunks, unready })
+        Ok(StopCheck { ok: chunks == 0, chunks, volumes, shared_chunks, unready, control_plane: None })
     }
 
     /// Fails with the other nodes whose replicas do not count.

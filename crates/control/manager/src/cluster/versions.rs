@@ -8,8 +8,6 @@ use std::collections::BTreeMap;
 
 use parvol_api::{ClusterMember, GATEWAY_SILENCE, MemberRole, ProgramCount, Rejection, Versions};
 use parvol_types::control::NodeReport;
-use parvol_types::limits::{MAX_NAME_BYTES, STANDBY_MANAGERS};
-use parvol_types::text::printable;
 use parvol_types::version::{Level, Program};
 use parvol_types::{NodeId, Time};
 
@@ -17,13 +15,6 @@ use super::{Change, Cluster, Topic};
 
 /// How many members a refusal names.
 const NAMED: usize = 4;
-
-/// This manager's address, and what each standby runs and when it last called. None of it is stored.
-#[derive(Debug, Default)]
-pub(super) struct KnownManagers {
-    own: String,
-    standbys: BTreeMap<String, (Program, Time)>,
-}
 
 /// A [`ClusterMember`] that borrows its words, so that counting allocates nothing.
 struct Seen<'a> {
@@ -60,20 +51,6 @@ impl Cluster {
     pub fn leave_first_level(&self, report: &NodeReport) -> Vec<Change> {
         let is_upgraded = report.cluster == Some(self.id) && report.program.levels.oldest >= Level::OLDEST;
         Vec::from_iter((self.check_level().is_err() && is_upgraded).then_some(Change::Level(Level::OLDEST)))
-    }
-
-    /// Says where others reach this manager.
-    pub fn set_address(&mut self, address: &str) {
-        self.managers.own = address.into();
-    }
-
-    /// Takes a standby manager's sign of life.
-    pub fn hear_standby(&mut self, now: Time, address: &str, program: Program) {
-        let (standbys, address) = (&mut self.managers.standbys, printable(address, MAX_NAME_BYTES));
-        standbys.retain(|known, (_, at)| now - *at < GATEWAY_SILENCE && *known != address);
-        if standbys.len() < STANDBY_MANAGERS {
-            standbys.insert(address, (program, now));
-        }
     }
 
     /// The level, and what each member runs.
@@ -158,10 +135,11 @@ impl Cluster {
     }
 
     fn members(&self, now: Time) -> impl Iterator<Item = Seen<'_>> {
-        let standbys = self.managers.standbys.iter().filter(move |(_, (_, at))| now - *at < GATEWAY_SILENCE);
         let managers = [(&self.managers.own, "active", Program::OWN)]
             .into_iter()
-            .chain(standbys.map(|(address, &(program, _))| (address, "standby", program)))
+            .chain(
+                self.managers.running_standbys(now).map(|(address, program)| (address, "standby", program)),
+            )
             .map(|(name, detail, program)| Seen {
                 role: MemberRole::Manager,
                 name,

@@ -121,6 +121,7 @@ impl Cluster {
             slow: node.slowness(now).is_some(),
             volatile: node.is_volatile(),
             waiver: node.waiver(),
+            maintenance_seconds: self.maintenance_left(now, node).map(|left| left.as_secs()),
             counters: node.heard.as_ref().map(|heard| heard.report.counters).unwrap_or_default(),
             revision: node.record.revision,
         }

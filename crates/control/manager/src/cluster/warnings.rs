@@ -13,6 +13,8 @@ impl Cluster {
     pub(super) fn warnings(&self, now: Time) -> Vec<String> {
         self.durability_warning()
             .into_iter()
+            .chain(self.control_plane_warnings(now))
+            .chain(self.maintenance_warnings(now))
             .chain(self.slowness_warnings(now))
             .chain(self.space_warnings(now))
             .chain(self.standby_warnings(now))

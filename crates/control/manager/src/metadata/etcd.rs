@@ -12,7 +12,7 @@ use std::time::{Duration, SystemTime};
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use parvol_api::{https, names};
+use parvol_api::{ControlMember, https, names};
 use parvol_tls::Credential;
 use serde_json::{Value, json};
 
@@ -210,6 +210,20 @@ impl MetadataStore for Etcd {
 
     fn problem(&self) -> Option<String> {
         self.opening.lock().expect("a panic ends the manager").clone()
+    }
+
+    fn probe_members(&self) -> Vec<ControlMember> {
+        // A member that is cut off from the majority answers too, but knows no leader.
+        let probe = |endpoint: &String| {
+            let status = post(&self.agent, endpoint, "maintenance/status", &json!({}), SHORT_TIMEOUT);
+            let up = status.is_ok_and(|it| it["leader"].as_str().is_some_and(|leader| leader != "0"));
+            ControlMember { address: endpoint.clone(), up }
+        };
+        thread::scope(|scope| {
+            let several = self.endpoints.iter().filter(|_| self.endpoints.len() > 1);
+            let calls = Vec::from_iter(several.map(|endpoint| scope.spawn(move || probe(endpoint))));
+            calls.into_iter().map(|call| call.join().expect("a panic ends the manager")).collect()
+        })
     }
 
     fn check_writable(&self) -> Result<(), StoreError> {

@@ -111,6 +111,11 @@ pub trait MetadataStore: Send + Sync {
         Ok(())
     }
 
+    /// Asks each of its members whether it serves, if it has several. It takes a second at most.
+    fn probe_members(&self) -> Vec<parvol_api::ControlMember> {
+        Vec::new()
+    }
+
     /// What the operator must change in how the store is set up. This does not block.
     fn problem(&self) -> Option<String> {
         None

@@ -9,7 +9,9 @@
 //! state/deleted/VOLUME
 //! state/event/KIND/SLOT             the audit log, a ring for each kind
 //! state/level                       the cluster's level; the lowest, if this is absent
+//! state/managers                    their addresses, once there have been several
 //! state/node/NODE
+//! state/node/NODE/maintenance       when that ends
 //! state/outdated                    present once a node has shown that the metadata is old
 //! state/revoked                     the revoked credentials
 //! state/timeline/FIRST_REVISION
@@ -121,6 +123,8 @@ pub fn ops(changes: &[Change]) -> Vec<Op> {
     for change in changes {
         let key = match change {
             Change::Node(id, _) => format!("{STATE}node/{:010}", id.0),
+            Change::Maintenance(id, _) => format!("{STATE}node/{:010}/maintenance", id.0),
+            Change::Managers(_) => format!("{STATE}managers"),
             Change::Volume(id, _) => format!("{}0", under(*id)),
             Change::Founded(first, _) => format!("{}1/{:010}", under(first.volume), first.index),
             Change::Chunk(chunk, _) => format!("{}2/{:010}", under(chunk.volume), chunk.index),

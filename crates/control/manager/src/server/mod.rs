@@ -39,6 +39,9 @@ use crate::cluster::{Change, Policy, RevocationList};
 use crate::metadata::schema::{self, REVOKED};
 use crate::metadata::{MetadataStore, StoreError};
 
+/// How often the active manager asks each member of etcd whether it serves.
+const VIGILS_PER_PROBE: u64 = 8;
+
 /// A running manager. Dropping it stops it.
 pub struct Server {
     manager: Arc<Manager>,
@@ -194,6 +197,23 @@ impl Manager {
         held.unwrap_or(true)
     }
 
+    fn watch_control_plane(&self, active_manager: &ActiveManager) {
+        for turn in (0..).take_while(|_| !active_manager.has_ended()) {
+            if turn % VIGILS_PER_PROBE == 0 {
+                let members = self.store.probe_members();
+                active_manager.update(|cluster, _| cluster.hear_etcd(members));
+                // A transaction that fails ends the tenure, and a manager that is cut off must go on describing the cluster.
+                if !active_manager.read(|cluster, _| cluster.store_managers()).is_empty()
+                    && active_manager.manager_lock.is_held(&*self.store).unwrap_or(false)
+                    && self.store.check_writable().is_ok()
+                {
+                    active_manager.decide(|cluster, _| Ok(cluster.store_managers()), |_, _| Ok(())).ok();
+                }
+            }
+            thread::sleep(VIGIL);
+        }
+    }
+
     /// Serves for as long as this manager can hold the seat, and then says why it does not.
     fn take_a_turn(&self) -> Result<Denial, StoreError> {
         // Damage is left for the whole load to report.
@@ -214,7 +234,10 @@ impl Manager {
         if let Some(active_manager) = manager_lock.defend_during(&*self.store, load)? {
             let active_manager = Arc::new(active_manager);
             active_manager.read(|cluster, _| self.refuse(cluster.revocations()));
-            active_manager.update(|cluster, _| cluster.set_address(&self.address));
+            active_manager.update(|cluster, _| {
+                cluster.set_address(&self.address);
+                cluster.set_wall_clock(unix_millis() / 1000 - taken_at.elapsed().as_secs());
+            });
             let mut signer = self.credential();
             *lock(&self.state) = Ok(active_manager.clone());
             tracing::info!(cluster = %manager_lock.cluster, loaded_in = ?taken_at.elapsed(), "active at {}", self.address);
@@ -222,6 +245,7 @@ impl Manager {
                 let planner = &active_manager;
                 scope.spawn(move || planner.plan(&nudged));
                 scope.spawn(|| watch::keep(&active_manager));
+                scope.spawn(|| self.watch_control_plane(&active_manager));
                 // With the store out of reach it goes on describing the cluster, which needs no store.
                 while !self.stopping.load(Ordering::SeqCst)
                     && !active_manager.has_ended()

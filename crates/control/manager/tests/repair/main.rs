@@ -6,6 +6,7 @@ mod failing_nodes;
 mod interrupted_moves;
 mod lost_nodes;
 mod lost_writes;
+mod maintenance;
 mod older_disks;
 mod periods;
 mod recoveries;

@@ -212,9 +212,7 @@ impl<'a> Balancer<'a> {
         let may_give = |giver: &&Site| {
             let mut peers = cluster.nodes[&giver.id].peers.keys().map(|&peer| &self.placer[peer]);
             giver.preferred > 0
-                && peers.any(|peer| {
-                    takes_leaders(peer) && (giver.full || !giver.serves || is_fairer(peer, giver))
-                })
+                && peers.any(|peer| takes_leaders(peer) && (giver.sheds_leaders() || is_fairer(peer, giver)))
         };
         let own = |id: NodeId| {
             cluster.nodes[&id].chunks.keys().filter(move |&&it| cluster.chunk(it).preferred_leader.node == id)
@@ -233,7 +231,7 @@ impl<'a> Balancer<'a> {
             };
             let follows = |serving: Serving| serving.report.in_sync.contains(&heir.replica);
             // Only leaders send copies, so a node that is drained would otherwise send a third of its own.
-            if ((giver.full || !giver.serves) && self.serving_at_rest(chunk, record).is_some_and(follows))
+            if (giver.sheds_leaders() && self.serving_at_rest(chunk, record).is_some_and(follows))
                 || (is_fairer(site(heir), giver) && self.leader_at_rest(chunk, record).is_some())
             {
                 self.placer.site_mut(record.preferred_leader.node).preferred -= 1;

@@ -84,6 +84,8 @@ fn records_of_who_did_what() {
     let credentials = vec![CredentialView { id, holder, expires_unix_seconds: Some(3), state }];
     assert_golden(V4, Change::Revoked(RevocationList { revision: 1, credentials }), "080101020101610103");
     assert_golden(V4, Change::Level(Level(2)), "0a02");
+    assert_golden(V4, Change::Maintenance(NodeId(2), Some(3)), "14020103");
+    assert_golden(V4, Change::Managers(vec!["a".into()]), "15010161");
 }
 
 #[test]

@@ -1,12 +1,16 @@
 //! Nodes, for operators.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{Path, Query};
+use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
-use parvol_api::{AdminState, AuditEvent, HEARTBEAT, NodeSeen, NodeView, Rejection, Reserve, StopCheck};
+use parvol_api::{
+    AdminState, AuditEvent, ForgetManager, HEARTBEAT, Maintenance, NodeSeen, NodeView, Rejection, Reserve,
+    StopCheck,
+};
 use parvol_types::{NodeId, Time};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -14,7 +18,9 @@ use utoipa_axum::routes;
 
 use super::{Active, Answer, Routes, failure, json};
 use crate::cluster::{Change, Cluster};
+use crate::server::Manager;
 use crate::server::access::Caller;
+use crate::server::active_manager::ActiveManager;
 
 /// How long `ok-to-stop` waits for a node to report. One that has not by then does not count.
 pub(super) const FRESH_REPORTS: Duration = HEARTBEAT.saturating_mul(2);
@@ -25,6 +31,8 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(show_node))
         .routes(routes!(ok_to_stop))
         .routes(routes!(set_admin_state))
+        .routes(routes!(set_maintenance))
+        .routes(routes!(forget_manager))
         .routes(routes!(set_reserve))
         .routes(routes!(trust))
         .routes(routes!(trust_new_disk))
@@ -51,12 +59,16 @@ struct Stopping {
     nodes: String,
 }
 
-/// Whether these nodes can be stopped together without stalling a chunk
+/// Whether these nodes can be stopped together without stalling a chunk, and their hosts without stopping the managers
 ///
 /// It goes by reports that come after the request, so the answer takes a second or two.
 #[utoipa::path(get, path = "/v1/ok-to-stop", tag = "nodes", params(Stopping),
     responses((status = OK, body = StopCheck)))]
-async fn ok_to_stop(active: Active, Query(stopping): Query<Stopping>) -> Answer {
+async fn ok_to_stop(
+    active: Active,
+    State(manager): State<Arc<Manager>>,
+    Query(stopping): Query<Stopping>,
+) -> Answer {
     let ids = stopping.nodes.split(',').map(|id| id.parse().map(NodeId));
     let Ok(ids) = ids.collect::<Result<BTreeSet<_>, _>>() else {
         return Ok(failure(
@@ -66,13 +78,61 @@ async fn ok_to_stop(active: Active, Query(stopping): Query<Stopping>) -> Answer 
     };
     let active = active.current()?;
     let asked = active.0.read(|_, now| now);
-    while active
-        .0
-        .read(|cluster, now| now - asked < FRESH_REPORTS && !cluster.has_heard_around(now, asked, &ids))
-    {
+    while active.0.read(|cluster, now| {
+        now - asked < FRESH_REPORTS
+            && !(cluster.has_heard_around(now, asked, &ids) && cluster.has_heard_managers(now, asked))
+    }) {
         tokio::time::sleep(HEARTBEAT / 20).await;
     }
-    json(active.block(move |it| Ok(it.read(|cluster, now| cluster.check_stop(now, asked, &ids))?)).await?)
+    let check = move |active_manager: &ActiveManager| {
+        let check = active_manager.read(|cluster, now| cluster.check_stop(now, asked, &ids))?;
+        let etcd = manager.store.probe_members();
+        active_manager.update(|cluster, _| cluster.hear_etcd(etcd));
+        // Names are looked up while the cluster is not locked.
+        let addresses = active_manager.read(|cluster, _| cluster.control_addresses());
+        let found =
+            addresses.into_iter().map(|it| (it.clone(), parvol_api::names::host_and_ips(&it))).collect();
+        let control_plane =
+            active_manager.read(|cluster, _| cluster.check_control_plane(asked, &ids, &found));
+        Ok(StopCheck { ok: check.ok && control_plane.is_none(), control_plane, ..check })
+    };
+    json(active.block(check).await?)
+}
+
+/// Begin, prolong or end a node's maintenance
+///
+/// Meanwhile it hands over what it leads, is given no replicas, and is not rebuilt elsewhere while it is down.
+#[utoipa::path(post, path = "/v1/nodes/{id}/maintenance", tag = "nodes", params(("id" = NodeId, Path), NodeSeen),
+    responses((status = OK, description = "Done.")))]
+async fn set_maintenance(
+    active: Active,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<NodeId>,
+    Query(seen): Query<NodeSeen>,
+    Json(request): Json<Maintenance>,
+) -> Answer {
+    let length = Duration::from_secs(request.seconds);
+    let event = caller.did(
+        "maintenance",
+        &format!("node {id}"),
+        &format!("for {}", humantime::format_duration(length)),
+    );
+    command(active, id, seen, event, move |cluster, now| cluster.set_maintenance(now, id, length)).await
+}
+
+/// Stop missing a manager that has been retired
+#[utoipa::path(post, path = "/v1/managers/forget", tag = "cluster", responses((status = OK, description = "Done.")))]
+async fn forget_manager(active: Active, Json(ForgetManager { address }): Json<ForgetManager>) -> Answer {
+    let forget = move |active_manager: &ActiveManager| {
+        active_manager.decide(
+            |cluster, now| cluster.forget_manager(now, &address),
+            |cluster, _| {
+                cluster.drop_standby(&address);
+                Ok(())
+            },
+        )
+    };
+    json(active.block(forget).await?)
 }
 
 /// Drain a node, remove it, or put it back to work

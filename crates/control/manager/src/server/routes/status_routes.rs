@@ -111,7 +111,7 @@ async fn metrics(
             (active_manager.read(Cluster::node_views), active_manager.read(Cluster::volume_summaries));
         page.cluster = Some(ClusterFigures {
             status: describe(&manager, active_manager),
-            nodes: nodes.into_iter().map(|node| (node.id.to_string(), node.state)).collect(),
+            nodes: nodes.into_iter().map(|node| (node.id.to_string(), node)).collect(),
             volumes: volumes.into_iter().map(|volume| (volume.name.clone(), volume)).collect(),
             decisions: lock(&active_manager.watch.decisions).clone(),
         });
