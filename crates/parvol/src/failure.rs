@@ -17,8 +17,7 @@ const TRY_AGAIN: u8 = 75;
 pub fn report(error: &anyhow::Error) -> ExitCode {
     let message = format!("{error:#}");
     eprintln!("parvol: {message}");
-    let code = error.downcast_ref::<Failure>().map(|failure| failure.code);
-    let code = code.or_else(|| error.chain().find_map(code_of)).unwrap_or_default();
+    let code = code(error).unwrap_or_default();
     // The arguments may be what failed to parse.
     if std::env::args_os().take_while(|word| word != "--").any(|word| word == "--json") {
         output::report_unless_reported(&json!({ "error": { "code": code, "message": message } }));
@@ -29,11 +28,18 @@ pub fn report(error: &anyhow::Error) -> ExitCode {
 }
 
 /// Treats an error of this kind as `None`, if the user `allows` that.
-pub fn unless<T>(code: ErrorCode, allows: bool, result: anyhow::Result<T>) -> anyhow::Result<Option<T>> {
+pub fn unless<T>(kind: ErrorCode, allows: bool, result: anyhow::Result<T>) -> anyhow::Result<Option<T>> {
     match result {
-        Err(error) if allows && error.chain().find_map(code_of) == Some(code) => Ok(None),
+        Err(error) if allows && code(&error) == Some(kind) => Ok(None),
         result => result.map(Some),
     }
+}
+
+pub fn code(error: &anyhow::Error) -> Option<ErrorCode> {
+    // The chain shows the type of neither a context nor a boxed error.
+    let context = error.downcast_ref::<Failure>().map(|failure| failure.code);
+    let boxed = error.downcast_ref::<parvol_backup::VolumeError>().and_then(|error| code_of(&**error));
+    context.or(boxed).or_else(|| error.chain().find_map(code_of))
 }
 
 fn code_of(error: &(dyn Error + 'static)) -> Option<ErrorCode> {

@@ -8,6 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use comfy_table::{Table, presets};
+use parvol_api::ErrorCode;
 use serde::Serialize;
 
 use crate::log::Stream;
@@ -91,7 +92,8 @@ pub fn one_or_list(reports: Vec<serde_json::Value>) -> serde_json::Value {
 pub fn confirm(refusal: &str, action: &str) -> Result<()> {
     ensure!(
         io::stdin().is_terminal() && io::stderr().is_terminal(),
-        "{refusal}, since there is no terminal to ask at; add --yes to {action}"
+        ErrorCode::Invalid
+            .because(format!("{refusal}, since there is no terminal to ask at; add --yes to {action}"))
     );
     eprint!("{}{}? [y/N] ", action[..1].to_uppercase(), &action[1..]);
     let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();

@@ -79,7 +79,7 @@ impl Admin {
                 remedy(self.managers.status().ok().as_ref().map(|it| &it.problems[..]))
             );
         } else if !details.is_empty() {
-            bail!("not every replica of {name} could be compared; try again when `parvol status` says ok");
+            return Err(try_again(format!("not every replica of {name} could be compared")));
         }
         Ok(())
     }
@@ -185,7 +185,13 @@ fn voters(managers: &Managers, name: &str, id: VolumeId) -> Result<Option<(Layou
         }
         thread::sleep(REFRESH);
     }
-    bail!("the replicas of {name} keep changing; try again when `parvol status` says ok")
+    Err(try_again(format!("the replicas of {name} keep changing")))
+}
+
+fn try_again(reason: String) -> anyhow::Error {
+    parvol_api::ErrorCode::Unhealthy
+        .because(format!("{reason}; try again when `parvol status` says ok"))
+        .into()
 }
 
 fn describe(finding: &Finding) -> String {

@@ -79,6 +79,8 @@ pub enum Report {
     Lost(String),
     /// It exits for some other reason.
     Failed(String),
+    /// The kind of the failure that it reports next.
+    FailureCode(parvol_api::ErrorCode),
     /// See [`parvol_gateway::Event::Checking`].
     Checking,
     /// See [`parvol_gateway::Event::Reserve`].

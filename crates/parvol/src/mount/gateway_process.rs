@@ -29,6 +29,7 @@ pub fn run(global: &Global, options: &MountGateway) -> Result<()> {
     if let Err(error) = serve(global, options) {
         let is_lost = matches!(error.downcast_ref(), Some(Error::Lost(_) | Error::Deleted(_)));
         let reason = format!("{error:#}");
+        report(&Report::FailureCode(crate::failure::code(&error).unwrap_or_default()));
         report(&if is_lost { Report::Lost(reason) } else { Report::Failed(reason) });
     }
     Ok(())

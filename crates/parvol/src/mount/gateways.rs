@@ -346,6 +346,7 @@ impl<'a> Gateways<'a> {
             Report::Grown(size_bytes) => self.grow(size_bytes, supervisor),
             Report::Reserve(bytes) => _ = supervisor.send(Message::Reserve(bytes)),
             Report::Disconnected => _ = supervisor.send(Message::Disconnected),
+            Report::FailureCode(code) => process.failure_code = code,
             Report::Failed(reason) => process.failure = Some(reason),
             Report::Lost(reason) => {
                 process.failure = Some(reason.clone());
@@ -450,7 +451,7 @@ impl<'a> Gateways<'a> {
         else {
             return Ok(());
         };
-        let lived = process.launched.elapsed();
+        let (lived, code) = (process.launched.elapsed(), process.failure_code);
         let failure = match process.into_failure() {
             None if self.kernel_end.is_none() => return Ok(()),
             failure => failure.unwrap_or_else(|| "the gateway exited".into()),
@@ -458,7 +459,7 @@ impl<'a> Gateways<'a> {
         if self.active.is_some() {
             warn!("the gateway was not replaced, and goes on: {failure}");
         } else if !self.can_replace() {
-            bail!(failure);
+            bail!(code.because(failure));
         } else if self.successor.is_none() {
             self.schedule_launch(&failure, lived);
         }

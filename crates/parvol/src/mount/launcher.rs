@@ -76,6 +76,7 @@ impl Launcher {
             has_served: false,
             is_killed: false,
             failure: None,
+            failure_code: Default::default(),
         };
         mailbox::spawn("reports", move || {
             while let Some((report, _)) = control::receive(&reports) {
@@ -115,6 +116,7 @@ pub struct GatewayProcess {
     is_killed: bool,
     /// Why it exits, if it has said so.
     pub failure: Option<String>,
+    pub failure_code: parvol_api::ErrorCode,
 }
 
 impl GatewayProcess {

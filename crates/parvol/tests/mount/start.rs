@@ -146,3 +146,11 @@ fn systemd_is_told_when_a_mount_or_an_attachment_is_ready_and_when_a_mount_is_lo
     assert!(socket.exists());
     of_mount.expect("STOPPING=1");
 }
+
+#[test]
+fn a_mount_that_is_refused_gives_the_code_of_its_gateways_error() {
+    let cluster = cluster();
+    let _owner = cluster.attach("db", "");
+    let said = attempt(&cluster, "", "--json");
+    assert!(said.contains(r#""code": "in_use""#), "{said}");
+}
