@@ -586,7 +586,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1123](bugs/1123-trusted-disk-forgot-a-move.md): A trusted disk that had forgotten a move gave its chunk two leaders.
 - [1124](bugs/1124-metadata-forgot-a-vouch.md): Old metadata forgot a vouch of which the owner could have told it.
 - [1125](bugs/1125-remade-replica-lost-its-mark.md): `node trust` covered a replica that a cut journal had lost whole.
-- [1126](bugs/1126-mistaken-trust-goes-unreported.md): After a mistaken trust, the replica that has the lost writes can go unreported. **Open.**
+- [1126](bugs/1126-mistaken-trust-goes-unreported.md): After a mistaken trust, the replica that has the lost writes could go unreported, or displace the later ones.
 - [1275](bugs/1275-candidates-depose-each-other.md): Two candidates can depose each other for as long as their messages stay in step.
 - [1030](bugs/1030-repeat-stalls-the-merge.md): No election ended once a restored leader had logged one write twice.
 - [1031](bugs/1031-hand-over-restarts-a-takeover.md): Hand-overs made a takeover's roll call start again and again.
@@ -743,7 +743,8 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1983](bugs/1983-slow-election-after-a-trust.md): Beside a hung leader, the election after a trust could take over 2 s.
 - [1984](bugs/1984-newcomer-elects-with-a-superseded-original.md): A newcomer can form a majority with the original of a copied disk.
 - [1985](bugs/1985-late-election-after-a-trust.md): Beside a hung leader that hands over, the election after a trust is now and then late.
-- [1986](bugs/1986-clone-of-a-learner.md): A voter could elect with the original of a learner's copied disk. **Partly open.**
+- [1986](bugs/1986-clone-of-a-learner.md): A voter could elect with the original of a learner's copied disk.
+- [2140](bugs/2140-readmitted-on-an-early-round.md): A copy of a disk was readmitted on a round from before the voters had met it.
 - [1804](bugs/1804-btrfs-takeover-on-one-host.md): A takeover of btrfs hangs while a busy mount of it on the same host is cut off. **Open.**
 - [1805](bugs/1805-resync-copies-zero-sectors-up.md): A resync can store a snapshot's data twice if single sectors of it were overwritten with zeroes. **Open.**
 - [1703](bugs/1703-stalls-of-the-final-soak.md): In the simulator, about 1 seed in 440 stalls after several faults at once. **Open.**

@@ -74,7 +74,7 @@ the trust was right, and R3 demands that it drops *w*.
 
 *Not covered:*
 - Nearly always, something has heard from B since. The trust is then [refused](positions-of-disks.md). So the bad run needs a backup from the last seconds before the failure, or peers and metadata that are as old or out of reach.
-- These are proofs that *w* is lost, and not that nobody can learn of it later. [Bug 1126](bugs/1126-mistaken-trust-goes-unreported.md) has a case in which A returns with *w*, and nothing says so.
+- These are proofs that *w* is lost, and not that nobody can learn of it later. A replica that returns with *w* applied keeps it, and is named ([1126](bugs/1126-mistaken-trust-goes-unreported.md)).
 
 ## 6. A duplicate of a node
 Row 20. In the bad run a copy of B's disk starts while nothing reaches B. In the twin B has crashed at the moment of the copy, and its disk starts again. Refusing it for ever would turn each crash into a lost disk.

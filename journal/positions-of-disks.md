@@ -46,3 +46,5 @@ The disk keeps where each of its last eight runs ended. One that lacks a positio
 | The period's number, modulo 4, is the absent voter's position. | Rejected on paper. The periods differ, but the earlier trust's may be the higher: a trust without A starts period 4. B forgets that, and one without C starts period 2. When C returns it has the latest term history, wins, and drops every write since the second trust. |
 | The manager raises the floor before each word, and the replica starts the period after that. | It uses two of an era's 64 periods for each node that is trusted. |
 | **The manager stores the period that the word will start, and makes it the floor of the next word.** | No further period is used, and no format or message changes. The nodes' copies of the chunk's record have it before the word, so a recovery finds it. |
+
+If the metadata has forgotten it too, [an id for each trust](bugs/1126-mistaken-trust-goes-unreported.md#fix-for-a-forgotten-period) tells the two apart.

@@ -51,5 +51,14 @@ The test was whether plain power cuts need more `--accept-loss`. [A test](1462-c
 So the patch fails that test, in both halves. Its twin blocks could pass it by the same rule of the first copy. They would still add half to what a log append writes, and both lie side by side, where one fault of 8 KiB takes them together.
 The scenarios were not run with it again, since this had already decided.
 
+## Why no fix is left
+A recovery must tell a disk that lost an acknowledged write from one that lost power before it. It has only the disk, since the other holder and the owner are absent.
+
+| The block now holds | What could show the write | Outcome |
+|---|---|---|
+| its earlier bytes | Only another block, written before the answer. | Whatever loses that block too leaves the very disk of a power cut, so no format covers it. |
+| other bytes | The same, or knowing its earlier bytes. A header goes to a free block, so those too must be written first. | Either way each batch writes one more block. The three attempts did that, with twins for headers and known bytes for the journal, and failed. |
+| anything | Nothing: every start after a crash is taken for such a loss. | Each power cut then needs `--accept-loss`, which would no longer mean anything. |
+
 ## Tests
 `an_append_outlives_any_flipped_bit_or_destroyed_sector_of_its_header`, and the two `known_issue_` tests in `store/tests/store/damage.rs`.

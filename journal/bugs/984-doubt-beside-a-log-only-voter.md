@@ -1,6 +1,7 @@
 # 984. A replica that is in doubt waits beside a log-only voter
 
 **This bug is open.** It is fixed from level 3 on, by [marks on applied entries](../applied-marks.md). It remains for what is stored at level 2.
+Nothing is left to try there: 0.3.0 may run on such a store at any time and apply entries without a mark, so no mark's absence could be believed. `parvol cluster upgrade` is the fix.
 
 ## How it showed
 A review of the known bugs found it on the page of [bug 292](292-needless-divergence-beside-a-log-only-leader.md), and the model reproduces it. C is log-only. A crashes with an entry that only it has, and has applied a later one.

@@ -57,6 +57,15 @@ fn golden_frames() {
 }
 
 #[test]
+fn a_comparison_without_trusts_has_the_bytes_of_level_2() {
+    for (_, it) in samples::<parvol_consensus::Comparison>() {
+        let it = parvol_consensus::Comparison { trusts: Default::default(), ..it };
+        let level_2 = (&it.summary, it.has_forked, &it.shared, &it.acknowledged);
+        assert_eq!(postcard::to_stdvec(&it).unwrap(), postcard::to_stdvec(&level_2).unwrap());
+    }
+}
+
+#[test]
 fn golden_bodies_of_calls() {
     let parts = [
         format!(

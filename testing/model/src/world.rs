@@ -554,6 +554,7 @@ impl World {
     fn poll(&mut self, at: HostId, mut out: Outbox) -> Result<(), Violation> {
         self.tell_rooms(at);
         self.prepare_for_roll_calls(at);
+        self.ask_about_copies(at);
         self.hosts[at].poll(&mut out);
         self.tell_of_copies(at);
         self.take_outbox(at, out)?;

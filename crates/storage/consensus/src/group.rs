@@ -186,10 +186,7 @@ impl Group {
         }
         let Message { term, body } = message;
         if self.is_set_aside() {
-            if term > self.term && matches!(body, Body::NewTerm(_) | Body::Commit(_)) {
-                self.enter_term(term);
-            }
-            return self.answer_from_aside(from, term == self.term, body);
+            return self.answer_from_aside(from, term, body);
         }
         self.note_trust_of_voter(from, &body);
         if self.ignores(from, &body, links) {

@@ -5,7 +5,10 @@ use parvol_types::witness::{ChainEnd, Echo};
 use parvol_types::{EntryId, Epoch, Incarnation, Index, ReplicaId, Term};
 use serde::{Deserialize, Serialize};
 
-use crate::{Checkpoint, Commands, Entry, IndexSet, LogSummary, Provenance, SharedEntries, TermHistory};
+use crate::trusts::Descent;
+use crate::{
+    Checkpoint, Commands, Entry, IndexSet, LogSummary, Provenance, SharedEntries, TermHistory, Trusts,
+};
 
 /// One message. The host carries the sender, the receiver and any payload.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -143,6 +146,7 @@ pub struct Question {
 
 /// One side of a comparison of two logs.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "PackedComparison", into = "PackedComparison")]
 pub struct Comparison {
     /// The sender's.
     pub summary: LogSummary,
@@ -152,6 +156,48 @@ pub struct Comparison {
     pub shared: Option<SharedEntries>,
     /// From a leader to a follower that has joined: what this incarnation of it has acknowledged.
     pub acknowledged: Option<(Incarnation, IndexSet<Index>)>,
+    /// Those of the sender's term history. Without any, the comparison has the bytes of level 2.
+    pub trusts: Trusts,
+}
+
+#[derive(Serialize, Deserialize)]
+struct PackedComparison(LogSummary, Branch, Option<SharedEntries>, Option<(Incarnation, IndexSet<Index>)>);
+
+/// The first two have the bytes of a `bool`.
+#[derive(Serialize, Deserialize)]
+enum Branch {
+    Shared,
+    Forked,
+    AfterTrusts { has_forked: bool, trusts: Trusts },
+}
+
+impl From<Comparison> for PackedComparison {
+    fn from(Comparison { summary, has_forked, shared, acknowledged, trusts }: Comparison) -> Self {
+        let branch = match has_forked {
+            _ if !trusts.is_empty() => Branch::AfterTrusts { has_forked, trusts },
+            false => Branch::Shared,
+            true => Branch::Forked,
+        };
+        Self(summary, branch, shared, acknowledged)
+    }
+}
+
+impl From<PackedComparison> for Comparison {
+    fn from(PackedComparison(summary, branch, shared, acknowledged): PackedComparison) -> Self {
+        let (has_forked, trusts) = match branch {
+            Branch::Shared => (false, Trusts::default()),
+            Branch::Forked => (true, Trusts::default()),
+            Branch::AfterTrusts { has_forked, trusts } => (has_forked, trusts),
+        };
+        Self { summary, has_forked, shared, acknowledged, trusts }
+    }
+}
+
+impl Comparison {
+    pub(crate) fn descent(&self) -> Descent<'_> {
+        let filled = if self.summary.is_comparable { self.summary.known.last() } else { Index(0) };
+        Descent { trusts: &self.trusts, term: self.summary.position.term_history, filled }
+    }
 }
 
 /// What 0.2.0 puts in the place of a log that has forked.
@@ -332,6 +378,7 @@ impl Message {
                 Body::Reset(reset) => reset.is_well_formed(chunk_bytes),
                 Body::Compare(_, it) | Body::CompareReply(_, Some(it)) => {
                     it.summary.is_well_formed(self.term)
+                        && it.trusts.is_well_formed()
                         && it.shared.as_ref().is_none_or(|it| it.base.0 <= MAX_COUNTER)
                 }
                 _ => true,

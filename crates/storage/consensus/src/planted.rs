@@ -125,6 +125,12 @@ pub enum Fault {
     VouchForUnknownClone,
     /// A learner is promoted although it may still hear the original of a voter's copied disk.
     PromoteUninformed,
+    /// A learner is promoted although a voter that stays may take another copy of its disk for the latest.
+    PromoteUnknownCopy,
+    /// A readmission begins while another voter may still hear the original of the replica's copied disk.
+    ReadmitUnknownCopy,
+    /// A term history does not say which trusts it descends from.
+    NamelessTrusts,
     /// A newcomer's answer counts although the vouch names a voter with which it could elect another leader.
     VouchForTwoPairs,
     /// A leader admits a fence without word from every voter that it can reach.

@@ -2,27 +2,30 @@
 
 use parvol_types::limits::{MAX_COUNTER, TERM_HISTORY_TERMS};
 use parvol_types::{EntryId, Index, Term};
-use serde::{Deserialize, Serialize};
 
+use crate::trusts::Descent;
 use crate::vouch::period;
-use crate::{Foreign, IndexSet, Provenance};
+use crate::{Foreign, IndexSet, Provenance, Trusts};
+
+mod wire;
 
 /// One leader's account of the log: where each recent term began, and which slots are no-ops.
 ///
 /// Since an entry is named by its slot and term, this settles the contents of every slot from
 /// [`base`](Self::base) on, and any other entry is an orphan. A majority that accepts a term history has
 /// sealed every term before its last.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct TermHistory {
     /// Each term, with the slot before its first. Never empty; both columns rise.
     pub(crate) terms: Vec<(Term, Index)>,
     /// Rising, and all in sealed terms.
     pub(crate) skipped: Vec<Index>,
+    pub(crate) trusts: Trusts,
 }
 
 impl TermHistory {
     pub(crate) fn initial_config() -> Self {
-        Self { terms: vec![(Term(0), Index(0))], skipped: Vec::new() }
+        Self { terms: vec![(Term(0), Index(0))], skipped: Vec::new(), trusts: Trusts::default() }
     }
 
     /// The term of the leader whose account this is.
@@ -166,12 +169,19 @@ impl TermHistory {
             && !later.iter().take_while(|&&slot| slot <= index).any(|&slot| is_shown(slot))
     }
 
-    /// The account of `term`'s leader, who ends the open term at `end` and makes no-ops of `skipped`.
-    pub(crate) fn succeeded(&self, term: Term, end: Index, skipped: &[Index]) -> Self {
+    /// For a replica that knows the slot `filled` to have been filled under this term history.
+    pub(crate) fn descent(&self, filled: Index) -> Descent<'_> {
+        Descent { trusts: &self.trusts, term: self.term(), filled }
+    }
+
+    /// The account of `term`'s leader, who ends the open term at `end` and makes no-ops of `skipped`. If it is the
+    /// first after a [trust](Trusts), that gets `trust_id`.
+    pub(crate) fn succeeded(&self, term: Term, end: Index, skipped: &[Index], trust_id: Option<u64>) -> Self {
         assert!(term > self.term() && end >= self.sealed());
         let mut next = self.clone();
         next.terms.retain(|&(_, before)| before < end);
         next.terms.push((term, end));
+        next.trusts = self.trusts.succeeded(term, end, trust_id);
         next.skipped.extend(skipped.iter().filter(|&&index| index < end));
         next
     }
@@ -180,7 +190,8 @@ impl TermHistory {
     pub(crate) fn predecessor(&self) -> Option<Self> {
         let terms = self.terms[..self.terms.len() - 1].to_vec();
         let &(_, sealed) = terms.last()?;
-        Some(Self { terms, skipped: self.skipped.iter().copied().filter(|&slot| slot < sealed).collect() })
+        let skipped = self.skipped.iter().copied().filter(|&slot| slot < sealed).collect();
+        Some(Self { terms, skipped, trusts: self.trusts.clone() })
     }
 
     /// Forgets old terms. Nobody needs those through `unneeded`, but they outlive that by `margin` slots,
@@ -215,6 +226,7 @@ impl TermHistory {
         !self.terms.is_empty()
             && self.terms.is_sorted_by(|a, b| a.0 < b.0 && a.1 < b.1)
             && self.sealed().0 <= MAX_COUNTER
+            && self.trusts.is_well_formed()
             && self.skipped.is_sorted_by(|a, b| a < b)
             && self.skipped.iter().all(|&index| self.base() < index && index < self.sealed())
     }

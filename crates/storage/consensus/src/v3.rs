@@ -33,9 +33,12 @@ layout!([V3, V4, V5] {
     enum Decision { 0 => Commit, 1 => Abort };
     struct Members { index: Index, generation: u64, voters: Vec<ReplicaId>, learners: Vec<ReplicaId> };
 
-    struct TermHistory { terms: Vec<(Term, Index)>, skipped: Vec<Index> };
     struct Checkpoint { index: Index, chunk_state: ChunkState };
     struct PeerCopies { 0: Vec<(ReplicaId, Index)> };
+});
+
+layout!([V3, V4] {
+    struct TermHistory { terms: Vec<(Term, Index)>, skipped: Vec<Index> } without { trusts: Default::default() };
 });
 
 layout!([V3] {

@@ -1,10 +1,13 @@
 //! Where version 5 of the node's state differs from [version 4](V4): it says exactly which foreign entries the
-//! blocks show. It is written from level 3 on.
+//! blocks show, and which trusts the term history descends from. It is written from level 3 on.
 
 use parvol_types::format::Codec;
 use parvol_types::{Index, Term, layout};
 
-use crate::{Checkpoint, ChunkState, Foreign, HardState, IndexSet, PeerCopies, Provenance, TermHistory, V4};
+use crate::trusts::Trust;
+use crate::{
+    Checkpoint, ChunkState, Foreign, HardState, IndexSet, PeerCopies, Provenance, TermHistory, Trusts, V4,
+};
 
 /// Version 5 of what a node stores beside payloads.
 pub struct V5;
@@ -21,6 +24,9 @@ layout!([V5] {
         foreign: Option<Foreign>,
         unforked_through: Option<Index>,
     } without { marks: Default::default() };
+    struct TermHistory { terms: Vec<(Term, Index)>, skipped: Vec<Index>, trusts: Trusts };
+    struct Trusts { 0: Vec<Trust> };
+    struct Trust { id: u64, before: Index, term: Term };
     struct Foreign { provenance: Provenance, slots: Option<IndexSet<Index>> };
 });
 
@@ -50,5 +56,12 @@ mod tests {
         slots.insert(Index(6));
         assert_golden(V5, Foreign { provenance, slots: Some(slots) }, "06070801000123");
         assert_golden(V5, Foreign::from(provenance), "06070800");
+    }
+
+    #[test]
+    fn a_term_history_after_a_trust() {
+        let trusts = Trusts(vec![Trust { id: 9, before: Index(2), term: Term(7) }]);
+        let term_history = TermHistory { terms: vec![(Term(7), Index(2))], skipped: Vec::new(), trusts };
+        assert_golden(V5, term_history, "0107020001090207");
     }
 }

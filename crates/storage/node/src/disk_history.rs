@@ -8,7 +8,8 @@
 //! A copy that an owner has vouched for votes although only one other voter may know it. So that voter tells the next
 //! copy, which passes the *displaced* trust id on to the others before it votes.
 //!
-//! A later voter may never meet the later copy. So its leader tells it of the [`OldCopies`] before it is promoted.
+//! A later voter may never meet the later copy, and a voter that was to leave may never meet a learner's. So before a
+//! promotion the leader tells both sides of the other's [`OldCopies`].
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -62,10 +63,10 @@ impl DiskHistory {
         seen.drain(..seen.len().saturating_sub(PEER_TRUST_IDS));
     }
 
-    /// Absent if the node is not known to have run under more than one trust id.
+    /// Absent if the node is not known.
     pub fn old_copies(&self, node: NodeId) -> Option<OldCopies> {
         let identity = self.identity(node, self.0.get(&node)?.last()?.0, None);
-        identity.earlier[0].map(|_| OldCopies { node, identity })
+        Some(OldCopies { node, identity })
     }
 
     fn refuses(&self, OldCopies { node, identity }: &OldCopies) -> bool {
@@ -73,15 +74,13 @@ impl DiskHistory {
     }
 
     /// Takes a peer's word for them. It may have missed a run, so a latest trust id that it does not refuse stays the
-    /// latest. False if each of the two refuses the other's latest, which only the disk's next run can settle.
-    fn add_old_copies(&mut self, OldCopies { node, identity }: &OldCopies) -> bool {
+    /// latest. Nothing changes if each of the two refuses the other's latest, which only the disk's next run can settle.
+    fn add_old_copies(&mut self, OldCopies { node, identity }: &OldCopies) {
         let latest = self.trust_ids(*node, identity.disk).next_back();
         let trust = latest.filter(|&it| past_of(identity).all(|old| old != it)).unwrap_or(identity.trust);
-        let is_refused = self.is_superseded(*node, identity.disk, trust);
-        if !is_refused {
+        if !self.is_superseded(*node, identity.disk, trust) {
             self.add(*node, &DiskIdentity { trust, ..*identity });
         }
-        !is_refused
     }
 
     /// Whether [`Self::add`] would change nothing.
@@ -241,9 +240,10 @@ pub(crate) fn deliver(
     }
 }
 
-/// Takes what a chunk's leader says of a voter's disk. Returns whether this node durably refuses those copies.
+/// Takes what a chunk's leader says of a member's disk. Returns whether this node durably agrees.
 ///
-/// Only a learner takes a peer's word, and only for a voter of its group, since that word can shut a node out.
+/// That word can shut a node out. So it is taken only by a learner for a voter, and by a voter for a learner that a
+/// manager wants. Any other member must have called this node itself.
 pub(crate) fn take_old_copies(
     detector: &mut StaleDiskDetector,
     group: Option<&Group>,
@@ -252,14 +252,23 @@ pub(crate) fn take_old_copies(
 ) -> bool {
     let may_say_so = group.is_some_and(|group| {
         let members = group.latest_members();
+        let is_named = |id: &ReplicaId| id.node == copies.node && id.node != detector.me;
         group.leader().is_some_and(|leader| leader.node == from)
-            && !members.has_voter(group.id())
-            && members.voters.iter().any(|voter| voter.node == copies.node && voter.node != detector.me)
+            && match members.has_voter(group.id()) {
+                true => members.learners.iter().any(|id| is_named(id) && group.is_wanted(*id)),
+                false => members.voters.iter().any(is_named),
+            }
     });
-    if may_say_so && !detector.history.refuses(copies) {
-        detector.is_unsaved |= detector.history.add_old_copies(copies);
+    let OldCopies { node, identity } = copies;
+    let agrees = |history: &DiskHistory| {
+        history.is_latest(*node, identity.disk, identity.trust) && (!may_say_so || history.refuses(copies))
+    };
+    if may_say_so && !agrees(&detector.history) {
+        let before = detector.history.0.get(node).cloned();
+        detector.history.add_old_copies(copies);
+        detector.is_unsaved |= detector.history.0.get(node) != before.as_ref();
     }
-    detector.history.refuses(copies) && !detector.is_unsaved && !detector.is_saving
+    agrees(&detector.history) && !detector.is_unsaved && !detector.is_saving
 }
 
 /// Tries the delayed permissions again, after a peer has answered a ping.

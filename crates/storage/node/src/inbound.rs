@@ -462,7 +462,9 @@ fn from_peer(
             }
         }
         PeerMessage::OldCopies(..) if is_old_copy => {}
-        PeerMessage::OldCopies(chunk, copies) => on_old_copies(turn, replicas, (conn, node), chunk, copies),
+        PeerMessage::OldCopies(chunk, copies, number) => {
+            on_old_copies(turn, replicas, (conn, node), chunk, (copies, number))
+        }
         PeerMessage::RecallCredit => turn.context.peers.table.ping_now(node, turn.context.now),
         PeerMessage::Prove => turn.context.peers.continuity.on_asked_to_prove(turn.net, conn),
         PeerMessage::Reopened(identity) => {
@@ -478,7 +480,7 @@ fn from_peer(
         | PeerMessage::StandbyGrant(_)
         | PeerMessage::NoticesResumes
         | PeerMessage::KeptPosition { .. }
-        | PeerMessage::RefusesOldCopies(_)
+        | PeerMessage::RefusesOldCopies(..)
         | PeerMessage::Proved
         | PeerMessage::ChallengeReply(_)
         | PeerMessage::Echo => {
@@ -509,13 +511,13 @@ fn on_old_copies(
     replicas: &Replicas,
     (conn, node): (Conn, NodeId),
     chunk: ChunkId,
-    copies: Box<OldCopies>,
+    (copies, number): (Box<OldCopies>, u64),
 ) {
     let group = replicas.get(chunk).map(|replica| replica.group());
     if turn.net.unsent_bytes(conn) as u64 <= SMALL_WRITE_BYTES / 2
         && disk_history::take_old_copies(&mut turn.context.stale_disk_detector, group, node, &copies)
     {
-        parvol_wire::send(turn.net, conn, &PeerMessage::RefusesOldCopies(copies));
+        parvol_wire::send(turn.net, conn, &PeerMessage::RefusesOldCopies(copies, number));
     }
 }
 

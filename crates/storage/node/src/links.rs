@@ -57,15 +57,19 @@ impl Links for GroupLinks<'_> {
         self.context.peers.table.is_stalled(node)
     }
 
-    fn refuses_old_copies(&mut self, learner: NodeId, voter: NodeId) -> bool {
-        let NodeContext { config, stale_disk_detector, peers, scheduler, now, .. } = &mut *self.context;
-        // The learner has heard this node's own hello.
-        let copies = stale_disk_detector.history.old_copies(voter).filter(|_| voter != config.id);
-        let refuses = copies.is_none_or(|it| peers.table.refuses(learner, self.chunk, it, *now));
-        if !refuses {
+    fn knows_old_copies(&self, node: NodeId) -> bool {
+        let copies = self.context.stale_disk_detector.history.old_copies(node);
+        copies.is_some_and(|it| it.identity.earlier[0].is_some())
+    }
+
+    fn agrees_on_copies(&mut self, peer: NodeId, third: NodeId) -> bool {
+        let NodeContext { stale_disk_detector, peers, scheduler, now, .. } = &mut *self.context;
+        let copies = stale_disk_detector.history.old_copies(third);
+        let agrees = copies.is_none_or(|it| peers.table.agrees_on(peer, self.chunk, it, *now));
+        if !agrees && peers.table.is_reachable(peer) {
             scheduler.block(self.chunk);
         }
-        refuses
+        agrees
     }
 
     fn is_drained(&self, node: NodeId) -> bool {

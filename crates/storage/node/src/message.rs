@@ -72,10 +72,10 @@ pub enum PeerMessage {
         /// Whether the sender's own disk is an older copy.
         is_older_copy: bool,
     },
-    /// From the node of this chunk's leader to its learner's: refuse these too. From level 3.
-    OldCopies(ChunkId, Box<OldCopies>),
-    /// I have durably stored that I must.
-    RefusesOldCopies(Box<OldCopies>),
+    /// From the node of this chunk's leader to a member's: refuse these too. The answer echoes the number. From level 3.
+    OldCopies(ChunkId, Box<OldCopies>, u64),
+    /// I have durably stored that I must, and know of no later copy.
+    RefusesOldCopies(Box<OldCopies>, u64),
 }
 
 /// The copies of a third node's disk that a node refuses.

@@ -387,7 +387,9 @@ impl Peers {
                     peer.says_older_copy = is_older_copy;
                     self.shown_positions.extend(yours);
                 }
-                (Ok(PeerMessage::RefusesOldCopies(copies)), Some(_)) => self.table.on_refusal(from, *copies),
+                (Ok(PeerMessage::RefusesOldCopies(copies, number)), Some(_)) => {
+                    self.table.on_refusal(from, *copies, number)
+                }
                 (Ok(PeerMessage::Proved), _) => self.continuity.on_proved_by_peer(conn),
                 (Ok(PeerMessage::Pong(pong)), Some(_)) if pong.node == from => {
                     let unnamed = pong.unnamed.filter(|_| pong.recognition != Recognition::Superseded);
@@ -570,8 +572,8 @@ impl Peers {
             if let Some(position) = self.own_position.filter(|_| peer.has_stored_trust_id) {
                 parvol_wire::send(net, conn, &PeerMessage::Position(position));
             }
-            for (chunk, copies) in std::mem::take(&mut peer.untold_copies).into_values() {
-                parvol_wire::send(net, conn, &PeerMessage::OldCopies(chunk, Box::new(copies)));
+            for (chunk, copies, number) in std::mem::take(&mut peer.untold_copies).into_values() {
+                parvol_wire::send(net, conn, &PeerMessage::OldCopies(chunk, Box::new(copies), number));
             }
             parvol_wire::send(net, conn, &PeerMessage::Ping { claim, cookie, is_new, measure });
             peer.on_ping_sent(now);

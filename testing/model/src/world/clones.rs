@@ -69,7 +69,24 @@ impl World {
         }
     }
 
-    /// A learner hears of the clone from a leader that has met it, or is it.
+    /// Tells a host whether it has met the clone, and otherwise which of its peers would say that they have.
+    pub(super) fn ask_about_copies(&mut self, at: HostId) {
+        let unmet = self.cloned.iter().filter(|it| it.at != at && it.known_to >> at & 1 == 0);
+        let answers = Vec::from_iter(unmet.flat_map(|it| {
+            let peers = self.hosts.iter().enumerate().filter(|(peer, _)| it.known_to >> peer & 1 == 1);
+            peers.map(|(_, host)| (host.id.node, self.hosts[it.at].id.node))
+        }));
+        let met =
+            self.cloned.as_ref().filter(|it| it.known_to >> at & 1 == 1).map(|it| self.hosts[it.at].id.node);
+        let links = self.hosts[at].process.as_ref().map(|it| &it.links);
+        if links.is_some_and(|it| (&it.know_later_copies, it.met_clone) != (&answers, met))
+            && let Some(process) = &mut self.hosts[at].process
+        {
+            (process.links.know_later_copies, process.links.met_clone) = (answers, met);
+        }
+    }
+
+    /// A member hears of the clone from a leader that has met it, or is it.
     pub(super) fn tell_of_copies(&mut self, at: HostId) {
         if self.hosts[at].process.as_ref().is_none_or(|it| it.links.told_of_copies.is_empty()) {
             return;
@@ -77,15 +94,16 @@ impl World {
         let told = self.hosts[at].process.as_mut().map(|it| std::mem::take(&mut it.links.told_of_copies));
         let Some(cloned) = &mut self.cloned else { return };
         let knows = cloned.known_to >> at & 1 == 1 || cloned.at == at && cloned.is_original_hidden;
-        for (learner, voter) in told.into_iter().flatten() {
-            if knows && voter == self.hosts[cloned.at].id.node {
-                let on_that_node = self.hosts.iter().enumerate().filter(|(_, host)| host.id.node == learner);
+        for (member, third) in told.into_iter().flatten() {
+            if knows && third == self.hosts[cloned.at].id.node {
+                let on_that_node = self.hosts.iter().enumerate().filter(|(_, host)| host.id.node == member);
                 on_that_node.for_each(|(peer, _)| cloned.known_to |= 1 << peer);
             }
         }
     }
 
-    /// Whether the receiver's node passes this on to its replica. The clone first calls every peer if it must.
+    /// Whether the receiver's node passes this on to its replica. The clone first calls every peer if it must,
+    /// except that a learner does without a voter that is leaving.
     pub(super) fn passes_disk_history(&mut self, envelope: &Envelope) -> bool {
         let at = envelope.to;
         self.note_call(envelope.from, at);
@@ -95,10 +113,19 @@ impl World {
         let is_vouched_for = self.vouches().iter().any(|(_, vouch)| {
             era(vouch.term) == era(me.term) && vouch.replicas.contains(&(me.replica, me.incarnation))
         });
-        if is_vouched_for || !matches!(envelope.body(), Some(Body::Readmit(_))) {
+        if is_vouched_for || !me.untrusted || !matches!(envelope.body(), Some(Body::Readmit(_))) {
             return true;
         }
-        self.other_voters(at).into_iter().all(|peer| {
+        let is_voter = group.latest_members().has_voter(me.replica);
+        let leaving = Vec::from_iter(
+            group
+                .latest_members()
+                .voters
+                .iter()
+                .filter(|&&id| group.is_leaving(id))
+                .map(|id| id.serial as usize),
+        );
+        self.other_voters(at).into_iter().filter(|peer| is_voter || !leaving.contains(peer)).all(|peer| {
             self.note_call(at, peer);
             !self.is_superseded(at, peer)
         })

@@ -1,6 +1,7 @@
 //! Bug 135: B's disk is copied and started while B runs. A reaches the original, and C the clone.
 
-use parvol_model::{Step, World};
+use parvol_consensus::Body;
+use parvol_model::{Envelope, Link, Step, World};
 use parvol_types::Term;
 
 use super::restores::{
@@ -76,6 +77,67 @@ guards!(PromoteUninformed, Fresh, fn a_newcomer_does_not_elect_with_the_original
     then(&mut world, &[Step::SwitchCopies], &[])?;
     world.elect(D, 2, &[B, D])?;
     take_over(&mut world, 1, &[B, D])?;
+});
+
+/// D is to replace C. A clone of its disk is readmitted without C's knowledge, and then the target keeps C instead of B.
+fn keep_the_voter_that_has_not_met_the_clone(world: &mut World) -> Run {
+    then(world, &[Step::Replace(C)], &[A, B, C])?;
+    [Step::Link(A, C, Link::Down), Step::StartClone(D, None), Step::Announce(D)]
+        .into_iter()
+        .try_for_each(|it| world.step(it))?;
+    let would_promote =
+        |it: &Envelope| it.from == D && matches!(it.body(), Some(Body::Ack(ack)) if !ack.untrusted);
+    for _ in 0..4 {
+        world.step(Step::Timeout(A))?;
+        world.run_if(|it| it.from != C && it.to != C && !would_promote(it))?;
+    }
+    assert!(!world.group(D).unwrap().is_untrusted());
+    assert_eq!(super::voters(world, A), [A, B, C].map(|at| at as u32));
+    world.step(Step::Link(A, C, Link::Up))
+}
+
+// Bug 1986.
+guards!(PromoteUnknownCopy, Fresh, fn a_voter_that_was_to_leave_does_not_elect_with_a_learners_original(world) {
+    keep_the_voter_that_has_not_met_the_clone(&mut world)?;
+    world.set_target(&[A, C, D])?;
+    for _ in 0..4 {
+        world.step(Step::Timeout(A))?;
+        world.run_if(|it| ![[C, D], [D, C]].contains(&[it.from, it.to]))?;
+    }
+    assert_eq!(super::voters(&world, C), [A, C, D].map(|at| at as u32));
+    write_at_either(&mut world, 0, &[A, D])?;
+    assert!(world.is_answered(0));
+    then(&mut world, &[Step::SwitchCopies], &[])?;
+    world.elect(C, 2, &[C, D])?;
+    take_over(&mut world, 1, &[C, D])?;
+});
+
+guards!(PromoteUnknownCopy, Fresh, fn nor_does_it_promote_that_original_as_the_next_leader(world) {
+    keep_the_voter_that_has_not_met_the_clone(&mut world)?;
+    world.step(Step::SwitchCopies)?;
+    world.elect(C, 2, &[A, B, C])?;
+    world.set_target(&[A, C, D])?;
+    (0..4).try_for_each(|_| then(&mut world, &[Step::Timeout(C)], &[A, B, C, D]))?;
+    write_at_either(&mut world, 0, &[C, D])?;
+    then(&mut world, &[Step::SwitchCopies], &[])?;
+    world.elect(A, 3, &[A, D])?;
+    take_over(&mut world, 1, &[A, D])?;
+});
+
+// Bug 2140. The clone's permission to vote waits until it has met C, which has meanwhile elected with the original.
+guards!(ReadmitUnknownCopy, Fresh, fn a_clone_is_not_readmitted_on_a_round_from_before_the_voters_had_met_it(world) {
+    [Step::StartClone(B, None), Step::Announce(B), Step::Timeout(A)].into_iter().try_for_each(|it| world.step(it))?;
+    let is_permission = |it: &Envelope| matches!(it.body(), Some(Body::Readmit(_)));
+    let mut stopped = world.run_if(|it| !is_permission(it) && ![[B, C], [C, B]].contains(&[it.from, it.to]))?;
+    let permission = stopped.extract_if(.., |it| is_permission(it)).next().expect("the leader readmits it");
+    world.step(Step::SwitchCopies)?;
+    world.elect(C, 2, &[B, C])?;
+    write_at_either(&mut world, 0, &[C, B])?;
+    world.step(Step::SwitchCopies)?;
+    world.post(permission);
+    world.run_among(&[A, B])?;
+    assert!(!world.group(B).unwrap().is_untrusted());
+    take_over(&mut world, 1, &[A, B])?;
 });
 
 /// B has missed a move from C to D, or the move has yet to promote D. Its clone meets one peer, and the owner vouches for

@@ -1,5 +1,6 @@
 //! A follower joins the leader's term history, then stores and acknowledges entries as they come.
 
+use parvol_types::version::Level;
 use parvol_types::{EntryId, Epoch, Index, ReplicaId};
 
 use super::echoes::Echoed;
@@ -42,10 +43,16 @@ pub(super) struct Follower {
 
 impl Group {
     pub(super) fn on_new_term(&mut self, from: ReplicaId, term_history: TermHistory) {
+        // Its node has yet to hear of the level at which it could store them.
+        if self.settings.level < Level::THIRD && !term_history.trusts.is_empty() {
+            return;
+        }
         let is_news = self.stage() == Stage::Unaware;
-        if is_news && self.is_dropped_within_its_period(&term_history) {
+        if self.has_parted_from(term_history.descent(term_history.sealed()))
+            || is_news && self.is_dropped_within_its_period(&term_history)
+        {
             self.set_aside();
-            return self.answer_from_aside(from, true, Body::NewTerm(term_history));
+            return self.answer_from_aside(from, self.term, Body::NewTerm(term_history));
         }
         let has_diverged = if is_news { self.diverges_from(&term_history) } else { self.is_mending() };
         if is_news && has_diverged {

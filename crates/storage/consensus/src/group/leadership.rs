@@ -223,7 +223,7 @@ impl Group {
         self.reset_diverged_followers(links);
         self.reserve_room(links);
         self.announce_commits_that_end_a_debt(links);
-        self.advance_readmission();
+        self.advance_readmission(links);
         self.advance_witnesses(links);
         self.release_readers();
         self.replicate(links);

@@ -2,7 +2,6 @@
 
 use parvol_types::control::Target;
 use parvol_types::limits::REPLICAS;
-use parvol_types::version::Level;
 use parvol_types::{Index, ReplicaId};
 
 use super::Group;
@@ -30,6 +29,11 @@ impl Group {
     /// Whether its target has no place for this voter.
     pub fn is_leaving(&self, voter: ReplicaId) -> bool {
         self.target.as_ref().is_some_and(|target| !target.voters.contains(&voter))
+    }
+
+    /// Whether it has a target, with a place for this replica.
+    pub fn is_wanted(&self, replica: ReplicaId) -> bool {
+        self.target.as_ref().is_some_and(|target| target.voters.contains(&replica))
     }
 
     /// The latest members that this replica knows of, whether or not they are committed.
@@ -62,7 +66,7 @@ impl Group {
             Some(Step::Change(members)) => {
                 let members = Members { index: leader.last.next(), ..members };
                 if members.voters.len() > leader.members.voters.len()
-                    && !self.is_newcomer_informed(&members, links)
+                    && !self.are_copies_agreed(&leader.members, &members, links)
                 {
                     return;
                 }
@@ -78,14 +82,22 @@ impl Group {
         }
     }
 
-    /// A voter was readmitted because all the others refuse the old copies of its disk. So must one that joins them, or
-    /// it could form a majority with such a copy. The voter that it replaces is never in a group of three with it.
-    fn is_newcomer_informed(&self, members: &Members, links: &mut impl Links) -> bool {
-        if self.settings.level < Level::THIRD || planted!(self.settings, PromoteUninformed) {
-            return true;
+    /// Any two voters of three are a majority, so the newcomer and each voter that stays must refuse the old copies of
+    /// each other's disks. The voter that it replaces is never in a group of three with it.
+    fn are_copies_agreed(&self, before: &Members, after: &Members, links: &mut impl Links) -> bool {
+        let [first, second, _, new] = after.seats();
+        let mut refuses = |member, other: ReplicaId| {
+            !links.knows_old_copies(other.node) || self.agrees_on_copies(member, other, links)
+        };
+        let is_informed = planted!(self.settings, PromoteUninformed)
+            || [first, second].map(|voter| refuses(new, voter)) == [true; 2];
+        if planted!(self.settings, PromoteUnknownCopy) {
+            return is_informed;
         }
-        let [first, second, _, new] = members.seats();
-        [first, second].map(|voter| links.refuses_old_copies(new.node, voter.node)) == [true; 2]
+        let is_known = [first, second].map(|voter| refuses(voter, new)) == [true; 2];
+        // An earlier leader may have readmitted a copy that this one has not met. A majority has.
+        let is_latest = before.majority(|voter| self.agrees_on_copies(voter, new, links));
+        is_informed && is_known && is_latest
     }
 
     /// Whether a replica with this prefix is too far behind a slot to take another's place.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 
 use parvol_types::limits::{MAX_COUNTER, MAX_INDEX_SET_SPAN};
+use parvol_types::version::Level;
 use parvol_types::{EntryId, Incarnation, Index, NodeId, ReplicaId, Term};
 
 use super::election::is_enough;
@@ -205,10 +206,12 @@ impl Group {
     }
 
     fn term_history_after(&self, verdict: &Verdict) -> TermHistory {
+        let names_trusts = self.settings.level >= Level::THIRD && !planted!(self.settings, NamelessTrusts);
         verdict.reopened.as_ref().unwrap_or(&self.log.accepted.term_history).succeeded(
             self.term,
             verdict.end,
             &verdict.skipped,
+            names_trusts.then_some(self.incarnation.0),
         )
     }
 

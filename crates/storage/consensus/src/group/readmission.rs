@@ -3,14 +3,15 @@
 
 use std::collections::BTreeSet;
 
+use parvol_types::version::Level;
 use parvol_types::{Incarnation, Index, ReplicaId};
 
 use super::leadership::{Leader, Progress};
 use super::{Group, Role, send};
 use crate::vouch::period_after;
-use crate::{Body, Round, Stage};
+use crate::{Body, Links, Round, Stage};
 
-/// What an untrusted replica must see happen, fixed when the leader first hears of it.
+/// What an untrusted replica must see happen, fixed once the voters refuse any other copy of its disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Readmission {
     /// It may have voted in a later term. If so, the candidate will not confirm this round.
@@ -103,13 +104,46 @@ impl Group {
         }
     }
 
-    pub(super) fn advance_readmission(&mut self) {
+    /// Whether a member takes the same copy of another's disk for the latest as this leader does. Each has heard the
+    /// leader's own hello.
+    pub(super) fn agrees_on_copies(
+        &self,
+        member: ReplicaId,
+        other: ReplicaId,
+        links: &mut impl Links,
+    ) -> bool {
+        self.settings.level < Level::THIRD
+            || member == other
+            || [member.node, other.node].contains(&self.me.node)
+            || links.agrees_on_copies(member.node, other.node)
+    }
+
+    /// The replica may run on a copy of its disk. Until the voters refuse the original, that can help one of them to
+    /// win an election which an earlier round would miss. A learner needs only a majority, which meets the two that
+    /// stay at its promotion.
+    fn is_original_refused(&self, leader: &Leader, untrusted: &Progress, links: &mut impl Links) -> bool {
+        let mut refuses = |voter| self.agrees_on_copies(voter, untrusted.id, links);
+        if !untrusted.awaits_all_voters() || planted!(self.settings, ReadmitUnknownCopy) {
+            true
+        } else if leader.members.has_voter(untrusted.id) {
+            leader.members.voters.iter().filter(|&&voter| !refuses(voter)).count() == 0
+        } else {
+            leader.members.majority(refuses)
+        }
+    }
+
+    pub(super) fn advance_readmission(&mut self, links: &mut impl Links) {
+        let Role::Leader(leader) = &self.role else { return };
+        let new = leader.followers.iter().filter(|peer| peer.untrusted && peer.readmission.is_none());
+        let must_wait =
+            Vec::from_iter(new.filter(|peer| !self.is_original_refused(leader, peer, links)).map(|it| it.id));
         let Role::Leader(leader) = &mut self.role else { return };
         for at in 0..leader.followers.len() {
             let peer = &leader.followers[at];
             leader.followers[at].readmission =
                 match (peer.incarnation.filter(|_| peer.untrusted), peer.readmission) {
                     (None, _) => None,
+                    (Some(_), None) if must_wait.contains(&peer.id) => None,
                     (Some(_), None) => Some(Readmission {
                         round: leader.rounds.next(),
                         through: leader.last_witnessed(),

@@ -271,7 +271,8 @@ impl Group {
         self.roll.last_number += 1;
         let question = Question { incarnation: self.incarnation, number: self.roll.last_number };
         let (summary, acknowledged) = (self.summary(), self.acknowledged_by(to));
-        let comparison = Comparison { summary, has_forked, shared: None, acknowledged };
+        let trusts = self.log.accepted.term_history.trusts.clone();
+        let comparison = Comparison { summary, has_forked, shared: None, acknowledged, trusts };
         self.send(to, Body::Compare(question, Box::new(comparison)));
     }
 
@@ -293,25 +294,28 @@ impl Group {
     }
 
     /// Whether a peer holds a slot whose entry has yet to leave this leader, and so one of an earlier life. That is no fork.
-    fn has_forgotten_entries(&self, theirs: &LogSummary) -> bool {
-        self.last_witnessed() < self.log.accepted.known.last().min(theirs.known.last())
-            && theirs.position.term_history == self.term
+    fn has_forgotten_entries(&self, theirs: &Comparison) -> bool {
+        self.last_witnessed() < self.log.accepted.known.last().min(theirs.summary.known.last())
+            && theirs.summary.position.term_history == self.term
+            && !self.has_parted_from(theirs.descent())
     }
 
     /// This replica's side of a comparison. It changes nothing, so a host may give it for a replica that is stopped.
     pub fn compared_with(&self, theirs: &Comparison) -> Comparison {
         let summary = self.summary();
         Comparison {
-            has_forked: self.has_forked_from(&summary, &theirs.summary, theirs.shared.as_ref()),
+            has_forked: self.has_parted_from(theirs.descent())
+                || self.has_forked_from(&summary, &theirs.summary, theirs.shared.as_ref()),
             shared: Some(self.shared_entries(theirs.summary.base, &theirs.summary.known)),
             acknowledged: None,
+            trusts: self.log.accepted.term_history.trusts.clone(),
             summary,
         }
     }
 
     /// Either side may be the one that sees a fork.
     pub(super) fn on_compare(&mut self, from: ReplicaId, question: Question, theirs: &Comparison) {
-        if self.has_forgotten_acks(theirs) || self.has_forgotten_entries(&theirs.summary) {
+        if self.has_forgotten_acks(theirs) || self.has_forgotten_entries(theirs) {
             self.note_own_restore();
         }
         let mine = self.compared_with(theirs);
@@ -332,15 +336,16 @@ impl Group {
         if question.incarnation != self.incarnation {
             return;
         }
-        if theirs.as_ref().is_some_and(|it| self.has_forgotten_entries(&it.summary)) {
+        if theirs.as_ref().is_some_and(|it| self.has_forgotten_entries(it)) {
             return self.note_own_restore();
         }
         let has_forked = theirs.as_ref().is_some_and(|it| it.has_forked || self.compared_with(it).has_forked);
-        let summary = theirs.as_ref().map(|it| &it.summary);
-        let is_same_history =
-            summary.is_some_and(|it| it.position.term_history == self.log.accepted.term_history.term());
         // One that is set aside cannot be compared, and is nobody's rival.
-        self.note_branch(from, has_forked && is_same_history && summary.is_some_and(|it| it.is_comparable));
+        let is_rival = theirs.as_ref().filter(|it| it.summary.is_comparable).is_some_and(|it| {
+            has_forked && it.summary.position.term_history == self.log.accepted.term_history.term()
+                || self.has_parted_from(it.descent())
+        });
+        self.note_branch(from, is_rival);
         let is_answer = |open: &Open| open.peer == from && open.first_number <= question.number;
         let Some(at) = self.roll.open.iter().position(is_answer) else { return };
         let Some(theirs) = theirs else { return self.close_comparison(at) };

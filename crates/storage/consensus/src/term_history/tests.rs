@@ -19,6 +19,7 @@ fn twins() -> impl Strategy<Value = (TermHistory, Vec<Option<Term>>)> {
                 Term(term_history.term().0 + jump),
                 Index(slots.len() as u64),
                 &skipped,
+                None,
             );
         }
         (term_history, slots)
@@ -57,7 +58,8 @@ proptest! {
 
 #[test]
 fn a_term_that_kept_nothing_leaves_no_trace() {
-    let first = TermHistory::initial_config().succeeded(Term(1), Index(0), &[]);
-    let through_second = first.succeeded(Term(2), Index(3), &[]).succeeded(Term(3), Index(3), &[Index(4)]);
-    assert_eq!(through_second, first.succeeded(Term(3), Index(3), &[]));
+    let first = TermHistory::initial_config().succeeded(Term(1), Index(0), &[], None);
+    let through_second =
+        first.succeeded(Term(2), Index(3), &[], None).succeeded(Term(3), Index(3), &[Index(4)], None);
+    assert_eq!(through_second, first.succeeded(Term(3), Index(3), &[], None));
 }

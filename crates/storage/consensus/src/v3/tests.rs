@@ -79,6 +79,7 @@ fn a_state() {
         term_history: TermHistory {
             terms: vec![(Term(2), Index(3)), (Term(300), Index(310))],
             skipped: vec![Index(7)],
+            trusts: Default::default(),
         },
         base: Index(311),
         checkpoint: Checkpoint { index: Index(313), chunk_state },

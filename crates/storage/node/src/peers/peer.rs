@@ -39,9 +39,9 @@ pub(super) struct Peer {
     pub says_older_copy: bool,
     pub is_older_copy: bool,
     /// What it must be told with the next ping, by the node that it is about.
-    pub untold_copies: BTreeMap<NodeId, (ChunkId, OldCopies)>,
-    /// What it has said on this connection that it refuses, likewise.
-    pub refused_copies: BTreeMap<NodeId, OldCopies>,
+    pub untold_copies: BTreeMap<NodeId, (ChunkId, OldCopies, u64)>,
+    /// What it has said on this connection that it refuses, likewise. Each has the number of its question.
+    pub refused_copies: BTreeMap<NodeId, (OldCopies, u64)>,
     /// Whether the next pong was asked for early, to prove a connection.
     pub is_asked_for_proof: bool,
     /// Whether the unanswered ping left before this node drew that id, or had it rechecked.

@@ -27,6 +27,8 @@ pub(crate) struct PeerTable {
     unknown: PeerHealth,
     next_due: Option<Time>,
     allowance: Duration,
+    /// How many elections this node has won.
+    elections: u64,
     /// Peers whose health has changed, or to which messages may have been lost.
     pub changed: Vec<(NodeId, PeerChange)>,
 }
@@ -39,6 +41,7 @@ impl PeerTable {
             unknown: PeerHealth::unknown(),
             next_due: None,
             allowance: Duration::ZERO,
+            elections: 0,
             changed: Vec::new(),
         }
     }
@@ -249,22 +252,28 @@ impl PeerTable {
         self.ping_now(node, now);
     }
 
-    /// Whether a peer has said that it refuses these copies. If not, it is soon told of them as this chunk's learner.
-    pub fn refuses(&mut self, node: NodeId, chunk: ChunkId, copies: OldCopies, now: Time) -> bool {
-        let Some(peer) = self.peers.get_mut(&node) else { return false };
-        let refuses = peer.refused_copies.get(&copies.node) == Some(&copies);
-        if !refuses {
-            peer.untold_copies.insert(copies.node, (chunk, copies));
-            self.need_news_of(node, now);
-        }
-        refuses
+    /// Another leader may have readmitted a later copy of a disk since a peer last agreed on them.
+    pub fn on_elected(&mut self) {
+        self.elections += 1;
     }
 
-    pub(super) fn on_refusal(&mut self, node: NodeId, copies: OldCopies) {
+    /// Whether a peer has agreed on these copies since this node last won an election. If not, it is soon asked as
+    /// a member of this chunk.
+    pub fn agrees_on(&mut self, node: NodeId, chunk: ChunkId, copies: OldCopies, now: Time) -> bool {
+        let Some(peer) = self.peers.get_mut(&node) else { return false };
+        let agrees = peer.refused_copies.get(&copies.node) == Some(&(copies, self.elections));
+        if !agrees && peer.health.is_reachable() {
+            peer.untold_copies.insert(copies.node, (chunk, copies, self.elections));
+            self.need_news_of(node, now);
+        }
+        agrees
+    }
+
+    pub(super) fn on_refusal(&mut self, node: NodeId, copies: OldCopies, number: u64) {
         if self.knows(copies.node)
             && let Some(peer) = self.peers.get_mut(&node)
         {
-            peer.refused_copies.insert(copies.node, copies);
+            peer.refused_copies.insert(copies.node, (copies, number));
         }
     }
 

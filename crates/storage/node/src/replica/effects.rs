@@ -130,6 +130,7 @@ impl Replica {
                 tracing::debug!(%chunk, term = %self.group.term(), filled, skipped, "elected");
                 turn.context.meters.record_election(filled, skipped);
                 self.leader_choice.on_elected(turn.context);
+                turn.context.peers.table.on_elected();
             }
             Effect::SetBack => turn.context.peers.cookies.note_set_back(turn.context.now.nanos),
             Effect::Deposed => {

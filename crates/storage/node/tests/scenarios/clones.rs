@@ -271,6 +271,61 @@ fn it_elects_with_the_original_unless_its_leader_has_told_it() {
     });
 }
 
+/// Bug 1986. A learner's clone is readmitted without machine 2, which is to leave. The move then replaces machine 1.
+fn keep_the_voter_that_has_not_met_the_clone(tune: fn(&mut parvol_node::Config)) {
+    let mut cluster = Cluster::start(1, tune);
+    cluster.write(0..4);
+    cluster.settle();
+    // The bystander keeps the original from being isolated.
+    let (bystander, learner) = (3, 4);
+    cluster.add_bystander();
+    cluster.start_move(2);
+    cut(&cluster, &[learner], &[0, 2]);
+    cut(&cluster, &[0], &[2]);
+    cluster.run_within(SECOND, |_| false);
+    let original = cluster.start_clone(learner);
+    cluster.machines[bystander].gets_node_spec = false;
+    cut(&cluster, &[original, bystander], &[0, 1, 2, learner]);
+    cut(&cluster, &[learner], &[2]);
+    cluster.reach("a readmitted clone", |cluster| !group(cluster, learner).is_untrusted());
+
+    cluster.redirect_move(2, 1);
+    let [leader, voter] = [0, 2].map(|at| cluster.machines[at].host.clone());
+    leader.reconnect_to(&voter);
+    voter.reconnect_to(&leader);
+    cluster.await_removal(1);
+    cluster.run_within(SECOND, |_| false);
+    cut(&cluster, &[2], &[0]);
+    cluster.write([0]);
+
+    [0, learner].into_iter().for_each(|at| cluster.kill(at));
+    cluster.machines[original].gets_node_spec = true;
+    cluster.switch_copies(learner, original);
+    let [one, other] = [2, learner].map(|at| cluster.machines[at].host.clone());
+    one.reconnect_to(&other);
+    other.reconnect_to(&one);
+    assert!([2, learner].iter().all(|&at| !group(&cluster, at).is_untrusted()));
+    cluster.take_over();
+    cluster.submit(Request::Read(Range::new(0, PAGE)));
+    assert!(cluster.reply_within(20 * SECOND).is_none(), "the read missed a write");
+    assert!(cluster.node(learner).is_superseded());
+}
+
+#[test]
+fn a_voter_that_was_to_leave_refuses_the_original_of_a_learners_clone() {
+    under_seeds(|| keep_the_voter_that_has_not_met_the_clone(|_| {}));
+}
+
+#[test]
+#[cfg(feature = "planted-faults")]
+fn it_elects_with_that_original_unless_its_leader_has_told_it() {
+    crate::seeds::fails_under_seeds("the read missed a write", || {
+        keep_the_voter_that_has_not_met_the_clone(|config| {
+            config.group.planted = Some(parvol_consensus::Fault::PromoteUnknownCopy)
+        })
+    });
+}
+
 /// Bug 1986. To machine 1 the learner's second run could be a clone, beside whose original it would later elect.
 #[test]
 fn a_learner_that_has_restarted_is_promoted_only_once_the_voters_that_stay_have_met_it() {

@@ -24,12 +24,23 @@ enum Forgotten {
     Nothing,
     Elections,
     AnEarlierTrust,
-    /// The same, and no manager stores the period that it began.
+    /// The same, and no manager stores the period that it began. That is higher than the next trust's.
     AnUnheardTrust,
+    /// The same with a trust that begins the very period of the next. So many pairs of elections follow it.
+    TheSamePeriod(usize),
+    /// The owner vouches for them, and the metadata forgets that too.
+    AnUnheardVouch,
 }
 
-/// Pages 0 to 7 are written before B's backup, and pages 0 to 3 again after the mistake.
-fn trust_an_old_disk(forgotten: Forgotten, later_writes: u64, tune: fn(&mut Config)) {
+fn elect_in_turn(cluster: &mut Cluster, pair: [usize; 2], times: usize) {
+    for at in pair.repeat(times) {
+        cluster.prefer_leader(0, at);
+        cluster.run_until(|cluster| group(cluster, at, 0).is_serving());
+    }
+}
+
+/// Pages 0 to 7 are written before B's backup, and pages 0 to 3 again after the mistake. A is then down.
+fn lose_writes(forgotten: Forgotten, later_writes: u64, tune: fn(&mut Config)) -> Cluster {
     let mut cluster = Cluster::start(1, tune);
     cluster.gateway_has_manager = false;
     cluster.write(0..8);
@@ -38,11 +49,19 @@ fn trust_an_old_disk(forgotten: Forgotten, later_writes: u64, tune: fn(&mut Conf
     cluster.kill(C);
     match forgotten {
         Forgotten::Nothing => {}
-        Forgotten::Elections => {
-            for at in [B, A].repeat(3) {
-                cluster.prefer_leader(0, at);
-                cluster.run_until(|cluster| group(cluster, at, 0).is_serving());
-            }
+        Forgotten::Elections => elect_in_turn(&mut cluster, [B, A], 3),
+        Forgotten::AnUnheardVouch => {
+            cluster.gateway_has_manager = true;
+            cluster.kill(B);
+            cluster.boot(B);
+            answers(&mut cluster, Request::Read(Range::new(0, PAGE)), "a read after the vouch");
+            cluster.gateway_has_manager = false;
+        }
+        Forgotten::TheSamePeriod(pairs) => {
+            [A, B].into_iter().for_each(|at| cluster.kill(at));
+            [A, B].into_iter().for_each(|at| cluster.boot_trusted(at));
+            answers(&mut cluster, Request::Read(Range::new(0, PAGE)), "a read after the trust");
+            elect_in_turn(&mut cluster, [B, A], pairs);
         }
         Forgotten::AnEarlierTrust | Forgotten::AnUnheardTrust => {
             cluster.kill(B);
@@ -56,8 +75,10 @@ fn trust_an_old_disk(forgotten: Forgotten, later_writes: u64, tune: fn(&mut Conf
         answers(&mut cluster, Request::Write { offset: page * PAGE, data }, "a write that will be lost");
     }
     idle(&mut cluster, 5);
-    if !matches!(forgotten, Forgotten::AnUnheardTrust) {
-        cluster.store_floors(&[(0, period(group(&cluster, A, 0).term()))]);
+    match forgotten {
+        Forgotten::AnUnheardTrust | Forgotten::TheSamePeriod(_) => {}
+        Forgotten::AnUnheardVouch => cluster.restart_manager_without_floors(),
+        _ => cluster.store_floors(&[(0, period(group(&cluster, A, 0).term()))]),
     }
 
     [A, B].into_iter().for_each(|at| cluster.kill(at));
@@ -66,8 +87,19 @@ fn trust_an_old_disk(forgotten: Forgotten, later_writes: u64, tune: fn(&mut Conf
     cluster.take_over();
     cluster.write((0..later_writes).map(|n| n % 4));
     cluster.read_back();
+    cluster
+}
+
+fn trust_an_old_disk(forgotten: Forgotten, later_writes: u64, tune: fn(&mut Config)) {
+    let mut cluster = lose_writes(forgotten, later_writes, tune);
     cluster.boot(A);
+    give_up_the_lost_writes(cluster, forgotten);
+}
+
+fn give_up_the_lost_writes(mut cluster: Cluster, forgotten: Forgotten) {
     idle(&mut cluster, 10);
+    let has_taken_over =
+        group(&cluster, A, 0).is_serving() && group(&cluster, A, 0).chunk_state().epoch.number == 1;
     let is_refused = [B, C].into_iter().any(|at| group(&cluster, at, 0).marks().has_lost_writes);
     assert!(!is_refused, "the later writes are taken for the lost ones");
     let is_reported = group(&cluster, A, 0).marks().has_lost_writes;
@@ -76,6 +108,7 @@ fn trust_an_old_disk(forgotten: Forgotten, later_writes: u64, tune: fn(&mut Conf
         idle(&mut cluster, 10);
     }
     cluster.compare_replicas();
+    assert!(!has_taken_over, "the later writes are dropped");
     cluster.read_back();
     assert!(is_reported, "the replicas have converged, but the loss goes unreported");
     cluster.check();
@@ -109,9 +142,76 @@ fn without_a_new_period_it_keeps_other_blocks() {
 
 /// Bug 1126.
 #[test]
-#[should_panic(expected = "the later writes are taken for the lost ones")]
-fn known_issue_the_chunk_stops_if_the_disk_and_the_metadata_have_forgotten_a_trust() {
-    trust_an_old_disk(Forgotten::AnUnheardTrust, 4, |_| {});
+fn it_does_so_too_if_the_disk_and_the_metadata_have_forgotten_a_trust_or_a_vouch() {
+    under_seeds(|| {
+        for forgotten in [Forgotten::AnUnheardTrust, Forgotten::AnUnheardVouch] {
+            [0, 4].into_iter().for_each(|later_writes| trust_an_old_disk(forgotten, later_writes, |_| {}));
+        }
+    });
+}
+
+/// Both sides of the mistake lead in the first term of one period, and then have so many pairs of elections.
+fn use_one_period_twice(earlier: usize, later: usize, later_writes: u64, tune: fn(&mut Config)) {
+    let forgotten = Forgotten::TheSamePeriod(earlier);
+    let mut cluster = lose_writes(forgotten, later_writes, tune);
+    elect_in_turn(&mut cluster, [B, C], later);
+    cluster.prefer_leader(0, A);
+    cluster.boot(A);
+    assert_eq!(period(group(&cluster, A, 0).term()), period(group(&cluster, C, 0).term()));
+    give_up_the_lost_writes(cluster, forgotten);
+}
+
+#[test]
+fn or_if_both_trusts_have_begun_the_same_period() {
+    for (earlier, later) in [(0, 0), (1, 0), (0, 1), (1, 1)] {
+        [0, 4, 200].into_iter().for_each(|writes| {
+            use_one_period_twice(earlier, later, writes, |config| config.group.retain_entries = 64)
+        });
+    }
+}
+
+#[test]
+fn two_replicas_on_either_side_of_a_forgotten_trust_wait_for_the_third() {
+    let mut cluster = lose_writes(Forgotten::AnUnheardTrust, 4, |_| {});
+    cluster.kill(B);
+    cluster.boot_trusted(A);
+    let leads = |cluster: &mut Cluster| [A, C].into_iter().any(|at| group(cluster, at, 0).is_leader());
+    idle(&mut cluster, 2);
+    cluster.trust(C);
+    assert!(!cluster.run_within(20 * SECOND, leads));
+    assert!(
+        group(&cluster, C, 0).marks().forked_from.or(group(&cluster, A, 0).marks().forked_from).is_some()
+    );
+    cluster.boot(B);
+    give_up_the_lost_writes(cluster, Forgotten::AnUnheardTrust);
+}
+
+#[cfg(feature = "planted-faults")]
+mod without_an_id_for_each_trust {
+    use super::*;
+
+    fn plant(config: &mut Config) {
+        config.group.planted = Some(parvol_consensus::Fault::NamelessTrusts);
+        config.group.retain_entries = 64;
+    }
+
+    #[test]
+    #[should_panic(expected = "the later writes are taken for the lost ones")]
+    fn the_chunk_stops_after_a_forgotten_trust() {
+        trust_an_old_disk(Forgotten::AnUnheardTrust, 4, plant);
+    }
+
+    #[test]
+    #[should_panic(expected = "the later writes are dropped")]
+    fn it_loses_writes_after_a_forgotten_vouch() {
+        trust_an_old_disk(Forgotten::AnUnheardVouch, 4, plant);
+    }
+
+    #[test]
+    #[should_panic(expected = "the loss goes unreported")]
+    fn nothing_is_reported_after_one_period_was_begun_twice() {
+        use_one_period_twice(0, 1, 200, plant);
+    }
 }
 
 #[test]

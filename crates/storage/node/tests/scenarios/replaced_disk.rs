@@ -23,8 +23,12 @@ fn no_majority_needs_two_disks_of_one_node() {
         cluster.write(64..128);
         cluster.wipe(REBUILT);
         cluster.boot(REBUILT);
+        // The follower's ack would commit the promotion.
+        cluster.run_until(|cluster| voters(cluster, 0) == 4);
+        cluster.machines[2].drive.stall(true);
         cluster.run_until(|cluster| [survivor, REBUILT].into_iter().all(|at| voters(cluster, at) == 4));
         cluster.kill(lost);
+        cluster.machines[2].drive.stall(false);
         cluster.run_within(SECOND, |_| false);
         if restarts {
             cluster.kill(survivor);

@@ -23,6 +23,14 @@ impl Cluster {
         self.boot(to);
     }
 
+    /// The move keeps the machine that was to leave, and replaces another.
+    pub fn redirect_move(&mut self, stays: usize, leaves: usize) {
+        self.machines[stays].admin_state = AdminState::Wanted;
+        self.machines[leaves].admin_state = AdminState::Leaving;
+        self.generation += 1;
+        self.give_node_spec();
+    }
+
     /// Waits until machine 0 has removed a leaving machine from every group, and stops that one for good.
     pub fn finish_move(&mut self, from: usize) {
         self.await_removal(from);
