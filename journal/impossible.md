@@ -91,7 +91,7 @@ C's disk is the same in all of these, so nothing can compute *w* from it. The ch
 
 ## 8. An owner that is silent
 The runs are those of section 1 or 5. In the bad run the owner lives and knows of *w*, but from before B's loss nothing that it sends reaches A, C or a manager, directly or through another node.
-It may be paused or cut off, or be a mount whose gateway has died and whose next one has found no manager, and so no node. In the twin it died with B, and *w* was never sent.
+It may be paused or cut off. In the twin it died with B, and *w* was never sent.
 
 R1 demands that a takeover ends in the twin, after some wait. parvol's is 2 s from the last word of the owner, or 0.8 s from the start of a manager whose metadata names none. A reader does not wait for an owner that the metadata does not name.
 A longer wait only moves the bound. An owner that was killed with no mount around it is the same run, with nothing left to wait for.

@@ -34,6 +34,9 @@ A relayed handover is stored only if it is the last, or shows a newer owner. Aft
 A mount's gateways already share a record of each chunk's last command and of the unanswered ones. It lacked only whether the last was answered, which is now one store of 8 bytes.
 The next gateway hands that over before it asks for its epoch, and so does a mount that releases the volume itself. `parvol attach` has no process that outlives it.
 
+At first a next gateway that found no manager was called silent, which a review refused: it can reach the nodes, if it knows where they are. So each gateway also leaves its layout and grant to the next.
+That one stops once two nodes have the handover. Otherwise the nodes would go on hearing a mount that can serve nothing, and no standby could take over.
+
 ## When an owner is gone
 A node's report already named the owners that it hears, and `--resume` used that. The detach did not ([1960](bugs/1960-detach-fences-an-owner-that-reaches-the-nodes.md)). Two things were missing from a verdict that could be shared:
 

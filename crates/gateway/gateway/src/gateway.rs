@@ -1,5 +1,6 @@
 //! One attachment from start to end: take the volume, serve it, and release it.
 
+use std::fs::File;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -21,6 +22,7 @@ use parvol_workers::{Policy, ThreadedTransport};
 use tracing::warn;
 
 use crate::event_loop::{EventLoop, Message};
+use crate::last_attachment::{Access, LastAttachment, start_relay};
 use crate::layout_watcher::LayoutWatcher;
 use crate::ownership::{self, TAKEOVER_TIMEOUT, Taken};
 use crate::reporter::Reporter;
@@ -108,6 +110,7 @@ pub struct Gateway {
     mailbox: Mailbox<Message>,
     messages: Receiver<Message>,
     command_record: Option<SharedMemory>,
+    last_attachment: Option<File>,
 }
 
 /// Reaches a [`Gateway`] from another thread. Its calls may wait for the gateway's own.
@@ -131,12 +134,18 @@ impl Gateway {
     pub fn new(managers: Managers, config: Config) -> Result<Self, Error> {
         let reactor = Reactor::new().map_err(Error::Start)?;
         let (mailbox, messages) = Mailbox::of(&reactor);
-        Ok(Self { managers, config, reactor, mailbox, messages, command_record: None })
+        Ok(Self { managers, config, reactor, mailbox, messages, command_record: None, last_attachment: None })
     }
 
     /// See [`Volume::record_commands`]. Every gateway that [succeeds](Config::succeeds) another, or may be succeeded, needs it.
     pub fn record_commands(&mut self, memory: SharedMemory) {
         self.command_record = Some(memory);
+    }
+
+    /// Gives it a file in memory that passes from each gateway of a mount to the next, and is empty at first. With that, one
+    /// that finds no manager can still hand over for its predecessor.
+    pub fn record_attachment(&mut self, file: File) {
+        self.last_attachment = Some(file);
     }
 
     /// For other threads.
@@ -151,7 +160,7 @@ impl Gateway {
         if self.config.is_read_only || split_snapshot_name(&self.config.name).is_some() {
             return self.serve_reader(front_end, tell);
         }
-        let Self { managers, config, reactor, mailbox, messages, command_record } = self;
+        let Self { managers, config, reactor, mailbox, messages, command_record, last_attachment } = self;
         let signals = ResumeSignals::own();
         if config.force {
             front_end.check().map_err(Error::FrontEnd)?;
@@ -160,6 +169,8 @@ impl Gateway {
         let owner = Owner { name: config.owner.clone(), token, process: config.process };
         let is_stopped = || messages.try_iter().any(|message| matches!(message, Message::Stop));
         let inherited = command_record.as_deref().map(recorded_handovers).unwrap_or_default();
+        let relay =
+            last_attachment.as_ref().and_then(|file| start_relay(file, &inherited, managers.credential()));
         let Some(Taken {
             attachment: Attachment { epoch, layout, limits, grant, reserve_bytes, revoked, .. },
             is_takeover,
@@ -169,6 +180,10 @@ impl Gateway {
         else {
             return Ok(());
         };
+        drop(relay);
+        let last_attachment = last_attachment.map(|file| {
+            LastAttachment::new(file, Access { epoch, layout: layout.clone(), grant: grant.clone() })
+        });
         tell(Event::Attached(AttachmentId {
             cluster: layout.cluster,
             volume: layout.volume,
@@ -181,28 +196,30 @@ impl Gateway {
         // An earlier owner may go on working until every chunk is fenced, so the volume must not be left with none.
         let (mut may_release, mut handover) = (!is_takeover, None);
         let served =
-            start_threads(&managers, config.name.clone(), key, owner, mailbox.clone()).and_then(|queries| {
-                let size_queries = size_queries::start(&managers, Some(config.name.clone()), &mailbox)?;
-                let mut volume = Volume::attach(layout, epoch, Options { io_timeout: config.io_timeout })?;
-                volume.set_limits(limits);
-                volume.set_machine(parvol_io::boot_id());
-                volume.watch_resumes(signals.watch(), signals.waiver(config.never_restored).ok());
-                volume.set_fresh_seeds(parvol_io::fresh_seed);
-                if let Some(memory) = command_record {
-                    volume.record_commands(memory);
-                }
-                let data_path = DataPath { volume, front_end };
-                let mut event_loop =
-                    EventLoop::new(&config, epoch, reserve_bytes, reactor, transport, data_path);
-                if is_leased {
-                    event_loop.outlast_lease();
-                }
-                event_loop.hand_over_to(start_handovers(&managers, key.volume)?);
-                let served = event_loop.run(&messages, queries, size_queries, tell);
-                handover = event_loop.last_handover();
-                may_release |= event_loop.was_ready();
-                served
-            });
+            start_threads(&managers, config.name.clone(), key, (owner, last_attachment), mailbox.clone())
+                .and_then(|queries| {
+                    let size_queries = size_queries::start(&managers, Some(config.name.clone()), &mailbox)?;
+                    let mut volume =
+                        Volume::attach(layout, epoch, Options { io_timeout: config.io_timeout })?;
+                    volume.set_limits(limits);
+                    volume.set_machine(parvol_io::boot_id());
+                    volume.watch_resumes(signals.watch(), signals.waiver(config.never_restored).ok());
+                    volume.set_fresh_seeds(parvol_io::fresh_seed);
+                    if let Some(memory) = command_record {
+                        volume.record_commands(memory);
+                    }
+                    let data_path = DataPath { volume, front_end };
+                    let mut event_loop =
+                        EventLoop::new(&config, epoch, reserve_bytes, reactor, transport, data_path);
+                    if is_leased {
+                        event_loop.outlast_lease();
+                    }
+                    event_loop.hand_over_to(start_handovers(&managers, key.volume)?);
+                    let served = event_loop.run(&messages, queries, size_queries, tell);
+                    handover = event_loop.last_handover();
+                    may_release |= event_loop.was_ready();
+                    served
+                });
         if !may_release {
             handover.inspect(|it| ownership::hand_over(&managers, key.volume, it, || true));
             warn!(
@@ -242,7 +259,7 @@ impl Gateway {
             .map_err(Error::Start)?;
         let size_queries =
             size_queries::start(&managers, found.is_none().then(|| config.name.clone()), &mailbox)?;
-        let watcher = LayoutWatcher { managers, volume: key, owner: None, mailbox };
+        let watcher = LayoutWatcher { managers, volume: key, owner: None, mailbox, last_attachment: None };
         mailbox::spawn("layout", move || watcher.run()).map_err(Error::Start)?;
         let options = Options { io_timeout: config.io_timeout };
         let mut volume = match found {
@@ -280,12 +297,17 @@ fn start_threads(
     managers: &Managers,
     name: String,
     volume: VolumeKey,
-    owner: Owner,
+    (owner, last_attachment): (Owner, Option<LastAttachment>),
     mailbox: Mailbox<Message>,
 ) -> Result<Sender<OwnerQuery>, Error> {
     let managers = managers.with_retry_for(Duration::ZERO);
-    let watcher =
-        LayoutWatcher { managers: managers.clone(), volume, owner: Some(owner), mailbox: mailbox.clone() };
+    let watcher = LayoutWatcher {
+        managers: managers.clone(),
+        volume,
+        owner: Some(owner),
+        mailbox: mailbox.clone(),
+        last_attachment,
+    };
     mailbox::spawn("layout", move || watcher.run()).map_err(Error::Start)?;
     let (queries, to_carry) = mpsc::channel();
     let reporter = Arc::new(Reporter::new(mailbox.clone()));

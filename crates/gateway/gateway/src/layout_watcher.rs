@@ -12,6 +12,7 @@ use parvol_types::access::VolumeKey;
 use tracing::warn;
 
 use crate::event_loop::Message;
+use crate::last_attachment::LastAttachment;
 
 const RETRY: Duration = Duration::from_millis(250);
 
@@ -21,6 +22,7 @@ pub(crate) struct LayoutWatcher {
     /// `None` for a reader.
     pub owner: Option<Owner>,
     pub mailbox: Mailbox<Message>,
+    pub last_attachment: Option<LastAttachment>,
 }
 
 impl LayoutWatcher {
@@ -63,6 +65,9 @@ impl LayoutWatcher {
                         continue;
                     }
                     signer = attachment.signer;
+                    if let Some(last) = &mut self.last_attachment {
+                        last.change(|access| access.layout = attachment.layout.clone());
+                    }
                     Message::Layout(Box::new(attachment.clone()))
                 }
                 Err(CallError::NotFound(_)) if self.managers.cluster() == Ok(self.volume.cluster) => {
@@ -100,6 +105,7 @@ impl LayoutWatcher {
             None => managers.read_grant(self.volume.volume),
         };
         let Some(grant) = grant? else { return Ok(false) };
+        self.last_attachment.iter_mut().for_each(|it| it.change(|access| access.grant = Some(grant.clone())));
         self.mailbox.send(Message::Renewed(credential.clone(), Box::new(grant)));
         credential.adopt();
         self.managers = managers;

@@ -31,6 +31,7 @@ mod gateway;
 mod handovers;
 mod identity;
 pub mod kernel;
+mod last_attachment;
 mod layout_watcher;
 mod lease;
 mod manager_session;

@@ -37,6 +37,8 @@ pub enum Command {
     Lease,
     /// Comes just before `Stop` if the file system has gone. See [`Start::withholds_release`].
     AllowRelease,
+    /// Comes just before `Start`, with the descriptor for [`parvol_gateway::Gateway::record_attachment`].
+    LastAttachment,
 }
 
 /// How to attach. The fields are those of [`parvol_gateway::Config`].

@@ -49,10 +49,11 @@ fn serve(global: &Global, options: &MountGateway) -> Result<()> {
         }
     }
     report(&Report::Prepared);
-    let mut lease = None;
+    let (mut lease, mut last_attachment) = (None, None);
     let (start, descriptors) = loop {
         match control::receive(stdin()) {
             Some((Command::Lease, mut sent)) => lease = sent.pop().map(Lease::from_descriptor).transpose()?,
+            Some((Command::LastAttachment, mut sent)) => last_attachment = sent.pop(),
             Some((Command::Start(start), descriptors)) => break (start, descriptors),
             Some((Command::Stop | Command::AllowRelease, _)) | None => return Ok(()),
         }
@@ -104,6 +105,7 @@ fn serve(global: &Global, options: &MountGateway) -> Result<()> {
         Some(Overlay(memory.into()))
     } else {
         gateway.record_commands(SharedMemory::map(memory, COMMAND_RECORD_BYTES)?);
+        last_attachment.into_iter().for_each(|file| gateway.record_attachment(file.into()));
         None
     };
     let connection = Connection { device, requests };

@@ -93,6 +93,7 @@ pub struct Gateways<'a> {
     kernel_end: Option<Connection>,
     /// What each gateway leaves to the next: its record of commands, or a snapshot's overlay.
     memory: File,
+    last_attachment: File,
     lease: Lease,
     /// What the next gateway is told.
     start: Start,
@@ -157,6 +158,7 @@ impl<'a> Gateways<'a> {
             inputs,
             kernel_end: Some(kernel_end),
             memory,
+            last_attachment: memfd_create("parvol-attachment", MemfdFlags::CLOEXEC)?.into(),
             lease,
             start,
             active: None,
@@ -280,6 +282,7 @@ impl<'a> Gateways<'a> {
         let Connection { device, requests } =
             self.kernel_end.as_ref().expect("closing it ends the successor");
         successor.send(&Command::Lease, &[self.lease.as_fd()]);
+        successor.send(&Command::LastAttachment, &[self.last_attachment.as_fd()]);
         successor.send(
             &Command::Start(self.start.clone()),
             &[self.memory.as_fd(), device.as_fd(), requests.as_fd()],

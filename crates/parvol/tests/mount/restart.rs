@@ -5,7 +5,7 @@ use std::os::unix::fs::symlink;
 use std::thread;
 
 use crate::harness::{PARVOL, Signal, as_root, qemu_io, wait_until};
-use crate::{Mount, await_end, cluster, kill, noise};
+use crate::{Mount, await_end, cluster, kill, noise, signal};
 
 #[test]
 fn requests_that_a_killed_gateway_had_taken_are_answered_by_the_next() {
@@ -35,19 +35,32 @@ fn requests_that_a_killed_gateway_had_taken_are_answered_by_the_next() {
 }
 
 #[test]
-fn what_a_killed_gateway_was_promised_is_handed_on() {
-    let cluster = cluster();
-    let mount = Mount::start(&cluster, "--format");
-    mount.save("data", &noise()).unwrap();
-    let managers = cluster.api();
-    let volume = managers.volume("db").unwrap().summary;
-    let watermark = || managers.floors(volume.id, &[0]).ok()?.watermarks?.by_chunk().remove(&0);
-    assert_eq!(watermark(), None);
-    mount.kill_gateway();
-    wait_until("the next gateway has an epoch", || {
-        managers.volume("db").unwrap().summary.epoch > volume.epoch
-    });
-    assert!(watermark().is_some_and(|it| it.epoch == volume.epoch && it.acked.prefix().0 > 0));
+fn what_a_killed_gateway_was_promised_is_handed_on_even_if_the_next_finds_no_manager() {
+    for has_manager in [true, false] {
+        let mut cluster = cluster();
+        let mut mount = Mount::start(&cluster, "--format");
+        mount.save("data", &noise()).unwrap();
+        let managers = cluster.api();
+        let volume = managers.volume("db").unwrap().summary;
+        let watermark = || managers.floors(volume.id, &[0]).ok()?.watermarks?.by_chunk().remove(&0);
+        assert_eq!(watermark(), None);
+        signal(&mount.gateway(), "STOP");
+        if !has_manager {
+            cluster.signal("manager", Signal::KILL);
+        }
+        mount.kill_gateway();
+        if has_manager {
+            mount.await_words("is the gateway now");
+            assert!(watermark().is_some(), "the next gateway has fenced without it");
+        } else {
+            mount.await_words("the nodes will tell the managers");
+            signal(&mount.gateway(), "STOP");
+            cluster.restart("manager");
+            wait_until("the nodes have relayed it", || watermark().is_some());
+            signal(&mount.gateway(), "CONT");
+        }
+        assert!(watermark().is_some_and(|it| it.epoch == volume.epoch && it.acked.prefix().0 > 0));
+    }
 }
 
 /// Even one that has come and gone has made the page cache stale.
