@@ -693,7 +693,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1463](bugs/1463-older-disk-not-compared.md): A manager let a disk be trusted that it had heard to be newer.
 - [1464](bugs/1464-vouch-at-a-new-address.md): An owner vouched for a copy of a disk at a new address.
 - [1465](bugs/1465-move-that-ended-unheard.md): Plain trust could revive the old members of a move that had ended unheard.
-- [1466](bugs/1466-older-copies-that-pass.md): Some older copies of a disk were not held to its last report. **Open** if they reach no manager and a gateway does.
+- [1466](bugs/1466-older-copies-that-pass.md): Some older copies of a disk were not held to its last report.
 - [1610](bugs/1610-move-ends-the-refusal-of-older-copies.md): A repair or a drain ends the refusal of three older copies, and old data is served.
 - [1611](bugs/1611-stale-witness-of-two-older-copies.md): Two older copies and a third replica that is behind serve old data with no warning.
 - [1612](bugs/1612-earlier-discard-covers-a-later-loss.md): An earlier `node discard-lost-writes` gives up the writes of a later loss too.
@@ -759,3 +759,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1941](bugs/1941-backlog-of-long-writes-misses-the-bound.md): In one seed, a backlog of long writes across a border outlasts the simulator's bound. **Open.**
 - [1920](bugs/1920-power-cut-beside-a-log-only-voter.md): After a power cut, a chunk with a full, log-only replica can wait. **Open.**
 - [1921](bugs/1921-long-write-waits-on-empty-stores.md): On empty stores, a long write waits 0.3 s beside short ones. The test was wrong.
+- [2120](bugs/2120-forgotten-snapshot-called-deleted.md): A leader that had forgotten a snapshot told its readers that it was deleted.

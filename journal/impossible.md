@@ -83,7 +83,9 @@ That alone gives no wrong answer, since the copy is untrusted like any disk that
 So the bad run needs copies of all three. At new addresses the second waits ([703](bugs/703-copied-disks-give-two-owners.md), [1120](bugs/1120-recovery-admits-copies.md)).
 At the originals' own addresses, with the owner out of reach and no later report at any manager, the twin is a power cut on all three machines, after which C1 demands service.
 
-*Not covered:* a later position at a peer or a manager that the copies reach, or that a gateway brings, which stops them; and one at a manager that a reader could ask, and does not (open bug [1466](bugs/1466-older-copies-that-pass.md)).
+The same holds for a reader that was attached before the copies were made, and whose manager does not answer. In the twin every manager is down, and C12 demands that it reads on. A slow manager is a dead one for as long as the reader waits.
+
+*Not covered:* a later position at a peer or a manager that the copies reach, or at a manager that answers a gateway. Each of those stops them ([1466](bugs/1466-older-copies-that-pass.md)).
 
 ## 7. Two destroyed disks
 Row 18. In the bad run A and B acknowledge *w* before it reaches C, as R2 demands, and both disks are destroyed. In the twin *w* had other bytes, or was never sent.

@@ -95,16 +95,7 @@ impl Reader {
             self.in_flight.insert(id, history.begin_live_read(range));
         }
         self.volume.step(clock, &mut self.net);
-        if let Some(query) = self.volume.poll_manager_query(clock) {
-            let floors = manager
-                .filter(|_| !self.is_isolated)
-                .and_then(|it| it.floors(now, self.id, &query.chunks).ok());
-            count("floors confirmed to readers", floors.is_some().into());
-            self.volume.handle_manager_reply(
-                clock,
-                floors.map(|floors| OwnerReply { floors, ..Default::default() }),
-            );
-        }
+        ask_manager(&mut self.volume, (now, clock), manager.filter(|_| !self.is_isolated));
         while let Some(completion) = self.volume.poll() {
             let read = self.in_flight.remove(&completion.id).expect("a request ends once");
             let reply: Reply = completion.result.expect("a reader's request only waits");
@@ -115,6 +106,18 @@ impl Reader {
             .stepped(now, self.volume.deadline().into_iter().chain(self.volume.manager_deadline()).min());
         if self.process.is_spinning() { Err(Violation::Spinning("a reader".into())) } else { Ok(()) }
     }
+}
+
+/// Carries a reader's query to the manager, if one is due. `clock` is the reader's.
+pub(crate) fn ask_manager(volume: &mut Volume, (now, clock): (Time, Time), manager: Option<&mut Cluster>) {
+    let Some(query) = volume.poll_manager_query(clock) else { return };
+    let id = volume.layout().volume;
+    let reply = manager.and_then(|manager| {
+        let floors = manager.floors(now, id, &query.chunks).ok()?;
+        Some(OwnerReply { floors, positions: manager.positions_under(id), ..Default::default() })
+    });
+    count("floors confirmed to readers", reply.is_some().into());
+    volume.handle_manager_reply(clock, reply);
 }
 
 impl Simulation {

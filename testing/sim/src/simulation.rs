@@ -158,7 +158,7 @@ impl Simulation {
                 gateway.step(now, self.histories.get_mut(&gateway.id).expect("a volume has a history"))?;
             }
         }
-        self.snapshots.step_readers(now, &mut self.histories)?;
+        self.snapshots.step_readers(now, &mut self.histories, self.control.cluster.as_mut())?;
         for reader in &mut self.readers {
             if reader.next_step().is_some_and(|due| due <= now) {
                 let history = self.histories.get_mut(&reader.id).expect("a volume has a history");

@@ -16,6 +16,7 @@ use rand::seq::IteratorRandom;
 
 use crate::probe::Probe;
 use crate::process::Process;
+use crate::reader::ask_manager;
 use crate::recorder::{act_as, count};
 use crate::{History, Simulation, Violation};
 
@@ -51,7 +52,13 @@ struct Reader {
 }
 
 impl Reader {
-    fn step(&mut self, now: Time, history: &mut History, may_be_gone: bool) -> Result<(), Violation> {
+    fn step(
+        &mut self,
+        now: Time,
+        history: &mut History,
+        mut manager: Option<&mut Cluster>,
+        may_be_gone: bool,
+    ) -> Result<(), Violation> {
         act_as("reader", self.of.0.0);
         let clock = self.process.clock(now);
         loop {
@@ -62,6 +69,7 @@ impl Reader {
                     .extend(self.volume.submit(clock, request.clone()).ok().map(|id| (id, request)));
             }
             self.volume.step(clock, &mut self.net);
+            ask_manager(&mut self.volume, (now, clock), manager.as_deref_mut());
             let Some(completion) = self.volume.poll() else { break };
             let request = self.in_flight.remove(&completion.id).expect("a read ends once");
             match completion.result {
@@ -77,7 +85,8 @@ impl Reader {
                 answer => history.answer_in_snapshot(self.of.1, request.range(), &answer)?,
             }
         }
-        self.process.stepped(now, self.volume.deadline());
+        self.process
+            .stepped(now, self.volume.deadline().into_iter().chain(self.volume.manager_deadline()).min());
         Ok(())
     }
 }
@@ -104,12 +113,13 @@ impl Snapshots {
         &mut self,
         now: Time,
         histories: &mut BTreeMap<VolumeId, History>,
+        mut manager: Option<&mut Cluster>,
     ) -> Result<(), Violation> {
         self.readers.retain(|reader| histories.contains_key(&reader.of.0));
         for reader in &mut self.readers {
             if reader.process.next_step(reader.net.has_news()).is_some_and(|due| due <= now) {
                 let history = histories.get_mut(&reader.of.0).expect("it was just seen");
-                reader.step(now, history, !self.ready.contains_key(&reader.of))?;
+                reader.step(now, history, manager.as_deref_mut(), !self.ready.contains_key(&reader.of))?;
             }
         }
         self.readers.retain(|reader| !reader.unread.is_empty() || !reader.in_flight.is_empty());

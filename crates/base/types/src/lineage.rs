@@ -6,13 +6,13 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{TrustId, layout};
+use crate::{DiskId, NodeId, TrustId, layout};
 
 /// How many ended runs a [`Lineage`] lists.
 pub const LISTED_RUNS: usize = 8;
 
 /// A place in the history of a disk, at or after the last entry or vote that a trusted replica had stored on it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DiskPosition {
     /// See [`Lineage::generation`].
     pub generation: u64,
@@ -65,6 +65,35 @@ impl Lineage {
     pub fn after(generation: u64) -> Self {
         Self { generation: generation.saturating_add(1), ..Self::default() }
     }
+}
+
+/// The copy of a disk that a node runs on, as the node describes it to its peers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunningDisk {
+    /// The same in every copy.
+    pub disk: DiskId,
+    /// The trust id under which it runs. Each start draws a new one.
+    pub run: TrustId,
+    /// What it has passed.
+    pub lineage: Lineage,
+}
+
+impl RunningDisk {
+    /// Whether it lacks a position of an earlier run. Only the node itself knows how far the present one has got.
+    pub fn lacks(&self, (disk, position): (DiskId, DiskPosition)) -> bool {
+        disk == self.disk && position.run != self.run && self.lineage.lacks(position, u64::MAX)
+    }
+}
+
+/// What a client has from the managers about the disk of one of a chunk's replicas.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct KnownDisk {
+    /// The replica's node.
+    pub node: NodeId,
+    /// How far its disk had got.
+    pub position: Option<(DiskId, DiskPosition)>,
+    /// A run of that node which had begun when the client last asked a manager.
+    pub run: Option<TrustId>,
 }
 
 layout!(every format {

@@ -15,9 +15,10 @@ use serde::{Deserialize, Serialize};
 
 pub use self::sessions::Sessions;
 use crate::control::Target;
+use crate::lineage::DiskPosition;
 use crate::set_back::Testimony;
 use crate::watermark::Watermarks;
-use crate::{BootId, Epoch, SnapshotId, Term, Time};
+use crate::{BootId, DiskId, Epoch, NodeId, SnapshotId, Term, Time};
 
 /// If two exchanges in a row span this long by either clock, one side could have been snapshotted and restored in between.
 /// The session then goes on only if the owner has run throughout, and finds that the two clocks agree.
@@ -102,6 +103,9 @@ pub struct OwnerReply {
     /// For a reader, from level 3: those of the chunks that have floors here. They too travel beside the reply.
     #[serde(skip)]
     pub watermarks: Option<Watermarks>,
+    /// The same for how far the disks of the volume's nodes have got.
+    #[serde(skip)]
+    pub positions: Vec<(NodeId, DiskId, DiskPosition)>,
 }
 
 impl OwnerReply {

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::control::Target;
 use crate::limits::{MAX_COUNTER, MAX_INDEX_SET_SPAN, REPLICAS};
+use crate::lineage::KnownDisk;
 use crate::watermark::Watermark;
 use crate::witness::{Agreed, Announcement, OwnerEcho};
 use crate::{Epoch, Incarnation, IndexSet, NodeId, ReplicaId, Seq, Term};
@@ -126,6 +127,9 @@ pub struct Expected {
     /// With a fence or a reader's read: what earlier owners have handed on. It travels in the request's body.
     #[serde(skip)]
     pub watermark: Option<Box<Watermark>>,
+    /// The same for what the managers know of the replicas' disks.
+    #[serde(skip)]
+    pub disks: Vec<KnownDisk>,
 }
 
 /// What a leader adds to the answer of a read, for an owner that cannot be sure of its own memory or its manager's.

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use parvol_types::freshness::{Freshness, Tick};
 use parvol_types::limits::{DISPLACED_TRUST_IDS, HELLO_TRUST_IDS};
-use parvol_types::lineage::DiskPosition;
+use parvol_types::lineage::KnownDisk;
 use parvol_types::reader::{Borders, LiveQuery};
 use parvol_types::request::{Applied, Command, Outcome, RequestError};
 use parvol_types::salvage::{Holdings, Patch, SalvageRequest};
@@ -98,23 +98,32 @@ impl Request {
         Self { tag, chunk, ask, expected: Expected::default(), freshness: None }
     }
 
-    /// What to send in its place, if it is of a kind that carries a watermark, and has one.
+    /// What to send in its place, if it is of a kind that carries a watermark and known disks, and has either.
     pub fn packed(&self) -> Option<Self> {
-        let watermark = self.expected.watermark.as_ref()?;
+        let Expected { watermark, disks, .. } = &self.expected;
+        if watermark.is_none() && disks.is_empty() {
+            return None;
+        }
         let ask = match self.ask {
             RequestBody::Fence(epoch) => FenceOrLive::Fence(epoch),
             RequestBody::Live(query) => FenceOrLive::Live(query),
             RequestBody::Echo(ref echo) => FenceOrLive::Echo(**echo),
+            RequestBody::Snapshot(id, query) => FenceOrLive::Snapshot(id, query),
             _ => return None,
         };
-        Some(Self { ask: RequestBody::WithWatermark(watermark.clone(), ask), ..self.clone() })
+        Some(Self {
+            ask: RequestBody::WithWatermark(Box::new((watermark.clone(), disks.clone(), ask))),
+            ..self.clone()
+        })
     }
 
     /// Undoes that. A node calls it before it looks at a request.
     pub fn unpack(&mut self) {
-        if let RequestBody::WithWatermark(watermark, ask) = &mut self.ask {
-            self.expected.watermark = Some(std::mem::take(watermark));
+        if let RequestBody::WithWatermark(packed) = &mut self.ask {
+            let (watermark, disks, ask) = &mut **packed;
+            (self.expected.watermark, self.expected.disks) = (watermark.take(), std::mem::take(disks));
             self.ask = match *ask {
+                FenceOrLive::Snapshot(id, query) => RequestBody::Snapshot(id, query),
                 FenceOrLive::Fence(epoch) => RequestBody::Fence(epoch),
                 FenceOrLive::Live(query) => RequestBody::Live(query),
                 FenceOrLive::Echo(echo) => RequestBody::Echo(Box::new(echo)),
@@ -171,11 +180,9 @@ pub enum RequestBody {
     /// A question about a snapshot, which needs no epoch. It may be answered by [`ResponseBody::NoSuchSnapshot`].
     Snapshot(SnapshotId, SnapshotQuery),
     /// From level 3, and only on the wire: see [`Request::packed`].
-    WithWatermark(Box<Watermark>, FenceOrLive),
+    WithWatermark(Box<(Option<Box<Watermark>>, Vec<KnownDisk>, FenceOrLive)>),
     /// Since level 3: the owner's answer to a [`ResponseBody::Announcement`]. It gets none itself.
     Echo(Box<OwnerEcho>),
-    /// From level 3: how far a manager says that this disk had got. It gets no answer, and a disk that lacks it hangs up.
-    Position(Box<(DiskId, DiskPosition)>),
     /// From level 3: for any replica's node to relay to a manager. It is answered at once by [`ResponseBody::Pong`], and
     /// later by [`RequestError::Fenced`] if the manager names a later owner.
     Handover(Box<Handover>),
@@ -190,6 +197,8 @@ pub enum FenceOrLive {
     Live(LiveQuery),
     /// See [`RequestBody::Echo`].
     Echo(OwnerEcho),
+    /// See [`RequestBody::Snapshot`].
+    Snapshot(SnapshotId, SnapshotQuery),
 }
 
 /// What a client wants of a snapshot.
@@ -243,7 +252,6 @@ impl RequestBody {
             | Self::WithWatermark(..)
             | Self::Ping
             | Self::Lead
-            | Self::Position(_)
             | Self::Identify => None,
         }
     }
@@ -321,4 +329,7 @@ pub enum ResponseBody {
     /// Since level 3. It comes unasked, with tag 0: this node's replica of the chunk of this index wants the owner as a
     /// witness. Another node may pass it on.
     Announcement(NodeId, u32, Box<Announcement>),
+    /// Since level 3: these voters have started, perhaps on older copies of their disks, since the reader last asked a
+    /// manager. It must ask again, and then repeat the request with these [runs](KnownDisk::run).
+    NewRuns(Vec<(NodeId, TrustId)>),
 }

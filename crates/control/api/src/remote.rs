@@ -469,8 +469,8 @@ impl Managers {
         )?;
         let (floors, rest) = postcard::take_from_bytes(&body).map_err(|_| garbled())?;
         // A manager of 0.3.0 appends nothing.
-        let watermarks = if rest.is_empty() { None } else { unpack(rest)? };
-        Ok(OwnerReply { floors, watermarks, ..OwnerReply::default() })
+        let (watermarks, positions) = if rest.is_empty() { Default::default() } else { unpack(rest)? };
+        Ok(OwnerReply { floors, watermarks, positions, ..OwnerReply::default() })
     }
 
     /// Every node.

@@ -13,9 +13,8 @@ use std::time::Duration;
 use parvol_io::{Conn, NetEvent};
 use parvol_types::control::Layout;
 use parvol_types::limits::PAGE_CHANNEL_BYTES;
-use parvol_types::lineage::DiskPosition;
 use parvol_types::timing::{BEAT, Backoff, HANG_UP, OVERDUE, POLL, SILENCE};
-use parvol_types::{ChunkId, DiskId, NodeId, Time, TrafficClass, VolumeId};
+use parvol_types::{ChunkId, NodeId, Time, TrafficClass, VolumeId};
 use parvol_wire::{
     self as wire, Caller, Frame, Hello, PathCheck, Payload, Request, RequestBody, Response, Transport,
 };
@@ -69,8 +68,6 @@ struct Link {
     address: SocketAddr,
     /// Whether the connections lead to an earlier address.
     moved: bool,
-    /// How far the layout says that its disk had got.
-    position: Option<(DiskId, DiskPosition)>,
     channels: [Option<Conn>; 6],
     spares: [Option<Conn>; 2],
     /// Until then a channel that has no connection uses another's.
@@ -101,8 +98,6 @@ struct Connection {
     unsent_bytes: usize,
     /// Whether it has been sent a ping since bytes last arrived.
     is_pinged: bool,
-    /// The last position that was sent on it.
-    position: Option<(DiskId, DiskPosition)>,
 }
 
 #[derive(Debug)]
@@ -129,12 +124,10 @@ impl Links {
 
     pub fn set_layout(&mut self, layout: &Layout) {
         self.hello.levels.oldest = self.hello.levels.oldest.max(layout.level);
-        let positions = BTreeMap::from_iter(layout.positions.iter().map(|it| (it.0, (it.1, it.2))));
         for node in &layout.nodes {
             let link = self.links.entry(node.node).or_insert(Link {
                 address: node.address,
                 moved: false,
-                position: None,
                 channels: [None; 6],
                 spares: [None; 2],
                 stands_in_until: Time::default(),
@@ -146,7 +139,6 @@ impl Links {
             });
             link.moved |= link.address != node.address;
             link.address = node.address;
-            link.position = positions.get(&node.node).copied();
         }
     }
 
@@ -287,24 +279,11 @@ impl Links {
             wire::send(net, conn, &self.hello);
             self.nodes.insert(
                 conn,
-                Connection {
-                    node,
-                    new_since: Some(now),
-                    moved_at: now,
-                    unsent_bytes: 0,
-                    is_pinged: false,
-                    position: None,
-                },
+                Connection { node, new_since: Some(now), moved_at: now, unsent_bytes: 0, is_pinged: false },
             );
             conn
         };
         let conn = stand_in.unwrap_or_else(|| *link.channels[channel as usize].get_or_insert_with(dial));
-        if let Some(position) = link.position
-            && self.nodes.get_mut(&conn).is_some_and(|it| it.position.replace(position) != Some(position))
-        {
-            let ask = RequestBody::Position(Box::new(position));
-            wire::send(net, conn, &Request::new(IGNORED_TAG, request.chunk, ask));
-        }
         wire::send_with(net, conn, request.packed().as_ref().unwrap_or(request), payload);
         conn
     }

@@ -25,6 +25,7 @@ use parvol_wire::{Frame, Payload, Request, RequestBody, Response, ResponseBody, 
 use tracing::warn;
 
 use self::call::Call;
+pub(crate) use self::disks::KnownDisks;
 use self::held_reads::{HeldRead, HeldReads};
 use self::relays::{RELAY_TAG, Relays};
 use self::route::Route;
@@ -38,6 +39,7 @@ use crate::own_machine::OwnMachine;
 use crate::vouching::Vouching;
 
 mod call;
+mod disks;
 mod held_reads;
 mod relays;
 mod route;
@@ -180,6 +182,7 @@ impl Router {
 
     pub fn set_layout(&mut self, layout: &Layout) {
         self.links.set_layout(layout);
+        self.vouching.disks.set_layout(layout);
         self.machine.level = Some(layout.level);
         let floors = BTreeMap::from_iter(layout.floors.iter().copied());
         for (chunk, replicas) in layout.chunks.iter().enumerate() {
@@ -313,7 +316,9 @@ impl Router {
 
     /// Takes the manager's reply to a reader. A read that was answered from below a floor, or carried another watermark, is
     /// made again. So is one that got no floor, since the lost voter may return before a manager does.
-    pub fn floors_confirmed(&mut self, OwnerReply { floors, watermarks, .. }: OwnerReply) {
+    pub fn floors_confirmed(&mut self, reply: Option<OwnerReply>) {
+        self.vouching.disks.end_query(reply.as_ref().map(|it| &it.positions[..]));
+        let OwnerReply { floors, watermarks, .. } = reply.unwrap_or_default();
         let floors = BTreeMap::from_iter(floors);
         if let Some(watermarks) = &watermarks {
             self.vouching.watermarks.set(floors.keys().map(|&chunk| chunk as usize), watermarks);
@@ -395,14 +400,7 @@ impl Router {
             return self.probe_answered(now, net, node, chunk, &answer);
         }
         if tag & IDENTIFY_TAG != 0 {
-            let identity = match answer {
-                Ok(ResponseBody::Identity(identity, _)) if planted!(self, VouchWithoutTestimony) => {
-                    Some((*identity, Default::default()))
-                }
-                Ok(ResponseBody::Identity(identity, testimony)) => Some((*identity, *testimony)),
-                _ => None,
-            };
-            return self.vouching.identified((tag & !IDENTIFY_TAG) as usize, node, identity);
+            return self.identified((tag & !IDENTIFY_TAG) as usize, node, answer);
         }
         if tag & RELAY_TAG != 0 {
             return self.relays.answered(tag, &answer);
@@ -425,6 +423,10 @@ impl Router {
         };
         let answer = match answer {
             _ if origin == Origin::Foreign => Err(RequestError::Invalid),
+            Ok(ResponseBody::NewRuns(runs)) => {
+                self.vouching.disks.note_runs(now, call.chunk(), &runs);
+                Err(RequestError::Busy)
+            }
             // A read is right whoever wrote its data, and asking again could starve it.
             Ok(_) if origin == Origin::Unknown && call.command().is_some() => Err(RequestError::Busy),
             // We have vouched for a later term, whose leader may drop whatever this one says.
@@ -478,10 +480,8 @@ impl Router {
                     self.note_done(&call, applied_epoch);
                 }
                 let (ask, shows_restore) = (call.message.ask.clone(), origin == Origin::Foreign);
-                let needs_floor =
-                    self.view == View::Live && is_untrusted && request.is_some() && result.is_ok();
                 let answer = Answered { request, chunk, ask, result, shows_restore, landed_earlier, payload };
-                if needs_floor && !planted!(self, ReaderAsksNoManager) {
+                if is_untrusted && self.may_be_outdated(&answer) && !planted!(self, ReaderAsksNoManager) {
                     self.held_reads.hold(CallId(tag), HeldRead { call, term, watermark_version, answer });
                 } else {
                     self.answers.push_back(answer);
@@ -499,6 +499,23 @@ impl Router {
         } else if let RequestBody::Fence(_) = call.message.ask {
             self.record.iter_mut().for_each(|record| record.fenced(chunk, applied_epoch));
         }
+    }
+
+    fn identified(&mut self, chunk: usize, node: NodeId, answer: Result<ResponseBody, RequestError>) {
+        let identity = match answer {
+            Ok(ResponseBody::Identity(identity, _)) if planted!(self, VouchWithoutTestimony) => {
+                Some((*identity, Default::default()))
+            }
+            Ok(ResponseBody::Identity(identity, testimony)) => Some((*identity, *testimony)),
+            _ => None,
+        };
+        self.vouching.identified(chunk, node, identity);
+    }
+
+    /// Whether a reader's answer would be wrong if a later leader had been vouched for.
+    fn may_be_outdated(&self, Answered { request, result, .. }: &Answered) -> bool {
+        self.view == View::Live && request.is_some() && result.is_ok()
+            || *result == Ok(ResponseBody::NoSuchSnapshot)
     }
 
     /// Acts as a witness (C8). The echo must not wait behind a write, which the node may be holding back until it has it.
@@ -624,6 +641,7 @@ impl Router {
 
     fn sweep(&mut self, now: Time, net: &mut impl Transport) {
         self.links.watch(now, net);
+        self.vouching.disks.advance(now);
         let mut next = now + BEAT;
         let (mut oldest, mut overdue) = (BTreeMap::new(), BTreeSet::new());
         for (_, call) in self.calls.range_mut(..self.first_new) {

@@ -91,7 +91,7 @@ struct Load {
 ///
 /// The caller also carries each [query](Self::poll_manager_query) to the manager and its reply back. The takeover
 /// needs that, and so does vouching for replicas. Reads and writes do not (C12). A reader's query asks only for
-/// the floors of its chunks, and its reads wait for that while a voter is lost.
+/// the floors of its chunks and the positions of their disks. Its reads wait for that while a voter is lost.
 #[derive(Debug)]
 pub struct Volume {
     layout: Layout,
@@ -134,8 +134,8 @@ impl Volume {
         Ok(Self::new(layout, options, sessions, takeover))
     }
 
-    /// Opens a snapshot to read it, given the volume's layout and the snapshot's size. It is ready at once, fences
-    /// nobody and makes no query of the manager.
+    /// Opens a snapshot to read it, given the volume's layout and the snapshot's size. It is ready at once, and fences
+    /// nobody. It asks the manager only before it believes that a chunk lacks the snapshot.
     pub fn open_snapshot(
         layout: Layout,
         snapshot: SnapshotId,
@@ -387,6 +387,7 @@ impl Volume {
         self.is_confirming_takeover = self.takeover_awaits_manager();
         let mut query = self.manager.query(now, self.sessions.nonces.draw(now), wants_confirmation);
         query.chunks = self.sessions.router.held_reads.begin_query();
+        self.sessions.router.vouching.disks.begin_query();
         self.sessions.router.vouching.begin_confirmation(&mut query);
         Some(OwnerQuery { snapshot: self.cuts.report(), ..query })
     }
@@ -396,7 +397,7 @@ impl Volume {
         self.check_for_resume();
         let continuity = self.manager.answered(now, reply.as_ref());
         if self.is_read_only() {
-            self.sessions.router.floors_confirmed(reply.unwrap_or_default());
+            self.sessions.router.floors_confirmed(reply);
             while let Some(answered) = self.sessions.router.poll() {
                 self.answered(now, answered);
             }
@@ -564,7 +565,10 @@ impl Volume {
 
     fn wants_confirmation(&self) -> bool {
         let Router { vouching, held_reads, .. } = &self.sessions.router;
-        self.takeover_awaits_manager() || vouching.wants_confirmation() || !held_reads.is_empty()
+        self.takeover_awaits_manager()
+            || vouching.wants_confirmation()
+            || vouching.disks.wants_manager()
+            || !held_reads.is_empty()
     }
 
     /// The chunks are armed first, so that a volume can vouch from the moment that it is ready.

@@ -31,7 +31,7 @@ use parvol_wire::{RequestBody, ResponseBody};
 use tracing::debug;
 
 use self::selection::Selection;
-use crate::router::CarriedWatermarks;
+use crate::router::{CarriedWatermarks, KnownDisks};
 
 /// A query takes no further chunk once it has this many. They then fill at most half of what a manager reads of a request.
 const QUERY_TESTIMONIES: usize = 200;
@@ -75,6 +75,7 @@ enum Stage {
 #[derive(Debug)]
 pub(crate) struct Vouching {
     pub watermarks: CarriedWatermarks,
+    pub disks: KnownDisks,
     epoch: Epoch,
     chunks: Vec<Chunk>,
     /// The number of the session with the manager, while there is one, and how many there have been.
@@ -94,6 +95,7 @@ impl Vouching {
     pub fn new(epoch: Epoch) -> Self {
         Self {
             watermarks: CarriedWatermarks::default(),
+            disks: KnownDisks::default(),
             epoch,
             chunks: Vec::new(),
             session: None,
@@ -113,8 +115,10 @@ impl Vouching {
     /// What a leader must hold to serve this owner.
     pub fn expected(&self, chunk: usize) -> Expected {
         let Chunk { receipts, is_fenced, .. } = &self.chunks[chunk];
-        let watermark = if *is_fenced { None } else { self.watermarks.of(chunk) };
-        Expected { watermark, ..receipts.expected() }
+        if *is_fenced {
+            return receipts.expected();
+        }
+        Expected { watermark: self.watermarks.of(chunk), disks: self.disks.of(chunk), ..receipts.expected() }
     }
 
     /// What there is to hand on.

@@ -64,8 +64,6 @@ enum CloseReason {
     Overtaken,
     #[error("it runs on an old copy of its disk, at an address that the managers have not given it")]
     LeftBehind,
-    #[error("it says that this disk is an older copy, which only a manager or a peer can confirm")]
-    OlderCopy,
 }
 
 #[derive(Default)]
@@ -320,12 +318,6 @@ impl InboundState {
                 }
                 Self::Client(volume, held, checked) => {
                     let Some(mut frame) = next_frame(turn, conn, held)? else { return Ok(Flow::Drained) };
-                    if let RequestBody::Position(known) = &frame.header.ask {
-                        if turn.context.lacks_position(known.0, known.1) {
-                            return Err(CloseReason::OlderCopy);
-                        }
-                        continue;
-                    }
                     frame.header.unpack();
                     if let Some(epoch) = frame.header.ask.epoch() {
                         *checked = Some((turn.context.now, epoch));
@@ -420,7 +412,7 @@ fn from_peer(
                 .table
                 .knows(node)
                 .then(|| context.peers.cookies.on_ping(context.now, node, cookie));
-            context.positions.show(turn.net, conn, (node, disk), recognition);
+            context.show_positions(turn.net, conn, (node, disk), recognition);
             let pong = Pong {
                 node: context.config.id,
                 host: context.config.host,

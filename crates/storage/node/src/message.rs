@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use parvol_consensus::{Body, Checkpoint, Foreign, IndexSet, Message, Provenance};
-use parvol_types::lineage::DiskPosition;
+use parvol_types::lineage::{DiskPosition, RunningDisk};
 use parvol_types::set_back::{Cookie, Sighting, Testimony};
 use parvol_types::{BootId, ChunkId, Index, NodeId, Range, ReplicaId, ServerId, Term, TrustId, VolumeId};
 use parvol_wire::DiskIdentity;
@@ -71,6 +71,8 @@ pub enum PeerMessage {
         yours: Option<DiskPosition>,
         /// Whether the sender's own disk is an older copy.
         is_older_copy: bool,
+        /// That disk, for the caller to compare with what its clients know.
+        own: Box<RunningDisk>,
     },
     /// From the node of this chunk's leader to a member's: refuse these too. The answer echoes the number. From level 3.
     OldCopies(ChunkId, Box<OldCopies>, u64),

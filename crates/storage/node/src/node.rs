@@ -121,7 +121,7 @@ impl Node {
         }
         let disks = saved.as_ref().map(|saved| saved.disks.clone()).unwrap_or_default();
         let scrubbed = saved.as_ref().map(|saved| saved.scrub).unwrap_or_default();
-        let positions = saved.as_ref().map(|saved| saved.positions.clone()).unwrap_or_default();
+        let positions = saved.as_ref().map(|saved| saved.positions.clone());
         let positions = PositionKeeper::new(positions, &store, now);
         let announced_level = store.level();
         let mut node = Self {

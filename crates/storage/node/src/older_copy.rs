@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use parvol_consensus::{Group, planted};
 use parvol_io::Conn;
-use parvol_types::limits::MAX_COUNTER;
-use parvol_types::lineage::{DiskPosition, Lineage};
+use parvol_types::limits::{MAX_COUNTER, REPLICAS};
+use parvol_types::lineage::{DiskPosition, KnownDisk, Lineage, RunningDisk};
 use parvol_types::trust::OperatorsWord;
 use parvol_types::version::Level;
 use parvol_types::{DiskId, NodeId, Time, TrustId};
@@ -34,6 +34,8 @@ pub(crate) struct Positions {
 
 pub(crate) struct PositionKeeper {
     positions: Positions,
+    /// Only then can the disk be a copy.
+    has_run_before: bool,
     /// When those must be given to the store.
     save_by: Option<Time>,
     /// The journal's position of the save that has its own lineage. Absent until that is given to the store.
@@ -51,9 +53,11 @@ pub(crate) struct PositionKeeper {
 }
 
 impl PositionKeeper {
-    pub fn new(positions: Positions, store: &Store, now: Time) -> Self {
+    /// A new disk has no `positions`.
+    pub fn new(positions: Option<Positions>, store: &Store, now: Time) -> Self {
         let mut keeper = Self {
-            positions,
+            has_run_before: positions.is_some(),
+            positions: positions.unwrap_or_default(),
             save_by: None,
             lineage_saved_at: Some(0),
             has_caught_up: false,
@@ -160,20 +164,6 @@ impl PositionKeeper {
         }
     }
 
-    /// Goes ahead of a pong. A copy that is superseded would reopen under a new trust id, and supersede the other in turn.
-    pub fn show(
-        &self,
-        net: &mut dyn Transport,
-        conn: Conn,
-        (node, disk): (NodeId, DiskId),
-        recognition: Recognition,
-    ) {
-        let (yours, is_older_copy) = (self.kept(node, disk), self.is_older_copy());
-        if (yours.is_some() || is_older_copy) && recognition != Recognition::Superseded {
-            parvol_wire::send(net, conn, &PeerMessage::KeptPosition { yours, is_older_copy });
-        }
-    }
-
     fn kept(&self, node: NodeId, disk: DiskId) -> Option<DiskPosition> {
         self.positions.peers.get(&node).filter(|kept| kept.0 == disk).map(|kept| kept.1)
     }
@@ -221,11 +211,44 @@ impl NodeContext {
         }
     }
 
-    /// The same comparison for a client's word. That may be made up, so it changes nothing, and only that client is refused.
-    pub fn lacks_position(&self, disk: DiskId, position: DiskPosition) -> bool {
-        disk == self.disk
-            && !planted!(self.config.group, IgnorePositions)
-            && self.positions.lineage().lacks(position, self.store.journal_span().end)
+    /// Goes ahead of a pong. A copy that is superseded would reopen under a new trust id, and supersede the other in turn.
+    pub fn show_positions(
+        &self,
+        net: &mut dyn Transport,
+        conn: Conn,
+        (node, disk): (NodeId, DiskId),
+        recognition: Recognition,
+    ) {
+        let (yours, is_older_copy) = (self.positions.kept(node, disk), self.positions.is_older_copy());
+        let may_be_a_copy = self.positions.has_run_before && self.store.level() >= Level::THIRD;
+        if (yours.is_some() || is_older_copy || may_be_a_copy) && recognition != Recognition::Superseded {
+            let lineage = self.positions.lineage().clone();
+            let own = Box::new(RunningDisk { disk: self.disk, run: self.trust, lineage });
+            parvol_wire::send(net, conn, &PeerMessage::KeptPosition { yours, is_older_copy, own });
+        }
+    }
+
+    /// Whether a client knows that this node, or a peer that answers, runs on an older copy. That may be made up, so it
+    /// changes nothing, and only that client is refused.
+    pub fn lacks_position(&self, known: &KnownDisk) -> bool {
+        let lacks = |(disk, position)| match self.peers.table.running_disk(known.node) {
+            Some(peers) => peers.lacks((disk, position)),
+            None => {
+                disk == self.disk && self.positions.lineage().lacks(position, self.store.journal_span().end)
+            }
+        };
+        known.position.is_some_and(lacks) && !planted!(self.config.group, IgnorePositions)
+    }
+
+    /// The runs that a reader has not asked a manager about, if there are enough to have been the only holders of a write.
+    /// A single older copy catches up, or counts only on a word that comes by way of a manager.
+    pub fn runs_unknown_to_reader(&self, disks: &[KnownDisk]) -> Option<Vec<(NodeId, TrustId)>> {
+        let new_run = |known: &KnownDisk| {
+            let peers = self.peers.table.running_disk(known.node).map(|it| it.run);
+            let run = if known.node == self.config.id { self.trust } else { peers? };
+            (known.run != Some(run)).then_some((known.node, run))
+        };
+        Some(Vec::from_iter(disks.iter().filter_map(new_run))).filter(|runs| runs.len() > REPLICAS / 2)
     }
 
     pub fn note_node_spec(&mut self, position: Option<DiskPosition>) {

@@ -12,6 +12,7 @@ mod entry_recheck;
 mod info;
 mod invariants;
 mod live_reads;
+mod newcomers;
 mod owner_witness;
 mod parked;
 mod peer_messages;

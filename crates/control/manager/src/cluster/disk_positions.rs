@@ -2,12 +2,13 @@
 //!
 //! Peers keep the same, and do so without a manager. This finds older copies of disks that were restored together.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use parvol_api::Heartbeat;
 use parvol_types::limits::TRANSACTION_OPS;
 use parvol_types::lineage::DiskPosition;
-use parvol_types::{DiskId, NodeId, Time};
+use parvol_types::{DiskId, NodeId, Time, VolumeId};
 
 use super::nodes::Node;
 use super::{Change, Cluster};
@@ -55,6 +56,13 @@ impl Cluster {
     pub(super) fn position_of(&self, id: NodeId) -> Option<(NodeId, DiskId, DiskPosition)> {
         let node = &self.nodes[&id];
         Some((id, node.record.disk, node.reached_by(node.record.disk)?))
+    }
+
+    /// The same for every node of a volume.
+    pub fn positions_under(&self, volume: VolumeId) -> Vec<(NodeId, DiskId, DiskPosition)> {
+        let chunks = self.volumes.get(&volume).into_iter().flat_map(|it| &it.chunks);
+        let nodes = BTreeSet::from_iter(chunks.flat_map(|it| it.members()).map(|it| it.replica.node));
+        nodes.into_iter().filter_map(|node| self.position_of(node)).collect()
     }
 
     /// At once for a node that has fallen silent, since its disk may be restored next.

@@ -173,7 +173,7 @@ impl Call {
         // Behind a stalled write this takes kilobytes, so no call keeps it.
         self.message.expected = vouching.expected(self.chunk());
         let tag = self.message.tag;
-        if matches!(self.message.ask, RequestBody::Live(_)) {
+        if self.message.ask.is_readers() {
             self.message.tag = vouching.watermarks.tag(self.chunk(), tag);
         }
         let conn = links.send(now, net, (node, self.channel), &self.message, &self.payload);

@@ -91,7 +91,6 @@ impl Chunk {
             RequestBody::Digest { .. }
             | RequestBody::Salvage(_)
             | RequestBody::WithWatermark(..)
-            | RequestBody::Position(_)
             | RequestBody::Handover(_)
             | RequestBody::Live(_)
             | RequestBody::Ping

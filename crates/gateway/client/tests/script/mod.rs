@@ -152,7 +152,8 @@ impl Script {
                 continue;
             }
             self.greeted.insert(conn);
-            while let Some(frame) = wire::receive::<Request>(net, conn).unwrap() {
+            while let Some(mut frame) = wire::receive::<Request>(net, conn).unwrap() {
+                frame.header.unpack();
                 let arrival = Arrival { node, conn, request: frame.header, payload: frame.payload };
                 if matches!(arrival.request.ask, RequestBody::Command(_)) {
                     self.parked.retain(|old| (old.node, &old.request) != (node, &arrival.request));

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use parvol_io::Conn;
+use parvol_types::lineage::RunningDisk;
 use parvol_types::timing::{OVERDUE, STUCK};
 use parvol_types::{BootId, ChunkId, NodeId, Time};
 use parvol_wire::Transport;
@@ -38,6 +39,8 @@ pub(super) struct Peer {
     /// Whether it has said that its disk is an older copy, ahead of the next pong and of the last.
     pub says_older_copy: bool,
     pub is_older_copy: bool,
+    /// As of its last pong.
+    pub running_disk: Option<Box<RunningDisk>>,
     /// What it must be told with the next ping, by the node that it is about.
     pub untold_copies: BTreeMap<NodeId, (ChunkId, OldCopies, u64)>,
     /// What it has said on this connection that it refuses, likewise. Each has the number of its question.
@@ -70,6 +73,7 @@ impl Peer {
             has_stored_trust_id: false,
             says_older_copy: false,
             is_older_copy: false,
+            running_disk: None,
             untold_copies: BTreeMap::new(),
             refused_copies: BTreeMap::new(),
             is_asked_for_proof: false,

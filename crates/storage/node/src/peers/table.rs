@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use parvol_types::control::NodeAddress;
+use parvol_types::lineage::RunningDisk;
 use parvol_types::timing::HANG_UP;
 use parvol_types::{BootId, ChunkId, NodeId, Time};
 
@@ -186,6 +187,11 @@ impl PeerTable {
     pub fn may_be_older_copy(&self, node: NodeId) -> bool {
         self.get(node)
             .is_some_and(|it| it.is_older_copy || it.health.is_reachable() && !it.has_stored_trust_id)
+    }
+
+    /// What a peer that answers runs on.
+    pub fn running_disk(&self, node: NodeId) -> Option<&RunningDisk> {
+        self.get(node).filter(|it| it.health.is_reachable())?.running_disk.as_deref()
     }
 
     /// Starts to check the path to a peer, unless that has just been done.

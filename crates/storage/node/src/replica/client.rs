@@ -86,6 +86,7 @@ impl Request {
     /// The memory that it takes while it waits.
     pub fn held_bytes(&self) -> u64 {
         let named = self.freshness.as_ref().map_or(0, |it| size_of_val(&it.predecessors[..]));
-        (size_of::<Read>() + named + self.expected.acked.heap_bytes() + self.payload.len()) as u64
+        let disks = self.expected.disks.capacity() * size_of::<parvol_types::lineage::KnownDisk>();
+        (size_of::<Read>() + named + self.expected.acked.heap_bytes() + disks + self.payload.len()) as u64
     }
 }

@@ -277,10 +277,9 @@ impl ClientReads {
         round <= self.agreed
     }
 
-    /// A reader knows of no acknowledged write, so it needs witnesses (C8).
     fn lacks_round(&self, read: &Read) -> bool {
         read.round > self.confirmed
-            || matches!(read.request.ask, RequestBody::Live(_)) && read.round > self.agreed
+            || needs_witnesses(&read.request.ask, &read.answer) && read.round > self.agreed
     }
 
     fn finish_reads(&mut self, turn: &mut Turn) {
@@ -327,7 +326,7 @@ impl ClientReads {
         let Read {
             request: Request { mut client, payload, ask, .. }, round, answer, applied, overlay, ..
         } = self.reads.remove(at).expect("it was just seen");
-        if matches!(ask, RequestBody::Live(_)) {
+        if needs_witnesses(&ask, &answer) {
             client.is_untrusted = round > self.agreed_by_all;
         }
         let payload = match overlay {
@@ -378,6 +377,11 @@ impl ClientReads {
             assert!(is_waiting, "a read waits neither for the disk nor for its round");
         }
     }
+}
+
+/// A reader knows of no acknowledged write, and so of no freeze either (C8).
+fn needs_witnesses(ask: &RequestBody, answer: &ResponseBody) -> bool {
+    matches!(ask, RequestBody::Live(_)) || *answer == ResponseBody::NoSuchSnapshot
 }
 
 /// The answer that one step of a walk over `range` gives. There is none while the store reads its index.

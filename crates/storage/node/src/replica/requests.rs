@@ -96,6 +96,9 @@ impl Replica {
         if needs_full_round && self.awaits_full_round(&mut request) {
             return self.requests.parked.hold_or_refuse(turn, request);
         }
+        if let Some(answer) = self.check_disks(turn.context, &mut request) {
+            return request.client.answer(turn, answer);
+        }
         let awaits_witnesses = self.awaits_witnesses(turn.context, &mut request);
         let Request { client, ref ask, ref expected, ref payload, .. } = request;
         if matches!(ask, RequestBody::Command(command) if self.resync_sender.throttle().hold_back(turn.context.now, command.op, payload))
@@ -141,23 +144,22 @@ impl Replica {
                 .requests
                 .reads
                 .start_snapshot_query(turn.context, &info, &mut self.group, &self.repair, (id, query))
-                .map(Some),
+                .and_then(|(round, answer, blocks)| match answer {
+                    ResponseBody::NoSuchSnapshot => Ok(Some((self.readers_round(&request)?, answer, blocks))),
+                    _ => Ok(Some((round, answer, blocks))),
+                }),
             RequestBody::Live(query) => {
                 let reads = &self.requests.reads;
                 let mut started;
                 (started, overlay) =
                     reads.start_live_query(turn.context, &info, &mut self.group, &self.repair, query)?;
-                started.0 = match request.full_round {
-                    Some((term, round)) if term == self.group.term() => round,
-                    _ => self.group.watch_round()?,
-                };
+                started.0 = self.readers_round(&request)?;
                 Ok(Some(started))
             }
             RequestBody::Salvage(_)
             | RequestBody::WithWatermark(..)
             | RequestBody::Echo(_)
-            | RequestBody::Handover(_)
-            | RequestBody::Position(_) => {
+            | RequestBody::Handover(_) => {
                 unreachable!("the node sees to it")
             }
             RequestBody::Check(epoch) => {
@@ -268,7 +270,7 @@ impl Replica {
 
     /// A reader's read takes its blocks only once witnesses have agreed to a round, unless that wait is waived.
     fn awaits_witnesses(&mut self, context: &NodeContext, request: &mut Request) -> bool {
-        if !matches!(request.ask, RequestBody::Live(_)) || !self.group.is_serving() {
+        if !self.needs_latest_state(&request.ask) || !self.group.is_serving() {
             return false;
         }
         let term = self.group.term();
@@ -278,6 +280,14 @@ impl Replica {
                 must_wait.then(|| self.group.watch_round().ok()).flatten().map(|round| (term, round));
         }
         request.full_round.is_some_and(|(_, round)| !self.requests.reads.is_agreed(round))
+    }
+
+    /// The round that a reader's answer waits for, which witnesses must agree to.
+    fn readers_round(&mut self, request: &Request) -> Result<Round, RequestError> {
+        match request.full_round {
+            Some((term, round)) if term == self.group.term() => Ok(round),
+            _ => self.group.watch_round(),
+        }
     }
 
     /// A reader never takes a place or memory that the owner needs, and never forces an election (C22).

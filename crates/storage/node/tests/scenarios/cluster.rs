@@ -122,6 +122,8 @@ pub struct Cluster {
     pub has_manager: bool,
     /// Whether a gateway that has attached reaches that manager, without which it cannot vouch.
     pub gateway_has_manager: bool,
+    /// Whether it reaches a manager even when the nodes do not.
+    pub is_manager_beside_gateway: bool,
     pub is_reserve_released: bool,
     level: Level,
     /// The snapshots that the manager wants gone.
@@ -265,6 +267,7 @@ impl Cluster {
             config,
             has_manager: true,
             gateway_has_manager: true,
+            is_manager_beside_gateway: false,
             is_reserve_released: false,
             level,
             vouched_successor: None,
@@ -403,8 +406,9 @@ impl Cluster {
         let now = behind(&self.world, self.gateway_lag);
         self.volume.step(now, &mut self.net);
         if let Some(query) = self.volume.poll_manager_query(now) {
-            let is_heard =
-                self.has_manager && self.gateway_has_manager || self.volume.state() == State::Attaching;
+            let is_heard = self.has_manager && self.gateway_has_manager
+                || self.is_manager_beside_gateway
+                || self.volume.state() == State::Attaching;
             let reply = is_heard.then(|| {
                 if self.volume.is_read_only() {
                     return self.answer_reader(&query);

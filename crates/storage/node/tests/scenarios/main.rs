@@ -35,6 +35,7 @@ mod slow_disks;
 mod slow_leaders;
 mod slow_links;
 mod slower_followers;
+mod snapshot_reads;
 mod snapshots;
 mod space;
 mod split_votes;

@@ -1,6 +1,6 @@
 //! Peers keep how far each disk had got, so no plain trust and no vouch covers one that has gone back (bug 1466, C9).
 
-use parvol_client::{Reply, Request};
+use parvol_client::{Reply, Request, Volume};
 use parvol_io::virt::Image;
 use parvol_types::Range;
 use parvol_types::trust::OperatorsWord;
@@ -8,6 +8,7 @@ use parvol_types::trust::OperatorsWord;
 use crate::SECOND;
 use crate::cluster::{Cluster, PAGE};
 use crate::full_and_failed::{group, idle};
+use crate::seeds::under_seeds;
 
 const A: usize = 0;
 const B: usize = 1;
@@ -131,7 +132,7 @@ fn older_copies_of_all_three_disks_stop_on_the_managers_position() {
 }
 
 /// The manager hears how far the three disks have got, so the next layout says that.
-fn note_positions(cluster: &mut Cluster) {
+pub fn note_positions(cluster: &mut Cluster) {
     let of = |report: parvol_types::control::NodeReport, node| {
         (node, report.disk, report.store.lineage.unwrap().1.unwrap())
     };
@@ -188,12 +189,82 @@ fn so_do_older_copies_whose_loss_is_accepted() {
 
 /// Bug 1466.
 #[test]
-#[should_panic(expected = "a stale page was read")]
-fn known_issue_they_serve_a_reader_whose_layout_is_as_old_as_they_are() {
-    let (mut cluster, backups) = backed_up();
-    cluster.attach_reader();
+fn nor_a_reader_whose_layout_is_as_old_as_they_are_if_it_reaches_a_manager() {
+    under_seeds(|| {
+        for (has_read, has_manager) in [(false, true), (true, true), (true, false)] {
+            let (mut cluster, backups) = backed_up();
+            cluster.attach_reader();
+            if has_read {
+                cluster.read_back();
+            }
+            note_positions(&mut cluster);
+            cluster.is_manager_beside_gateway = has_manager;
+            // Without one, this is a power cut for all that the reader can tell (C12).
+            assert_eq!(reads_old_data(&mut cluster, &backups, |_| {}), !has_manager, "a stale page was read");
+
+            cluster.is_manager_beside_gateway = true;
+            idle(&mut cluster, 1);
+            cluster.submit(Request::Read(Range::new(8 * PAGE, PAGE)));
+            assert_eq!(cluster.reply_within(20 * SECOND), None, "the manager was not asked again");
+        }
+    });
+}
+
+/// C misses the writes that A and B then forget, and is the one that a gateway reaches.
+#[test]
+fn nor_does_a_third_disk_that_is_current_but_behind_serve_beside_two() {
+    under_seeds(|| {
+        for (attach, is_before) in [
+            (Cluster::take_over as fn(&mut _), false),
+            (Cluster::attach_reader, false),
+            (Cluster::attach_reader, true),
+        ] {
+            let mut cluster = Cluster::start(1, |_| {});
+            cluster.write(0..8);
+            idle(&mut cluster, 5);
+            let backups = [A, B, C].map(|at| cluster.machines[at].drive.snapshot());
+            cluster.machines[C].host.isolate(true);
+            cluster.write(8..12);
+            idle(&mut cluster, 5);
+            if is_before {
+                attach(&mut cluster);
+            }
+            note_positions(&mut cluster);
+            cluster.prefer_leader(0, C);
+            (cluster.has_manager, cluster.is_manager_beside_gateway) = (false, true);
+            [A, B].into_iter().for_each(|at| restore(&mut cluster, at, &backups));
+            let owner = std::mem::replace(&mut cluster.net, cluster.world.host([10, 0, 1, 9]).start());
+            drop(owner);
+            cluster.world.heal_net();
+            [A, B].into_iter().for_each(|at| cluster.boot(at));
+            if !is_before {
+                attach(&mut cluster);
+            }
+            cluster.reach("C leads", |cluster| group(cluster, C, 0).is_serving());
+            cluster.submit(Request::Read(Range::new(8 * PAGE, PAGE)));
+            assert_eq!(cluster.reply_within(20 * SECOND), None, "a stale page was read");
+        }
+    });
+}
+
+#[test]
+fn a_reader_goes_on_after_a_power_cut_although_the_manager_never_answers() {
+    let (mut cluster, _) = backed_up();
     note_positions(&mut cluster);
-    assert!(!reads_old_data(&mut cluster, &backups, |_| {}), "a stale page was read");
+    let mut reader = Volume::open_read_only(cluster.layout(), Default::default()).unwrap();
+    let mut net = cluster.world.host([10, 0, 1, 3]).start();
+    (0..3).for_each(|at| cluster.cut_power(at));
+    (0..3).for_each(|at| cluster.boot(at));
+    cluster.run_until(serves);
+    reader.submit(cluster.world.now(), Request::Read(Range::new(8 * PAGE, PAGE))).unwrap();
+    let (mut queries, mut completion) = (0, None);
+    for _ in 0..200 {
+        reader.step(cluster.world.now(), &mut net);
+        queries += reader.poll_manager_query(cluster.world.now()).iter().count();
+        completion = completion.or(reader.poll());
+        cluster.run_within(SECOND / 100, |_| false);
+    }
+    assert_eq!((queries, completion.map(|it| it.result)), (1, Some(Ok(Reply::Data(cluster.page(8))))));
 }
 
 #[test]

@@ -269,6 +269,7 @@ fn a_reader_beside_an_owner_waits_for_no_third_voter_in_either_mode() {
     for waiver in [None, Some(Waiver::NeverRestored)] {
         let mut cluster = Cluster::start(1, |config| config.waiver = waiver);
         time_of_requests(&mut cluster, 0);
+        crate::older_copies::note_positions(&mut cluster);
         (cluster.machines[C].is_paused, cluster.has_manager) = (true, false);
         assert!(Reader::start(&cluster).is_answered_within(&mut cluster, SECOND / 100));
     }

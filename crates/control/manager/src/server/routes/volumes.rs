@@ -423,7 +423,8 @@ async fn floors(
     let Some(chunks) = body.unpack::<Vec<u32>>() else { return Ok(garbled()) };
     active.block(ActiveManager::confirm).await?;
     pack(active.0.update(|cluster, now| {
-        Ok::<_, Rejection>((cluster.floors(now, volume, &chunks)?, cluster.watermarks(volume, chunks)))
+        let floors = cluster.floors(now, volume, &chunks)?;
+        Ok::<_, Rejection>((floors, cluster.watermarks(volume, chunks), cluster.positions_under(volume)))
     })?)
 }
 

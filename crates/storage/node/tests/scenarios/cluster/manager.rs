@@ -216,6 +216,7 @@ impl Cluster {
         OwnerReply {
             floors: query.chunks.iter().map(floor).collect(),
             watermarks: self.all_watermarks(),
+            positions: self.positions.clone(),
             ..OwnerReply::default()
         }
     }
