@@ -37,6 +37,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [stored-formats.md](stored-formats.md): each format is a table apart from the types in memory, and each release leaves images.
 - [rolling-upgrades.md](rolling-upgrades.md): one level gates every new message and format, and a patch plays the next release.
 - [paged-index.md](paged-index.md): the index is paged, so that memory, restart and a turn of the loop stay bounded at 4 TB.
+- [snapshot-groups.md](snapshot-groups.md): owners place their cuts, and a manager admits them together.
 - [layers.md](layers.md): a snapshot is a frozen layer of a chunk's map, and deleting it is a merge.
 - [space-reuse.md](space-reuse.md): new writes go into the gaps; cleaning segments lost.
 - [old-copies-of-a-disk.md](old-copies-of-a-disk.md): one proof for each disk, wherever its copies are.
@@ -760,3 +761,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1920](bugs/1920-power-cut-beside-a-log-only-voter.md): After a power cut, a chunk with a full, log-only replica can wait. **Open.**
 - [1921](bugs/1921-long-write-waits-on-empty-stores.md): On empty stores, a long write waits 0.3 s beside short ones. The test was wrong.
 - [2120](bugs/2120-forgotten-snapshot-called-deleted.md): A leader that had forgotten a snapshot told its readers that it was deleted.
+- [2121](bugs/2121-snapshot-cut-twice.md): An owner that was resumed with its replicas could give a snapshot other bytes.

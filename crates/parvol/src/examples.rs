@@ -66,7 +66,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("volume move", &["parvol volume move db", "parvol volume move db --to host-b"]),
     ("volume detach", &["parvol volume detach db"]),
     ("volume delete", &["parvol volume delete db", "parvol volume delete db --force --yes"]),
-    ("snapshot create", &["parvol snapshot create db@monday"]),
+    ("snapshot create", &["parvol snapshot create db@monday", "parvol snapshot create db@monday wal@monday"]),
     ("snapshot list", &["parvol snapshot list", "parvol snapshot list db --json"]),
     ("snapshot delete", &["parvol snapshot delete db@monday --yes"]),
     (

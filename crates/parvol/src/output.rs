@@ -105,3 +105,11 @@ pub fn confirm(refusal: &str, action: &str) -> Result<()> {
 pub fn date_of(seconds: u64) -> String {
     date(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds.min(u32::MAX.into())))
 }
+
+/// Reports on each thing that a command was given. With `--json`, one thing is an object, and several are a list.
+pub fn report_each<T: Serialize>(json: bool, values: &[T], describe: impl Fn(&T) -> String) -> Result<()> {
+    match values {
+        [only] => report(json, only, describe),
+        _ => report(json, &values, |all| Vec::from_iter(all.iter().map(describe)).join("\n")),
+    }
+}

@@ -18,8 +18,10 @@ use parvol_tls::Grant;
 use parvol_types::Term;
 use parvol_types::TrafficClass;
 use parvol_types::control::Inventory;
-use parvol_types::ownership::{OwnerQuery, OwnerReply};
+use parvol_types::lineage::DiskPosition;
+use parvol_types::ownership::{CutOrder, CutStage, OwnerQuery, OwnerReply};
 use parvol_types::watermark::{Handover, OwnerGone, OwnerQuestion, Watermarks};
+use parvol_types::{DiskId, NodeId, SnapshotId};
 use parvol_wire::{Hello, Payload, Request, Response, encode_head};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -82,12 +84,16 @@ fn golden_bodies_of_calls() {
         packed::<GatewayReport>("gateway's report"),
         packed::<(OwnerQuery, Option<GatewayReport>)>("owner's session"),
         packed::<(OwnerReply, Option<u32>)>("its answer"),
-        packed::<(OwnerQuery, Option<GatewayReport>, Option<u64>)>("owner's resumable session"),
-        packed::<(OwnerReply, Option<u32>, Option<u64>)>("its answer"),
+        packed::<(OwnerQuery, Option<GatewayReport>, Option<u64>, Option<(SnapshotId, CutStage)>)>(
+            "owner's resumable session",
+        ),
+        packed::<(OwnerReply, Option<u32>, Option<u64>, Option<CutOrder>)>("its answer"),
         packed::<Handover>("handover"),
         packed::<(parvol_types::VolumeId, Handover)>("relayed handover"),
         packed::<Option<parvol_types::Epoch>>("its answer"),
-        packed::<(Vec<(u32, Term)>, Option<Watermarks>)>("floors for a reader"),
+        packed::<(Vec<(u32, Term)>, Option<Watermarks>, Vec<(NodeId, DiskId, DiskPosition)>)>(
+            "floors for a reader",
+        ),
         packed::<OwnerQuestion>("question about an owner"),
         packed::<OwnerGone>("its answer"),
         json_samples::<Attach>("attach"),

@@ -67,7 +67,7 @@ pub(crate) struct Gateway {
     is_short_of_space: bool,
     /// What it takes a snapshot for in its next step.
     wanted_snapshot: Option<SnapshotId>,
-    last_cut: Option<SnapshotId>,
+    last_cut: Option<(SnapshotId, RequestId)>,
     /// The outcome of a query of the manager, on its way.
     late_reply: Option<Option<OwnerReply>>,
     in_flight: BTreeMap<RequestId, InFlight>,
@@ -217,6 +217,21 @@ impl Gateway {
         }
         self.volume.call(move |volume, _| volume.handle_manager_reply(clock, reply));
         self.process.wake();
+    }
+
+    /// Must come before any request that follows the cut.
+    fn note_cut(&mut self, history: &mut History) {
+        if let Some(cut) = self.volume.placed_cut().filter(|&it| Some(it) != self.last_cut) {
+            count("snapshots that a restored gateway took", self.is_restored.into());
+            // An image may still hold the earlier placement.
+            let is_only_life = self.snapshot.is_none() && !self.is_restored;
+            history.cut(self.epoch, cut.0, is_only_life);
+            self.last_cut = Some(cut);
+        }
+    }
+
+    pub fn awaits_admission(&self) -> bool {
+        self.volume.awaits_admission()
     }
 
     /// Changes how many requests it keeps in flight.
@@ -370,6 +385,7 @@ impl Gateway {
             self.crossed_chunks.extend(0..self.layout().chunks.len() as u32);
         }
         let clock = self.process.clock(now);
+        self.note_cut(history);
         while self.may_submit() {
             let planned = self.script.pop_front().or_else(|| {
                 let range = self.writes.pop_front()?;
@@ -410,11 +426,9 @@ impl Gateway {
                 Err(failure) => self.record(history, turn, None, &Err(failure))?,
             }
         }
-        if let Some(snapshot) = self.wanted_snapshot.take().filter(|&it| Some(it) > self.last_cut) {
-            count("snapshots that a restored gateway took", self.is_restored.into());
-            self.last_cut = Some(snapshot);
-            history.cut(self.epoch, snapshot);
-            self.volume.call(move |volume, _| volume.take_snapshot(snapshot));
+        if let Some(snapshot) = self.wanted_snapshot.take() {
+            self.volume.call(move |volume, _| volume.ask_for_snapshot(clock, snapshot));
+            self.note_cut(history);
         }
         self.volume.call(move |volume, net| volume.step(clock, net));
         if !self.is_attaching() && std::mem::take(&mut self.is_taking_over) {

@@ -10,6 +10,7 @@ use parvol_client::Request;
 use parvol_consensus::Group;
 use parvol_io::virt::{Drive, Host, World};
 use parvol_types::control::NodeReport;
+use parvol_types::ownership::CUT_HOLD;
 use parvol_types::{ChunkId, NodeId, Range, Time, VolumeId};
 use rand::seq::IteratorRandom;
 use rand::{Rng as _, SeedableRng};
@@ -128,8 +129,10 @@ impl Simulation {
         self.readers.retain(|reader| self.histories.contains_key(&reader.id));
         if self.next_control <= now {
             self.control.tick(now, &mut self.machines, &mut self.gateways, &mut self.rng);
-            self.next_control =
-                now + self.rng.random_range(Duration::from_millis(1)..=self.plan.control_pause);
+            // The pauses stand for those between reports. An owner whose cut waits for the manager makes none.
+            let is_awaited = self.gateways.iter().any(|it| it.is_running() && it.awaits_admission());
+            let pause = self.plan.control_pause.min(if is_awaited { CUT_HOLD / 4 } else { Duration::MAX });
+            self.next_control = now + self.rng.random_range(Duration::from_millis(1)..=pause);
             self.gateways.retain(|gateway| !(gateway.is_fenced() && gateway.is_idle()));
             self.replace_a_restored_gateway();
             self.follow_snapshots(now);

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use parvol_api::{CreateSnapshot, Rejection};
+use parvol_api::{CreateSnapshot, CreateSnapshots, Rejection, SnapshotName};
 use parvol_client::{Failure, Reply, Request, RequestId, Volume};
 use parvol_io::virt::VirtNet;
 use parvol_manager::cluster::Cluster;
@@ -130,14 +130,25 @@ impl Snapshots {
 impl Simulation {
     /// Asks for a snapshot of a volume, unless the manager refuses.
     pub fn ask_for_snapshot(&mut self, volume: VolumeId) {
+        self.ask_for_snapshots(&[volume]);
+    }
+
+    fn ask_for_snapshots(&mut self, volumes: &[VolumeId]) {
         let (now, token) = (self.now(), self.rng.random::<u64>());
-        let request = CreateSnapshot { name: format!("{token:x}"), token };
+        let name = format!("{token:x}");
+        let of = |volume: &VolumeId| SnapshotName {
+            volume: volume.to_string(),
+            name: name.clone(),
+            volume_id: None,
+        };
+        let request = CreateSnapshots { snapshots: volumes.iter().map(of).collect(), token };
         let create = |cluster: &Cluster| {
-            let changes = cluster.create_snapshot(now, &volume.to_string(), &request, 0);
+            let changes = cluster.create_snapshots(now, &request, 0);
             changes.inspect_err(|rejection| self.snapshots.last_rejection = Some(rejection.clone()))
         };
         if self.control.decide(create).is_some() {
-            self.snapshots.asked.push((volume, request));
+            let single = CreateSnapshot { name, token };
+            self.snapshots.asked.extend(volumes.iter().map(|&volume| (volume, single.clone())));
         }
     }
 
@@ -165,6 +176,7 @@ impl Simulation {
             (Some(key), 0) if self.snapshots.readers.len() < MOST_READERS => self.start_reader(key),
             (Some(_), 2) if self.plan.chain_length > 0 => self.prune_chain(volume),
             (Some(key), draw) if draw == 1 || is_crowded => self.delete_snapshot(key),
+            (_, 3) => self.ask_for_snapshots(&self.volumes()),
             _ => self.ask_for_snapshot(volume),
         }
     }
@@ -192,6 +204,7 @@ impl Simulation {
                 }
                 Ok(view) => {
                     count("snapshots made", 1);
+                    count("snapshots made in groups", (!view.group.is_empty()).into());
                     made.insert((*volume, view.id));
                     ready.insert((*volume, view.id), (view.name, view.size));
                 }

@@ -210,12 +210,12 @@ fn a_write_that_a_reader_has_seen_never_vanishes() {
 #[test]
 fn a_list_of_changes_that_leaves_out_a_write_or_a_trim() {
     let (mut owner, ids) = (Owner::new(), [1, 2, 3].map(SnapshotId));
-    owner.history.cut(owner.epoch, ids[0]);
+    owner.history.cut(owner.epoch, ids[0], true);
     owner.write();
-    owner.history.cut(owner.epoch, ids[1]);
+    owner.history.cut(owner.epoch, ids[1], true);
     let trim = owner.history.issue(owner.epoch, &Request::Zero(BOTH));
     owner.history.answer(trim, &Ok(Reply::Done)).unwrap();
-    owner.history.cut(owner.epoch, ids[2]);
+    owner.history.cut(owner.epoch, ids[2], true);
     for pair in [[ids[0], ids[1]], [ids[1], ids[2]]] {
         assert_eq!(owner.history.check_changes(pair, BOTH, &[BOTH]), Ok(()));
         let in_part = owner.history.check_changes(pair, BOTH, &[Range::new(BOTH.offset, SECTOR_BYTES)]);

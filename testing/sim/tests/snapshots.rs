@@ -16,6 +16,7 @@ fn the_fixed_seeds_with_snapshots_keep_every_promise() {
     let soak = demand_promises("snapshots", longest.into_iter().chain(plans()), THREADS);
     for what in [
         "snapshots made",
+        "snapshots made in groups",
         "snapshots given up",
         "snapshots deleted",
         "reads of snapshots checked",

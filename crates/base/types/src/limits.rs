@@ -110,6 +110,8 @@ pub const MAX_PREDECESSORS: usize = 64;
 
 /// The most snapshots of a volume.
 pub const MAX_SNAPSHOTS: usize = 256;
+/// How many volumes may be snapshotted or rolled back together. Their lists of snapshots fit one transaction.
+pub const MAX_GROUP_VOLUMES: usize = 16;
 /// The most that a chunk holds, which leaves room for some that are being deleted.
 pub const MAX_CHUNK_SNAPSHOTS: usize = MAX_SNAPSHOTS + 32;
 /// The longest name of one. The replicas of a volume's first chunk store all the names.

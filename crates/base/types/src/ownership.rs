@@ -7,12 +7,14 @@
 //!
 //! A query that fails is repeated with the same token and nonce, so no outage ends a session.
 
+mod cuts;
 mod sessions;
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::cuts::{CUT_HOLD, CutOrder, CutStage, Rendezvous};
 pub use self::sessions::Sessions;
 use crate::control::Target;
 use crate::lineage::DiskPosition;
@@ -51,6 +53,9 @@ pub struct OwnerQuery {
     /// also checks the reply's [clock](OwnerReply::clock). It travels beside the query, since 0.2.0 has none.
     #[serde(skip)]
     pub nonce: Option<u64>,
+    /// From level 3: how far it has come with that snapshot, or with a later one. It too travels beside the query.
+    #[serde(skip)]
+    pub cut: Option<(SnapshotId, CutStage)>,
 }
 
 /// Why a snapshot was given up. A number names a chunk.
@@ -64,6 +69,8 @@ pub enum SnapshotFailure {
     Refused(u32),
     /// The owner that was to take it has died, detached or been replaced.
     OwnerLost,
+    /// From level 3: the manager did not admit its cut, or not together with those of the rest of its group.
+    NotAdmitted,
 }
 
 impl std::fmt::Display for SnapshotFailure {
@@ -75,6 +82,9 @@ impl std::fmt::Display for SnapshotFailure {
             Self::Unanswered(chunk) => write!(f, "chunk {chunk} did not answer"),
             Self::Refused(chunk) => write!(f, "chunk {chunk} refused it"),
             Self::OwnerLost => write!(f, "the volume's owner stopped or was replaced meanwhile"),
+            Self::NotAdmitted => {
+                write!(f, "a volume's owner and the manager did not answer each other in time")
+            }
         }
     }
 }
@@ -106,6 +116,9 @@ pub struct OwnerReply {
     /// The same for how far the disks of the volume's nodes have got.
     #[serde(skip)]
     pub positions: Vec<(NodeId, DiskId, DiskPosition)>,
+    /// What to do about the query's [cut](OwnerQuery::cut). It too travels beside the reply.
+    #[serde(skip)]
+    pub cut: Option<CutOrder>,
 }
 
 impl OwnerReply {

@@ -2,6 +2,7 @@
 //!
 //! Nodes, gateways and the command line call the managers through [`remote`]. Nothing here depends on the server.
 
+mod appended;
 mod audit;
 mod batcher;
 pub mod checksum;
@@ -39,6 +40,7 @@ use parvol_types::{ChunkId, ClusterId, Epoch, Incarnation, NodeId, ReplicaId, Te
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+pub use self::appended::Appended;
 pub use self::audit::{AuditEvent, AuditQuery};
 pub use self::credentials::{CredentialState, CredentialView, Revoke, Revoked};
 pub use self::failure::{ErrorCode, Failure};
@@ -48,7 +50,8 @@ pub use self::overview::{Event, GatewayReport, NodeRow, Overview, Rate, Repair, 
 pub use self::preconditions::{NodeSeen, Purpose, VolumeIdentity, VolumeSeen};
 pub use self::rejection::Rejection;
 pub use self::snapshots::{
-    CreateSnapshot, SnapshotSeen, SnapshotState, SnapshotView, check_snapshot_name, split_snapshot_name,
+    CreateSnapshot, CreateSnapshots, SnapshotName, SnapshotSeen, SnapshotState, SnapshotView,
+    check_snapshot_name, split_snapshot_name,
 };
 pub use self::stop_check::{ControlMember, ForgetManager, LONGEST_MAINTENANCE, Maintenance, StopCheck};
 pub use self::versions::{

@@ -2,9 +2,9 @@
 
 use parvol_types::NodeId;
 use parvol_types::limits::{
-    CAPACITY_PER_REPLICA_BYTES, GIB, KIB, MAX_CHUNK_BYTES, MAX_NAME_BYTES, MAX_REVOCATIONS,
-    MAX_SNAPSHOT_NAME_BYTES, MAX_SNAPSHOTS, MAX_VOLUME_CHUNKS, MIB, MIN_BANDWIDTH_LIMIT, MIN_CHUNK_BYTES,
-    NODE_REPLICAS,
+    CAPACITY_PER_REPLICA_BYTES, GIB, KIB, MAX_CHUNK_BYTES, MAX_GROUP_VOLUMES, MAX_NAME_BYTES,
+    MAX_REVOCATIONS, MAX_SNAPSHOT_NAME_BYTES, MAX_SNAPSHOTS, MAX_VOLUME_CHUNKS, MIB, MIN_BANDWIDTH_LIMIT,
+    MIN_CHUNK_BYTES, NODE_REPLICAS,
 };
 use parvol_types::ownership::SnapshotFailure;
 use parvol_types::version::{Level, Program};
@@ -219,6 +219,10 @@ pub enum Rejection {
     SnapshotUnderWay(String),
     #[error("the snapshot was not taken, because {0}; check `parvol status`, and try again")]
     SnapshotFailed(SnapshotFailure),
+    #[error("name 1 to {MAX_GROUP_VOLUMES} snapshots, each of another volume")]
+    BadGroup,
+    #[error("{0} needs level {1}; run `parvol cluster upgrade` first")]
+    NeedsLevel(&'static str, Level),
     #[error("the snapshot was deleted while it was being taken")]
     SnapshotWithdrawn,
     #[error("{0} has snapshots, which would be lost with it; delete them first, or add --force")]
@@ -297,7 +301,7 @@ impl Rejection {
     pub fn code(&self) -> ErrorCode {
         use Rejection::*;
         match self {
-            BadBandwidth | BadMaintenance | BadName | BadOwner | BadSize | BadChunkSize | BadSnapshotName
+            BadGroup | BadBandwidth | BadMaintenance | BadName | BadOwner | BadSize | BadChunkSize | BadSnapshotName
             | BadNode | TooManyChunks(_) | Shrinks(_) | TokenUsed | TokenReused => ErrorCode::Invalid,
             Forbidden => ErrorCode::Forbidden,
             NoSuchVolume(_) | NoSuchSnapshot(_) | NoSuchNode(_) | NoSuchManager(_) | VolumeGone => {

@@ -22,11 +22,12 @@ use crate::lease::{ReleaseProgress, RequestRelease};
 use crate::server_link::{NewNodeSpec, NodeSpecPoll};
 use crate::standby::{Claim, Move, MoveProgress, StandbyAdvice, StandbyReport};
 use crate::{
-    AdminState, Attach, Attachment, AuditEvent, AuditQuery, BeginFill, CUT_OFF, Create, CreateSnapshot,
-    CredentialView, Edition, ErrorCode, Failure, FillProgress, GatewayReport, Heartbeat, HeartbeatReply,
-    LONG_POLL, Location, NodeView, Overview, Owner, Ping, Rejection, Release, Reserve, Resize, Revoke,
-    Revoked, SetLimits, SnapshotView, Status, StopCheck, Upgrade, Versions, VolumeIdentity, VolumeSummary,
-    VolumeView, WatchCursor, check_name, check_snapshot_name, checksum, https, names, version_header,
+    AdminState, Appended, Attach, Attachment, AuditEvent, AuditQuery, BeginFill, CUT_OFF, Create,
+    CreateSnapshot, CreateSnapshots, CredentialView, Edition, ErrorCode, Failure, FillProgress,
+    GatewayReport, Heartbeat, HeartbeatReply, LONG_POLL, Location, NodeView, Overview, Owner, Ping,
+    Rejection, Release, Reserve, Resize, Revoke, Revoked, SetLimits, SnapshotView, Status, StopCheck,
+    Upgrade, Versions, VolumeIdentity, VolumeSummary, VolumeView, WatchCursor, check_name,
+    check_snapshot_name, checksum, https, names, version_header,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -357,6 +358,11 @@ impl Managers {
         self.post(&format!("{}/snapshots?id={id}&wait=1", volume_path(volume)?), request)
     }
 
+    /// The same for several volumes, as one instant.
+    pub fn create_snapshots(&self, request: &CreateSnapshots) -> Result<Vec<SnapshotView>, CallError> {
+        self.post("snapshots?wait=1", request)
+    }
+
     /// Deletes a snapshot.
     pub fn delete_snapshot(&self, snapshot: &SnapshotView) -> Result<(), CallError> {
         let SnapshotView { volume, volume_id, name, id, .. } = snapshot;
@@ -454,9 +460,12 @@ impl Managers {
         report: Option<&GatewayReport>,
     ) -> Result<(OwnerReply, Option<u32>), CallError> {
         let path = format!("layouts/{volume}/resumable-session");
-        let (reply, unseen_chunk, clock): (_, _, Option<u64>) =
-            self.post_packed(&path, &(query, report, query.nonce))?;
-        Ok((OwnerReply { clock: clock.map(|nanos| parvol_types::Time { nanos }), ..reply }, unseen_chunk))
+        let (reply, unseen_chunk, clock, Appended(cut)): (_, _, Option<u64>, _) =
+            self.post_packed(&path, &(query, report, query.nonce, query.cut))?;
+        Ok((
+            OwnerReply { clock: clock.map(|nanos| parvol_types::Time { nanos }), cut, ..reply },
+            unseen_chunk,
+        ))
     }
 
     /// The floors and the watermarks of these chunks, from a manager that is active after this call has begun.

@@ -5,7 +5,7 @@ use parvol_types::{SnapshotId, VolumeId};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{Rejection, check_name};
+use crate::{Rejection, VolumeSeen, check_name};
 
 /// Splits `VOLUME@SNAPSHOT`. No volume's name has an `@`.
 pub fn split_snapshot_name(name: &str) -> Option<(&str, &str)> {
@@ -26,6 +26,41 @@ pub struct CreateSnapshot {
     pub name: String,
     /// A random number. A request that is repeated with it takes no second snapshot.
     pub token: u64,
+}
+
+/// Takes snapshots of several volumes, as one instant of them all.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateSnapshots {
+    /// One for each volume.
+    pub snapshots: Vec<SnapshotName>,
+    /// A random number. A request that is repeated with it takes no further snapshots.
+    pub token: u64,
+}
+
+/// One snapshot of a request that is about several.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SnapshotName {
+    /// Its volume's name.
+    pub volume: String,
+    /// Its name among that volume's snapshots.
+    pub name: String,
+    /// Refuse if the volume's name is another volume's.
+    pub volume_id: Option<u64>,
+}
+
+impl SnapshotName {
+    /// What it says of the volume.
+    pub fn seen(&self) -> VolumeSeen {
+        VolumeSeen { id: self.volume_id, epoch: None }
+    }
+}
+
+impl std::fmt::Display for SnapshotName {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}@{}", self.volume, self.name)
+    }
 }
 
 /// Which snapshot a deletion is about, in case its name has been used again.
@@ -67,4 +102,7 @@ pub struct SnapshotView {
     pub size: u64,
     /// About how much space one copy takes of what was written between the snapshot before it and this one.
     pub used_bytes: u64,
+    /// The snapshots of other volumes that are the same instant, as `VOLUME@SNAPSHOT`. They have the same `id`.
+    #[serde(default)]
+    pub group: Vec<String>,
 }

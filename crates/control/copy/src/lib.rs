@@ -12,4 +12,4 @@ mod snapshot;
 
 pub use new_volume::{NewVolume, Origin, Unconfirmed};
 pub use salvage::{Doubts, Salvage};
-pub use snapshot::{OpenSnapshot, snapshot_id};
+pub use snapshot::{OpenSnapshot, are_one_instant, snapshot_id};

@@ -71,6 +71,17 @@ pub fn snapshot_id(snapshot: &Description, cluster: ClusterId, volume: VolumeId)
     id.parse().ok().map(SnapshotId)
 }
 
+/// Whether two backups are of one snapshot, or of snapshots that were taken together.
+pub fn are_one_instant(one: &Description, other: &Description) -> bool {
+    // All but the volume.
+    let instant = |it: &Description| {
+        Vec::from_iter(
+            it.identity.split('/').enumerate().filter(|part| part.0 != 1).map(|part| part.1.to_owned()),
+        )
+    };
+    instant(one) == instant(other)
+}
+
 impl Source for OpenSnapshot {
     fn size_bytes(&self) -> u64 {
         self.view.size

@@ -6,13 +6,17 @@
 //! the log's chunk does not queue behind hundreds of idle ones.
 //!
 //! Requests that wait for the volume's limit come after the cut, although they were made before it.
+//!
+//! From level 3 on, a manager says when to place the cut, and no chunk is frozen until it has
+//! [admitted](parvol_types::ownership::Rendezvous) that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parvol_types::limits::BACKGROUND_FREEZES;
-use parvol_types::ownership::SnapshotFailure;
+use parvol_types::ownership::{CUT_HOLD, CutOrder, CutStage, SnapshotFailure};
 use parvol_types::request::Op;
+use parvol_types::timing::{BEAT, OVERDUE, TICK};
 use parvol_types::{Range, SnapshotId, Time};
 use parvol_wire::Payload;
 
@@ -36,8 +40,24 @@ struct Cut {
     expires: Option<Time>,
 }
 
+/// The dealings with the manager about one snapshot.
+#[derive(Debug)]
+struct Admission {
+    snapshot: SnapshotId,
+    stage: CutStage,
+    /// The stage that the unanswered query names.
+    reported: Option<CutStage>,
+    asked_at: Time,
+    /// When the stage began. A wait that follows a placement begins only after a rest.
+    since: Time,
+    query_at: Time,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Cuts {
+    admission: Option<Admission>,
+    /// The chunks whose freezes wait only for that.
+    clear: Vec<usize>,
     current: Option<Cut>,
     /// The claim of each unanswered freeze. A command cannot be taken back, so it outlives a cut that is given up.
     issued: BTreeMap<(usize, SnapshotId), RequestId>,
@@ -48,7 +68,89 @@ pub(crate) struct Cuts {
 impl Cuts {
     /// Whether a snapshot is being taken, or was the last to end. It must never be cut at a second instant.
     pub fn has_begun(&self, snapshot: SnapshotId) -> bool {
-        self.current.as_ref().map(|cut| cut.snapshot).or(self.outcome.map(|it| it.0)) >= Some(snapshot)
+        let asked_for = self.admission.as_ref().map(|it| it.snapshot);
+        self.current.as_ref().map(|cut| cut.snapshot).or(self.outcome.map(|it| it.0)).max(asked_for)
+            >= Some(snapshot)
+    }
+
+    /// Gives up any earlier cut, and begins to ask the manager about this one.
+    pub fn await_manager(&mut self, now: Time, snapshot: SnapshotId, sessions: &mut Sessions) {
+        self.withdraw(sessions);
+        let stage = CutStage::Waiting;
+        self.admission =
+            Some(Admission { snapshot, stage, reported: None, asked_at: now, since: now, query_at: now });
+    }
+
+    /// The admission that has yet to be given.
+    fn awaited(&self) -> Option<&Admission> {
+        let is_over = |it: &Admission| self.outcome.is_some_and(|outcome| outcome.0 == it.snapshot);
+        self.admission.as_ref().filter(|it| !matches!(it.stage, CutStage::Admitted(_)) && !is_over(it))
+    }
+
+    /// When to ask the manager about it.
+    pub fn query_at(&self) -> Option<Time> {
+        self.awaited().map(|it| it.query_at)
+    }
+
+    /// What a query says of it.
+    pub fn report_stage(&mut self, now: Time) -> Option<(SnapshotId, CutStage)> {
+        let admission = self.admission.as_mut().filter(|it| it.since <= now)?;
+        Some((admission.snapshot, *admission.reported.insert(admission.stage)))
+    }
+
+    /// Takes the answer to that. Gives the snapshot if the caller is to [begin](Self::begin) its cut now.
+    pub fn obey(
+        &mut self,
+        now: Time,
+        order: Option<CutOrder>,
+        sessions: &mut Sessions,
+    ) -> Option<SnapshotId> {
+        self.awaited()?;
+        let admission = self.admission.as_mut()?;
+        let stage = admission.reported.take().filter(|&it| it == admission.stage)?;
+        admission.query_at = now + ((now - admission.since) / 8).clamp(TICK, BEAT);
+        match (stage, order?) {
+            (CutStage::Waiting, CutOrder::Place) => {
+                admission.stage = CutStage::Placed(sessions.nonces.draw(now));
+                (admission.since, admission.query_at) = (now, now);
+                return Some(admission.snapshot);
+            }
+            (CutStage::Placed(_), CutOrder::Freeze(number)) => {
+                admission.stage = CutStage::Admitted(number);
+                let cut = self.current.as_mut()?;
+                cut.expires = None;
+                let id = cut.id;
+                std::mem::take(&mut self.clear)
+                    .into_iter()
+                    .for_each(|chunk| _ = self.start(chunk, id, sessions));
+            }
+            _ => {}
+        }
+        None
+    }
+
+    /// The cut that is being made, and its place among the requests.
+    pub fn placed(&self) -> Option<(SnapshotId, RequestId)> {
+        self.current.as_ref().map(|cut| (cut.snapshot, cut.id))
+    }
+
+    /// When the cut is taken away, or the snapshot given up, unless the manager admits it first.
+    fn admission_deadline(&self) -> Option<Time> {
+        let admission = self.awaited()?;
+        let is_waiting = admission.stage == CutStage::Waiting;
+        Some(if is_waiting { admission.asked_at + STALLED_AFTER } else { admission.since + CUT_HOLD })
+    }
+
+    fn expire_admission(&mut self, now: Time, sessions: &mut Sessions) {
+        let is_due = self.admission_deadline().is_some_and(|due| due <= now);
+        let Some(admission) = self.admission.as_mut().filter(|_| is_due) else { return };
+        if admission.stage == CutStage::Waiting {
+            self.outcome = Some((admission.snapshot, Err(SnapshotFailure::NotAdmitted)));
+            self.is_outcome_new = true;
+        }
+        (admission.stage, admission.since, admission.query_at) =
+            (CutStage::Waiting, now + OVERDUE, now + OVERDUE);
+        self.withdraw(sessions);
     }
 
     /// Gives up any earlier cut. `id` is later than that of every request so far.
@@ -72,6 +174,7 @@ impl Cuts {
     }
 
     pub fn advance(&mut self, now: Time, sessions: &mut Sessions) {
+        self.expire_admission(now, sessions);
         let Some(cut) = &mut self.current else { return };
         while cut.claimed.len() < BACKGROUND_FREEZES
             && let Some(&chunk) = cut.unclaimed.first()
@@ -85,12 +188,18 @@ impl Cuts {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.current.as_ref().map(|cut| cut.expires.unwrap_or_default())
+        let expires = self.current.as_ref().map(|cut| cut.expires.unwrap_or_default());
+        expires.into_iter().chain(self.admission_deadline()).min()
     }
 
     /// Issues the freeze if the claim that has become clear is the cut's. Returns whether it was.
     pub fn start(&mut self, chunk: usize, id: RequestId, sessions: &mut Sessions) -> bool {
+        let is_admitted = self.awaited().is_none();
         let Some(cut) = self.current.as_mut().filter(|cut| cut.id == id) else { return false };
+        if !is_admitted {
+            self.clear.push(chunk);
+            return true;
+        }
         cut.claimed.insert(chunk, true);
         self.issued.insert((chunk, cut.snapshot), id);
         sessions.command(chunk, None, Op::Freeze(cut.snapshot), Predecessors::new(), Payload::EMPTY);
@@ -125,10 +234,17 @@ impl Cuts {
 
     /// Gives up the cut with no outcome.
     pub fn withdraw(&mut self, sessions: &mut Sessions) {
+        self.clear.clear();
         if let Some(cut) = self.current.take() {
             let waiting = cut.claimed.into_iter().filter(|&(_, is_issued)| !is_issued);
             waiting.for_each(|(chunk, _)| sessions.release(chunk, cut.id));
         }
+    }
+
+    /// The volume has stopped.
+    pub fn abandon(&mut self, sessions: &mut Sessions) {
+        self.admission = None;
+        self.withdraw(sessions);
     }
 
     /// Whether the manager should be told at once.

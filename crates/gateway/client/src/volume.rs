@@ -189,16 +189,42 @@ impl Volume {
         self.sessions.router.is_read_only()
     }
 
-    /// Takes a snapshot that holds every request so far, except those that wait for the limit, unless it has been asked for
-    /// before. The
-    /// outcome goes to the manager with the next [query](Self::poll_manager_query). The volume then needs a step.
-    pub fn take_snapshot(&mut self, snapshot: SnapshotId) {
-        if self.stopped.is_none() && !self.is_read_only() && !self.cuts.has_begun(snapshot) {
-            let shape = (self.layout.chunks.len(), self.layout.size_bytes);
-            self.cuts.begin(snapshot, self.next_id, shape, &mut self.sessions);
-            self.defer_throttled(self.next_id);
-            self.next_id.0 += 1;
+    /// Takes a snapshot that a manager has asked for, unless it has been asked for before. From level 3 on, the replies to
+    /// the next [queries](Self::poll_manager_query) say when. The outcome goes to the manager too. The volume then needs a step.
+    pub fn ask_for_snapshot(&mut self, now: Time, snapshot: SnapshotId) {
+        if self.layout.level < Level::THIRD {
+            self.take_snapshot(snapshot);
+        } else if self.may_begin(snapshot) {
+            self.cuts.await_manager(now, snapshot, &mut self.sessions);
         }
+    }
+
+    /// The same at once. It holds every request so far, except those that wait for the limit.
+    pub fn take_snapshot(&mut self, snapshot: SnapshotId) {
+        if self.may_begin(snapshot) {
+            self.place_cut(snapshot);
+        }
+    }
+
+    /// The snapshot that is being cut, and the id that the cut has among the requests.
+    pub fn placed_cut(&self) -> Option<(SnapshotId, RequestId)> {
+        self.cuts.placed()
+    }
+
+    /// Whether a snapshot waits for the manager.
+    pub fn awaits_admission(&self) -> bool {
+        self.cuts.query_at().is_some()
+    }
+
+    fn may_begin(&self, snapshot: SnapshotId) -> bool {
+        self.stopped.is_none() && !self.is_read_only() && !self.cuts.has_begun(snapshot)
+    }
+
+    fn place_cut(&mut self, snapshot: SnapshotId) {
+        let shape = (self.layout.chunks.len(), self.layout.size_bytes);
+        self.cuts.begin(snapshot, self.next_id, shape, &mut self.sessions);
+        self.defer_throttled(self.next_id);
+        self.next_id.0 += 1;
     }
 
     /// Puts the requests that wait for the limit after a cut, so that neither it nor the log behind it waits for them.
@@ -389,7 +415,7 @@ impl Volume {
         query.chunks = self.sessions.router.held_reads.begin_query();
         self.sessions.router.vouching.disks.begin_query();
         self.sessions.router.vouching.begin_confirmation(&mut query);
-        Some(OwnerQuery { snapshot: self.cuts.report(), ..query })
+        Some(OwnerQuery { snapshot: self.cuts.report(), cut: self.cuts.report_stage(now), ..query })
     }
 
     /// Takes the reply to the last query, or `None` if the call failed. The volume then needs a step.
@@ -406,6 +432,11 @@ impl Volume {
         self.sessions
             .router
             .manager_answered(continuity, reply.as_ref().filter(|_| continuity != Continuity::Ended));
+        self.sessions.now = now;
+        if let Some(snapshot) = self.cuts.obey(now, reply.as_ref().and_then(|it| it.cut), &mut self.sessions)
+        {
+            self.place_cut(snapshot);
+        }
         if let Some(reply) = reply.filter(|_| self.state() == State::Attaching) {
             self.set_owner(reply.epoch);
             if self.is_confirming_takeover && continuity != Continuity::Ended {
@@ -417,8 +448,10 @@ impl Volume {
     /// When the next query of the manager is due. It is not part of the [`deadline`](Self::deadline).
     pub fn manager_deadline(&self) -> Option<Time> {
         let is_urgent = self.wants_confirmation() || self.cuts.has_news();
+        let for_cut = self.cuts.query_at().and_then(|due| Some(due.max(self.manager.deadline(true)?)));
         self.manager
             .deadline(is_urgent)
+            .map(|due| for_cut.map_or(due, |it| it.min(due)))
             .filter(|_| self.stopped.is_none() && (is_urgent || !self.is_read_only()))
     }
 
@@ -701,7 +734,7 @@ impl Volume {
             return;
         }
         self.stopped = Some(state);
-        self.cuts.withdraw(&mut self.sessions);
+        self.cuts.abandon(&mut self.sessions);
         let failure = self.standing_failure().expect("it has just stopped");
         for id in self.jobs.keys().copied().collect::<Vec<_>>() {
             self.jobs.get_mut(&id).expect("it was just listed").fail_unissued(failure, &mut self.sessions);

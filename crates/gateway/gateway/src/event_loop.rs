@@ -243,7 +243,7 @@ impl<F: FrontEnd> EventLoop<F> {
                     tell(Event::Reserve(self.reserve_bytes));
                 }
                 if let Some(snapshot) = attachment.snapshot.filter(|_| attachment.epoch == self.epoch) {
-                    volume.take_snapshot(snapshot);
+                    volume.ask_for_snapshot(now, snapshot);
                 }
             }
             Message::Renewed(credential, grant) => {

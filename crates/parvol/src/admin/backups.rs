@@ -1,19 +1,19 @@
 //! `parvol backup`. Only `create`, `restore` and `prune` need a cluster.
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Args, Subcommand};
-use parvol_api::ErrorCode;
-use parvol_backup::{Bucket, Name, Repository, S3Settings, Source, Summary};
-use parvol_copy::{Origin, Unconfirmed};
+use parvol_api::{ErrorCode, SnapshotView};
+use parvol_backup::{Backup, Bucket, Name, Repository, S3Settings, Source, Summary};
+use parvol_copy::{OpenSnapshot, Origin, Unconfirmed};
 use serde_json::json;
 use tracing::warn;
 
 use self::prune::Prune;
 use super::Admin;
-use super::copies::with_bar;
+use super::copies::{Done, with_bar};
 use crate::cli::Global;
 use crate::failure::unless;
-use crate::output::{confirm, date_of, list, report, table, word};
+use crate::output::{confirm, date_of, list, report, report_each, table, word};
 use crate::size::Size;
 
 mod prune;
@@ -23,6 +23,7 @@ pub enum BackupCommand {
     /// Back a snapshot up; repeat the command to resume
     ///
     /// It uploads only what has changed since the latest earlier snapshot that still exists and has a backup there.
+    /// The snapshots that were taken together with it are backed up too.
     Create {
         /// The snapshot, which is also the backup's name
         #[arg(value_name = "VOLUME@SNAPSHOT")]
@@ -33,6 +34,9 @@ pub enum BackupCommand {
         /// Upload everything, and share nothing with earlier backups
         #[arg(long)]
         full: bool,
+        /// Leave out the snapshots that were taken together with it
+        #[arg(long)]
+        alone: bool,
         /// The most bytes to read in a second, from 64K up [default: no limit]
         #[arg(long, value_name = "SIZE")]
         bandwidth: Option<Size>,
@@ -46,6 +50,9 @@ pub enum BackupCommand {
         name: Name,
         /// The name of the new volume
         new: String,
+        /// Further backups, each with a new volume; all must be of snapshots that were taken together
+        #[arg(value_name = "VOLUME@SNAPSHOT NEW")]
+        more: Vec<String>,
         #[command(flatten)]
         from: Location,
     },
@@ -119,11 +126,20 @@ impl Location {
 
 pub fn run(global: &Global, command: &BackupCommand) -> Result<()> {
     match command {
-        BackupCommand::Create { name, to, full, bandwidth, access } => {
-            Admin::connect(global)?.back_up(name, || access.open(to, true), *full, *bandwidth)
+        BackupCommand::Create { name, to, full, alone, bandwidth, access } => {
+            let admin = Admin::connect(global)?;
+            let back_up = |snapshot| admin.back_up(snapshot, || access.open(to, true), *full);
+            let done = admin.open_group(name, *alone, *bandwidth)?.into_iter().map(back_up);
+            report_each(global.json, &done.collect::<Result<Vec<_>>>()?, |it| it.sentence.clone())
         }
-        BackupCommand::Restore { name, new, from } => {
-            Admin::connect(global)?.restore(name, new, &from.open()?)
+        BackupCommand::Restore { name, new, more, from } => {
+            let (pairs, rest) = more.as_chunks();
+            ensure!(rest.is_empty(), ErrorCode::Invalid.because("name a new volume after each backup"));
+            let mut targets = vec![(name.clone(), new.as_str())];
+            for [name, new] in pairs {
+                targets.push((name.parse()?, new));
+            }
+            Admin::connect(global)?.restore(&targets, &from.open()?)
         }
         BackupCommand::List { from } => {
             report(global.json, &Repository::new(&from.open()?).list()?, |it| listing(it))
@@ -137,14 +153,34 @@ pub fn run(global: &Global, command: &BackupCommand) -> Result<()> {
 }
 
 impl Admin {
-    fn back_up(
+    /// A snapshot, and unless it is to go `alone` the rest of its group.
+    fn open_group(
         &self,
         name: &Name,
+        alone: bool,
+        bandwidth: Option<Size>,
+    ) -> Result<Vec<(Name, OpenSnapshot)>> {
+        let first = self.open_snapshot(name, "backup", bandwidth)?;
+        let SnapshotView { id, group: others, .. } = first.view().clone();
+        let mut group = vec![(name.clone(), first)];
+        for other in others.iter().filter(|_| !alone) {
+            let context = || format!("{name} was taken together with {other}, which --alone leaves out");
+            let other: Name = other.parse()?;
+            let snapshot = self.open_snapshot(&other, "backup", bandwidth).with_context(context)?;
+            let changed = ErrorCode::Changed.because(format!("{other} has just been deleted and made again"));
+            ensure!(snapshot.view().id == id, changed);
+            group.push((other, snapshot));
+        }
+        Ok(group)
+    }
+
+    fn back_up(
+        &self,
+        (name, snapshot): (Name, OpenSnapshot),
         open: impl Fn() -> Result<Bucket>,
         is_full: bool,
-        bandwidth: Option<Size>,
-    ) -> Result<()> {
-        let (snapshot, bucket) = (self.open_snapshot(name, "backup", bandwidth)?, open()?);
+    ) -> Result<Done> {
+        let (name, bucket) = (&name, open()?);
         let create = |progress: &_| Repository::new(&bucket).create(name, &snapshot, is_full, progress);
         let (created, read_bytes) = with_bar(snapshot.size_bytes(), create)?;
         if let Err(error) = self.managers.note_backup(snapshot.view()) {
@@ -155,15 +191,43 @@ impl Admin {
             "stored_bytes": created.stored_bytes, "read_bytes": read_bytes,
         });
         let [data, stored] = [created.data_bytes, created.stored_bytes].map(|bytes| Size(bytes).roughly());
-        report(self.json, &value, |_| match &created.base {
+        let sentence = match &created.base {
             _ if created.existed => format!("{name} is backed up there already."),
             Some(base) => format!("Backed up {name}: {data} of data, which added {stored} to {base}."),
             None => format!("Backed up {name} in full: {data} of data, stored as {stored}."),
-        })
+        };
+        Ok(Done { value, sentence })
     }
 
-    fn restore(&self, name: &Name, new: &str, bucket: &Bucket) -> Result<()> {
-        let backup = Repository::new(bucket).open(name)?;
+    fn restore(&self, targets: &[(Name, &str)], bucket: &Bucket) -> Result<()> {
+        let repository = Repository::new(bucket);
+        let backups = targets.iter().map(|it| repository.open(&it.0)).collect::<Result<Vec<_>, _>>()?;
+        for ((name, new), backup) in targets.iter().zip(&backups) {
+            parvol_api::check_name(new)?;
+            let twice =
+                ErrorCode::Invalid.because(format!("{new} is named as the new volume of two backups"));
+            ensure!(targets.iter().filter(|it| it.1 == *new).count() == 1, twice);
+            let apart = format!(
+                "{} and {name} were not taken together, so a database on both would be damaged; restore them \
+                 one by one if they are unrelated",
+                targets[0].0
+            );
+            let is_together = parvol_copy::are_one_instant(backups[0].snapshot(), backup.snapshot());
+            ensure!(is_together, ErrorCode::Refused.because(apart));
+        }
+        let mut filled = Vec::new();
+        for (at, ((name, new), backup)) in targets.iter().zip(&backups).enumerate() {
+            filled.push(self.restore_one(name, new, backup).map_err(|error| match at {
+                0 => error,
+                _ => error.context(format!(
+                    "the volumes before {new} are restored, so leave them out when you repeat this"
+                )),
+            })?);
+        }
+        report_each(self.json, &filled, |it| it.sentence.clone())
+    }
+
+    fn restore_one(&self, name: &Name, new: &str, backup: &Backup) -> Result<Done> {
         let target = self.new_volume(new, &Origin::of(format!("backup {name}"), backup.snapshot()))?;
         let restored = with_bar(backup.snapshot().size_bytes, |progress| backup.restore(&target, progress));
         let ((), written) = restored.map_err(|error| match error {
@@ -172,7 +236,7 @@ impl Admin {
                 "{error}; {new} stays unusable until the command is repeated and succeeds, or it is deleted"
             ),
         })?;
-        self.report_copy("Restored", name, new, written)
+        Ok(Done::copy("Restored", name, new, written))
     }
 }
 

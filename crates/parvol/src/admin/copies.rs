@@ -21,13 +21,31 @@ use crate::size::Size;
 
 const REDRAW: Duration = Duration::from_millis(100);
 
+/// What a command says of one backup or copy.
+#[derive(serde::Serialize)]
+#[serde(transparent)]
+pub(super) struct Done {
+    pub value: serde_json::Value,
+    #[serde(skip)]
+    pub sentence: String,
+}
+
+impl Done {
+    pub fn copy(verb: &str, source: &Name, new: &str, written_bytes: u64) -> Self {
+        Self {
+            value: json!({ "name": new, "source": source, "written_bytes": written_bytes }),
+            sentence: format!("{verb} {source} as {new}: {} written.", Size(written_bytes).roughly()),
+        }
+    }
+}
+
 impl Admin {
     pub fn clone_snapshot(&self, name: &Name, new: &str, bandwidth: Option<Size>) -> Result<()> {
         let snapshot = self.open_snapshot(name, "clone", bandwidth)?;
         let target = self.new_volume(new, &Origin::of(format!("snapshot {name}"), &snapshot.describe()))?;
         let ((), written) =
             with_bar(snapshot.size_bytes(), |progress| parvol_backup::copy(&snapshot, &target, progress))?;
-        self.report_copy("Cloned", name, new, written)
+        report(self.json, &Done::copy("Cloned", name, new, written), |it| it.sentence.clone())
     }
 
     pub fn salvage(&self, name: &str, new: &str, yes: bool) -> Result<()> {
@@ -79,13 +97,6 @@ impl Admin {
         ensure!(!(1..MIN_BANDWIDTH_LIMIT).contains(&bandwidth), Rejection::BadBandwidth);
         let reader = format!("a {purpose} in {}", owner_name());
         OpenSnapshot::open(&self.managers, name, reader, bandwidth).map_err(|error| anyhow!(error))
-    }
-
-    pub(super) fn report_copy(&self, verb: &str, source: &Name, new: &str, written_bytes: u64) -> Result<()> {
-        let value = json!({ "name": new, "source": source, "written_bytes": written_bytes });
-        report(self.json, &value, |_| {
-            format!("{verb} {source} as {new}: {} written.", Size(written_bytes).roughly())
-        })
     }
 
     pub(super) fn new_volume(&self, name: &str, origin: &Origin) -> Result<NewVolume> {

@@ -5,10 +5,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use clap::Subcommand;
 use parvol_api::remote::CallError;
-use parvol_api::{CreateSnapshot, ErrorCode, SnapshotView, check_snapshot_name, split_snapshot_name};
+use parvol_api::{
+    CreateSnapshot, CreateSnapshots, ErrorCode, SnapshotName, SnapshotView, check_snapshot_name,
+    split_snapshot_name,
+};
+use parvol_types::VolumeId;
 
 use super::{Admin, report_deletion};
-use crate::output::{confirm, date_of, report, table, word};
+use crate::output::{confirm, date_of, list, report, report_each, table, word};
 use crate::size::Size;
 
 /// An owner gives a snapshot up long before this.
@@ -17,10 +21,12 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 #[derive(Debug, Subcommand)]
 pub enum SnapshotCommand {
     /// Keep a volume as it is at this instant, whether or not it is in use
+    ///
+    /// Snapshots of several volumes are one instant of them all. Either all are made or none is.
     Create {
-        /// The volume and a name for the snapshot, such as db@monday
-        #[arg(value_name = "VOLUME@SNAPSHOT")]
-        name: String,
+        /// Each volume and a name for its snapshot, such as db@monday
+        #[arg(value_name = "VOLUME@SNAPSHOT", required = true)]
+        names: Vec<String>,
     },
     /// List snapshots, oldest first, with the space that each added to the one before
     List {
@@ -44,12 +50,12 @@ pub enum SnapshotCommand {
 impl Admin {
     pub fn snapshot(&self, command: &SnapshotCommand) -> Result<()> {
         match command {
-            SnapshotCommand::Create { name } => {
-                let (volume, snapshot) = split(name)?;
-                report(self.json, &self.create_snapshot(volume, snapshot)?, |_| format!("Created {name}."))
+            SnapshotCommand::Create { names } => {
+                let created = self.create_snapshots(names)?;
+                report_each(self.json, &created, |it| format!("Created {}@{}.", it.volume, it.name))
             }
             SnapshotCommand::List { volume } => {
-                report(self.json, &self.managers.snapshots(volume.as_deref())?, |list| listing(list))
+                report(self.json, &self.managers.snapshots(volume.as_deref())?, |all| listing(all))
             }
             SnapshotCommand::Delete { name, yes, if_exists } => {
                 report_deletion(self.json, name, *if_exists, || {
@@ -69,13 +75,27 @@ impl Admin {
         }
     }
 
-    /// Returns once it is ready.
-    pub fn create_snapshot(&self, volume: &str, name: &str) -> Result<SnapshotView> {
-        check_snapshot_name(name)?;
-        let request = CreateSnapshot { name: name.into(), token: rand::random() };
-        let (id, deadline) = (self.managers.identify(volume)?.id, Instant::now() + TIMEOUT);
+    /// Returns once they are ready.
+    fn create_snapshots(&self, names: &[String]) -> Result<Vec<SnapshotView>> {
+        let identify = |name: &String| {
+            let (volume, name) = split(name)?;
+            check_snapshot_name(name)?;
+            let volume_id = Some(self.managers.identify(volume)?.id.0);
+            anyhow::Ok(SnapshotName { volume: volume.into(), name: name.into(), volume_id })
+        };
+        let snapshots = names.iter().map(identify).collect::<Result<_>>()?;
+        let (request, deadline) =
+            (CreateSnapshots { snapshots, token: rand::random() }, Instant::now() + TIMEOUT);
         loop {
-            match self.managers.create_snapshot(volume, id, &request) {
+            let outcome = match &request.snapshots[..] {
+                // A manager of 0.3.0 knows only this call.
+                [SnapshotName { volume, name, volume_id: Some(id) }] => {
+                    let request = CreateSnapshot { name: name.clone(), token: request.token };
+                    self.managers.create_snapshot(volume, VolumeId(*id), &request).map(|view| vec![view])
+                }
+                _ => self.managers.create_snapshots(&request),
+            };
+            match outcome {
                 Err(CallError::TooEarly(_)) if Instant::now() < deadline => {}
                 outcome => return Ok(outcome?),
             }
@@ -83,7 +103,7 @@ impl Admin {
     }
 }
 
-fn split(name: &str) -> Result<(&str, &str)> {
+pub(super) fn split(name: &str) -> Result<(&str, &str)> {
     split_snapshot_name(name)
         .context(ErrorCode::Invalid.because("a snapshot is named VOLUME@SNAPSHOT, such as db@monday"))
 }
@@ -95,7 +115,14 @@ fn created(snapshot: &SnapshotView) -> String {
 fn listing(snapshots: &[SnapshotView]) -> String {
     let rows = snapshots.iter().map(|it| {
         let name = format!("{}@{}", it.volume, it.name);
-        [name, created(it), Size(it.size).to_string(), Size(it.used_bytes).roughly(), word(it.state)]
+        [
+            name,
+            created(it),
+            Size(it.size).to_string(),
+            Size(it.used_bytes).roughly(),
+            word(it.state),
+            list(&it.group),
+        ]
     });
-    table(["NAME", "CREATED", "SIZE", "USED", "STATE"], rows)
+    table(["NAME", "CREATED", "SIZE", "USED", "STATE", "TAKEN WITH"], rows)
 }

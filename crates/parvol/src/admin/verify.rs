@@ -235,6 +235,7 @@ mod tests {
     #[test]
     fn a_snapshot_that_is_listed_as_creating_is_awaited_or_reported() {
         let view = |(id, &state): (u64, _)| SnapshotView {
+            group: Vec::new(),
             volume: "db".into(),
             volume_id: VolumeId(1),
             name: id.to_string(),

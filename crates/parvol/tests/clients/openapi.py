@@ -110,6 +110,10 @@ call("post", "/v1/layouts/{volume}/read-grant", volume=volume)
 for _ in range(2):
     call("delete", snapshots + "/{snapshot}", name="db", snapshot="first", snapshot_id=taken["id"])
 call("delete", snapshots + "/{snapshot}", status=404, name="db", snapshot="first")
+group = [{"volume": volume, "name": "both"} for volume in ["db", "copy"]]
+taken = call("post", "/v1/snapshots", {"snapshots": group, "token": 10})
+assert [each["group"] for each in taken] == [["copy@both"], ["db@both"]]
+call("post", "/v1/snapshots", {"snapshots": [], "token": 11}, 409)
 
 call("get", "/v1/ok-to-stop", nodes="1,2")
 call("get", "/v1/ok-to-stop", status=400, nodes="one")

@@ -7,6 +7,7 @@ mod harness;
 
 mod backups;
 mod fills;
+mod groups;
 mod salvage;
 
 const MIB: u64 = 1 << 20;

@@ -23,7 +23,7 @@ pub(super) struct Snapshot {
     in_flight: BTreeMap<RequestId, InFlight>,
     overdue_trims: Vec<Range>,
     crossed_chunks: BTreeSet<u32>,
-    last_cut: Option<SnapshotId>,
+    last_cut: Option<(SnapshotId, RequestId)>,
     late_reply: Option<Option<OwnerReply>>,
     /// Whether the manager has answered the gateway since.
     pub is_token_used: bool,

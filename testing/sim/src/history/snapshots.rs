@@ -11,10 +11,12 @@ use crate::sectors::Content;
 
 impl History {
     /// An owner takes a snapshot, or takes one again that it has forgotten before the manager heard of it.
-    pub fn cut(&mut self, epoch: Epoch, snapshot: SnapshotId) {
+    /// In its only life, it has taken any earlier cut away.
+    pub fn cut(&mut self, epoch: Epoch, snapshot: SnapshotId, is_only_life: bool) {
         let turn = self.issue(epoch, &Request::Read(Range::default()));
         let cuts = self.cuts.entry(snapshot).or_default();
         if cuts.first().is_none_or(|first| first.epoch == epoch) {
+            cuts.retain(|_| !is_only_life);
             cuts.push(turn);
         }
     }

@@ -280,6 +280,7 @@ layout!([V3, V4] {
         1 => Unanswered(chunk: u32),
         2 => Refused(chunk: u32),
         3 => OwnerLost,
+        4 => NotAdmitted,
     };
 });
 

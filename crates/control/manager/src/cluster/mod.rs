@@ -49,6 +49,7 @@ mod replicas;
 mod reserve;
 mod revocations;
 mod sites;
+mod snapshot_groups;
 mod snapshots;
 mod space;
 mod staleness;
@@ -199,6 +200,7 @@ pub struct Cluster {
     positions_stored_at: Time,
     /// The volumes with a snapshot that is being taken or deleted.
     unsettled_snapshots: BTreeSet<VolumeId>,
+    snapshot_groups: snapshot_groups::SnapshotGroups,
     /// Each volume's last snapshot, until the nodes have stored that it is ready, and the revision that says so.
     unstored_snapshots: BTreeMap<VolumeId, (SnapshotId, u64)>,
     news: BTreeSet<Topic>,
@@ -245,6 +247,7 @@ impl Cluster {
             new_periods: BTreeMap::new(),
             positions_stored_at: now,
             unsettled_snapshots: BTreeSet::new(),
+            snapshot_groups: Default::default(),
             unstored_snapshots: BTreeMap::new(),
             news: BTreeSet::new(),
             stirs: 0,
@@ -427,6 +430,7 @@ impl Cluster {
         self.readers.forget(id);
         self.owner_sessions.forget(id);
         let Some(volume) = self.volumes.shift_remove(&id) else { return };
+        self.snapshot_groups.replace(id, &volume.snapshots, &SnapshotList::default());
         self.index.remove_volume(id);
         self.review_strays(all_chunks(id));
         self.new_periods.retain(|chunk, _| chunk.volume != id);

@@ -65,7 +65,10 @@ impl Cluster {
         if epoch != query.epoch {
             return Ok(OwnerReply { epoch, ..OwnerReply::default() });
         }
-        let session = self.owner_sessions.answer(now, volume, query);
+        let session = OwnerReply {
+            cut: self.hear_cut(now, volume, query),
+            ..self.owner_sessions.answer(now, volume, query)
+        };
         let records = &self.volumes[&volume].chunks;
         let floors = query.floors.iter().take(TRANSACTION_OPS);
         let floors =

@@ -7,10 +7,9 @@
 use parvol_api::{CreateSnapshot, GatewayState, Rejection, SnapshotState, SnapshotView, check_snapshot_name};
 use parvol_types::control::LeaderReport;
 use parvol_types::limits::{
-    MAX_CHUNK_SNAPSHOTS, MAX_NAME_BYTES, MAX_SNAPSHOTS, REPLICAS, SECTOR_BYTES, TRANSACTION_BYTES,
-    TRANSACTION_OPS,
+    MAX_CHUNK_SNAPSHOTS, MAX_NAME_BYTES, MAX_SNAPSHOTS, REPLICAS, TRANSACTION_BYTES, TRANSACTION_OPS,
 };
-use parvol_types::ownership::{OwnerQuery, SnapshotFailure};
+use parvol_types::ownership::SnapshotFailure;
 use parvol_types::text::printable;
 use parvol_types::{ChunkId, Epoch, NodeId, SnapshotId, Time, VolumeId};
 
@@ -48,11 +47,11 @@ pub(super) enum Stage {
 }
 
 impl SnapshotRecord {
-    fn is_deleting(&self) -> bool {
+    pub fn is_deleting(&self) -> bool {
         matches!(self.stage, Stage::Deleting(_))
     }
 
-    fn is_held_by(&self, leader: &LeaderReport) -> bool {
+    pub fn is_held_by(&self, leader: &LeaderReport) -> bool {
         leader.snapshots.iter().any(|held| held.0 == self.id)
     }
 }
@@ -73,7 +72,7 @@ impl SnapshotList {
         self.records.iter().filter(|record| record.is_deleting()).map(|record| record.id).collect()
     }
 
-    fn named(&self, name: &str) -> Option<&SnapshotRecord> {
+    pub(super) fn named(&self, name: &str) -> Option<&SnapshotRecord> {
         self.records.iter().find(|record| record.name == name && !record.is_deleting())
     }
 }
@@ -136,9 +135,9 @@ impl Cluster {
                 Stage::Creating { epoch, is_by_manager: true }
             }
         };
-        // Old metadata can repeat a revision, though in another timeline.
-        let id =
-            SnapshotId((self.revision + 1).saturating_mul(1 << 16) | self.timelines.current().0 & 0xffff);
+        // Old metadata can repeat a revision in another timeline, and a manager that is resumed from an image in the same.
+        let salt = (self.timelines.current().0 ^ request.token) & 0xffff;
+        let id = SnapshotId((self.revision + 1).saturating_mul(1 << 16) | salt);
         let (name, token, size_bytes) = (request.name.clone(), request.token, record.size_bytes);
         let new = SnapshotRecord { id, name, token, unix_seconds, size_bytes, stage };
         changes.extend(self.edit_snapshots(volume, |records| records.push(new)));
@@ -164,24 +163,6 @@ impl Cluster {
         }
     }
 
-    /// Stores the outcome that an owner reports, if it is awaited.
-    pub fn finish_snapshot(&self, volume: VolumeId, query: &OwnerQuery) -> Vec<Change> {
-        let is_awaited = |(id, _): &(SnapshotId, _)| self.wanted_snapshot(volume, query.epoch) == Some(*id);
-        let Some((id, result)) = query.snapshot.filter(is_awaited) else { return Vec::new() };
-        let largest_bytes = self.volumes[&volume].record.size_bytes;
-        self.edit_snapshot(volume, id, |record| match result {
-            // The volume may have grown before the owner was told.
-            Ok(size_bytes)
-                if (record.size_bytes..=largest_bytes).contains(&size_bytes)
-                    && size_bytes.is_multiple_of(SECTOR_BYTES) =>
-            {
-                (record.size_bytes, record.stage) = (size_bytes, Stage::Ready)
-            }
-            Ok(_) => record.stage = Stage::Deleting(Some(SnapshotFailure::OwnerLost)),
-            Err(failure) => record.stage = Stage::Deleting(Some(failure)),
-        })
-    }
-
     /// The snapshot that is to be taken in this epoch.
     pub fn wanted_snapshot(&self, volume: VolumeId, epoch: Epoch) -> Option<SnapshotId> {
         self.volumes.get(&volume)?.snapshots.wanted_in(epoch)
@@ -198,6 +179,9 @@ impl Cluster {
         match self.volumes[&volume].snapshots.named(snapshot).filter(|it| id.is_none_or(|id| id == it.id)) {
             // The list may be old, and an edit would make it pass for the latest.
             Some(_) if self.staleness.unconfirmed.contains_key(&volume) => Err(Rejection::Unconfirmed),
+            Some(found) if matches!(found.stage, Stage::Creating { .. }) => {
+                Ok(self.give_up_group(found.id, None))
+            }
             Some(found) => {
                 Ok(self.edit_snapshot(volume, found.id, |record| record.stage = Stage::Deleting(None)))
             }
@@ -241,8 +225,10 @@ impl Cluster {
                         |it: &LeaderReport| it.last_deleted_snapshot >= record.id && !record.is_held_by(it);
                     !record.is_deleting() || !leaders().all(|leader| leader.is_some_and(is_rid))
                 });
-                for record in records.iter_mut().filter(|record| self.has_lost_its_owner(now, volume, record))
-                {
+                let is_lost = |it: &SnapshotRecord| {
+                    self.has_lost_its_owner(now, volume, it) || self.has_lost_its_group(it)
+                };
+                for record in records.iter_mut().filter(|record| is_lost(record)) {
                     // Even if every chunk has it. A restored owner may have frozen some of them in each of its lives.
                     record.stage = Stage::Deleting(Some(SnapshotFailure::OwnerLost));
                 }
@@ -277,6 +263,7 @@ impl Cluster {
             self.unstored_snapshots
                 .insert(id, (last.id, if is_rebuilt { self.revision } else { list.revision }));
         }
+        self.snapshot_groups.replace(id, &volume.snapshots, &list);
         volume.snapshots = list;
         self.news.insert(Topic::Layout(id));
     }
@@ -317,7 +304,7 @@ impl Cluster {
             .map(|it| it.0)
     }
 
-    fn edit_snapshot(
+    pub(super) fn edit_snapshot(
         &self,
         volume: VolumeId,
         id: SnapshotId,
@@ -328,7 +315,11 @@ impl Cluster {
         })
     }
 
-    fn edit_snapshots(&self, volume: VolumeId, edit: impl FnOnce(&mut Vec<SnapshotRecord>)) -> Vec<Change> {
+    pub(super) fn edit_snapshots(
+        &self,
+        volume: VolumeId,
+        edit: impl FnOnce(&mut Vec<SnapshotRecord>),
+    ) -> Vec<Change> {
         let old = &self.volumes[&volume].snapshots.records;
         let mut records = old.clone();
         edit(&mut records);
@@ -342,7 +333,7 @@ impl Cluster {
 
     /// Nobody is told that a snapshot is ready until the nodes would bring it back after a loss of the metadata, and
     /// would stop older metadata that gives it up (C16).
-    fn snapshot_state(&self, volume: VolumeId, record: &SnapshotRecord) -> SnapshotState {
+    pub(super) fn snapshot_state(&self, volume: VolumeId, record: &SnapshotRecord) -> SnapshotState {
         let is_stored = self.unstored_snapshots.get(&volume).is_none_or(|it| it.0 != record.id);
         match record.stage {
             Stage::Ready if is_stored => SnapshotState::Ready,
@@ -361,6 +352,7 @@ impl Cluster {
             created: record.unix_seconds,
             size: record.size_bytes,
             used_bytes: self.volumes[&volume].usage.bytes_of(record.id),
+            group: self.taken_with(volume, record.id),
         }
     }
 }

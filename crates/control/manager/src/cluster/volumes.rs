@@ -126,7 +126,8 @@ impl Cluster {
             None if !force && self.volumes[&id].snapshots.ready_count() > 0 => {
                 Err(Rejection::HasSnapshots(name.into()))
             }
-            _ => Ok(vec![Change::Deleted(id, self.volumes[&id].record.token)]),
+            _ => Ok([vec![Change::Deleted(id, self.volumes[&id].record.token)], self.give_up_groups_of(id)]
+                .concat()),
         }
     }
 

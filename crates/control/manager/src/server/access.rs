@@ -9,7 +9,7 @@ use axum::http::uri::Authority;
 use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
-use parvol_api::{AuditEvent, Rejection};
+use parvol_api::{AuditEvent, Rejection, SnapshotName};
 use parvol_tls::{Identity, Role};
 use parvol_types::access::VolumeKey;
 use parvol_types::limits::MAX_MESSAGE_BYTES;
@@ -51,6 +51,17 @@ impl Caller {
             subject: printable(subject, MAX_MESSAGE_BYTES),
             detail: printable(detail, MAX_MESSAGE_BYTES),
         }
+    }
+
+    /// One event for a command about several snapshots. The first is its subject.
+    pub fn did_to_group(&self, kind: &'static str, snapshots: &[SnapshotName], detail: &str) -> AuditEvent {
+        let mut names = snapshots.iter().map(ToString::to_string);
+        let subject = names.next().unwrap_or_default();
+        self.did(
+            kind,
+            &subject,
+            &names.fold(detail.into(), |all: String, name| format!("{all}, with {name}")),
+        )
     }
 
     pub fn certificate(&self) -> Option<&CertificateDer<'static>> {
@@ -140,6 +151,7 @@ fn allows(role: &Role, method: &Method, route: &str, node: Option<NodeId>) -> bo
         ("/v1/volumes/{name}/attach" | "/v1/volumes/{name}/identity", Role::Client(_)) => true,
         ("/v1/volumes/{name}/detach" | "/v1/volumes/{name}/request-release", Role::Client(_)) => true,
         ("/v1/volumes/{name}/snapshots" | "/v1/volumes/{name}/move", Role::Client(_)) => true,
+        ("/v1/snapshots", Role::Client(_)) => method == Method::POST,
         ("/v1/volumes/{name}/snapshots/{snapshot}", Role::Client(_)) => method == Method::GET,
         ("/v1/volumes/{name}/identity", _) => false,
         (_, Role::Client(_)) if route.starts_with("/v1/layouts/{volume}") => true,

@@ -12,6 +12,12 @@ step
 recipe 'Take one'
 
 step
+LOG_VOLUME=wal
+parvol volume create wal --size 128M --chunk-size 64M
+recipe 'Several volumes'
+parvol snapshot list db | grep wal@tuesday
+
+step
 root rm srv/db/file
 recipe_as_root 'Get files back' > old.log 2>&1 &
 reader=$!

@@ -154,6 +154,8 @@ pub struct Cluster {
     rng: ChaCha8Rng,
     /// The last page written at each offset.
     pub pages: BTreeMap<u64, Bytes>,
+    /// What the manager has heard of each snapshot's cut.
+    pub rendezvous: BTreeMap<SnapshotId, parvol_types::ownership::Rendezvous>,
 }
 
 fn founder(at: usize) -> ReplicaId {
@@ -287,6 +289,7 @@ impl Cluster {
             is_owner_gone: false,
             rng: ChaCha8Rng::seed_from_u64(seeds::current().wrapping_add(1)),
             pages: BTreeMap::new(),
+            rendezvous: BTreeMap::new(),
         };
         (0..cluster.machines.len()).for_each(|at| cluster.boot(at));
         cluster
@@ -418,7 +421,8 @@ impl Cluster {
                     self.sessions.answer(heard_at, VolumeId(1), &query);
                 self.store_floors(&query.floors);
                 self.snapshot_outcome = query.snapshot;
-                OwnerReply { is_continued, token, clock, ..self.answer_owner(&query) }
+                let cut = self.admit_cut(heard_at, &query);
+                OwnerReply { is_continued, token, clock, cut, ..self.answer_owner(&query) }
             });
             self.volume.handle_manager_reply(now, reply);
             self.volume.step(now, &mut self.net);

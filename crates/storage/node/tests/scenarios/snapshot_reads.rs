@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use parvol_client::{Failure, Reply, Request, Volume};
+use parvol_types::ownership::{CUT_HOLD, SnapshotFailure};
 use parvol_types::trust::OperatorsWord;
 use parvol_types::{Range, SnapshotId};
 
@@ -137,4 +138,69 @@ fn a_layer_of_lost_writes_is_not_taken_for_a_later_snapshot_in_the_same_slot() {
         start_to_read(&mut cluster, 1);
         assert_eq!(answer(&mut cluster), Some(Err(Failure::SnapshotDeleted)));
     });
+}
+
+/// The owner has yet to see the layout that asks for the snapshot when it and every node are imaged. Gives what page 0 of the
+/// snapshot reads as after they have all been resumed, and what it was in their first life.
+fn cut_in_two_lives(ask: fn(&mut Cluster)) -> (Option<Result<Reply, Failure>>, Bytes) {
+    let until_the_image = || {
+        let mut cluster = Cluster::with_snapshots(|_| {});
+        cluster.write([0]);
+        idle(&mut cluster, 2);
+        cluster
+    };
+    let mut cluster = until_the_image();
+    ask(&mut cluster);
+    cluster.reach("it is made", |cluster| cluster.snapshot_outcome.is_some_and(|it| it.1.is_ok()));
+    let first = cluster.page(0);
+
+    // An identical run stands for the images. Only the manager remembers the first life.
+    let heard = cluster.rendezvous;
+    let mut cluster = until_the_image();
+    cluster.rendezvous = heard;
+    cluster.write([0]);
+    ask(&mut cluster);
+    idle(&mut cluster, 5);
+    start_to_read(&mut cluster, 1);
+    (answer(&mut cluster), first)
+}
+
+fn ask_as_a_manager_does(cluster: &mut Cluster) {
+    let now = cluster.gateway_clock();
+    cluster.volume.ask_for_snapshot(now, SnapshotId(1));
+}
+
+/// Bug 2121. The snapshot is lost with all else that followed the images, but it is never another instant.
+#[test]
+fn an_owner_that_is_resumed_with_every_replica_does_not_cut_a_snapshot_again() {
+    under_seeds(|| {
+        assert_eq!(cut_in_two_lives(ask_as_a_manager_does).0, Some(Err(Failure::SnapshotDeleted)));
+        let (without_admission, first) =
+            cut_in_two_lives(|cluster| cluster.volume.take_snapshot(SnapshotId(1)));
+        assert!(matches!(without_admission, Some(Ok(Reply::Data(page))) if page != first));
+    });
+}
+
+#[test]
+fn a_cut_that_the_manager_does_not_admit_holds_writes_back_only_briefly() {
+    for is_manager_back in [true, false] {
+        let mut cluster = Cluster::start(1, |_| {});
+        cluster.write([0]);
+        ask_as_a_manager_does(&mut cluster);
+        cluster.reach("the cut is placed", |cluster| cluster.volume.placed_cut().is_some());
+        cluster.gateway_has_manager = false;
+        let placed_at = cluster.world.now();
+        cluster.write([0]);
+        assert!((CUT_HOLD..SECOND / 2).contains(&(cluster.world.now() - placed_at)));
+
+        idle(&mut cluster, if is_manager_back { 2 } else { 12 });
+        cluster.gateway_has_manager = true;
+        cluster.run_until(|cluster| cluster.snapshot_outcome.is_some());
+        let (page, outcome) = (cluster.page(0), cluster.snapshot_outcome.unwrap().1);
+        cluster.write([0]);
+        start_to_read(&mut cluster, 1);
+        let expected = if is_manager_back { Ok(Reply::Data(page)) } else { Err(Failure::SnapshotDeleted) };
+        assert_eq!(answer(&mut cluster), Some(expected));
+        assert_eq!(outcome.err(), (!is_manager_back).then_some(SnapshotFailure::NotAdmitted));
+    }
 }

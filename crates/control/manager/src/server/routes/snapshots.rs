@@ -1,6 +1,6 @@
 //! Snapshots.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use parvol_api::{
-    Attachment, CreateSnapshot, ReaderReport, Rejection, SnapshotSeen, SnapshotView, VolumeSeen,
+    Attachment, CreateSnapshot, CreateSnapshots, ReaderReport, Rejection, SnapshotName, SnapshotSeen,
+    SnapshotView, VolumeSeen,
 };
 use parvol_tls::Grant;
 use parvol_types::access::VolumeKey;
@@ -31,14 +32,20 @@ const POLL: Duration = Duration::from_millis(5);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-struct Wait {
+pub(super) struct Wait {
     /// How many seconds to wait before answering with 425. The default is 60.
     wait: Option<u16>,
 }
 
+impl Wait {
+    pub fn deadline(&self) -> Instant {
+        Instant::now() + Duration::from_secs(self.wait.unwrap_or(DEFAULT_WAIT_SECONDS).into())
+    }
+}
+
 pub(super) fn routes() -> Routes {
     Routes::new()
-        .routes(routes!(list_all_snapshots))
+        .routes(routes!(list_all_snapshots, create_snapshots))
         .routes(routes!(list_snapshots, create_snapshot))
         .routes(routes!(show_snapshot, delete_snapshot))
         .routes(routes!(read_grant))
@@ -95,17 +102,43 @@ async fn create_snapshot(
     State(manager): State<Arc<Manager>>,
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
-    Query(Wait { wait }): Query<Wait>,
+    Query(wait): Query<Wait>,
     Query(seen): Query<VolumeSeen>,
     Json(request): Json<CreateSnapshot>,
 ) -> Answer {
-    let deadline = Instant::now() + Duration::from_secs(wait.unwrap_or(DEFAULT_WAIT_SECONDS).into());
+    let snapshots = vec![SnapshotName { volume: name, name: request.name, volume_id: seen.id }];
+    let request = CreateSnapshots { snapshots, token: request.token };
+    json(&create(active, manager, caller, (request, seen.epoch), wait.deadline()).await?[0])
+}
+
+/// Take snapshots of several volumes, as one instant of them all
+///
+/// Either all are made or none is. After a 425, repeat the call with the same token.
+#[utoipa::path(post, path = "/v1/snapshots", tag = "snapshots",
+    params(Wait), responses((status = OK, body = Vec<SnapshotView>)))]
+async fn create_snapshots(
+    active: Active,
+    State(manager): State<Arc<Manager>>,
+    Extension(caller): Extension<Caller>,
+    Query(wait): Query<Wait>,
+    Json(request): Json<CreateSnapshots>,
+) -> Answer {
+    json(create(active, manager, caller, (request, None), wait.deadline()).await?)
+}
+
+async fn create(
+    active: Active,
+    manager: Arc<Manager>,
+    caller: Caller,
+    (request, epoch): (CreateSnapshots, Option<u64>),
+    deadline: Instant,
+) -> Result<Vec<SnapshotView>, Denial> {
     let active = active.current()?;
-    let job = Arc::new(Job { active: Active(active.0.clone(), None), manager, caller, name, seen, request });
+    let job = Arc::new(Job { active: Active(active.0.clone(), None), manager, caller, epoch, request });
     let mut has_begun = false;
     loop {
         let outcome = match has_begun {
-            true => active.0.read(|cluster, _| cluster.created_snapshot(&job.name, &job.request)),
+            true => active.0.read(|cluster, _| cluster.created_snapshots(&job.request)),
             false => {
                 let job = job.clone();
                 match active.block(move |_| job.begin()).await {
@@ -124,7 +157,7 @@ async fn create_snapshot(
             {
                 tokio::time::sleep(if has_begun { POLL } else { 10 * POLL }).await
             }
-            outcome => return json(outcome?),
+            outcome => return Ok(outcome?),
         }
     }
 }
@@ -208,31 +241,40 @@ struct Job {
     active: Active,
     manager: Arc<Manager>,
     caller: Caller,
-    name: String,
-    seen: VolumeSeen,
-    request: CreateSnapshot,
+    /// The one that the sender saw, if it is about one volume.
+    epoch: Option<u64>,
+    request: CreateSnapshots,
 }
 
 impl Job {
     /// Blocks.
     fn begin(self: &Arc<Self>) -> Result<(), Denial> {
-        let Self { active, caller, name, seen, request, .. } = &**self;
-        let has_new_epoch = Cell::new(false);
+        let Self { active, caller, epoch, request, .. } = &**self;
+        let unowned = RefCell::new(Vec::new());
         let decide = |cluster: &Cluster, now| {
-            caller.check_name(cluster, name)?;
-            cluster.check_same_volume(name, *seen)?;
-            let event = caller.did("snapshot", &format!("{name}@{}", request.name), "asked for");
-            let changes = cluster.create_snapshot(now, name, request, event.unix_millis / 1000)?;
-            has_new_epoch.set(matches!(changes.first(), Some(Change::Volume(..))));
+            for snapshot in &request.snapshots {
+                caller.check_name(cluster, &snapshot.volume)?;
+                cluster
+                    .check_same_volume(&snapshot.volume, VolumeSeen { epoch: *epoch, ..snapshot.seen() })?;
+            }
+            let event = caller.did_to_group("snapshot", &request.snapshots, "asked for");
+            let changes = cluster.create_snapshots(now, request, event.unix_millis / 1000)?;
+            let with_new_epoch = |change: &Change| match change {
+                Change::EpochNotes(volume, _) => Some(*volume),
+                _ => None,
+            };
+            unowned.replace(changes.iter().filter_map(with_new_epoch).collect());
             Ok(cluster.audited(changes, event))
         };
-        let attachment = active.0.decide(decide, |cluster, now| {
-            has_new_epoch.get().then(|| cluster.attachment(now, cluster.lookup(name)?)).transpose()
+        let attachments: Vec<_> = active.0.decide(decide, |cluster, now| {
+            unowned.take().into_iter().map(|volume| cluster.attachment(now, volume)).collect()
         })?;
-        let Some(attachment) = attachment else { return Ok(()) };
-        let (job, runtime, copy) = (self.clone(), Handle::current(), attachment.clone());
-        if thread::Builder::new().name("snapshot".into()).spawn(move || job.take(copy, &runtime)).is_err() {
-            self.give_up(&attachment);
+        for attachment in attachments {
+            let (job, runtime, copy) = (self.clone(), Handle::current(), attachment.clone());
+            if thread::Builder::new().name("snapshot".into()).spawn(move || job.take(copy, &runtime)).is_err()
+            {
+                self.give_up(&attachment);
+            }
         }
         Ok(())
     }
@@ -242,12 +284,12 @@ impl Job {
         let (id, epoch) = (attachment.layout.volume, attachment.epoch);
         let until_taken = |volume: &mut parvol_client::Volume| {
             let wanted = self.active.0.read(|cluster, _| cluster.wanted_snapshot(id, epoch));
-            wanted.inspect(|&snapshot| volume.take_snapshot(snapshot)).is_none()
+            wanted.inspect(|&snapshot| volume.ask_for_snapshot(parvol_io::now(), snapshot)).is_none()
         };
         if let Err(error) =
             own_attachment::run(&self.active, &self.manager, attachment.clone(), runtime, until_taken)
         {
-            tracing::warn!("no snapshot of {} was taken: {error}", self.name);
+            tracing::warn!("no snapshot of volume {id} was taken: {error}");
             self.give_up(&attachment);
         }
     }

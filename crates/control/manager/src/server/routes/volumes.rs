@@ -443,11 +443,14 @@ async fn resumable_session(
     body: Packed,
 ) -> Answer {
     caller.check_volume(active.0.manager_lock.cluster, volume)?;
-    let Some((query, report, nonce)) = body.unpack::<(_, Option<_>, _)>() else { return Ok(garbled()) };
+    let Some((query, report, nonce, parvol_api::Appended(cut))) = body.unpack::<(_, Option<_>, _, _)>()
+    else {
+        return Ok(garbled());
+    };
     // The query may wait for the metadata, and the gateway sends later reports meanwhile.
     let unseen_chunk = report.and_then(|report| hear_report(&active, volume, report));
-    let reply = continue_session(&active, &manager, volume, OwnerQuery { nonce, ..query }).await?;
-    pack((&reply, unseen_chunk, reply.clock.map(|clock| clock.nanos)))
+    let reply = continue_session(&active, &manager, volume, OwnerQuery { nonce, cut, ..query }).await?;
+    pack((&reply, unseen_chunk, reply.clock.map(|clock| clock.nanos), reply.cut))
 }
 
 pub(super) async fn continue_session(
@@ -460,7 +463,12 @@ pub(super) async fn continue_session(
     if let Some(reason) = lock(&manager.cut_off).clone() {
         return Err(Denial::Unavailable(reason));
     }
-    if active.0.read(|cluster, _| !cluster.finish_snapshot(volume, &query).is_empty()) {
+    // From here on no other life of the owner is admitted, however long its outcome takes to be stored.
+    let is_finished = active.0.update(|cluster, now| {
+        cluster.hear_cut(now, volume, &query);
+        !cluster.finish_snapshot(volume, &query).is_empty()
+    });
+    if is_finished {
         let query = query.clone();
         active.clone().decide(move |cluster, _| Ok(cluster.finish_snapshot(volume, &query))).await?;
     }

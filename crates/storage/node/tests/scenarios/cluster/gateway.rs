@@ -17,6 +17,10 @@ impl Cluster {
         self.volume.step(now, &mut self.net);
     }
 
+    pub fn gateway_clock(&self) -> parvol_types::Time {
+        behind(&self.world, self.gateway_lag)
+    }
+
     pub fn reply_within(&mut self, limit: Duration) -> Option<Reply> {
         let mut reply = None;
         self.run_within(limit, |cluster| {

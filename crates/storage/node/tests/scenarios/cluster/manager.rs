@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use parvol_types::control::{Assignment, InitialConfig, Layout, NodeSpec, Target};
 use parvol_types::limits::MIN_CHUNK_BYTES;
-use parvol_types::ownership::{OwnerQuery, OwnerReply};
+use parvol_types::ownership::{CutOrder, OwnerQuery, OwnerReply};
 use parvol_types::trust::OperatorsWord;
 use parvol_types::version::Level;
-use parvol_types::{ChunkId, ClusterId, Epoch, MetadataVersion, ReplicaId, Term};
+use parvol_types::{ChunkId, ClusterId, Epoch, MetadataVersion, ReplicaId, Term, Time, VolumeId};
 
 use super::{AdminState, Cluster, Machine, behind, founder, holders, layout};
 
@@ -209,6 +209,13 @@ impl Cluster {
             is_first: machine.is_new,
             contact: None,
         })
+    }
+
+    pub(super) fn admit_cut(&mut self, now: Time, query: &OwnerQuery) -> Option<CutOrder> {
+        let (id, _) = query.cut?;
+        let rendezvous = self.rendezvous.entry(id).or_default();
+        rendezvous.hear(now, id, VolumeId(1), query);
+        rendezvous.order(now, &[VolumeId(1)], VolumeId(1))
     }
 
     pub fn answer_reader(&self, query: &OwnerQuery) -> OwnerReply {
