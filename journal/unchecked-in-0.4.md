@@ -19,5 +19,3 @@ Two clients that share the printed NBD URI cannot be told apart, nor can nameles
 - The [review of changed tests](changed-tests-0.4/review.md) led to repairs of its rows 2, 8, 9, 13 and a part of 14. Its other findings stand, and tests that changed later were not reviewed. Among them are planted faults in `sim/tests/rollbacks.rs` that now need further rules switched off, and the test of bug 2040.
 - The simulator's purposes still share random streams. [random-streams.patch](random-streams.patch) separates them. The divergence of seed 2 at level 1 was not traced.
 - `node trust` just after a node's start was once refused because the node's record had changed meanwhile. A second try is safe.
-- A node stopped with "metadata has outgrown its reserve" in the scenario `the_longest_saved_states_fit_on_full_nodes_through_takeovers_and_elections`, during its flood of cancellations. That was under seed 1, while a draft made
-  `show_positions` send its message with every pong, which changes nothing but the timing. It was not traced, so the reserve is probably too small for some order of events. Seeds 2 to 4 of 085a9b93 pass.

@@ -301,8 +301,10 @@ impl Rejection {
     pub fn code(&self) -> ErrorCode {
         use Rejection::*;
         match self {
-            BadGroup | BadBandwidth | BadMaintenance | BadName | BadOwner | BadSize | BadChunkSize | BadSnapshotName
-            | BadNode | TooManyChunks(_) | Shrinks(_) | TokenUsed | TokenReused => ErrorCode::Invalid,
+            BadGroup | BadBandwidth | BadMaintenance | BadName | BadOwner | BadSize | BadChunkSize
+            | BadSnapshotName | BadNode | TooManyChunks(_) | Shrinks(_) | TokenUsed | TokenReused => {
+                ErrorCode::Invalid
+            }
             Forbidden => ErrorCode::Forbidden,
             NoSuchVolume(_) | NoSuchSnapshot(_) | NoSuchNode(_) | NoSuchManager(_) | VolumeGone => {
                 ErrorCode::NotFound

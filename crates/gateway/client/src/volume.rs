@@ -449,10 +449,12 @@ impl Volume {
     pub fn manager_deadline(&self) -> Option<Time> {
         let is_urgent = self.wants_confirmation() || self.cuts.has_news();
         let for_cut = self.cuts.query_at().and_then(|due| Some(due.max(self.manager.deadline(true)?)));
+        // The other reads of a deleted snapshot may still wait for the manager's word.
+        let may_ask = matches!(self.stopped, None | Some(State::SnapshotDeleted));
         self.manager
             .deadline(is_urgent)
             .map(|due| for_cut.map_or(due, |it| it.min(due)))
-            .filter(|_| self.stopped.is_none() && (is_urgent || !self.is_read_only()))
+            .filter(|_| may_ask && (is_urgent || !self.is_read_only()))
     }
 
     /// Whether there is room for a request with this much data to write. A front end that submits

@@ -297,6 +297,11 @@ impl<D: Disk> Store<D> {
         reserve_blocks_for(self.state.allowance_bytes) * BLOCK_BYTES
     }
 
+    /// How many chunks it holds.
+    pub fn chunk_count(&self) -> u64 {
+        self.state.chunks.len() as u64
+    }
+
     /// How many bytes of records wait to be written, and how many may. The store never refuses a record, so
     /// the caller must stop making changes at that limit, or the journal can outgrow its reserve.
     pub fn journal_backlog(&self) -> JournalBacklog {

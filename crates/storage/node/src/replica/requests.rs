@@ -114,10 +114,8 @@ impl Replica {
         turn.context.space.has_deferred_write = false;
         let mut overlay = None;
         let users_read = request.users_read();
-        let may_serve = match ask {
-            RequestBody::Vouch(_) => Ok(()),
-            _ => ask.epoch().map_or(Ok(()), |epoch| self.group.check_owner(epoch, expected)),
-        };
+        let owner = ask.epoch().filter(|_| !matches!(ask, RequestBody::Vouch(_)));
+        let may_serve = owner.map_or(Ok(()), |epoch| self.group.check_owner(epoch, expected));
         let info = self.info();
         let started = may_serve.and_then(|()| match *ask {
             _ if users_read.is_some_and(|(epoch, range)| self.group.is_undecided(epoch, range)) => {

@@ -2,7 +2,7 @@
 //!
 //! A fence, a cancellation or a long trim asks for no room, so that it works on a full disk (C11). Yet each takes
 //! some of the journal until it is released. The store allows for [`RESERVED_ENTRIES`] of them in every replica.
-//! While its node has no spare room a replica keeps within those, and so cannot take what another one needs.
+//! A replica keeps within those and its share of the node's spare room, and so cannot take what another one needs.
 
 use parvol_consensus::{Action, Entry, Group, Intent, IntentKind};
 use parvol_types::Index;
@@ -12,6 +12,9 @@ use parvol_types::request::{Decision, Op, RequestError};
 use super::spare_bytes;
 use crate::context::{NodeContext, Turn};
 use crate::replica::ReplicaInfo;
+
+/// What an entry without a payload adds to the journal's reserve, at most.
+const SLOT_RESERVE_BYTES: u64 = 1024;
 
 /// Refuses a leader's next entry if it would exceed the allowance. A leader uses only half of it, which leaves
 /// the rest for a follower that learns of commits later.
@@ -58,7 +61,10 @@ fn may_apply(context: &mut NodeContext, replica: &ReplicaInfo, group: &Group, ac
 /// would fill a hole.
 fn may_hold(turn: &mut Turn, replica: &ReplicaInfo, group: &mut Group, index: Index, slots: u64) -> bool {
     let is_within = |group: &Group| index.0 < group.held_slots().start.0 + slots;
-    if is_within(group) || spare_bytes(&turn.context.store) > 0 {
+    // The store learns of entries only when their replica advances, so each replica counts on no more than its share.
+    let store = &turn.context.store;
+    let spare_slots = || spare_bytes(store) / SLOT_RESERVE_BYTES / store.chunk_count().max(1);
+    if is_within(group) || index.0 < group.held_slots().start.0 + slots + spare_slots() {
         return true;
     }
     if group.can_compact() {
