@@ -558,7 +558,7 @@ pub enum NodeCommand {
     OkToStop(Nodes),
     /// Move the leaders off these nodes, and rebuild nothing of theirs elsewhere while they are down
     ///
-    /// They are given no replicas meanwhile. Their chunks have only two copies for as long as they are down.
+    /// Balancing gives them no replicas meanwhile. Their chunks have only two copies for as long as they are down.
     Maintenance {
         #[command(flatten)]
         nodes: Nodes,

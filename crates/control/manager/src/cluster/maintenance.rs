@@ -1,4 +1,4 @@
-//! A node in maintenance leads nothing, is given nothing, and is not rebuilt elsewhere while it is down.
+//! A node in maintenance leads nothing, is given only replicas that have no other place, and is not rebuilt elsewhere while it is down.
 //!
 //! Its end is stored by the wall clock, so that it outlasts a change of manager. A wrong clock only moves that end.
 

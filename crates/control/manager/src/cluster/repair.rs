@@ -233,11 +233,12 @@ impl Cluster {
         site.space.has_room_for_repair(self.room_needed(now, need.chunk, need.member, site.id, need.bytes))
     }
 
-    /// A replica with no other place has nothing to lose on a node that was failing, which may work again by now.
+    /// A replica with no other place has nothing to lose on a node that was failing, which may work again by now, or on
+    /// one in maintenance.
     fn try_avoided_node(&self, now: Time, placer: &mut Placer, need: &Need) -> Option<ChunkRecord> {
         let record = self.chunk(need.chunk);
         let may_try = |site: &Site| {
-            site.avoided
+            (site.avoided || site.in_maintenance)
                 && site.is_open()
                 && self.has_room(now, site, need)
                 && site.repairing() < self.policy.copies_per_node

@@ -111,7 +111,7 @@ impl Site {
         }
         // A copy that cannot proceed holds up no other.
         if let Some(serving) = cluster.serving(now, chunk, record)
-            && Self::as_reported(cluster, now, joiner.replica.node).is_welcoming()
+            && Self::as_reported(cluster, now, joiner.replica.node).works()
             && !cluster.is_lost(joiner)
             && !record.target.iter().any(|member| serving.has_dropped(record, member))
             && !cluster.is_stuck(now, chunk, serving, joiner)
@@ -141,7 +141,7 @@ impl Site {
 
     /// Whether it could take a replica, leaving aside how well it has worked.
     pub fn is_open(&self) -> bool {
-        self.serves && self.up && !self.full && !self.in_maintenance
+        self.serves && self.up && !self.full
     }
 
     /// Whether it should lead nothing that another node can.
@@ -150,6 +150,11 @@ impl Site {
     }
 
     pub fn is_welcoming(&self) -> bool {
+        self.works() && !self.in_maintenance
+    }
+
+    /// Whether a copy to it gets on.
+    fn works(&self) -> bool {
         self.is_open() && !self.avoided
     }
 
@@ -169,7 +174,7 @@ impl Site {
     }
 
     fn has_place_for_move(&self) -> bool {
-        self.is_open() && self.reserve == Reserve::Held && !self.is_at_replica_limit()
+        self.is_open() && !self.in_maintenance && self.reserve == Reserve::Held && !self.is_at_replica_limit()
     }
 
     pub fn member(&self, serial: u32) -> Member {

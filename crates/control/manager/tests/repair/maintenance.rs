@@ -44,6 +44,17 @@ fn a_node_in_maintenance_leads_nothing_and_is_rebuilt_only_once_that_has_run_out
     assert_whole(&world);
 }
 
+/// Bug 2242.
+#[test]
+fn a_replica_that_has_no_other_place_is_rebuilt_on_a_node_in_maintenance() {
+    let mut world = with_volume(4, 12);
+    set(&mut world, 5 * REPAIR_WAIT).unwrap();
+    world.node(3).up = false;
+    world.pass_slowly(2 * REPAIR_WAIT);
+    assert_whole(&world);
+    assert_eq!(leaders_and_replicas(&world), (0, 12));
+}
+
 #[test]
 fn a_node_leads_again_when_its_maintenance_is_ended() {
     let mut world = with_volume(3, 12);

@@ -16,6 +16,8 @@ const FAILURE_WAIT: Duration = Duration::from_secs(3);
 
 pub struct Decider {
     if_free: IfFree,
+    /// How long after its last tenure it leaves the volumes to the others.
+    rest: Duration,
     /// When its last tenure ended, and the number of each volume's last epoch then.
     last: Option<(Instant, Vec<u64>)>,
 }
@@ -30,18 +32,18 @@ enum IfFree {
 
 impl Default for Decider {
     fn default() -> Self {
-        Self { if_free: IfFree::Take, last: None }
+        Self { if_free: IfFree::Take, rest: Duration::ZERO, last: None }
     }
 }
 
 impl Decider {
     pub fn after_move(now: Instant, epochs: Vec<u64>) -> Self {
-        Self { if_free: IfFree::TakeBack, last: Some((now, epochs)) }
+        Self { if_free: IfFree::TakeBack, rest: Duration::ZERO, last: Some((now, epochs)) }
     }
 
     pub fn after_failure(now: Instant, epochs: Vec<u64>, error: Error) -> Self {
         warn!("{error:#}");
-        Self { if_free: IfFree::Fail(error), last: Some((now, epochs)) }
+        Self { if_free: IfFree::Fail(error), rest: FAILURE_WAIT, last: Some((now, epochs)) }
     }
 
     /// Fails if this standby's mount has failed by itself, and has released the volumes. Nobody would start the database again.
@@ -53,14 +55,17 @@ impl Decider {
                 Duration::MAX,
             ),
         };
-        if has_other_owner {
+        // A mount that releases its volume does so before it ends. If it has lost a race, the next epoch is the winner's.
+        let is_still_owned =
+            matches!(self.if_free, IfFree::Fail(_)) && advice.iter().any(|it| it.verdict != Verdict::Free);
+        if has_other_owner || is_still_owned {
             self.if_free = IfFree::Leave;
         }
         let is_due = |it: &StandbyAdvice| matches!(it.verdict, Verdict::Gone | Verdict::Offered);
         if !advice.iter().all(|it| is_due(it) || it.verdict == Verdict::Free) {
             return Ok(false);
         } else if advice.iter().any(is_due) {
-            return Ok(!matches!(self.if_free, IfFree::Fail(_)) || idle_for >= FAILURE_WAIT);
+            return Ok(idle_for >= self.rest);
         }
         match std::mem::replace(&mut self.if_free, IfFree::Leave) {
             IfFree::Take => Ok(true),
@@ -110,6 +115,15 @@ mod tests {
         assert!(!takes(decider, now, 4, &[Free]).unwrap());
         assert!(takes(decider, now + MOVE_WAIT, 4, &[Free]).unwrap());
         assert!(!takes(decider, now + MOVE_WAIT, 5, &[Free]).unwrap());
+    }
+
+    /// Bug 2241.
+    #[test]
+    fn the_loser_of_a_race_outlasts_the_winners_clean_stop() {
+        let now = Instant::now();
+        let decider = &mut Decider::after_failure(now, vec![4], anyhow::anyhow!("refused"));
+        assert!(!takes(decider, now, 4, &[Owned]).unwrap());
+        assert!(!takes(decider, now + MOVE_WAIT, 4, &[Free]).unwrap());
     }
 
     #[test]

@@ -101,7 +101,7 @@ async fn ok_to_stop(
 
 /// Begin, prolong or end a node's maintenance
 ///
-/// Meanwhile it hands over what it leads, is given no replicas, and is not rebuilt elsewhere while it is down.
+/// Meanwhile it hands over what it leads, and is not rebuilt elsewhere while it is down.
 #[utoipa::path(post, path = "/v1/nodes/{id}/maintenance", tag = "nodes", params(("id" = NodeId, Path), NodeSeen),
     responses((status = OK, description = "Done.")))]
 async fn set_maintenance(
