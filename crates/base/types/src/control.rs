@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::store_report::{JournalSpan, StoreReport};
+pub use self::store_report::{FadingOwner, JournalSpan, OWNER_FADES_FOR, StoreReport};
 use crate::access::CredentialId;
 use crate::lineage::DiskPosition;
 use crate::meters::NodeMeters;

@@ -137,6 +137,16 @@ impl Managers {
         Self { retry_for, ..self.clone() }
     }
 
+    /// The place in the list of the one that is tried first, which has answered last.
+    pub fn first(&self) -> usize {
+        self.active.load(Ordering::Relaxed)
+    }
+
+    /// Begins with the one that another process with the same list has found to answer.
+    pub fn set_first(&self, place: usize) {
+        self.active.store(place % self.addresses.len(), Ordering::Relaxed);
+    }
+
     /// Calls wait this long for each manager.
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
@@ -617,6 +627,7 @@ impl Managers {
         let mut older = body.clone();
         let report = report(&mut older);
         (report.store.waiver, report.store.lineage) = (None, None);
+        report.store.fading_owners.clear();
         for replica in &mut report.replicas {
             replica.marks.has_older_history = false;
         }

@@ -85,6 +85,8 @@ pub struct Claim {
     pub is_takeover: bool,
     /// For how long that owner must still have been silent.
     pub after: Duration,
+    /// See [`Managers::first`](crate::remote::Managers::first). The one before it may have died with the owner.
+    pub first_manager: usize,
 }
 
 /// Makes an attachment a standby's.

@@ -305,3 +305,51 @@ fn a_standby_leaves_an_owner_that_may_be_beyond_a_partition_with_a_majority() {
     let verdicts = [(); 5].map(|()| may_take(&mut world, &[1, 2], false));
     assert_eq!(verdicts, [false, false, false, false, true], "the owner is given time to find the node");
 }
+
+fn advise(world: &mut World) -> Verdict {
+    world
+        .cluster
+        .hear_standby_host(world.now, world.cluster.lookup("db").unwrap(), standby(1))
+        .unwrap()
+        .verdict
+}
+
+#[test]
+fn a_standby_that_comes_out_of_an_outage_gives_the_owner_time_to_do_so_too() {
+    let (mut world, _) = mounted();
+    assert_eq!(advise(&mut world), Verdict::Owned);
+    report_for(&mut world, 20, &[1, 2, 3], &[]);
+    for _ in 0..GATEWAY_SILENCE.as_secs() {
+        assert_eq!(advise(&mut world), Verdict::Pending);
+        report_for(&mut world, 1, &[1, 2, 3], &[]);
+    }
+    assert_eq!(advise(&mut world), Verdict::Gone);
+}
+
+#[test]
+fn a_new_manager_knows_from_the_nodes_how_long_the_owner_has_been_silent() {
+    let (mut world, _) = mounted();
+    report_for(&mut world, 20, &[1, 2, 3], &[]);
+    world.restart_manager();
+    let volume = world.cluster.lookup("db").unwrap();
+    let epoch = world.cluster.latest_epoch(volume).unwrap();
+    // These were made before the death, and have waited for the old manager.
+    report_for(&mut world, 1, &[1, 2, 3], &[(ChunkId { volume, index: 0 }, epoch)]);
+    world.now = world.now + HEARTBEAT / 2;
+    let report = |world: &mut World, node, millis| {
+        let mut beat = world.heartbeat(NodeId(node));
+        beat.report.store.fading_owners = vec![(volume, epoch, millis)];
+        world.cluster.hear(world.now, beat);
+        advise(world)
+    };
+    assert_eq!(
+        [1, 2].map(|node| report(&mut world, node, 6000)),
+        [Verdict::Pending; 2],
+        "one may be hearing it"
+    );
+    assert_eq!(report(&mut world, 3, 4000), Verdict::Pending, "the last to hear it counts");
+    world.now = world.now + HEARTBEAT;
+    assert_eq!(advise(&mut world), Verdict::Gone);
+    report_for(&mut world, 1, &[1, 2, 3], &[(ChunkId { volume, index: 0 }, epoch)]);
+    assert_ne!(advise(&mut world), Verdict::Gone);
+}

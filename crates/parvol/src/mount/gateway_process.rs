@@ -70,6 +70,7 @@ fn serve(global: &Global, options: &MountGateway) -> Result<()> {
         withholds_refusals,
         ..
     } = start;
+    start.claim.inspect(|claim| managers.set_first(claim.first_manager));
     let withholds_release = Arc::new(AtomicBool::new(start.withholds_release));
     let name = options.name.clone();
     let config = Config {

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use parvol_io::Conn;
+use parvol_types::control::FadingOwner;
 use parvol_types::limits::{NODE_CONNECTIONS, SMALL_WRITE_BYTES, UNAUTHENTICATED_CALLERS};
 use parvol_types::request::RequestError;
 use parvol_types::timing::SILENCE;
@@ -16,6 +17,7 @@ use parvol_wire::{Caller, DiskIdentity, Frame, FrameError, Request, RequestBody,
 use crate::access::{self, Quotas};
 use crate::context::{NodeContext, Turn};
 use crate::disk_history;
+use crate::fading_owners::FadingOwners;
 use crate::health::Grade;
 use crate::replica::Client;
 use crate::replicas::Replicas;
@@ -73,6 +75,7 @@ pub(crate) struct Inbound {
     unauthenticated_callers: BTreeMap<Conn, Time>,
     quotas: Quotas,
     held: BTreeMap<Conn, Held>,
+    fading_owners: FadingOwners,
     next_warning: Time,
     next_keep_alive: Time,
     next_reader_check: Time,
@@ -110,8 +113,12 @@ impl Inbound {
         self.quotas.leave(conn);
         turn.context.peers.continuity.on_closed(conn);
         turn.context.owners.on_closed(conn);
-        if let Some(InboundState::Peer((node, ..), _)) = self.connections.remove(&conn) {
-            turn.context.peers.on_call_ended(conn, node);
+        match self.connections.remove(&conn) {
+            Some(InboundState::Peer((node, ..), _)) => turn.context.peers.on_call_ended(conn, node),
+            Some(InboundState::Client(volume, _, Some((at, epoch)))) => {
+                self.fading_owners.note_close(turn.context.now, (volume, epoch), at)
+            }
+            _ => {}
         }
     }
 
@@ -204,13 +211,21 @@ impl Inbound {
 
     /// The attachments that have lately shown that they run.
     pub fn running_owners(&self, now: Time) -> Vec<(VolumeId, Epoch)> {
-        let owners = self.connections.values().filter_map(|state| match *state {
-            InboundState::Client(volume, _, Some((at, epoch))) if now - at < OWNER_HEARD_FOR => {
-                Some((volume, epoch))
-            }
+        let running = self.owners().filter(|&(_, at)| now - at < OWNER_HEARD_FOR);
+        running.map(|(owner, _)| owner).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// The other attachments that it has heard of late.
+    pub fn fading_owners(&self, now: Time) -> Vec<FadingOwner> {
+        self.fading_owners.list(now, self.owners(), &self.running_owners(now))
+    }
+
+    /// The attachment on each open connection, and when it last showed that it runs.
+    fn owners(&self) -> impl Iterator<Item = ((VolumeId, Epoch), Time)> {
+        self.connections.values().filter_map(|state| match *state {
+            InboundState::Client(volume, _, Some((at, epoch))) => Some(((volume, epoch), at)),
             _ => None,
-        });
-        owners.collect::<BTreeSet<_>>().into_iter().collect()
+        })
     }
 
     pub fn is_holding(&self) -> bool {

@@ -15,6 +15,7 @@ mod context;
 mod continuity;
 mod disk_history;
 mod duplicates;
+mod fading_owners;
 mod health;
 mod inbound;
 mod invariants;

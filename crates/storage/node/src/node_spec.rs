@@ -294,6 +294,10 @@ impl Node {
                 waiver: self.context.announced_waiver(),
                 lineage: (self.context.store.level() >= Level::THIRD)
                     .then(|| self.context.positions.report(&self.context.store)),
+                fading_owners: match self.context.store.level() >= Level::THIRD {
+                    true => self.inbound.fading_owners(self.context.now),
+                    false => Vec::new(),
+                },
             },
             capacity_bytes: usage.capacity_bytes,
             used_bytes: usage.used_bytes,

@@ -314,7 +314,7 @@ impl Cluster {
         kept.map_or(0, |kept| kept.len()) + report.replicas.iter().filter(is_new).count() > REPORTED_REPLICAS
             || report.replicas.iter().filter_map(|replica| replica.leading.as_ref()).any(is_long)
             || report.reachable_peers.len().max(report.running_owners.len()) > NODE_CONNECTIONS
-            || report.testimonies.len() > NODE_CONNECTIONS
+            || report.testimonies.len().max(report.store.fading_owners.len()) > NODE_CONNECTIONS
             || report.store.lineage.as_ref().is_some_and(|it| it.0.ended.len() > LISTED_RUNS)
     }
 

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use parvol_api::{GATEWAY_SILENCE, HEARTBEAT};
-use parvol_types::control::NodeReport;
+use parvol_types::control::{NodeReport, OWNER_FADES_FOR};
 use parvol_types::{NodeId, Time, VolumeId};
 
 use super::health::Assessment;
@@ -50,6 +50,13 @@ impl Cluster {
                 self.volumes[&volume].recent.owner_heard = Some((epoch, report.node, now));
             }
         }
+        for &(volume, epoch, millis) in &report.store.fading_owners {
+            if self.latest_epoch(volume) == Some(epoch) && self.holds_part_of(report.node, volume) {
+                let at = now + OWNER_FADES_FOR.saturating_sub(Duration::from_millis(millis.into()));
+                let faded = &mut self.volumes[&volume].recent.owner_faded;
+                *faded = Some((epoch, at)).max(*faded);
+            }
+        }
     }
 
     pub(super) fn holds_part_of(&self, node: NodeId, volume: VolumeId) -> bool {
@@ -78,18 +85,41 @@ impl Cluster {
                 OwnerPresence::Unwatched
             };
         }
-        let assessment = Assessment::new(self, now);
-        let may_hide = |&(&id, node): &(&NodeId, &super::Node)| {
-            let is_late = node.live(now).is_some_and(|it| now - it.at >= REPORT_COVERS);
-            (is_late || assessment.is_unknown(id)) && self.holds_part_of(id, volume)
-        };
         let Listening { since, last_at } = self.listening;
-        match self.nodes.iter().find(may_hide) {
-            Some((&id, _)) => OwnerPresence::HiddenBy(id),
+        match self.node_that_may_hide_owner(now, volume) {
+            Some(id) => OwnerPresence::HiddenBy(id),
             None if last_at.is_none_or(|at| now - at >= REPORT_COVERS) || now - since < GATEWAY_SILENCE => {
                 OwnerPresence::Unwatched
             }
             None => OwnerPresence::Gone(now - reported_at.max(since).max(heard.map_or(since, |it| it.2))),
         }
+    }
+
+    /// For how long nobody has heard an owner that has only just fallen silent, by the nodes' own clocks. This needs no time of
+    /// listening, so a new manager knows it as soon as all have reported.
+    pub(super) fn owner_faded_for(&self, now: Time, volume: VolumeId) -> Option<Duration> {
+        let recent = &self.volumes[&volume].recent;
+        let (epoch, until) =
+            recent.owner_faded.filter(|it| Some(it.0) == self.latest_epoch(volume) && now < it.1)?;
+        let is_reporting =
+            self.last_gateway_report(volume, epoch).is_some_and(|at| now - at < GATEWAY_SILENCE);
+        // A report that has waited for a dead manager names the owner as running, and the next one corrects that.
+        let has_reported_since = |at| {
+            let mut holders = self.nodes.iter().filter(|(id, _)| self.holds_part_of(**id, volume));
+            holders.all(|(_, node)| node.live(now).is_none_or(|heard| heard.at > at))
+        };
+        let is_silent = !is_reporting
+            && recent.owner_heard.is_none_or(|(_, _, at)| has_reported_since(at))
+            && self.node_that_may_hide_owner(now, volume).is_none();
+        is_silent.then(|| OWNER_FADES_FOR - (until - now))
+    }
+
+    fn node_that_may_hide_owner(&self, now: Time, volume: VolumeId) -> Option<NodeId> {
+        let assessment = Assessment::new(self, now);
+        let may_hide = |&(&id, node): &(&NodeId, &super::Node)| {
+            let is_late = node.live(now).is_some_and(|it| now - it.at >= REPORT_COVERS);
+            (is_late || assessment.is_unknown(id)) && self.holds_part_of(id, volume)
+        };
+        self.nodes.iter().find(may_hide).map(|(&id, _)| id)
     }
 }

@@ -42,6 +42,8 @@ pub(super) struct Recent {
     /// The revision at which the watermarks last changed, if they have under this manager.
     pub watermarks_changed: u64,
     pub shortfalls: BTreeMap<u32, Shortfall>,
+    /// When the last node will stop listing an owner that has fallen silent. The silence may be older than this manager's clock.
+    pub owner_faded: Option<(Epoch, Time)>,
     pub standbys: super::standbys::Standbys,
     pub plain_mount: Option<super::plain_mounts::PlainMount>,
 }

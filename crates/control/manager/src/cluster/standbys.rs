@@ -34,6 +34,8 @@ struct Standby {
     heard_at: Time,
     /// Whether another has started on its host since then.
     has_successor: bool,
+    /// When it last broke a silence.
+    returned_at: Option<Time>,
 }
 
 #[derive(Debug)]
@@ -62,15 +64,24 @@ fn is_mount_of(owner: Option<&Owner>, standby: &StandbyReport) -> bool {
 impl Standbys {
     fn hear(&mut self, now: Time, report: StandbyReport) {
         let report = StandbyReport { host: printable(&report.host, MAX_NAME_BYTES), ..report };
-        if self.known.extract_if(.., |it| it.report.process == report.process).count() == 0 {
+        let before = self.known.extract_if(.., |it| it.report.process == report.process).next();
+        let returned_at =
+            before.as_ref().and_then(|it| if it.is_running(now) { it.returned_at } else { Some(now) });
+        if before.is_none() {
             // It may have been restarted too soon for its predecessor to count as silent.
             self.known.iter_mut().for_each(|it| it.has_successor |= it.report.host == report.host);
         }
         if report.state != StandbyState::Leaving {
             let name = format!("process {} on {}", report.process.pid, report.host);
-            self.known.push(Standby { name, report, heard_at: now, has_successor: false });
+            self.known.push(Standby { name, report, heard_at: now, has_successor: false, returned_at });
             self.known.drain(..self.known.len().saturating_sub(STANDBY_HOSTS));
         }
+    }
+
+    /// The outage that this standby has just come out of may have hidden the owner too.
+    fn has_just_returned(&self, now: Time, process: OwnerProcess) -> bool {
+        let own = self.known.iter().find(|it| it.report.process == process);
+        own.and_then(|it| it.returned_at).is_some_and(|at| now - at < GATEWAY_SILENCE)
     }
 
     fn planned_move(&self, now: Time, epoch: u64) -> Option<&PlannedMove> {
@@ -109,6 +120,7 @@ impl Cluster {
         let record = self.with_reported_owner(id);
         let move_to =
             self.volumes[&id].recent.standbys.planned_move(now, record.epoch.number).map(|it| it.to);
+        let has_just_returned = self.volumes[&id].recent.standbys.has_just_returned(now, report.process);
         let is_target = move_to == Some(report.process);
         let verdict = match &record.owner {
             None if is_target => Verdict::Offered,
@@ -118,6 +130,7 @@ impl Cluster {
             Some(owner) => match self.judge_owner(now, id, owner, Duration::from_millis(report.after_millis))
             {
                 Verdict::Owned | Verdict::Unsupported if is_target => Verdict::Pending,
+                Verdict::Gone if has_just_returned => Verdict::Pending,
                 verdict => verdict,
             },
         };
@@ -146,6 +159,9 @@ impl Cluster {
             self.volumes[&id].recent.standbys.unobserved_at.is_some_and(|at| now - at < after);
         match self.owner_presence(now, id) {
             _ if !has_cgroup(&owner.name) => Verdict::Unsupported,
+            _ if self.owner_faded_for(now, id).is_some_and(|it| it >= after) && self.is_observed(now, id) => {
+                Verdict::Gone
+            }
             OwnerPresence::Gone(_) if was_unobserved || !self.is_observed(now, id) => Verdict::Owned,
             // Nodes go on naming an owner for at least this long after they have last heard it.
             OwnerPresence::Gone(silence) if silence + HEARTBEAT >= after => Verdict::Gone,

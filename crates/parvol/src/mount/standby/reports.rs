@@ -25,6 +25,8 @@ const ANSWER_WAIT: Duration = Duration::from_secs(1);
 type Update = (StandbyState, Vec<u32>);
 
 pub struct Reports {
+    /// It knows which one the reports have found active.
+    pub managers: Managers,
     updates: Sender<Update>,
     ids: Arc<OnceLock<Vec<VolumeId>>>,
     ended: Receiver<()>,
@@ -55,13 +57,14 @@ impl Reports {
         };
         let (managers, ids) =
             (managers.with_retry_for(Duration::ZERO).with_timeout(ANSWER_WAIT), Arc::default());
-        let reporter = Reporter { managers, names, ids: Arc::clone(&ids), report, mounts: Vec::new() };
+        let reporter =
+            Reporter { managers: managers.clone(), names, ids: Arc::clone(&ids), report, mounts: Vec::new() };
         let ((updates, updated), (end, ended)) = (mpsc::channel(), mpsc::channel());
         mailbox::spawn("standby reports", move || {
             reporter.run(&updated, &inputs);
             end.send(()).ok();
         })?;
-        Ok(Self { updates, ids, ended })
+        Ok(Self { managers, updates, ids, ended })
     }
 
     pub fn set(&self, state: StandbyState, mounts: Vec<u32>) {

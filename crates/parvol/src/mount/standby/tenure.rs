@@ -250,7 +250,12 @@ impl<'a> Tenure<'a> {
         let Standby { global, options, after, .. } = *self.standby;
         let (StandbyAdvice { name, epoch, owner, .. }, id) =
             (&self.advice[index], self.standby.reports.ids()[index]);
-        let claim = Claim { seen: VolumeIdentity { id, epoch: *epoch }, is_takeover: owner.is_some(), after };
+        let claim = Claim {
+            seen: VolumeIdentity { id, epoch: *epoch },
+            is_takeover: owner.is_some(),
+            after,
+            first_manager: self.standby.reports.managers.first(),
+        };
         let assignment = serde_json::to_string(&Assignment { parent: process::id(), claim })?;
         let mut mount = process::Command::new("/proc/self/exe");
         // A reload runs the program that is installed under this name.
