@@ -51,7 +51,8 @@ The test was whether plain power cuts need more `--accept-loss`. [A test](1462-c
 So the patch fails that test, in both halves. Its twin blocks could pass it by the same rule of the first copy. They would still add half to what a log append writes, and both lie side by side, where one fault of 8 KiB takes them together.
 The scenarios were not run with it again, since this had already decided.
 
-## Why no fix is left
+## What has been tried, by the kind of fault
+Only the first row is a proof.
 A recovery must tell a disk that lost an acknowledged write from one that lost power before it. It has only the disk, since the other holder and the owner are absent.
 
 | The block now holds | What could show the write | Outcome |

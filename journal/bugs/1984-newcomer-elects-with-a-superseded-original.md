@@ -17,7 +17,7 @@ Every leader has met the copy, or was told in this way. If the promotion comes f
 |---|---|
 | The learner must have met each voter itself. | A move would wait for a voter that is down, since nodes that share no chunk have never met. |
 | Every node passes on all that it refuses. | One node's word could stop any other. |
-| **Only a learner takes such a word, from its leader, about a voter of that chunk.** | It costs a move a ping or two. [Bug 1986](1986-clone-of-a-learner.md) added the other direction. |
+| **Only a learner takes such a word, from its leader, about a voter of that chunk.** | It costs a move a ping or two. |
 
 If the two have met a pair of copies in opposite orders, each refuses the other's latest. The move then waits until that node restarts or is replaced.
 

@@ -84,8 +84,6 @@ pub struct Beliefs {
     pub told_of_copies: Vec<(NodeId, NodeId)>,
     /// Each peer that has met a clone which this host has not, and the clone's node.
     pub know_later_copies: Vec<(NodeId, NodeId)>,
-    /// The node of a clone that this host has met.
-    pub met_clone: Option<NodeId>,
 }
 
 /// How many payloads this much reserved space stands for. A trim takes no space here.
@@ -133,11 +131,13 @@ impl Links for Beliefs {
         self.stalled.checked_shr(node.0).is_some_and(|bits| bits & 1 == 1)
     }
 
-    fn knows_old_copies(&self, node: NodeId) -> bool {
-        self.met_clone == Some(node)
+    fn refuses_old_copies(&mut self, learner: NodeId, voter: NodeId) -> bool {
+        self.told_of_copies.push((learner, voter));
+        true
     }
 
     fn agrees_on_copies(&mut self, peer: NodeId, third: NodeId) -> bool {
+        // The clone calls it, if it has not.
         let answers = self.is_up(peer) || self.is_stalled(peer);
         self.told_of_copies.extend(answers.then_some((peer, third)));
         answers && !self.know_later_copies.contains(&(peer, third))

@@ -289,14 +289,14 @@ pub trait Links {
         false
     }
 
-    /// Whether this node refuses some copy of another's disk, as it does once that has restarted.
-    fn knows_old_copies(&self, _node: NodeId) -> bool {
-        false
+    /// Whether the learner's node has durably stored that it must refuse the old copies of the voter's disk which this
+    /// node refuses. Otherwise the host tells it of them, and polls the group again soon.
+    fn refuses_old_copies(&mut self, _learner: NodeId, _voter: NodeId) -> bool {
+        true
     }
 
     /// Whether a peer has said, since this replica was elected, that it durably takes the same copy of a third node's
-    /// disk for the latest as this node does, and refuses the same old ones. Otherwise the host asks it, and polls the
-    /// group again soon.
+    /// disk for the latest as this node does. Otherwise the host asks it, and polls the group again soon.
     fn agrees_on_copies(&mut self, _peer: NodeId, _third: NodeId) -> bool {
         true
     }

@@ -111,6 +111,8 @@ pub struct Group {
     roll: Roll,
     /// The peers whose logs had forked from this one at their last answers.
     rivals: Vec<ReplicaId>,
+    /// The generation of the members under which it was last readmitted, if it was then a learner.
+    readmitted_as_learner: Option<u64>,
     /// Every voter has had the same entries through this slot.
     unforked_through: Index,
     /// The checkpoint of the last resync that it finished, and the term of that leader.
@@ -166,6 +168,7 @@ impl Group {
             vouch: None,
             roll: Roll::default(),
             rivals: Vec::new(),
+            readmitted_as_learner: None,
             unforked_through: state.unforked_through.unwrap_or(state.base),
             last_resync: EntryId::default(),
             unsaved: 0,

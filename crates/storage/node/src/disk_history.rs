@@ -8,8 +8,7 @@
 //! A copy that an owner has vouched for votes although only one other voter may know it. So that voter tells the next
 //! copy, which passes the *displaced* trust id on to the others before it votes.
 //!
-//! A later voter may never meet the later copy, and a voter that was to leave may never meet a learner's. So before a
-//! promotion the leader tells both sides of the other's [`OldCopies`].
+//! A later voter may never meet the later copy. So its leader tells it of the [`OldCopies`] before it is promoted.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -22,7 +21,7 @@ use parvol_wire::{DiskIdentity, Payload};
 
 use crate::context::Turn;
 use crate::replicas::Replicas;
-use crate::{GroupMessage, OldCopies, Recognition};
+use crate::{GroupMessage, OldCopies, Recognition, ViewOfCopies};
 
 /// The trust ids under which each node has run, this one included, oldest first. It is stored.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -74,13 +73,15 @@ impl DiskHistory {
     }
 
     /// Takes a peer's word for them. It may have missed a run, so a latest trust id that it does not refuse stays the
-    /// latest. Nothing changes if each of the two refuses the other's latest, which only the disk's next run can settle.
-    fn add_old_copies(&mut self, OldCopies { node, identity }: &OldCopies) {
+    /// latest. False if each of the two refuses the other's latest, which only the disk's next run can settle.
+    fn add_old_copies(&mut self, OldCopies { node, identity }: &OldCopies) -> bool {
         let latest = self.trust_ids(*node, identity.disk).next_back();
         let trust = latest.filter(|&it| past_of(identity).all(|old| old != it)).unwrap_or(identity.trust);
-        if !self.is_superseded(*node, identity.disk, trust) {
+        let is_refused = self.is_superseded(*node, identity.disk, trust);
+        if !is_refused {
             self.add(*node, &DiskIdentity { trust, ..*identity });
         }
+        !is_refused
     }
 
     /// Whether [`Self::add`] would change nothing.
@@ -240,35 +241,29 @@ pub(crate) fn deliver(
     }
 }
 
-/// Takes what a chunk's leader says of a member's disk. Returns whether this node durably agrees.
+/// Takes what a chunk's leader says of a member's disk. There is no answer until that is durable.
 ///
-/// That word can shut a node out. So it is taken only by a learner for a voter, and by a voter for a learner that a
-/// manager wants. Any other member must have called this node itself.
+/// Only a learner takes a peer's word, and only for a voter of its group, since that word can shut a node out.
 pub(crate) fn take_old_copies(
     detector: &mut StaleDiskDetector,
     group: Option<&Group>,
     from: NodeId,
     copies: &OldCopies,
-) -> bool {
+    question: u64,
+) -> Option<ViewOfCopies> {
     let may_say_so = group.is_some_and(|group| {
         let members = group.latest_members();
-        let is_named = |id: &ReplicaId| id.node == copies.node && id.node != detector.me;
         group.leader().is_some_and(|leader| leader.node == from)
-            && match members.has_voter(group.id()) {
-                true => members.learners.iter().any(|id| is_named(id) && group.is_wanted(*id)),
-                false => members.voters.iter().any(is_named),
-            }
+            && !members.has_voter(group.id())
+            && members.voters.iter().any(|voter| voter.node == copies.node && voter.node != detector.me)
     });
-    let OldCopies { node, identity } = copies;
-    let agrees = |history: &DiskHistory| {
-        history.is_latest(*node, identity.disk, identity.trust) && (!may_say_so || history.refuses(copies))
-    };
-    if may_say_so && !agrees(&detector.history) {
-        let before = detector.history.0.get(node).cloned();
-        detector.history.add_old_copies(copies);
-        detector.is_unsaved |= detector.history.0.get(node) != before.as_ref();
+    let history = &mut detector.history;
+    if may_say_so && !history.refuses(copies) {
+        detector.is_unsaved |= history.add_old_copies(copies);
     }
-    agrees(&detector.history) && !detector.is_unsaved && !detector.is_saving
+    let has_latest = history.is_latest(copies.node, copies.identity.disk, copies.identity.trust);
+    let view = ViewOfCopies { question, refuses_old: history.refuses(copies), has_latest };
+    (!detector.is_unsaved && !detector.is_saving).then_some(view)
 }
 
 /// Tries the delayed permissions again, after a peer has answered a ping.

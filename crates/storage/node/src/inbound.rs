@@ -487,7 +487,7 @@ fn from_peer(
         | PeerMessage::StandbyGrant(_)
         | PeerMessage::NoticesResumes
         | PeerMessage::KeptPosition { .. }
-        | PeerMessage::RefusesOldCopies(..)
+        | PeerMessage::ViewOfCopies(..)
         | PeerMessage::Proved
         | PeerMessage::ChallengeReply(_)
         | PeerMessage::Echo => {
@@ -522,9 +522,10 @@ fn on_old_copies(
 ) {
     let group = replicas.get(chunk).map(|replica| replica.group());
     if turn.net.unsent_bytes(conn) as u64 <= SMALL_WRITE_BYTES / 2
-        && disk_history::take_old_copies(&mut turn.context.stale_disk_detector, group, node, &copies)
+        && let Some(view) =
+            disk_history::take_old_copies(&mut turn.context.stale_disk_detector, group, node, &copies, number)
     {
-        parvol_wire::send(turn.net, conn, &PeerMessage::RefusesOldCopies(copies, number));
+        parvol_wire::send(turn.net, conn, &PeerMessage::ViewOfCopies(copies, view));
     }
 }
 

@@ -43,7 +43,7 @@ pub use config::{Config, HostId};
 pub use message::{
     AssignmentMessage, BlockRepairMessage, Condition, CreditGrant, CreditRequest, DiskSpeed, GroupMessage,
     Measurement, OldCopies, PeerMessage, Piece, Pong, Recognition, ResumePoint, ResyncMessage, Slowdown,
-    StandbyGrant, StandbyRequest,
+    StandbyGrant, StandbyRequest, ViewOfCopies,
 };
 pub use node::{Node, OpenError};
 pub use node_spec::SpecError;

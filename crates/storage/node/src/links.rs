@@ -9,6 +9,7 @@ use crate::context::NodeContext;
 use crate::continuity::resumes;
 use crate::health::is_disk_slow;
 use crate::resync::CatchUp;
+use crate::{OldCopies, ViewOfCopies};
 
 /// Each chunk may have one write of this size in flight without a loan. The headroom allows for those.
 const SHORT_WRITE_BYTES: u64 = space_for_entry(EXTENT_BYTES);
@@ -22,6 +23,19 @@ pub(crate) struct GroupLinks<'a> {
     pub catch_up: Option<&'a mut CatchUp>,
     /// The payload of the group's newest entries, which can be sent without a read.
     pub fresh_bytes: u64,
+}
+
+impl GroupLinks<'_> {
+    /// Whether a peer has given the wanted view of these copies. If not, it is asked, and the group is polled again soon.
+    fn has_said(&mut self, peer: NodeId, copies: OldCopies, is_wanted: fn(ViewOfCopies) -> bool) -> bool {
+        let NodeContext { peers, scheduler, now, .. } = &mut *self.context;
+        let has_said = peers.table.view_of(peer, copies).is_some_and(is_wanted);
+        if !has_said && peers.table.is_reachable(peer) {
+            peers.table.ask_about(peer, self.chunk, copies, *now);
+            scheduler.block(self.chunk);
+        }
+        has_said
+    }
 }
 
 impl Links for GroupLinks<'_> {
@@ -57,19 +71,16 @@ impl Links for GroupLinks<'_> {
         self.context.peers.table.is_stalled(node)
     }
 
-    fn knows_old_copies(&self, node: NodeId) -> bool {
-        let copies = self.context.stale_disk_detector.history.old_copies(node);
-        copies.is_some_and(|it| it.identity.earlier[0].is_some())
+    fn refuses_old_copies(&mut self, learner: NodeId, voter: NodeId) -> bool {
+        // The learner has heard this node's own hello.
+        let copies = self.context.stale_disk_detector.history.old_copies(voter);
+        let copies = copies.filter(|it| it.identity.earlier[0].is_some() && voter != self.context.config.id);
+        copies.is_none_or(|it| self.has_said(learner, it, |view| view.refuses_old))
     }
 
     fn agrees_on_copies(&mut self, peer: NodeId, third: NodeId) -> bool {
-        let NodeContext { stale_disk_detector, peers, scheduler, now, .. } = &mut *self.context;
-        let copies = stale_disk_detector.history.old_copies(third);
-        let agrees = copies.is_none_or(|it| peers.table.agrees_on(peer, self.chunk, it, *now));
-        if !agrees && peers.table.is_reachable(peer) {
-            scheduler.block(self.chunk);
-        }
-        agrees
+        let copies = self.context.stale_disk_detector.history.old_copies(third);
+        copies.is_none_or(|it| self.has_said(peer, it, |view| view.has_latest))
     }
 
     fn is_drained(&self, node: NodeId) -> bool {

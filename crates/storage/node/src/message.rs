@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::HostId;
 
-/// The header of a frame between nodes. Only a `Pong`, a `StandbyGrant`, a `KeptPosition`, a `RefusesOldCopies`, a `Proved`, a `KeepAlive`, an `Echo` or the answer to a roll call goes back along the caller's connection.
+/// The header of a frame between nodes. Only a `Pong`, a `StandbyGrant`, a `KeptPosition`, a `ViewOfCopies`, a `Proved`, a `KeepAlive`, an `Echo` or the answer to a roll call goes back along the caller's connection.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "nearly every message is of the largest kind")]
 pub enum PeerMessage {
@@ -76,8 +76,8 @@ pub enum PeerMessage {
     },
     /// From the node of this chunk's leader to a member's: refuse these too. The answer echoes the number. From level 3.
     OldCopies(ChunkId, Box<OldCopies>, u64),
-    /// I have durably stored that I must, and know of no later copy.
-    RefusesOldCopies(Box<OldCopies>, u64),
+    /// This is what I have durably stored of them.
+    ViewOfCopies(Box<OldCopies>, ViewOfCopies),
 }
 
 /// The copies of a third node's disk that a node refuses.
@@ -87,6 +87,17 @@ pub struct OldCopies {
     pub node: NodeId,
     /// Its latest trust id, and the earlier ones, which are refused.
     pub identity: DiskIdentity,
+}
+
+/// What a node makes of another's [`OldCopies`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ViewOfCopies {
+    /// The number of the question.
+    pub question: u64,
+    /// Whether it refuses all the earlier trust ids.
+    pub refuses_old: bool,
+    /// Whether it takes the same one for the latest.
+    pub has_latest: bool,
 }
 
 /// The answer to a ping.

@@ -387,8 +387,8 @@ impl Peers {
                     (peer.says_older_copy, peer.running_disk) = (is_older_copy, Some(own));
                     self.shown_positions.extend(yours);
                 }
-                (Ok(PeerMessage::RefusesOldCopies(copies, number)), Some(_)) => {
-                    self.table.on_refusal(from, *copies, number)
+                (Ok(PeerMessage::ViewOfCopies(copies, view)), Some(_)) => {
+                    self.table.on_view(from, *copies, view)
                 }
                 (Ok(PeerMessage::Proved), _) => self.continuity.on_proved_by_peer(conn),
                 (Ok(PeerMessage::Pong(pong)), Some(_)) if pong.node == from => {
@@ -586,7 +586,7 @@ impl Peers {
         let Some(peer) = self.table.get_mut(node) else { return };
         peer.credit = Credit::default();
         peer.has_claimed_waiver = false;
-        peer.refused_copies.clear();
+        peer.views_of_copies.clear();
         peer.pings.on_hang_up(now);
         peer.channels.take_all().for_each(|conn| self.close(net, conn));
         self.continuity.on_hang_up(node);

@@ -69,20 +69,17 @@ impl World {
         }
     }
 
-    /// Tells a host whether it has met the clone, and otherwise which of its peers would say that they have.
+    /// Prepares the answers of the peers that have met the clone, for a host that has not.
     pub(super) fn ask_about_copies(&mut self, at: HostId) {
         let unmet = self.cloned.iter().filter(|it| it.at != at && it.known_to >> at & 1 == 0);
         let answers = Vec::from_iter(unmet.flat_map(|it| {
             let peers = self.hosts.iter().enumerate().filter(|(peer, _)| it.known_to >> peer & 1 == 1);
             peers.map(|(_, host)| (host.id.node, self.hosts[it.at].id.node))
         }));
-        let met =
-            self.cloned.as_ref().filter(|it| it.known_to >> at & 1 == 1).map(|it| self.hosts[it.at].id.node);
-        let links = self.hosts[at].process.as_ref().map(|it| &it.links);
-        if links.is_some_and(|it| (&it.know_later_copies, it.met_clone) != (&answers, met))
+        if self.hosts[at].process.as_ref().is_some_and(|it| it.links.know_later_copies != answers)
             && let Some(process) = &mut self.hosts[at].process
         {
-            (process.links.know_later_copies, process.links.met_clone) = (answers, met);
+            process.links.know_later_copies = answers;
         }
     }
 

@@ -160,6 +160,7 @@ impl Group {
         self.join();
         self.abandon_needless_resync();
         self.apply();
+        self.end_outdated_readmission();
         self.shorten_overgrown_term_history();
         if settle {
             self.checkpoint_now();

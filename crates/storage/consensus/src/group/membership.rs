@@ -2,6 +2,7 @@
 
 use parvol_types::control::Target;
 use parvol_types::limits::REPLICAS;
+use parvol_types::version::Level;
 use parvol_types::{Index, ReplicaId};
 
 use super::Group;
@@ -26,14 +27,10 @@ impl Group {
         }
     }
 
-    /// Whether its target has no place for this voter.
+    /// Whether the target that its log has reached has no place for this voter.
     pub fn is_leaving(&self, voter: ReplicaId) -> bool {
-        self.target.as_ref().is_some_and(|target| !target.voters.contains(&voter))
-    }
-
-    /// Whether it has a target, with a place for this replica.
-    pub fn is_wanted(&self, replica: ReplicaId) -> bool {
-        self.target.as_ref().is_some_and(|target| target.voters.contains(&replica))
+        let logged = self.target.as_ref().filter(|it| it.generation == self.latest_members().generation);
+        logged.is_some_and(|target| !target.voters.contains(&voter))
     }
 
     /// The latest members that this replica knows of, whether or not they are committed.
@@ -66,7 +63,10 @@ impl Group {
             Some(Step::Change(members)) => {
                 let members = Members { index: leader.last.next(), ..members };
                 if members.voters.len() > leader.members.voters.len()
-                    && !self.are_copies_agreed(&leader.members, &members, links)
+                    && [
+                        self.is_newcomer_informed(&members, links),
+                        self.is_newcomer_known(leader, members.seats()[3], links),
+                    ] != [true; 2]
                 {
                     return;
                 }
@@ -82,22 +82,25 @@ impl Group {
         }
     }
 
-    /// Any two voters of three are a majority, so the newcomer and each voter that stays must refuse the old copies of
-    /// each other's disks. The voter that it replaces is never in a group of three with it.
-    fn are_copies_agreed(&self, before: &Members, after: &Members, links: &mut impl Links) -> bool {
-        let [first, second, _, new] = after.seats();
-        let mut refuses = |member, other: ReplicaId| {
-            !links.knows_old_copies(other.node) || self.agrees_on_copies(member, other, links)
-        };
-        let is_informed = planted!(self.settings, PromoteUninformed)
-            || [first, second].map(|voter| refuses(new, voter)) == [true; 2];
-        if planted!(self.settings, PromoteUnknownCopy) {
-            return is_informed;
+    /// A voter was readmitted because all the others refuse the old copies of its disk. So must one that joins them, or
+    /// it could form a majority with such a copy. The voter that it replaces is never in a group of three with it.
+    fn is_newcomer_informed(&self, members: &Members, links: &mut impl Links) -> bool {
+        if self.settings.level < Level::THIRD || planted!(self.settings, PromoteUninformed) {
+            return true;
         }
-        let is_known = [first, second].map(|voter| refuses(voter, new)) == [true; 2];
-        // An earlier leader may have readmitted a copy that this one has not met. A majority has.
-        let is_latest = before.majority(|voter| self.agrees_on_copies(voter, new, links));
-        is_informed && is_known && is_latest
+        let [first, second, _, new] = members.seats();
+        [first, second].map(|voter| links.refuses_old_copies(new.node, voter.node)) == [true; 2]
+    }
+
+    /// Whether the voters that stay refuse any other copy of the newcomer's disk that may vote. If this copy was readmitted
+    /// under the present target, it has waited for them. If another was, a majority has met that one.
+    fn is_newcomer_known(&self, leader: &Leader, new: ReplicaId, links: &mut impl Links) -> bool {
+        // One that holds nothing has never been readmitted.
+        let may_have_missed_it =
+            |it: &Progress| (Index(1)..leader.members.index).contains(&it.stored.prefix());
+        let has_target = !leader.progress(new).is_some_and(may_have_missed_it);
+        planted!(self.settings, PromoteUnknownCopy)
+            || has_target && leader.members.majority(|voter| self.agrees_on_copies(voter, new, links))
     }
 
     /// Whether a replica with this prefix is too far behind a slot to take another's place.

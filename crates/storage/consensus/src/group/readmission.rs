@@ -88,8 +88,24 @@ impl Group {
     pub(super) fn on_readmit(&mut self, from: ReplicaId, incarnation: Incarnation) {
         let Some(follower) = self.hear_leader(from) else { return };
         follower.owes_ack = true;
-        if incarnation == self.incarnation {
+        if incarnation == self.incarnation && self.untrusted {
+            let members = self.latest_members();
+            self.readmitted_as_learner = members.learners.contains(&self.me).then_some(members.generation);
             self.trust();
+        }
+    }
+
+    /// A learner is readmitted without the voter that is to leave. The next target may keep that one, which could then
+    /// elect with another copy of this disk.
+    pub(super) fn end_outdated_readmission(&mut self) {
+        let Some(generation) = self.readmitted_as_learner else { return };
+        let members = self.latest_members();
+        if members.generation > generation
+            && members.learners.contains(&self.me)
+            && !planted!(self.settings, PromoteUnknownCopy)
+        {
+            (self.untrusted, self.readmitted_as_learner) = (true, None);
+            self.retract_acks();
         }
     }
 

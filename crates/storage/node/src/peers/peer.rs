@@ -15,7 +15,7 @@ use super::dialer::Dialer;
 use super::pings::PingSchedule;
 use crate::health::{PeerChange, PeerHealth, RoundTrips};
 use crate::space::{Borrower, Credit};
-use crate::{HostId, OldCopies, Pong, Recognition};
+use crate::{HostId, OldCopies, Pong, Recognition, ViewOfCopies};
 
 pub(super) struct Peer {
     pub id: NodeId,
@@ -43,8 +43,8 @@ pub(super) struct Peer {
     pub running_disk: Option<Box<RunningDisk>>,
     /// What it must be told with the next ping, by the node that it is about.
     pub untold_copies: BTreeMap<NodeId, (ChunkId, OldCopies, u64)>,
-    /// What it has said on this connection that it refuses, likewise. Each has the number of its question.
-    pub refused_copies: BTreeMap<NodeId, (OldCopies, u64)>,
+    /// What it has said on this connection of them, likewise.
+    pub views_of_copies: BTreeMap<NodeId, (OldCopies, ViewOfCopies)>,
     /// Whether the next pong was asked for early, to prove a connection.
     pub is_asked_for_proof: bool,
     /// Whether the unanswered ping left before this node drew that id, or had it rechecked.
@@ -75,7 +75,7 @@ impl Peer {
             is_older_copy: false,
             running_disk: None,
             untold_copies: BTreeMap::new(),
-            refused_copies: BTreeMap::new(),
+            views_of_copies: BTreeMap::new(),
             is_asked_for_proof: false,
             was_asked_too_early: false,
             may_reconnect_at: now,

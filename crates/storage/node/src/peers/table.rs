@@ -10,9 +10,9 @@ use parvol_types::timing::HANG_UP;
 use parvol_types::{BootId, ChunkId, NodeId, Time};
 
 use super::peer::Peer;
-use crate::OldCopies;
 use crate::health::{PeerChange, PeerHealth};
 use crate::space::{Borrower, Credit};
+use crate::{OldCopies, ViewOfCopies};
 
 /// How many peers a node measures its links against, beside those that are busy anyway.
 const REFERENCE_PEERS: usize = 3;
@@ -263,23 +263,25 @@ impl PeerTable {
         self.elections += 1;
     }
 
-    /// Whether a peer has agreed on these copies since this node last won an election. If not, it is soon asked as
-    /// a member of this chunk.
-    pub fn agrees_on(&mut self, node: NodeId, chunk: ChunkId, copies: OldCopies, now: Time) -> bool {
-        let Some(peer) = self.peers.get_mut(&node) else { return false };
-        let agrees = peer.refused_copies.get(&copies.node) == Some(&(copies, self.elections));
-        if !agrees && peer.health.is_reachable() {
+    /// What a peer has said of these copies since this node last won an election.
+    pub fn view_of(&self, node: NodeId, copies: OldCopies) -> Option<ViewOfCopies> {
+        let (of, view) = *self.peers.get(&node)?.views_of_copies.get(&copies.node)?;
+        (of == copies && view.question == self.elections).then_some(view)
+    }
+
+    /// Soon tells a peer of these copies, as a member of this chunk.
+    pub fn ask_about(&mut self, node: NodeId, chunk: ChunkId, copies: OldCopies, now: Time) {
+        if let Some(peer) = self.peers.get_mut(&node) {
             peer.untold_copies.insert(copies.node, (chunk, copies, self.elections));
             self.need_news_of(node, now);
         }
-        agrees
     }
 
-    pub(super) fn on_refusal(&mut self, node: NodeId, copies: OldCopies, number: u64) {
+    pub(super) fn on_view(&mut self, node: NodeId, copies: OldCopies, view: ViewOfCopies) {
         if self.knows(copies.node)
             && let Some(peer) = self.peers.get_mut(&node)
         {
-            peer.refused_copies.insert(copies.node, (copies, number));
+            peer.views_of_copies.insert(copies.node, (copies, view));
         }
     }
 

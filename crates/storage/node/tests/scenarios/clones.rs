@@ -293,8 +293,7 @@ fn keep_the_voter_that_has_not_met_the_clone(tune: fn(&mut parvol_node::Config))
     let [leader, voter] = [0, 2].map(|at| cluster.machines[at].host.clone());
     leader.reconnect_to(&voter);
     voter.reconnect_to(&leader);
-    cluster.await_removal(1);
-    cluster.run_within(SECOND, |_| false);
+    cluster.run_within(5 * SECOND, |_| false);
     cut(&cluster, &[2], &[0]);
     cluster.write([0]);
 
@@ -307,22 +306,44 @@ fn keep_the_voter_that_has_not_met_the_clone(tune: fn(&mut parvol_node::Config))
     assert!([2, learner].iter().all(|&at| !group(&cluster, at).is_untrusted()));
     cluster.take_over();
     cluster.submit(Request::Read(Range::new(0, PAGE)));
-    assert!(cluster.reply_within(20 * SECOND).is_none(), "the read missed a write");
-    assert!(cluster.node(learner).is_superseded());
+    let reply = cluster.reply_within(20 * SECOND).expect("two voters are up");
+    assert!(reply == Reply::Data(cluster.page(0)), "the read missed a write");
 }
 
 #[test]
-fn a_voter_that_was_to_leave_refuses_the_original_of_a_learners_clone() {
+fn a_voter_that_was_to_leave_does_not_elect_with_the_original_of_a_learners_clone() {
     under_seeds(|| keep_the_voter_that_has_not_met_the_clone(|_| {}));
 }
 
 #[test]
 #[cfg(feature = "planted-faults")]
-fn it_elects_with_that_original_unless_its_leader_has_told_it() {
+fn it_does_if_the_clones_readmission_outlasts_its_target() {
     crate::seeds::fails_under_seeds("the read missed a write", || {
         keep_the_voter_that_has_not_met_the_clone(|config| {
             config.group.planted = Some(parvol_consensus::Fault::PromoteUnknownCopy)
         })
+    });
+}
+
+/// No manager changes the target of a move for the sake of a voter that stays.
+#[test]
+fn a_move_to_a_node_that_once_restarted_ends_although_a_voter_that_stays_is_lost() {
+    under_seeds(|| {
+        let (mut cluster, learner) = (written(), 3);
+        cluster.has_manager = false;
+        cluster.start_move(2);
+        for _ in 0..2 {
+            cluster.kill(learner);
+            // The replica is assigned to its last run.
+            cluster.machines[learner].trust = None;
+            cluster.boot(learner);
+            cluster.run_within(SECOND, |_| false);
+        }
+        cluster.kill(1);
+        cluster.has_manager = true;
+        cluster.give_node_spec();
+        cluster.await_removal(2);
+        cluster.read_back();
     });
 }
 

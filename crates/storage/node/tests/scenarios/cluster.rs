@@ -55,7 +55,7 @@ pub struct Machine {
     pub capacity_bytes: u64,
     /// The member that it is in every group, and its trust when it became that.
     member: ReplicaId,
-    trust: Option<TrustId>,
+    pub trust: Option<TrustId>,
     admin_state: AdminState,
     /// The chunks that it holds.
     chunks: std::ops::Range<u32>,
