@@ -719,7 +719,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1572](bugs/1572-lone-client-locked-out.md): A lone NBD client that returns to an earlier address can be locked out. **Open.**
 - [1590](bugs/1590-successor-whose-connection-has-closed.md): A replaced NBD client without a name can overwrite its successor's data once that one's TCP connection has closed.
 - [2161](bugs/2161-lookalikes-with-the-printed-name-or-after-a-restart.md): A replaced NBD client overwrote its successor if both had the printed name, or after a restart of the gateway.
-- [2162](bugs/2162-gateway-address-moves.md): A gateway whose address has moved to another host serves replaced NBD clients. **Open.**
+- [2162](bugs/2162-gateway-address-moves.md): A gateway whose address had moved to another host served replaced NBD clients. **Open.**
 - [2241](bugs/2241-loser-of-a-race-exits.md): A standby that had lost a race exited at the winner's clean stop.
 - [2242](bugs/2242-maintenance-blocks-a-rebuild.md): Maintenance of one node blocked the rebuild of another, and status did not say so.
 - [1580](bugs/1580-trim-frees-nothing.md): On a full cluster, the trim that would make room waited for a stalled write.

@@ -239,6 +239,9 @@ pub struct Attach {
     /// Let several connections write at once, as fio's jobs do [default: a newer writer disconnects the older]
     #[arg(long)]
     pub shared: bool,
+    /// Let the NBD clients that earlier gateways here have replaced write again, since you know that all of them have ended
+    #[arg(long, conflicts_with = "read_only")]
+    pub forget_clients: bool,
     /// Fail a request that has waited this long, such as 30s [default: wait for ever]
     #[arg(long, value_name = "DURATION", value_parser = timeout)]
     pub io_timeout: Option<Duration>,

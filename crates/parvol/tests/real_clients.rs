@@ -253,15 +253,60 @@ fn nobody_writes_while_the_gateway_cannot_keep_its_file_of_clients() {
     assert!(String::from_utf8_lossy(&refusal).contains("name another in STATE_DIRECTORY"));
 }
 
-/// Bug 2162. The gateway's address has moved to a host that lacks its file.
+/// Kills the gateway, and starts one at its port that has the files of another host.
+fn move_address(cluster: &Cluster, gateway: Process, port: &str, host: &str, options: &str) -> Process {
+    drop(gateway);
+    let mut attach = cluster.command(&format!("attach disk --listen 127.0.0.1:{port} --force {options}"));
+    let log = cluster.path(&format!("{:x}.log", rand::random::<u32>()));
+    let next = Process::spawn(attach.env("STATE_DIRECTORY", cluster.path(host)), log);
+    wait_until("it listens", || next.log().contains("is ready at"));
+    next
+}
+
+/// Bug 2162. The address moves to another host, and back to one whose file is old.
+#[test]
+fn a_gateway_on_another_host_refuses_the_replaced_clients() {
+    let (cluster, mut gateway, port) = three_chunks_over_tcp("");
+    for (host, options, case) in [
+        ("a", "", "before_restart"),
+        ("b", "", "after_restart"),
+        ("b", "", "nameless"),
+        ("a", "", "named_is_refused"),
+        ("a", "--forget-clients", "named"),
+        ("c", "", "named"),
+    ] {
+        gateway = move_address(&cluster, gateway, &port, host, options);
+        run_returning_clients(&port, case);
+    }
+}
+
+/// C12.
+#[test]
+fn a_client_that_is_replaced_without_a_manager_is_stored_when_one_is_back() {
+    let (mut cluster, gateway, port) = three_chunks_over_tcp("");
+    cluster.signal("manager", Signal::KILL);
+    run_returning_clients(&port, "before_restart");
+    cluster.restart("manager");
+    let (id, config) =
+        (cluster.json("volume show disk")["id"].clone(), cluster.json("status")["dashboard"].clone());
+    let url = format!("{}v1/layouts/{id}/clients", config.as_str().unwrap());
+    wait_until("it is stored", || {
+        succeed(program("curl --silent --noproxy *").arg(&url)).contains("replaced name old")
+    });
+    let _next = move_address(&cluster, gateway, &port, "b", "");
+    run_returning_clients(&port, "after_restart");
+}
+
+/// What is left of bug 2162.
 #[test]
 #[should_panic(expected = "a replaced client has written over its successor")]
-fn known_issue_a_gateway_on_another_host_does_not_know_the_replaced_clients() {
-    let (cluster, gateway, port) = three_chunks_over_tcp("");
+fn known_issue_a_client_that_was_replaced_while_no_manager_answered_is_unknown_on_another_host() {
+    let (mut cluster, gateway, port) = three_chunks_over_tcp("");
+    cluster.signal("manager", Signal::KILL);
     run_returning_clients(&port, "before_restart");
-    drop(gateway);
-    fs::remove_dir_all(cluster.path("state")).unwrap();
-    let _next = listen(&cluster, &format!("--listen 127.0.0.1:{port} --force"), "next.log");
+    rustix::process::kill_process(gateway.pid(), Signal::KILL).unwrap();
+    cluster.restart("manager");
+    let _next = move_address(&cluster, gateway, &port, "b", "");
     run_returning_clients(&port, "after_restart");
 }
 

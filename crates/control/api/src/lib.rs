@@ -14,6 +14,7 @@ pub mod https;
 pub mod layout_follower;
 pub mod lease;
 pub mod names;
+pub mod nbd_clients;
 mod overview;
 mod preconditions;
 mod rejection;

@@ -19,6 +19,7 @@ use serde::de::DeserializeOwned;
 use ureq::http::{HeaderMap, Method, Request, Response, StatusCode, header};
 
 use crate::lease::{ReleaseProgress, RequestRelease};
+use crate::nbd_clients::{ClientList, StoreClients};
 use crate::server_link::{NewNodeSpec, NodeSpecPoll};
 use crate::standby::{Claim, Move, MoveProgress, StandbyAdvice, StandbyReport};
 use crate::{
@@ -83,6 +84,11 @@ impl CallError {
     /// A refusal that lasts until the operator has done what `sentence` says.
     pub fn refused(sentence: impl Into<String>) -> Self {
         Self::Rejected(sentence.into(), ErrorCode::Refused)
+    }
+
+    /// Whether the manager is too old to have the call.
+    pub fn is_unknown_call(&self) -> bool {
+        matches!(self, Self::Rejected(why, _) if why.contains("does not have this call"))
     }
 
     /// Whether a manager hung up because the caller's credential is revoked.
@@ -399,6 +405,16 @@ impl Managers {
     /// A new grant for the caller's credential, if `owner` still owns the volume. It takes no epoch.
     pub fn renew_grant(&self, volume: VolumeId, owner: &Owner) -> Result<Option<Grant>, CallError> {
         self.post(&format!("layouts/{volume}/grant"), owner)
+    }
+
+    /// What the volume's gateways have stored of their NBD clients.
+    pub fn client_lists(&self, volume: VolumeId) -> Result<Vec<ClientList>, CallError> {
+        self.get(&format!("layouts/{volume}/clients"))
+    }
+
+    /// Stores that, as the volume's owner.
+    pub fn store_clients(&self, volume: VolumeId, request: &StoreClients) -> Result<(), CallError> {
+        self.post(&format!("layouts/{volume}/clients"), request)
     }
 
     /// Gives a volume up.

@@ -34,7 +34,7 @@ pub fn await_plain_owner(
     };
     let request = |host_is_off| match managers.request_release(name, seen, RequestRelease { host_is_off }) {
         // A manager of 0.3.0 cannot pass it on.
-        Err(error) if is_unknown_call(&error) => Ok(ReleaseProgress::Silent),
+        Err(error) if error.is_unknown_call() => Ok(ReleaseProgress::Silent),
         progress => progress,
     };
     let mut progress = request(host_is_off)?;
@@ -66,13 +66,9 @@ pub fn is_unguarded(managers: &Managers, volume: &VolumeView) -> Result<bool, Ca
     let nobody = VolumeIdentity { id: volume.summary.id, epoch: 0 };
     match managers.request_release(&volume.summary.name, nobody, RequestRelease { host_is_off: false }) {
         Ok(_) | Err(CallError::Changed(_)) => Ok(false),
-        Err(error) if is_unknown_call(&error) => Ok(true),
+        Err(error) if error.is_unknown_call() => Ok(true),
         Err(error) => Err(error),
     }
-}
-
-fn is_unknown_call(error: &CallError) -> bool {
-    matches!(error, CallError::Rejected(why, _) if why.contains("does not have this call"))
 }
 
 /// The number by which a mount's block device can be found from anywhere on its host, also after the mount's death.

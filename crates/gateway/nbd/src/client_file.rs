@@ -12,6 +12,7 @@ use parvol_types::{BootId, VolumeId};
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use tracing::warn;
 
+use crate::ClusterCopy;
 use crate::clients::Client;
 
 /// What an earlier gateway knew.
@@ -28,9 +29,11 @@ pub(crate) struct ClientFile {
     path: PathBuf,
     first_line: String,
     boot: u64,
-    /// The lines after the first, as last read or saved.
-    lines: String,
-    /// Whether storing those has failed.
+    /// With the port, for a gateway that has one.
+    copy: Option<(ClusterCopy, u16)>,
+    /// The lines after the first, once this gateway has stored them.
+    saved: Option<String>,
+    /// Whether the last try has failed.
     is_behind: bool,
     /// Whether it exists and could not be read. It is then left as it is.
     is_unread: bool,
@@ -38,7 +41,12 @@ pub(crate) struct ClientFile {
 
 impl ClientFile {
     /// The file of another volume says nothing, and nor does a line that makes no sense.
-    pub fn open(path: PathBuf, volume: VolumeId, boot: Option<BootId>) -> (Self, Recalled) {
+    pub fn open(
+        path: PathBuf,
+        volume: VolumeId,
+        boot: Option<BootId>,
+        copy: Option<(ClusterCopy, u16)>,
+    ) -> (Self, Recalled) {
         let (text, is_unread) = match fs::read(&path) {
             Err(error) if error.kind() != ErrorKind::NotFound => {
                 warn!(
@@ -50,12 +58,23 @@ impl ClientFile {
             text => (text.unwrap_or_default(), false),
         };
         let first_line = format!("volume {}\n", volume.0);
-        let lines = String::from_utf8_lossy(&text).strip_prefix(&first_line).unwrap_or_default().to_owned();
-        let file =
-            Self { path, first_line, boot: boot.map_or(0, |it| it.0), lines, is_behind: false, is_unread };
-        let listed = |role| file.lines.lines().filter_map(|it| file.parse(it.strip_prefix(role)?)).collect();
-        let (mut writers, replaced): (Vec<_>, _) = (listed("writer "), listed("replaced "));
-        (file, Recalled { writer: writers.pop(), replaced })
+        let own = String::from_utf8_lossy(&text).strip_prefix(&first_line).unwrap_or_default().to_owned();
+        let copied = copy.as_ref().map_or(Some(String::new()), |(copy, port)| copy.lines(*port));
+        let (boot, is_unread) = (boot.map_or(0, |it| it.0), is_unread || copied.is_none());
+        let file = Self { path, first_line, boot, copy, saved: None, is_behind: false, is_unread };
+        // Either may be the later one: the file if no manager answered, and the copy if the address has been elsewhere.
+        let lines = [own, copied.unwrap_or_default()];
+        let listed = |role| {
+            Vec::from_iter(
+                lines.iter().flat_map(|it| it.lines()).filter_map(|it| file.parse(it.strip_prefix(role)?)),
+            )
+        };
+        let (mut writers, mut replaced) = (listed("writer "), listed("replaced "));
+        writers.dedup();
+        writers.sort_by_key(|writer| !replaced.contains(writer));
+        let writer = writers.pop();
+        replaced.extend(writers);
+        (file, Recalled { writer, replaced })
     }
 
     /// Whether the next gateway would know all that it must.
@@ -67,22 +86,23 @@ impl ClientFile {
     pub fn save<'a>(&mut self, writer: Option<&'a Client>, replaced: impl Iterator<Item = &'a Client>) {
         let listed = writer.map(|it| ("writer", it)).into_iter().chain(replaced.map(|it| ("replaced", it)));
         let lines: String = listed.map(|(role, it)| format!("{role} {}\n", self.describe(it))).collect();
-        if self.is_unread || lines == self.lines && !self.is_behind {
+        if self.is_unread || Some(&lines) == self.saved.as_ref() {
             return;
         }
-        self.lines = lines;
-        let stored = self.store();
+        let stored = self
+            .store(&lines)
+            .and_then(|()| self.copy.iter().try_for_each(|(copy, port)| copy.store(*port, &lines)));
         if let (Err(error), false) = (&stored, self.is_behind) {
             warn!(
                 "cannot write {}, so no NBD client may write until that works: {error}",
                 self.path.display()
             );
         }
-        self.is_behind = stored.is_err();
+        (self.is_behind, self.saved) = (stored.is_err(), stored.ok().map(|()| lines));
     }
 
-    fn store(&self) -> io::Result<()> {
-        if self.lines.is_empty() {
+    fn store(&self, lines: &str) -> io::Result<()> {
+        if lines.is_empty() {
             return fs::remove_file(&self.path)
                 .or_else(|it| if it.kind() == ErrorKind::NotFound { Ok(()) } else { Err(it) });
         }
@@ -92,9 +112,9 @@ impl ClientFile {
         let draft = with_suffix(&self.path, ".new");
         fs::remove_file(&draft).ok();
         let mut file = File::create_new(&draft)?;
-        file.write_all(format!("{}{}", self.first_line, self.lines).as_bytes())?;
+        file.write_all(format!("{}{}", self.first_line, lines).as_bytes())?;
         // No process outlives a power cut, but any other client may be on another machine.
-        let are_local = self.lines.lines().all(|line| line.split(' ').nth(1) == Some("process"));
+        let are_local = lines.lines().all(|line| line.split(' ').nth(1) == Some("process"));
         let sync = |file: File| if are_local { Ok(()) } else { file.sync_all() };
         sync(file)?;
         fs::rename(draft, &self.path)?;
@@ -142,7 +162,7 @@ mod tests {
     fn clients_are_recalled_for_the_same_volume_and_processes_only_until_a_reboot() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("state/clients");
-        let open = |volume, boot| ClientFile::open(path.clone(), VolumeId(volume), Some(BootId(boot)));
+        let open = |volume, boot| ClientFile::open(path.clone(), VolumeId(volume), Some(BootId(boot)), None);
         let name = Client::Name(b"a b\n%\xff".as_slice().into());
         let process = Client::Peer(PeerIdentity::Process { pid: 7, instance: 8 });
         let credential = Client::Peer(PeerIdentity::Credential("00000000000000ff".parse().unwrap()));

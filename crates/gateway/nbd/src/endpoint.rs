@@ -65,6 +65,10 @@ impl Endpoint {
         uri.map_err(cannot_listen)
     }
 
+    pub(crate) fn port(&self) -> Option<u16> {
+        if let Self::Tcp { address, .. } = self { Some(address.port()) } else { None }
+    }
+
     /// Where the gateways that serve the volume `name` here, one after another, keep what they know of its clients.
     pub(crate) fn client_file(&self, name: &str, state_directory: Option<&Path>) -> Option<PathBuf> {
         let place = match self {

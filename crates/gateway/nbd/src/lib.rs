@@ -9,6 +9,7 @@
 
 mod client_file;
 mod clients;
+mod cluster_copy;
 mod connection;
 mod endpoint;
 mod handshake;
@@ -20,6 +21,7 @@ mod server;
 mod size_check;
 mod writers;
 
+pub use cluster_copy::ClusterCopy;
 pub use endpoint::{Endpoint, socket_uri};
 pub use server::Server;
 pub use writers::Writers;

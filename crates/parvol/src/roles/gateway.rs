@@ -9,7 +9,7 @@ use parvol_api::remote::Managers;
 use parvol_gateway::{Config, Event, Gateway};
 use parvol_io::mailbox;
 use parvol_manager::metrics::Page;
-use parvol_nbd::{Endpoint, Server, Writers};
+use parvol_nbd::{ClusterCopy, Endpoint, Server, Writers};
 use rustix::fs::{Access, access};
 use serde_json::json;
 use tracing::{error, info};
@@ -101,10 +101,17 @@ fn serve(
             },
         )?;
     }
+    let copy = ClusterCopy::default();
     let server = Server::new(&options.name, endpoint, writers).with_state_directory(state);
+    let server = server.with_cluster_copy(copy.clone()).forgetting_clients(options.forget_clients);
     gateway.serve(server, &|event| {
         match &event {
-            Event::Attached(attachment) => last.iter().for_each(|last| last.write(*attachment)),
+            Event::Attached(attachment) => {
+                last.iter().for_each(|last| last.write(*attachment));
+                if is_writable && options.listen.is_some() {
+                    copy.load(&managers, *attachment);
+                }
+            }
             // systemd kills a service that says this and stays, and may then start it again.
             Event::Lost(reason) if systemd::is_listening() => {
                 systemd::stopping(reason);

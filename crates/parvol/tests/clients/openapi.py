@@ -83,6 +83,10 @@ call("post", "/v1/nodes/{id}/handover", b"", 400, id=1)
 call("post", "/v1/nodes/{id}/owner-questions", b"", 400, id=1)
 call("post", "/v1/layouts/{volume}/mount", {"host": 1, "pid": 1, "start": 1}, volume=volume)
 call("post", "/v1/volumes/{name}/request-release", {"host_is_off": False}, name="db")
+clients = "/v1/layouts/{volume}/clients"
+for serial in 2, 1:
+    call("post", clients, {"epoch": epoch, "serial": serial, "list": {"port": 1, "lines": str(serial)}}, volume=volume)
+assert call("get", clients, volume=volume) == [{"port": 1, "lines": "2"}], "a late request has changed it"
 call("post", "/v1/layouts/{volume}/release", {"epoch": epoch}, volume=volume)
 standby = {"host": "b", "process": {"host": 1, "pid": 1, "start": 1}, "after_millis": 5000, "state": "waiting"}
 assert call("post", "/v1/layouts/{volume}/standby", standby, volume=volume)["verdict"] == "free"

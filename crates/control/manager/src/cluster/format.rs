@@ -27,7 +27,8 @@ use super::records::{ChunkCopy, Member, NodeCopy};
 use super::snapshots::{SnapshotList, SnapshotRecord, Stage};
 use super::unproved_moves::UnprovedMove;
 use super::{
-    Change, ChunkRecord, EpochNotes, NodeRecord, RevocationList, Timeline, VolumeRecord, WatermarkRecord,
+    Change, ChunkRecord, ClientLists, EpochNotes, NodeRecord, RevocationList, Timeline, VolumeRecord,
+    WatermarkRecord,
 };
 use crate::metadata::schema::{Head, Holder};
 
@@ -231,7 +232,9 @@ layout!([V3, V4] {
         14 => Position(node: NodeId, disk: DiskId, position: DiskPosition),
         20 => Maintenance(node: NodeId, until: Option<u64>),
         21 => Managers(addresses: Vec<String>),
+        22 => Clients(id: VolumeId, clients: ClientLists),
     };
+    struct ClientLists { version: (u64, u64), lists: Vec<(u32, String)> };
     struct AuditEvent {
         id: u64,
         unix_millis: u64,

@@ -26,6 +26,7 @@ mod inventories;
 mod loading;
 mod lost_writes;
 mod maintenance;
+mod nbd_clients;
 mod node_spec;
 mod nodes;
 mod obstacles;
@@ -89,6 +90,7 @@ pub use self::cluster_summary::{Backlog, ClusterSummary, VolumeSummary};
 pub use self::epoch_notes::EpochNotes;
 use self::gateways::Gateways;
 use self::handovers::Handovers;
+pub use self::nbd_clients::ClientLists;
 use self::nodes::{Node, WARM_UP};
 pub use self::owner_presence::OwnerPresence;
 pub use self::planner::Planner;
@@ -149,6 +151,7 @@ struct Volume {
     snapshots: SnapshotList,
     notes: EpochNotes,
     watermarks: WatermarkRecord,
+    clients: ClientLists,
     /// The latest epoch that any of its replicas has reported. It is not stored.
     reported_epoch: Epoch,
     usage: Usage,
@@ -268,6 +271,7 @@ impl Cluster {
                 Change::Deleted(id, token) => self.drop_volume(id, token),
                 Change::Snapshots(id, list) => self.put_snapshots(id, list),
                 Change::EpochNotes(id, notes) => self.volumes[&id].notes = notes,
+                Change::Clients(id, clients) => self.volumes[&id].clients = clients,
                 Change::Watermarks(id, record) => self.put_watermarks(id, record),
                 Change::Maintenance(id, until) => self.put_maintenance(id, until),
                 Change::Managers(addresses) => self.managers.put(addresses),
@@ -357,10 +361,21 @@ impl Cluster {
         let was_confirmed = self.volumes.contains_key(&id) && self.check_confirmed(id).is_ok();
         self.news.insert(Topic::Layout(id));
         let Some(old) = self.volumes.get_mut(&id) else {
-            let (chunks, snapshots, notes, watermarks, reported_epoch, usage, recent) = Default::default();
+            let (chunks, snapshots, notes, watermarks, clients, reported_epoch, usage, recent) =
+                Default::default();
             self.volumes.insert_sorted(
                 id,
-                Volume { record, chunks, snapshots, notes, watermarks, reported_epoch, usage, recent },
+                Volume {
+                    record,
+                    chunks,
+                    snapshots,
+                    notes,
+                    watermarks,
+                    clients,
+                    reported_epoch,
+                    usage,
+                    recent,
+                },
             );
             return;
         };

@@ -21,6 +21,7 @@
 //! state/volume/VOLUME/3             its snapshots
 //! state/volume/VOLUME/4             the notes on its epochs
 //! state/volume/VOLUME/5             its watermarks
+//! state/volume/VOLUME/9             its NBD clients
 //! ```
 //! In key order, everything under `state/` follows what it refers to, so loading is applying.
 //!
@@ -130,6 +131,7 @@ pub fn ops(changes: &[Change]) -> Vec<Op> {
             Change::Chunk(chunk, _) => format!("{}2/{:010}", under(chunk.volume), chunk.index),
             Change::Snapshots(id, _) => format!("{}3", under(*id)),
             Change::EpochNotes(id, _) => format!("{}4", under(*id)),
+            Change::Clients(id, _) => format!("{}9", under(*id)),
             Change::Watermarks(id, _) => format!("{}5", under(*id)),
             Change::Timeline(timeline) => format!("{STATE}timeline/{:020}", timeline.first_revision),
             Change::Compared(id, ..) => format!("{STATE}compared/{:010}", id.0),

@@ -4,6 +4,7 @@
 
 mod credentials;
 mod detach;
+mod nbd_clients;
 mod node_calls;
 mod nodes;
 mod own_attachment;
@@ -85,6 +86,7 @@ pub(super) fn router(manager: Arc<Manager>, on_loopback: bool) -> Router {
         detach::routes(),
         watermarks::routes(),
         plain_mounts::routes(),
+        nbd_clients::routes(),
         standbys::routes(),
         nodes::routes(),
         node_calls::routes(),
