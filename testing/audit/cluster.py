@@ -7,6 +7,7 @@ import asyncio
 import json
 import signal
 import subprocess
+import uuid
 from pathlib import Path
 from typing import NamedTuple
 
@@ -68,7 +69,7 @@ class Process:
 
 
 class Cluster:
-    def __init__(self, plan, binary, versions, logs, cgroup_prefix):
+    def __init__(self, plan, binary, versions, logs, cgroup_prefix, machines):
         self.plan, self.binary, self.logs = plan, Path("parvol").absolute(), logs
         self.programs = {TODAY: binary} | {name: f"{versions}/parvol-{name}" for name in (FIRST, NEXT)}
         self.install(plan.version)
@@ -85,6 +86,9 @@ class Cluster:
                 f"ip netns add m{m}; ip link add v{m} up master hub type veth peer name eth0 netns m{m};"
                 f"ip -n m{m} addr add {ip(m)}/24 dev eth0; ip -n m{m} link set eth0 up; ip -n m{m} link set lo up"
             )
+        self.machines = machines
+        if machines == "vm":
+            shell("mount --make-rshared /")  # A node's own mount namespace must follow the disks' unmounts.
         size = plan.capacity_mib * 5 // 4 + 64
         self.disks = {node: Disk(node, size, cgroup_prefix, plan.loses_cache) for node in self.ids}
         self.cut_off = set()
@@ -182,7 +186,16 @@ class Cluster:
         with open(config, "a") as file:
             file.writelines(f"[[disk]]\n{toml(table)}" for table in further)
         limited = "sh", "-c", f'echo $$ > {disk.cgroup}/cgroup.procs; exec "$@"', "sh"
-        self.nodes[node] = self.spawn(name, node, *limited, self.binary, "node", "run", "--config", config, *self.insecure)
+        command = self.binary, "node", "run", "--config", config, *self.insecure
+        self.nodes[node] = self.spawn(name, node, *limited, *self.on_machine(node), *command)
+
+    def on_machine(self, host):
+        """What goes before a node's command. Nodes that share a boot id wait for no witnesses."""
+        if self.machines == "one":
+            return ()
+        Path(f"boot-{host}").write_text(f"{uuid.UUID(int=host)}\n")
+        script = f'mount --bind boot-{host} /proc/sys/kernel/random/boot_id && exec "$@"'
+        return "unshare", "--mount", "--propagation=slave", "sh", "-c", script, "sh"
 
     def start_gateway(self, owner, *flags):
         flags = () if self.version == FIRST else flags  # It has no --shared, and lets every connection write.

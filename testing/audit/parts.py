@@ -46,7 +46,7 @@ def judge(path):
 def run_trial(options, logs):
     plan, faults = TRIALS[options.name]
     prefix = f"{options.cgroups}-{options.name}"
-    cluster = Cluster(plan, options.parvol, options.versions, logs, prefix)
+    cluster = Cluster(plan, options.parvol, options.versions, logs, prefix, options.machines)
     try:
         kind = MountedTrial if plan.file_system else Trial
         asyncio.run(kind(cluster, Record("record.jsonl"), options.seed).run(faults))
@@ -104,7 +104,7 @@ class Part:
         shutil.rmtree(self.dir, ignore_errors=True)
         self.dir.mkdir(parents=True)
         alone = "unshare", "--pid", "--fork", "--kill-child", "--mount-proc", "--net"
-        flags = [f"--{key}={getattr(options, key)}" for key in ("parvol", "versions", "etcd", "faketime", "seed", "patience")]
+        flags = [f"--{key}={getattr(options, key)}" for key in ("parvol", "versions", "etcd", "faketime", "seed", "patience", "machines")]
         command = *alone, sys.executable, os.path.abspath(sys.argv[0]), "part", name, self.dir, f"--cgroups={cgroups}"
         with open(self.dir / "diary.log", "w") as diary:
             how = dict(stdin=subprocess.DEVNULL, stdout=diary, stderr=diary, start_new_session=True)

@@ -69,11 +69,14 @@ async def beside_faults(t):
     await c.kill_control()
     await t.sweep("P67 P21", gateway=reader)
     await c.nodes[node].stop()
+    await t.sweep("P67 P21", gateway=reader)  # The owner is its second witness.
+    await t.gateway.stop()
     sweep = asyncio.create_task(t.sweep("P67", gateway=reader))
     await asyncio.sleep(6)
-    t.judge("P67", "beside a lost node, the reader waits for a manager", not sweep.done(), "answers")
+    t.judge("P67", "beside a lost node and with no owner, the reader waits for a manager", not sweep.done(), "answers")
     c.start_control()
     await sweep
+    await t.attach()
     c.start_node(node)
     await settle()
     for _ in range(3):
