@@ -84,7 +84,7 @@ def run_part(options):
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     shell(f"mkdir '{logs}/memory'; mount -t tmpfs none '{logs}/memory'; mount -t tmpfs none /run; mount -t tmpfs none /dev/shm")
     os.chdir(logs / "memory")
-    tempfile.tempdir = os.environ["XDG_STATE_HOME"] = os.getcwd()
+    tempfile.tempdir, os.environ["XDG_STATE_HOME"] = os.getcwd(), os.path.abspath("state")
     if options.name in SUITES:
         result = run_suite(options)
     else:
