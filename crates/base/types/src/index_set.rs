@@ -11,9 +11,11 @@ use crate::limits::{MAX_COUNTER, MAX_INDEX_SET_SPAN};
 
 type Words = SmallVec<[u64; 2]>;
 
+const MAX_WORDS: usize = MAX_INDEX_SET_SPAN as usize / 64 + 1;
+
 /// A set of indexes or command numbers. Its size follows the distance from its first hole to its
 /// last member, never the numbers themselves. It always contains 0.
-#[derive(Clone, PartialEq, Eq, Hash)]
+#[derive(PartialEq, Eq, Hash)]
 pub struct IndexSet<T> {
     /// Bit `n - 1` stands for `n`. This many words of ones come before `words`.
     full: u64,
@@ -26,12 +28,17 @@ impl<T: Copy + From<u64> + Into<u64>> IndexSet<T> {
     /// Everything up to and including `last`.
     pub fn through(last: T) -> Self {
         let last: u64 = last.into();
-        Self::tidied(last / 64, SmallVec::from_slice(&[(1 << (last % 64)) - 1]))
+        let word = (1 << (last % 64)) - 1;
+        Self {
+            full: last / 64,
+            words: Words::from_buf_and_len([word, 0], usize::from(word != 0)),
+            of: PhantomData,
+        }
     }
 
     /// The last number before the first hole.
     pub fn prefix(&self) -> T {
-        (self.full * 64 + u64::from(self.word(self.full).trailing_ones())).into()
+        (self.full * 64 + u64::from(self.words.first().map_or(0, |word| word.trailing_ones()))).into()
     }
 
     /// The greatest member.
@@ -87,9 +94,10 @@ impl<T: Copy + From<u64> + Into<u64>> IndexSet<T> {
     /// Adds every number that a majority of the seats' sets contains, as `Members::majority` counts it.
     /// The work follows the distance from this set's prefix to their last member.
     pub fn extend_by_majority(&mut self, seats: [&Self; 4]) {
-        for at in self.full..seats.iter().map(|set| set.end_word()).fold(0, u64::max) {
-            let [first, second, old, new] = seats.map(|set| set.word(at));
-            self.add_word(at, first & second | (first | second) & old & new);
+        let [first, second, old, new] = seats;
+        for at in self.full..first.end_word().max(second.end_word()) {
+            let (first, second) = (first.word(at), second.word(at));
+            self.add_word(at, first & second | (first | second) & old.word(at) & new.word(at));
         }
         self.tidy();
     }
@@ -97,23 +105,30 @@ impl<T: Copy + From<u64> + Into<u64>> IndexSet<T> {
     /// The least member after `after` that `other` lacks.
     pub fn next_not_in(&self, other: &Self, after: T) -> Option<T> {
         let first_bit: u64 = after.into();
-        ((first_bit / 64).max(other.full)..self.end_word()).find_map(|at| {
-            let passed = first_bit.saturating_sub(at * 64);
-            let word = self.word(at) & !other.word(at) & u64::MAX << passed;
-            (word != 0).then(|| (at * 64 + u64::from(word.trailing_zeros()) + 1).into())
-        })
+        let mut at = (first_bit / 64).max(other.full);
+        let mut wanted = if at == first_bit / 64 { u64::MAX << (first_bit % 64) } else { u64::MAX };
+        while at < self.end_word() {
+            let word = self.word(at) & !other.word(at) & wanted;
+            if word != 0 {
+                return Some((at * 64 + u64::from(word.trailing_zeros()) + 1).into());
+            }
+            (at, wanted) = (at + 1, u64::MAX);
+        }
+        None
     }
 
     /// From this many [words](Self::word) of ones and the words after them, unless they are out of bounds.
     pub fn from_words(full: u64, words: impl IntoIterator<Item = u64>) -> Option<Self> {
-        let mut rest = words.into_iter();
-        let words = rest.by_ref().take(MAX_INDEX_SET_SPAN as usize / 64 + 1).collect();
-        (full <= MAX_COUNTER / 64 && rest.next().is_none()).then(|| Self::tidied(full, words))
+        Self::checked(full, words.into_iter().take(MAX_WORDS + 1).collect())
     }
 
     /// The memory that it takes beside its own size.
     pub fn heap_bytes(&self) -> usize {
         if self.words.spilled() { self.words.capacity() * size_of::<u64>() } else { 0 }
+    }
+
+    fn checked(full: u64, words: Words) -> Option<Self> {
+        (full <= MAX_COUNTER / 64 && words.len() <= MAX_WORDS).then(|| Self::tidied(full, words))
     }
 
     fn tidied(full: u64, words: Words) -> Self {
@@ -131,15 +146,31 @@ impl<T: Copy + From<u64> + Into<u64>> IndexSet<T> {
         at.checked_sub(self.full).map_or(u64::MAX, |at| self.words.get(at as usize).copied().unwrap_or(0))
     }
 
+    #[inline]
     fn add_word(&mut self, at: u64, bits: u64) {
         let Some(at) = at.checked_sub(self.full).map(|at| at as usize) else { return };
-        if at >= self.words.len() {
-            self.words.resize(at + 1, 0);
+        match self.words.get_mut(at) {
+            Some(word) => *word |= bits,
+            None => self.add_last_word(at, bits),
         }
-        self.words[at] |= bits;
     }
 
+    #[cold]
+    fn add_last_word(&mut self, at: usize, bits: u64) {
+        self.words.resize(at, 0);
+        self.words.push(bits);
+    }
+
+    /// Nearly every change stays within one word, and needs no more than this look.
+    #[inline]
     fn tidy(&mut self) {
+        if self.words.spilled() || self.words.first() == Some(&u64::MAX) || self.words.last() == Some(&0) {
+            self.drop_needless_words();
+        }
+    }
+
+    #[cold]
+    fn drop_needless_words(&mut self) {
         let filled = self.words.iter().take_while(|&&word| word == u64::MAX).count();
         if filled > 0 {
             self.words.drain(..filled);
@@ -151,6 +182,18 @@ impl<T: Copy + From<u64> + Into<u64>> IndexSet<T> {
         if self.words.len() <= 1 && self.words.spilled() {
             self.words.shrink_to_fit();
         }
+    }
+}
+
+/// `SmallVec` would copy the words through an iterator, which takes ten times as long.
+impl<T> Clone for IndexSet<T> {
+    #[inline]
+    fn clone(&self) -> Self {
+        let words = match self.words[..] {
+            [word] => Words::from_buf_and_len([word, 0], 1),
+            _ => Words::from_slice(&self.words),
+        };
+        Self { full: self.full, words, of: PhantomData }
     }
 }
 
@@ -169,7 +212,7 @@ impl<T> Serialize for IndexSet<T> {
 impl<'de, T: Copy + From<u64> + Into<u64>> Deserialize<'de> for IndexSet<T> {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         let (full, words) = <(u64, Words)>::deserialize(from)?;
-        Self::from_words(full, words).ok_or_else(|| de::Error::custom("a set of marks is out of bounds"))
+        Self::checked(full, words).ok_or_else(|| de::Error::custom("a set of marks is out of bounds"))
     }
 }
 
