@@ -1,9 +1,14 @@
 //! An ordered map for keys that mostly rise, as slots and command numbers do.
 
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::fmt;
 
+use crate::limits::CHECKPOINT_ENTRIES;
 use crate::{EntryId, Seq};
+
+/// A busy log fills this much again between two checkpoints, so shrinking it would only copy it twice.
+const KEPT_ITEMS: usize = 4 * CHECKPOINT_ENTRIES as usize;
 
 /// A key that is numbered, so that its place in a run without gaps can be worked out.
 pub trait Numbered: Copy + Ord {
@@ -102,23 +107,30 @@ impl<K: Numbered, V> DequeMap<K, V> {
         self.0.iter().map(|(_, value)| value)
     }
 
+    /// It starts at the back, which is the end that is likely to be in the processor's cache.
     fn find(&self, key: K) -> Result<usize, usize> {
-        let (Some(&(first, _)), Some(&(last, _))) = (self.0.front(), self.0.back()) else { return Err(0) };
-        if key > last {
-            return Err(self.0.len());
-        }
-        let from_front = key.number().wrapping_sub(first.number()) as usize;
+        let Some(&(last, _)) = self.0.back().filter(|last| key <= last.0) else { return Err(self.0.len()) };
         let from_back = (self.0.len() - 1).wrapping_sub(last.number().wrapping_sub(key.number()) as usize);
-        let guess =
-            [from_front, from_back].into_iter().find(|&at| self.0.get(at).is_some_and(|it| it.0 == key));
-        guess.map_or_else(|| self.0.binary_search_by_key(&key, |it| it.0), Ok)
+        let from_front = || key.number().saturating_sub(self.0[0].0.number()) as usize;
+        self.try_place(key, from_back)
+            .or_else(|| self.try_place(key, from_front()))
+            .unwrap_or_else(|| self.0.binary_search_by_key(&key, |it| it.0))
+    }
+
+    /// The result of a search, if the key is at this place or belongs there.
+    fn try_place(&self, key: K, at: usize) -> Option<Result<usize, usize>> {
+        match key.cmp(&self.0.get(at)?.0) {
+            Ordering::Equal => Some(Ok(at)),
+            Ordering::Less if at == 0 || self.0[at - 1].0 < key => Some(Err(at)),
+            Ordering::Less | Ordering::Greater => None,
+        }
     }
 
     /// Gives back the memory of a burst, so that an idle group holds little.
     fn shrink(&mut self) {
         if self.0.is_empty() {
             self.0 = VecDeque::new();
-        } else if self.0.capacity() > 16 * self.0.len() {
+        } else if self.0.capacity() > 16 * self.0.len() && self.0.capacity() > KEPT_ITEMS {
             self.0.shrink_to(4 * self.0.len());
         }
     }
@@ -176,7 +188,7 @@ mod tests {
         let mut map = DequeMap::default();
         (0..10_000u64).for_each(|key| _ = map.insert(key, ()));
         (1..10_000).for_each(|key| _ = map.remove(&key));
-        assert!(map.0.capacity() <= 16);
+        assert!(map.0.capacity() <= KEPT_ITEMS);
         map.remove(&0);
         assert_eq!(map.0.capacity(), 0);
     }
