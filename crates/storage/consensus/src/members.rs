@@ -31,17 +31,24 @@ impl Members {
 
     /// The two voters that stay, then the third seat's holder and its successor, who are the same
     /// voter unless one is being replaced.
+    #[inline]
     pub(crate) fn seats(&self) -> [ReplicaId; 4] {
-        [0, 1, 2, self.voters.len() - 1].map(|seat| self.voters[seat])
+        [self.voters[0], self.voters[1], self.voters[2], self.voters[self.voters.len() - 1]]
     }
 
     /// The most that a majority has reached. With `bool`, whether a majority says yes.
     ///
     /// While a voter is replaced, that is a majority of the old three and of the new three. So the
     /// two that stay are always enough, which three out of four would not be.
-    pub(crate) fn majority<T: Copy + Ord>(&self, reached: impl FnMut(ReplicaId) -> T) -> T {
-        let [first, second, old, new] = self.seats().map(reached);
-        first.min(second).max(first.max(second).min(old.min(new)))
+    #[inline]
+    pub(crate) fn majority<T: Copy + Ord>(&self, mut reached: impl FnMut(ReplicaId) -> T) -> T {
+        let [first, second, old, new] = self.seats();
+        let (first, second) = (reached(first), reached(second));
+        if first == second {
+            return first;
+        }
+        let third = if old == new { reached(old) } else { reached(old).min(reached(new)) };
+        third.clamp(first.min(second), first.max(second))
     }
 
     pub(crate) fn is_well_formed(&self) -> bool {

@@ -21,14 +21,15 @@ impl PeerCopies {
     /// data, a follower that is behind can no longer make up for the loss of the leader as well.
     /// Returns whether that is news.
     pub(crate) fn note(&mut self, peer: ReplicaId, through: Option<Index>) -> bool {
-        let before = self.through(peer);
-        match (self.0.binary_search_by_key(&peer, |&(id, _)| id), through) {
-            (Ok(at), Some(through)) => self.0[at].1 = through.max(self.0[at].1),
-            (Ok(at), None) => drop(self.0.remove(at)),
-            (Err(at), Some(through)) if through > Index(0) => self.0.insert(at, (peer, through)),
-            (Err(_), _) => {}
+        match (self.0.iter().position(|&(id, _)| id == peer), through) {
+            (Some(at), Some(through)) if through > self.0[at].1 => self.0[at].1 = through,
+            (Some(at), None) => return self.0.remove(at).1 > Index(0),
+            (None, Some(through)) if through > Index(0) => {
+                self.0.insert(self.0.partition_point(|&(id, _)| id < peer), (peer, through))
+            }
+            _ => return false,
         }
-        self.through(peer) != before
+        true
     }
 
     /// Lowers to `sure` each slot that is in doubt.

@@ -145,12 +145,12 @@ impl Group {
             let unwanted = voters.iter().copied().filter(|id| !target.voters.contains(id));
             unwanted.min_by_key(|&id| (is_rival(id), id == self.me, is_ready(id)))
         };
-        let mut next = members.clone();
         if members.voters.len() == REPLICAS {
             // A majority of four is larger by one, so the newcomer needs room for the writes in flight.
             let has_room = |id| leader.progress(id).is_some_and(|peer| peer.can_finish(&self.log, links));
             let promoted = members.learners.iter().copied().find(|&id| is_ready(id) && has_room(id))?;
             let replaced = first_to_go(&members.voters).filter(|&id| !is_rival(id))?;
+            let mut next = members.clone();
             next.learners.retain(|&id| id != promoted);
             next.voters.retain(|&id| id != replaced);
             next.voters.extend([replaced, promoted]);
@@ -160,6 +160,7 @@ impl Group {
         // So if the target has come to want both of the others, the newcomer goes back to learning.
         let [.., old, new] = members.seats();
         let removed = first_to_go(&[old, new]).unwrap_or(new);
+        let mut next = members.clone();
         next.learners.extend(target.voters.contains(&removed).then_some(removed));
         if removed == self.me {
             return hand_over();

@@ -4,8 +4,9 @@ use parvol_types::request::Command;
 use parvol_types::{EntryId, Index, ReplicaId};
 
 use super::in_transit::InTransit;
-use super::leadership::Progress;
+use super::leadership::{Leader, Progress};
 use super::{Group, Role, send};
+use crate::log::Log;
 use crate::{Ack, Action, Body, CommitInfo, Effect, Entry, IndexSet, Links, Ordering, Stage};
 
 /// How often a follower is sent only the first entry that it lacks, before it is sent them all. It may have no room for that one.
@@ -29,24 +30,22 @@ impl Group {
         self.unforked_through = self.unforked_through.max(stored_by_all);
         let has_diverged_follower = leader.has_diverged_follower();
         let (witnessed, mut unreadable) = (leader.last_witnessed(), None);
+        let stored_here = leader.stored_here(log);
         for at in 0..leader.followers.len() {
-            let stored_by_others = leader.stored_by_others(&leader.followers[at], log, &self.peer_copies);
-            let stored_here = leader.stored_here(log);
-            let stored_by_voter = leader.voter_ahead(leader.followers[at].id, log, &self.peer_copies);
-            let (committed, epoch) = (&leader.committed, leader.serving.then_some(leader.epoch));
-            let commit_info = || CommitInfo {
-                committed: committed.clone(),
+            let commit_info = |leader: &Leader| CommitInfo {
+                committed: leader.committed.clone(),
                 base: log.base,
-                epoch,
+                epoch: leader.serving.then_some(leader.epoch),
                 chain: None,
                 stored_by_all,
                 forgotten: log.accepted.term_history.base(),
-                stored_by_others,
+                stored_by_others: leader.stored_by_others(&leader.followers[at], log, &self.peer_copies),
                 stored_by_leader: is_complete.then_some(stored_here),
-                stored_by_voter,
+                stored_by_voter: leader.voter_ahead(leader.followers[at].id, log, &self.peer_copies),
             };
             let peer = &mut leader.followers[at];
-            if !links.is_up(peer.id.node) {
+            let to = peer.id;
+            if !links.is_up(to.node) {
                 peer.start_over();
                 peer.in_transit = InTransit::default();
                 continue;
@@ -61,12 +60,13 @@ impl Group {
                     // A follower on another branch would apply and release its own entries in the committed slots.
                     Stage::Joined if !self.roll.ignores_acks_of(peer.id) => {
                         (peer.told_stored, peer.told_unforked) = (stored_here, self.unforked_through);
-                        Body::Commit(commit_info())
+                        Body::Commit(commit_info(leader))
                     }
                     _ => Body::NewTerm(log.accepted.term_history.clone()),
                 };
-                self.effects.push(send(term, peer.id, body));
+                self.effects.push(send(term, to, body));
             }
+            let peer = &mut leader.followers[at];
             if !peer.heard || peer.stage == Stage::Unaware {
                 continue;
             }
@@ -81,37 +81,38 @@ impl Group {
                     && peer.applied <= log.applied.prefix();
             let needs_resync = is_behind || is_stuck || peer.log_only_after.is_some() && is_resync_useful;
             if needs_resync && !peer.resyncing && is_complete {
-                // It applies and releases what it holds first, so that the copy does not store that twice.
-                self.effects.push(send(term, peer.id, Body::Commit(commit_info())));
                 peer.resyncing = true;
                 if is_behind {
                     peer.keep_room_for_sent(log, peer.reserved);
                     peer.reserved = Index(0);
                 }
-                self.effects
-                    .push(Effect::Resync { to: peer.id, since: peer.log_only_after.unwrap_or(peer.applied) });
+                let since = peer.log_only_after.unwrap_or(peer.applied);
+                // It applies and releases what it holds first, so that the copy does not store that twice.
+                self.effects.push(send(term, to, Body::Commit(commit_info(leader))));
+                self.effects.push(Effect::Resync { to, since });
             }
             if is_behind {
                 continue;
             }
+            let peer = &mut leader.followers[at];
             if peer.probe.take_if(|probe| peer.stored.contains(probe.0)).is_some() {
                 (peer.sent, peer.sent_before_probe) = Default::default();
             }
-            while let Some(index) = log.accepted.known.next_not_in(&peer.stored, peer.sent)
-                && index <= peer.reserved.min(witnessed)
-            {
+            let last = peer.reserved.min(witnessed);
+            while let Some(index) = leader.followers[at].next_to_send(log, last) {
                 if let Some(id) = log.accepted.term_history.entry_at(index) {
                     let Some(entry) = log.sound(id) else {
                         unreadable = Some(index);
                         break;
                     };
-                    if !links.reserve(peer.id.node, entry.payload_bytes()) {
+                    if !links.reserve(to.node, entry.payload_bytes()) {
                         break;
                     }
                     let chain = leader.chain.as_ref().and_then(|chain| chain.before(index));
-                    let body = Body::Append(entry.clone(), CommitInfo { chain, ..commit_info() });
-                    self.effects.push(send(term, peer.id, body));
+                    let body = Body::Append(entry.clone(), CommitInfo { chain, ..commit_info(leader) });
+                    self.effects.push(send(term, to, body));
                 }
+                let peer = &mut leader.followers[at];
                 peer.sent = index.max(std::mem::take(&mut peer.sent_before_probe));
             }
         }
@@ -261,18 +262,24 @@ impl Group {
         };
         if !is_parallel {
             committed.extend(&IndexSet::through(members.majority(|id| stored(id).prefix())));
-        } else if members.voters.iter().any(|&id| has_large_holes(id)) {
+        } else if leader.followers.iter().any(|peer| !peer.could_fill_holes(&self.log, links)) {
             let counted = |id| {
                 if has_large_holes(id) { IndexSet::through(stored(id).prefix()) } else { stored(id).clone() }
             };
             committed.extend_by_majority(members.seats().map(counted).each_ref());
         } else {
-            committed.extend_by_majority(members.seats().map(stored));
+            let [first, second, old, new] = members.seats();
+            committed.extend_by_majority([stored(first), stored(second), stored(old), stored(new)]);
         }
     }
 }
 
 impl Progress {
+    fn next_to_send(&self, log: &Log, last: Index) -> Option<Index> {
+        let next = || log.accepted.known.next_not_in(&self.stored, self.sent);
+        (self.sent < last).then(next).flatten().filter(|&index| index <= last)
+    }
+
     /// Sends an entry again if it has gone unacknowledged for more than `timeout` timeouts. Reading the whole backlog
     /// for a follower that has failed would hold up the leader's own writes.
     pub(super) fn resend_if_stuck(&mut self, timeout: u8) {

@@ -256,8 +256,8 @@ impl Group {
         let (log, window) = (&self.log, self.settings.window);
         let mut is_any_short = false;
         for peer in &mut leader.followers {
-            let takes_log = peer.is_within_log(log.base, links) && !peer.resyncing;
             let reserved = peer.reserved;
+            let takes_log = reserved < leader.last && peer.is_within_log(log.base, links) && !peer.resyncing;
             let room = if takes_log { peer.reserve(log, window, links) } else { Room::Yes };
             if leader.was_short && peer.reserved > reserved {
                 // The others are as slow to make room, so going on without it would gain nothing.
@@ -271,12 +271,14 @@ impl Group {
             (peer.is_full, peer.was_full) = (is_full, peer.was_full || is_full);
             is_any_short |= room != Room::Yes || peer.resyncing;
         }
+        if !is_any_short {
+            return;
+        }
         // The majority that had room has failed, or it was another leader's.
         for at in 0..leader.followers.len() {
             let Role::Leader(leader) = &self.role else { return };
             let peer = &leader.followers[at];
-            if is_any_short
-                && leader.members.has_voter(peer.id)
+            if leader.members.has_voter(peer.id)
                 && peer.is_within_log(log.base, links)
                 && !leader.can_finish(self.untrusted, log, links)
             {
