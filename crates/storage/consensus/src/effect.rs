@@ -4,7 +4,7 @@ use parvol_types::control::InitialConfig;
 use parvol_types::request::Outcome;
 use parvol_types::trust::LossMarks;
 use parvol_types::witness::Announcement;
-use parvol_types::{EntryId, Epoch, Index, NodeId, Range, ReplicaId, Seq, Term};
+use parvol_types::{EntryId, Epoch, Index, NodeId, Numbered, Range, ReplicaId, Seq, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::{Checkpoint, ChunkState, Entry, Foreign, Message, PeerCopies, Round, TermHistory};
@@ -110,6 +110,12 @@ pub enum Asked {
     Fence(Epoch),
     /// A command.
     Command(Epoch, Seq),
+}
+
+impl Numbered for Asked {
+    fn number(self) -> u64 {
+        if let Self::Command(_, seq) = self { seq.0 } else { 0 }
+    }
 }
 
 /// What a leader did with a command or a fence.

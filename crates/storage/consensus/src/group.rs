@@ -328,20 +328,31 @@ impl Group {
 
     /// Draws the conclusions from all events so far, and moves the effects to `effects`.
     pub fn poll(&mut self, links: &mut impl Links, effects: &mut Vec<Effect>) {
+        self.borrow_buffer(effects);
         self.advance_follower(links);
         self.advance_comparisons(links);
         self.advance_candidate(links);
         self.advance_leader(links);
         self.take_effects(effects);
-        if self.log.base == self.log.accepted.known.last() {
-            self.effects.shrink_to_fit();
+    }
+
+    /// Collects the next effects in the memory of an empty vector, until they are [taken](Self::take_effects). All groups
+    /// of a host can then share one, which stays in the processor's cache.
+    pub fn borrow_buffer(&mut self, buffer: &mut Vec<Effect>) {
+        if self.effects.is_empty() && buffer.is_empty() && self.effects.capacity() < buffer.capacity() {
+            self.effects = std::mem::take(buffer);
         }
     }
 
     /// Moves the effects so far to `effects` and concludes nothing. It lets a host write an entry
     /// while the payload is at hand, and poll once for many.
     pub fn take_effects(&mut self, effects: &mut Vec<Effect>) {
-        effects.append(&mut self.effects);
+        let mut own = std::mem::take(&mut self.effects);
+        if effects.is_empty() && effects.capacity() < own.capacity() {
+            *effects = own;
+        } else {
+            effects.append(&mut own);
+        }
     }
 
     /// What it was opened with.

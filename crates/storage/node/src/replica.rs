@@ -224,7 +224,9 @@ impl Replica {
             }
         }
         self.note_debts(turn.context);
-        self.fresh.clear();
+        // Memory that is taken anew is in the processor's cache, unlike what a replica keeps from its last write.
+        self.fresh = Vec::new();
+        self.unconfirmed.shrink();
         if has_timed_out {
             self.recheck.start(turn.context, self.info(), &self.group);
         }
@@ -239,8 +241,6 @@ impl Replica {
         self.timer.note_reachable_peers(reachable);
         let due = self.timer.set(turn.context, waits_for, self.group.term());
         if due.is_none() {
-            self.fresh.shrink_to_fit();
-            self.unconfirmed.shrink();
             self.requests.shrink();
         }
         self.requests.shrink_if_idle(turn.context.now);

@@ -181,6 +181,7 @@ impl Replica {
             self.quorum.on_voter_trusted();
         }
         self.pass_on_proposal(turn, from.node, &message);
+        self.group.borrow_buffer(&mut turn.context.effects);
         self.group.handle_message(from, message, &turn.links(self.chunk));
         self.store_payload(turn, payload);
     }

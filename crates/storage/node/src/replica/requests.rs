@@ -1,6 +1,6 @@
 //! What gateways ask of a replica: commands, fences and reads.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use parvol_consensus::{Action, Admission, Asked, ChunkState, Expected, Round, planted};
@@ -13,7 +13,7 @@ use parvol_types::limits::{
 use parvol_types::request::{Command, Outcome, RequestError};
 use parvol_types::timing::{Backoff, HANG_UP, OVERDUE, RETRANSMIT, SILENCE, STUCK};
 use parvol_types::vouch::{Identity, era};
-use parvol_types::{Epoch, Incarnation, IndexSet, NodeId, Seq, Time};
+use parvol_types::{DequeMap, Epoch, Incarnation, IndexSet, NodeId, Seq, Time};
 use parvol_wire::{Payload, RequestBody, ResponseBody};
 
 use super::Replica;
@@ -38,7 +38,7 @@ pub(super) struct Requests {
     vouched_as: Option<(Incarnation, u64)>,
     parked: ParkedRequests,
     /// Who waits for each entry, and whether an earlier request may have done its work.
-    admitted: BTreeMap<Asked, (Client, bool)>,
+    admitted: DequeMap<Asked, (Client, bool)>,
     reads: ClientReads,
     recent: RecentAccesses,
     /// The epoch of the last new fence that was asked for, and until when it has priority if it has no slot yet.
@@ -424,6 +424,7 @@ impl Replica {
             &mut self.group,
             &Action::Command(command.seq, command.op, command.fingerprint),
         )?;
+        self.group.borrow_buffer(&mut turn.context.effects);
         let admission = self.group.submit(command, &mut turn.links(self.chunk))?;
         self.note_debts(turn.context);
         if let Admission::Appended(id) = admission {
@@ -436,8 +437,10 @@ impl Replica {
         let asked = Asked::Command(command.epoch, command.seq);
         self.admit(turn, client, asked, admission, payload);
         // Another copy of the owner may have taken the same step under another number.
-        if command.op.decides().is_some() {
-            self.requests.admitted.entry(asked).and_modify(|(_, may_repeat)| *may_repeat = true);
+        if command.op.decides().is_some()
+            && let Some((_, may_repeat)) = self.requests.admitted.get_mut(&asked)
+        {
+            *may_repeat = true;
         }
         Ok(())
     }
@@ -526,7 +529,7 @@ impl Requests {
     }
 
     pub fn on_deposed(&mut self, turn: &mut Turn, leader: Option<NodeId>) {
-        for (client, _) in std::mem::take(&mut self.admitted).into_values() {
+        for (_, (client, _)) in std::mem::take(&mut self.admitted) {
             client.answer(turn, Err(RequestError::NotLeader { leader }));
         }
         // Rounds are numbered within a term, so none may outlive it.
@@ -545,7 +548,7 @@ impl Requests {
     }
 
     pub fn abandon(mut self, context: &mut NodeContext, abandoned: &mut Vec<Client>) {
-        abandoned.extend(self.admitted.into_values().map(|(client, _)| client));
+        abandoned.extend(self.admitted.into_iter().map(|(_, (client, _))| client));
         let scheduler = &mut context.scheduler;
         while let Some(request) = self.parked.pop(scheduler).or_else(|| self.reads.cancel_oldest(scheduler)) {
             abandoned.push(request.client);

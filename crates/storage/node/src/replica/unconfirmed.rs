@@ -91,9 +91,11 @@ impl UnconfirmedEntries {
         self.0.len() < before
     }
 
-    /// Gives back the memory of a busy time.
+    /// Gives back its memory, unless an entry waits.
     pub fn shrink(&mut self) {
-        self.0.shrink_to_fit();
+        if self.0.is_empty() {
+            self.0 = Vec::new();
+        }
     }
 }
 
