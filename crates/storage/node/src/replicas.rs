@@ -1,9 +1,10 @@
 //! A node's replicas, and which of them need attention. An idle one costs nothing here.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 use parvol_types::request::RequestError;
 use parvol_types::{ChunkId, Time};
+use rustc_hash::FxHashMap;
 
 use crate::context::{NodeContext, Turn};
 use crate::replica::{Client, Replica};
@@ -11,6 +12,7 @@ use crate::space::allowance;
 
 /// A longer log has its invariants checked only in the steps that review it, since each check walks all of it.
 const SHORT_LOG_SLOTS: u64 = 1024;
+const LISTED: &str = "each listed chunk has a replica";
 
 struct Slot {
     replica: Replica,
@@ -25,7 +27,9 @@ struct Slot {
 
 #[derive(Default)]
 pub(crate) struct Replicas {
-    slots: BTreeMap<ChunkId, Box<Slot>>,
+    slots: FxHashMap<ChunkId, Box<Slot>>,
+    /// The same chunks, for every walk that needs an order.
+    chunks: BTreeSet<ChunkId>,
     touched: VecDeque<ChunkId>,
     /// Those that have been advanced since the last review.
     unreviewed: Vec<ChunkId>,
@@ -48,12 +52,14 @@ impl Replicas {
                 wakeup: None,
             }),
         );
+        self.chunks.insert(chunk);
         self.touch(chunk);
     }
 
     /// Deletes a replica and its data.
     pub fn destroy(&mut self, context: &mut NodeContext, chunk: ChunkId) {
         if let Some(slot) = self.slots.remove(&chunk) {
+            self.chunks.remove(&chunk);
             self.retained_bytes -= slot.retained_bytes;
             slot.replica.destroy(context, &mut self.abandoned);
         }
@@ -61,15 +67,17 @@ impl Replicas {
 
     /// Makes every replica give up its clients and its resyncs. None may be advanced until it is reopened.
     pub fn stop_all(&mut self, turn: &mut Turn) {
-        self.slots.values_mut().for_each(|slot| slot.replica.stop(turn, &mut self.abandoned));
+        for chunk in &self.chunks {
+            self.slots.get_mut(chunk).expect(LISTED).replica.stop(turn, &mut self.abandoned);
+        }
         self.answer_abandoned(turn);
     }
 
     /// Takes the place of [`Self::advance`] while the replicas are stopped.
     pub fn save_metadata(&mut self, context: &mut NodeContext, must_finish: bool) {
-        for slot in self.slots.values_mut() {
+        for chunk in &self.chunks {
             if must_finish || !context.store.journal_backlog().is_full() {
-                slot.replica.save_metadata(context);
+                self.slots.get_mut(chunk).expect(LISTED).replica.save_metadata(context);
             }
         }
     }
@@ -110,7 +118,7 @@ impl Replicas {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Replica> {
-        self.slots.values().map(|slot| &slot.replica)
+        self.chunks.iter().map(|chunk| &self.slots[chunk].replica)
     }
 
     /// Shows `look` each replica that has been advanced since the last time, for changes that leave
@@ -129,7 +137,7 @@ impl Replicas {
 
     /// The first replica from `chunk` on.
     pub fn first_from(&self, chunk: ChunkId) -> Option<&Replica> {
-        self.slots.range(chunk..).next().map(|(_, slot)| &slot.replica)
+        self.get(*self.chunks.range(chunk..).next()?)
     }
 
     /// Advances the replicas that were touched or are due. Returns whether there were any.
@@ -176,6 +184,7 @@ impl Replicas {
     pub fn check_invariants(&self, context: &NodeContext) {
         let retained_bytes: u64 = self.slots.values().map(|slot| slot.retained_bytes).sum();
         assert_eq!(self.retained_bytes, retained_bytes, "the sum of retained bytes");
+        assert_eq!(self.chunks.len(), self.slots.len(), "the list of chunks");
         for (&chunk, slot) in &self.slots {
             assert_eq!((slot.replica.chunk(), slot.replica.id().node), (chunk, context.config.id));
             assert!(!slot.is_touched || self.touched.contains(&chunk), "{chunk} will not be advanced");
