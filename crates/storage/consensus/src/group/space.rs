@@ -344,6 +344,12 @@ impl Group {
             && missing() > room_entries
     }
 
+    /// False if all its [reservations](Self::reservations) are zero, which is quicker to tell.
+    pub fn may_have_reservations(&self) -> bool {
+        let has_any = |peer: &Progress| peer.stored.prefix() < peer.reserved || !peer.in_transit.is_empty();
+        matches!(&self.role, Role::Leader(leader) if leader.followers.iter().any(has_any))
+    }
+
     /// For each follower's node, the room that is reserved for entries that it has yet to acknowledge.
     pub fn reservations(&self) -> impl Iterator<Item = (NodeId, u64)> {
         let followers = if let Role::Leader(leader) = &self.role { &leader.followers[..] } else { &[] };

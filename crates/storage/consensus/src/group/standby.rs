@@ -49,6 +49,11 @@ impl Group {
         })
     }
 
+    /// False if it has no [debts](Self::debts), which is quicker to tell.
+    pub fn may_have_debts(&self) -> bool {
+        matches!(&self.role, Role::Leader(leader) if leader.followers.iter().any(|peer| peer.reserved < leader.last))
+    }
+
     fn holds_no_second_copy(&self, peer: &Progress) -> bool {
         self.held_twice_through(peer.id) >= peer.stored.last().max(peer.reserved)
     }
@@ -72,8 +77,8 @@ impl Group {
     /// A debt lasts until the other followers know of the commit. If no entry is coming to tell them, and other groups
     /// may be waiting for that much standby room, they are told at once.
     pub(super) fn announce_commits_that_end_a_debt(&mut self, links: &impl Links) {
-        let is_idle = self.log.applied.prefix() == self.log.accepted.known.last();
-        if is_idle
+        if self.may_have_debts()
+            && self.log.applied.prefix() == self.log.accepted.known.last()
             && self.debts().any(|(node, bytes)| {
                 bytes >= self.settings.checkpoint_bytes && links.is_standby_room_scarce(node)
             })

@@ -26,12 +26,7 @@ impl Replica {
     }
 
     pub(super) fn note_debts(&self, context: &mut NodeContext) {
-        context.reservations.set_debts(
-            self.chunk,
-            self.group.debts().collect(),
-            self.group.applied().prefix(),
-            context.now,
-        );
+        context.reservations.note_group(self.chunk, &self.group, context.now);
     }
 
     /// Carries out the effects of the event that brought `payload`, while the store has room for it.

@@ -1,15 +1,16 @@
 //! The room on peers that the leaders on this node count on.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use parvol_consensus::Group;
 use parvol_types::timing::{HANG_UP, HICCUP};
 use parvol_types::{ChunkId, Index, NodeId, Time};
+use rustc_hash::FxHashSet;
 
 #[derive(Default)]
 pub(crate) struct Reservations {
     /// Groups that may have room reserved on a peer.
-    reserving: BTreeSet<ChunkId>,
+    reserving: FxHashSet<ChunkId>,
     /// Each group's [`debts`](Group::debts), if it has any, and their sum for each peer.
     debts: BTreeMap<ChunkId, Debts>,
     debt_totals: BTreeMap<NodeId, u64>,
@@ -40,6 +41,17 @@ impl Reservations {
     /// A group has reserved room on a peer.
     pub fn note_reserved(&mut self, chunk: ChunkId) {
         self.reserving.insert(chunk);
+    }
+
+    /// Records what a group counts on after a change. One that has nothing in flight is left out of the next
+    /// [`Self::totals`], which would find it gone from the processor's cache.
+    pub fn note_group(&mut self, chunk: ChunkId, group: &Group, now: Time) {
+        if group.may_have_debts() || !self.debts.is_empty() {
+            self.set_debts(chunk, group.debts().collect(), group.applied().prefix(), now);
+        }
+        if group.is_leader() && !group.may_have_reservations() {
+            self.reserving.remove(&chunk);
+        }
     }
 
     /// The room that is reserved on each peer. Groups that no longer have any are forgotten.
