@@ -38,6 +38,7 @@ mod snapshots;
 mod space;
 mod stalled_peers;
 mod standby;
+mod steady;
 mod succession;
 mod transfer;
 mod vouching;
@@ -55,6 +56,7 @@ use self::leadership::Leader;
 use self::merge::Candidate;
 use self::roll_call::Roll;
 use self::stalled_peers::FailedCandidacy;
+pub use self::steady::SteadyState;
 use self::succession::Waiver;
 use crate::log::Log;
 use crate::{

@@ -39,7 +39,7 @@ pub use chunk_state::{Checkpoint, ChunkState};
 pub use command_digest::CommandDigest;
 pub use effect::{Admission, Asked, Demand, Effect, HardState, Links, Occasion, RollCall, Room, Timer};
 pub use entry::{Action, Entry};
-pub use group::{Group, Recovered};
+pub use group::{Group, Recovered, SteadyState};
 pub use intent::{Intent, IntentKind};
 pub use log_summary::{Commands, LogSummary, SharedEntries};
 pub use look_behind::LookBehind;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use parvol_types::limits::MAX_INDEX_SET_SPAN;
 use parvol_types::{DequeMap, EntryId, Index, Term};
 
-use crate::{Action, Effect, Entry, IndexSet, Recovered, SharedEntries, TermHistory};
+use crate::{Effect, Entry, IndexSet, Recovered, SharedEntries, TermHistory};
 
 /// How an entry stands on this replica's disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -65,8 +65,8 @@ pub(crate) struct Log {
     entries: DequeMap<EntryId, (Entry, Health)>,
     damaged: BTreeSet<EntryId>,
     payload_bytes: u64,
-    /// How many of the entries change the members. Nearly always none does, which saves looking for them.
-    member_changes: usize,
+    /// How many of the entries are not commands. Nearly always there is none, which saves looking for them.
+    other_entries: usize,
     /// Entries through this slot are released, but for an intent's.
     pub base: Index,
     pub applied: IndexSet<Index>,
@@ -84,7 +84,7 @@ impl Log {
             entries: DequeMap::default(),
             damaged: BTreeSet::new(),
             payload_bytes: 0,
-            member_changes: 0,
+            other_entries: 0,
             base,
             applied: IndexSet::through(applied),
             once_applied: BTreeMap::new(),
@@ -110,9 +110,9 @@ impl Log {
         self.entries.get(&id).filter(|(_, health)| *health != Health::Damaged).map(|(entry, _)| entry)
     }
 
-    /// Whether any entry changes the members, in any term history and applied or not.
-    pub fn has_member_changes(&self) -> bool {
-        self.member_changes > 0
+    /// Whether no entry is a fence, a deletion or a change of members, in any term history and applied or not.
+    pub fn has_only_commands(&self) -> bool {
+        self.other_entries == 0
     }
 
     /// The entries of the accepted term history after a slot, in order.
@@ -375,13 +375,13 @@ impl Log {
 
     fn discount(&mut self, entry: &Entry) {
         self.payload_bytes -= entry.payload_bytes();
-        self.member_changes -= usize::from(matches!(entry.action, Action::Members(_)));
+        self.other_entries -= usize::from(entry.seq().is_none());
     }
 
     fn put(&mut self, entry: Entry, health: Health) {
         let id = entry.id;
         self.payload_bytes += entry.payload_bytes();
-        self.member_changes += usize::from(matches!(entry.action, Action::Members(_)));
+        self.other_entries += usize::from(entry.seq().is_none());
         if let Some((old, _)) = self.entries.insert(id, (entry, health)) {
             self.discount(&old);
         }

@@ -433,8 +433,7 @@ impl Node {
         let is_full = self.context.is_full();
         let mut changed = std::mem::replace(&mut self.was_full, is_full) != is_full;
         let turn = &mut Turn { context: &mut self.context, net };
-        let retained_bytes =
-            self.replicas.review(|replica| changed |= replica.refresh_report(&turn.links(replica.chunk())));
+        self.replicas.review(|replica| changed |= replica.refresh_report(&turn.links(replica.chunk())));
         self.report_version += u64::from(changed);
         if !self.activity.is_running() {
             return;
@@ -455,7 +454,9 @@ impl Node {
             let turn = &mut Turn { context: &mut self.context, net };
             self.replicas
                 .touch_where(|replica| replica.group().can_make_room(), |replica| replica.make_room(turn));
-        } else if retained_bytes > NODE_RETAIN_BYTES.min(self.context.store.capacity_bytes() / 4) {
+        } else if self.replicas.retained_bytes()
+            > NODE_RETAIN_BYTES.min(self.context.store.capacity_bytes() / 4)
+        {
             let greatest = self
                 .replicas
                 .iter()

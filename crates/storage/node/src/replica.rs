@@ -426,6 +426,7 @@ impl Replica {
 
     pub fn steer(&mut self, target: Target, preferred_leader: Option<ReplicaId>) {
         self.spec.set_target(&mut self.group, target);
+        self.report.on_spec_changed();
         self.leader_choice.prefer(preferred_leader);
     }
 
@@ -443,6 +444,7 @@ impl Replica {
 
     pub fn set_metadata(&mut self, metadata: MetadataCopy) {
         self.spec.set_metadata(metadata);
+        self.report.on_spec_changed();
     }
 
     pub fn has_unsaved_metadata(&self) -> bool {
@@ -451,6 +453,12 @@ impl Replica {
 
     pub fn inventory(&self) -> ReplicaInventory {
         self.spec.inventory(&self.group)
+    }
+
+    pub fn may_have_news(&mut self, links: &impl Links) -> bool {
+        let may_be_stale = self.report.may_be_stale(&self.group, &self.watchdog, links);
+        debug_assert!(may_be_stale || !self.refresh_report(links), "{} would keep its news", self.chunk);
+        may_be_stale
     }
 
     /// Returns whether the report has changed.

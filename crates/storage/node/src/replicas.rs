@@ -17,9 +17,11 @@ const LISTED: &str = "each listed chunk has a replica";
 struct Slot {
     replica: Replica,
     is_touched: bool,
-    is_unreviewed: bool,
+    has_news: bool,
     advanced_at: Time,
-    /// As of its last review.
+    /// The count of reviews then.
+    advanced_in: u64,
+    /// As of then.
     retained_bytes: u64,
     /// Its place in `wakeups`. It may be earlier than need be, which saves moving it at every step.
     wakeup: Option<Time>,
@@ -31,8 +33,9 @@ pub(crate) struct Replicas {
     /// The same chunks, for every walk that needs an order.
     chunks: BTreeSet<ChunkId>,
     touched: VecDeque<ChunkId>,
-    /// Those that have been advanced since the last review.
-    unreviewed: Vec<ChunkId>,
+    /// Those whose reports may have changed since the last review.
+    with_news: Vec<ChunkId>,
+    reviews: u64,
     retained_bytes: u64,
     wakeups: BTreeSet<(Time, ChunkId)>,
     /// Clients that waited for a replica that has been destroyed. They are answered in the next step.
@@ -46,7 +49,8 @@ impl Replicas {
             Box::new(Slot {
                 replica,
                 is_touched: false,
-                is_unreviewed: false,
+                has_news: false,
+                advanced_in: u64::MAX,
                 advanced_at: Time::default(),
                 retained_bytes: 0,
                 wakeup: None,
@@ -121,17 +125,18 @@ impl Replicas {
         self.chunks.iter().map(|chunk| &self.slots[chunk].replica)
     }
 
-    /// Shows `look` each replica that has been advanced since the last time, for changes that leave
-    /// nothing to advance. Returns the payload that all replicas together retain.
-    pub fn review(&mut self, mut look: impl FnMut(&mut Replica)) -> u64 {
-        for chunk in self.unreviewed.drain(..) {
+    /// Shows `look` each replica whose report may have changed since the last time.
+    pub fn review(&mut self, mut look: impl FnMut(&mut Replica)) {
+        self.reviews += 1;
+        for chunk in self.with_news.drain(..) {
             let Some(slot) = self.slots.get_mut(&chunk) else { continue };
+            slot.has_news = false;
             look(&mut slot.replica);
-            self.retained_bytes -= slot.retained_bytes;
-            (slot.is_unreviewed, slot.retained_bytes) =
-                (false, allowance::retained_bytes(slot.replica.group()));
-            self.retained_bytes += slot.retained_bytes;
         }
+    }
+
+    /// The payload that all replicas together retain.
+    pub fn retained_bytes(&self) -> u64 {
         self.retained_bytes
     }
 
@@ -157,13 +162,16 @@ impl Replicas {
             && let Some(chunk) = self.touched.pop_front()
         {
             let Some(slot) = self.slots.get_mut(&chunk) else { continue };
-            (slot.is_touched, slot.advanced_at) = (false, turn.context.now);
-            if !std::mem::replace(&mut slot.is_unreviewed, true) {
-                self.unreviewed.push(chunk);
+            (slot.is_touched, slot.advanced_at, slot.advanced_in) = (false, turn.context.now, self.reviews);
+            let due = slot.replica.advance(turn);
+            if !slot.has_news && slot.replica.may_have_news(&turn.links(chunk)) {
+                slot.has_news = true;
+                self.with_news.push(chunk);
             }
-            if let Some(due) =
-                slot.replica.advance(turn).filter(|&due| slot.wakeup.is_none_or(|set| due < set))
-            {
+            self.retained_bytes -= slot.retained_bytes;
+            slot.retained_bytes = allowance::retained_bytes(slot.replica.group());
+            self.retained_bytes += slot.retained_bytes;
+            if let Some(due) = due.filter(|&due| slot.wakeup.is_none_or(|set| due < set)) {
                 if let Some(set) = slot.wakeup.replace(due) {
                     self.wakeups.remove(&(set, chunk));
                 }
@@ -188,7 +196,8 @@ impl Replicas {
         for (&chunk, slot) in &self.slots {
             assert_eq!((slot.replica.chunk(), slot.replica.id().node), (chunk, context.config.id));
             assert!(!slot.is_touched || self.touched.contains(&chunk), "{chunk} will not be advanced");
-            assert!(!slot.is_unreviewed || self.unreviewed.contains(&chunk), "{chunk} will not be reviewed");
+            assert!(!slot.has_news || self.with_news.contains(&chunk), "{chunk} will not be reviewed");
+            let is_unreviewed = slot.advanced_in == self.reviews;
             assert!(
                 slot.wakeup.is_none_or(|due| self.wakeups.contains(&(due, chunk))),
                 "{chunk} will not be woken"
@@ -197,16 +206,14 @@ impl Replicas {
             // No other group has changed in this step.
             let (has_changed, held) =
                 (slot.is_touched || slot.advanced_at == context.now, slot.replica.group().held_slots());
-            if has_changed
-                && (!slot.is_unreviewed || held.end.0.saturating_sub(held.start.0) <= SHORT_LOG_SLOTS)
-            {
+            if has_changed && (!is_unreviewed || held.end.0.saturating_sub(held.start.0) <= SHORT_LOG_SLOTS) {
                 slot.replica.group().check_invariants();
             }
             if !slot.is_touched {
                 slot.replica.check_advanced(context, slot.wakeup);
             }
             // This walks the group's log, so a busy group has it done only once for each review.
-            if !slot.is_touched && !slot.is_unreviewed {
+            if !slot.is_touched && !is_unreviewed {
                 context.reservations.check_group(chunk, slot.replica.group());
             }
         }

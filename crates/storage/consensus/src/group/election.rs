@@ -85,7 +85,7 @@ impl Group {
     /// The changes of members that are not applied and have no hole before them.
     pub(super) fn pending_members(&self) -> impl Iterator<Item = &Members> {
         let prefix = self.log.accepted.known.prefix();
-        let unapplied = self.log.has_member_changes().then(|| self.log.after(self.log.applied.prefix()));
+        let unapplied = (!self.log.has_only_commands()).then(|| self.log.after(self.log.applied.prefix()));
         let unapplied = unapplied.into_iter().flatten().take_while(move |entry| entry.id.index <= prefix);
         unapplied.filter_map(|entry| match &entry.action {
             Action::Members(members) => Some(&**members),

@@ -20,6 +20,7 @@ const RESIGN_AFTER_PERIODS: u32 = GIVE_UP.div_duration_f32(OVERDUE) as u32;
 pub(crate) struct Watchdog {
     next_look: Time,
     awaited: Vec<Awaited>,
+    has_hung_follower: bool,
     applied: Index,
     periods_without_commit: u32,
 }
@@ -49,6 +50,7 @@ impl Watchdog {
         self.next_look = turn.context.now + OVERDUE;
         check_paths_of_resyncs(turn, group, resyncs);
         let is_any_storing = self.watch_followers(turn, group);
+        self.has_hung_follower = self.awaited.iter().any(|it| it.is_hung);
 
         let applied = group.applied().prefix();
         let is_stuck = std::mem::replace(&mut self.applied, applied) == applied
@@ -71,6 +73,11 @@ impl Watchdog {
         self.awaited
             .iter()
             .any(|it| it.is_hung && it.node == follower.node && group.stored_by(follower) == Some(it.stored))
+    }
+
+    /// Whether that held for any at the last look.
+    pub fn has_hung_follower(&self) -> bool {
+        self.has_hung_follower
     }
 
     /// Returns whether an awaited follower has got further since the last look.
