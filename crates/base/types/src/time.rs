@@ -10,6 +10,17 @@ pub struct Time {
     pub nanos: u64,
 }
 
+impl Time {
+    /// The first of some deadlines.
+    #[inline]
+    pub fn earliest<const N: usize>(deadlines: [Option<Self>; N]) -> Option<Self> {
+        deadlines.iter().fold(None, |first, &due| match (first, due) {
+            (Some(first), Some(due)) => Some(due.min(first)),
+            _ => first.or(due),
+        })
+    }
+}
+
 impl Add<Duration> for Time {
     type Output = Self;
 

@@ -336,7 +336,7 @@ impl Node {
     /// When to step again if nothing happens before.
     pub fn deadline(&self) -> Option<Time> {
         let Self { context, replicas, inbound, scrub, housekeeping, .. } = self;
-        [
+        Time::earliest([
             // The end of the journal's write wakes the loop.
             replicas
                 .deadline()
@@ -349,10 +349,7 @@ impl Node {
             scrub.deadline().filter(|_| self.activity.is_running()),
             *housekeeping,
             context.scheduler.deadline(),
-        ]
-        .into_iter()
-        .flatten()
-        .min()
+        ])
     }
 
     /// What a transport with threads should compute of each frame, so that this thread need not read the payload.

@@ -246,17 +246,14 @@ impl Replica {
         self.requests.shrink_if_idle(turn.context.now);
         let due = due.or_else(|| self.watchdog.deadline(turn, self.chunk, &self.group));
         let (context, requests) = (&*turn.context, &self.requests);
-        [
+        Time::earliest([
             due,
             requests.deadline(context.now),
             self.resync_sender.deadline(context, self.repair.is_active()),
             self.resync_receiver.deadline(),
             self.repair.deadline(),
             self.leader_choice.deadline(context, &self.group),
-        ]
-        .into_iter()
-        .flatten()
-        .min()
+        ])
     }
 
     pub fn on_appended(&mut self, context: &mut NodeContext, id: EntryId) {

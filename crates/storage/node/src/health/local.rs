@@ -158,7 +158,7 @@ impl NodeHealth {
     pub fn set_needs_stalled_peers(&mut self, chunk: ChunkId, needs_them: bool) {
         if needs_them {
             self.without_quorum.insert(chunk);
-        } else {
+        } else if !self.without_quorum.is_empty() {
             self.without_quorum.remove(&chunk);
         }
     }

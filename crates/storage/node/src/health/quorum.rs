@@ -34,13 +34,13 @@ enum Attempt {
 
 impl Attempt {
     fn next(self, context: &NodeContext, leader: Option<ReplicaId>) -> Self {
-        let (now, wait) = (context.now, STUCK + WRITES_AWAITED * context.disk_wait());
+        let (now, wait) = (context.now, || STUCK + WRITES_AWAITED * context.disk_wait());
         match (self, leader) {
             (_, Some(leader)) if !context.peers.table.is_stalled(leader.node) => Self::None,
             (Self::None, _) => Self::WithoutStalled(now),
-            (Self::WithoutStalled(since), _) if now - since >= wait => Self::Failed,
+            (Self::WithoutStalled(since), _) if now - since >= wait() => Self::Failed,
             (Self::Failed, Some(_)) => Self::FollowsStalled(now),
-            (Self::FollowsStalled(since), _) if now - since >= 2 * wait => Self::WithoutStalled(now),
+            (Self::FollowsStalled(since), _) if now - since >= 2 * wait() => Self::WithoutStalled(now),
             _ => self,
         }
     }
@@ -53,8 +53,8 @@ impl QuorumWatch {
         let voters = &group.chunk_state().members.voters;
         let is_newer = |id: ReplicaId| voters.iter().all(|voter| voter.serial < id.serial);
         let has_newer_voter =
-            self.last_poller.is_some_and(|id| is_newer(id) && context.peers.table.is_up(id.node));
-        let has_quorum = has_newer_voter || group.has_quorum(|node| context.peers.table.is_up(node));
+            || self.last_poller.is_some_and(|id| is_newer(id) && context.peers.table.is_up(id.node));
+        let has_quorum = group.has_quorum(|node| context.peers.table.is_up(node)) || has_newer_voter();
         // The attempt goes on while a slow peer is stalled now and then, but one that was absent gets a new one.
         let awaits_return =
             !has_quorum && group.peers().any(|peer| !context.peers.table.is_reachable(peer.node));
