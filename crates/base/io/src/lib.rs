@@ -5,6 +5,7 @@
 //! [`Reactor`] supplies them on Linux, and [`virt`] in memory.
 
 mod buffer;
+mod cache;
 mod disk;
 mod linux;
 pub mod mailbox;
@@ -13,6 +14,7 @@ mod slots;
 pub mod virt;
 
 pub use buffer::{ALIGN_BYTES, Buffer};
+pub use cache::CpuCache;
 pub use disk::{Completion, Disk, DiskOp, Task, is_out_of_space};
 pub use linux::ResumeSignals;
 pub use linux::{

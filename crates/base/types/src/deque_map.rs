@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::fmt;
 
 use crate::limits::CHECKPOINT_ENTRIES;
-use crate::{EntryId, Seq};
+use crate::{EntryId, Prefetch, Seq};
 
 /// A busy log fills this much again between two checkpoints, so shrinking it would only copy it twice.
 const KEPT_ITEMS: usize = 4 * CHECKPOINT_ENTRIES as usize;
@@ -105,6 +105,11 @@ impl<K: Numbered, V> DequeMap<K, V> {
     /// Its values.
     pub fn values(&self) -> impl DoubleEndedIterator<Item = &V> {
         self.0.iter().map(|(_, value)| value)
+    }
+
+    /// Its last two items.
+    pub fn prefetch_end(&self, cache: impl Prefetch) {
+        self.0.iter().rev().take(2).for_each(|item| cache.prefetch(item));
     }
 
     /// It starts at the back, which is the end that is likely to be in the processor's cache.

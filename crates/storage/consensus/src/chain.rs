@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use parvol_types::Index;
+use parvol_types::{Index, Prefetch};
 
 use crate::{Entry, IndexSet, SharedEntries};
 
@@ -48,6 +48,10 @@ impl Chain {
         }
     }
 
+    pub fn prefetch(&self, cache: impl Prefetch) {
+        cache.prefetch_some(self.values.back());
+    }
+
     fn at(&self, slot: Index) -> Option<u64> {
         self.values.get(usize::try_from(slot.0.checked_sub(self.first.0)?).ok()?).copied()
     }
@@ -84,6 +88,10 @@ impl Edges {
     /// Those around its first hole. One of them is of another life if no entry of the leader's can fill that.
     pub fn first(&self) -> Vec<(Index, u64)> {
         self.0.iter().take(2).copied().collect()
+    }
+
+    pub fn prefetch(&self, cache: impl Prefetch) {
+        cache.prefetch_some(self.0.last());
     }
 
     fn around(entry: &Entry, before: u64) -> [(Index, u64); 2] {

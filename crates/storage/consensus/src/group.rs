@@ -24,6 +24,7 @@ mod membership;
 mod mending;
 mod merge;
 mod old_terms;
+mod prefetch;
 mod readmission;
 mod reads;
 mod redundancy;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use parvol_types::limits::MAX_INDEX_SET_SPAN;
-use parvol_types::{DequeMap, EntryId, Index, Term};
+use parvol_types::{DequeMap, EntryId, Index, Prefetch, Term};
 
 use crate::{Effect, Entry, IndexSet, Recovered, SharedEntries, TermHistory};
 
@@ -330,6 +330,11 @@ impl Log {
     /// Releases every entry.
     pub fn discard(self, effects: &mut Vec<Effect>) {
         effects.extend(self.entries.keys().copied().map(Effect::Release));
+    }
+
+    pub fn prefetch(&self, cache: impl Prefetch) {
+        self.entries.prefetch_end(cache);
+        cache.prefetch_some(self.accepted.term_history.terms.last());
     }
 
     pub fn payload_bytes(&self) -> u64 {

@@ -29,6 +29,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use parvol_consensus::{Checkpoint, Group, Links, Recovered, Settings, planted};
+use parvol_io::CpuCache;
 use parvol_store::{Damage, ReadId, Ticket};
 use parvol_types::control::{ReplicaInventory, ReplicaReport, Target};
 use parvol_types::timing::HANG_UP;
@@ -36,7 +37,9 @@ use parvol_types::trust::OperatorsWord;
 use parvol_types::version::Level;
 use parvol_types::vouch::era;
 use parvol_types::watermark::Objection;
-use parvol_types::{ChunkId, EntryId, Incarnation, Index, NodeId, Range, ReplicaId, SnapshotId, Term, Time};
+use parvol_types::{
+    ChunkId, EntryId, Incarnation, Index, NodeId, Prefetch, Range, ReplicaId, SnapshotId, Term, Time,
+};
 use parvol_wire::Payload;
 use rand::Rng;
 
@@ -254,6 +257,13 @@ impl Replica {
             self.repair.deadline(),
             self.leader_choice.deadline(context, &self.group),
         ])
+    }
+
+    /// Asks for the memory that a write uses, all at once.
+    pub fn prefetch(&self) {
+        CpuCache.prefetch(self);
+        self.group.prefetch(CpuCache);
+        CpuCache.prefetch(&self.metadata().members[..]);
     }
 
     pub fn on_appended(&mut self, context: &mut NodeContext, id: EntryId) {

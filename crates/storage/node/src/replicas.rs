@@ -110,6 +110,7 @@ impl Replicas {
         let slot = self.slots.get_mut(&chunk)?;
         if !std::mem::replace(&mut slot.is_touched, true) {
             self.touched.push_back(chunk);
+            slot.replica.prefetch();
         }
         Some(&mut slot.replica)
     }

@@ -5,7 +5,7 @@
 use parvol_types::limits::MAX_COUNTER;
 use parvol_types::request::Op;
 use parvol_types::witness::{ChainEnd, Echo, Edge};
-use parvol_types::{Index, ReplicaId};
+use parvol_types::{Index, Prefetch, ReplicaId};
 
 use super::following::Follower;
 use super::{Group, Role};
@@ -44,6 +44,10 @@ impl Echoed {
         let last = *self.edges.last().expect("a chain has a value");
         self.edges.retain(|&edge| edge == last || (prefix.0..=prefix.0 + window).contains(&edge.0.0));
         last
+    }
+
+    pub fn prefetch(&self, cache: impl Prefetch) {
+        cache.prefetch_some(self.edges.last());
     }
 
     /// Gives back the memory of a busy time.

@@ -17,7 +17,7 @@
 use parvol_types::version::Level;
 use parvol_types::watermark::Watermark;
 use parvol_types::witness::{Announcement, ChainEnd, Echo, OwnerEcho};
-use parvol_types::{Epoch, Index, NodeId, ReplicaId};
+use parvol_types::{Epoch, Index, NodeId, Prefetch, ReplicaId};
 
 use super::echoes::{chain_after, mix};
 use super::{Group, Role, send};
@@ -116,6 +116,11 @@ impl Witnesses {
     /// Gives back the memory of a busy time.
     pub fn shrink(&mut self) {
         self.chain.values.shrink_to_fit();
+    }
+
+    pub fn prefetch(&self, cache: impl Prefetch) {
+        cache.prefetch(&self.voters[..]);
+        cache.prefetch_some(self.chain.values.last());
     }
 
     /// Whether a voter has seen the leader's chain in this round or a later one, or need not.
