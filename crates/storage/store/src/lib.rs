@@ -283,7 +283,7 @@ pub struct LayerExtent {
 pub struct JournalBacklog {
     /// Their length.
     pub bytes: u64,
-    /// The length that the journal has room for.
+    /// The length that the journal has room for. It may be understated while they take less than half of it.
     pub limit_bytes: u64,
 }
 

@@ -305,8 +305,11 @@ impl<D: Disk> Store<D> {
     /// How many bytes of records wait to be written, and how many may. The store never refuses a record, so
     /// the caller must stop making changes at that limit, or the journal can outgrow its reserve.
     pub fn journal_backlog(&self) -> JournalBacklog {
-        let limit_bytes = backlog_limit_bytes(&self.space, self.room_blocks());
-        JournalBacklog { bytes: self.journal.backlog_bytes(), limit_bytes }
+        let bytes = self.journal.backlog_bytes();
+        let with_room =
+            |blocks| JournalBacklog { bytes, limit_bytes: backlog_limit_bytes(&self.space, blocks) };
+        // This is asked for every message, and counting the room takes ten times as long as the rest.
+        Some(with_room(0)).filter(|it| !it.is_half_full()).unwrap_or_else(|| with_room(self.room_blocks()))
     }
 
     /// Says how much of [`Store::room_bytes`] the owner keeps from clients' writes. Background work that
