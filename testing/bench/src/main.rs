@@ -105,6 +105,8 @@ fn disturb(options: &Options, scratch: &Path, durable: bool) -> Result<()> {
         (2, blocking::bench)
     } else if options.trouble.is_wanted() {
         (options.builds().len() as u64, trouble::bench)
+    } else if options.trouble.volumes.is_some() {
+        (1, trouble::many_volumes::bench)
     } else {
         (1, trouble::snapshot_costs::bench)
     };

@@ -135,7 +135,10 @@ pub struct Build {
 impl Options {
     /// Whether it is one of the runs that disturb a cluster, and compare no targets in turns.
     pub fn is_special(&self) -> bool {
-        self.blocking.is_wanted || self.trouble.is_wanted() || self.trouble.snapshots
+        self.blocking.is_wanted
+            || self.trouble.is_wanted()
+            || self.trouble.snapshots
+            || self.trouble.volumes.is_some()
     }
 
     pub fn disks(&self) -> DiskLayout {
@@ -189,7 +192,8 @@ impl Options {
             };
             for (name, binary) in numbered(PARVOL, self.binaries()) {
                 let name = format!("{name}{}{kind}", if is_mount { MOUNT } else { "" });
-                let build = Build { name, binary, tls: is_mount, through, machines };
+                let tls = is_mount || self.trouble.volumes.is_some();
+                let build = Build { name, binary, tls, through, machines };
                 let with_tls = Build { name: format!("{}{TLS}", build.name), tls: true, ..build.clone() };
                 builds.extend([build].into_iter().chain((self.tls && !is_mount).then_some(with_tls)));
             }

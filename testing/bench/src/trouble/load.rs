@@ -27,17 +27,38 @@ const SCATTER: u64 = 2_654_435_761;
 
 pub type Window = Range<Instant>;
 
+/// Spreads a small volume over a large one, of which it uses the start of each stretch. No request may be longer than that.
+#[derive(Clone, Copy)]
+pub struct Spacing {
+    pub used_bytes: u64,
+    pub of_bytes: u64,
+}
+
+impl Spacing {
+    const NONE: Self = Self { used_bytes: 1 << 20, of_bytes: 1 << 20 };
+
+    fn place(self, offset: u64) -> u64 {
+        offset / self.used_bytes * self.of_bytes + offset % self.used_bytes
+    }
+}
+
 /// An attached volume, and what it must hold.
 pub struct Volume {
     address: Address,
     size_bytes: u64,
+    spacing: Spacing,
     versions: Arc<Versions>,
 }
 
 impl Volume {
     /// Writes all of it.
     pub fn fill(uri: &str, size_bytes: u64) -> Result<Self> {
-        let volume = Self { address: uri.parse()?, size_bytes, versions: Versions::new(size_bytes).into() };
+        Self::fill_spaced(uri, size_bytes, Spacing::NONE)
+    }
+
+    pub fn fill_spaced(uri: &str, size_bytes: u64, spacing: Spacing) -> Result<Self> {
+        let volume =
+            Self { address: uri.parse()?, size_bytes, spacing, versions: Versions::new(size_bytes).into() };
         volume.sweep(Stream::First)?;
         Ok(volume)
     }
@@ -55,7 +76,7 @@ impl Volume {
 
     /// The same for a volume that should hold what this one does.
     pub fn check_copy(&self, uri: &str) -> Result<()> {
-        Self { address: uri.parse()?, size_bytes: self.size_bytes, versions: self.versions.clone() }.check()
+        Self { address: uri.parse()?, versions: self.versions.clone(), ..*self }.check()
     }
 
     /// No stream may read or write where another one writes.
@@ -64,9 +85,10 @@ impl Volume {
     }
 
     fn sweep(&self, stream: Stream) -> Result<()> {
-        let job = Job { stream, depth: 16, per_second: None, is_even: false, kib: (1024, 1024) };
-        let mebibytes = self.size_bytes >> 20;
-        let offsets = (0..mebibytes).map(move |it| (it * SCATTER % mebibytes) << 20);
+        let bytes = self.spacing.used_bytes;
+        let (kib, requests) = ((bytes >> 10) as u32, self.size_bytes / bytes);
+        let job = Job { stream, depth: 16, per_second: None, is_even: false, kib: (kib, kib) };
+        let offsets = (0..requests).map(move |it| it * SCATTER % requests * bytes);
         self.start_at(job, offsets)?.finish().map(drop)
     }
 
@@ -85,8 +107,13 @@ impl Volume {
 
     fn start_at(&self, job: Job, offsets: impl Iterator<Item = u64> + Send + 'static) -> Result<Running> {
         let connection = Connection::open(&self.address)?;
-        let player =
-            Arc::new(Player { job, connection, versions: self.versions.clone(), is_stopped: false.into() });
+        let player = Arc::new(Player {
+            job,
+            connection,
+            spacing: self.spacing,
+            versions: self.versions.clone(),
+            is_stopped: false.into(),
+        });
         let playing = player.clone();
         Ok(Running { player, thread: Some(thread::spawn(move || playing.play(offsets))) })
     }
@@ -124,6 +151,7 @@ impl Drop for Running {
 struct Player {
     job: Job,
     connection: Connection,
+    spacing: Spacing,
     versions: Arc<Versions>,
     is_stopped: AtomicBool,
 }
@@ -173,7 +201,8 @@ impl Player {
             if self.is_stopped() {
                 break;
             }
-            let mut request = raw_header(is_write.into(), slot as u64, offset, bytes as u32);
+            let mut request =
+                raw_header(is_write.into(), slot as u64, self.spacing.place(offset), bytes as u32);
             if is_write {
                 self.versions.overwrite(offset..offset + bytes, &mut request);
             }
@@ -218,6 +247,13 @@ pub struct Record {
 }
 
 impl Record {
+    /// The two as one stream.
+    pub fn beside(mut self, other: Self) -> Self {
+        self.offered.extend(other.offered);
+        self.served.extend(other.served);
+        self
+    }
+
     /// The waits are of all requests that were in flight in the window, and the rate is of those answered in it.
     pub fn within(&self, window: &Window) -> Result<Figures> {
         let overlapping = self.served.iter().filter(|it| it.start < window.end && window.start < it.end);

@@ -3,7 +3,9 @@
 
 mod condition;
 mod delay;
+mod figure_table;
 mod load;
+pub mod many_volumes;
 pub mod network;
 mod nodes;
 mod results;
@@ -44,6 +46,11 @@ pub struct Settings {
     /// Instead, time snapshots, reads through 200 of them, a backup to memory, its restore and a clone
     #[arg(long, conflicts_with_all = ["trouble", "is_wanted", "workloads", "uri", "ceph", "save", "json"])]
     pub snapshots: bool,
+    /// Instead, write pages to this many volumes at once, in six chunks of each and with TLS: paced, and flat out
+    #[arg(long, num_args = 0..=1, default_missing_value = "100", value_name = "COUNT")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=400))]
+    #[arg(conflicts_with_all = ["trouble", "is_wanted", "snapshots", "workloads", "through", "tls", "uri", "ceph", "save", "json"])]
+    pub volumes: Option<u32>,
     /// Do not measure what a neighbour, a drain or a rebuild gets on an idle cluster
     #[arg(long, requires = "trouble")]
     skip_alone: bool,

@@ -6,47 +6,23 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use parvol_testbed::pass;
 
+use super::figure_table::{self, Figure};
 use super::load::{Running, Volume, Window};
-use super::results::{footer, table};
 use super::subject::{RAMP, mb_per_second, watch};
 use crate::cluster::{Cluster, VOLUME};
 use crate::options::Options;
-use crate::report::Spread;
 use crate::workload::Workload;
 
 const CHAIN_LENGTHS: [u32; 2] = [20, 200];
 /// The last links of the chain are made under load.
 const TAKEN_UNDER_LOAD: u32 = 10;
 
-/// What was measured, with its unit, and the value.
-type Figure = (String, f64);
-
 pub fn bench(options: &Options, data: &Path, scratch: &Path, durable: bool) -> Result<()> {
-    let mut rows = Vec::<([String; 2], Vec<f64>)>::new();
-    for round in 1..=options.rounds {
-        for build in options.builds() {
-            let name = &build.name;
-            let (data, scratch) = (tempfile::tempdir_in(data)?, tempfile::tempdir_in(scratch)?);
-            let cluster = Cluster::start(options, &build, data.path().into(), scratch.path().join("c"))?;
-            let volume = Volume::fill(&cluster.uri, options.size)?;
-            volume.age(Workload::Pages.jobs()[0], options.age())?;
-            for (what, value) in (Round { options, cluster, volume }).run(scratch.path())? {
-                eprintln!("round {round} of {}: {name} {what}: {value:.2}", options.rounds);
-                let key = [what, name.clone()];
-                match rows.iter_mut().find(|row| row.0 == key) {
-                    Some((_, values)) => values.push(value),
-                    None => rows.push((key, vec![value])),
-                }
-            }
-        }
-    }
-    let rows = rows.into_iter().map(|(key, values)| {
-        let Spread { median, least, most } = Spread::of(values.into_iter()).expect("a round has run");
-        key.into_iter().chain([median, least, most].map(|it| format!("{it:.2}"))).collect()
-    });
-    let table = table(&["", "target", "median", "lowest", "highest"], rows, options.brief);
-    println!("{}\n{table}\n{}", options.describe(), footer(durable));
-    Ok(())
+    figure_table::print(options, (data, scratch), durable, |cluster, scratch| {
+        let volume = Volume::fill(&cluster.uri, options.size)?;
+        volume.age(Workload::Pages.jobs()[0], options.age())?;
+        Round { options, cluster, volume }.run(scratch)
+    })
 }
 
 struct Round<'a> {
