@@ -1,6 +1,7 @@
 # Each target installs the Debian packages that it lacks. Those that break or mount things use sudo.
 
 FAULT_TOOLS = e2fsprogs etcd-server iproute2 mount nftables util-linux xfsprogs
+BENCH_TOOLS = e2fsprogs ethtool fio iproute2 iptables libnbd-bin mount nftables util-linux
 RELEASE = cargo build --release --locked --package parvol
 # Every test uses this one build. A planted fault does nothing until a test switches it on.
 TESTED = --workspace --features planted-faults --locked
@@ -28,10 +29,10 @@ run: ## A local cluster of three nodes with a volume attached, until Ctrl-C
 ##@ Install it
 .PHONY: package
 
-package: ## A Debian package, in target/package/
-	$(RELEASE)
+package: ## A Debian package, in target/package/. GUIDED=no skips the profile, which takes sudo
+	$(if $(filter no,$(GUIDED)),$(RELEASE),scripts/need $(BENCH_TOOLS) && scripts/build-guided)
 	rm -rf target/package
-	scripts/package target/release/parvol target/package
+	scripts/package target/$(if $(filter no,$(GUIDED)),release,guided)/parvol target/package
 
 ##@ Test it
 .PHONY: test prepare test-build check golden lint crates short-faults cases try-install need-test-tools other-versions
@@ -131,7 +132,7 @@ prove: ## The model check's deep searches and long walks              ARGS="--li
 # Beside Ceph, with a plot: make bench ARGS="--ceph --save target/all.json", then ARGS="--draw target/all.json"
 # Beside neighbours, rebuilds and slow nodes: make bench ARGS=--trouble. Parallel against strict ordering: ARGS=--blocking
 bench: ## The headline run: with a disk each, and on one disk         ARGS="steady", or ARGS="--help"
-	scripts/need e2fsprogs ethtool fio iproute2 iptables libnbd-bin mount nftables util-linux
+	scripts/need $(BENCH_TOOLS)
 	$(if $(filter --ceph,$(ARGS)),scripts/need python3 && scripts/unpack ceph ceph-common ceph-mon ceph-osd)
 	$(RELEASE) --package parvol-bench
 	exec target/release/parvol-bench $(ARGS)
