@@ -23,6 +23,8 @@ pub struct Offloaded {
     pub worker: WorkerId,
     pub principal: Principal,
     pub outbox: Outbox,
+    /// See [`Policy::overloaded_percent`](crate::Policy::overloaded_percent).
+    pub is_light: bool,
     conn: Conn,
     state: State,
     /// As of the worker's last report.
@@ -45,11 +47,12 @@ pub struct Offloaded {
 
 impl Offloaded {
     /// For a connection that is about to be detached from `net`.
-    pub fn new(net: &impl Net, conn: Conn, worker: WorkerId) -> Self {
+    pub fn new(net: &impl Net, conn: Conn, worker: WorkerId, is_light: bool) -> Self {
         Self {
             worker,
             principal: net.principal(conn),
             outbox: Outbox::default(),
+            is_light,
             conn,
             state: State::Open,
             status: Status { unsent_bytes: net.unsent_bytes(conn), remote: net.remote(conn) },

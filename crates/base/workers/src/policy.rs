@@ -26,6 +26,11 @@ pub struct Policy {
     pub long_streamed_bytes: usize,
     /// A connection comes back after this long at under three quarters of the rate for which it was offloaded.
     pub linger: Duration,
+    /// A loop that has been this busy also offloads *light* connections, which have had fewer long transfers than that.
+    /// Those of a hundred volumes take half of its time. They come back once it is less than a third as busy.
+    pub overloaded_percent: u32,
+    /// A light connection also comes back if it streams less than this in one `linger`.
+    pub light_bytes: usize,
 }
 
 impl Policy {
@@ -46,6 +51,8 @@ impl Policy {
             streamed_bytes: 256 << 10,
             long_streamed_bytes: 2 << 20,
             linger: Duration::from_millis(500),
+            overloaded_percent: 85,
+            light_bytes: 64 << 10,
         }
     }
 

@@ -1,6 +1,7 @@
 //! Which of a loop's connections are offloaded, and what their workers report.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use parvol_io::{Conn, Digester, Net, NetEvent, Reactor, Sockets, now, release_idle_buffers};
 use parvol_tls::{Credential, Grant, TlsTransport};
@@ -23,13 +24,28 @@ pub struct ThreadedTransport {
     digester: Option<Digester>,
     policy: Policy,
     reviewed_at: Time,
+    /// When the loop last considered taking its light connections back, and how long it has been busy since.
+    light_reviewed_at: Time,
+    busy: Duration,
 }
 
 impl ThreadedTransport {
     /// It starts no thread yet.
     pub fn new(tls: TlsTransport, policy: Policy) -> Self {
-        let (pool, offloaded, events, with_long_messages, digester) = Default::default();
-        Self { tls, pool, offloaded, events, with_long_messages, digester, policy, reviewed_at: now() }
+        let (pool, offloaded, events, with_long_messages, digester, busy) = Default::default();
+        let (reviewed_at, light_reviewed_at) = (now(), now());
+        Self {
+            tls,
+            pool,
+            offloaded,
+            events,
+            with_long_messages,
+            digester,
+            policy,
+            reviewed_at,
+            light_reviewed_at,
+            busy,
+        }
     }
 
     /// Has the workers compute a [digest](Net::take_digest) of each message that they receive.
@@ -75,6 +91,7 @@ impl ThreadedTransport {
         let now = now();
         if now >= self.reviewed_at + self.policy.period {
             self.offload_streaming_connections(now, reactor);
+            self.recall_light_connections(now);
             // While the loop keeps up, a write gains nothing from two more hops between threads.
             reactor.set_disk_workers(self.policy.disk_threads, !self.offloaded.is_empty());
             release_idle_buffers(now);
@@ -116,25 +133,42 @@ impl ThreadedTransport {
 
     fn offload_streaming_connections(&mut self, now: Time, reactor: &mut Reactor) {
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
-        let streaming = reactor.net().take_streaming(self.policy.streamed_bytes_in(elapsed));
-        let is_saturated =
-            elapsed.saturating_sub(reactor.take_idle_time()) * 100 >= elapsed * self.policy.busy_percent;
+        let busy = elapsed.saturating_sub(reactor.take_idle_time());
+        self.busy += busy;
+        let [is_saturated, is_overloaded] = [self.policy.busy_percent, self.policy.overloaded_percent]
+            .map(|percent| busy * 100 >= elapsed * percent);
+        let heavy_bytes = self.policy.streamed_bytes_in(elapsed);
+        let streaming =
+            reactor.net().take_streaming(if is_overloaded { heavy_bytes.min(1) } else { heavy_bytes });
         let with_long_messages = std::mem::take(&mut self.with_long_messages);
         for (conn, framing, bytes) in streaming {
             if self.tls.is_distrusted(conn) {
                 continue;
             }
             let has_long_messages = with_long_messages.contains(&conn);
-            let Some(least_bytes) = self.policy.least_bytes(bytes, elapsed, has_long_messages, is_saturated)
-            else {
+            let is_light = bytes < heavy_bytes;
+            let as_heavy = || self.policy.least_bytes(bytes, elapsed, has_long_messages, is_saturated);
+            let Some(least_bytes) = is_light.then_some(self.policy.light_bytes).or_else(as_heavy) else {
                 continue;
             };
             let most_threads = self.policy.most_threads(has_long_messages);
             let Some(worker) = self.pool.assign(&self.policy, most_threads, reactor.waker()) else { return };
-            self.offloaded.insert(conn, Offloaded::new(&self.tls.over(reactor.net()), conn, worker));
+            self.offloaded
+                .insert(conn, Offloaded::new(&self.tls.over(reactor.net()), conn, worker, is_light));
             let detached = self.tls.detach(reactor.net(), conn).expect("it was just seen to be open");
             let settings = Settings { framing, digester: self.digester.clone(), least_bytes };
             self.pool.send(worker, Command::Attach(conn, detached.into(), settings));
+        }
+    }
+
+    fn recall_light_connections(&mut self, now: Time) {
+        let elapsed = now - self.light_reviewed_at;
+        if elapsed < self.policy.linger {
+            return;
+        }
+        self.light_reviewed_at = now;
+        if std::mem::take(&mut self.busy) * 300 < elapsed * self.policy.overloaded_percent {
+            self.offloaded.values_mut().filter(|it| it.is_light).for_each(|it| it.recall(&self.pool));
         }
     }
 

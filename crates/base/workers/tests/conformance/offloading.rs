@@ -43,6 +43,7 @@ fn a_stream_gets_workers_that_end_with_it_and_short_messages_get_none() {
 fn long_messages_leave_a_loop_that_has_time_to_spare_and_come_with_digests() {
     let policy = Policy {
         busy_percent: 101,
+        overloaded_percent: 101,
         streamed_bytes: 1024,
         long_streamed_bytes: 1024,
         ..Policy::for_cores(1024)
@@ -60,6 +61,26 @@ fn long_messages_leave_a_loop_that_has_time_to_spare_and_come_with_digests() {
         rig.until(|rig| !rig.callee.frames.is_empty());
         rig.callee.frames.remove(0).1.payload.digest().len() == 3 && rig.caller.transport.threads() == 1
     });
+}
+
+#[test]
+fn an_overloaded_loop_offloads_connections_with_few_pages_until_they_have_none() {
+    let policy = Policy {
+        overloaded_percent: 0,
+        streamed_bytes: 1 << 40,
+        light_bytes: 1,
+        linger: Duration::from_millis(100),
+        ..Policy::for_cores(1024)
+    };
+    let rig = &mut Rig::new(Mode::Threaded, true, policy);
+    let (dialled, accepted) = rig.connect();
+    rig.callee.start_reading(accepted);
+    for (payload, threads) in [(random_payload(16 << 10), 1), (random_payload(4 << 10), 0)] {
+        rig.until(|rig| {
+            exchange(rig, dialled, &payload);
+            rig.caller.transport.threads() == threads
+        });
+    }
 }
 
 #[test]
