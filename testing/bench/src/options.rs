@@ -211,8 +211,8 @@ impl Options {
     pub fn describe(&self) -> String {
         let Self { rounds, seconds, size, chunk_size, ordering, .. } = self;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let mut text =
-            format!("{rounds} rounds of {seconds} s on {} MiB, {cores} cores, {}", size >> 20, self.disks());
+        let load = self.trouble.volumes.map_or(format!("{} MiB", size >> 20), |it| format!("{it} volumes"));
+        let mut text = format!("{rounds} rounds of {seconds} s on {load}, {cores} cores, {}", self.disks());
         if !self.binaries().is_empty() {
             let (chunk, capacity) = (chunk_size >> 20, self.node_capacity() >> 20);
             text += &format!("; chunks of {chunk} MiB, nodes of {capacity} MiB, {ordering} ordering");
