@@ -60,6 +60,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [stopping-the-old-host.md](stopping-the-old-host.md): a mount freezes the cgroups that it was given, and one that has none is asked to release its volume.
 - [standby-hosts.md](standby-hosts.md): a standby attaches on a condition that the manager checks, and starts ordinary mounts.
 - [maintenance.md](maintenance.md): maintenance ends by the wall clock, and the managers' addresses are stored so that a dead one is missed.
+- [trimming-mounts.md](trimming-mounts.md): a mount trims by itself, in short steps; why a loop device's trims cannot be kept from in front of the log.
 - [kernel-nbd-socket.md](kernel-nbd-socket.md): a mount through the NBD driver outlives its gateway, without a reconnection.
 - [online-growth.md](online-growth.md): how a device and its file system follow their volume's size.
 - [resume.md](resume.md): how a host recognises its own dead attachment.

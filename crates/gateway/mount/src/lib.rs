@@ -30,6 +30,7 @@ mod table;
 mod tasks;
 mod tool;
 mod trial;
+mod trimmer;
 mod writers;
 
 pub use crate::cgroup::Cgroup;
@@ -48,3 +49,4 @@ pub use crate::point::{MountPoint, clear_dead_mount};
 pub use crate::reclaim::become_io_flusher;
 pub use crate::supervisor::{Message, SIGNAL_ECHO, Supervisor};
 pub use crate::trial::try_mount;
+pub use crate::trimmer::Trimmer;

@@ -8,7 +8,7 @@ use tracing::{error, warn};
 
 use crate::copies::unmount_from_commands;
 use crate::eviction::{Eviction, check_privileges};
-use crate::{Device, DirtyLimit, Fence, Growth, Mount, MountPoint, check_readable};
+use crate::{Device, DirtyLimit, Fence, Growth, Mount, MountPoint, Trimmer, check_readable};
 
 /// How often the mount is looked at.
 const POLL: Duration = Duration::from_millis(200);
@@ -50,6 +50,8 @@ pub struct Supervisor<'a> {
     pub limit: Option<&'a DirtyLimit>,
     /// Makes both follow the size of the volume.
     pub growth: Growth,
+    /// Gives back the space of deleted files, while all is well.
+    pub trimmer: Option<Trimmer>,
     /// Shuts the file system down before the device is disconnected.
     pub fence: &'a Fence,
     /// Whether a loss kills the processes that have files open for writing.
@@ -102,6 +104,7 @@ impl Supervisor<'_> {
                 self.evict(&mut eviction);
             } else if !stopping && let Some(point) = self.mount.present_point() {
                 self.limit.inspect(|limit| limit.renew());
+                self.trimmer.iter_mut().for_each(|trimmer| trimmer.advance(&point));
                 self.growth.advance(point);
                 continue;
             }

@@ -18,6 +18,7 @@ pub const BLOCKDEV: Tool = Tool { name: "blockdev", package: "util-linux" };
 pub const BTRFS: Tool = Tool { name: "btrfs", package: "btrfs-progs" };
 pub const DD: Tool = Tool { name: "dd", package: "coreutils" };
 pub const FSFREEZE: Tool = Tool { name: "fsfreeze", package: "util-linux" };
+pub const FSTRIM: Tool = Tool { name: "fstrim", package: "util-linux" };
 pub const LOSETUP: Tool = Tool { name: "losetup", package: "mount" };
 pub const MKFS: Tool = Tool { name: "mkfs.ext4", package: "e2fsprogs" };
 pub const MKFS_BTRFS: Tool = Tool { name: "mkfs.btrfs", package: "btrfs-progs" };

@@ -7,7 +7,7 @@ use anyhow::{Error, Result, ensure};
 use parvol_gateway::kernel::Overlay;
 use parvol_mount::{
     Cgroup, Device, DirtyLimit, Driver, Fence, Growth, Message, Mount, MountPoint, PrivateDirectory,
-    Supervisor,
+    Supervisor, Trimmer,
 };
 use serde_json::json;
 use tracing::info;
@@ -69,6 +69,8 @@ impl Mounting<'_> {
         self.sentinel.watch(mount.id(), device, kills_writers)?;
 
         cgroups::listen(device.path(), fence.freezer().clone(), move || gateways.note_cgroup())?;
+        let trimmer =
+            Trimmer::new(device.node(), &kind, options.options.as_deref()).filter(|_| !self.is_read_only);
         let may_grow = !options.no_grow && !self.is_read_only;
         let growth = Growth::begin(self.driver, device, point.path(), may_grow.then_some(kind));
         announce(self.global, options, device, point.path());
@@ -77,7 +79,8 @@ impl Mounting<'_> {
             self.gateways.abort();
             systemd::stopping(reason);
         };
-        Supervisor { mount, device, point, limit, growth, fence, kills_writers, on_loss }.run(&self.messages)
+        Supervisor { mount, device, point, limit, growth, trimmer, fence, kills_writers, on_loss }
+            .run(&self.messages)
     }
 }
 

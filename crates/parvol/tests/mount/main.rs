@@ -21,6 +21,7 @@ mod start;
 mod stop;
 mod takeover;
 mod tools;
+mod trimming;
 
 use std::fs::{self, File};
 use std::io::Write;
