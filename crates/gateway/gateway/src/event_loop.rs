@@ -19,6 +19,7 @@ use tracing::{info, warn};
 
 use crate::blank_check::BlankCheck;
 use crate::handovers::Handovers;
+use crate::idle_polling::IdlePolling;
 use crate::stall_log::StallLog;
 use crate::{Config, DataPath, Error, Event, FrontEnd, Lease, Loss};
 
@@ -68,6 +69,7 @@ pub(crate) struct EventLoop<F> {
     began: Time,
     state: State,
     stall_log: StallLog,
+    idle_polling: IdlePolling,
     /// The chunk whose turn it last was for a health check.
     checked_chunk: u32,
     next_check: Time,
@@ -104,6 +106,7 @@ impl<F: FrontEnd> EventLoop<F> {
             began: now(),
             state: State::Attaching,
             stall_log: StallLog::new(now()),
+            idle_polling: IdlePolling::default(),
             checked_chunk: 0,
             next_check: now() + CHECK_EVERY,
             stop_by: None,
@@ -194,6 +197,7 @@ impl<F: FrontEnd> EventLoop<F> {
                 self.handovers.as_ref().and_then(Handovers::deadline),
                 Some(self.next_check),
             ];
+            self.reactor.set_polling(self.idle_polling.policy(now, self.data_path.volume.is_idle()));
             self.transport.wait(&mut self.reactor, deadlines.into_iter().flatten().min());
         }
     }

@@ -30,6 +30,7 @@ mod front_end;
 mod gateway;
 mod handovers;
 mod identity;
+mod idle_polling;
 pub mod kernel;
 mod last_attachment;
 mod layout_watcher;
