@@ -1,17 +1,20 @@
-//! The settings of a device's queue in the block layer. `journal/fuse-front-end.md` and
-//! `journal/database-speed.md` say what each gains.
+//! The settings of a device's queue in the block layer. `journal/fuse-front-end.md`,
+//! `journal/database-speed.md` and `journal/log-through-a-mount.md` say what each gains.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
 /// Each file under `queue/`, and its value.
-const SETTINGS: [(&str, &str); 3] = [
+const SETTINGS: [(&str, &str); 4] = [
     // A write is durable when it is answered (C1), so the kernel need not send flushes.
     ("write_cache", "write through"),
     // The longest request through FUSE, and the longest write that can be urgent.
     ("max_sectors_kb", "256"),
     // Write-back throttling serves writers in turn, so a buffered log would wait with the checkpoint that it slows down.
     ("wbt_lat_usec", "0"),
+    // A request ends on the core that made it. Otherwise the gateway gives its own core to ksoftirqd for each answer, and
+    // then to the thread that this wakes.
+    ("rq_affinity", "2"),
 ];
 
 /// One setting of one device.
