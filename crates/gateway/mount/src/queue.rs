@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// Each file under `queue/`, and its value.
-const SETTINGS: [(&str, &str); 4] = [
+const SETTINGS: [(&str, &str); 5] = [
     // A write is durable when it is answered (C1), so the kernel need not send flushes.
     ("write_cache", "write through"),
     // The longest request through FUSE, and the longest write that can be urgent.
@@ -15,6 +15,8 @@ const SETTINGS: [(&str, &str); 4] = [
     // A request ends on the core that made it. Otherwise the gateway gives its own core to ksoftirqd for each answer, and
     // then to the thread that this wakes.
     ("rq_affinity", "2"),
+    // A scan gets about two such windows in a round trip.
+    ("read_ahead_kb", "1024"),
 ];
 
 /// One setting of one device.
