@@ -4,6 +4,8 @@ use std::time::Duration;
 
 /// Workers gain nothing unless they have cores beside those of the loop, the kernel and the database.
 const RESERVED_CORES: usize = 4;
+/// A connection stays offloaded at this share of the rate for which it was offloaded, which may have been a burst's.
+const KEPT_SHARE: f64 = 0.4;
 
 /// When connections are offloaded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,13 +20,13 @@ pub struct Policy {
     pub disk_threads: usize,
     /// How often a loop considers offloading.
     pub period: Duration,
-    /// It does so if it has been busy for this much of that time. With time to spare, workers only cost cores.
+    /// It does so if it has been busy for this much of that time. An urgent write waits for a busy loop at each hop.
     pub busy_percent: u32,
     /// It offloads each connection whose long transfers add up to this much in that time.
     pub streamed_bytes: usize,
     /// However idle it is, it offloads a connection that carries long messages and streams this much in that time.
     pub long_streamed_bytes: usize,
-    /// A connection comes back after this long at under three quarters of the rate for which it was offloaded.
+    /// A connection comes back after this long at well under the rate for which it was offloaded.
     pub linger: Duration,
     /// A loop that has been this busy also offloads *light* connections, which have had fewer long transfers than that.
     /// Those of a hundred volumes take half of its time. They come back once it is less than a third as busy.
@@ -46,10 +48,10 @@ impl Policy {
             loop_threads: 4,
             page_threads: 3,
             disk_threads: (cores / RESERVED_CORES).min(3),
-            period: Duration::from_millis(40),
-            busy_percent: 85,
-            streamed_bytes: 256 << 10,
-            long_streamed_bytes: 2 << 20,
+            period: Duration::from_millis(10),
+            busy_percent: 50,
+            streamed_bytes: 64 << 10,
+            long_streamed_bytes: 512 << 10,
             linger: Duration::from_millis(500),
             overloaded_percent: 85,
             light_bytes: 64 << 10,
@@ -64,7 +66,8 @@ impl Policy {
         has_long_messages: bool,
         is_saturated: bool,
     ) -> Option<usize> {
-        let in_linger = |bytes, time| (bytes as f64 * self.linger.div_duration_f64(time) * 0.75) as usize;
+        let in_linger =
+            |bytes, time| (bytes as f64 * self.linger.div_duration_f64(time) * KEPT_SHARE) as usize;
         let (own, long) = (in_linger(bytes, elapsed), in_linger(self.long_streamed_bytes, self.period));
         if has_long_messages && own >= long { Some(long) } else { is_saturated.then_some(own) }
     }
