@@ -65,6 +65,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [online-growth.md](online-growth.md): how a device and its file system follow their volume's size.
 - [resume.md](resume.md): how a host recognises its own dead attachment.
 - [fuse-front-end.md](fuse-front-end.md): the gateway serves FUSE itself, and what a database gains from each setting of its device.
+- [log-through-a-mount.md](log-through-a-mount.md): the hops of an append through a mount, earlier workers, and ten options that did not shorten its tail.
 - [database-speed.md](database-speed.md): where a database waits on a mount, hop by hop, and the three changes that shortened it.
 - [commit-path.md](commit-path.md): one commit traced through the kernel and the disk, the roofline, and seven options.
 - [outliving-the-gateway.md](outliving-the-gateway.md): a mount restarts its gateway, and unanswered requests wait in shared memory.

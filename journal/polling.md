@@ -57,6 +57,20 @@ A shorter window buys that back at the cost of the gain:
 | 150 µs | 489 / 963 | 758 / 1,843 | 219 |
 | 500 µs | 379 / 782 | 635 / 1,712 | 298 |
 
+## An idle gateway
+
+At 1,000 writes a second a gateway polled through every pause, on the database's host. It now polls with nothing in flight only if most recent pauses were under 400 µs, as those of a database that waits for its log are.
+These are three turns each, of 1,000 appends a second [through a mount](log-through-a-mount.md#how-it-was-measured).
+
+| The gateway polls | Its CPU | p50 / p99 |
+|---|---|---|
+| Always | 83% | 473 / 1,028 |
+| **For answers, and for requests that come soon** | 28% | 528 / 1,122 |
+| Never | 13% | 578 / 1,044 |
+
+The goal was twenty such mounts on two cores, at 30 µs more for a write. By these figures no rule meets it on this machine: a wake-up costs 50 µs, and twenty that never poll would take 2.6 cores. Twenty were not run.
+Nodes poll as before, since their cores are not a database's.
+
 ## Wrong guesses
 
 - That polling cannot pay on two cores. Four loops that yield to each other beat four that sleep.

@@ -63,7 +63,7 @@ up to 359a8ac, with the data read back. These are [all the runs](figures-of-0.2.
 | **As shipped** | 48, 47 | 766, 823; 6.7, 5.6 | 41, 37; 1,237, 1,090 | 1,090, 1,054; 1,247, 1,251 |
 | Under TLS | 38, 33 | 954, 1,204; 6.8, 7.1 | | |
 
-The rule was meant to keep workers out of `steady`. Four loops cannot use over four cores, so it seems that they still start there.
+[The threshold is now 50% of 10 ms](log-through-a-mount.md). The rule was meant to keep workers out of `steady`. Four loops cannot use over four cores, so it seems that they still start there.
 
 ## What was left
 
