@@ -143,6 +143,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [checks-with-standby-room.md](checks-with-standby-room.md): the scripts of the bugs of 0.2.0, wider rounds of faults, and what standby room cost.
 - [changed-tests.md](changed-tests.md): each test that was changed after it failed, and whether rightly.
 - [changed-tests-0.4/](changed-tests-0.4): the same for 0.4, with an [independent review](changed-tests-0.4/review.md).
+- [independent-checks-of-0.4.md](independent-checks-of-0.4.md): recorded loads, the long checks' first results, and a review of later changed tests.
 - [unchecked-in-0.4.md](unchecked-in-0.4.md): what is left to try, and which checks have not run.
 - [audit.md](audit.md): every promise checked from outside, on one machine and on six.
 
@@ -725,6 +726,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2162](bugs/2162-gateway-address-moves.md): A gateway whose address had moved to another host served replaced NBD clients. **Open.**
 - [2241](bugs/2241-loser-of-a-race-exits.md): A standby that had lost a race exited at the winner's clean stop.
 - [2242](bugs/2242-maintenance-blocks-a-rebuild.md): Maintenance of one node blocked the rebuild of another, and status did not say so.
+- [2243](bugs/2243-drain-waits-for-a-dead-voter.md): Beside a dead node, a drain and a repair waited for each other.
 - [1580](bugs/1580-trim-frees-nothing.md): On a full cluster, the trim that would make room waited for a stalled write.
 - [1581](bugs/1581-split-trim-lands-in-part.md): A trim that is split to make room can land in part.
 - [1582](bugs/1582-salvage-skips-a-trim.md): A salvage from a log-only replica skipped changes across chunk borders.

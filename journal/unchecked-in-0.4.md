@@ -14,8 +14,8 @@ Two clients that share the printed NBD URI cannot be told apart, nor can nameles
 
 ## Checks
 
-- `make soak`, `make faults`, `make prove` and `make audit` have not run on this code, although the protocol, the store and the gateway's ordering have changed. Only their parts in `make test` have.
-- The fixes of 89, 1590, 1962, 1963, 1984 to 1986 and 2023 to 2028 have had no independent test. The recorded test under load was not repeated after them.
-- The [review of changed tests](changed-tests-0.4/review.md) led to repairs of its rows 2, 8, 9, 13 and a part of 14. Its other findings stand, and tests that changed later were not reviewed. Among them are planted faults in `sim/tests/rollbacks.rs` that now need further rules switched off, and the test of bug 2040.
+- `make soak` and `make prove` have not run on this code, although the protocol, the store and the gateway's ordering have changed. Only their parts in `make test` have.
+- [The independent checks](independent-checks-of-0.4.md) list what they left out.
+- The [review of changed tests](changed-tests-0.4/review.md) led to repairs of its rows 2, 8, 9, 13 and a part of 14. Its other findings stand.
 - The simulator's purposes still share random streams. [random-streams.patch](random-streams.patch) separates them. The divergence of seed 2 at level 1 was not traced.
 - `node trust` just after a node's start was once refused because the node's record had changed meanwhile. A second try is safe.
