@@ -566,7 +566,7 @@ fn on_store_event(
         }
         Event::Read { id, result, crc } => {
             let reading = turn.context.scheduler.finish_read(id, turn.context.now);
-            if let Ok(bytes) = &result {
+            if let (Ok(bytes), false) = (&result, matches!(reading.purpose, ReadPurpose::Digest)) {
                 assert_eq!(bytes.len() as u64, reading.bytes, "a read returns all that it asked for");
             }
             match &reading.purpose {
@@ -582,7 +582,7 @@ fn on_store_event(
             // An isolated node refuses its clients when it stops its replicas.
             let is_void = matches!(
                 reading.purpose,
-                ReadPurpose::Owner | ReadPurpose::Reader | ReadPurpose::ClientIntent(_)
+                ReadPurpose::Owner | ReadPurpose::Reader | ReadPurpose::Digest | ReadPurpose::ClientIntent(_)
             ) && turn.context.peers.continuity.is_isolated();
             if let Some(replica) =
                 replicas.touch(reading.chunk).filter(|replica| replica.id() == reading.replica)

@@ -6,7 +6,6 @@
 mod assignment;
 mod block_repair;
 mod client;
-mod digest;
 mod effects;
 mod entry_recheck;
 mod info;
@@ -305,9 +304,10 @@ impl Replica {
             }
         }
         match (purpose, result.ok()) {
-            (ReadPurpose::Owner | ReadPurpose::Reader | ReadPurpose::ClientIntent(_), bytes) => {
-                self.requests.on_read(turn, id, bytes, crc)
-            }
+            (
+                ReadPurpose::Owner | ReadPurpose::Reader | ReadPurpose::Digest | ReadPurpose::ClientIntent(_),
+                bytes,
+            ) => self.requests.on_read(turn, id, bytes, crc),
             (ReadPurpose::Entry { to, message }, Some(bytes)) => {
                 turn.context.meters.counters.entries_resent += 1;
                 let payload = Payload::with_checksum(bytes, crc);

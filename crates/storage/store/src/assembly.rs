@@ -7,6 +7,7 @@ use parvol_types::Range;
 
 use crate::Damage;
 use crate::checksum::Key;
+use crate::digest::Digester;
 use crate::layout::{Extent, Extents, Run, byte_range, push_joined, sector_bytes};
 use crate::reads::Answer;
 
@@ -27,11 +28,14 @@ pub struct Assembly {
     buffer: Option<Buffer>,
     filled: Vec<(usize, usize)>,
     damage: Vec<Range>,
+    /// If present it takes the bytes, and the answer is their digest.
+    digester: Option<Box<Digester>>,
 }
 
 impl Assembly {
-    pub fn new(range: Range) -> Self {
-        Self { range, whole: None, buffer: None, filled: Vec::new(), damage: Vec::new() }
+    pub fn new(range: Range, is_digest: bool) -> Self {
+        let digester = is_digest.then(|| Box::new(Digester::new(range.len as usize)));
+        Self { range, whole: None, buffer: None, filled: Vec::new(), damage: Vec::new(), digester }
     }
 
     pub fn add_damage(&mut self, extent: Extent) {
@@ -42,8 +46,12 @@ impl Assembly {
     pub fn copy(&mut self, extent: Extent, piece: &[u8]) {
         let to = (byte_range(extent.span()).offset - self.range.offset) as usize;
         let len = sector_bytes(extent.len.into());
+        let bytes = &piece[sector_bytes(extent.skip.into())..][..len];
+        if let Some(digester) = &mut self.digester {
+            return digester.add(to, bytes);
+        }
         let buffer = self.buffer.get_or_insert_with(|| Buffer::to_fill(self.range.len as usize));
-        buffer[to..to + len].copy_from_slice(&piece[sector_bytes(extent.skip.into())..][..len]);
+        buffer[to..to + len].copy_from_slice(bytes);
         self.filled.push((to, to + len));
     }
 
@@ -60,7 +68,7 @@ impl Assembly {
             }
         }
         let Some(buffer) = buffer else { return };
-        if let Some(start) = whole_at(self.range, run, &sound) {
+        if let Some(start) = whole_at(self.range, run, &sound).filter(|_| self.digester.is_none()) {
             self.whole = Some(Bytes::from_owner(buffer).slice(start..start + self.range.len as usize));
         } else {
             sound.iter().for_each(|&extent| self.copy(extent, &buffer[run.place_of(extent.piece.block)..]));
@@ -74,6 +82,9 @@ impl Assembly {
             let mut ranges = Vec::new();
             self.damage.into_iter().for_each(|range| push_joined(&mut ranges, range));
             return Err(Damage(ranges));
+        }
+        if let Some(digester) = self.digester {
+            return Ok(Bytes::copy_from_slice(&digester.finish()));
         }
         let Some(mut buffer) = self.buffer else {
             return Ok(self.whole.unwrap_or_else(|| vec![0; self.range.len as usize].into()));

@@ -33,6 +33,7 @@ mod compaction;
 mod completion;
 mod copies;
 mod device;
+mod digest;
 mod format;
 mod index;
 mod io_stats;

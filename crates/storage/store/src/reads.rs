@@ -81,17 +81,24 @@ pub struct Reads {
     key: Key,
     long: LongReads,
     reads: BTreeMap<ReadId, Read>,
+    /// Those that are to give a digest, until they start.
+    digests: BTreeSet<ReadId>,
     next: u64,
 }
 
 impl Reads {
     pub fn new(key: Key) -> Self {
-        Self { key, long: LongReads::default(), reads: BTreeMap::new(), next: 0 }
+        Self { key, long: LongReads::default(), reads: BTreeMap::new(), digests: BTreeSet::new(), next: 0 }
     }
 
     pub fn next_id(&mut self) -> ReadId {
         self.next += 1;
         ReadId(self.next)
+    }
+
+    /// Has the read with the next id give the digest of its bytes.
+    pub fn digest_next(&mut self) {
+        self.digests.insert(ReadId(self.next + 1));
     }
 
     pub fn set_window(&mut self, bytes: Option<u64>, device: &mut Device<impl Disk>) {
@@ -127,7 +134,7 @@ impl Reads {
         space: &mut Space,
         device: &mut Device<impl Disk>,
     ) -> Option<Finished> {
-        let mut assembly = Assembly::new(range);
+        let mut assembly = Assembly::new(range, self.digests.remove(&id));
         let mut stored = Extents::new();
         for extent in extents.into_iter().filter(|extent| !extent.is_zero()) {
             match write_queues.unwritten(extent.piece) {

@@ -187,6 +187,13 @@ impl<D: Disk> Store<D> {
         self.read_layer(self.layer_of(view.into()), range)
     }
 
+    /// The same, but the event has 16 bytes that are equal for equal blocks. They cost only what is written, and a disk
+    /// worker computes them if there is one.
+    pub fn digest(&mut self, view: impl Into<View>, range: Range) -> ReadId {
+        self.reads.digest_next();
+        self.read(view, range)
+    }
+
     /// Limits how much of long reads the disk is given at once. The rest waits, and still shows the blocks as they were.
     pub fn set_long_read_window(&mut self, bytes: Option<u64>) {
         self.reads.set_window(bytes, &mut self.device);

@@ -43,7 +43,11 @@ impl ReplicaInfo {
         range: Range,
         purpose: ReadPurpose,
     ) -> ReadId {
-        let read = context.store.read(self.view(&context.store, layer), range);
+        let view = self.view(&context.store, layer);
+        let read = match purpose {
+            ReadPurpose::Digest => context.store.digest(view, range),
+            _ => context.store.read(view, range),
+        };
         self.track_read(context, read, (layer, range.len), purpose);
         read
     }

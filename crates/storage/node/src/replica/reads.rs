@@ -16,7 +16,6 @@ use parvol_wire::{Payload, RequestBody, Response, ResponseBody, SnapshotQuery};
 use super::ReplicaInfo;
 use super::block_repair::BlockRepair;
 use super::client::Request;
-use super::digest::digest_of;
 use super::live_reads::{self, Overlay};
 use crate::context::{NodeContext, Turn};
 use crate::layers::{self, TOP};
@@ -223,7 +222,7 @@ impl ClientReads {
             stamp: if layer == TOP { context.store.max_stamp(view, range) } else { layer },
             next_written,
         };
-        Ok((Round::default(), answer, Some(replica.read_blocks(context, layer, range, ReadPurpose::Reader))))
+        Ok((Round::default(), answer, Some(replica.read_blocks(context, layer, range, ReadPurpose::Digest))))
     }
 
     fn may_read(
@@ -309,7 +308,7 @@ impl ClientReads {
             overlay.on_read(&bytes);
             turn.context.scheduler.memory.hold(read.request.tenant, overlay.bytes.len() as u64);
         } else if let ResponseBody::Digest { digest, .. } = &mut read.answer {
-            *digest = digest_of(&bytes);
+            *digest = u128::from_le_bytes(bytes[..].try_into().expect("the store gives a digest"));
         } else {
             turn.context.scheduler.memory.hold(read.request.tenant, bytes.len() as u64);
             read.request.payload = Payload::with_checksum(bytes, crc);

@@ -23,7 +23,9 @@ impl PendingRead {
     pub fn tenant(&self) -> Option<Tenant> {
         match self.purpose {
             ReadPurpose::Owner => Some(Tenant::Owner(self.chunk.volume)),
-            ReadPurpose::Reader | ReadPurpose::Salvage(_) => Some(Tenant::Readers(self.chunk.volume)),
+            ReadPurpose::Reader | ReadPurpose::Digest | ReadPurpose::Salvage(_) => {
+                Some(Tenant::Readers(self.chunk.volume))
+            }
             ReadPurpose::Piece { .. } | ReadPurpose::Scrub(_) => Some(Tenant::Background),
             _ => None,
         }
@@ -34,6 +36,8 @@ pub(crate) enum ReadPurpose {
     Owner,
     /// Any other client.
     Reader,
+    /// For `volume verify`. The store gives the blocks' digest in their place.
+    Digest,
     /// The payload of an intent that a reader's read shows.
     ClientIntent(EntryId),
     /// The payload of the entry in a message that waits to be sent.
