@@ -25,6 +25,7 @@ mod owners;
 pub mod readers;
 pub mod search;
 mod shared;
+pub mod shared_reads;
 mod sight;
 pub mod snapshots;
 pub mod walk;

@@ -1,6 +1,7 @@
-//! A reader beside the owner (C22).
+//! A reader beside the owner (C22), and an owner's reads that share a round (C2).
 
 use parvol_model::readers::{BorderRead, ReaderMistake};
+use parvol_model::shared_reads::{SharedRead, SharingMistake};
 use parvol_model::snapshots::search;
 use parvol_model::threads;
 use parvol_model::walk::{READERS, walk_all};
@@ -17,6 +18,18 @@ fn each_rule_of_such_a_read_is_needed() {
     use ReaderMistake::*;
     for mistake in [TakesAnyAnswers, AsksOutOfOrder, HidesTheCommit, InheritsWhatIsShown] {
         let counterexample = search(BorderRead { writes: 3, mistake: Some(mistake) }).counterexample;
+        println!("{mistake:?}: {}", counterexample.unwrap_or_else(|| panic!("{mistake:?} did no harm")));
+    }
+}
+
+#[test]
+fn a_read_that_shares_a_round_is_fresh_and_needs_each_rule() {
+    use SharingMistake::*;
+    let verdict = search(SharedRead(None));
+    println!("{} states", verdict.states);
+    assert_eq!(verdict.counterexample, None);
+    for mistake in [EarlierCallConfirms, ServesWithoutAcked, WritesBeforeAllFences, SharesAfterAResume] {
+        let counterexample = search(SharedRead(Some(mistake))).counterexample;
         println!("{mistake:?}: {}", counterexample.unwrap_or_else(|| panic!("{mistake:?} did no harm")));
     }
 }

@@ -124,6 +124,9 @@ pub struct Expected {
     pub floor: Term,
     /// The commands that it knows to be done.
     pub acked: IndexSet<Seq>,
+    /// With an owner's read: another call confirms it, so it needs no round. It travels as the request's kind.
+    #[serde(skip)]
+    pub is_confirmed_elsewhere: bool,
     /// With a fence or a reader's read: what earlier owners have handed on. It travels in the request's body.
     #[serde(skip)]
     pub watermark: Option<Box<Watermark>>,

@@ -100,6 +100,10 @@ impl Request {
 
     /// What to send in its place, if it is of a kind that carries a watermark and known disks, and has either.
     pub fn packed(&self) -> Option<Self> {
+        if let (&RequestBody::Read { epoch, range }, true) = (&self.ask, self.expected.is_confirmed_elsewhere)
+        {
+            return Some(Self { ask: RequestBody::UnconfirmedRead(epoch, range), ..self.clone() });
+        }
         let Expected { watermark, disks, .. } = &self.expected;
         if watermark.is_none() && disks.is_empty() {
             return None;
@@ -119,6 +123,9 @@ impl Request {
 
     /// Undoes that. A node calls it before it looks at a request.
     pub fn unpack(&mut self) {
+        if let RequestBody::UnconfirmedRead(epoch, range) = self.ask {
+            (self.ask, self.expected.is_confirmed_elsewhere) = (RequestBody::Read { epoch, range }, true);
+        }
         if let RequestBody::WithWatermark(packed) = &mut self.ask {
             let (watermark, disks, ask) = &mut **packed;
             (self.expected.watermark, self.expected.disks) = (watermark.take(), std::mem::take(disks));
@@ -186,6 +193,8 @@ pub enum RequestBody {
     /// From level 3: for any replica's node to relay to a manager. It is answered at once by [`ResponseBody::Pong`], and
     /// later by [`RequestError::Fenced`] if the manager names a later owner.
     Handover(Box<Handover>),
+    /// From level 3, and only on the wire: a [`Self::Read`] that [needs no round](Expected::is_confirmed_elsewhere).
+    UnconfirmedRead(Epoch, Range),
 }
 
 /// The requests that carry a watermark.
@@ -250,6 +259,7 @@ impl RequestBody {
             | Self::Salvage(_)
             | Self::Live(_)
             | Self::WithWatermark(..)
+            | Self::UnconfirmedRead(..)
             | Self::Ping
             | Self::Lead
             | Self::Identify => None,

@@ -24,6 +24,11 @@ impl OwnMachine {
         (self.resumes, self.has_waiver) = (resumes, has_waiver);
     }
 
+    /// Whether it can rely on its memory of what was answered, and the nodes know reads that do.
+    pub fn notices_resumes(&self) -> bool {
+        self.has_waiver && self.level >= Some(Level::THIRD)
+    }
+
     /// The machine whose voters may have forgotten the same writes as the gateway, for a call that is being made.
     pub fn name_in(&mut self, call: CallId, chunk: usize) -> Option<BootId> {
         if self.resumes.take() {

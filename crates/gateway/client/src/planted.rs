@@ -27,6 +27,8 @@ pub enum Fault {
     ReaderIgnoresIntents,
     /// A reader passes on its first answers from the two sides of a border.
     ReaderJoinsAnyHalves,
+    /// A read that had no round of its own waits for no other.
+    SharedReadsUnconfirmed,
 }
 
 #[cfg(feature = "planted-faults")]

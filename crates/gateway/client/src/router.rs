@@ -29,6 +29,7 @@ pub(crate) use self::disks::KnownDisks;
 use self::held_reads::{HeldRead, HeldReads};
 use self::relays::{RELAY_TAG, Relays};
 use self::route::Route;
+use self::shared_reads::SharedReads;
 pub(crate) use self::watermarks::CarriedWatermarks;
 use crate::RequestId;
 use crate::command_record::CommandRecord;
@@ -43,6 +44,7 @@ mod disks;
 mod held_reads;
 mod relays;
 mod route;
+mod shared_reads;
 mod watermarks;
 
 /// Marks the tag of a probe. The other bits are its chunk.
@@ -110,6 +112,7 @@ pub(crate) struct Router {
     /// The chunks whose leader we have asked to be replaced, and that leader.
     replaced: BTreeMap<usize, NodeId>,
     renew_at: Time,
+    shared_reads: SharedReads,
 }
 
 impl Router {
@@ -139,6 +142,7 @@ impl Router {
             stalled: BTreeSet::new(),
             replaced: BTreeMap::new(),
             renew_at: Time::default(),
+            shared_reads: SharedReads::default(),
         };
         router.set_layout(layout);
         router
@@ -231,6 +235,7 @@ impl Router {
     pub fn forget(&mut self, id: CallId) {
         self.calls.remove(&id);
         self.held_reads.forget(id);
+        self.shared_reads.forget(id);
     }
 
     pub fn has_payload(&self, id: CallId) -> bool {
@@ -266,7 +271,11 @@ impl Router {
         if self.first_new < self.next_call || !self.vouches.is_empty() {
             Some(Time::default())
         } else {
-            self.sweep_at.filter(|_| !self.calls.is_empty())
+            self.sweep_at
+                .filter(|_| !self.calls.is_empty())
+                .into_iter()
+                .chain(self.shared_reads.deadline())
+                .min()
         }
     }
 
@@ -370,6 +379,7 @@ impl Router {
         if !self.replaced.is_empty() && self.renew_at <= now && self.first_new < self.next_call {
             self.renew_leads(now, net);
         }
+        self.share_rounds(now);
         let mut due = None;
         for (_, call) in self.calls.range_mut(self.first_new..) {
             call.made = now;
@@ -470,7 +480,6 @@ impl Router {
                 if result.is_ok() && call.message.freshness.is_some() {
                     self.machine.on_served(CallId(tag), chunk);
                 }
-                result.iter().for_each(|_| self.confirmed_at = self.confirmed_at.max(call.made));
                 // A reader knows of no acknowledged write, but never goes back to an earlier leader.
                 if self.view == View::Live && result.is_ok() {
                     self.vouching.raise_floor(chunk, term);
@@ -484,7 +493,7 @@ impl Router {
                 if is_untrusted && self.may_be_outdated(&answer) && !planted!(self, ReaderAsksNoManager) {
                     self.held_reads.hold(CallId(tag), HeldRead { call, term, watermark_version, answer });
                 } else {
-                    self.answers.push_back(answer);
+                    self.deliver(now, (CallId(tag), &call), answer);
                 }
             }
         }

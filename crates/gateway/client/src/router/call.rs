@@ -42,6 +42,8 @@ pub(super) struct Call {
     pub message: Request,
     pub payload: Payload,
     pub made: Time,
+    /// Whether it is a read that another call [confirms](super::shared_reads).
+    pub shares_round: bool,
     channel: Channel,
     /// How often it has been sent, to any node.
     copies: u32,
@@ -68,6 +70,7 @@ impl Call {
             message,
             payload,
             made,
+            shares_round: false,
             channel,
             copies: 0,
             sent: None,
@@ -172,6 +175,7 @@ impl Call {
         self.message.freshness.iter_mut().for_each(|freshness| freshness.heard = route.tick());
         // Behind a stalled write this takes kilobytes, so no call keeps it.
         self.message.expected = vouching.expected(self.chunk());
+        self.message.expected.is_confirmed_elsewhere = self.shares_round;
         let tag = self.message.tag;
         if self.message.ask.is_readers() {
             self.message.tag = vouching.watermarks.tag(self.chunk(), tag);

@@ -92,6 +92,7 @@ impl Chunk {
             | RequestBody::Salvage(_)
             | RequestBody::WithWatermark(..)
             | RequestBody::Handover(_)
+            | RequestBody::UnconfirmedRead(..)
             | RequestBody::Live(_)
             | RequestBody::Ping
             | RequestBody::Lead

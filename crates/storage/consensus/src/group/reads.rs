@@ -57,8 +57,15 @@ impl Group {
     ///
     /// Those blocks hold every answered write, since a leader answers only what it has applied.
     pub fn read(&mut self, epoch: Epoch, range: Range) -> Result<Round, RequestError> {
+        self.read_unconfirmed(epoch, range)?;
+        self.start_round()
+    }
+
+    /// The same with no round, for an owner that finds out by itself whether it has a successor. The blocks hold all
+    /// that it was answered, once it has been [checked](Self::check_owner).
+    pub fn read_unconfirmed(&mut self, epoch: Epoch, range: Range) -> Result<(), RequestError> {
         self.admit_read(epoch, range)?;
-        if self.chunk_state.is_blocked(range) { Err(RequestError::Busy) } else { self.start_round() }
+        if self.chunk_state.is_blocked(range) { Err(RequestError::Busy) } else { Ok(()) }
     }
 
     /// The same for a request that fetches no blocks. It waits for no intent, since an owner finds its leader with

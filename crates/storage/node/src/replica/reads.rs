@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use parvol_consensus::{Group, Round};
+use parvol_consensus::{Expected, Group, Round};
 use parvol_store::{LayerName, ReadId, Walk};
 use parvol_types::limits::{
     CLIENT_UNSENT_BYTES, MAX_EXTENTS, MAX_REQUEST_BYTES, NODE_HELD_BYTES, REPLICA_REQUESTS, SECTOR_BYTES,
@@ -67,13 +67,16 @@ impl ClientReads {
         replica: &ReplicaInfo,
         group: &mut Group,
         repair: &BlockRepair,
-        epoch: Epoch,
+        (epoch, expected): (Epoch, &Expected),
         range: Range,
     ) -> Result<Started, RequestError> {
         // A fenced owner must not be left waiting for damaged blocks, which may never be repaired.
         self.may_read(context, replica, repair, TOP, range)
             .map_err(|refusal| group.fenced_read(epoch).unwrap_or(refusal))?;
-        let round = group.read(epoch, range)?;
+        let round = match expected.is_confirmed_elsewhere {
+            true => group.read_unconfirmed(epoch, range).map(|()| Round::default())?,
+            false => group.read(epoch, range)?,
+        };
         context.scheduler.note_awaited(context.now);
         Ok((round, ResponseBody::Data, Some(replica.read_blocks(context, TOP, range, ReadPurpose::Owner))))
     }

@@ -126,7 +126,7 @@ impl Replica {
             RequestBody::Read { epoch, range } => self
                 .requests
                 .reads
-                .start_read(turn.context, &info, &mut self.group, &self.repair, epoch, range)
+                .start_read(turn.context, &info, &mut self.group, &self.repair, (epoch, expected), range)
                 .map(Some),
             RequestBody::Extents { epoch, range } => self
                 .requests
@@ -157,7 +157,8 @@ impl Replica {
             RequestBody::Salvage(_)
             | RequestBody::WithWatermark(..)
             | RequestBody::Echo(_)
-            | RequestBody::Handover(_) => {
+            | RequestBody::Handover(_)
+            | RequestBody::UnconfirmedRead(..) => {
                 unreachable!("the node sees to it")
             }
             RequestBody::Check(epoch) => {

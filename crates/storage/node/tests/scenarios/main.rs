@@ -29,6 +29,7 @@ mod roll_calls;
 mod scrub;
 mod seeds;
 mod shared_machines;
+mod shared_reads;
 mod sharing;
 mod signalled_resumes;
 mod slow_disks;
