@@ -17,6 +17,9 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [evidence-of-a-restore.md](evidence-of-a-restore.md): how nodes show a gateway or a manager that it was restored, where a partition shows nothing.
 - [roll-calls.md](roll-calls.md): why elections and fences ask all three replicas, and how forked logs are repaired.
 - [witnesses.md](witnesses.md): how two of three witnesses prevent a fork, without waiting for the slower follower.
+- [round-trip.md](round-trip.md): three ways to save the witnesses' round trip; two lose a write, and one is safe in a model.
+- [shared-reads.md](shared-reads.md): one round confirms all the reads that an owner sends together.
+- [verify-digests.md](verify-digests.md): `volume verify` off the event loop, at the cost of what is written.
 - [ending-a-fork.md](ending-a-fork.md): why the branches of a fork are joined, and not [prevented](two-echoes.patch).
 - [deleting-the-fork-repair.md](deleting-the-fork-repair.md): a fork that remains is kept and named, and not joined.
 - [full-rounds.md](full-rounds.md): why a gateway on a voter's machine waits for all three replicas, and what that costs.
