@@ -10,7 +10,7 @@ This is the state at 52206e02. [Known issues](../docs/known-issues.md) lists the
 | 1986, 2024 | Found by reading, or left by a fix. Neither has an expected failure. |
 | 1462 | The fix for a wholly replaced block made more power cuts need `--accept-loss`. |
 
-Two clients that share the printed NBD URI cannot be told apart, nor can nameless ones after a restart of their gateway.
+Of the NBD clients that could not be told apart, what is left is in bugs [2161](bugs/2161-lookalikes-with-the-printed-name-or-after-a-restart.md) and [2162](bugs/2162-gateway-address-moves.md).
 
 ## Checks
 

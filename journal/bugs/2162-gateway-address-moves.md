@@ -10,7 +10,9 @@ Replaced clients were listed only in a file on the gateway's host ([2161](2161-l
 
 ## The fix
 From level 3 on the metadata keeps a copy for each volume and port. A gateway reads it once it has its epoch, and merges it with its host's file, since either may be the later one. The last gateway cannot change it from then on, and refuses a new writer whom it could not record for that reason.
-A new writer waits up to a second for the copy. If no manager answers it goes on (C12), and the copy is stored when one does.
+A new writer waits up to a second for the copy, and other connections' reads go on meanwhile. If no manager answers it goes on (C12), and the copy is stored when one does.
+
+If the file and the copy name different writers and neither has replaced the other, the copy's is taken and the other barred. That may bar the true writer, which loses no data.
 
 Deleting the file no longer lets a barred client write, so `attach --forget-clients` does that.
 

@@ -14,6 +14,7 @@ use tracing::warn;
 
 use crate::ClusterCopy;
 use crate::clients::Client;
+use crate::cluster_copy::Progress;
 
 /// What an earlier gateway knew.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -82,16 +83,20 @@ impl ClientFile {
         !self.is_behind && !self.is_unread
     }
 
-    /// Returns once it is stored, or that has failed.
+    /// Of its copy in the cluster.
+    pub fn progress(&self) -> Progress {
+        self.copy.as_ref().map_or(Progress::Stored, |(copy, _)| copy.progress())
+    }
+
+    /// Returns once the file is stored, or that has failed. Its copy may [take longer](Self::progress).
     pub fn save<'a>(&mut self, writer: Option<&'a Client>, replaced: impl Iterator<Item = &'a Client>) {
         let listed = writer.map(|it| ("writer", it)).into_iter().chain(replaced.map(|it| ("replaced", it)));
         let lines: String = listed.map(|(role, it)| format!("{role} {}\n", self.describe(it))).collect();
         if self.is_unread || Some(&lines) == self.saved.as_ref() {
             return;
         }
-        let stored = self
-            .store(&lines)
-            .and_then(|()| self.copy.iter().try_for_each(|(copy, port)| copy.store(*port, &lines)));
+        let stored = self.store(&lines);
+        self.copy.iter().filter(|_| stored.is_ok()).for_each(|(copy, port)| copy.store(*port, &lines));
         if let (Err(error), false) = (&stored, self.is_behind) {
             warn!(
                 "cannot write {}, so no NBD client may write until that works: {error}",

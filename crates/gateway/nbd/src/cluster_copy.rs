@@ -4,7 +4,7 @@
 
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use parvol_api::nbd_clients::{CLIENT_LIST_BYTES, ClientList, StoreClients};
@@ -28,7 +28,19 @@ struct Loaded {
     /// For each list that was sent, whether the volume still had this owner.
     outcomes: Receiver<bool>,
     unanswered: usize,
+    /// Until when the last is waited for.
+    due: Instant,
     is_refused: bool,
+}
+
+/// What has become of the last list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Progress {
+    Stored,
+    Awaited,
+    Overdue,
+    /// A later owner has read the copy already.
+    Refused,
 }
 
 impl ClusterCopy {
@@ -38,7 +50,7 @@ impl ClusterCopy {
             let ((to_store, queue), (tell, outcomes), managers) =
                 (mpsc::channel(), mpsc::channel(), managers.clone());
             mailbox::spawn("clients", move || keep_stored(managers, id, &queue, &tell))?;
-            Ok(Loaded { lists, to_store, outcomes, unanswered: 0, is_refused: false })
+            Ok(Loaded { lists, to_store, outcomes, unanswered: 0, due: Instant::now(), is_refused: false })
         };
         let lists = managers
             .client_lists(id.volume)
@@ -62,20 +74,30 @@ impl ClusterCopy {
         )
     }
 
-    /// Fails if a later owner has read the copy already. The first line is kept, and as many of the last as fit.
-    pub(crate) fn store(&self, port: u16, lines: &str) -> io::Result<()> {
-        let mut guard = self.lock();
-        let loaded = guard.as_mut().expect("nothing is saved unless it was loaded");
-        loaded.unanswered -=
-            loaded.outcomes.try_iter().inspect(|&is_owner| loaded.is_refused |= !is_owner).count();
-        // If the last one is still on its way, no manager answers.
-        let wait = if loaded.unanswered == 0 { STORE_WAIT } else { Duration::ZERO };
-        loaded.to_store.send(ClientList { port, lines: shortened(lines) }).ok();
-        match loaded.outcomes.recv_timeout(wait) {
-            Ok(is_owner) => loaded.is_refused |= !is_owner,
-            Err(_) => loaded.unanswered += 1,
+    /// Begins to store the lines. The first is kept, and as many of the last as fit.
+    pub(crate) fn store(&self, port: u16, lines: &str) {
+        // If an earlier list is overdue, no manager answers, and this one is not waited for.
+        let is_overdue = self.progress() == Progress::Overdue;
+        if let Some(loaded) = self.lock().as_mut() {
+            loaded.to_store.send(ClientList { port, lines: shortened(lines) }).ok();
+            loaded.unanswered += 1;
+            loaded.due = Instant::now() + if is_overdue { Duration::ZERO } else { STORE_WAIT };
         }
-        if loaded.is_refused { Err(io::Error::other("the volume has a later owner")) } else { Ok(()) }
+    }
+
+    pub(crate) fn progress(&self) -> Progress {
+        let mut guard = self.lock();
+        let Some(loaded) = guard.as_mut() else { return Progress::Refused };
+        for is_owner in loaded.outcomes.try_iter() {
+            loaded.unanswered -= 1;
+            loaded.is_refused |= !is_owner;
+        }
+        match loaded.unanswered {
+            _ if loaded.is_refused => Progress::Refused,
+            0 => Progress::Stored,
+            _ if Instant::now() < loaded.due => Progress::Awaited,
+            _ => Progress::Overdue,
+        }
     }
 
     fn lock(&self) -> MutexGuard<'_, Option<Loaded>> {

@@ -40,6 +40,9 @@ pub(crate) enum Error {
     ReplacedClient,
     #[error("the gateway cannot keep its file of clients; its log says why")]
     Unrecorded,
+    /// The change waits, so this is never sent.
+    #[error("the gateway is storing its file of clients")]
+    Recording,
     #[error(
         "another connection wrote while this change waited; repeat it, or attach the volume with --shared"
     )]
@@ -63,6 +66,7 @@ impl Error {
             | Self::NewerWriter
             | Self::ReplacedClient
             | Self::Unrecorded
+            | Self::Recording
             | Self::Overtaken => EPERM,
             Self::Volume(_) => EIO,
             Self::HungUp => ESHUTDOWN,
