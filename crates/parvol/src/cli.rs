@@ -478,6 +478,27 @@ pub enum VolumeCommand {
         #[arg(long, value_name = "SIZE")]
         bandwidth: Option<Size>,
     },
+    /// Set detached volumes back to snapshots, in place; all that was written since is lost
+    ///
+    /// Name every volume of a database in one command. If it is interrupted, repeat it.
+    Rollback {
+        /// The snapshot of each volume
+        #[arg(value_name = "VOLUME@SNAPSHOT", required = true)]
+        snapshots: Vec<String>,
+        /// Delete the snapshots that were taken after those; otherwise a volume that has one is refused
+        #[arg(long)]
+        delete_later_snapshots: bool,
+        /// Do not ask first; without a terminal, nothing is changed unless this is given
+        #[arg(long, short)]
+        yes: bool,
+    },
+    /// Give a detached volume another name; its id, its snapshots and the credentials for it stay
+    Rename {
+        /// The volume
+        name: String,
+        /// Its new name
+        new: String,
+    },
     /// Copy a volume that has lost majorities into a new one, from whichever replicas are left
     ///
     /// It lists the ranges that may lack acknowledged writes, and leaves the volume as it is. Repeat it to resume.

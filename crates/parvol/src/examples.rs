@@ -44,6 +44,14 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("volume resize", &["parvol volume resize db --size 3T", "parvol volume resize db --size +500G"]),
     ("volume set", &["parvol volume set db --iops 20000 --bandwidth 200M", "parvol volume set db --iops 0"]),
     ("volume verify", &["parvol volume verify db"]),
+    (
+        "volume rollback",
+        &[
+            "parvol volume rollback db@monday",
+            "parvol volume rollback db@monday wal@monday --delete-later-snapshots --yes",
+        ],
+    ),
+    ("volume rename", &["parvol volume rename restored db"]),
     ("volume clone", &["parvol volume clone db@monday staging"]),
     (
         "backup create",

@@ -71,6 +71,10 @@ fn run(cli: &Cli) -> Result<()> {
             VolumeCommand::Resize { name, size } => admin()?.resize(name, *size),
             VolumeCommand::Set { name, iops, bandwidth } => admin()?.set_limits(name, *iops, *bandwidth),
             VolumeCommand::Clone { name, new, bandwidth } => admin()?.clone_snapshot(name, new, *bandwidth),
+            VolumeCommand::Rollback { snapshots, delete_later_snapshots, yes } => {
+                admin()?.roll_back(snapshots, *delete_later_snapshots, *yes)
+            }
+            VolumeCommand::Rename { name, new } => admin()?.rename(name, new),
             VolumeCommand::Salvage { name, new, yes } => admin()?.salvage(name, new, *yes),
             VolumeCommand::Move { name, to } => admin()?.move_volume(name, to.as_deref()),
             VolumeCommand::Detach { name, force, host_is_off } => admin()?.detach(name, *force, *host_is_off),

@@ -80,10 +80,13 @@ fn walk(name: &str) -> bool {
 
 fn search_snapshots() -> bool {
     let mut passed = true;
-    let layers = |entries, replicas, upsets| Layers { entries, replicas, upsets, mistake: None };
+    let layers =
+        |entries, replicas, upsets| Layers { entries, replicas, upsets, rolls_back: false, mistake: None };
     for (name, verdict) in [
         ("snapshot layers, two replicas", snapshots::search(layers(5, 2, 3))),
         ("snapshot layers, three replicas", snapshots::search(layers(4, 3, 3))),
+        ("rollbacks, two replicas", snapshots::search(Layers { rolls_back: true, ..layers(5, 2, 2) })),
+        ("rollbacks, three replicas", snapshots::search(Layers { rolls_back: true, ..layers(4, 3, 2) })),
         ("snapshot cut", snapshots::search(Cut { writes: 3, mistake: None })),
     ] {
         println!("{name}: {verdict:?}");

@@ -13,12 +13,12 @@ fn assert_breaks(mistake: impl std::fmt::Debug, verdict: Verdict) {
 
 #[test]
 fn layers_stay_right_on_two_replicas() {
-    assert_holds(search(Layers { entries: 4, replicas: 2, upsets: 3, mistake: None }));
+    assert_holds(search(Layers { entries: 4, replicas: 2, upsets: 3, rolls_back: false, mistake: None }));
 }
 
 #[test]
 fn layers_stay_right_when_a_resynced_replica_resyncs_a_third() {
-    assert_holds(search(Layers { entries: 3, replicas: 3, upsets: 3, mistake: None }));
+    assert_holds(search(Layers { entries: 3, replicas: 3, upsets: 3, rolls_back: false, mistake: None }));
 }
 
 #[test]
@@ -33,7 +33,24 @@ fn each_rule_of_layers_is_needed() {
         RepairFromAnOlderLayer,
         RepairFromBeforeTheLayer,
     ] {
-        assert_breaks(mistake, search(Layers { entries: 4, replicas: 2, upsets: 3, mistake: Some(mistake) }));
+        assert_breaks(
+            mistake,
+            search(Layers { entries: 4, replicas: 2, upsets: 3, rolls_back: false, mistake: Some(mistake) }),
+        );
+    }
+}
+
+#[test]
+fn a_rollback_is_whole_on_two_replicas() {
+    assert_holds(search(Layers { entries: 4, replicas: 2, upsets: 3, rolls_back: true, mistake: None }));
+}
+
+/// The model's own tests have the rules that take three replicas.
+#[test]
+fn each_rule_of_a_rollback_is_needed() {
+    for mistake in [LayerMistake::RollbackLeavesNoStamp, LayerMistake::RollbackAfterACopy] {
+        let model = Layers { entries: 4, replicas: 2, upsets: 2, rolls_back: true, mistake: Some(mistake) };
+        assert_breaks(mistake, search(model));
     }
 }
 

@@ -7,8 +7,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use parvol_api::Attachment;
-use parvol_client::{Failure, Options, Reply, Request, RequestId, State, Volume};
+use parvol_client::{Failure, Options, Reply, Request, RequestId, RollbackStage, State, Volume};
 use parvol_io::virt::{Host, Inputs, Recorded};
+use parvol_manager::cluster::PendingRollback;
 use parvol_types::control::Layout;
 use parvol_types::limits::SECTOR_BYTES;
 use parvol_types::ownership::{OwnerQuery, OwnerReply};
@@ -228,6 +229,13 @@ impl Gateway {
             history.cut(self.epoch, cut.0, is_only_life);
             self.last_cut = Some(cut);
         }
+    }
+
+    /// Takes the next step of a rollback, which this gateway makes as a manager would.
+    pub fn roll_back(&mut self, rollback: PendingRollback, may_revert: bool) -> RollbackStage {
+        self.process.wake();
+        self.volume
+            .call(move |volume, _| volume.roll_back(rollback.snapshot, rollback.size_bytes, may_revert))
     }
 
     pub fn awaits_admission(&self) -> bool {

@@ -44,6 +44,7 @@ mod trusted_damage;
 mod unnoticed_restore;
 mod verification;
 mod violation;
+mod volume_rollback;
 mod volume_snapshots;
 mod workload;
 

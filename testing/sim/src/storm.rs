@@ -101,6 +101,9 @@ impl Simulation {
                 self.set_metadata_back(metadata)?;
             }
         }
+        if self.plan.takes_snapshots && !self.plan.is_short_of_space() {
+            self.roll_a_volume_back()?;
+        }
         if self.plan.trusts_damage && !self.plan.is_short_of_space() {
             self.trust_a_damaged_disk()?;
         }
@@ -281,7 +284,7 @@ impl Simulation {
         })
     }
 
-    fn any_node(&mut self) -> NodeId {
+    pub(crate) fn any_node(&mut self) -> NodeId {
         NodeId(self.rng.random_range(1..=self.plan.nodes as u32))
     }
 }

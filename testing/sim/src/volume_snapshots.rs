@@ -97,6 +97,15 @@ impl Snapshots {
         self.ready.keys().filter(|key| key.0 == volume).map(|key| key.1).collect()
     }
 
+    pub fn name(&self, volume: VolumeId, snapshot: SnapshotId) -> String {
+        self.ready[&(volume, snapshot)].0.clone()
+    }
+
+    /// A rollback deletes them.
+    pub fn forget_later(&mut self, volume: VolumeId, snapshot: SnapshotId) {
+        self.ready.retain(|key, _| key.0 != volume || key.1 <= snapshot);
+    }
+
     pub fn taking_space(&self, volume: VolumeId) -> impl Iterator<Item = SnapshotId> {
         self.stored.iter().filter(move |key| key.0 == volume).map(|key| key.1)
     }

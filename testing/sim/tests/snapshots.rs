@@ -17,6 +17,8 @@ fn the_fixed_seeds_with_snapshots_keep_every_promise() {
     for what in [
         "snapshots made",
         "snapshots made in groups",
+        "changes that rollbacks undid",
+        "rollbacks that were repeated",
         "snapshots given up",
         "snapshots deleted",
         "reads of snapshots checked",

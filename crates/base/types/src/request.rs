@@ -70,6 +70,9 @@ pub enum Op {
     PrepareZero(CrossChunkId, Range, Option<Seq>),
     /// A `Decide` of zeroes, which has no payload.
     DecideZero(CrossChunkId, Range),
+    /// From level 3: makes the blocks those of the chunk's newest snapshot, which this names, or zeroes if it has none. It is
+    /// ordered like a `Freeze`, and also drops [`SnapshotId::ROLLBACK`].
+    Rollback(Option<SnapshotId>),
 }
 
 impl Op {
@@ -78,7 +81,7 @@ impl Op {
         match self {
             Self::Write(range) | Self::Prepare(_, range) | Self::Decide(_, range) => range.len,
             Self::Zero(_) | Self::Abort(_) | Self::Resolve(..) | Self::Cancel(_) | Self::Freeze(_) => 0,
-            Self::PrepareZero(..) | Self::DecideZero(..) => 0,
+            Self::PrepareZero(..) | Self::DecideZero(..) | Self::Rollback(_) => 0,
         }
     }
 
@@ -101,7 +104,7 @@ impl Op {
             Self::Write(range) | Self::Zero(range) | Self::Cancel(range) => Some(range),
             Self::Prepare(_, range) | Self::Decide(_, range) => Some(range),
             Self::PrepareZero(_, range, _) | Self::DecideZero(_, range) => Some(range),
-            Self::Abort(_) | Self::Resolve(..) | Self::Freeze(_) => None,
+            Self::Abort(_) | Self::Resolve(..) | Self::Freeze(_) | Self::Rollback(_) => None,
         }
     }
 
@@ -114,9 +117,14 @@ impl Op {
             Self::Zero(range) if crate::limits::space_for_trim(range) > 0 => Some(Self::Cancel(range)),
             Self::Decide(border, _) => Some(Self::Abort(border)),
             Self::Zero(_) | Self::Abort(_) | Self::Resolve(..) | Self::Cancel(_) | Self::Freeze(_) => None,
-            Self::PrepareZero(..) | Self::DecideZero(..) => None,
+            Self::PrepareZero(..) | Self::DecideZero(..) | Self::Rollback(_) => None,
         }
     }
+}
+
+impl SnapshotId {
+    /// A chunk that holds this one is about to be rolled back, and serves no reader of the live volume until then (C26).
+    pub const ROLLBACK: Self = Self(u64::MAX);
 }
 
 /// Names a cross-chunk write by its `Prepare` command. Later writes across one border have greater names.
@@ -140,7 +148,7 @@ pub enum Decision {
 /// A command or a fence has taken effect, durably.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Outcome {
-    /// Answers `Write`, `Zero`, `Prepare`, `Resolve`, `Cancel` and `Freeze`.
+    /// Answers `Write`, `Zero`, `Prepare`, `Resolve`, `Cancel`, `Freeze` and `Rollback`.
     Done,
     /// Answers `Decide` and `Abort`: the first decision, whichever command made it.
     Decided(Decision),
@@ -151,6 +159,7 @@ pub enum Outcome {
         intent: Option<CrossChunkId>,
     },
     /// Answers a `Freeze` if the chunk does not hold that snapshot: it has been deleted, or there was no place for it.
+    /// Answers a `Rollback` if that is not its newest.
     NotFrozen,
 }
 

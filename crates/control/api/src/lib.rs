@@ -51,8 +51,8 @@ pub use self::overview::{Event, GatewayReport, NodeRow, Overview, Rate, Repair, 
 pub use self::preconditions::{NodeSeen, Purpose, VolumeIdentity, VolumeSeen};
 pub use self::rejection::Rejection;
 pub use self::snapshots::{
-    CreateSnapshot, CreateSnapshots, SnapshotName, SnapshotSeen, SnapshotState, SnapshotView,
-    check_snapshot_name, split_snapshot_name,
+    CreateSnapshot, CreateSnapshots, Rollback, RollbackTarget, SnapshotName, SnapshotSeen, SnapshotState,
+    SnapshotView, check_snapshot_name, split_snapshot_name,
 };
 pub use self::stop_check::{ControlMember, ForgetManager, LONGEST_MAINTENANCE, Maintenance, StopCheck};
 pub use self::versions::{
@@ -582,4 +582,12 @@ pub struct ChunkView {
     /// The term of the last vouch of any owner. No answer from a lower term counts.
     #[schema(value_type = u64)]
     pub floor: Term,
+}
+
+/// Gives a volume another name.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Rename {
+    /// The new one.
+    pub name: String,
 }

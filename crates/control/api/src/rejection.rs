@@ -219,6 +219,31 @@ pub enum Rejection {
     SnapshotUnderWay(String),
     #[error("the snapshot was not taken, because {0}; check `parvol status`, and try again")]
     SnapshotFailed(SnapshotFailure),
+    #[error(
+        "{volume} is in use by {user}; stop that first, or run `parvol volume detach {volume}` if it is a dead owner"
+    )]
+    Attached { volume: String, user: String },
+    #[error("{volume} is still listed as read by {reader}; stop that first")]
+    HasReader { volume: String, reader: String },
+    #[error(
+        "{snapshot} is followed by {later}, which a rollback would destroy; add --delete-later-snapshots"
+    )]
+    HasLaterSnapshots { snapshot: String, later: String },
+    #[error(
+        "chunk {1} of {0} does not serve, or has yet to report the snapshots that it should have; see `parvol status`"
+    )]
+    CannotRollBack(String, u32),
+    #[error(
+        "{volume} is being rolled back, and cannot be used until that has ended; if it was interrupted, repeat \
+         `parvol volume rollback {volume}@{snapshot}`"
+    )]
+    BeingRolledBack { volume: String, snapshot: String },
+    #[error("the rollback has begun, and waits for some chunk; see `parvol status` if that lasts")]
+    RollbackUnderWay,
+    #[error(
+        "the rollback has stopped, because {0}; its volumes cannot be used until it is repeated and succeeds"
+    )]
+    RollbackStopped(String),
     #[error("name 1 to {MAX_GROUP_VOLUMES} snapshots, each of another volume")]
     BadGroup,
     #[error("{0} needs level {1}; run `parvol cluster upgrade` first")]
@@ -315,14 +340,30 @@ impl Rejection {
             | OwnerReachesNodes { .. }
             | LaterTakeoverWon(_)
             | OwnerNotGone(_)
+            | Attached { .. }
+            | HasLaterSnapshots { .. }
+            | BeingRolledBack { .. }
             | HasSnapshots(_) => ErrorCode::InUse,
             ReplicaLimit { .. } | NoRoomForSnapshot(_) | TooManySnapshots(_) | TooManyRevocations => {
                 ErrorCode::NoRoom
             }
             EpochChanged | LimitsChanged | NodeChanged(_) => ErrorCode::Changed,
-            Unconfirmed | NotYetStored | NodeIsolated(_) | LaterTakeoverWaits | OwnerWatched
-            | OwnerHidden(_) | LeaseRuns | UsersMayRun(_) | OwnerNotYetHeard | MembersNotYetHeard
-            | VersionUnknown(_) | SnapshotUnderWay(_) | StillFencing(_) => ErrorCode::NotYet,
+            Unconfirmed
+            | NotYetStored
+            | NodeIsolated(_)
+            | LaterTakeoverWaits
+            | OwnerWatched
+            | OwnerHidden(_)
+            | LeaseRuns
+            | UsersMayRun(_)
+            | OwnerNotYetHeard
+            | MembersNotYetHeard
+            | VersionUnknown(_)
+            | SnapshotUnderWay(_)
+            | StillFencing(_)
+            | HasReader { .. }
+            | CannotRollBack(..)
+            | RollbackUnderWay => ErrorCode::NotYet,
             TooFewNodes
             | MoveWithoutMajority
             | NodeDown(_)

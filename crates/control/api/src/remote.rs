@@ -26,8 +26,8 @@ use crate::{
     AdminState, Appended, Attach, Attachment, AuditEvent, AuditQuery, BeginFill, CUT_OFF, Create,
     CreateSnapshot, CreateSnapshots, CredentialView, Edition, ErrorCode, Failure, FillProgress,
     GatewayReport, Heartbeat, HeartbeatReply, LONG_POLL, Location, NodeView, Overview, Owner, Ping,
-    Rejection, Release, Reserve, Resize, Revoke, Revoked, SetLimits, SnapshotView, Status, StopCheck,
-    Upgrade, Versions, VolumeIdentity, VolumeSummary, VolumeView, WatchCursor, check_name,
+    Rejection, Release, Rename, Reserve, Resize, Revoke, Revoked, Rollback, SetLimits, SnapshotView, Status,
+    StopCheck, Upgrade, Versions, VolumeIdentity, VolumeSummary, VolumeView, WatchCursor, check_name,
     check_snapshot_name, checksum, https, names, version_header,
 };
 
@@ -249,6 +249,12 @@ impl Managers {
         self.post(&format!("{}/resize?id={}", volume_path(name)?, self.identify(name)?.id), &Resize { size })
     }
 
+    /// Gives the volume that the caller has seen another name.
+    pub fn rename(&self, name: &str, seen: VolumeIdentity, new: &str) -> Result<VolumeView, CallError> {
+        let path = format!("{}/rename?id={}&epoch={}", volume_path(name)?, seen.id, seen.epoch);
+        self.post(&path, &Rename { name: new.into() })
+    }
+
     /// Adds to the size that it has now. The request names the sum, so a repeat of it adds nothing.
     pub fn grow_by(&self, name: &str, bytes: u64) -> Result<VolumeView, CallError> {
         let seen = self.volume(name)?.summary;
@@ -377,6 +383,11 @@ impl Managers {
     /// The same for several volumes, as one instant.
     pub fn create_snapshots(&self, request: &CreateSnapshots) -> Result<Vec<SnapshotView>, CallError> {
         self.post("snapshots?wait=1", request)
+    }
+
+    /// Sets volumes back to snapshots. Repeat it while it is too early.
+    pub fn roll_back(&self, request: &Rollback) -> Result<(), CallError> {
+        self.post("rollbacks?wait=1", request)
     }
 
     /// Deletes a snapshot.

@@ -38,6 +38,31 @@ pub struct CreateSnapshots {
     pub token: u64,
 }
 
+/// Sets volumes back to snapshots, in place.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Rollback {
+    /// One for each volume.
+    pub targets: Vec<RollbackTarget>,
+    /// Without this, a volume that has a later snapshot is refused.
+    #[serde(default)]
+    pub delete_later_snapshots: bool,
+    /// A random number, which tells a repeat of this request from a new one.
+    pub token: u64,
+}
+
+/// One volume of a rollback.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RollbackTarget {
+    /// What it goes back to.
+    pub snapshot: SnapshotName,
+    /// Refuse if that name is another snapshot's.
+    pub snapshot_id: Option<u64>,
+    /// The number of the volume's epoch, so that a request that arrives late undoes no later writes.
+    pub epoch: u64,
+}
+
 /// One snapshot of a request that is about several.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -28,7 +28,7 @@ use crate::router::{Answered, Router, View};
 use crate::session::Sessions;
 use crate::takeover::Takeover;
 use crate::throttle::Throttle;
-use crate::{Completion, Failure, LayoutError, Request, RequestId, layout};
+use crate::{Completion, Failure, LayoutError, Request, RequestId, RollbackStage, layout};
 
 /// A request this old is copied out of the buffer that it arrived in, which it would keep alive.
 const DETACH_AFTER: Duration = Duration::from_millis(200);
@@ -106,6 +106,7 @@ pub struct Volume {
     jobs: BTreeMap<RequestId, Box<Job>>,
     covers: Covers,
     cuts: Cuts,
+    rollback: RollbackStage,
     classifier: Classifier,
     throttle: Throttle,
     next_id: RequestId,
@@ -170,6 +171,7 @@ impl Volume {
             jobs: BTreeMap::new(),
             covers: Covers::default(),
             cuts: Cuts::default(),
+            rollback: RollbackStage::Idle,
             classifier: Classifier::new(),
             throttle: Throttle::default(),
             next_id: RequestId(0),
@@ -244,6 +246,19 @@ impl Volume {
             let needed: Vec<_> = claims.flat_map(|it| it.obstacles(id)).map(|it| it.0).chain([id]).collect();
             needed.into_iter().for_each(|id| self.throttle.release_early(now, id, &mut self.sessions));
         }
+    }
+
+    /// Takes the next step of a rollback to a snapshot of this size, and says how far that has come. No chunk changes until
+    /// it `may_revert`. The attachment must make no requests meanwhile. It then needs a step.
+    pub fn roll_back(&mut self, snapshot: SnapshotId, size_bytes: u64, may_revert: bool) -> RollbackStage {
+        let chunks = size_bytes.div_ceil(self.layout.chunk_bytes) as usize;
+        match self.rollback {
+            _ if self.state() != State::Ready || self.is_read_only() => {}
+            RollbackStage::Idle => self.rollback.mark(&mut self.sessions),
+            RollbackStage::Marked if may_revert => self.rollback.revert(snapshot, chunks, &mut self.sessions),
+            _ => {}
+        }
+        self.rollback
     }
 
     /// Makes a mistake from now on.
@@ -653,6 +668,12 @@ impl Volume {
             job.answered(answered, &mut self.sessions);
             job.record_success(now, &mut self.meters);
             self.retire_if_ended(id);
+        } else if let RequestBody::Command(Command {
+            op: Op::Freeze(SnapshotId::ROLLBACK) | Op::Rollback(_),
+            ..
+        }) = answered.ask
+        {
+            self.rollback.answered(chunk, answered.result == Ok(ResponseBody::Outcome(Outcome::Done)));
         } else if let RequestBody::Command(Command { op: Op::Freeze(snapshot), .. }) = answered.ask {
             let is_frozen = answered.result == Ok(ResponseBody::Outcome(Outcome::Done));
             self.cuts.answered(chunk, snapshot, is_frozen, &mut self.sessions);

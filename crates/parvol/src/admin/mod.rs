@@ -10,6 +10,7 @@ mod guards;
 mod maintenance;
 mod nodes;
 mod planned_move;
+mod rollback;
 mod snapshots;
 mod status;
 mod top;

@@ -4,6 +4,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
+use parvol_api::remote::CallError;
 use parvol_api::{Create, ErrorCode, Rejection, VolumeSummary, VolumeView};
 use parvol_types::control::IoLimits;
 
@@ -42,6 +43,20 @@ impl Admin {
             NewSize::By(more) => self.managers.grow_by(name, more.0)?,
         };
         report(self.json, &self.once_led(name)?, |volume| format!("Resized {}.", outline(volume)))
+    }
+
+    pub fn rename(&self, name: &str, new: &str) -> Result<()> {
+        let (seen, deadline) = (self.managers.identify(name)?, Instant::now() + STORING);
+        loop {
+            match self.managers.rename(name, seen, new) {
+                // A reader stays listed for a few seconds.
+                Err(CallError::TooEarly(_)) if Instant::now() < deadline => {
+                    thread::sleep(Duration::from_millis(200))
+                }
+                outcome => break outcome.map(drop)?,
+            };
+        }
+        report(self.json, &self.once_stored(new, |_| true)?, |_| format!("Renamed {name} to {new}."))
     }
 
     pub fn set_limits(&self, name: &str, iops: Option<u64>, bandwidth: Option<Size>) -> Result<()> {
@@ -95,7 +110,7 @@ impl Admin {
 
     /// The volume, when its last change is stored and it `is_settled` or a moment has passed. A change that a loss of the
     /// metadata would undo is not a success (C16).
-    fn once_stored(&self, name: &str, is_settled: fn(&VolumeView) -> bool) -> Result<VolumeView> {
+    pub(super) fn once_stored(&self, name: &str, is_settled: fn(&VolumeView) -> bool) -> Result<VolumeView> {
         let volume = self.watch(name, |volume, waited| match volume.has_unstored_change {
             true => waited >= STORING,
             false => is_settled(volume) || waited >= SETTLING,

@@ -118,6 +118,13 @@ group = [{"volume": volume, "name": "both"} for volume in ["db", "copy"]]
 taken = call("post", "/v1/snapshots", {"snapshots": group, "token": 10})
 assert [each["group"] for each in taken] == [["copy@both"], ["db@both"]]
 call("post", "/v1/snapshots", {"snapshots": [], "token": 11}, 409)
+epoch = call("get", "/v1/volumes/{name}/identity", name="copy")["epoch"]
+call("post", "/v1/rollbacks", {"targets": [{"snapshot": group[1], "epoch": epoch - 1}], "token": 12}, 412)
+for _ in range(2):
+    call("post", "/v1/rollbacks", {"targets": [{"snapshot": group[1], "epoch": epoch}], "token": 12})
+    assert call("get", "/v1/volumes/{name}/identity", name="copy")["epoch"] == epoch + 1
+call("post", "/v1/volumes/{name}/rename", {"name": "db"}, 409, name="copy")
+assert call("post", "/v1/volumes/{name}/rename", {"name": "other"}, name="copy")["id"] == copy
 
 call("get", "/v1/ok-to-stop", nodes="1,2")
 call("get", "/v1/ok-to-stop", status=400, nodes="one")

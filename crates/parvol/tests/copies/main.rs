@@ -8,6 +8,7 @@ mod harness;
 mod backups;
 mod fills;
 mod groups;
+mod rollbacks;
 mod salvage;
 
 const MIB: u64 = 1 << 20;

@@ -62,7 +62,7 @@ pub struct ChunkState {
     /// The last write across the lower border that was decided here. The next cannot be prepared
     /// until this one is resolved, so by then nobody needs it.
     pub decision: Option<(CrossChunkId, Decision)>,
-    /// The last slot that has brought a payload.
+    /// The last slot that has brought a payload, or has brought old blocks back.
     pub last_write: Index,
     /// The members.
     pub members: Members,
@@ -132,6 +132,12 @@ impl ChunkState {
             // The other half of a write that is still an intent here may be in the next chunk's snapshot.
             Op::Freeze(snapshot) => (self.intent.is_none() && self.snapshots.freeze(snapshot, id.index))
                 .then_some(Effect::Freeze(id.index)),
+            Op::Rollback(_) if self.intent.is_some() => None,
+            Op::Rollback(snapshot) => {
+                let base = self.snapshots.roll_back(snapshot)?;
+                self.last_write = self.last_write.max(id.index);
+                Some(Effect::Rollback { base, stamp: id.index })
+            }
             Op::Prepare(border, range) => {
                 self.intent = Some(intent(border, range, IntentKind::Write));
                 None
@@ -226,6 +232,9 @@ impl ChunkState {
     fn outcome(&self, epoch: Epoch, op: &Op) -> Option<Outcome> {
         if let Op::Freeze(id) = *op {
             return Some(self.snapshots.slot_of(id).map_or(Outcome::NotFrozen, |_| Outcome::Done));
+        } else if let Op::Rollback(id) = *op {
+            let is_done = self.intent.is_none() && self.snapshots.is_newest(id);
+            return Some(if is_done { Outcome::Done } else { Outcome::NotFrozen });
         }
         let Some(border) = op.decides() else { return Some(Outcome::Done) };
         match self.decision? {

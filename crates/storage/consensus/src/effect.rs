@@ -11,7 +11,7 @@ use crate::{Checkpoint, ChunkState, Entry, Foreign, Message, PeerCopies, Round, 
 
 /// Something that the host must do, in the order given.
 ///
-/// The disk must keep one rule. An `Append` may become durable at any time. `MarkApplied`, `Store`, `Zero`, `Freeze`, `Erase`,
+/// The disk must keep one rule. An `Append` may become durable at any time. `MarkApplied`, `Store`, `Zero`, `Freeze`, `Rollback`, `Erase`,
 /// `Release` and `Save` are *ordered*: one survives a crash only if every disk effect before it does.
 ///
 /// The blocks lie in layers, and a change goes to the first layer that was frozen at or after its stamp, or else to
@@ -53,6 +53,13 @@ pub enum Effect {
     },
     /// Freeze the top layer at this slot, unless a layer has been frozen at this or a later one.
     Freeze(Index),
+    /// Empty the layers above a snapshot's, up to the one of this entry, unless that snapshot has no layer.
+    Rollback {
+        /// The slot of its freeze, or zero for all layers.
+        base: Index,
+        /// The entry's slot, with which they are stamped.
+        stamp: Index,
+    },
     /// Drop all blocks, their stamps and their layers.
     Erase,
     /// Forget an entry.

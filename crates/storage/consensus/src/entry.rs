@@ -89,7 +89,9 @@ impl Action {
     /// Later entries wait for this one if they overlap this range.
     pub(crate) fn footprint(&self) -> Range {
         match self {
-            Self::Fence(_) | Self::Command(_, Op::Resolve(..) | Op::Freeze(_), _) => Range::ALL,
+            Self::Fence(_) | Self::Command(_, Op::Resolve(..) | Op::Freeze(_) | Op::Rollback(_), _) => {
+                Range::ALL
+            }
             Self::Command(_, op, _) => op.range().unwrap_or_default(),
             Self::Members(_) | Self::DeleteSnapshot(_) => Range::default(),
         }

@@ -40,6 +40,20 @@ impl Snapshots {
         is_taken
     }
 
+    /// Whether this is the newest, or there is none.
+    pub(crate) fn is_newest(&self, id: Option<SnapshotId>) -> bool {
+        self.held.last().map(|held| held.0) == id
+    }
+
+    /// Gives the slot to go back to, unless a later snapshot would be lost. Only a manager's word deletes one.
+    pub(crate) fn roll_back(&mut self, id: Option<SnapshotId>) -> Option<Index> {
+        let newest = self.held.iter().copied().rfind(|held| held.0 != SnapshotId::ROLLBACK);
+        (newest.map(|held| held.0) == id).then(|| {
+            self.held.retain(|held| held.0 != SnapshotId::ROLLBACK);
+            newest.map_or(Index(0), |held| held.1)
+        })
+    }
+
     pub(crate) fn delete(&mut self, id: SnapshotId) {
         self.held.retain(|held| held.0 != id);
         self.last_deleted = self.last_deleted.max(id);

@@ -27,6 +27,7 @@ layout!([V3, V4, V5] {
         7 => Freeze(id: SnapshotId),
         8 => PrepareZero(id: CrossChunkId, range: Range, lower: Option<Seq>),
         9 => DecideZero(id: CrossChunkId, range: Range),
+        10 => Rollback(id: Option<SnapshotId>),
     };
     struct Range { offset: u64, len: u64 };
     struct CrossChunkId { epoch: Epoch, seq: Seq };

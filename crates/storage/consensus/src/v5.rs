@@ -49,6 +49,16 @@ mod tests {
 
     /// These bytes must never be edited once 0.4.0 is released.
     #[test]
+    fn a_rollback() {
+        assert_golden(
+            V5,
+            parvol_types::request::Op::Rollback(Some(parvol_types::SnapshotId(304))),
+            "0a01b002",
+        );
+    }
+
+    /// Nor must these.
+    #[test]
     fn foreign_entries() {
         let provenance =
             Provenance { last: EntryId { index: Index(6), term: Term(7) }, term_history: Term(8) };

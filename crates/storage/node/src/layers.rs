@@ -44,6 +44,16 @@ pub(crate) fn freeze(store: &mut Store, chunk: ChunkId, slots: &[Index]) {
     store.freeze(chunk, &names);
 }
 
+/// Empties the layers above the one that ends at `base`, or all if that is zero, up to the layer of `slot` (C26).
+///
+/// They get that slot as their stamp, so to a resync and to a repair it is like a write of all that it changes. A replica
+/// that lacks the snapshot's layer is log-only, and is left to a resync.
+pub(crate) fn roll_back(store: &mut Store, chunk: ChunkId, base: Index, slot: Index) {
+    if base == Index(0) || has(store, chunk, base) {
+        store.revert(view(store, chunk, slot), (base > Index(0)).then_some(LayerName(base.0)), slot);
+    }
+}
+
 /// Deletes the layers up to `through` that are not among the snapshots there. Returns whether there were any.
 pub(crate) fn keep_only(store: &mut Store, chunk: ChunkId, snapshots: &[Index], through: Index) -> bool {
     let is_deleted = |slot: &Index| *slot <= through && snapshots.binary_search(slot).is_err();

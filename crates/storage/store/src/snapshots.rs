@@ -34,6 +34,27 @@ impl<D: Disk> Store<D> {
         layers.into_iter().for_each(|layer| self.state.index.orphan(layer));
     }
 
+    /// Makes a view read as an earlier snapshot does, or as zeroes, by emptying the layers in between. Each that had anything
+    /// gets this stamp all over. Their space is freed in the background. Ordered, and a crash may keep only a part.
+    pub fn revert(&mut self, view: View, to: Option<LayerName>, stamp: Index) {
+        let base = to.map(|name| self.layer_of(View { snapshot: Some(name), ..view }));
+        let layers = self.layers(view).take_while(|&layer| Some(layer) != base);
+        let span = sectors(Range::ALL);
+        for layer in Vec::from_iter(layers.filter(|&layer| !self.state.index.layer(layer).leaves.is_empty()))
+        {
+            let stamp = stamp.max(self.state.index.layer(layer).max_written_stamp(span.clone()));
+            self.merge.note_trim(layer);
+            self.issue(Record::Zero { layer, span: span.clone(), stamp });
+        }
+    }
+
+    /// Raises the stamp of a range, and changes no byte. It needs no room. Ordered.
+    pub fn stamp(&mut self, view: View, range: Range, stamp: Index) {
+        let layer = self.layer_to_change(view);
+        self.merge.note_trim(layer);
+        self.issue(Record::Zeroed { layer, span: sectors(range), stamp });
+    }
+
     fn set_top(&mut self, chunk: ChunkId, top: LayerId) {
         let found = self.state.existing(chunk);
         if found.layer != top {

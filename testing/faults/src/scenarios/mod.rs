@@ -8,6 +8,7 @@ mod majority;
 mod owners;
 mod restarts;
 mod restores;
+mod rollbacks;
 mod strangers;
 
 use std::time::Duration;
@@ -49,6 +50,7 @@ pub const ALL: &[Scenario] = &[
     scenario("takeover-waits", true, owners::takeover_waits),
     scenario("snapshots", true, || round_with_snapshots(2, Length::Faults(4))),
     scenario("snapshots-under-every-fault", false, || round_with_snapshots(4, Length::EveryKind)),
+    scenario("groups-and-rollbacks", false, rollbacks::groups_and_rollbacks),
     scenario("no-majority", true, majority::no_majority),
     scenario("dead-connections", true, majority::dead_connections),
     scenario("io-timeout", false, majority::io_timeout),

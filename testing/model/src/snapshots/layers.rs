@@ -3,6 +3,8 @@
 //! Every log of a given length is tried. A replica that has applied all of it must show the right value in each
 //! snapshot that is left, and in its top layer. Any replica may send to any that is behind it, as a leader does
 //! before its seal. Stamps are coarse in the store, so a piece may be sent although nothing has changed.
+//!
+//! A rollback (C26) empties the layers above a snapshot and stamps them with its slot, so to a resync it is a write.
 
 use stateright::{Model, Property};
 
@@ -30,6 +32,16 @@ pub enum LayerMistake {
     RepairFromBeforeTheLayer,
     /// A repair takes a layer back to its freeze, although it has shown later changes since another replica deleted it.
     RepairUndoesALaterChange,
+    /// A rollback leaves no stamp on what it empties.
+    RollbackLeavesNoStamp,
+    /// A replica applies a rollback although it has taken blocks or layers from one that is past it.
+    RollbackAfterACopy,
+    /// A follower inherits from a layer that shows entries from after its freeze.
+    InheritFromAFuzzyLayer,
+    /// A follower that inherits a piece does not keep its stamp.
+    InheritWithoutTheStamp,
+    /// A follower that is sent later entries than a layer should show does not note how far the sender's blocks reach.
+    CopyHidesItsSource,
 }
 
 /// The bounds of a search.
@@ -41,6 +53,8 @@ pub struct Layers {
     pub replicas: usize,
     /// How many passes, repairs and restarts a run has in all.
     pub upsets: u8,
+    /// Whether each log has a rollback. Otherwise none has.
+    pub rolls_back: bool,
     /// The rule to leave out.
     pub mistake: Option<LayerMistake>,
 }
@@ -52,6 +66,8 @@ enum Entry {
     Trim,
     Freeze,
     Delete(u8),
+    /// To the snapshot of this slot. It deletes the later ones.
+    Rollback(u8),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -67,6 +83,8 @@ struct Replica {
     applied: u8,
     checkpoint: u8,
     log_only_after: Option<u8>,
+    /// The last slot that another replica's blocks or layers have shown it. Only rollbacks need it.
+    foreign: u8,
     /// Oldest first.
     layers: Vec<Layer>,
 }
@@ -102,15 +120,22 @@ pub enum Step {
 
 /// The slots of the snapshots that exist after these entries.
 fn snapshots(log: &[Entry]) -> Vec<u8> {
-    let is_kept =
-        |&(slot, entry): &(u8, &Entry)| *entry == Entry::Freeze && !log.contains(&Entry::Delete(slot));
-    (1..).zip(log).filter(is_kept).map(|(slot, _)| slot).collect()
+    (1..).zip(log).fold(Vec::new(), |mut kept, (slot, entry)| {
+        match *entry {
+            Entry::Freeze => kept.push(slot),
+            Entry::Delete(deleted) => kept.retain(|&it| it != deleted),
+            Entry::Rollback(to) => kept.retain(|&it| it <= to),
+            Entry::Write | Entry::Trim => {}
+        }
+        kept
+    })
 }
 
 fn true_value(log: &[Entry], through: u8) -> u8 {
-    (1..=through).zip(log).fold(0, |value, (slot, entry)| match entry {
+    (1..=through).zip(log).fold(0, |value, (slot, entry)| match *entry {
         Entry::Write => slot,
         Entry::Trim => 0,
+        Entry::Rollback(to) => true_value(log, to),
         Entry::Freeze | Entry::Delete(_) => value,
     })
 }
@@ -180,11 +205,32 @@ impl Layers {
             Entry::Trim if may_hold_data => replica.put(at, 0, slot),
             Entry::Write | Entry::Trim => {}
             Entry::Freeze => replica.freeze(slot),
-            Entry::Delete(_) => {
+            entry @ (Entry::Delete(_) | Entry::Rollback(_)) => {
+                if let Entry::Rollback(to) = entry {
+                    self.roll_back(replica, to, slot);
+                }
                 replica.checkpoint = slot;
                 replica.keep_only(&snapshots(&log[..slot.into()]), slot);
             }
         }
+    }
+
+    fn roll_back(&self, replica: &mut Replica, to: u8, slot: u8) {
+        if replica.foreign >= slot && !self.makes(LayerMistake::RollbackAfterACopy) {
+            replica.log_only_after = replica.log_only_after.or(Some(slot - 1));
+        }
+        let (base, last) = (replica.layer_of(to), replica.layer_of(slot));
+        if replica.layers[base].slot == to {
+            for layer in replica.layers[base + 1..=last].iter_mut() {
+                if layer.value.take().is_some() && !self.makes(LayerMistake::RollbackLeavesNoStamp) {
+                    layer.stamp = layer.stamp.max(slot);
+                }
+            }
+        }
+    }
+
+    fn note_foreign(&self, replica: &mut Replica, slot: u8) {
+        replica.foreign = replica.foreign.max(if self.rolls_back { slot } else { 0 });
     }
 
     fn begin(&self, state: &mut State, from: usize, to: usize) -> Option<()> {
@@ -193,6 +239,10 @@ impl Layers {
         let frozen = snapshots(&state.log[..through.into()]);
         let mut layers = vec![(TOP, since)];
         if !self.makes(LayerMistake::ResyncIgnoresLayers) {
+            let own = state.replicas[to].layers.iter().map(|it| it.slot).filter(|&slot| slot <= through);
+            if !own.eq(frozen.iter().copied()) {
+                self.note_foreign(&mut state.replicas[to], through);
+            }
             state.replicas[to].keep_only(&frozen, through);
             frozen.iter().for_each(|&slot| state.replicas[to].freeze(slot));
             let last = if self.makes(LayerMistake::PassFollowsTheTop) { TOP } else { through + 1 };
@@ -206,16 +256,29 @@ impl Layers {
         Some(())
     }
 
-    fn send_piece(state: &mut State, even_if_unchanged: bool) -> Option<()> {
+    fn send_piece(&self, state: &mut State, even_if_unchanged: bool) -> Option<()> {
         let pass = state.pass.as_mut()?;
         let (slot, since) = pass.layers.pop()?;
         let source = &state.replicas[pass.from];
         let at = source.layer_of(slot);
         let (value, stamp) = (source.read(at), source.stamp(at));
         let is_inherited = value > 0 && source.layers[at].value.is_none() && slot != TOP;
-        if (stamp > since || even_if_unchanged) && !is_inherited {
+        // The source may have merged this layer for a replica that is past a rollback.
+        let is_from_later = stamp > slot && !self.makes(LayerMistake::CopyHidesItsSource);
+        let shown = if is_from_later { source.foreign.max(source.applied).max(stamp) } else { stamp };
+        if stamp > since || even_if_unchanged {
             let sink = &mut state.replicas[pass.to];
-            sink.put(sink.layer_of(slot), value, stamp);
+            let at = sink.layer_of(slot);
+            let is_fuzzy = at > 0
+                && sink.stamp(at - 1) > sink.layers[at - 1].slot
+                && !self.makes(LayerMistake::InheritFromAFuzzyLayer);
+            let is_shadowed = self.rolls_back && (sink.layers[at].value.is_some() || is_fuzzy);
+            self.note_foreign(sink, shown);
+            if !is_inherited || is_shadowed {
+                sink.put(at, value, stamp);
+            } else if self.rolls_back && !self.makes(LayerMistake::InheritWithoutTheStamp) {
+                sink.layers[at].stamp = sink.layers[at].stamp.max(stamp);
+            }
         }
         Some(())
     }
@@ -243,6 +306,8 @@ impl Layers {
         (source.blocks_through() >= through && !is_too_old).then_some(())?;
         let (value, stamp) = (source.read(found), source.stamp(found));
         (stamp <= sink.layers[at].slot || self.makes(LayerMistake::RepairFromAfterTheLayer)).then_some(())?;
+        let shown = source.applied.max(source.foreign).max(stamp);
+        self.note_foreign(&mut state.replicas[to], shown);
         state.replicas[to].put(at, value, stamp);
         Some(())
     }
@@ -256,15 +321,22 @@ impl Model for Layers {
         let longer = |log: Vec<Entry>| {
             let deletions = snapshots(&log).into_iter().map(Entry::Delete);
             let entries = [Entry::Write, Entry::Trim, Entry::Freeze].into_iter().chain(deletions);
+            let rollbacks = snapshots(&log).into_iter().filter(|_| self.rolls_back).map(Entry::Rollback);
+            let entries = entries.chain(rollbacks);
             entries.map(move |entry| [&log[..], &[entry]].concat())
         };
         let logs =
             (0..self.entries).fold(vec![Vec::new()], |logs, _| logs.into_iter().flat_map(longer).collect());
         let layers = vec![Layer { slot: TOP, value: None, stamp: 0 }];
-        let replicas =
-            vec![Replica { applied: 0, checkpoint: 0, log_only_after: None, layers }; self.replicas];
+        let replicas = vec![
+            Replica { applied: 0, checkpoint: 0, log_only_after: None, foreign: 0, layers };
+            self.replicas
+        ];
         let start = |log| State { log, replicas: replicas.clone(), pass: None, upsets: self.upsets };
-        logs.into_iter().filter(|log| log.contains(&Entry::Freeze)).map(start).collect()
+        let is_wanted = |entry: &Entry| {
+            matches!(entry, Entry::Rollback(_)) || *entry == Entry::Freeze && !self.rolls_back
+        };
+        logs.into_iter().filter(|log| log.iter().any(is_wanted)).map(start).collect()
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
@@ -302,7 +374,7 @@ impl Model for Layers {
                 (state.pass.is_none() && state.replicas[from].log_only_after.is_none()).then_some(())?;
                 self.begin(&mut state, from, to)?;
             }
-            Step::Piece { even_if_unchanged } => Self::send_piece(&mut state, even_if_unchanged)?,
+            Step::Piece { even_if_unchanged } => self.send_piece(&mut state, even_if_unchanged)?,
             Step::End => Self::end(&mut state, true)?,
             Step::CutShort => Self::end(&mut state, false)?,
             Step::Abandon => drop(state.pass.take()?),
@@ -330,7 +402,7 @@ mod tests {
     #[test]
     fn a_second_repair_does_not_bring_back_what_a_trim_found_gone() {
         let holds = |mistake| {
-            let model = Layers { entries: 4, replicas: 3, upsets: 2, mistake };
+            let model = Layers { entries: 4, replicas: 3, upsets: 2, rolls_back: false, mistake };
             let log = [Entry::Write, Entry::Freeze, Entry::Trim, Entry::Delete(2)];
             let start = model.init_states().into_iter().find(|state| state.log == log).unwrap();
             let (repair, apply) = (|from| Step::Repair { from, to: 2, layer: 0 }, Step::Apply(2));
@@ -340,5 +412,60 @@ mod tests {
             (model.properties()[0].condition)(&model, &end)
         };
         assert!(holds(None) && !holds(Some(LayerMistake::RepairUndoesALaterChange)));
+    }
+
+    /// Whether the promise holds after those of these steps that are possible, once replica 2 has applied the rest.
+    fn holds_after(log: &[Entry], steps: &[Step], mistake: Option<LayerMistake>) -> bool {
+        let model = Layers { entries: log.len() as u8, replicas: 3, upsets: 9, rolls_back: true, mistake };
+        let start = model.init_states().into_iter().find(|state| state.log == log).unwrap();
+        let state = steps.iter().fold(start, |state, &step| model.next_state(&state, step).unwrap_or(state));
+        let end =
+            log.iter().fold(state, |state, _| model.next_state(&state, Step::Apply(2)).unwrap_or(state));
+        (model.properties()[0].condition)(&model, &end)
+    }
+
+    const PIECE: Step = Step::Piece { even_if_unchanged: false };
+
+    /// The search with three replicas found it.
+    #[test]
+    fn a_resynced_replica_is_not_repaired_with_what_a_rollback_has_undone() {
+        let log = [Entry::Write, Entry::Freeze, Entry::Trim, Entry::Rollback(2)];
+        let resync = [Step::Begin { from: 0, to: 2 }, PIECE, PIECE, Step::End];
+        let steps = [&[0, 0, 0, 0, 1, 1, 1].map(Step::Apply)[..], &resync].concat();
+        let repaired = [&steps[..], &[Step::Repair { from: 1, to: 2, layer: 1 }]].concat();
+        assert!(!holds_after(&log, &repaired, Some(LayerMistake::InheritWithoutTheStamp)));
+        assert!(holds_after(&log, &repaired, None));
+    }
+
+    /// So did this. Replica 1 merges the snapshot's layer for replica 0, and then resyncs replica 2.
+    #[test]
+    fn a_layer_that_was_copied_from_a_merged_one_is_not_gone_back_to() {
+        let log = [Entry::Freeze, Entry::Write, Entry::Rollback(1), Entry::Delete(1)];
+        let resyncs = [
+            Step::Begin { from: 0, to: 1 },
+            Step::Abandon,
+            Step::Begin { from: 1, to: 2 },
+            PIECE,
+            PIECE,
+            Step::End,
+        ];
+        let steps = [&[0, 0, 0, 0, 1, 1].map(Step::Apply)[..], &resyncs].concat();
+        assert!(holds_after(&log, &steps, None));
+        assert!(!holds_after(&log, &steps, Some(LayerMistake::CopyHidesItsSource)));
+    }
+
+    /// It takes more upsets than any search has. Replica 2 merges the snapshot's layer, and a replay freezes it again.
+    #[test]
+    fn a_layer_that_was_frozen_twice_does_not_bring_an_undone_write_back() {
+        let log = [Entry::Write, Entry::Freeze, Entry::Write, Entry::Rollback(2), Entry::Delete(2)];
+        let begin = |from| Step::Begin { from, to: 2 };
+        let steps = [
+            &[Step::Apply(0), begin(0), PIECE, Step::End][..],
+            &[0, 0, 0, 0, 1, 1, 1, 1, 2, 2].map(Step::Apply),
+            &[Step::Restart(2), begin(0), Step::Abandon, Step::Apply(2), begin(1), PIECE, Step::End],
+        ]
+        .concat();
+        assert!(holds_after(&log, &steps, None));
+        assert!(!holds_after(&log, &steps, Some(LayerMistake::InheritFromAFuzzyLayer)));
     }
 }

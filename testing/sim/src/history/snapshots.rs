@@ -21,6 +21,18 @@ impl History {
         }
     }
 
+    /// Whether it is known which changes a snapshot holds.
+    pub(crate) fn has_one_cut(&self, snapshot: SnapshotId) -> bool {
+        self.cuts[&snapshot].len() == 1
+    }
+
+    /// The volume has gone back to such a snapshot, so nothing may show a later change again.
+    pub(crate) fn roll_back(&mut self, snapshot: SnapshotId) {
+        let kept = self.place_of(self.cuts[&snapshot][0]);
+        count("changes that rollbacks undid", (self.changes.len() - kept) as u64);
+        self.changes.truncate(kept);
+    }
+
     /// A read of a snapshot has its answer.
     pub(crate) fn answer_in_snapshot(
         &mut self,

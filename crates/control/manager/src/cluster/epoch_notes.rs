@@ -5,14 +5,14 @@
 
 use parvol_types::{Epoch, VolumeId};
 
-use super::{Change, Cluster};
+use super::{Change, Cluster, VolumeRecord};
 
 /// One volume's notes.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct EpochNotes {
-    /// The latest epoch that was taken only for a snapshot, and the last before it that may have had an owner.
+    /// The latest epoch that was taken only for a snapshot or a new name, and the last before it that may have had an owner.
     pub(super) snapshot: Option<(Epoch, Epoch)>,
-    /// The epoch in which its fill ended.
+    /// The epoch in which its fill or its last rollback ended.
     pub(super) filled_in: Option<Epoch>,
     /// The token of each [takeover](super::takeovers) that has been told to wait, in the order of their coming.
     pub(super) takeovers: Vec<u64>,
@@ -26,6 +26,14 @@ impl EpochNotes {
 }
 
 impl Cluster {
+    /// Stores the record of a volume that has no owner, with its next epoch. Its last owner can still resume.
+    pub(super) fn take_unowned_epoch(&self, id: VolumeId, record: VolumeRecord) -> (Epoch, [Change; 2]) {
+        let epoch = Epoch { timeline: self.timelines.current(), ..record.epoch.next() };
+        let notes =
+            self.edit_epoch_notes(id, |notes| notes.snapshot = Some((epoch, notes.last_owned(record.epoch))));
+        (epoch, [Change::Volume(id, VolumeRecord { epoch, ..record }), notes])
+    }
+
     pub(super) fn edit_epoch_notes(&self, id: VolumeId, edit: impl FnOnce(&mut EpochNotes)) -> Change {
         let mut notes = self.volumes[&id].notes.clone();
         edit(&mut notes);

@@ -19,8 +19,9 @@ pub(super) struct Fill {
 }
 
 impl VolumeRecord {
-    /// Fails while the volume is being filled, unless for the owner that fills it.
+    /// Fails while the volume is being rolled back, or filled by another owner than this.
     pub(super) fn check_filled(&self, caller: Option<&Owner>) -> Result<(), Rejection> {
+        self.check_no_rollback()?;
         let Some(fill) = &self.fill else { return Ok(()) };
         let (volume, source) = (self.name.clone(), fill.source.clone());
         if self.epoch != fill.epoch {

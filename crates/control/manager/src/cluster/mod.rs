@@ -49,6 +49,7 @@ mod repair;
 mod replicas;
 mod reserve;
 mod revocations;
+mod rollbacks;
 mod sites;
 mod snapshot_groups;
 mod snapshots;
@@ -99,6 +100,7 @@ use self::recent::Recent;
 pub use self::records::{Change, ChunkRecord, NodeRecord, VolumeRecord};
 pub use self::recovery::{Findings, Rebuilt, SplitChunk, Survey};
 pub use self::revocations::RevocationList;
+pub use self::rollbacks::PendingRollback;
 pub use self::snapshots::SnapshotList;
 use self::staleness::Staleness;
 pub(crate) use self::status::{plural, roughly};
@@ -357,6 +359,9 @@ impl Cluster {
     }
 
     fn put_volume(&mut self, id: VolumeId, record: VolumeRecord) {
+        if let Some(old) = self.volumes.get(&id) {
+            self.names.remove(&old.record.name);
+        }
         self.names.insert(record.name.clone(), id);
         let was_confirmed = self.volumes.contains_key(&id) && self.check_confirmed(id).is_ok();
         self.news.insert(Topic::Layout(id));

@@ -5,6 +5,7 @@
 //! | create | its token, which is remembered after the volume's deletion too |
 //! | resize, delete | the volume's id |
 //! | limits | the volume's id, and the revision of its limits |
+//! | rename, rollback | the volume's id and its epoch |
 //! | attach | the volume's id, and the epoch that it replaces |
 //! | release, a gateway's report | the volume's id and the owner's epoch |
 //! | duty, reserve, trust | the node's revision |

@@ -35,6 +35,11 @@ impl Readers {
         names
     }
 
+    /// One that reads the volume itself. Those of snapshots end their names with "(@SNAPSHOT)".
+    pub fn live(&self, now: Time, volume: VolumeId) -> Option<String> {
+        self.of(now, volume).into_iter().find(|name| !name.contains(" (@"))
+    }
+
     pub fn forget(&mut self, volume: VolumeId) {
         self.0.remove(&volume);
     }

@@ -167,7 +167,8 @@ impl VolumeRecord {
         let larger = if other.size_bytes > self.size_bytes { other } else { self };
         // Each field is named, so that a new one cannot be left out of a recovery.
         Self {
-            name: self.name.clone(),
+            // A new name comes with a new epoch.
+            name: owned.name.clone(),
             chunk_bytes: self.chunk_bytes,
             token: self.token,
             created: self.created,

@@ -13,7 +13,7 @@ use parvol_types::ownership::SnapshotFailure;
 use parvol_types::text::printable;
 use parvol_types::{ChunkId, Epoch, NodeId, SnapshotId, Time, VolumeId};
 
-use super::{Change, Cluster, Topic, VolumeRecord, format};
+use super::{Change, Cluster, Topic, format};
 
 /// A volume's snapshots. The replicas of its first chunk keep a copy, for a recovery.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -127,11 +127,8 @@ impl Cluster {
             }
             // The last owner's writes may still be on their way. No owner is recorded, so an attach need not wait.
             None => {
-                let epoch = Epoch { timeline: self.timelines.current(), ..record.epoch.next() };
-                changes.push(Change::Volume(volume, VolumeRecord { epoch, ..record.clone() }));
-                changes.push(self.edit_epoch_notes(volume, |notes| {
-                    notes.snapshot = Some((epoch, notes.last_owned(record.epoch)))
-                }));
+                let (epoch, taken) = self.take_unowned_epoch(volume, record.clone());
+                changes.extend(taken);
                 Stage::Creating { epoch, is_by_manager: true }
             }
         };
@@ -176,6 +173,10 @@ impl Cluster {
         id: Option<SnapshotId>,
     ) -> Result<Vec<Change>, Rejection> {
         let volume = self.lookup(name)?;
+        let record = self.with_reported_owner(volume);
+        if record.rollback_target() == Some(snapshot) {
+            record.check_no_rollback()?;
+        }
         match self.volumes[&volume].snapshots.named(snapshot).filter(|it| id.is_none_or(|id| id == it.id)) {
             // The list may be old, and an edit would make it pass for the latest.
             Some(_) if self.staleness.unconfirmed.contains_key(&volume) => Err(Rejection::Unconfirmed),
@@ -183,7 +184,9 @@ impl Cluster {
                 Ok(self.give_up_group(found.id, None))
             }
             Some(found) => {
-                Ok(self.edit_snapshot(volume, found.id, |record| record.stage = Stage::Deleting(None)))
+                let mut changes = self.edit_snapshot(volume, found.id, |it| it.stage = Stage::Deleting(None));
+                changes.extend(self.forget_rollback(volume, found.id));
+                Ok(changes)
             }
             None if id.is_some() => Ok(Vec::new()),
             None => Err(no_such_snapshot(name, snapshot)),

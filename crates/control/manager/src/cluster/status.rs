@@ -82,6 +82,7 @@ impl Cluster {
             etcd: self.etcd_views(),
         };
         status.warnings.extend(abridge(self.explain_fills(now, false), |sentence| sentence));
+        status.warnings.extend(abridge(self.explain_rollbacks(), |sentence| sentence));
         self.add_metadata_problem(now, &mut status);
         status
     }

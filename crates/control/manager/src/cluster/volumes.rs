@@ -1,12 +1,13 @@
 //! Making, growing, limiting, owning and deleting volumes. Each is one transaction, so none can be cut short.
 
-use parvol_api::{Attach, Create, Owner, Rejection, SetLimits, check_name};
+use parvol_api::{Attach, Create, Owner, Rejection, SetLimits, VolumeSeen, check_name};
 use parvol_types::control::IoLimits;
 use parvol_types::limits::{
     MAX_CHUNK_BYTES, MAX_NAME_BYTES, MAX_VOLUME_CHUNKS, MIB, MIN_BANDWIDTH_LIMIT, MIN_CHUNK_BYTES,
     SECTOR_BYTES,
 };
 use parvol_types::text::printable;
+use parvol_types::version::Level;
 use parvol_types::{ChunkId, Epoch, Time, VolumeId};
 
 use super::fills::Fill;
@@ -92,6 +93,38 @@ impl Cluster {
         self.grow(now, id, record, volume.chunks.len() as u32)
     }
 
+    /// Gives a volume that nothing has attached another name. It takes an epoch, which orders the names in a recovery, and
+    /// makes a late request fail. A repeat succeeds.
+    pub fn rename(
+        &self,
+        now: Time,
+        name: &str,
+        seen: VolumeSeen,
+        new: &str,
+    ) -> Result<Vec<Change>, Rejection> {
+        check_name(new)?;
+        if name != new && seen.id.is_some() && self.names.get(new).map(|id| id.0) == seen.id {
+            return Ok(Vec::new());
+        }
+        self.check_same_volume(name, seen)?;
+        let id = self.lookup(name)?;
+        if self.names.contains_key(new) {
+            return Err(Rejection::NameTaken(new.into()));
+        } else if self.level < Level::THIRD {
+            return Err(Rejection::NeedsLevel("a new name", Level::THIRD));
+        }
+        self.check_confirmed(id)?;
+        self.check_unused(now, id)?;
+        // The gateway of a snapshot looks its name up again when it is replaced.
+        if let Some(reader) = self.readers.of(now, id).pop() {
+            return Err(Rejection::HasReader { volume: name.into(), reader });
+        }
+        Ok(self
+            .take_unowned_epoch(id, VolumeRecord { name: new.into(), ..self.with_reported_owner(id) })
+            .1
+            .into())
+    }
+
     /// Changes a volume's limits. Its owner is sent them with the layout.
     pub fn set_limits(&self, name: &str, request: SetLimits) -> Result<Vec<Change>, Rejection> {
         let id = self.lookup(name)?;
@@ -136,7 +169,9 @@ impl Cluster {
     pub fn attach(&self, name: &str, request: &Attach) -> Result<Vec<Change>, Rejection> {
         let id = self.lookup(name)?;
         let record = &self.with_reported_owner(id);
-        if request.owner.name.len() > 2 * MAX_NAME_BYTES {
+        if request.owner.name.len() > 2 * MAX_NAME_BYTES
+            || request.owner.name.starts_with(super::rollbacks::OWNER)
+        {
             return Err(Rejection::BadOwner);
         }
         self.check_owner_token(id, &request.owner)?;
@@ -190,7 +225,7 @@ impl Cluster {
 
     /// Lets the next `attach` go ahead without force, if this epoch is still the latest.
     pub fn release(&self, id: VolumeId, epoch: Epoch) -> Vec<Change> {
-        if self.latest_epoch(id) != Some(epoch) {
+        if self.latest_epoch(id) != Some(epoch) || self.with_reported_owner(id).check_no_rollback().is_err() {
             return Vec::new();
         }
         vec![Change::Volume(id, VolumeRecord { owner: None, ..self.with_reported_owner(id) })]

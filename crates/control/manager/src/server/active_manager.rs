@@ -15,7 +15,7 @@ use tokio::sync::watch;
 
 use super::access::Caller;
 use super::manager_lock::ManagerLock;
-use super::routes::Detaches;
+use super::routes::{Detaches, Rollbacks};
 use super::watch::Watch;
 use crate::cluster::{Change, Cluster, Planner, Policy, Topic};
 use crate::metadata::state::{Scan, Stored};
@@ -41,6 +41,7 @@ pub struct ActiveManager {
     pub manager_lock: ManagerLock,
     pub(super) watch: Watch,
     pub(super) detaches: Detaches,
+    pub(super) rollbacks: Rollbacks,
     pub(super) bulk_work: tokio::sync::Mutex<()>,
     store: Arc<dyn MetadataStore>,
     began: Instant,
@@ -76,6 +77,7 @@ impl ActiveManager {
             manager_lock,
             watch: Watch::default(),
             detaches: Detaches::default(),
+            rollbacks: Rollbacks::default(),
             bulk_work: Default::default(),
             store,
             began: Instant::now(),

@@ -9,6 +9,7 @@ mod node_calls;
 mod nodes;
 mod own_attachment;
 mod plain_mounts;
+mod rollbacks;
 mod snapshots;
 mod standbys;
 mod status_routes;
@@ -39,6 +40,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 pub(super) use self::detach::Detaches;
+pub(super) use self::rollbacks::Rollbacks;
 use super::Manager;
 use super::access::{Caller, keep_out_web_pages, keep_to_roles};
 use super::active_manager::{ActiveManager, Denial, deposed, lock};
@@ -83,6 +85,7 @@ pub(super) fn router(manager: Arc<Manager>, on_loopback: bool) -> Router {
         status_routes::routes(),
         volumes::routes(),
         snapshots::routes(),
+        rollbacks::routes(),
         detach::routes(),
         watermarks::routes(),
         plain_mounts::routes(),

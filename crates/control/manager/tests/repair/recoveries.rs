@@ -379,3 +379,22 @@ fn an_unmade_replica_is_made_although_a_node_missed_the_recovery() {
 fn an_unmade_replica_is_made_although_the_manager_changes_before_a_late_node_returns() {
     assert!(is_made_after_a_recovery(true, 2, true), "the replica is not made");
 }
+
+#[test]
+fn a_recovery_finds_the_later_name_although_a_node_has_missed_it() {
+    for absent in 1..=3 {
+        let mut world = World::new(3);
+        world.create("db", 1).unwrap();
+        world.settle();
+        world.node(absent).up = false;
+        world.decide(|cluster, now| cluster.rename(now, "db", Default::default(), "new")).unwrap();
+        world.settle();
+        world.node(absent).up = true;
+        let mut survey = Survey::default();
+        for id in (1..=3).map(NodeId) {
+            survey.insert(crate::world::location(id.0, None), world.inventory(id));
+        }
+        world.recover(&survey);
+        assert!(world.cluster.lookup("new").is_ok() && world.cluster.lookup("db").is_err());
+    }
+}

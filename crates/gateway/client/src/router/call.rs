@@ -253,7 +253,7 @@ impl Call {
             | (RequestBody::Snapshot(..), ResponseBody::NoSuchSnapshot) => true,
             (RequestBody::Command(command), ResponseBody::Outcome(outcome)) => match command.op {
                 op if op.decides().is_some() => matches!(outcome, Outcome::Decided(_)),
-                Op::Freeze(_) => matches!(outcome, Outcome::Done | Outcome::NotFrozen),
+                Op::Freeze(_) | Op::Rollback(_) => matches!(outcome, Outcome::Done | Outcome::NotFrozen),
                 _ => *outcome == Outcome::Done,
             },
             (

@@ -19,6 +19,7 @@ parvol snapshot list db | grep wal@tuesday
 
 step
 root rm srv/db/file
+echo done | root dd of=srv/db/migrated conv=fsync
 recipe_as_root 'Get files back' > old.log 2>&1 &
 reader=$!
 await grep 'is mounted' old.log
@@ -33,7 +34,15 @@ await gone
 
 step
 stop_unit parvol-mount@db
-released() { ! mountpoint -q srv/db; }
+released() { ! mountpoint -q srv/db && parvol volume show db --json | grep '"owner": null'; }
+await released
+recipe 'Undo a migration'
+start_unit parvol-mount@db
+grep precious srv/db/file
+test ! -e srv/db/migrated
+
+step
+stop_unit parvol-mount@db
 await released
 kill $main; wait $main
 finish

@@ -74,6 +74,7 @@ impl Group {
             Op::Decide(border, _) | Op::DecideZero(border, _) => border.epoch == epoch,
             Op::Abort(border) | Op::Resolve(border, _) => border.epoch <= epoch,
             Op::Write(_) | Op::Zero(_) | Op::Cancel(_) | Op::Freeze(_) => true,
+            Op::Rollback(_) => self.settings.level >= parvol_types::version::Level::THIRD,
         };
         seq.0 > 0 && is_ordered && is_own_cross_chunk_write && is_well_formed(&op, self.settings.chunk_bytes)
     }

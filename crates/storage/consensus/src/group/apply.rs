@@ -55,6 +55,18 @@ impl Group {
                     if !planted!(self.settings, MarkNothingApplied) {
                         self.effects.push(Effect::MarkApplied(entry.id, true));
                     }
+                    if matches!(change, Effect::Rollback { .. }) {
+                        has_deleted = true;
+                        // A replica that is past this entry may have had it merge the snapshot's layer, or has put later
+                        // blocks into that. A resync brings all that the rollback has changed.
+                        if self
+                            .foreign
+                            .as_ref()
+                            .is_some_and(|it| it.last() >= index || it.provenance.is_mixed())
+                        {
+                            self.log_only_after.get_or_insert(Index(index.0 - 1));
+                        }
+                    }
                     self.effects.push(change);
                 }
                 if let Action::Command(seq, ..) = entry.action
@@ -80,6 +92,9 @@ impl Group {
         }
         // The host drops a layer only behind a save, so no state that survives a crash names one that is gone.
         if has_deleted {
+            if let (Role::Follower(follower), Some(_)) = (&mut self.role, self.log_only_after) {
+                follower.owes_ack = true;
+            }
             self.save(false);
         }
     }

@@ -100,6 +100,9 @@ impl Group {
             return Err(RequestError::Invalid);
         }
         let last_resolved = self.serving_leader()?.last_resolved;
+        if self.chunk_state.snapshots.is_newest(Some(parvol_types::SnapshotId::ROLLBACK)) {
+            return Err(RequestError::Busy);
+        }
         let intent = self.chunk_state.intent.filter(|intent| intent.range.overlaps(range));
         let shown = intent.filter(|intent| Some(intent.border) == committed);
         if shown.is_some_and(|intent| self.log.sound(intent.entry).is_none()) {

@@ -21,7 +21,7 @@ impl Group {
             let index = entry.id.index;
             let effect = match entry.action {
                 _ if index > self.log.applied.prefix() => state.apply(entry),
-                Action::Command(_, Op::Freeze(_), _) => None,
+                Action::Command(_, Op::Freeze(_) | Op::Rollback(_), _) => None,
                 Action::Command(_, op, fingerprint) => replayed.apply_op(entry.id, op, fingerprint),
                 _ => None,
             };

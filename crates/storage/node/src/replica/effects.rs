@@ -90,6 +90,10 @@ impl Replica {
                 self.note_applied(layers::end_of(view), range);
             }
             Effect::Freeze(slot) => layers::freeze(store, chunk, &[slot]),
+            Effect::Rollback { base, stamp } => {
+                layers::roll_back(store, chunk, base, stamp);
+                self.note_applied(Index(0), Range::new(0, self.chunk_bytes));
+            }
             Effect::Erase => {
                 tracing::warn!(%chunk, "erasing a replica that has diverged from its chunk and will be copied again, or that has moved away");
                 store.erase(chunk);

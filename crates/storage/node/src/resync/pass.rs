@@ -8,8 +8,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parvol_consensus::{Checkpoint, Group, planted};
+use parvol_types::IndexSet;
 use parvol_types::limits::{COPY_WINDOW_PIECES, EXTENT_BYTES, MIN_CHUNK_BYTES, REPAIR_PIECE_BYTES};
 use parvol_types::timing::{BEAT, OVERDUE, TICK};
+use parvol_types::version::Level;
 use parvol_types::{Index, Range, ReplicaId, Time};
 use parvol_wire::Payload;
 use rand::Rng;
@@ -738,7 +740,12 @@ impl Pass {
 
     /// Says with them which slots the leader's blocks show, if it knows.
     fn send_blocks(&self, turn: &mut Turn, group: &Group, message: ResyncMessage, payload: &Payload) {
-        let Some(shown) = group.shown_slots() else { return self.send(turn, message, payload) };
+        // A follower must hear that they reach beyond the leader's own entries, however unsure it is of the rest.
+        let last = Some(group.provenance().last.index).filter(|&last| last > group.applied().last());
+        let at_most = || last.filter(|_| turn.context.store.level() >= Level::THIRD).map(IndexSet::through);
+        let Some(shown) = group.shown_slots().or_else(at_most) else {
+            return self.send(turn, message, payload);
+        };
         let message = GroupMessage::ResyncShowing(self.id, message, shown);
         self.replica.send(turn, self.to, Channel::Repair, message, payload);
     }

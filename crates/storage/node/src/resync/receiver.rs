@@ -135,11 +135,14 @@ impl ResyncReceiver {
         message: &ResyncMessage,
         shown: Option<&IndexSet<Index>>,
     ) {
-        let stamp = match message {
-            ResyncMessage::Trim(_, ranges) => ranges.iter().map(|&(_, stamp)| stamp).max(),
-            ResyncMessage::Piece(piece) => Some(piece.stamp),
-            _ => None,
+        let (layer, stamp) = match message {
+            ResyncMessage::Trim(layer, ranges) => (*layer, ranges.iter().map(|&(_, stamp)| stamp).max()),
+            ResyncMessage::Piece(piece) => (piece.layer, Some(piece.stamp)),
+            _ => return,
         };
+        // The leader may have merged this layer for a replica that is past a rollback, to which it is then of no use here either.
+        let reach = shown.map_or(Index(0), IndexSet::last);
+        let stamp = stamp.map(|stamp| if stamp > layer { stamp.max(reach) } else { stamp });
         if let Some(stamp) = stamp.filter(|stamp| stamp.0 <= MAX_COUNTER)
             && self.expects(group, pass, context.now)
         {

@@ -17,6 +17,7 @@ pub(super) fn is_well_formed(piece: &Piece, chunk_bytes: u64) -> bool {
     piece.range.is_sectors_within(chunk_bytes)
         && piece.stamp.0 <= MAX_COUNTER
         && piece.written.iter().chain(&piece.inherited).all(fits)
+        && piece.inherited.is_sorted_by_key(|part| part.offset)
         && piece.data().is_sorted_by(|a, b| a.end() <= b.offset)
 }
 
@@ -66,7 +67,12 @@ pub(super) fn may_fit_soon(store: &mut Store, view: View, piece: &Piece) -> bool
 /// Whether this layer holds something where the leader's shows the layer below, as a write of another branch does.
 /// Unknown while the store reads that part of its index.
 pub(super) fn is_shadowed(store: &mut Store, view: View, piece: &Piece) -> Option<bool> {
+    let below = layers::end_before(store, view.chunk, piece.layer);
     for &part in &piece.inherited {
+        // A layer that was merged and frozen again may show later writes, which a rollback has since undone.
+        if below > Index(0) && store.max_stamp(layers::view(store, view.chunk, below), part) > below {
+            return Some(true);
+        }
         let mut offset = Some(part.offset);
         while let Some(from) = offset {
             let walk = store.layer_extents(view, Range::new(from, part.end() - from));
@@ -110,6 +116,10 @@ pub(super) fn install(store: &mut Store, view: View, piece: &Piece, payload: &Pa
             return false;
         }
         store.zero(view, gap, piece.stamp);
+    }
+    // Other replicas may hold something here that a rollback has undone, and only the stamp tells them from this one.
+    if let Some((first, last)) = piece.inherited.first().zip(piece.inherited.last()) {
+        store.stamp(view, Range::new(first.offset, last.end() - first.offset), piece.stamp);
     }
     let mut rest = payload.bytes().clone();
     for part in &piece.written {

@@ -26,6 +26,7 @@ mod restored_gateway;
 mod restored_machines;
 mod restored_owners;
 mod roll_calls;
+mod rollbacks;
 mod scrub;
 mod seeds;
 mod shared_machines;

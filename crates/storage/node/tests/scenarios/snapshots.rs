@@ -21,8 +21,8 @@ const CHUNK: ChunkId = ChunkId { volume: VolumeId(1), index: 0 };
 
 /// A snapshot, and the pages that it must hold.
 pub struct Taken {
-    id: SnapshotId,
-    pages: BTreeMap<u64, Bytes>,
+    pub id: SnapshotId,
+    pub pages: BTreeMap<u64, Bytes>,
 }
 
 struct Reader {
@@ -73,7 +73,7 @@ pub fn take(cluster: &mut Cluster, id: u64) -> Taken {
     Taken { id: SnapshotId(id), pages: cluster.pages.clone() }
 }
 
-fn delete(cluster: &mut Cluster, id: SnapshotId) {
+pub fn delete(cluster: &mut Cluster, id: SnapshotId) {
     cluster.deleted_snapshots.push(id);
     cluster.give_node_spec();
 }

@@ -8,7 +8,7 @@ use axum::{Extension, Json};
 use parvol_api::standby::IfGone;
 use parvol_api::{
     Attach, Attachment, BeginFill, Create, Delete, Edition, FillProgress, GatewayReport, LONG_POLL,
-    LayoutSeen, Owner, Purpose, Rejection, Release, Resize, SetLimits, VolumeIdentity, VolumeSeen,
+    LayoutSeen, Owner, Purpose, Rejection, Release, Rename, Resize, SetLimits, VolumeIdentity, VolumeSeen,
     VolumeSummary, VolumeView, WatchCursor,
 };
 use parvol_tls::Grant;
@@ -36,6 +36,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(begin_fill))
         .routes(routes!(note_fill))
         .routes(routes!(resize))
+        .routes(routes!(rename))
         .routes(routes!(set_limits))
         .routes(routes!(attach))
         .routes(routes!(layout))
@@ -171,6 +172,23 @@ async fn resize(
         Ok(cluster.audited(cluster.resize(now, name, request.size)?, event))
     };
     change(active, name, resize).await
+}
+
+/// Give a detached volume another name
+#[utoipa::path(post, path = "/v1/volumes/{name}/rename", tag = "volumes",
+    params(VolumeSeen), responses((status = OK, body = VolumeView)))]
+async fn rename(
+    active: Active,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    Query(seen): Query<VolumeSeen>,
+    Json(request): Json<Rename>,
+) -> Answer {
+    let rename = move |cluster: &Cluster, now, new: &str| {
+        let changes = cluster.rename(now, &name, seen, new)?;
+        Ok(cluster.audited(changes, caller.did("rename", new, &format!("from {name}"))))
+    };
+    change(active, request.name, rename).await
 }
 
 /// Limit a volume's requests and bytes a second
