@@ -482,6 +482,9 @@ pub struct NodeView {
     pub full: bool,
     /// Whether it has used enough of its space for a warning.
     pub nearly_full: bool,
+    /// How much more clients may write to it. Null unless it reports.
+    #[serde(default)]
+    pub room_bytes: Option<u64>,
     /// Whether it is so much slower than its peers that it avoids leading.
     pub slow: bool,
     /// Whether it last reported that its store is in memory, and so not durable.

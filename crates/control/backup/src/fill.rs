@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parvol_types::Range;
 
@@ -22,6 +23,17 @@ pub fn copy(source: &impl Source, sink: &impl Sink, progress: &Progress) -> Resu
         })?;
         Ok(!batches.is_empty())
     })
+}
+
+/// How much [`copy`] writes. It reads no data.
+pub fn allocated_bytes(source: &impl Source) -> Result<u64, Error> {
+    let (size_bytes, total) = (source.size_bytes(), AtomicU64::new(0));
+    for_each_segment(0..size_bytes.div_ceil(SEGMENT_BYTES) as u32, |number| {
+        let ranges = source::all_allocated(source, segment_range(number, size_bytes))?;
+        total.fetch_add(ranges.iter().map(|range| range.len).sum(), Ordering::Relaxed);
+        Ok(())
+    })?;
+    Ok(total.into_inner())
 }
 
 /// The segments that are in place.

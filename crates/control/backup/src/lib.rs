@@ -41,7 +41,7 @@ mod workers;
 pub use bucket::{Bucket, Listing, Objects, S3Settings};
 pub use create::Created;
 pub use error::{Error, VolumeError};
-pub use fill::copy;
+pub use fill::{allocated_bytes, copy};
 pub use format::{Name, SEGMENT_BYTES};
 pub use prune::{Pruning, Retention};
 pub use repository::{Backup, Deleted, Repository, State, Summary};

@@ -161,6 +161,11 @@ impl<'a> Backup<'a> {
         finished.map(|entry| Self::read(objects, entry)).min_by_key(rank).transpose()
     }
 
+    /// How much data a restore writes.
+    pub fn data_bytes(&self) -> u64 {
+        self.manifest.data_bytes
+    }
+
     /// The snapshot that it was made of.
     pub fn snapshot(&self) -> &Description {
         &self.manifest.start.snapshot

@@ -1,5 +1,6 @@
 //! Fills a new volume. The managers let nobody else attach it until it is full, and keep the offset to resume at.
 
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
@@ -10,6 +11,8 @@ use parvol_client::Request;
 use parvol_gateway::{AttachmentId, BlockingVolume, Config};
 use parvol_types::Range;
 use tracing::warn;
+
+use crate::room::Allowance;
 
 /// What a new volume is filled from.
 #[derive(Clone, Debug)]
@@ -47,6 +50,7 @@ pub struct NewVolume {
     token: u64,
     size_bytes: u64,
     filled_bytes: AtomicU64,
+    allowance: Mutex<Allowance>,
 }
 
 impl NewVolume {
@@ -87,6 +91,7 @@ impl NewVolume {
             token,
             size_bytes,
             filled_bytes: filled_bytes.into(),
+            allowance: Mutex::new(Allowance::new(name, origin.chunk_bytes)),
         })
     }
 }
@@ -97,6 +102,8 @@ impl Sink for NewVolume {
     }
 
     fn write(&self, pieces: Vec<(u64, Bytes)>) -> Result<(), VolumeError> {
+        let spans = Vec::from_iter(pieces.iter().map(|(offset, data)| (*offset, data.len() as u64)));
+        self.allowance.lock().expect("no panic").take(&self.managers, &spans)?;
         self.volume.call(pieces.into_iter().map(|(offset, data)| Request::Write { offset, data }))?;
         Ok(())
     }

@@ -215,6 +215,7 @@ impl Admin {
             let is_together = parvol_copy::are_one_instant(backups[0].snapshot(), backup.snapshot());
             ensure!(is_together, ErrorCode::Refused.because(apart));
         }
+        self.check_room(targets[0].1, backups.iter().map(Backup::data_bytes).sum())?;
         let mut filled = Vec::new();
         for (at, ((name, new), backup)) in targets.iter().zip(&backups).enumerate() {
             filled.push(self.restore_one(name, new, backup).map_err(|error| match at {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use indicatif::{BinaryBytes, ProgressBar, ProgressStyle};
+use parvol_api::remote::CallError;
 use parvol_api::{GatewayState, Rejection};
 use parvol_backup::{Name, Progress, Snapshot, Source};
 use parvol_copy::{Doubts, NewVolume, OpenSnapshot, Origin, Salvage};
@@ -42,6 +43,10 @@ impl Done {
 impl Admin {
     pub fn clone_snapshot(&self, name: &Name, new: &str, bandwidth: Option<Size>) -> Result<()> {
         let snapshot = self.open_snapshot(name, "clone", bandwidth)?;
+        // The volume's usage is an upper bound, which mostly saves the search.
+        if self.check_room(new, self.managers.volume(name.volume())?.summary.used_bytes).is_err() {
+            self.check_room(new, parvol_backup::allocated_bytes(&snapshot)?)?;
+        }
         let target = self.new_volume(new, &Origin::of(format!("snapshot {name}"), &snapshot.describe()))?;
         let ((), written) =
             with_bar(snapshot.size_bytes(), |progress| parvol_backup::copy(&snapshot, &target, progress))?;
@@ -97,6 +102,14 @@ impl Admin {
         ensure!(!(1..MIN_BANDWIDTH_LIMIT).contains(&bandwidth), Rejection::BadBandwidth);
         let reader = format!("a {purpose} in {}", owner_name());
         OpenSnapshot::open(&self.managers, name, reader, bandwidth).map_err(|error| anyhow!(error))
+    }
+
+    /// A copy that is resumed has some of its data in place, and pauses if the rest does not fit.
+    pub(super) fn check_room(&self, new: &str, data_bytes: u64) -> Result<()> {
+        match self.managers.identify(new) {
+            Err(CallError::NotFound(_)) => Ok(parvol_copy::check_room(&self.managers.nodes()?, data_bytes)?),
+            found => Ok(found.map(drop)?),
+        }
     }
 
     pub(super) fn new_volume(&self, name: &str, origin: &Origin) -> Result<NewVolume> {

@@ -9,6 +9,7 @@ mod backups;
 mod fills;
 mod groups;
 mod rollbacks;
+mod room;
 mod salvage;
 
 const MIB: u64 = 1 << 20;

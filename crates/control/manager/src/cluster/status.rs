@@ -67,11 +67,7 @@ impl Cluster {
             snapshots: self.volumes.values().map(|volume| volume.snapshots.ready_count()).sum(),
             capacity_bytes: live().map(|heard| heard.report.capacity_bytes).fold(0, u64::saturating_add),
             used_bytes: live().map(|heard| heard.report.used_bytes).fold(0, u64::saturating_add),
-            promised_bytes: self
-                .volumes
-                .values()
-                .map(|it| it.record.size_bytes * REPLICAS as u64)
-                .fold(0, u64::saturating_add),
+            promised_bytes: self.promised_bytes(),
             copy_bytes_left: findings.copy_bytes_left,
             repair: None,
             problems,

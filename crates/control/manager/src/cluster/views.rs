@@ -118,6 +118,9 @@ impl Cluster {
             reserve: node.record.reserve,
             full: node.is_full(now),
             nearly_full: node.nearly_full_percent(now).is_some(),
+            room_bytes: node
+                .live(now)
+                .map(|heard| if heard.report.full { 0 } else { heard.report.room_bytes }),
             slow: node.slowness(now).is_some(),
             volatile: node.is_volatile(),
             waiver: node.waiver(),

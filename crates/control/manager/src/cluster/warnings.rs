@@ -5,11 +5,32 @@ use std::collections::BTreeSet;
 
 use parvol_api::AdminState;
 use parvol_types::Time;
+use parvol_types::limits::REPLICAS;
 
 use super::Cluster;
 use super::status::{MAKE_ROOM, abridge, name_some_nodes};
 
+/// Thin volumes may promise this many times the nodes' capacity without a warning.
+const USUAL_OVERCOMMITMENT: u64 = 2;
+
 impl Cluster {
+    /// What the volumes would take if they were written in full.
+    pub(super) fn promised_bytes(&self) -> u64 {
+        self.volumes.values().map(|it| it.record.size_bytes * REPLICAS as u64).fold(0, u64::saturating_add)
+    }
+
+    fn promise_warning(&self) -> Option<String> {
+        let nodes = self.nodes.values().filter(|node| !node.is_removed());
+        let capacity_bytes = nodes.map(|node| node.record.capacity_bytes).fold(0, u64::saturating_add).max(1);
+        let times = self.promised_bytes() as f64 / capacity_bytes as f64;
+        (times > USUAL_OVERCOMMITMENT as f64).then(|| {
+            format!(
+                "Written in full, the volumes would take {times:.1} times the nodes' capacity, and writes wait once that is \
+                 used up. Add nodes in time, or delete volumes."
+            )
+        })
+    }
+
     pub(super) fn warnings(&self, now: Time) -> Vec<String> {
         self.durability_warning()
             .into_iter()
@@ -20,6 +41,7 @@ impl Cluster {
             .chain(self.standby_warnings(now))
             .chain(self.rack_warning())
             .chain(self.upgrade_warning(now))
+            .chain(self.promise_warning())
             .collect()
     }
 
