@@ -32,3 +32,16 @@ The model takes the log as given, so an election is any replica sending to one t
 | Readers that no manager hears | A first round marks every chunk, with a freeze under a reserved id | One round would let such a reader see some chunks as they were. |
 | Later snapshots | Deleted first, in the usual way | An owner's credential may not delete a snapshot, so the entry must not be able to. |
 | A new name | Takes an epoch | A recovery then knows the later name, and a late request fails. |
+
+## How long it takes
+The whole command, in a debug build on one busy machine with three nodes in memory. Each figure is of one run, or of three where it is a range.
+
+| What | Time |
+|---|---|
+| Two volumes of 64 MiB | 0.10 s |
+| One thin volume of 2 TiB, in 205 chunks | 0.24 to 0.31 s |
+| Two of those, with 512 MiB to undo in one | 1.3 s |
+| The same command again, if nobody has attached since | 0.04 s |
+| `volume rename`, of either size | 0.06 s |
+
+A database was not rolled back under test. The fault scenario `groups-and-rollbacks` uses a counter on two volumes in its place.

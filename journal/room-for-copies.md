@@ -14,3 +14,5 @@ Reports are up to 2 s old, which at full speed is more than a small node holds. 
 Three or more copies that start in the same 2 s can therefore pass 80% together, if each can write a third of the spare room in that time.
 
 The first check cannot know where the chunks will be placed. It refuses only what fits under no placement, and leaves the rest to the pause.
+
+With this, the other volume in the case above wrote its 8 MiB in 2.8 s, on a busy machine. What the readings cost a copy on roomy nodes was not measured.

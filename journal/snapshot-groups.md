@@ -20,3 +20,6 @@ It now does so only in an epoch that it has just taken.
 
 ## What is checked
 The simulator takes groups, and checks each snapshot against its own volume's history. The order across volumes is checked on real processes, by a client that counts on two volumes in turn, and in the tests of `Rendezvous`.
+
+## How long it takes
+`snapshot create` took 0.05 s for two attached volumes of 64 MiB, and 0.42 s for two thin ones of 2 TiB, where one alone took 0.27 s. That is one run of a debug build, with idle volumes on a busy machine.
