@@ -47,7 +47,9 @@ pub use self::credentials::{CredentialState, CredentialView, Revoke, Revoked};
 pub use self::failure::{ErrorCode, Failure};
 pub use self::fill::{BeginFill, FillProgress, FillView};
 pub use self::health::{GatewayState, Health, Obstacle};
-pub use self::overview::{Event, GatewayReport, NodeRow, Overview, Rate, Repair, Sample, Tone, VolumeRow};
+pub use self::overview::{
+    Event, GatewayReport, NearNodes, NodeRow, Overview, Rate, Repair, Sample, Tone, VolumeRow,
+};
 pub use self::preconditions::{NodeSeen, Purpose, VolumeIdentity, VolumeSeen};
 pub use self::rejection::Rejection;
 pub use self::snapshots::{

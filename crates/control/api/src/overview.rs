@@ -27,6 +27,16 @@ pub struct GatewayReport {
     pub meters: VolumeMeters,
 }
 
+/// The nodes to which an owner's round trips are clearly shorter than to the rest. It needs level 3.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NearNodes {
+    /// The owner's. Only the latest owner's word counts.
+    pub epoch: Epoch,
+    /// Of those that hold its volume.
+    pub nodes: Vec<parvol_types::NodeId>,
+}
+
 /// All that the dashboard and `parvol top` show.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Overview {

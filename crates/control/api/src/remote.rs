@@ -484,6 +484,11 @@ impl Managers {
         self.post_packed(&format!("layouts/{volume}/report"), report)
     }
 
+    /// Says which nodes should lead the volume's chunks.
+    pub fn report_near_nodes(&self, volume: VolumeId, near: &crate::NearNodes) -> Result<(), CallError> {
+        self.post(&format!("layouts/{volume}/near-nodes"), near)
+    }
+
     /// Continues an owner's session.
     pub fn query_as_owner(&self, volume: VolumeId, query: &OwnerQuery) -> Result<OwnerReply, CallError> {
         Ok(self.query_and_report(volume, query, None)?.0)

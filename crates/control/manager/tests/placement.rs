@@ -1,5 +1,6 @@
 //! Where replicas and leaders go, up to the full size of 600 nodes and 80,000 chunks.
 
+mod near_owners;
 mod world;
 
 use std::collections::{BTreeMap, BTreeSet};

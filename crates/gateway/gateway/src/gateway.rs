@@ -13,11 +13,11 @@ use parvol_client::{Options, Volume, recorded_handovers};
 use parvol_io::mailbox::{self, Mailbox};
 use parvol_io::{Reactor, ResumeSignals, SharedMemory};
 use parvol_tls::{Callers, Grant, TlsTransport};
-use parvol_types::VolumeId;
 use parvol_types::access::VolumeKey;
 use parvol_types::control::IoLimits;
 use parvol_types::ownership::OwnerQuery;
 use parvol_types::watermark::Handover;
+use parvol_types::{Epoch, VolumeId};
 use parvol_workers::{Policy, ThreadedTransport};
 use tracing::warn;
 
@@ -195,31 +195,34 @@ impl Gateway {
         let transport = transport(&managers, Callers::UsersOf(key), grant, &front_end);
         // An earlier owner may go on working until every chunk is fenced, so the volume must not be left with none.
         let (mut may_release, mut handover) = (!is_takeover, None);
-        let served =
-            start_threads(&managers, config.name.clone(), key, (owner, last_attachment), mailbox.clone())
-                .and_then(|queries| {
-                    let size_queries = size_queries::start(&managers, Some(config.name.clone()), &mailbox)?;
-                    let mut volume =
-                        Volume::attach(layout, epoch, Options { io_timeout: config.io_timeout })?;
-                    volume.set_limits(limits);
-                    volume.set_machine(parvol_io::boot_id());
-                    volume.watch_resumes(signals.watch(), signals.waiver(config.never_restored).ok());
-                    volume.set_fresh_seeds(parvol_io::fresh_seed);
-                    if let Some(memory) = command_record {
-                        volume.record_commands(memory);
-                    }
-                    let data_path = DataPath { volume, front_end };
-                    let mut event_loop =
-                        EventLoop::new(&config, epoch, reserve_bytes, reactor, transport, data_path);
-                    if is_leased {
-                        event_loop.outlast_lease();
-                    }
-                    event_loop.hand_over_to(start_handovers(&managers, key.volume)?);
-                    let served = event_loop.run(&messages, queries, size_queries, tell);
-                    handover = event_loop.last_handover();
-                    may_release |= event_loop.was_ready();
-                    served
-                });
+        let served = start_threads(
+            &managers,
+            config.name.clone(),
+            key,
+            (owner, epoch, last_attachment),
+            mailbox.clone(),
+        )
+        .and_then(|queries| {
+            let size_queries = size_queries::start(&managers, Some(config.name.clone()), &mailbox)?;
+            let mut volume = Volume::attach(layout, epoch, Options { io_timeout: config.io_timeout })?;
+            volume.set_limits(limits);
+            volume.set_machine(parvol_io::boot_id());
+            volume.watch_resumes(signals.watch(), signals.waiver(config.never_restored).ok());
+            volume.set_fresh_seeds(parvol_io::fresh_seed);
+            if let Some(memory) = command_record {
+                volume.record_commands(memory);
+            }
+            let data_path = DataPath { volume, front_end };
+            let mut event_loop = EventLoop::new(&config, epoch, reserve_bytes, reactor, transport, data_path);
+            if is_leased {
+                event_loop.outlast_lease();
+            }
+            event_loop.hand_over_to(start_handovers(&managers, key.volume)?);
+            let served = event_loop.run(&messages, queries, size_queries, tell);
+            handover = event_loop.last_handover();
+            may_release |= event_loop.was_ready();
+            served
+        });
         if !may_release {
             handover.inspect(|it| ownership::hand_over(&managers, key.volume, it, || true));
             warn!(
@@ -259,7 +262,14 @@ impl Gateway {
             .map_err(Error::Start)?;
         let size_queries =
             size_queries::start(&managers, found.is_none().then(|| config.name.clone()), &mailbox)?;
-        let watcher = LayoutWatcher { managers, volume: key, owner: None, mailbox, last_attachment: None };
+        let watcher = LayoutWatcher {
+            managers,
+            volume: key,
+            owner: None,
+            mailbox,
+            last_attachment: None,
+            layouts: None,
+        };
         mailbox::spawn("layout", move || watcher.run()).map_err(Error::Start)?;
         let options = Options { io_timeout: config.io_timeout };
         let mut volume = match found {
@@ -297,15 +307,19 @@ fn start_threads(
     managers: &Managers,
     name: String,
     volume: VolumeKey,
-    (owner, last_attachment): (Owner, Option<LastAttachment>),
+    (owner, epoch, last_attachment): (Owner, Epoch, Option<LastAttachment>),
     mailbox: Mailbox<Message>,
 ) -> Result<Sender<OwnerQuery>, Error> {
     let managers = managers.with_retry_for(Duration::ZERO);
+    let ((layouts, to_measure), callee) = (mpsc::channel(), managers.clone());
+    mailbox::spawn("distances", move || crate::distances::run(&callee, volume.volume, epoch, &to_measure))
+        .map_err(Error::Start)?;
     let watcher = LayoutWatcher {
         managers: managers.clone(),
         volume,
         owner: Some(owner),
         mailbox: mailbox.clone(),
+        layouts: Some(layouts),
         last_attachment,
     };
     mailbox::spawn("layout", move || watcher.run()).map_err(Error::Start)?;

@@ -1,5 +1,6 @@
 //! A gateway's thread that listens to the managers, and keeps its credential and its grant fresh.
 
+use std::sync::mpsc::Sender;
 use std::thread;
 use std::time::Duration;
 
@@ -9,6 +10,8 @@ use parvol_api::remote::{CallError, Managers};
 use parvol_io::mailbox::Mailbox;
 use parvol_tls::Credential;
 use parvol_types::access::VolumeKey;
+use parvol_types::control::NodeAddress;
+use parvol_types::version::Level;
 use tracing::warn;
 
 use crate::event_loop::Message;
@@ -22,6 +25,8 @@ pub(crate) struct LayoutWatcher {
     /// `None` for a reader.
     pub owner: Option<Owner>,
     pub mailbox: Mailbox<Message>,
+    /// To the thread that measures an owner's distances.
+    pub layouts: Option<Sender<Vec<NodeAddress>>>,
     pub last_attachment: Option<LastAttachment>,
 }
 
@@ -65,6 +70,11 @@ impl LayoutWatcher {
                         continue;
                     }
                     signer = attachment.signer;
+                    if let Some(layouts) =
+                        self.layouts.as_ref().filter(|_| attachment.layout.level >= Level::THIRD)
+                    {
+                        layouts.send(attachment.layout.nodes.clone()).ok();
+                    }
                     if let Some(last) = &mut self.last_attachment {
                         last.change(|access| access.layout = attachment.layout.clone());
                     }

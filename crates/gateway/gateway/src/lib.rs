@@ -24,6 +24,7 @@
 mod blank_check;
 mod blocking;
 mod data_path;
+mod distances;
 mod error;
 mod event_loop;
 mod front_end;

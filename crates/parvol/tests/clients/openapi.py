@@ -76,6 +76,7 @@ epoch = call("post", "/v1/volumes/{name}/attach", {"owner": owner, "force": Fals
 assert call("get", "/v1/layouts/{volume}", volume=volume)["attachment"]["epoch"] == epoch
 call("post", "/v1/layouts/{volume}/grant", owner, volume=volume)
 call("post", "/v1/layouts/{volume}/report", b"", 400, volume=volume)
+call("post", "/v1/layouts/{volume}/near-nodes", {"epoch": epoch, "nodes": [1]}, volume=volume)
 call("post", "/v1/layouts/{volume}/floors", b"", 400, volume=volume)
 call("post", "/v1/layouts/{volume}/resumable-session", b"", 400, volume=volume)
 call("post", "/v1/layouts/{volume}/handover", b"", 400, volume=volume)

@@ -27,6 +27,7 @@ mod loading;
 mod lost_writes;
 mod maintenance;
 mod nbd_clients;
+mod near_nodes;
 mod node_spec;
 mod nodes;
 mod obstacles;
@@ -188,6 +189,7 @@ pub struct Cluster {
     gateways: Gateways,
     listening: owner_presence::Listening,
     readers: readers::Readers,
+    proximity: near_nodes::Proximity,
     machine: Option<BootId>,
     owner_sessions: Sessions,
     handovers: Handovers,
@@ -240,6 +242,7 @@ impl Cluster {
             gateways: Gateways::default(),
             listening: Default::default(),
             readers: Default::default(),
+            proximity: Default::default(),
             machine: None,
             owner_sessions: Sessions::new(Default::default(), None, now),
             handovers: Handovers::default(),
@@ -448,6 +451,7 @@ impl Cluster {
         self.unstored_snapshots.remove(&id);
         self.gateways.forget(id);
         self.readers.forget(id);
+        self.proximity.forget(id);
         self.owner_sessions.forget(id);
         let Some(volume) = self.volumes.shift_remove(&id) else { return };
         self.snapshot_groups.replace(id, &volume.snapshots, &SnapshotList::default());

@@ -65,7 +65,10 @@ impl Planner {
         }
 
         let is_older = |last: Visit, age| last.stirs < visit.stirs && now - last.at >= age;
-        let mut due = self.balances.due(cluster, |last| is_older(last, BALANCE_AGAIN_AFTER));
+        let was_early =
+            |last: Visit| cluster.has_heard_all_owners(now) && !cluster.has_heard_all_owners(last.at);
+        let mut due =
+            self.balances.due(cluster, |last| is_older(last, BALANCE_AGAIN_AFTER) || was_early(last));
         let cells = due.by_ref().filter(|&cell| !self.repairs.has_news(cluster, cell));
         let visited = cells.inspect(|&cell| _ = self.balances.0.insert(cell, visit));
         let mut changes = cluster.balance_cells(now, visited.take(CELLS_PER_ROUND));

@@ -12,6 +12,7 @@
 //! 6. the unevenness of the nodes, by their replicas.
 
 mod bytes;
+mod leaders;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -206,41 +207,6 @@ impl<'a> Balancer<'a> {
         }
     }
 
-    /// The chunks that should be led by those of the cell's nodes that may have any to hand over.
-    fn leaderships_to_spare(&self, cell: u32) -> BTreeSet<ChunkId> {
-        let cluster = self.cluster;
-        let may_give = |giver: &&Site| {
-            let mut peers = cluster.nodes[&giver.id].peers.keys().map(|&peer| &self.placer[peer]);
-            giver.preferred > 0
-                && peers.any(|peer| takes_leaders(peer) && (giver.sheds_leaders() || is_fairer(peer, giver)))
-        };
-        let own = |id: NodeId| {
-            cluster.nodes[&id].chunks.keys().filter(move |&&it| cluster.chunk(it).preferred_leader.node == id)
-        };
-        self.placer.cell(cell).filter(may_give).flat_map(|site| own(site.id)).copied().collect()
-    }
-
-    fn even_out_leaders(&mut self, cell: u32) {
-        for chunk in self.leaderships_to_spare(cell) {
-            let record = self.cluster.chunk(chunk);
-            let giver = &self.placer[record.preferred_leader.node];
-            let site = |member: &Member| &self.placer[member.replica.node];
-            let heirs = record.target.iter().filter(|member| takes_leaders(site(member)));
-            let Some(heir) = heirs.min_by_key(|member| lead_share(site(member), 1).to_bits()) else {
-                continue;
-            };
-            let follows = |serving: Serving| serving.report.in_sync.contains(&heir.replica);
-            // Only leaders send copies, so a node that is drained would otherwise send a third of its own.
-            if (giver.sheds_leaders() && self.serving_at_rest(chunk, record).is_some_and(follows))
-                || (is_fairer(site(heir), giver) && self.leader_at_rest(chunk, record).is_some())
-            {
-                self.placer.site_mut(record.preferred_leader.node).preferred -= 1;
-                self.placer.site_mut(heir.replica.node).preferred += 1;
-                self.moves.insert(chunk, ChunkRecord { preferred_leader: heir.replica, ..record.clone() });
-            }
-        }
-    }
-
     fn fullest_first(&self, cells: impl IntoIterator<Item = u32>) -> Vec<NodeId> {
         let mut sites: Vec<&Site> = cells.into_iter().flat_map(|cell| self.placer.cell(cell)).collect();
         sites.sort_by_key(|site| Reverse(site.share(site.load).to_bits()));
@@ -348,18 +314,4 @@ impl<'a> Balancer<'a> {
 /// Whether a move for the sake of the counts would give balancing by bytes nothing to undo.
 fn keeps_bytes_even(giver: &Site, taker: &Site, bytes: u64) -> bool {
     taker.space.fill_with(bytes) <= LOW_FILL.max(giver.space.fill_without(bytes))
-}
-
-/// A node that is about to be full would soon have to hand over again.
-fn takes_leaders(site: &Site) -> bool {
-    site.is_welcoming() && site.space.has_room(0, MOST_FILL)
-}
-
-fn lead_share(site: &Site, more: usize) -> f64 {
-    site.share(site.preferred + more)
-}
-
-/// Whether the taker would still lead clearly less than the giver does, with one chunk more.
-fn is_fairer(taker: &Site, giver: &Site) -> bool {
-    lead_share(taker, 1) * TOLERANCE < lead_share(giver, 0)
 }

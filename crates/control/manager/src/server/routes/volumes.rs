@@ -8,8 +8,8 @@ use axum::{Extension, Json};
 use parvol_api::standby::IfGone;
 use parvol_api::{
     Attach, Attachment, BeginFill, Create, Delete, Edition, FillProgress, GatewayReport, LONG_POLL,
-    LayoutSeen, Owner, Purpose, Rejection, Release, Rename, Resize, SetLimits, VolumeIdentity, VolumeSeen,
-    VolumeSummary, VolumeView, WatchCursor,
+    LayoutSeen, NearNodes, Owner, Purpose, Rejection, Release, Rename, Resize, SetLimits, VolumeIdentity,
+    VolumeSeen, VolumeSummary, VolumeView, WatchCursor,
 };
 use parvol_tls::Grant;
 use parvol_types::access::VolumeKey;
@@ -43,6 +43,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(renew_grant))
         .routes(routes!(release))
         .routes(routes!(report))
+        .routes(routes!(near_nodes))
         .routes(routes!(floors))
         .routes(routes!(resumable_session))
 }
@@ -410,6 +411,20 @@ async fn report(
     caller.check_volume(active.0.manager_lock.cluster, volume)?;
     let Some(report) = body.unpack::<GatewayReport>() else { return Ok(garbled()) };
     pack(hear_report(&active, volume, report))
+}
+
+/// Say which nodes are near a volume's owner, so that those lead its chunks
+#[utoipa::path(post, path = "/v1/layouts/{volume}/near-nodes", tag = "gateways", params(("volume" = VolumeId, Path)),
+    responses((status = OK, description = "Done.")))]
+async fn near_nodes(
+    active: Active,
+    Extension(caller): Extension<Caller>,
+    Path(volume): Path<VolumeId>,
+    Json(near): Json<NearNodes>,
+) -> Answer {
+    caller.check_volume(active.0.manager_lock.cluster, volume)?;
+    active.0.update(|cluster, now| cluster.hear_near_nodes(now, volume, &near));
+    json(())
 }
 
 /// Gives a chunk whose health the gateway should check.
