@@ -112,6 +112,8 @@ Figures here date from their decision, and many from a busy machine. [The docume
 
 ## Running a cluster
 - [placement.md](placement.md): replicas are placed within cells of at most 32 nodes.
+- [sets.md](sets.md): keeping a volume on eight triples of nodes saved a fifth of the packets and no time, so it is only a patch.
+- [near-leaders.md](near-leaders.md): an owner measures which nodes are near, and those lead.
 - [managers-at-scale.md](managers-at-scale.md): real managers under a simulated fleet, and how their work came to follow what changed.
 - [manager-traffic.md](manager-traffic.md): fewer and shorter requests to the managers, and what each one costs.
 - [balancing-by-bytes.md](balancing-by-bytes.md): replicas move off nodes that fill up, without fighting the balance of their numbers.
