@@ -6,7 +6,7 @@ Among 30 nodes a write takes twice the packets that it takes among three, since 
 ## The design, in [sets.patch](sets.patch)
 Nothing is stored. A chunk's index names its *set*, one of eight for each 256 chunks, and a set belongs wherever its first chunk is. Balancing counts each chunk there and moves only first chunks, and the others follow.
 Repair prefers the set's node. A set has one leader, unless that would lead a tenth more than its cell's mean. An old volume drifts to its sets, about one copy at a time in each cell.
-The patch applies to the commit that added this page. One of its tests, `replicas_leave_a_node_well_before_it_is_full…`, still fails on a count, and it has not met the simulator.
+The patch was made against the commit that added `balance/leaders.rs`. One of its tests, `replicas_leave_a_node_well_before_it_is_full…`, still fails on a count, and it has not met the simulator.
 
 ## What it gained
 Thirty nodes on nine cores, ten volumes flat out, 16 KiB writes to 30 chunks each, TLS, stores in memory, the `dev` profile. The machine was busy with other work, so these steer and prove little.
