@@ -57,6 +57,17 @@ An owner's read has one right answer, by C3. What a reader, a snapshot or a succ
 | C13 | `moves`, `maintenance` | 2a97e106, ffd1f6fe, 190b13ab | All but bugs 2242 and 2243 |
 | C15 | `errors` | e79db4ca | 63 commands each ended with JSON. Six had a vaguer or other code than the manual's |
 | C1 | `trims`; the audit's `power` and `snapshot-power` | A merge of the faster write path | Files stayed whole while the mount trimmed by itself, and no power cut lost a write |
+| C1 to C7 | `storm neighbours=10`, `trims_in_stalls` | f989f7ba, and a merge | 22 faults beside ten volumes that wrote flat out. A mount whose own trim had stalled still ended at a stop, a takeover and a kill |
+
+### The last check, on a release build of 20663c95
+
+It has rollbacks, shared reads and the faster paths. What landed later has had no independent test, among it the placing of leaders near their owners.
+
+| Script | What held |
+|---|---|
+| `storm` | 29 faults, 106,000 requests and 16 takeovers, in the safe mode with TLS |
+| `mount_storm` | 15 faults |
+| `rollbacks` (C26) | 45 rollbacks of two volumes, most with a replica away, and 20 later backups that were restored and renamed. Only 8 are known to have been cut short, since a rollback ends so soon |
 
 ## Changed tests that the [earlier review](changed-tests-0.4/review.md) did not cover
 
@@ -68,7 +79,7 @@ An owner's read has one right answer, by C3. What a reader, a snapshot or a succ
 | `scripts/in-own-mounts` | As strict. It makes mounts private, so only the guest with systemd and the tests that ask for it have shared ones |
 | The expected failure of bug 2040 | Looser. Any ratio satisfies it, even starvation. It should also demand under 2 |
 | The deleted test of bug 1941, and the rewritten one of 1525 | Each bug is open, and no test shows it |
-| `relays.md`, `forgotten-trusts.md`, `older-copies.md`, `snapshot-admission.md`, `replaced-clients.md` | As strict. The first two and the last were compared in part with the code, and the others only read |
+| `relays.md`, `forgotten-trusts.md`, `older-copies.md`, `snapshot-admission.md`, `replaced-clients.md`, `short-path.md` | As strict, or changed with the rule that they test. The first and the last two were compared with the code, and the others only read |
 
 ## Arguments that no fix is left
 
@@ -81,7 +92,7 @@ An owner's read has one right answer, by C3. What a reader, a snapshot or a succ
 
 ## Leads and gaps
 
-- Not tried on real processes: a resume from memory, bugs 1984 to 1986 and 2140 beyond the audit's `clones`, bugs 1466, 2120 and 2121, the `nbd` driver, systemd, real disks, and standbys beside etcd.
+- Not tried on real processes: a resume from memory, bugs 1984 to 1986 and 2140 beyond the audit's `clones`, bugs 1466, 2120 and 2121, the `nbd` driver, systemd, real disks, standbys beside etcd, and the room that a clone leaves. `mass-failover` was not repeated after `volume verify` was made faster.
 - A host that reaches the managers and no node keeps its volume, so its database stays down beside sound standbys. C25 says so.
 - A standby whose mount fails after a planned move has released the volume, and nobody takes it back. This was read, and not run.
 - A group's restore that is cut short cannot be repeated as typed. Leaving names out skips the check that they are one instant.
