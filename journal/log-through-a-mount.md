@@ -43,6 +43,25 @@ The fourth hop is short, but it takes the gateway's core, for each page too. The
 The first change alone made `steady`'s median *worse*: the loop no longer reached 85%, and so got no workers. The second cures that, at the price of about two more cores in the gateway under this load.
 Read-ahead of 4 MiB gave 1.2 GB/s, but a fault on a mapped file reads that much too.
 
+### All together, by the benchmark
+
+9857b207 and f989f7ba ran in turn on the same kind of machine, with the data read back: `parvol-bench steady pages --machines metal --rounds 1 --seconds 2 --size 512M --age 1G`.
+
+| Three runs each | Before | After |
+|---|---|---|
+| The local disk: `steady`'s p99 | 548; 871; 551 | 506; 614; 530 |
+| **The mount: its p99** | 2,652; 3,694; 4,117 | 3,019; 2,032; 2,042 |
+| Its p50 | 655; 900; 844 | 823; 721; 722 |
+| % delivered | 100; 88.7; 88.3 | 86.5; 100; 100 |
+| Pages a second; their p99 in ms | 22,292; 21,911; 22,072 and 6.2; 7.2; 7.0 | 23,280; 22,076; 22,900 and 4.4; 4.7; 5.2 |
+| NBD, one chunk, no TLS: `steady`'s p50 | 448; 478; 459 | **480; 511; 486** |
+| Its p99 | 1,140; 1,264; 1,176 | 1,153; 1,296; 1,306 |
+| Its CPU for a write, nodes + gateway | 276+71; 331+72; 324+71 | **391+176; 403+176; 413+181** |
+| Pages a second | 36,100; 33,154; 36,030 | 37,906; 35,390; 37,422 |
+
+The mount's median p99 fell from 3,694 to 2,042, but one run gained nothing, and it is still 3.3 to 6 times the local disk's.
+**Without TLS the earlier workers are a loss under `steady`:** 6% of the median, and over two cores. They stay because users run TLS. Using the lower threshold only on encrypted connections is the obvious next trial.
+
 ## What did not gain
 
 | `steady`, series 2, five turns each | p50 / p90 / p99 |

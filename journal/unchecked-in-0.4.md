@@ -19,3 +19,10 @@ Of the NBD clients that could not be told apart, what is left is in bugs [2161](
 - The [review of changed tests](changed-tests-0.4/review.md) led to repairs of its rows 2, 8, 9, 13 and a part of 14. Its other findings stand.
 - The simulator's purposes still share random streams. [random-streams.patch](random-streams.patch) separates them. The divergence of seed 2 at level 1 was not traced.
 - `node trust` just after a node's start was once refused because the node's record had changed meanwhile. A second try is safe.
+
+## Two guests that fell silent
+
+At f989f7ba, with a load of over 100 on 32 cores, two tests of `crates/parvol/tests/guest` failed once each because the guest stopped answering. Neither was traced.
+
+- `the_nbd_device_gets_no_flushes_passes_trims_on_and_serves_beside_a_stalled_chunk` waited for its last read after the paused nodes had gone on. The cluster's health was ok. It did not recur in three further runs.
+- `resumes::a_node_sees_that_its_machine_has_slept` lost its guest at the suspend.
