@@ -65,7 +65,8 @@ It has rollbacks, shared reads and the faster paths. What landed later has had n
 
 | Script | What held |
 |---|---|
-| `storm` | 29 faults, 106,000 requests and 16 takeovers, in the safe mode with TLS |
+| `storm` | 53 faults, 180,000 requests and 25 takeovers, in the safe mode with TLS, and in the waived mode with the owner on a node's machine |
+| `standby_storm`, `groups` | 5 faults; 15 groups that were one instant, and 4 that failed whole |
 | `mount_storm` | 15 faults |
 | `rollbacks` (C26) | 45 rollbacks of two volumes, most with a replica away, and 20 later backups that were restored and renamed. Only 8 are known to have been cut short, since a rollback ends so soon |
 
