@@ -1,7 +1,7 @@
 # The figures of 0.4
 
 b2db2d22 (0.3.0) and 65eb9621 ran in turn, three times each, on an idle machine of 32 virtual cores (AMD EPYC). Both ran under the benchmark programs of 65eb9621.
-**Only the runs of 0.3.0 gave figures.** So what the witnesses of the safe mode cost, and what the waiver gains, is not known yet.
+Only the runs of 0.3.0 gave figures. [A shorter run](#3d771805-beside-030) then compared both modes with it.
 
 ```sh
 parvol-bench --parvol BINARY --machines MODES --brief --rounds 1 --seconds 3 --age 2G --save FILE
@@ -42,3 +42,23 @@ With one mode the commands took 123 to 152 s and about 60 s. Two modes have six 
 The overrun therefore says nothing about the speed of this commit.
 
 One disk for all copies, MariaDB, and an independent rig with its own load generator were not run.
+
+## 3d771805 beside 0.3.0
+
+The two ran in turn, three times each, on an idle machine of the same kind, with a disk for each copy. Every run delivered at least 99.7% of its load.
+
+```sh
+parvol-bench steady --through nbd --machines metal,vm --brief --rounds 1 --seconds 3 --age 1G
+```
+
+| The log's p99, µs | Runs, in order | Median | To local |
+|---|---|---|---|
+| b2db2d22: local | 549; 576; 565 | 565 | |
+| The floor | 988; 753; 769 | 769 | 1.36 |
+| **The volume** | 1,581; 1,229; 1,616 | 1,581 | 2.80 |
+| 3d771805: local | 578; 531; 632 | 578 | |
+| The floor | 1,026; 807; 1,981 | 1,026 | 1.78 |
+| **The volume, waived** | 1,782; 1,288; 1,461 | 1,461 | 2.53 |
+| **The volume, safe** | 2,005; 1,658; 1,810 | 1,810 | 3.13 |
+
+The waived mode lies within the range of 0.3.0. The safe mode was slower than the waived one in each run, by 223 to 370 µs.
