@@ -49,6 +49,8 @@ pub(crate) struct NodeContext {
     pub reservations: Reservations,
     pub resync_slots: ResyncSlots,
     pub meters: Meters,
+    /// Whether the store has been given an entry from a peer since the last step.
+    pub has_peers_entry: bool,
     /// Empty between uses, and kept for its memory.
     pub effects: Vec<Effect>,
 }

@@ -145,6 +145,7 @@ impl Node {
                 reservations: Default::default(),
                 resync_slots: Default::default(),
                 meters: Meters::new(now),
+                has_peers_entry: false,
                 effects: Vec::new(),
             },
             replicas: Replicas::default(),
@@ -465,10 +466,11 @@ impl Node {
     }
 }
 
-/// A leader's write waits for the echo, so its challenge is queued ahead of the entries. A follower's waits for nothing.
+/// A follower starts an urgent write at once. A leader sends first, since a submission takes as long as two sends, and
+/// its followers' copies have further to go. At level 2 its write waits for an echo, so the challenge is queued first.
 fn hurry_own_writes(Turn { context, net }: &mut Turn) {
     context.peers.challenge(*net, context.now);
-    if !context.peers.continuity.decisions.is_any_pressing() {
+    if std::mem::take(&mut context.has_peers_entry) {
         context.store.start_urgent_writes(context.now);
     }
 }

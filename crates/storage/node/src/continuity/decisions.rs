@@ -63,11 +63,6 @@ impl Decisions {
         number <= self.confirmed
     }
 
-    /// Whether a decision waits that is not a page.
-    pub fn is_any_pressing(&self) -> bool {
-        !self.pressing.is_empty()
-    }
-
     pub fn poll_challenge(&mut self, now: Time) -> Option<Challenge> {
         let &(number, ..) = self.waiting.back()?;
         let is_due = self.deadline().is_some_and(|due| due <= now);

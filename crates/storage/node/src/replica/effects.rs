@@ -68,7 +68,10 @@ impl Replica {
         let (chunk, store) = (self.chunk, &mut turn.context.store);
         match effect {
             Effect::Send { to, message } => self.send_message(turn, to, message),
-            Effect::Append(entry) => unconfirmed::append(turn.context, chunk, &entry, payload),
+            Effect::Append(entry) => {
+                turn.context.has_peers_entry = true;
+                unconfirmed::append(turn.context, chunk, &entry, payload)
+            }
             Effect::MarkApplied(id, is_applied) => store.mark_applied(chunk, id, is_applied),
             Effect::Store { entry, range, stamp } => {
                 assert!(
