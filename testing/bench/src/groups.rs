@@ -3,7 +3,6 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use parvol_testbed::DiskLayout;
 
 use crate::options::Options;
 use crate::target::Plan;
@@ -14,7 +13,7 @@ const REAL_DISK_BYTES: u64 = 7 << 30;
 
 /// As few groups as fit. A target that is too large for any still gets one.
 pub fn form(options: &Options) -> Result<Vec<Vec<Plan>>> {
-    let place = if options.disks() == DiskLayout::Each { Path::new("/dev/shm") } else { &options.dir };
+    let place = options.place();
     let free_bytes = free_bytes(place)?;
     let has_new_copies = options.new || options.workloads.contains(&Workload::First);
     let copies = 1 + u64::from(has_new_copies);

@@ -68,7 +68,7 @@ fn bench(options: &Options) -> Result<()> {
     ensure!(!(options.ceph && has_trace), "a trace cannot be replayed to Ceph");
     ensure!(
         options.disks() == DiskLayout::One || !options.needs_one_disk(),
-        "--devices, --trouble, --blocking and --snapshots work only with --disks one"
+        "--devices, --blocking, --snapshots and --volumes work only with --disks one"
     );
     trouble::network::isolate(options.blocking.is_wanted || options.trouble.is_wanted())?;
     parvol_testbed::catch_signals()?;
@@ -101,7 +101,7 @@ fn bench(options: &Options) -> Result<()> {
 
 /// The runs that disturb a cluster.
 fn disturb(options: &Options, scratch: &Path, durable: bool) -> Result<()> {
-    let (clusters, run): (_, fn(&Options, &Path, &Path, bool) -> _) = if options.blocking.is_wanted {
+    let (clusters, run): (_, fn(&Options, &Disks, &Path, bool) -> _) = if options.blocking.is_wanted {
         (2, blocking::bench)
     } else if options.trouble.is_wanted() {
         (options.builds().len() as u64, trouble::bench)
@@ -110,6 +110,6 @@ fn disturb(options: &Options, scratch: &Path, durable: bool) -> Result<()> {
     } else {
         (1, trouble::snapshot_costs::bench)
     };
-    groups::check_room(&options.dir, clusters * u64::from(options.nodes()) * options.node_capacity())?;
-    run(options, Disks::new(DiskLayout::One, &options.dir)?.local(), scratch, durable)
+    groups::check_room(options.place(), clusters * u64::from(options.nodes()) * options.node_capacity())?;
+    run(options, &Disks::for_nodes(options.nodes(), options.disks(), &options.dir)?, scratch, durable)
 }

@@ -1,6 +1,6 @@
 //! The command line. Its comments are the help text.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use clap::builder::ArgPredicate::IsPresent;
@@ -142,11 +142,20 @@ impl Options {
     }
 
     pub fn disks(&self) -> DiskLayout {
-        self.disks.unwrap_or(if self.needs_one_disk() { DiskLayout::One } else { DiskLayout::Each })
+        self.disks.unwrap_or(if self.devices || self.is_special() {
+            DiskLayout::One
+        } else {
+            DiskLayout::Each
+        })
+    }
+
+    /// Where the copies take room.
+    pub fn place(&self) -> &Path {
+        if self.disks() == DiskLayout::Each { Path::new("/dev/shm") } else { &self.dir }
     }
 
     pub fn needs_one_disk(&self) -> bool {
-        self.devices || self.is_special()
+        self.devices || self.is_special() && !self.trouble.is_wanted()
     }
 
     /// How many turns a target has in a round, and how long each is measured.

@@ -40,9 +40,14 @@ pub struct Disks {
 }
 
 impl Disks {
-    /// A disk each takes root, and leaves `dir` alone.
+    /// For three nodes. A disk each takes root, and leaves `dir` alone.
     pub fn new(layout: DiskLayout, dir: &Path) -> Result<Self> {
-        let count = if layout == DiskLayout::Each { 4 } else { 0 };
+        Self::for_nodes(3, layout, dir)
+    }
+
+    /// The same for any number.
+    pub fn for_nodes(nodes: u32, layout: DiskLayout, dir: &Path) -> Result<Self> {
+        let count = if layout == DiskLayout::Each { 1 + nodes } else { 0 };
         let in_memory = (0..count).map(|_| MemoryDisk::new()).collect::<Result<Vec<_>>>()?;
         let dir = in_memory.first().map_or_else(|| path::absolute(dir), |disk| Ok(disk.root()))?;
         let local = tempfile::Builder::new().prefix("bench").tempdir_in(&dir);
@@ -55,7 +60,7 @@ impl Disks {
     }
 
     /// Makes a directory there, with a directory for each replica in it that lies on that replica's disk.
-    pub fn spread(&self, name: &str, replicas: [&str; 3]) -> Result<PathBuf> {
+    pub fn spread(&self, name: &str, replicas: impl IntoIterator<Item: AsRef<Path>>) -> Result<PathBuf> {
         let create = |dir: &Path| DirBuilder::new().mode(0o700).create(dir);
         let dir = self.local().join(name);
         create(&dir)?;

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use parvol_testbed::{DiskLayout, Disks};
 
 use self::results::{Case, Results, Trial};
 use crate::options::{Build, Options};
@@ -46,15 +47,15 @@ pub struct Settings {
     plot: PathBuf,
 }
 
-pub fn bench(options: &Options, data: &Path, scratch: &Path, durable: bool) -> Result<()> {
+pub fn bench(options: &Options, all: &Disks, scratch: &Path, durable: bool) -> Result<()> {
     ensure!(options.size <= options.chunk_size, "a node is the leader only if the volume is one chunk");
     let settings = &options.blocking;
     let sweep_seconds = settings.sweep_seconds.unwrap_or(options.seconds);
-    let start = |ordering: &str, data: &Path, scratch: &Path| {
+    let start = |ordering: &str, disks: &Disks, scratch: &Path| {
         let mut options = options.clone();
         options.ordering = ordering.into();
         let build = Build { name: ordering.into(), tls: options.tls, ..options.builds().swap_remove(0) };
-        Subject::start(&options, build, data, scratch, durable)
+        Subject::start(&options, build, disks, scratch, durable)
     };
 
     let mut results = Results::new(options, sweep_seconds, durable);
@@ -62,8 +63,8 @@ pub fn bench(options: &Options, data: &Path, scratch: &Path, durable: bool) -> R
     let conditions: BTreeSet<_> = settings.conditions.iter().copied().chain([Condition::Healthy]).collect();
     for round in 1..=options.rounds {
         // Two clusters that are alike can differ by a third in speed, for as long as they run.
-        let (data, scratch) = (tempfile::tempdir_in(data)?, tempfile::tempdir_in(scratch)?);
-        let subjects = ORDERINGS.into_iter().map(|ordering| start(ordering, data.path(), scratch.path()));
+        let (disks, scratch) = (Disks::new(DiskLayout::One, all.local())?, tempfile::tempdir_in(scratch)?);
+        let subjects = ORDERINGS.into_iter().map(|ordering| start(ordering, &disks, scratch.path()));
         let mut subjects = subjects.collect::<Result<Vec<_>>>()?;
         // So that nobody always goes first.
         subjects.rotate_left(round as usize % 2);

@@ -5,7 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use parvol_testbed::Process;
+use parvol_testbed::{Disks, Process};
 
 use super::figure_table::{self, Figure};
 use super::load::{Record, Running, Spacing, Volume};
@@ -23,9 +23,9 @@ const WRITES_PER_SECOND: [u32; 2] = [100, 200];
 const PACED_DEPTH: u32 = 32;
 const FLAT_OUT_DEPTH: u32 = 2;
 
-pub fn bench(options: &Options, data: &Path, scratch: &Path, durable: bool) -> Result<()> {
+pub fn bench(options: &Options, disks: &Disks, scratch: &Path, durable: bool) -> Result<()> {
     let count = options.trouble.volumes.context("the number of volumes is missing")?;
-    figure_table::print(options, (data, scratch), durable, |cluster, _| {
+    figure_table::print(options, (disks.local(), scratch), durable, |cluster, _| {
         let attach = |number| attach(&cluster, number, options.chunk_size);
         let (volumes, _gateways): (Vec<_>, Vec<_>) = (0..count).map(attach).collect::<Result<_>>()?;
         let flat_out = Job { depth: FLAT_OUT_DEPTH, ..Workload::Pages.jobs()[0] };

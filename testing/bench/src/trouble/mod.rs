@@ -21,6 +21,7 @@ use std::thread;
 
 use anyhow::Result;
 use clap::{Args, ValueEnum};
+use parvol_testbed::Disks;
 
 pub use self::condition::Condition;
 use self::results::{Results, Trial};
@@ -78,11 +79,11 @@ fn rates(text: &str) -> Result<[u32; 2], &'static str> {
     both.ok_or("write two rates like 1000,12000")
 }
 
-pub fn bench(options: &Options, data: &Path, scratch: &Path, durable: bool) -> Result<()> {
+pub fn bench(options: &Options, disks: &Disks, scratch: &Path, durable: bool) -> Result<()> {
     let settings = &options.trouble;
     let chosen = settings.trouble.as_deref().filter(|it| !it.is_empty());
-    let probe = durable.then(|| Probe::calibrate(&data.join("probe"))).transpose()?;
-    let start = |build| Subject::start(options, build, data, scratch, durable);
+    let probe = durable.then(|| Probe::calibrate(&disks.local().join("probe"))).transpose()?;
+    let start = |build| Subject::start(options, build, disks, scratch, durable);
     let mut subjects = options.builds().into_iter().map(start).collect::<Result<Vec<_>>>()?;
 
     let mut results = Results::new(options, durable);

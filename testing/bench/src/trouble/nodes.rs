@@ -1,7 +1,8 @@
 //! A cluster's nodes: making one ready for a condition, and bringing all back to rest afterwards.
 
 use std::collections::BTreeMap;
-use std::fs;
+use std::fs::{self, DirBuilder};
+use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -113,7 +114,10 @@ impl Nodes {
             Condition::Drain => Change::Drained,
             Condition::Rebuild => {
                 self.stop(node)?;
-                fs::remove_dir_all(self.cluster.dev.path(&format!("node-{node}")))?;
+                // It may be a link to the node's own disk.
+                let dir = self.cluster.dev.path(&format!("node-{node}")).canonicalize()?;
+                fs::remove_dir_all(&dir)?;
+                DirBuilder::new().mode(0o700).create(dir)?;
                 Change::Lost
             }
             Condition::DelayedLeader => {

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use parvol_testbed::pass;
+use parvol_testbed::{Disks, pass};
 
 use super::figure_table::{self, Figure};
 use super::load::{Running, Volume, Window};
@@ -17,8 +17,8 @@ const CHAIN_LENGTHS: [u32; 2] = [20, 200];
 /// The last links of the chain are made under load.
 const TAKEN_UNDER_LOAD: u32 = 10;
 
-pub fn bench(options: &Options, data: &Path, scratch: &Path, durable: bool) -> Result<()> {
-    figure_table::print(options, (data, scratch), durable, |cluster, scratch| {
+pub fn bench(options: &Options, disks: &Disks, scratch: &Path, durable: bool) -> Result<()> {
+    figure_table::print(options, (disks.local(), scratch), durable, |cluster, scratch| {
         let volume = Volume::fill(&cluster.uri, options.size)?;
         volume.age(Workload::Pages.jobs()[0], options.age())?;
         Round { options, cluster, volume }.run(scratch)

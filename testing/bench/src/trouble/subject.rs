@@ -6,7 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use parvol_testbed::{Process, pass};
+use parvol_testbed::{Disks, Process, pass};
 use rustix::process::{Signal, kill_process};
 use serde::Serialize;
 
@@ -83,7 +83,7 @@ impl Subject {
     pub fn start(
         options: &Options,
         build: Build,
-        data: &Path,
+        disks: &Disks,
         scratch: &Path,
         durable: bool,
     ) -> Result<Self> {
@@ -91,7 +91,8 @@ impl Subject {
         let (scratch, chunk_bytes) = (scratch.join(&name), options.chunk_size.min(size_bytes));
         ensure!(size_bytes >= 64 << 20, "--size must be 64M or more");
         ensure!(size_bytes.is_multiple_of(chunk_bytes), "--size must be a whole number of chunks");
-        let cluster = Cluster::start(options, &build, data.join(&name), scratch.clone())?;
+        let data = disks.spread(&name, (1..=options.nodes()).map(|node| format!("node-{node}")))?;
+        let cluster = Cluster::start(options, &build, data, scratch.clone())?;
         eprintln!("filling {name}");
         let volume = Volume::fill(&cluster.uri, size_bytes)?;
         let mut neighbour = None;
