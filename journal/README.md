@@ -657,8 +657,6 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1015](bugs/1015-replaced-client-reconnects.md): A replaced client reconnected and wrote over its successor.
 - [981](bugs/981-reader-beside-the-original-of-a-clone.md): A reader got old data from the original of a copied disk.
 - [982](bugs/982-no-vouch-after-a-pause-or-a-new-manager.md): With one node down, a paused gateway or a new manager can leave a chunk waiting. **Open.**
-- [983](bugs/983-old-data-after-an-unnoticed-restore.md): After a restore of memory that no peer notices, an owner or a reader can get old data. **Open.**
-- [984](bugs/984-doubt-beside-a-log-only-voter.md): A replica that is in doubt waits beside a log-only voter. Fixed from level 3 on.
 - [983](bugs/983-old-data-after-an-unnoticed-restore.md): After a restore of memory that no peer notices, an owner or a reader can get old data.
 - [984](bugs/984-doubt-beside-a-log-only-voter.md): A replica that is in doubt waits beside a log-only voter. **Open.**
 - [1060](bugs/1060-bad-inode-blocks-backups.md): One damaged inode blocked all new backups of a volume.

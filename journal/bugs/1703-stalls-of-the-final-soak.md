@@ -15,6 +15,8 @@ The simulator failed 11 of about 4,850 new seeds in the [final check](../final-c
 | 2692861001987, 3388142000594 | Full disks beside a broken node. Not traced. |
 | 2692861002651, 2692861003311 | Requests wait beside a broken node. Not traced. |
 
+On 085a9b93, 1 of 947 new seeds stalled. In 2669727000193 a gateway's connections to two nodes are dead, and each takes 7 s to be given up, as in the fourth row.
+
 ## Fix
 None was tried.
 
