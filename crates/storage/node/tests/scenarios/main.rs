@@ -30,6 +30,7 @@ mod rollbacks;
 mod scrub;
 mod seeds;
 mod shared_machines;
+#[cfg(feature = "planted-faults")]
 mod shared_reads;
 mod sharing;
 mod signalled_resumes;
