@@ -115,6 +115,11 @@ impl Load {
         self.clients[client].longest_wait
     }
 
+    /// Whether a client has a request in flight.
+    pub fn is_waiting(&self, client: usize) -> bool {
+        self.clients[client].in_flight > 0
+    }
+
     /// Whether the condition came true in time. It is tested every 10 ms.
     pub fn run_until(
         &mut self,

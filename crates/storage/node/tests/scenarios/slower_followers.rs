@@ -105,6 +105,12 @@ fn a_log_does_not_wait_for_reads_of_the_backlog_of_a_follower_that_has_failed() 
         let (mut cluster, mut load) = flood_beside_a_follower_at(10, pages());
         load.add(Client::log(0));
         load.run(&mut cluster, SECOND);
+        // An append that is already waiting would count against the fault.
+        let is_between_appends = (0..100).any(|_| {
+            load.run(&mut cluster, SECOND / 100);
+            !load.is_waiting(1)
+        });
+        assert!(is_between_appends, "the log always had an append in flight");
         let before = cluster.counters(0).entries_resent;
         fault(&mut cluster);
         load.run(&mut cluster, SECOND / 2);
