@@ -62,3 +62,27 @@ parvol-bench steady --through nbd --machines metal,vm --brief --rounds 1 --secon
 | **The volume, safe** | 2,005; 1,658; 1,810 | 1,810 | 3.13 |
 
 The waived mode lies within the range of 0.3.0. The safe mode was slower than the waived one in each run, by 223 to 370 µs.
+
+## a30a5ea7 beside 0.3.0
+
+The same kind of machine, three runs each in turn, both under a30a5ea7's benchmark. Every block was read back. Cells have the runs in order, in µs, and ! marks one that delivered under 98%.
+
+```sh
+parvol-bench steady --parvol BINARY --machines metal,vm --brief --rounds 1 --seconds 3 --size 512M --age 1536M
+```
+
+| | p50 | p99 | To local | p99.9 | Longest | % delivered | CPU for a request: nodes + gateway |
+|---|---|---|---|---|---|---|---|
+| b2db2d22: local | 160; 163; 151 | 516; 540; 526 |  | 666; 2895; 3986 | 924; 6408; 6843 | 100; 100; 100 |  |
+| The floor | 357; 369; 352 | 1028; 815; 783 | 1.99; 1.51; 1.49 | 3863; 2245; 3056 | 8390; 4203; 4384 | 100; 100; 99.9 |  |
+| NBD | 465; 477; 453 | 1205; 1211; 1240 | 2.34; 2.24; 2.36 | 2403; 2194; 1832 | 6281; 3014; 2926 | 100; 100; 100 | 322 + 72; 270 + 70; 304 + 72 |
+| A mount | 857; 996; 837 | 3179; 3618; 3500 | 6.16; 6.70; 6.65 | 5961; 6401; 5124 | 6320; 8000; 6549 | 99.2; 84.7!; 95.2! | 412 + 174; 419 + 189; 409 + 188 |
+| a30a5ea7: local | 162; 169; 161 | 528; 728; 544 |  | 1250; 3459; 1253 | 5151; 4203; 3241 | 100; 100; 100 |  |
+| The floor | 353; 358; 376 | 820; 776; 757 | 1.55; 1.07; 1.39 | 2841; 2338; 1997 | 5616; 5113; 3548 | 100; 100; 100 |  |
+| NBD, waived | 439; 416; 437 | 1094; 989; 1064 | 2.07; 1.36; 1.96 | 4026; 1369; 1413 | 8319; 4530; 2143 | 100; 100; 100 | 370 + 161; 379 + 169; 380 + 151 |
+| NBD, safe | 573; 587; 583 | 1296; 1494; 1502 | 2.45; 2.05; 2.76 | 1688; 2134; 2274 | 3713; 5741; 4604 | 100; 100; 100 | 383 + 179; 409 + 184; 381 + 179 |
+| A mount, waived | 700; 717; 736 | 2263; 2310; 2460 | 4.29; 3.17; 4.52 | 3642; 3823; 4661 | 8078; 4510; 4968 | 100; 100; 99.5 | 424 + 225; 435 + 231; 429 + 224 |
+| A mount, safe | 1251; 1037; 1198 | 3308; 2770; 3658 | 6.27; 3.81; 6.73 | 3977; 4241; 4334 | 4562; 4769; 4932 | 75.5!; 89!; 74.3! | 473 + 259; 452 + 249; 454 + 252 |
+
+In the waived mode the p99 fell by 12% over NBD and by a third through a mount, with the ranges apart. The one ratio of 1.36 comes from a slow local run.
+**The safe mode is slower than 0.3.0:** by 23% over NBD, and its mount delivers less. The earlier start of workers has doubled the gateway's processor time over NBD. The profile-guided build was not used.
