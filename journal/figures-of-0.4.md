@@ -86,3 +86,16 @@ parvol-bench steady --parvol BINARY --machines metal,vm --brief --rounds 1 --sec
 
 In the waived mode the p99 fell by 12% over NBD and by a third through a mount, with the ranges apart. The one ratio of 1.36 comes from a slow local run.
 **The safe mode is slower than 0.3.0:** by 23% over NBD, and its mount delivers less. The earlier start of workers has doubled the gateway's processor time over NBD. The profile-guided build was not used.
+
+```sh
+parvol-databases bench --parvol BINARY --engine postgresql --clients 16 --disks each --machines metal,vm --rounds 3 --seconds 2
+```
+
+| pgbench on a mount | b2db2d22 | a30a5ea7, waived | Safe |
+|---|---|---|---|
+| Transactions a second: local | 7,970; 8,802; 8,794 | 8,763; 8,533; 9,123 | 8,754; 9,018; 9,076 |
+| The volume | 4,128; 4,624; 4,152 | 4,534; 4,205; 4,840 | 4,240; 4,160; 4,261 |
+| Commit p99: local | 2,698; 2,574; 2,801 | 2,303; 2,769; 2,553 | 2,479; 2,565; 2,784 |
+| The volume | 5,515; 4,444; 5,234 | 4,666; 4,878; 4,423 | 4,843; 5,593; 5,213 |
+
+Both modes' medians lie within the range of 0.3.0, so nothing was gained or lost there.

@@ -3,7 +3,7 @@
 ## How it showed
 `a_log_does_not_wait_for_a_slower_follower_that_fails_and_the_flood_only_briefly` allows the log 200 ms, and saw 203 when [pages began to share challenges](../cost-of-peers.md).
 It passed again after unrelated changes. Without shared challenges, and with its warm-up longer by up to 5 s, three of six runs saw 203 to 218 ms. So any change of timing can make it fail.
-The flood alone keeps that log waiting for up to 100 ms. Nothing is lost.
+The flood alone keeps that log waiting for under 100 ms as a rule, and [at times for 180](../changed-tests-0.4/backlog-reads.md). Nothing is lost.
 
 ## Cause
 A flood keeps a slower follower 4 MiB behind. If that follower's disk hangs or it is cut off, it acknowledges nothing, yet the leader's queue to it is empty.

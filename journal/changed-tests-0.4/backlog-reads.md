@@ -6,3 +6,7 @@ That append was already 80 ms old when the follower failed. With no fault at all
 So the test charged the fault with a wait that was not its own. The first guess was the leader's sending before it writes, but reverting that changed nothing.
 
 The fault now comes at the first tick of 10 ms at which the log has no append in flight. The limit, the load, the faults and the seed are unchanged. It passes in all 24 seeds.
+With the fix of bug 550 taken out, it fails: 192 ms for 80 entries.
+
+An independent reading found the old test wrong, and the new one as strict for this bug. It is looser in one respect: only its sibling, which allows 200 ms, now covers an append that is in flight at the fault.
+Why a log can wait that long with no fault has not been traced, and such a wait could still fail this test.

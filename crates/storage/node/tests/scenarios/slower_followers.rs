@@ -98,7 +98,7 @@ fn pages_go_on_when_a_log_alone_outruns_a_slower_follower() {
     cluster.check();
 }
 
-/// Bug 550. The flood alone keeps the log waiting for about 100 ms.
+/// Bug 550. The flood alone mostly keeps the log waiting for under 100 ms.
 #[test]
 fn a_log_does_not_wait_for_reads_of_the_backlog_of_a_follower_that_has_failed() {
     for fault in &FOLLOWER_FAULTS[..3] {
