@@ -776,3 +776,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2120](bugs/2120-forgotten-snapshot-called-deleted.md): A leader that had forgotten a snapshot told its readers that it was deleted.
 - [2121](bugs/2121-snapshot-cut-twice.md): An owner that was resumed with its replicas could give a snapshot other bytes.
 - [2122](bugs/2122-a-little-spare-room-admitted-a-flood.md): A little spare room admitted any number of entries without a payload.
+- [2360](bugs/2360-bad-sector-under-a-torn-append.md): One bad sector under a torn append kept a whole store shut.

@@ -60,9 +60,7 @@ The gain is small, and near the noise. We expected 40 at the median, but the lea
 The calmest healthy runs had a p99 of 780 to 865, so that is about 1.9 and 1.6 times healthy, against a goal of 1.5. A drain was run once: 1,578 before, and 2,622 with 95% delivered after.
 That cluster's healthy run just before had 1,787, and copies have one batch in flight either way, so we suspect the host. It was not repeated. Rebuilds were not measured.
 
-With this patch `the_store_matches_its_twin_and_comes_to_rest_when_index_pages_are_lost` fails in seed 113: recovery refuses the store for an unreadable block. Probably both places of the journal's next page lay on
-bad sectors that lost index pages had left. The format says to refuse then, and the model does not expect it. That was not confirmed, and if it is so, other timings can reach it without the patch.
-Settle it first, best by keeping the journal off blocks that have failed a read.
+The patch's timing led the store's model to [bug 2360](bugs/2360-bad-sector-under-a-torn-append.md).
 
 ## The rules of pacing, each switched off
 

@@ -29,7 +29,6 @@ Two bounds of [handovers](impossible.md) are not proved either: an owner may tak
 
 | Lead | |
 |---|---|
-| Recovery refuses a store in seed 113 of the model of lost index pages, with a patch that changes only timing | [slowest-appends.md](slowest-appends.md#what-gained-and-is-not-in-yet) |
 | A store that is four fifths full delivers under a fifth of `steady` | The same page |
 | `followers_have_another_leader_slow…` fails under 2 of 16 other seeds | The same page |
 | Beside a flood and a slower follower, a new log waits 150 to 180 ms about a second after its start, with no fault, in 3 of 24 seeds | [The test of bug 550](changed-tests-0.4/backlog-reads.md) |

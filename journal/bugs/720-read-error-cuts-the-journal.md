@@ -18,7 +18,7 @@ An independent test of the fix found that 256 KiB of bad free space, which has n
 and whatever is passed over marks every replica as one that may have forgotten.
 
 ## Cost
-A store stays shut if both copies of a journal page, or the payload of an append that the journal lacks, are unreadable for good. Its replicas are rebuilt from their peers. A bad sector in the reserved space delays a start by 5 s. At level 1, a run of 256 KiB of them keeps the store shut too.
+A store stays shut if both copies of a journal page are unreadable for good. So did one with such a payload of an append that the journal lacks, until [bug 2360](2360-bad-sector-under-a-torn-append.md). Its replicas are rebuilt from their peers. A bad sector in the reserved space delays a start by 5 s. At level 1, a run of 256 KiB of them keeps the store shut too.
 
 ## Test
 `a_read_error_at_a_start_refuses_the_store_and_destroys_nothing` in `store/tests/store/damage.rs`.

@@ -24,7 +24,7 @@ pub struct Salvage {
     pub header_blocks: Vec<u32>,
     /// A batch shows that the journal once went further than it does now.
     pub journal_cut: bool,
-    /// A bad sector may have been the header of a batch, of any chunk.
+    /// A bad sector may have held a header or a payload, of any chunk.
     pub has_skipped: bool,
     /// The chunks of the entries that were left out for a bad payload.
     pub with_bad_payload: BTreeSet<ChunkId>,
@@ -50,14 +50,7 @@ pub fn salvage(
     let mut salvage = Salvage::default();
     let mut found = Vec::new();
     read_windows(&windows, device, |window| {
-        match window.check_read(window.run) {
-            // Nearly all of this space is free, and a bad sector is freed as soon as its data has been repaired.
-            Err(OpenError::Unreadable { offset, .. }) if window.are_errors_damage => {
-                tracing::warn!(offset, "the search for the last appends has passed over a bad sector");
-                salvage.has_skipped = true;
-            }
-            checked => checked?,
-        }
+        salvage.has_skipped |= is_on_bad_sector(window, window.run)?;
         for (block, bytes) in (window.run.start..).zip(window.bytes.chunks(BLOCK_BYTES as usize)) {
             let Some(Found { header, entries, is_first_copy }) =
                 Header::decode(key, last.session, block, bytes)
@@ -84,7 +77,9 @@ pub fn salvage(
     // Here damage cannot be told from a torn write. Dropping both is safe, because a replica that has just
     // started does not vote on the strength of what it lacks (C9).
     let pieces = found.iter().flat_map(|(_, entry, _)| entry.pieces.iter().copied()).collect();
-    let bad = bad_pieces(key, pieces, device, Blocks::check_read)?;
+    let bad = bad_pieces(key, pieces, device, |window, run| {
+        is_on_bad_sector(window, run).map(|is_so| salvage.has_skipped |= is_so)
+    })?;
     let dropped = found.extract_if(.., |(_, entry, _)| entry.pieces.iter().any(|piece| bad.contains(piece)));
     // A bad payload beside a bad header is a torn write, unless the disk was damaged in two places.
     salvage.with_bad_payload =
@@ -94,12 +89,24 @@ pub fn salvage(
     Ok(salvage)
 }
 
+/// Fails on any other error. A bad sector is freed as soon as its data has been repaired, and stays bad until a write
+/// reaches it. So one may lie anywhere in the reserved space, also under a payload that power loss has cut short.
+fn is_on_bad_sector(window: &Blocks, part: Run) -> Result<bool, OpenError> {
+    match window.check_read(part) {
+        Err(OpenError::Unreadable { offset, .. }) if window.are_errors_damage => {
+            tracing::warn!(offset, "the search for the last appends has passed over a bad sector");
+            Ok(true)
+        }
+        checked => checked.map(|()| false),
+    }
+}
+
 /// Those of `pieces` that the disk does not give back. `check` sees the place of each first.
 pub fn bad_pieces(
     key: &Key,
     mut pieces: BTreeSet<Piece>,
     device: &mut Device<impl Disk>,
-    check: impl Fn(&Blocks, Run) -> Result<(), OpenError>,
+    mut check: impl FnMut(&Blocks, Run) -> Result<(), OpenError>,
 ) -> Result<BTreeSet<Piece>, OpenError> {
     let mut windows: Vec<Run> = Vec::new();
     for run in pieces.iter().map(|piece| piece.run()) {

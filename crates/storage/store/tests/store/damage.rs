@@ -186,8 +186,8 @@ fn a_read_error_at_a_start_refuses_the_store_and_destroys_nothing() {
             _ => copies(&bytes[..32]),
         };
         ranges.into_iter().for_each(|range| rig.drive.fail(Failure::BadSectors(range)));
-        // Otherwise a long run counts as bad sectors, as in the test of bug 720 below.
-        rig.options.skips_bad_sectors = part != "batch";
+        // Otherwise these count as bad sectors, as in the tests of bugs 720 and 2360 below.
+        rig.options.skips_bad_sectors = !matches!(part, "batch" | "payload");
         let refusal = rig.try_open().err().map(|error| error.to_string());
         rig.drive.heal();
         let found = rig.reopen().chunks.remove(0);
@@ -225,6 +225,19 @@ fn a_store_opens_past_a_long_run_of_bad_sectors_and_records_that_it_may_have_los
     rig.drive.fail(Failure::BadSectors(start..start + 64 * BLOCK));
     rig.options.loss_mark = b"!";
     assert_eq!(rig.reopen().chunks[0].state, "state!");
+}
+
+/// Bug 2360. It is also what power loss leaves if only the header lands, and the payload's place was bad before.
+#[test]
+fn a_bad_sector_under_one_of_the_last_appends_costs_only_that_and_is_recorded() {
+    let mut rig = marking_rig();
+    let [(_, lost), (kept, _)] = [(); 2].map(|()| rig.append(PAGE));
+    rig.until_appended(kept);
+    let place = rig.place_of(&lost);
+    rig.drive.fail(Failure::BadSectors(place..place + SECTOR));
+    let found = rig.reopen().chunks.remove(0);
+    assert_eq!(found.state, "state!");
+    assert_eq!(Vec::from_iter(found.entries.iter().map(|entry| (entry.id, entry.damaged))), [(kept, false)]);
 }
 
 /// Bug 1462.
