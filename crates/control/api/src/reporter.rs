@@ -8,8 +8,8 @@ use parvol_types::{ChunkId, Incarnation, ReplicaId};
 
 use crate::{Heartbeat, Location};
 
-/// A replica's size is sent again when it has changed by more than one part in this many. A replica
-/// that is being written would otherwise be in every heartbeat.
+/// A replica's size is sent again when it has changed by more than one part in this many, or has stopped
+/// changing. A replica that is being written would otherwise be in every heartbeat.
 const SIZE_PRECISION: u64 = 32;
 
 /// Turns one run's reports into heartbeats.
@@ -19,21 +19,27 @@ pub struct Reporter {
     incarnation: Incarnation,
     version: u64,
     sent: BTreeMap<(ChunkId, ReplicaId), ReplicaReport>,
+    /// The sizes that the last heartbeat held back.
+    withheld: BTreeMap<(ChunkId, ReplicaId), u64>,
 }
 
 impl Reporter {
     /// For a run that has sent nothing yet.
     pub fn new(location: Location, incarnation: Incarnation) -> Self {
-        Self { location, incarnation, version: 0, sent: BTreeMap::new() }
+        Self { location, incarnation, version: 0, sent: BTreeMap::new(), withheld: BTreeMap::new() }
     }
 
     /// The next heartbeat. If any before it was lost, the manager asks for [`Self::complete`].
     pub fn next(&mut self, mut report: NodeReport) -> Heartbeat {
+        let withheld = mem::take(&mut self.withheld);
         for replica in &mut report.replicas {
-            if let Some(sent) = self.sent.get(&(replica.chunk, replica.replica))
-                && replica.data_bytes.abs_diff(sent.data_bytes) <= sent.data_bytes / SIZE_PRECISION
+            let key = (replica.chunk, replica.replica);
+            if let Some(sent) = self.sent.get(&key)
+                && (1..=sent.data_bytes / SIZE_PRECISION)
+                    .contains(&replica.data_bytes.abs_diff(sent.data_bytes))
+                && withheld.get(&key) != Some(&replica.data_bytes)
             {
-                replica.data_bytes = sent.data_bytes;
+                self.withheld.insert(key, mem::replace(&mut replica.data_bytes, sent.data_bytes));
             }
         }
         let present =

@@ -480,6 +480,18 @@ fn a_replica_that_grows_is_in_few_heartbeats() {
     assert!(sizes.len() < 250 && sizes[sizes.len() - 1] > 10 * GIB * 31 / 32, "{sizes:?}");
 }
 
+#[test]
+fn a_replica_that_stops_growing_is_reported_at_its_true_size() {
+    let mut world = with_nodes(&[100; 3], 1);
+    let mut reporter = Reporter::new(location(1, None), Incarnation(1));
+    let sizes = [59, 1, 0, 0].map(|mebibytes| {
+        world.write("db", 0, mebibytes * MIB);
+        let beat = reporter.next(world.heartbeat(NodeId(1)).report);
+        beat.report.replicas.first().map(|replica| replica.data_bytes / MIB)
+    });
+    assert_eq!(sizes, [Some(59), None, Some(60), None]);
+}
+
 /// The figures of `journal/balancing-by-bytes.md`.
 #[test]
 #[ignore = "it measures and checks little"]
