@@ -98,7 +98,7 @@ It may be paused or cut off. In the twin it died with B, and *w* was never sent.
 R1 demands that a takeover ends in the twin, after some wait. parvol's is 2 s from the last word of the owner, or 0.8 s from the start of a manager whose metadata names none. A reader does not wait for an owner that the metadata does not name.
 A longer wait only moves the bound. An owner that was killed with no mount around it is the same run, with nothing left to wait for.
 
-*Not covered:* an owner that reaches only some of a large volume's nodes tries the replicas of one chunk every 0.4 s, and may find those later than that.
+*Not covered:* an owner that reaches any node which reaches a manager. It asks them all within the wait ([2380](bugs/2380-owner-finds-a-relay-too-late.md)).
 
 ## 9. A decision that only the metadata had
 In the bad run a volume's nodes are out of the manager's reach, the operator deletes it or its owner releases it, and the metadata is then destroyed. In the twin that command was never given, and any owner died.
@@ -106,5 +106,4 @@ The nodes are the same in both. The command must succeed in the bad run, or a vo
 
 The same holds for the watermark of a release, if the nodes that were in reach have been lost or set back since.
 
-*Not covered:* nodes that were in reach learn of a deletion within a second, and three of them keep the last handover. They keep it only in memory, so a power cut on all three ends that copy.
-The watermark then matters only if, besides the metadata, one replica is lost, a second is set back unnoticed, and the third lacked the write.
+*Not covered:* nodes that were in reach learn of a deletion within a second, and three of them store the last handover ([2381](bugs/2381-last-handover-only-in-memory.md)).

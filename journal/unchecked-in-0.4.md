@@ -13,8 +13,6 @@ Each has an expected failure. [An independent review](independent-checks-of-0.4.
 | 2162 | A client that is replaced while no manager answers, before its gateway dies and its address moves. Waiting for a manager breaks C12, and a record in chunk 0 breaks C7. Neither was built |
 | 984 | Only below level 3 |
 
-Two bounds of [handovers](impossible.md) are not proved either: an owner may take over 2 s to find a node that relays, and nodes keep the last handover only in memory.
-
 ## Checks
 
 - `make soak` played 947 seeds on 085a9b93, with one stall and no wrong answer. `make faults` and the audit [ran in part](independent-checks-of-0.4.md) on that commit. `make prove` has not run.

@@ -6,7 +6,7 @@ Two replicas and the owner know of an answered write. If one replica is resumed 
 ## Choices
 | Question | Chosen | Instead of |
 |---|---|---|
-| Where it is stored | One record for each volume. Three nodes keep the last handover in memory, for a manager that has lost it | Each chunk's record: a release of the largest volume would take 65 transactions, and rewrite a copy on 24,576 replicas |
+| Where it is stored | One record for each volume. Three nodes store the last handover, for a manager that has lost it | Each chunk's record: a release of the largest volume would take 65 transactions, and rewrite a copy on 24,576 replicas |
 | What is stored | The exact set, within 128 KiB of bitmaps for each volume | The prefix alone, which misses all that was answered beside a stalled write. Exact sets without a bound could reach 32 MiB, and etcd takes 1.5 |
 | How it reaches a leader | With the fence or the read | In assignments: a resumed node has the old one |
 | How a move is shown | A voter's serial | The members' generation. A resumed leader that is sent the present target logs that generation at once, by adding a learner |

@@ -89,7 +89,7 @@ fn golden_bodies_of_calls() {
         ),
         packed::<(OwnerReply, Option<u32>, Option<u64>, Option<CutOrder>)>("its answer"),
         packed::<Handover>("handover"),
-        packed::<(parvol_types::VolumeId, Handover)>("relayed handover"),
+        packed::<Vec<(parvol_types::VolumeId, Handover)>>("relayed handover"),
         packed::<Option<parvol_types::Epoch>>("its answer"),
         packed::<(Vec<(u32, Term)>, Option<Watermarks>, Vec<(NodeId, DiskId, DiskPosition)>)>(
             "floors for a reader",

@@ -69,6 +69,16 @@ pub struct Handover {
 }
 
 impl Handover {
+    /// One that says only that its owner lives. The answer shows whether a node reaches a manager.
+    pub fn probe(&self) -> Self {
+        Self { epoch: self.epoch, ..Self::default() }
+    }
+
+    /// Whether it is such a one.
+    pub fn is_probe(&self) -> bool {
+        *self == self.probe()
+    }
+
     /// As much of it as a manager would take from a node, which fits in one frame.
     pub fn bounded(mut self) -> Self {
         self.acked.truncate(MAX_VOLUME_CHUNKS as usize);

@@ -190,8 +190,8 @@ pub enum RequestBody {
     WithWatermark(Box<(Option<Box<Watermark>>, Vec<KnownDisk>, FenceOrLive)>),
     /// Since level 3: the owner's answer to a [`ResponseBody::Announcement`]. It gets none itself.
     Echo(Box<OwnerEcho>),
-    /// From level 3: for any replica's node to relay to a manager. It is answered at once by [`ResponseBody::Pong`], and
-    /// later by [`RequestError::Fenced`] if the manager names a later owner.
+    /// From level 3: for any replica's node to relay to a manager. [`ResponseBody::Pong`] says that the node has it. Once a
+    /// manager has, a second answer follows: [`Outcome::Done`], or [`RequestError::Fenced`] if that names a later owner.
     Handover(Box<Handover>),
     /// From level 3, and only on the wire: a [`Self::Read`] that [needs no round](Expected::is_confirmed_elsewhere).
     UnconfirmedRead(Epoch, Range),

@@ -439,15 +439,21 @@ impl Managers {
         handover.clone().split().iter().try_for_each(|part| self.post_packed(&path, part))
     }
 
-    /// The same as a node, for an owner that may reach no manager. Gives the volume's latest epoch, if the node holds part of it.
-    pub fn relay_handover(
+    /// The same as a node, for owners that may reach no manager. Gives the latest epoch of each volume that it holds part of.
+    pub fn relay_handovers(
         &self,
         node: NodeId,
-        volume: VolumeId,
-        handover: &Handover,
-    ) -> Result<Option<Epoch>, CallError> {
-        let path = format!("nodes/{node}/handover");
-        handover.clone().split().iter().try_fold(None, |_, part| self.post_packed(&path, &(volume, part)))
+        handovers: &[(VolumeId, Handover)],
+    ) -> Result<Vec<(VolumeId, Epoch)>, CallError> {
+        let parts =
+            handovers.iter().flat_map(|(id, it)| it.clone().split().into_iter().map(|part| (*id, part)));
+        let mut latest = std::collections::BTreeMap::new();
+        for batch in parvol_types::watermark::in_batches(parts.collect()) {
+            latest.extend(
+                self.post_packed::<Vec<(VolumeId, Epoch)>>(&format!("nodes/{node}/handover"), &batch)?,
+            );
+        }
+        Ok(latest.into_iter().collect())
     }
 
     /// Asks as a node, with [few enough](parvol_types::watermark::in_batches) questions for one request.

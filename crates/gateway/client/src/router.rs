@@ -413,7 +413,7 @@ impl Router {
             return self.identified((tag & !IDENTIFY_TAG) as usize, node, answer);
         }
         if tag & RELAY_TAG != 0 {
-            return self.relays.answered(tag, &answer);
+            return self.relay_answered(now, net, (node, tag), &answer);
         }
         let (tag, watermark_version) = CarriedWatermarks::split_tag(tag);
         let Some(call) = self.calls.get_mut(&CallId(tag)) else { return };

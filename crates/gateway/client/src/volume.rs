@@ -418,6 +418,11 @@ impl Volume {
         self.sessions.router.relays.awaited == 0
     }
 
+    /// Whether one has taken the last handover to a manager.
+    pub fn has_delivered_last_handover(&self) -> bool {
+        self.sessions.router.relays.has_delivered_last
+    }
+
     /// What to ask the manager, if that is due. Each query needs one call of
     /// [`handle_manager_reply`](Self::handle_manager_reply) before there is another. Call this at least once a second,
     /// or the attachment takes itself to have been paused.

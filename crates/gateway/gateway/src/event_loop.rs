@@ -12,7 +12,7 @@ use parvol_types::control::IoLimits;
 use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::timing::SILENCE;
 use parvol_types::version::Program;
-use parvol_types::watermark::Handover;
+use parvol_types::watermark::{Handover, RELAY_EVERY};
 use parvol_types::{Epoch, Time};
 use parvol_workers::ThreadedTransport;
 use tracing::{info, warn};
@@ -129,18 +129,25 @@ impl<F: FrontEnd> EventLoop<F> {
         self.handovers = Some(Handovers::new(now(), handovers));
     }
 
-    /// For after [`Self::run`]. It leaves a copy with some nodes.
+    /// For after [`Self::run`]. It leaves a copy with some nodes, and looks for one that reaches a manager if those do not.
     pub fn last_handover(&mut self) -> Option<Handover> {
-        let (volume, deadline) = (&mut self.data_path.volume, now() + SILENCE);
-        let handover = volume.handover(true)?;
-        volume.relay(now(), &mut self.transport.over(self.reactor.net()), handover);
-        loop {
-            volume.step(now(), &mut self.transport.over(self.reactor.net()));
-            if volume.has_relayed() || now() >= deadline {
-                return volume.handover(true);
+        let volume = &mut self.data_path.volume;
+        for _ in 0..2 {
+            let (began, handover) = (now(), volume.handover(true)?);
+            volume.relay(began, &mut self.transport.over(self.reactor.net()), handover);
+            loop {
+                volume.step(now(), &mut self.transport.over(self.reactor.net()));
+                let is_delivered = volume.has_delivered_last_handover();
+                let deadline = began + if is_delivered { SILENCE } else { RELAY_EVERY };
+                if is_delivered && (volume.has_relayed() || now() >= deadline) {
+                    return volume.handover(true);
+                } else if now() >= deadline {
+                    break;
+                }
+                self.transport.wait(&mut self.reactor, Some(deadline));
             }
-            self.transport.wait(&mut self.reactor, Some(deadline));
         }
+        volume.handover(true)
     }
 
     fn relay_if_due(&mut self, now: Time) {

@@ -54,9 +54,8 @@ impl Handovers {
     /// What to send through the nodes now.
     pub fn poll_relay(&mut self, now: Time, volume: &Volume) -> Option<Handover> {
         self.relay_at.filter(|&at| at <= now)?;
-        let is_last = self.was_last == Some(true);
-        self.relay_at = (!is_last).then_some(now + RELAY_EVERY);
-        volume.handover(is_last)
+        self.relay_at = (!volume.has_delivered_last_handover()).then_some(now + RELAY_EVERY);
+        self.relay_at.and(volume.handover(self.was_last == Some(true)))
     }
 
     pub fn deadline(&self) -> Option<Time> {

@@ -2,7 +2,7 @@
 //!
 //! It has what that was promised from the record of commands. To reach the nodes it also needs that one's layout and grant.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -20,7 +20,8 @@ use parvol_wire::{Request, RequestBody};
 use serde::{Deserialize, Serialize};
 use tracing::{info, warn};
 
-/// One of them may be cut off from the managers too. More would keep the mount from counting as gone (C25).
+/// Each round goes to every node that lacks it, since any may be the only one that reaches a manager. They end when this many
+/// have it, since more rounds would keep the mount from counting as gone (C25).
 const RELAYING_NODES: usize = 2;
 
 #[derive(Serialize, Deserialize)]
@@ -89,9 +90,13 @@ fn relay(
     let (mut reactor, mut tls) = (Reactor::new()?, TlsTransport::new(credential, grant, Callers::Anyone));
     let (mut calls, mut told) = (ReplicaCalls::new(&layout), BTreeSet::new());
     let ask = RequestBody::Handover(Box::new(handover));
-    for (index, nodes) in (0..).zip(&layout.chunks).cycle() {
-        let (chunk, turn_ends) = (ChunkId { volume: layout.volume, index }, now() + RELAY_EVERY);
-        for &node in nodes.iter().filter(|&node| !told.contains(node)) {
+    let holders =
+        (0..).zip(&layout.chunks).flat_map(|(index, nodes)| nodes.iter().map(move |&it| (it, index)));
+    let holders = BTreeMap::from_iter(holders);
+    loop {
+        let turn_ends = now() + RELAY_EVERY;
+        for (&node, &index) in holders.iter().filter(|(node, _)| !told.contains(*node)) {
+            let chunk = ChunkId { volume: layout.volume, index };
             calls.submit(node, node, Request::new(0, chunk, ask.clone()), turn_ends + RELAY_EVERY);
         }
         while now() < turn_ends {

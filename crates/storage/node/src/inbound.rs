@@ -567,8 +567,7 @@ fn from_client(
     } else if let RequestBody::Salvage(ask) = ask {
         crate::salvage::on_request(turn, replicas.get(chunk), client, ask);
     } else if let (RequestBody::Handover(handover), Some(_)) = (&ask, replicas.get(chunk)) {
-        turn.context.relays.hold(volume, client, handover);
-        client.answer(turn, Ok(ResponseBody::Pong));
+        crate::relays::on_handover(turn, volume, client, handover);
     } else if !turn.context.peers.continuity.is_isolated()
         && let Some(replica) = replicas.touch(chunk)
     {

@@ -26,6 +26,7 @@ use crate::inbound::Inbound;
 use crate::meters::Meters;
 use crate::older_copy::PositionKeeper;
 use crate::peers::{Channel, Peers};
+use crate::relays::{self, HANDOVER_INDEX};
 use crate::reopen::Activity;
 use crate::replica::Replica;
 use crate::replicas::Replicas;
@@ -173,6 +174,9 @@ impl Node {
     }
 
     fn recover(&mut self, found: RecoveredChunk) {
+        if found.chunk.index == HANDOVER_INDEX {
+            return self.context.relays.recover(&mut self.context.store, found.chunk.volume, &found.state);
+        }
         let Some((saved, entries)) = saved::decode_replica(&found) else {
             tracing::error!(
                 chunk = %found.chunk,
@@ -427,6 +431,7 @@ impl Node {
 
     fn keep_house(&mut self, net: &mut dyn Transport) {
         self.retry_deferred_assignments();
+        self.context.relays.retry_stores(&mut self.context.store);
         self.note_if_caught_up();
         let is_full = self.context.is_full();
         let mut changed = std::mem::replace(&mut self.was_full, is_full) != is_full;
@@ -556,6 +561,9 @@ fn on_store_event(
                 replica.on_appended(turn.context, id);
                 note_promise(turn.context, replica);
             }
+        }
+        Event::Saved { chunk: Some(ChunkId { volume, index: HANDOVER_INDEX }), ticket } => {
+            relays::on_saved(turn, volume, ticket)
         }
         Event::Saved { chunk, ticket } => {
             if let Some(chunk) =

@@ -11,7 +11,7 @@ use parvol_types::control::{
 use parvol_types::limits::{MAX_ASSIGNED_MEMBERS, MAX_CHUNK_BYTES, MAX_RECORD_BYTES, MAX_REVOCATIONS};
 use parvol_types::set_back::{Cookie, Testimony};
 use parvol_types::version::{LaterLevel, Level, Program};
-use parvol_types::{ReplicaId, Time};
+use parvol_types::{ChunkId, ReplicaId, Time};
 
 use crate::Node;
 use crate::replica::Replica;
@@ -86,6 +86,12 @@ impl Node {
                 self.deferred.remove(&chunk);
             }
             if self.replicas.get(chunk).is_some_and(|replica| replica.id() == id) {
+                let first = self.replicas.first_from(ChunkId { index: 0, ..chunk }).map(Replica::chunk);
+                let next = self.replicas.first_from(ChunkId { index: chunk.index + 1, ..chunk });
+                // This goes first, so that no crash leaves it behind.
+                if first == Some(chunk) && next.is_none_or(|it| it.chunk().volume != chunk.volume) {
+                    self.context.relays.forget(&mut self.context.store, chunk.volume);
+                }
                 self.replicas.destroy(&mut self.context, chunk);
                 self.report_version += 1;
             }
@@ -188,6 +194,7 @@ impl Node {
             let saved = SavedReplica { id, chunk_bytes, trust, state, metadata: metadata.clone() };
             if id.node != self.context.config.id
                 || chunk_bytes > MAX_CHUNK_BYTES
+                || chunk.index == crate::relays::HANDOVER_INDEX
                 || !saved.state.is_well_formed(chunk_bytes)
             {
                 return tracing::error!(%chunk, "ignoring a malformed assignment");

@@ -143,7 +143,9 @@ impl Cluster {
             return Ok(None);
         }
         self.note_owner_alive(now, id, handover.epoch);
-        if handover.is_last || self.is_newer_owner(id, handover) {
+        if handover.is_probe() {
+            return Ok(Some(false));
+        } else if handover.is_last || self.is_newer_owner(id, handover) {
             return Ok(Some(true));
         }
         let Volume { chunks, recent, .. } = &mut self.volumes[&id];

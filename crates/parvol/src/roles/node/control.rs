@@ -207,20 +207,16 @@ fn relay(
     mailbox: &Mailbox<Request>,
 ) {
     while let Ok(handovers) = held.recv() {
-        let mut latest = Vec::new();
-        for (volume, handover) in handovers {
-            let epoch = loop {
-                match link.managers().relay_handover(node, volume, &handover) {
-                    Err(CallError::Unreachable(_) | CallError::TooEarly(_)) => {}
-                    answer => break answer.ok().flatten(),
-                }
-                // Nothing else is sent before the answer.
-                if held.recv_timeout(RETRY) == Err(RecvTimeoutError::Disconnected) {
-                    return;
-                }
-            };
-            latest.extend(epoch.map(|epoch| (volume, epoch)));
-        }
+        let latest = loop {
+            match link.managers().relay_handovers(node, &handovers) {
+                Err(CallError::Unreachable(_) | CallError::TooEarly(_)) => {}
+                answer => break answer.unwrap_or_default(),
+            }
+            // Nothing else is sent before the answer.
+            if held.recv_timeout(RETRY) == Err(RecvTimeoutError::Disconnected) {
+                return;
+            }
+        };
         mailbox.send(Request::Relayed(latest));
     }
 }

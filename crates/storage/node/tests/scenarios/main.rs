@@ -19,6 +19,7 @@ mod old_copies;
 mod older_copies;
 mod outrun_copies;
 mod partial_faults;
+mod relays;
 mod removed_replicas;
 mod replaced_disk;
 mod restarts;

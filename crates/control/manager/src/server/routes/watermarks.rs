@@ -53,24 +53,29 @@ pub(super) fn store(
     )
 }
 
-/// Relay an owner's handover, in postcard
+/// Relay owners' handovers, in postcard
 ///
-/// The answer is the volume's latest epoch, from which an owner that reaches no manager learns of a takeover.
+/// The answer has each volume's latest epoch, from which an owner that reaches no manager learns of a takeover.
 #[utoipa::path(post, path = "/v1/nodes/{id}/handover", tag = "internal", params(("id" = NodeId, Path)),
     request_body(content_type = "application/octet-stream"),
     responses((status = OK, content_type = "application/octet-stream")))]
 async fn relay(active: Active, Path(id): Path<NodeId>, body: Packed) -> Answer {
-    let Some((volume, handover)) = body.unpack::<(VolumeId, Handover)>() else { return Ok(garbled()) };
-    let must_store = active.0.update(|cluster, now| cluster.hear_relay(now, (id, volume), &handover))?;
-    let is_stored = |cluster: &mut Cluster, now| {
-        let is_stored = cluster.hand_over(volume, &handover).is_empty();
-        is_stored.then(|| cluster.note_handover(now, volume, &handover)).is_some()
-    };
-    // Every node repeats the last handovers to a new manager, which must not ask the metadata's store about each.
-    if must_store == Some(true) && !active.0.update(is_stored) {
-        active.block(move |active_manager| store(active_manager, volume, &handover)).await?;
+    let Some(handovers) = body.unpack::<Vec<(VolumeId, Handover)>>() else { return Ok(garbled()) };
+    let mut latest = Vec::new();
+    for (volume, handover) in handovers {
+        let heard = active.0.update(|cluster, now| cluster.hear_relay(now, (id, volume), &handover))?;
+        let Some(must_store) = heard else { continue };
+        let is_stored = |cluster: &mut Cluster, now| {
+            let is_stored = cluster.hand_over(volume, &handover).is_empty();
+            is_stored.then(|| cluster.note_handover(now, volume, &handover)).is_some()
+        };
+        // Every node repeats the last handovers to a new manager, which must not ask the metadata's store about each.
+        if must_store && !active.0.update(is_stored) {
+            active.block(move |active_manager| store(active_manager, volume, &handover)).await?;
+        }
+        latest.extend(active.0.read(|cluster, _| cluster.latest_epoch(volume)).map(|epoch| (volume, epoch)));
     }
-    pack(must_store.and(active.0.read(|cluster, _| cluster.latest_epoch(volume))))
+    pack(latest)
 }
 
 /// Gives an earlier owner time to hear of the takeover and to hand over. One that is later still does, and its watermarks
