@@ -51,7 +51,7 @@ test-build:
 check: lint need-test-tools ## For each commit: lint, and all but the longest tests           ARGS="a_test_name"
 	cargo nextest run $(TESTED) --profile check $(ARGS)
 
-golden: ## Rewrite the golden files of the messages, after a change that docs/compatibility.md allows
+golden: ## Rewrite the golden files of the messages, after a change that docs/internals/compatibility.md allows
 	UPDATE_GOLDEN=1 cargo test $(TESTED) --quiet --test golden --bin parvol golden_
 
 lint: ## Formatting and clippy, with planted faults and as it ships

@@ -1,7 +1,7 @@
 # Journal
 
 One page for each decision: the problem, the options with their numbers, the choice, and the wrong guesses.
-Figures here date from their decision, and many from a busy machine. [The documents](../docs/architecture.md) describe what is.
+Figures here date from their decision, and many from a busy machine. [The documents](../docs/internals/architecture.md) describe what is.
 
 ## The code
 - [names-and-layout.md](names-and-layout.md): standard terms in place of private ones, and the old names that older pages use.

@@ -1,6 +1,6 @@
 # The backup format
 
-[The format](../docs/backup-format.md) had to meet five needs at once: an incremental backup after 1% of the 16 KiB pages changed at random uploads at most 3% of the volume;
+[The format](../docs/internals/backup-format.md) had to meet five needs at once: an incremental backup after 1% of the 16 KiB pages changed at random uploads at most 3% of the volume;
 1 GB/s; memory that does not grow with the volume; a restore from nothing but the bucket; and a deletion that never breaks another backup, even one that is running.
 Only the chosen design was built. The figures for the others are arithmetic.
 

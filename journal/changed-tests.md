@@ -23,7 +23,7 @@ With both of its limits narrowed, the simulator passed its fixed seeds and 1,200
 
 | Test | The change | Why it stands |
 |---|---|---|
-| `model`: `call_operator`, `is_beyond_repair` | healing may call the operator when no *voter* has a sound copy of an entry, by the present members or by pending ones; it used to be no host | A learner's copy cannot decide a slot, and [the protocol](../docs/protocol.md#damage) states this stall. Only liveness is excused: no disk that forgot is vouched for. In 20,000 walks the operator was called 376 times, always with a suspect present, and 16 of those only by the wider rule. The limit was missing from C10, and is there now |
+| `model`: `call_operator`, `is_beyond_repair` | healing may call the operator when no *voter* has a sound copy of an entry, by the present members or by pending ones; it used to be no host | A learner's copy cannot decide a slot, and [the protocol](../docs/internals/protocol.md#damage) states this stall. Only liveness is excused: no disk that forgot is vouched for. In 20,000 walks the operator was called 376 times, always with a suspect present, and 16 of those only by the wider rule. The limit was missing from C10, and is there now |
 | `store`: a half-written batch in a rolled-back image | may be reported as damaged | The witness saw it acknowledged, so "absent" would break C10. The excuse covers only entries that were in flight in that image, and never a block |
 | `sim`: the manager stops only after its orders have arrived | before the demand for service with one node broken | A replica that was never made is no part of a majority. Storms still stop the manager at any moment. The limit was missing from C12, and is there now |
 | The recipes of operate.md, snapshots.md and backups.md | Their faults and checks moved from the pages to [scripts](tested-recipes.md), in the same order and with the same time for each step. The export of a snapshot moved to volumes.md, where its contents are checked too | Meant to be as strict. No independent review has compared them yet |
@@ -153,7 +153,7 @@ A third review made the excuse for short trims count only voters. It could apply
 A fourth agreed: the majorities are now those of the protocol. While a fourth voter replaces the third, the excuse also applies if only one of the two sets
 of three lacks a majority, which is a little wider than before and is right, since a trim needs both. The excuse still needs a replica without headroom.
 
-The model's new count of copies has an exception of its own, for two replicas that a loss has left incomplete. [proof.md](../docs/proof.md) states it.
+The model's new count of copies has an exception of its own, for two replicas that a loss has left incomplete. [proof.md](../docs/internals/proof.md) states it.
 
 | Test | The change | Why |
 |---|---|---|

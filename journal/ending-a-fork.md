@@ -2,7 +2,7 @@
 
 ## The problem
 A leader that is resumed from an image of its memory can fill its slots twice. In 0.2.0 the chunk then waited if each branch had a write of its own ([270](bugs/270-fork-with-commands-on-both-sides.md)),
-and otherwise erased up to two replicas ([704](bugs/704-fork-erased-without-a-guard.md)). [protocol.md](../docs/protocol.md#forks) has today's rules.
+and otherwise erased up to two replicas ([704](bugs/704-fork-erased-without-a-guard.md)). [protocol.md](../docs/internals/protocol.md#forks) has today's rules.
 
 ## Can a fork be prevented for nothing?
 Not while the leader chooses the order. If a follower stores an entry on the leader's word alone, each life can reach a different follower. So two of three witnesses must first see the entry, which takes a round trip.

@@ -1,6 +1,6 @@
 # Evidence of a restore
 
-[protocol.md](../docs/protocol.md#evidence-of-a-restore) has the rules. This page says why they are so.
+[protocol.md](../docs/internals/protocol.md#evidence-of-a-restore) has the rules. This page says why they are so.
 
 ## The problem
 A node needs no evidence: it stops trusting its replicas whenever it cannot prove that it has run without a break. A gateway cannot do the same. It is needed just when a node has

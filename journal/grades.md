@@ -3,7 +3,7 @@
 ## The problem
 A leader that was stopped for 20 ms in every 40 kept its chunks while `status` said ok, and the log's p99 was 16 to 18 times its healthy value
 ([measuring-trouble.md](measuring-trouble.md)). So did one that read slowly ([80](bugs/80-slow-leader-under-reads.md)). Each earlier fault had been given its own timer.
-[architecture.md](../docs/architecture.md#a-slow-node) has the rules.
+[architecture.md](../docs/internals/architecture.md#a-slow-node) has the rules.
 
 ## The options
 The rejected ones were judged on paper, unless they have a figure.

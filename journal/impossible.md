@@ -33,7 +33,7 @@ The owner need not die if it is in the image too: in the twin it is paused with 
 ## 2. A resumed owner's write, while the holder is slow
 Row 5. The runs are those of section 1, with the owner in an image of its own that is resumed with A's. B lives, and its packets are slow. The owner writes.
 
-R2 demands that A and C acknowledge that write in the twin before B is heard. So they do in the bad run, where it takes the slot of *w*, and the log [forks](../docs/protocol.md#forks).
+R2 demands that A and C acknowledge that write in the twin before B is heard. So they do in the bad run, where it takes the slot of *w*, and the log [forks](../docs/internals/protocol.md#forks).
 A gateway that shares a machine with a voter gives up R2 to avoid this.
 
 *Not covered:* reads, of which R2 says nothing. That is bug 983 too.

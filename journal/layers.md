@@ -2,7 +2,7 @@
 
 **The problem.** A snapshot must keep a chunk's blocks as they were, at once and without copying. It must also say what changed since the
 snapshot before it, and give its space back when it is deleted. A chunk that has no snapshot must not pay for any of this.
-[The format](../docs/format.md#layers) describes the result. [snapshots.md](snapshots.md) says how the node uses it.
+[The format](../docs/internals/format.md#layers) describes the result. [snapshots.md](snapshots.md) says how the node uses it.
 
 ## The choices
 | Question | Options | Choice |

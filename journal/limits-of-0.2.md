@@ -23,7 +23,7 @@ An independent reading of the manual and the journal found 25. Each needs a fix,
 | 16 | A trim across a chunk border lands in part | Fixed at level 2: [1152](bugs/1152-trim-lands-in-part.md). [Impossible](impossible-at-the-edges.md) for a write that a client splits above the gateway. For the ext4 of `mount --format` that is a choice, since `bigalloc` was [not found safe](impossible-at-the-edges.md#row-16-a-write-that-is-split-above-the-gateway) |
 | 17 | A vouched disk becomes log-only | Tried, and not kept, since waiting adds no copy: [142](bugs/142-vouched-full-follower.md) |
 | 18 | Two disks of a chunk are destroyed | [No fix is possible](impossible.md#7-two-destroyed-disks) |
-| 19 | Old metadata forgets what no node heard | The takeover without `--force` cannot happen, which `manager/tests/set_backs.rs` now holds. The rest touches no volume's data. Snapshots and fills now wait for the nodes ([1541](bugs/1541-snapshot-ready-before-it-is-stored.md)). Most other commands wait 3 s and then warn, and [some do not wait](../docs/metadata.md) |
+| 19 | Old metadata forgets what no node heard | The takeover without `--force` cannot happen, which `manager/tests/set_backs.rs` now holds. The rest touches no volume's data. Snapshots and fills now wait for the nodes ([1541](bugs/1541-snapshot-ready-before-it-is-stored.md)). Most other commands wait 3 s and then warn, and [some do not wait](../docs/internals/metadata.md) |
 | 20 | A duplicate is taken for a move | Fixed at new addresses ([703](bugs/703-copied-disks-give-two-owners.md), [1120](bugs/1120-recovery-admits-copies.md)), and if the manager has heard the originals since ([1463](bugs/1463-older-disk-not-compared.md)). [No fix is possible](impossible.md#6-a-duplicate-of-a-node) if nothing in reach has. Otherwise open: [1466](bugs/1466-older-copies-that-pass.md) |
 | 21 | A hidden store in memory | Fixed for file systems ([1301](bugs/1301-store-in-memory-behind-a-file-system.md)) and loop devices ([1468](bugs/1468-hidden-loop-file.md)). No fix is possible for a remote or virtual device |
 | 22 | Traffic without TLS has only TCP's checksum | Fixed unless `--insecure` is given ([1302](bugs/1302-etcd-in-the-clear.md)), and for etcd even then ([1467](bugs/1467-garbled-change-confirmed.md)). No fix is then possible for NBD |

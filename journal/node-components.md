@@ -6,7 +6,7 @@ So no file said what a piece of state meant: the count of held memory was added 
 one estimate of health and snapshots would all have changed the same six files. Consensus and the node had three assertions between them.
 
 ## The choice
-Each concept is a type with private state. [The architecture](../docs/architecture.md#the-node) lists them. `NodeContext` holds those that a node has once, and `Replica` those that each replica has.
+Each concept is a type with private state. [The architecture](../docs/internals/architecture.md#the-node) lists them. `NodeContext` holds those that a node has once, and `Replica` those that each replica has.
 
 | | Before | After |
 |---|---|---|

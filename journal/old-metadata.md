@@ -4,7 +4,7 @@
 Epochs and volume ids were counters in the managers' metadata. An independent review showed three failures on real processes.
 One flipped bit made redb fall back a commit, an epoch was issued twice, and the new owner's writes were acknowledged as duplicates
 of the old owner's. A restored backup did the same. After another restore a new volume got an old id, and read that volume's data.
-[docs/metadata.md](../docs/metadata.md) describes what replaced this.
+[docs/metadata.md](../docs/internals/metadata.md) describes what replaced this.
 
 ## Identities
 | Option | Outcome |
@@ -97,5 +97,5 @@ is excused, and the group must have committed the record's generation.
   are silent, so it needs the operator's `--no-other-nodes`.
 - A clean-shutdown mark outlives a node's start under old metadata, if the present metadata is put back and that run never reports to it.
   An outdated manager could refuse to answer, but it may not yet know that it is outdated, and nodes could then not restart under it.
-  No rule in the manager is enough: an image and a backup from the same stop look exactly like an honest restart. [format.md](../docs/format.md) states the limit.
+  No rule in the manager is enough: an image and a backup from the same stop look exactly like an honest restart. [format.md](../docs/internals/format.md) states the limit.
 - A recovery has not been measured on hundreds of nodes.

@@ -11,7 +11,7 @@ enough to show the cost. Probes over a disk that discards writes showed it:
 | The log's p99 against that of a 4 GiB store | over 130 ms at 300 GiB | 1.25 times | 1.23 times skewed; **1.43 times uniform** |
 
 ## The design
-[The format](../docs/format.md#the-index) has the details. Each 4 MiB of a chunk has a *leaf*: a page of extents on the disk, written twice,
+[The format](../docs/internals/format.md#the-index) has the details. Each 4 MiB of a chunk has a *leaf*: a page of extents on the disk, written twice,
 and the *changes* made since that page, which the journal holds.
 
 - A write only adds a change, and never waits for a page. The change is *settled*, and the space that it replaces is freed, when the page is next in memory.

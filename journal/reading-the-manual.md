@@ -24,6 +24,6 @@ The changelog lacked three recent changes. No operator's page said that sustaine
 ## What was left
 - Passages that say which commit a figure or a search is from. Only a new run can replace them.
 - The sizes of the reserve and the headroom, which are rules and not measurements, and stand where each is needed. The README also repeats its headline figures.
-- The densest rules in [the protocol](../docs/protocol.md): vouching during a move, and the last two for clones. They are conditions of safety, which a paraphrase could make wrong.
+- The densest rules in [the protocol](../docs/internals/protocol.md): vouching during a move, and the last two for clones. They are conditions of safety, which a paraphrase could make wrong.
 - The remedy for [bug 270](bugs/270-fork-with-commands-on-both-sides.md) says to stop the node whose replica differs, and no page says how to find it.
-- [The core's costs](../docs/proof.md#what-the-core-costs) name no hardware.
+- [The core's costs](../docs/internals/proof.md#what-the-core-costs) name no hardware.

@@ -1,7 +1,7 @@
 # Restored disks and machines
 
 A replica may vote only if it has forgotten nothing that it acknowledged (C9). This page is about how a node knows that.
-[protocol.md](../docs/protocol.md#vouching) has the rules as they are, and [old-copies-of-a-disk.md](old-copies-of-a-disk.md) the design that they replaced.
+[protocol.md](../docs/internals/protocol.md#vouching) has the rules as they are, and [old-copies-of-a-disk.md](old-copies-of-a-disk.md) the design that they replaced.
 
 ## The problem
 In 0.1.0 a node proved its disk current with a record in the machine's memory, or after a clean shutdown with a mark in the metadata. Four tests read stale data all the same:
@@ -47,7 +47,7 @@ Each was switched off in turn in the node's scenarios (`restored_machines.rs`, `
 | The owner vouches. | Two faults stall an attached chunk, and so does [bug 125](bugs/125-suspect-beside-a-full-follower.md). |
 
 TCP's sequence numbers are the counter that cannot be restored. On a real kernel, a socket that was set back with `TCP_REPAIR` gave no answer in 2 s if one ping had passed
-since the snapshot, and answered if none had. Proofs are per pair of nodes, so idle groups cost nothing. [proof.md](../docs/proof.md) lists the conditions of a vouch, and the run that fails without each.
+since the snapshot, and answered if none had. Proofs are per pair of nodes, so idle groups cost nothing. [proof.md](../docs/internals/proof.md) lists the conditions of a vouch, and the run that fails without each.
 
 ## What it costs
 With one node dead, this is the time from a second node's return until three chunks have each been written and read. It is virtual time, over 72 runs for each fault:

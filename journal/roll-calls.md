@@ -3,7 +3,7 @@
 ## The problem
 A replica that is restored with its memory, and one that notices nothing, are a majority. They served a new owner old data while the third was up and had the write
 ([265](bugs/265-one-peer-hides-a-restore.md), [266](bugs/266-nodes-restored-together.md)). A restored leader could also fill its slots again, which left replicas that differed.
-[protocol.md](../docs/protocol.md#roll-calls) has the rules.
+[protocol.md](../docs/internals/protocol.md#roll-calls) has the rules.
 
 ## The options
 All but the last were judged on paper.

@@ -8,7 +8,7 @@ Reading both versions showed how easily this goes wrong. Most messages had chang
 with nothing in the log, where the documents promised a sentence. No test pinned a byte of the wire.
 
 ## The design
-One number, the cluster's *level*, gates messages and stored formats alike. Each program names the range of levels at which it works. [compatibility.md](../docs/compatibility.md) has the rules.
+One number, the cluster's *level*, gates messages and stored formats alike. Each program names the range of levels at which it works. [compatibility.md](../docs/internals/compatibility.md) has the rules.
 The alternatives below were weighed by reasoning. Only the first row of "Additions" was built and dropped.
 
 | Question | Chosen | Not chosen, and why |

@@ -2,7 +2,7 @@
 
 **The problem.** The store can [freeze a chunk's map](layers.md). A snapshot also needs three replicas to freeze the same contents, and all chunks to freeze the same instant.
 Three things are in the way. Entries are applied out of order. Checkpoints are fuzzy, so a replay meets blocks from its own future. And a resync sends today's blocks
-to a follower that may not have applied a freeze, which would put later writes into its snapshot without any sign. [The protocol](../docs/protocol.md#snapshots) has the result.
+to a follower that may not have applied a freeze, which would put later writes into its snapshot without any sign. [The protocol](../docs/internals/protocol.md#snapshots) has the result.
 
 ## The choices
 | Question | Options | Choice |

@@ -19,7 +19,7 @@ nodes of 256 MiB the discard had not returned after 15 s, nor had a write after 
 - **Cancel a write that nobody waits for.** An unacknowledged write may vanish (C5), so this needs no trim at all. Alone, it
   does nothing for a writer that is still connected.
 
-The last two are both built, on one mechanism ([protocol.md](../docs/protocol.md#cancelled-writes)). The gateway decides
+The last two are both built, on one mechanism ([protocol.md](../docs/internals/protocol.md#cancelled-writes)). The gateway decides
 each time that a stalled write is refused, so a write that is never refused takes the same path as before.
 
 A cancellation must keep the write's range although it changes nothing. When it was given an empty range as an experiment,

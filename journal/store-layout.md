@@ -9,7 +9,7 @@
 replay reads as much as was written since the last checkpoint, and a short restart needs frequent checkpoints. Under uniform writes
 each of those is the whole index, gigabytes for 4 TB. A damaged header also loses changes to chunks that nobody can name.
 
-**What was built** ([format](../docs/format.md)). A batch describes its own entries for about 20 ms, until a separate journal takes over.
+**What was built** ([format](../docs/internals/format.md)). A batch describes its own entries for about 20 ms, until a separate journal takes over.
 
 - The journal holds no payload, so writing it twice is cheap: flat out at 80% full, headers and journal add 4% to the bytes written.
 - It commits only what is already durable. So a bad payload that it names is damage, never a torn write.

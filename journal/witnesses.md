@@ -3,7 +3,7 @@
 ## The problem
 A leader that is resumed from an image of its memory could fill its slots twice. 0.3.0 let the log fork and [joined the branches](ending-a-fork.md), which left bugs [1100](bugs/1100-fork-of-released-entries.md),
 [1101](bugs/1101-write-and-cancellation-on-two-branches.md), [1103](bugs/1103-snapshot-in-another-slot.md) and [1104](bugs/1104-walks-through-a-fork-that-fail.md). Readers could get old data too ([983](bugs/983-old-data-after-an-unnoticed-restore.md)).
-[protocol.md](../docs/protocol.md#witnesses) has the rule that was built.
+[protocol.md](../docs/internals/protocol.md#witnesses) has the rule that was built.
 
 ## The options
 | Option | Verdict |

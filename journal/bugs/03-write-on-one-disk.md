@@ -17,7 +17,7 @@ In the model's count of copies, each time with a follower that had no room, a se
 The leader alone decided what a follower could destroy, from a picture of the replicas that could be late, partial or not durable.
 
 ## Fix
-The rule has two halves now (`group/redundancy.rs`, and the tables in [protocol.md](../../docs/protocol.md#space)). The leader sends the slot through
+The rule has two halves now (`group/redundancy.rs`, and the tables in [protocol.md](../../docs/internals/protocol.md#space)). The leader sends the slot through
 which a majority *without* the follower has durably reported everything. That one phrase covers four voters and a leader that is no voter.
 The follower refuses if it would give up anything after that slot, counting damaged entries, and counting every slot if it is a suspect.
 Its acks then name the slot that it kept, so the leader goes on with a whole copy and does not ask again in vain.

@@ -11,7 +11,7 @@ payload of that byte passed while it could not be read.
 
 ## Fix
 Pieces, batch headers and journal pages have a 64-bit GMAC under a random key of the store, with their place as the nonce
-([format.md](../../docs/format.md#checksums)). It comes from AWS-LC, which TLS already uses, and unlike a fast hash such as XXH3 it has a
+([format.md](../../docs/internals/format.md#checksums)). It comes from AWS-LC, which TLS already uses, and unlike a fast hash such as XXH3 it has a
 proved bound for all contents. The filler of unreadable blocks is random. A digest for `volume verify` is 128 bits of BLAKE3.
 
 The other CRCs stay:

@@ -11,7 +11,7 @@ for the clean-shutdown mark.
 Requests named a volume by its name and a node by its number, and acted on whatever had it when they arrived.
 
 ## Fix
-Each request names the id, epoch, revision or run that its sender read ([metadata.md](../../docs/metadata.md#late-and-repeated-requests),
+Each request names the id, epoch, revision or run that its sender read ([metadata.md](../../docs/internals/metadata.md#late-and-repeated-requests),
 `manager/src/cluster/preconditions.rs`). Commands cost one more round trip to the manager, and a clean stop one more transaction.
 The parameters are optional for scripts. A request for a mark of which no copy arrives until its node has stopped and started twice more can still take
 the newer mark, which makes that node catch up before it votes and loses nothing.

@@ -20,7 +20,7 @@ caught up with the log too (`node/src/resync/throttle.rs`). Writes wait before t
 Urgent writes and trims pass the others while they take no more than half of what is admitted.
 
 The leader does not wait for a follower that is down, full, hung, or slower than an eighth of the writes or than 2 MiB/s (C7). If eight passes in a row do not shrink,
-it reports that follower as stuck, so that a manager replaces the replica (C13). [The architecture](../../docs/architecture.md#a-copy-under-load) has the details.
+it reports that follower as stuck, so that a manager replaces the replica (C13). [The architecture](../../docs/internals/architecture.md#a-copy-under-load) has the details.
 
 This costs speed. A flooded chunk can run at a sixteenth of its rate until the copy ends, and then goes at the follower's rate ([505](505-slower-follower-under-a-flood.md)).
 Beside a very slow follower its writes pause for about a second at each attempt, which is once a minute in the long run.

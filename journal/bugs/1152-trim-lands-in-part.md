@@ -15,7 +15,7 @@ It is not known whether the patch causes that stall, or only leads the seed to a
 On later code seed 69 passed with it. It was still not kept, since any refusal of half a second drops the zeroes, also during an election.
 
 ## Fix
-At level 2 a trim has [two phases](../../docs/protocol.md#cross-chunk-writes) too, with intents that have no payload and need no room. They form a chain: the last chunk decides, and each chunk passes that on to the one before as it resolves.
+At level 2 a trim has [two phases](../../docs/internals/protocol.md#cross-chunk-writes) too, with intents that have no payload and need no room. They form a chain: the last chunk decides, and each chunk passes that on to the one before as it resolves.
 So a chunk still holds one intent and one decision, however long the trim is. A takeover, a reader and a salvage each follow the chain.
 
 Noting the trim in its first chunk, for the next owner to repeat, would have been less code. By reasoning, a reader would still see a part, and one chunk that was set back could wipe the others.

@@ -10,7 +10,7 @@ entries without a payload, and the queue of records. The hostile owner then foun
 the index when they free nothing. A checkpoint's slices wait in that queue, so the journal could not be trimmed.
 
 ## Fix
-Each is now [reserved for or held back](../../docs/format.md#the-reserve), and the manager gives a node
+Each is now [reserved for or held back](../../docs/internals/format.md#the-reserve), and the manager gives a node
 [only as many replicas](../../docs/configuration.md#replicas) as those reserves allow. It costs 128 KiB of capacity for each replica,
 which is 50 MiB on a node of the target's 4 TB. A node without spare room takes at most 32 long trims at a time in each chunk.
 

@@ -8,7 +8,7 @@ After a `Prepare` in the last chunk, every takeover waited for a chunk that did 
 Nothing checked a `BorderId`, or that an intent had a chunk to decide it.
 
 ## Fix
-A leader checks both ([protocol.md](../../docs/protocol.md#cross-chunk-writes)). An owner can still overtake its own intent with a decision
+A leader checks both ([protocol.md](../../docs/internals/protocol.md#cross-chunk-writes)). An owner can still overtake its own intent with a decision
 of its own epoch, so a takeover's `Abort` now has an answer in that case.
 
 Two more ways to keep a successor out were found meanwhile. An owner could keep the window and the queue of waiting requests so full that

@@ -8,7 +8,7 @@ start. With one damaged superblock, a node also advised erasing its own store, b
 Every block but the superblocks could hold a payload, also those at the two ends where these tools look.
 
 ## Fix
-The blocks lie between two [margins](../../docs/format.md#margins): 5 MiB at the start, and at the end 2 MiB of a file or 32 MiB of a device.
+The blocks lie between two [margins](../../docs/internals/format.md#margins): 5 MiB at the start, and at the end 2 MiB of a file or 32 MiB of a device.
 A file grows by making a new last margin, so it has one at every moment. A device that leaves too little room for one is refused.
 A signature that the node finds beside a damaged superblock is now really somebody else's. The cost is those 7 or 37 MiB.
 

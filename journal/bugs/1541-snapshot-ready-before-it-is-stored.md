@@ -10,7 +10,7 @@ Only the command's answer waited for the nodes. It used the test for a volume's 
 ## Fix
 One function gives a snapshot's state to every caller, and says `creating` until a majority of chunk 0 has stored the list (`cluster/stored_changes.rs`). That compares revisions in any timeline.
 During a move it needs both the voters and the target, where it had asked only the target. No snapshot begins before the last is stored, so a new manager doubts only a volume's last.
-[metadata.md](../../docs/metadata.md#what-waits-for-the-nodes) lists every kind of change.
+[metadata.md](../../docs/internals/metadata.md#what-waits-for-the-nodes) lists every kind of change.
 
 ## Cost
 A new manager lists each volume's last snapshot as `creating` until it has heard two nodes of chunk 0. An attachment of such a snapshot waits, where it was refused.

@@ -11,7 +11,7 @@ Among three nodes that volume adds 200 replicas to each one's 400. Their reserve
 
 ## Fix
 The check's limit is unchanged. [One attempt](1806-margin.patch) gave the reserve no margin of growth beyond its first 16 MiB. An empty store of 400 replicas fell from 79 to 66 MiB, but the check still found 114.
-The second [rule of growth](../../docs/format.md#growth) then decides, which keeps three times the data beside the reserve. Counting the reserve as part of that free space has not been tried, and would give about 100 MiB.
+The second [rule of growth](../../docs/internals/format.md#growth) then decides, which keeps three times the data beside the reserve. Counting the reserve as part of that free space has not been tried, and would give about 100 MiB.
 
 ## Test
 `make scale`. None in `make test`.

@@ -11,7 +11,7 @@ The owner had forgotten what it was promised, and needed neither a fence nor an 
 
 ## Fix
 If a gateway shares its machine with some of a chunk's voters, its reads and new commands wait for every voter that is not lost.
-[protocol.md](../../docs/protocol.md#witnesses) has the rule, and [full-rounds.md](../full-rounds.md) the options and the price.
+[protocol.md](../../docs/internals/protocol.md#witnesses) has the rule, and [full-rounds.md](../full-rounds.md) the options and the price.
 
 ## Test
 `node/tests/scenarios/shared_machines.rs` plays the three restores with a read and with a write. With `ServeWithoutFullRound` planted, all six are served.

@@ -12,7 +12,7 @@ So [384](384-election-joins-two-branches.md)'s rule took an entry for a repeat o
 A trim escaped after any restart or resync. A write escaped after a resync, and after a restart with the repeat or a later slot in the log.
 
 ## Fix
-A chunk state [lists](../../docs/protocol.md#forks) the slot and the command of each entry past its prefix that it shows. Any other entry whose command is done is a repeat, and the guesses are gone.
+A chunk state [lists](../../docs/internals/protocol.md#forks) the slot and the command of each entry past its prefix that it shows. Any other entry whose command is done is a repeat, and the guesses are gone.
 The election then waits, as in [270](270-fork-with-commands-on-both-sides.md).
 
 An entry that is applied in order is never listed. One past a hole takes 16 bytes of memory, and 2 to 4 in a saved state, until the hole is filled.

@@ -8,7 +8,7 @@ The owner repeated the missing write, which landed over its successor (C3). In a
 An entry named the *slots* that it waits for, and not their commands. The chain of [380](380-follower-joins-two-lives.md) is only in memory, and only links neighbours.
 
 ## Fix
-An entry has [preconditions](../../docs/protocol.md#forks), in terms that a chunk state still answers once the entries are released. They take 4 bytes, and a few more for each predecessor.
+An entry has [preconditions](../../docs/internals/protocol.md#forks), in terms that a chunk state still answers once the entries are released. They take 4 bytes, and a few more for each predecessor.
 A merge skips an entry whose predecessor is missing, since no replica can have applied it. If two entries conflict and both may have been answered, the election waits, as in [270](270-fork-with-commands-on-both-sides.md).
 One case was left, and is [361](361-repeated-trim-after-a-restart.md). Only the nearest 64 predecessors are named.
 

@@ -4,7 +4,7 @@ No harm was shown.
 
 ## How it showed
 An independent review cancelled commands 64k − 1 and 64k for every k, in two epochs. That made a replica's saved state 22,881 bytes long, and the list of
-[361](361-repeated-trim-after-a-restart.md) can add up to 4 KiB. [The reserve](../../docs/format.md#the-reserve) counts each state at 16 KiB, of which 4 were meant for entries without a payload.
+[361](361-repeated-trim-after-a-restart.md) can add up to 4 KiB. [The reserve](../../docs/internals/format.md#the-reserve) counts each state at 16 KiB, of which 4 were meant for entries without a payload.
 Full nodes survived the review's run.
 
 ## Cause

@@ -13,5 +13,5 @@ A round ends after 50 ms at the latest (`node/src/schedule/flows.rs`). So turns 
 ## Test
 `an_owner_that_cannot_use_its_turn_slows_the_others_and_does_not_stop_them` in that file. That seed and 3100000001161 failed before the fix and pass since, as did 150 with saturated disks.
 
-In the second seed a pass of 8 MiB now takes about 5 s, where it took 8 to 12. That is still under the 2 MiB/s for which [a leader slows its writes](../../docs/architecture.md#a-copy-under-load).
+In the second seed a pass of 8 MiB now takes about 5 s, where it took 8 to 12. That is still under the 2 MiB/s for which [a leader slows its writes](../../docs/internals/architecture.md#a-copy-under-load).
 So on disks this slow a rebuild ends only if the log holds what is written during a pass.

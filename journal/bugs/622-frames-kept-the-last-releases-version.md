@@ -12,4 +12,4 @@ Frames have version 4. It covers the frame and the hello, and the cluster's leve
 
 ## Test
 `golden_frames` in `testing/compat/tests/golden.rs` pins the head of a frame, with its version, and the bytes of every message. So no message changes unnoticed, though whoever rewrites the golden file
-must still follow [the rules](../../docs/compatibility.md#adding-a-message-or-a-record). `strangers_and_other_versions_are_told_apart` in `wire/tests/frames.rs` checks that another version is refused as such.
+must still follow [the rules](../../docs/internals/compatibility.md#adding-a-message-or-a-record). `strangers_and_other_versions_are_told_apart` in `wire/tests/frames.rs` checks that another version is refused as such.

@@ -4,7 +4,7 @@
 
 ## How it showed
 One replica is full and another is down. If the writes that were in flight, or the trims that follow, do not fit the full replica's
-[headroom](../../docs/protocol.md#space), the chunk answers nothing, reads included. Short trims, a new chunk and a change of members likewise wait
+[headroom](../../docs/internals/protocol.md#space), the chunk answers nothing, reads included. Short trims, a new chunk and a change of members likewise wait
 once two replicas have used theirs up. The writes in flight now fit its [standby room](../standby-room.md), unless the store is under 576 MiB,
 that room is used up, or more than one node has failed.
 

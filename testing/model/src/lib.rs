@@ -5,7 +5,7 @@
 //! no choice of its own: a [`search`] takes every step within its bounds, a [`walk`] draws its steps
 //! from a seed, and a test spells them out.
 //!
-//! `docs/proof.md` says what was checked, and within which bounds.
+//! `docs/internals/proof.md` says what was checked, and within which bounds.
 
 /// Whether a [`Setup`] has this fault planted.
 macro_rules! planted {

@@ -75,7 +75,7 @@ pub enum Deed {
 /// One configuration of the model check.
 #[derive(Clone, Debug)]
 pub struct Search {
-    /// Its name in `docs/proof.md`.
+    /// Its name in `docs/internals/proof.md`.
     pub name: &'static str,
     /// The world, in which the first host of each chunk leads term 1.
     pub setup: Setup,

@@ -1,6 +1,6 @@
 //! Which damage may keep a store from opening: that of both superblocks, or of both copies of a journal page.
 //!
-//! It reads the disk as `docs/format.md` describes it, and uses none of the store's code.
+//! It reads the disk as `docs/internals/format.md` describes it, and uses none of the store's code.
 
 use std::ops::Range;
 

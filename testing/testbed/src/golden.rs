@@ -21,7 +21,7 @@ pub fn assert_file(name: &str, text: &str) {
     let [was, is] = [&golden, text].map(|text| text.lines().nth(same).unwrap_or("(the end)"));
     assert!(
         golden == text,
-        "testing/compat/golden/{name} differs from line {} on:\n- {was}\n+ {is}\nIf docs/compatibility.md allows this \
+        "testing/compat/golden/{name} differs from line {} on:\n- {was}\n+ {is}\nIf docs/internals/compatibility.md allows this \
          change, run `make golden`.",
         same + 1
     );

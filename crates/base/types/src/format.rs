@@ -5,7 +5,7 @@
 //! the variants' numbers in a [`layout!`](crate::layout) table. Fields and variants can then be reordered in memory,
 //! and a field that is added, removed or given another type fails to compile until the table says what becomes of it.
 //!
-//! A table that has been released never changes its bytes. `docs/compatibility.md` says how to add a version.
+//! A table that has been released never changes its bytes. `docs/internals/compatibility.md` says how to add a version.
 
 use std::collections::BTreeMap;
 use std::fmt::Debug;

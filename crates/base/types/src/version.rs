@@ -1,4 +1,4 @@
-//! Which programs can work together (C20). `docs/compatibility.md` says how to add a level.
+//! Which programs can work together (C20). `docs/internals/compatibility.md` says how to add a level.
 
 use std::fmt;
 use std::str::FromStr;

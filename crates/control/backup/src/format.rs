@@ -1,4 +1,4 @@
-//! The names and the bytes of all objects, as `docs/backup-format.md` gives them. Version 1 must stay readable (C19).
+//! The names and the bytes of all objects, as `docs/internals/backup-format.md` gives them. Version 1 must stay readable (C19).
 
 use std::fmt;
 use std::str::FromStr;

@@ -1,7 +1,7 @@
 //! Incremental backups in a directory or an S3 bucket, and filling a volume from a backup or another volume.
 //!
 //! A volume is cut into *segments* of 1 GiB, which are backed up, restored and collected each by itself. So memory does
-//! not grow with the volume, and work that is interrupted resumes at a segment. `docs/backup-format.md` gives the bytes.
+//! not grow with the volume, and work that is interrupted resumes at a segment. `docs/internals/backup-format.md` gives the bytes.
 //!
 //! | Module | What it does |
 //! |---|---|

@@ -12,7 +12,7 @@
 //! 5. The manager stores the vouch's term, below which no later owner takes an answer.
 //! 6. The replicas are sent the [`Vouch`], which is void for later incarnations.
 //!
-//! `docs/protocol.md` says what the replicas do with it.
+//! `docs/internals/protocol.md` says what the replicas do with it.
 
 mod selection;
 

@@ -10,8 +10,8 @@ fn read(path: impl AsRef<Path>) -> String {
 }
 
 fn pages() -> impl Iterator<Item = PathBuf> {
-    let files = fs::read_dir(in_tree("docs")).unwrap().map(|entry| entry.unwrap().path());
-    files.filter(|path| path.extension().is_some_and(|it| it == "md"))
+    let entries = ["docs", "docs/internals"].into_iter().flat_map(|it| fs::read_dir(in_tree(it)).unwrap());
+    entries.map(|entry| entry.unwrap().path()).filter(|path| path.extension().is_some_and(|it| it == "md"))
 }
 
 fn has_anchor(page: &Path, anchor: &str) -> bool {
@@ -50,7 +50,7 @@ fn every_alert_has_a_remedy() {
 fn the_readme_leads_to_every_page() {
     let readme = read(in_tree("README.md"));
     for page in pages() {
-        let link = format!("(docs/{})", page.file_name().unwrap().display());
+        let link = format!("(docs/{})", page.strip_prefix(in_tree("docs")).unwrap().display());
         assert!(readme.contains(&link), "the README lacks {link}");
     }
 }

@@ -4,7 +4,7 @@
 //! [`Group::submit`], [`Group::read`]), and then carries out, in order, the [`Effect`]s that
 //! [`Group::poll`] gives. Several events may share one poll, which is all the batching there is.
 //!
-//! `docs/protocol.md` explains the protocol and why it is safe.
+//! `docs/internals/protocol.md` explains the protocol and why it is safe.
 
 #[macro_use]
 mod planted;

@@ -3,7 +3,7 @@
 //! A payload is written once, to free space, and stays there: applying an entry only changes a map.
 //! An append is one synced write, a *batch*, which carries its own description. Everything else is a
 //! record in a mirrored *journal*, which follows a moment later and also takes over the description
-//! of each batch. `docs/format.md` gives the bytes.
+//! of each batch. `docs/internals/format.md` gives the bytes.
 //!
 //! The block maps together are the *index*. Each 4 MiB of a chunk has a *leaf*: a page on the disk, and
 //! the changes since that page, which the journal holds. Only some pages are cached

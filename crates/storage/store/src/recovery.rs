@@ -1,4 +1,4 @@
-//! Opening a store: formats a blank disk, or recovers as the tables in `docs/format.md` say.
+//! Opening a store: formats a blank disk, or recovers as the tables in `docs/internals/format.md` say.
 
 use std::collections::{BTreeSet, VecDeque};
 

@@ -1,6 +1,6 @@
 //! The layout of the journal's records and of the entries in a batch header, in versions 5 and 6 of the store.
 //!
-//! It is frozen: see [`parvol_types::format`]. `docs/format.md` says what each field means.
+//! It is frozen: see [`parvol_types::format`]. `docs/internals/format.md` says what each field means.
 
 use bytes::Bytes;
 use parvol_types::{ChunkId, EntryId, Index, TrustId, layout};

@@ -1,4 +1,4 @@
-//! The configurations. `docs/proof.md` lists them with their sizes.
+//! The configurations. `docs/internals/proof.md` lists them with their sizes.
 
 use parvol_consensus::{Ordering, Settings};
 use parvol_types::limits::SECTOR_BYTES;

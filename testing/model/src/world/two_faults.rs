@@ -36,7 +36,7 @@ impl World {
         }
     }
 
-    /// Whether none of the limits applies that `docs/protocol.md` lists for vouching.
+    /// Whether none of the limits applies that `docs/internals/protocol.md` lists for vouching.
     fn is_owed_service(&self, chunk: usize, dead: HostId) -> bool {
         let (owner, target) = (self.owners.latest(), &self.targets[chunk]);
         let is_sound = |at: HostId| {

@@ -2,7 +2,7 @@
 //!
 //! If another of the chunk's nodes is lost meanwhile, the chunk needs the old disk until the new replica
 //! has been promoted, and the new disk from then on. While both are voters it also needs the operator's
-//! word, for the reason that `docs/protocol.md` gives under "Members".
+//! word, for the reason that `docs/internals/protocol.md` gives under "Members".
 
 use parvol_api::Rejection;
 use parvol_types::control::Newest;

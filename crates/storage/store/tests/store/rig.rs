@@ -187,7 +187,7 @@ impl Rig {
         image.written().map(|page| page.start).filter(holds).collect()
     }
 
-    /// A keyed checksum, as `docs/format.md` defines it.
+    /// A keyed checksum, as `docs/internals/format.md` defines it.
     pub fn checksum(&self, role: u8, place: u64, bytes: &[u8]) -> [u8; 8] {
         let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &self.options.secret).unwrap());
         let nonce = Nonce::try_assume_unique_for_key(&[&place.to_le_bytes()[..], &[role, 0, 0, 0]].concat());
