@@ -8,7 +8,7 @@ TESTED = --workspace --features planted-faults --locked
 export PATH := $(CURDIR)/target/tools/bin:$(PATH)
 SEEDS ?= 10000
 
-# Tests with timeouts must not run beside each other. Only `prepare` does several things at once.
+# Tests with timeouts must not run beside each other. Only `prepare` and `crates` do several things at once.
 ifndef AT_ONCE
 .NOTPARALLEL:
 endif
@@ -35,7 +35,7 @@ package: ## A Debian package, in target/package/. GUIDED=no skips the profile, w
 	scripts/package target/$(if $(filter no,$(GUIDED)),release,guided)/parvol target/package
 
 ##@ Test it
-.PHONY: test prepare test-build check golden lint crates short-faults cases try-install need-test-tools other-versions
+.PHONY: test prepare test-build check golden lint crates each-test waived-scenarios short-faults cases try-install need-test-tools other-versions
 
 test: prepare crates short-faults cases ## Everything: the last five below
 
@@ -59,11 +59,16 @@ lint: ## Formatting and clippy, with planted faults and as it ships
 	cargo clippy $(TESTED) --all-targets -- -D warnings
 	cargo clippy --workspace --locked --all-targets -- -D warnings
 
-WAIVED_SCENARIOS = binary_id(parvol-node::scenarios)
-crates: need-test-tools other-versions ## Every crate's tests, with real clients, a guest kernel, a browser and PostgreSQL
-	cargo nextest run $(TESTED) $(ARGS)
-	$(if $(ARGS),,SCENARIO_MODE=waived cargo nextest run $(TESTED) -E '$(WAIVED_SCENARIOS)')
+crates: need-test-tools other-versions test-build ## Every crate's tests, with real clients, a guest kernel, a browser and PostgreSQL
+	$(MAKE) --jobs AT_ONCE=1 each-test $(if $(ARGS),,waived-scenarios)
 	cargo test $(TESTED) --doc --quiet
+
+each-test:
+	cargo nextest run $(TESTED) $(ARGS)
+
+# Their time is simulated, and they run at the lowest priority, so they only fill idle cores.
+waived-scenarios:
+	SCENARIO_MODE=waived cargo nextest run $(TESTED) --test-threads 8 -E 'binary_id(parvol-node::scenarios)'
 
 short-faults: test-build ## The brief part of `make faults`
 	scripts/need $(FAULT_TOOLS)

@@ -5,7 +5,7 @@
 The next owner then has no watermark. That loses writes if one replica is lost and another was set back unnoticed.
 
 ## Fix
-A node stores it before it answers, [as the state of a chunk that no volume has](../../docs/format.md#handovers).
+A node stores it before it answers, [as the state of a chunk that no volume has](../../docs/internals/format.md#handovers).
 
 | Option, weighed on paper | Why not |
 |---|---|
