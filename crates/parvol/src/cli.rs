@@ -12,6 +12,7 @@ use parvol_types::limits::{DEFAULT_CHUNK_BYTES, SERVER_DISKS};
 
 use crate::config::{self, Ordering};
 use crate::examples;
+use crate::keys::{KeyFile, KeyToCheck};
 use crate::setting::{duration, timeout};
 use crate::size::{NewSize, Size};
 
@@ -242,6 +243,8 @@ pub struct Attach {
     /// Let the NBD clients that earlier gateways here have replaced write again, since you know that all of them have ended
     #[arg(long, conflicts_with = "read_only")]
     pub forget_clients: bool,
+    #[command(flatten)]
+    pub key: KeyFile,
     /// Fail a request that has waited this long, such as 30s [default: wait for ever]
     #[arg(long, value_name = "DURATION", value_parser = timeout)]
     pub io_timeout: Option<Duration>,
@@ -286,6 +289,8 @@ pub struct Mount {
     /// From the standby that has started this mount
     #[arg(long, hide = true, conflicts_with_all = ["standby", "force", "resume"])]
     pub assignment: Option<crate::mount::standby::Assignment>,
+    #[command(flatten)]
+    pub key: KeyFile,
     /// Leave the file system's size alone [default: it grows with the volume]
     #[arg(long)]
     pub no_grow: bool,
@@ -431,7 +436,13 @@ pub enum VolumeCommand {
         /// How much of it one group of three replicas holds, from 64M up
         #[arg(long, value_name = "SIZE", default_value_t = Size(DEFAULT_CHUNK_BYTES))]
         chunk_size: Size,
-        /// Succeed if a volume of that name exists, and is at least that large with that size of chunks
+        /// Encrypt it on the host that attaches it; without the key, nobody can ever read it
+        #[arg(long)]
+        encrypt: bool,
+        /// With --encrypt: 32 or more random bytes, as from `openssl rand -hex 32` [default: run key_command]
+        #[arg(long, value_name = "FILE", requires = "encrypt")]
+        key_file: Option<PathBuf>,
+        /// Succeed if a volume of that name exists, and is at least that large with that size of chunks and that key
         #[arg(long)]
         if_not_exists: bool,
     },
@@ -462,6 +473,18 @@ pub enum VolumeCommand {
         #[arg(long, value_name = "SIZE", group = "limits")]
         bandwidth: Option<Size>,
     },
+    /// Give an encrypted volume another key; it may be in use meanwhile
+    ///
+    /// No data is rewritten. To replace the data key too, run `parvol volume clone --encrypt`.
+    Rekey {
+        /// The volume
+        name: String,
+        #[command(flatten)]
+        key: KeyFile,
+        /// The new key
+        #[arg(long, value_name = "FILE")]
+        new_key_file: PathBuf,
+    },
     /// Compare the contents of a volume's replicas; it may be in use meanwhile
     Verify {
         /// The volume
@@ -477,6 +500,8 @@ pub enum VolumeCommand {
         /// The most bytes to copy in a second, from 64K up [default: no limit]
         #[arg(long, value_name = "SIZE")]
         bandwidth: Option<Size>,
+        #[command(flatten)]
+        encryption: CloneEncryption,
     },
     /// Set detached volumes back to snapshots, in place; all that was written since is lost
     ///
@@ -507,6 +532,8 @@ pub enum VolumeCommand {
         name: String,
         /// The name of the copy
         new: String,
+        #[command(flatten)]
+        key: KeyToCheck,
         /// Do not ask first; without a terminal, nothing is copied unless this is given
         #[arg(long, short)]
         yes: bool,
@@ -547,6 +574,19 @@ pub enum VolumeCommand {
         #[arg(long)]
         if_exists: bool,
     },
+}
+
+#[derive(Debug, Args)]
+pub struct CloneEncryption {
+    /// Encrypt the new volume with a data key of its own [default: it is encrypted as its source is, and needs no key]
+    #[arg(long)]
+    pub encrypt: bool,
+    /// The key of the source if that is encrypted, and with --encrypt of the new volume [default: run key_command]
+    #[arg(long, value_name = "FILE")]
+    pub key_file: Option<PathBuf>,
+    /// With --encrypt: another key for the new volume
+    #[arg(long, value_name = "FILE", requires = "encrypt")]
+    pub new_key_file: Option<PathBuf>,
 }
 
 #[derive(Debug, Subcommand)]

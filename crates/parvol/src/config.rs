@@ -30,6 +30,8 @@ pub struct ClientConfig {
     pub credential: Option<PathBuf>,
     /// See [`ServerConfig::never_restored`].
     pub never_restored: Option<bool>,
+    /// Prints the key of an encrypted volume.
+    pub key_command: Option<crate::keys::CommandSetting>,
 }
 
 /// A server, which runs a node for each of its disks. The first may be described here, without a `[[disk]]`.

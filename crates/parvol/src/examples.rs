@@ -37,12 +37,18 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("top", &["parvol top", "parvol top --once"]),
     (
         "volume create",
-        &["parvol volume create db --size 2T", "parvol volume create small --size 1G --chunk-size 64M"],
+        &[
+            "parvol volume create db --size 2T",
+            "parvol volume create small --size 1G --chunk-size 64M",
+            "openssl rand -hex 32 > db.key",
+            "parvol volume create db --size 2T --encrypt --key-file db.key",
+        ],
     ),
     ("volume list", &["parvol volume list --json"]),
     ("volume show", &["parvol volume show db"]),
     ("volume resize", &["parvol volume resize db --size 3T", "parvol volume resize db --size +500G"]),
     ("volume set", &["parvol volume set db --iops 20000 --bandwidth 200M", "parvol volume set db --iops 0"]),
+    ("volume rekey", &["parvol volume rekey db --key-file old.key --new-key-file new.key"]),
     ("volume verify", &["parvol volume verify db"]),
     (
         "volume rollback",
@@ -52,7 +58,13 @@ const EXAMPLES: &[(&str, &[&str])] = &[
         ],
     ),
     ("volume rename", &["parvol volume rename restored db"]),
-    ("volume clone", &["parvol volume clone db@monday staging"]),
+    (
+        "volume clone",
+        &[
+            "parvol volume clone db@monday staging",
+            "parvol volume clone db@monday encrypted --encrypt --key-file db.key",
+        ],
+    ),
     (
         "backup create",
         &[

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use parvol_api::remote::CallError;
 use parvol_api::{ErrorCode, Failure, Rejection};
+use parvol_encryption::KeyError;
 use serde_json::json;
 
 use crate::admin::Unhealthy;
@@ -49,9 +50,20 @@ fn code_of(error: &(dyn Error + 'static)) -> Option<ErrorCode> {
     if let Some(error) = error.downcast_ref::<Gateway>() {
         return match error {
             Gateway::Refused(error) => Some(error.code()),
+            Gateway::Key(error) => code_of(error),
             Gateway::NotResumed { .. } => Some(ErrorCode::InUse),
             Gateway::Deleted(_) => Some(ErrorCode::NotFound),
             _ => None,
+        };
+    }
+    if let Some(error) = error.downcast_ref::<KeyError>() {
+        return match error {
+            KeyError::Unreadable { .. } | KeyError::Malformed { .. } => Some(ErrorCode::Invalid),
+            KeyError::Missing(_) | KeyError::Wrong { .. } | KeyError::NotEncrypted(_) => {
+                Some(ErrorCode::Refused)
+            }
+            KeyError::Replaced(_) => Some(ErrorCode::Changed),
+            KeyError::Command(_) => None,
         };
     }
     if let Some(error) = error.downcast_ref::<Backup>() {

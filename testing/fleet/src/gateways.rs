@@ -45,7 +45,13 @@ impl Gateway {
     ) -> Result<Self> {
         let (name, token) = (format!("db-{number}"), u64::from(number) + 1);
         let size = u64::from(chunks) * CHUNK_BYTES;
-        let volume = admin.create(&Create { name: name.clone(), size, chunk_size: CHUNK_BYTES, token })?;
+        let volume = admin.create(&Create {
+            name: name.clone(),
+            size,
+            chunk_size: CHUNK_BYTES,
+            token,
+            wrapped_key: None,
+        })?;
         let volume = volume.summary.id;
         let credential = control.credential(Role::Client(vec![VolumeKey { cluster, volume }]), &name)?;
         let (managers, owner) = (control.client(&credential), Owner { name, token, process: None });

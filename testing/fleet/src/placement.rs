@@ -55,7 +55,8 @@ fn place(options: &Options, servers: &[u32]) -> Result<Vec<Disks>> {
     }
     for token in 1..=u64::from(options.volumes()) {
         let size = u64::from(options.chunks) * CHUNK_BYTES;
-        let request = Create { name: format!("db-{token}"), size, chunk_size: CHUNK_BYTES, token };
+        let request =
+            Create { name: format!("db-{token}"), size, chunk_size: CHUNK_BYTES, token, wrapped_key: None };
         cluster.apply(cluster.version().revision + 1, cluster.create(now, &request)?);
         for chunk in cluster.volume_view(now, &request.name)?.chunks {
             placement.push(chunk.replicas.try_into().ok().context("a chunk lacks a replica")?);

@@ -195,6 +195,7 @@ impl Control {
             size: chunks * chunk_bytes,
             chunk_size: chunk_bytes,
             token: volume.0,
+            wrapped_key: None,
         };
         let cluster = self.decide(|cluster| cluster.create(now, &request))?;
         assert_eq!(cluster.lookup(&request.name), Ok(volume));

@@ -19,7 +19,7 @@ use crate::control::NodeAddress;
 use crate::version::{Level, Levels, Program, Version};
 use crate::{
     ChunkId, ClusterId, DiskId, EntryId, Epoch, Incarnation, Index, MetadataVersion, NodeId, ReplicaId, Seq,
-    SnapshotId, Term, TimelineId, TrustId, VolumeId,
+    SnapshotId, Term, TimelineId, TrustId, VolumeId, WrappedKey,
 };
 
 /// A list's stated length is believed up to here before its items have been read.
@@ -168,6 +168,7 @@ layout!(every format {
     struct Levels { oldest: Level, newest: Level };
     struct Version { 0: [u16; 3] };
     struct Program { version: Version, levels: Levels };
+    struct WrappedKey { id: String, revision: u32, sealed: String };
     struct NodeAddress { node: NodeId, address: SocketAddr };
 });
 

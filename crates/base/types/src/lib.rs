@@ -28,6 +28,7 @@ pub mod version;
 pub mod vouch;
 pub mod watermark;
 pub mod witness;
+mod wrapped_key;
 
 pub use deque_map::{DequeMap, Numbered};
 pub use histogram::Histogram;
@@ -37,3 +38,4 @@ pub use prefetch::Prefetch;
 pub use range::Range;
 pub use time::Time;
 pub use traffic::TrafficClass;
+pub use wrapped_key::WrappedKey;

@@ -37,7 +37,7 @@ use parvol_types::limits::{DEFAULT_CHUNK_BYTES, MAX_NAME_BYTES};
 use parvol_types::set_back::Cookie;
 use parvol_types::text::escape;
 use parvol_types::version::{Level, Program};
-use parvol_types::{ChunkId, ClusterId, Epoch, Incarnation, NodeId, ReplicaId, Term, VolumeId};
+use parvol_types::{ChunkId, ClusterId, Epoch, Incarnation, NodeId, ReplicaId, Term, VolumeId, WrappedKey};
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -175,6 +175,9 @@ pub struct Create {
     /// Without one, a repeat is told that the name is taken.
     #[serde(default = "rand::random")]
     pub token: u64,
+    /// With this it is encrypted. It needs level 3.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wrapped_key: Option<WrappedKey>,
 }
 
 fn default_chunk_size() -> u64 {
@@ -272,6 +275,9 @@ pub struct Attachment {
     /// The snapshot that the owner of this epoch is to take.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub snapshot: Option<parvol_types::SnapshotId>,
+    /// Present if the volume is encrypted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wrapped_key: Option<WrappedKey>,
     /// What nodes ask for under TLS. Only the owner is sent it, when it attaches.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
@@ -524,6 +530,9 @@ pub struct VolumeSummary {
     pub limits: IoLimits,
     /// Changes whenever they are set. See [`SetLimits`].
     pub limits_revision: u64,
+    /// Present if it is encrypted.
+    #[serde(default)]
+    pub wrapped_key: Option<WrappedKey>,
     /// The epoch of its latest owner.
     pub epoch: Epoch,
     /// Its owner, if it is attached.

@@ -90,6 +90,18 @@ pub enum Rejection {
         "the volume's limits changed while this request was on its way; check `parvol volume show`, and try again"
     )]
     LimitsChanged,
+    #[error(
+        "another command changed the volume's key while this one was under way; find out which key it has now"
+    )]
+    KeyChanged,
+    #[error("a wrapped key has an id of 32 hex digits, and 96 characters of base64")]
+    BadWrappedKey,
+    #[error("volume {0} is not encrypted with that data key, so nothing was changed")]
+    OtherDataKey(String),
+    #[error(
+        "volume {0} was begun from an earlier source of that name, which had another data key; delete it first"
+    )]
+    FilledWithOtherKey(String),
     #[error("a limit on bandwidth must be at least {}K a second; give a size such as 100M, or 0 for no limit", MIN_BANDWIDTH_LIMIT / KIB)]
     BadBandwidth,
     #[error(
@@ -326,10 +338,9 @@ impl Rejection {
     pub fn code(&self) -> ErrorCode {
         use Rejection::*;
         match self {
-            BadGroup | BadBandwidth | BadMaintenance | BadName | BadOwner | BadSize | BadChunkSize
-            | BadSnapshotName | BadNode | TooManyChunks(_) | Shrinks(_) | TokenUsed | TokenReused => {
-                ErrorCode::Invalid
-            }
+            BadWrappedKey | BadGroup | BadBandwidth | BadMaintenance | BadName | BadOwner | BadSize
+            | BadChunkSize | BadSnapshotName | BadNode | TooManyChunks(_) | Shrinks(_) | TokenUsed
+            | TokenReused => ErrorCode::Invalid,
             Forbidden => ErrorCode::Forbidden,
             NoSuchVolume(_) | NoSuchSnapshot(_) | NoSuchNode(_) | NoSuchManager(_) | VolumeGone => {
                 ErrorCode::NotFound
@@ -347,7 +358,7 @@ impl Rejection {
             ReplicaLimit { .. } | NoRoomForSnapshot(_) | TooManySnapshots(_) | TooManyRevocations => {
                 ErrorCode::NoRoom
             }
-            EpochChanged | LimitsChanged | NodeChanged(_) => ErrorCode::Changed,
+            EpochChanged | KeyChanged | LimitsChanged | NodeChanged(_) => ErrorCode::Changed,
             Unconfirmed
             | NotYetStored
             | NodeIsolated(_)

@@ -13,7 +13,7 @@ use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::text::printable;
 use parvol_types::version::{Level, Levels, Program};
 use parvol_types::watermark::{Handover, OwnerGone, OwnerQuestion};
-use parvol_types::{ClusterId, Epoch, NodeId, VolumeId};
+use parvol_types::{ClusterId, Epoch, NodeId, VolumeId, WrappedKey};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use ureq::http::{HeaderMap, Method, Request, Response, StatusCode, header};
@@ -272,6 +272,17 @@ impl Managers {
         let seen = self.volume(name)?.summary;
         let request = SetLimits { iops, bandwidth, limits_revision: Some(seen.limits_revision) };
         self.post(&format!("{}/limits?id={}", volume_path(name)?, seen.id), &request)
+    }
+
+    /// A volume's id, and its wrapped key if it is encrypted, from a manager that is still active.
+    pub fn wrapped_key(&self, name: &str) -> Result<(VolumeId, Option<WrappedKey>), CallError> {
+        self.identify(name)?;
+        self.volume(name).map(|it| (it.summary.id, it.summary.wrapped_key))
+    }
+
+    /// Replaces an encrypted volume's wrapped key with the next revision.
+    pub fn rekey(&self, name: &str, id: VolumeId, key: &WrappedKey) -> Result<VolumeView, CallError> {
+        self.post(&format!("{}/key?id={id}", volume_path(name)?), key)
     }
 
     /// Deletes a volume.

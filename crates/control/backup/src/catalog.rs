@@ -54,13 +54,13 @@ impl Entry {
 
     pub fn put_start(&self, objects: &dyn Objects, start: &Start) -> Result<(), Error> {
         let path = Record::Start.path(&self.name, self.id);
-        objects.put(&path, encode_record(&path, start))
+        objects.put(&path, encode_record(&path, &start.snapshot, start))
     }
 
     /// Two processes may be finishing one backup. The first manifest counts, since others may already rely on it.
     pub fn put_manifest(&self, objects: &dyn Objects, manifest: &Manifest) -> Result<(), Error> {
         let path = Record::Manifest.path(&self.name, self.id);
-        objects.put_if_absent(&path, encode_record(&path, manifest))
+        objects.put_if_absent(&path, encode_record(&path, &manifest.start.snapshot, manifest))
     }
 
     pub fn mark_deleted(&self, objects: &dyn Objects) -> Result<(), Error> {

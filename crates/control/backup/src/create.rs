@@ -145,7 +145,8 @@ impl Creation<'_> {
         let mut has_garbage = complete.base.is_some_and(|base| catalog.is_deleted(base));
         for namesake in catalog.named(self.name).filter(|entry| !entry.has_manifest) {
             // An increment does not stand in for a full backup of the same snapshot.
-            let is_needless = |start: Start| start.base.is_some() || start.snapshot != complete.snapshot;
+            let is_needless =
+                |start: Start| start.base.is_some() || start.snapshot.identity != complete.snapshot.identity;
             if complete.base.is_none() || unless_lost(namesake.start(self.objects))?.is_some_and(is_needless)
             {
                 namesake.mark_deleted(self.objects)?;

@@ -1,9 +1,11 @@
 //! The backups under one URL.
 
+use parvol_types::WrappedKey;
 use serde::Serialize;
 
 use crate::catalog::{Catalog, Entry};
 use crate::collect::collect;
+use crate::error::unless_lost;
 use crate::format::{Manifest, Record};
 use crate::{Created, Description, Error, Name, Objects, Progress, Snapshot, create};
 
@@ -49,6 +51,8 @@ pub struct Summary {
     pub data_bytes: Option<u64>,
     /// What it added to the repository, after compression.
     pub stored_bytes: Option<u64>,
+    /// The id of its data key, if it is encrypted.
+    pub key_id: Option<String>,
 }
 
 /// A backup is gone. Its space may not be.
@@ -113,9 +117,10 @@ impl<'a> Repository<'a> {
             Err(error) if error.is_loss() => (State::Damaged, None, None),
             Err(error) => return Err(error),
         };
+        let key_id = snapshot.as_ref().and_then(|it| Some(it.wrapped_key.as_ref()?.id.clone()));
         let (taken_at, size) = snapshot.map(|it| (it.taken_at, it.size_bytes)).unzip();
         let (data_bytes, stored_bytes) = sizes.unzip();
-        Ok(Summary { name: entry.name.clone(), state, taken_at, size, data_bytes, stored_bytes })
+        Ok(Summary { name: entry.name.clone(), state, taken_at, size, data_bytes, stored_bytes, key_id })
     }
 
     /// Deletes a backup, finished or not, and removes the objects that no other one needs.
@@ -164,6 +169,18 @@ impl<'a> Backup<'a> {
     /// How much data a restore writes.
     pub fn data_bytes(&self) -> u64 {
         self.manifest.data_bytes
+    }
+
+    /// Its wrapped key, and then every other wrapping of that data key that the volume's backups have.
+    pub fn wrapped_keys(&self) -> Result<Vec<WrappedKey>, Error> {
+        let mut keys = Vec::from_iter(self.snapshot().wrapped_key.clone());
+        for entry in Catalog::read(self.objects, self.entry.name.volume())?.live() {
+            let other = unless_lost(entry.describe(self.objects))?.and_then(|it| it.snapshot.wrapped_key);
+            keys.extend(
+                other.filter(|it| keys.first().is_some_and(|own| own.id == it.id) && !keys.contains(it)),
+            );
+        }
+        Ok(keys)
     }
 
     /// The snapshot that it was made of.

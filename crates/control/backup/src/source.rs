@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use parvol_types::Range;
+use parvol_types::{Range, WrappedKey};
 use serde::{Deserialize, Serialize};
 
 use crate::format::{PACK_BYTES, PACK_EXTENTS};
@@ -53,6 +53,9 @@ pub struct Description {
     pub chunk_bytes: u64,
     /// When the snapshot was taken, in seconds since 1970. It is only shown.
     pub taken_at: u64,
+    /// Present if the bytes are encrypted. It is the one that the volume had when the backup began.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wrapped_key: Option<WrappedKey>,
 }
 
 /// A new volume that is being filled.

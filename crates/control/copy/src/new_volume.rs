@@ -8,8 +8,9 @@ use parvol_api::remote::{CallError, Managers};
 use parvol_api::{BeginFill, Create, FillProgress, Rejection};
 use parvol_backup::{Description, Sink, VolumeError};
 use parvol_client::Request;
+use parvol_encryption::{DataKey, KeySource};
 use parvol_gateway::{AttachmentId, BlockingVolume, Config};
-use parvol_types::Range;
+use parvol_types::{Range, WrappedKey};
 use tracing::warn;
 
 use crate::room::Allowance;
@@ -25,13 +26,18 @@ pub struct Origin {
     pub size_bytes: u64,
     /// The size of its chunks.
     pub chunk_bytes: u64,
+    /// The volume's key, if it is encrypted.
+    pub wrapped_key: Option<WrappedKey>,
+    /// The same key, if the source gives plain text. Otherwise the sectors are stored as they come.
+    pub data_key: Option<DataKey>,
 }
 
 impl Origin {
     /// A snapshot, or a backup of one.
     pub fn of(description: String, snapshot: &Description) -> Self {
         let Description { size_bytes, chunk_bytes, .. } = *snapshot;
-        Self { description, contents: snapshot.identity.clone(), size_bytes, chunk_bytes }
+        let (contents, wrapped_key) = (snapshot.identity.clone(), snapshot.wrapped_key.clone());
+        Self { description, contents, size_bytes, chunk_bytes, wrapped_key, data_key: None }
     }
 }
 
@@ -69,12 +75,19 @@ impl NewVolume {
         let (token, size_bytes) = (rand::random(), origin.size_bytes);
         let hash = blake3::hash(origin.contents.as_bytes());
         let begun = managers.begin_fill(&BeginFill {
-            volume: Create { name: name.into(), size: size_bytes, chunk_size: origin.chunk_bytes, token },
+            volume: Create {
+                name: name.into(),
+                size: size_bytes,
+                chunk_size: origin.chunk_bytes,
+                token,
+                wrapped_key: origin.wrapped_key.clone(),
+            },
             source: origin.description.clone(),
             contents: u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")),
             resumes,
         })?;
-        let config = Config { name: name.into(), owner, token: Some(token), ..Config::default() };
+        let keys = origin.data_key.clone().map_or(KeySource::AsStored, KeySource::Unlocked);
+        let config = Config { name: name.into(), keys, owner, token: Some(token), ..Config::default() };
         let volume = BlockingVolume::attach(managers.clone(), config)?;
         let attachment = volume.attachment();
         let summary = managers.volume(name)?.summary;

@@ -12,7 +12,7 @@ use parvol_backup::{Error, Extents, Progress, Sink, Source, VolumeError};
 use parvol_types::control::{Layout, NodeAddress};
 use parvol_types::salvage::SalvageRequest;
 use parvol_types::version::Level;
-use parvol_types::{NodeId, Range};
+use parvol_types::{NodeId, Range, WrappedKey};
 use parvol_wire::ResponseBody;
 
 use self::nodes::{Nodes, Unserved};
@@ -36,6 +36,7 @@ const FRUITLESS_ATTEMPTS: u32 = 8;
 pub struct Salvage {
     name: String,
     layout: Layout,
+    wrapped_key: Option<WrappedKey>,
     nodes: Nodes,
     chunks: Vec<Chunk>,
     /// The end of the volume, if that was itself being filled and may not have come so far.
@@ -72,7 +73,8 @@ impl Salvage {
         }
         let filled = volume.summary.fill.as_ref().map(|it| it.filled_bytes);
         let unfilled = filled.map(|filled| Range::new(filled, layout.size_bytes.saturating_sub(filled)));
-        Ok(Self { name, layout, nodes, chunks, unfilled, damage: Mutex::default() })
+        let wrapped_key = volume.summary.wrapped_key.clone();
+        Ok(Self { name, layout, wrapped_key, nodes, chunks, unfilled, damage: Mutex::default() })
     }
 
     /// For the new volume.
@@ -80,7 +82,8 @@ impl Salvage {
         let Layout { cluster, volume, size_bytes, chunk_bytes, .. } = self.layout;
         let versions = Vec::from_iter(self.chunks.iter().map(|it| it.replicas.first().map(Replica::version)));
         let contents = format!("{cluster} {volume} {versions:?}");
-        Origin { description: format!("the replicas of {}", self.name), contents, size_bytes, chunk_bytes }
+        let (description, wrapped_key) = (format!("the replicas of {}", self.name), self.wrapped_key.clone());
+        Origin { description, contents, size_bytes, chunk_bytes, wrapped_key, data_key: None }
     }
 
     /// Copies it into the volume `new`, and fails if it has been written meanwhile.

@@ -5,31 +5,46 @@ use parvol_api::remote::Managers;
 use parvol_api::{SnapshotState, SnapshotView};
 use parvol_backup::{Description, Extents, Name, Snapshot, Source, VolumeError};
 use parvol_client::{Reply, Request};
+use parvol_encryption::KeySource;
 use parvol_gateway::{BlockingVolume, Config};
 use parvol_types::control::IoLimits;
-use parvol_types::{ClusterId, Range, SnapshotId, VolumeId};
+use parvol_types::{ClusterId, Range, SnapshotId, VolumeId, WrappedKey};
 
 /// A snapshot that this process reads.
 pub struct OpenSnapshot {
     volume: BlockingVolume,
     cluster: ClusterId,
     chunk_bytes: u64,
+    /// Present if what it reads is encrypted.
+    wrapped_key: Option<WrappedKey>,
     view: SnapshotView,
     /// The closest first.
     earlier: Vec<SnapshotView>,
 }
 
 impl OpenSnapshot {
-    /// `reader` is how an operator would find this process. A `bandwidth` of zero is no limit.
+    /// Reads the sectors as they are stored. `reader` is how an operator would find this process. A `bandwidth` of zero is no limit.
     pub fn open(
         managers: &Managers,
         name: &Name,
         reader: String,
         bandwidth: u64,
     ) -> Result<Self, VolumeError> {
+        Self::open_with(managers, name, reader, bandwidth, KeySource::AsStored)
+    }
+
+    /// The same, but with any other `keys` than [`KeySource::AsStored`] it reads plain text.
+    pub fn open_with(
+        managers: &Managers,
+        name: &Name,
+        reader: String,
+        bandwidth: u64,
+        keys: KeySource,
+    ) -> Result<Self, VolumeError> {
+        let is_as_stored = keys == KeySource::AsStored;
         let view = managers.snapshot(name.volume(), name.snapshot())?;
         let read_limits = IoLimits { iops: 0, bandwidth };
-        let config = Config { name: name.to_string(), owner: reader, read_limits, ..Config::default() };
+        let config = Config { name: name.to_string(), keys, owner: reader, read_limits, ..Config::default() };
         let volume = BlockingVolume::attach(managers.clone(), config)?;
         let (attached, summary) = (volume.attachment(), managers.volume(name.volume())?.summary);
         // The first answer may be from before the snapshot was ready, when its size could still grow.
@@ -44,7 +59,15 @@ impl OpenSnapshot {
             it.volume_id == view.volume_id && it.id < view.id && it.state == SnapshotState::Ready
         });
         earlier.reverse();
-        Ok(Self { volume, cluster: attached.cluster, chunk_bytes: summary.chunk_size, view, earlier })
+        let wrapped_key = summary.wrapped_key.filter(|_| is_as_stored);
+        Ok(Self {
+            volume,
+            cluster: attached.cluster,
+            chunk_bytes: summary.chunk_size,
+            wrapped_key,
+            view,
+            earlier,
+        })
     }
 
     /// As the managers describe it.
@@ -101,7 +124,13 @@ impl Source for OpenSnapshot {
 impl Snapshot for OpenSnapshot {
     fn describe(&self) -> Description {
         let (identity, taken_at) = (self.identity_of(&self.view), self.view.created);
-        Description { identity, size_bytes: self.view.size, chunk_bytes: self.chunk_bytes, taken_at }
+        Description {
+            identity,
+            size_bytes: self.view.size,
+            chunk_bytes: self.chunk_bytes,
+            taken_at,
+            wrapped_key: self.wrapped_key.clone(),
+        }
     }
 
     fn earlier(&self) -> Vec<String> {

@@ -8,7 +8,7 @@ use parvol_types::{Epoch, NodeId, TimelineId, VolumeId};
 use world::World;
 
 fn begin(world: &mut World, token: u64, resumes: Option<VolumeId>) -> Result<(), Rejection> {
-    let volume = Create { name: "db".into(), size: 4 * GIB, chunk_size: 4 * GIB, token };
+    let volume = Create { name: "db".into(), size: 4 * GIB, chunk_size: 4 * GIB, token, wrapped_key: None };
     let request = BeginFill { volume, source: "a backup".into(), contents: 1, resumes };
     world.decide(|cluster, now| cluster.begin_fill(now, &request))?;
     world.settle();

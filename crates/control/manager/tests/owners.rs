@@ -24,7 +24,13 @@ fn attached(nodes: u32, chunks: u64) -> (World, ChunkId, Epoch) {
     world
         .decide(|_, _| Ok(vec![parvol_manager::cluster::Change::Level(parvol_types::version::Level::NEWEST)]))
         .unwrap();
-    let request = parvol_api::Create { name: "db".into(), size: chunks << 26, chunk_size: 1 << 26, token: 1 };
+    let request = parvol_api::Create {
+        name: "db".into(),
+        size: chunks << 26,
+        chunk_size: 1 << 26,
+        token: 1,
+        wrapped_key: None,
+    };
     world.decide(|cluster, now| cluster.create(now, &request)).unwrap();
     world.settle();
     let volume = world.cluster.lookup("db").unwrap();

@@ -119,7 +119,13 @@ fn reconcile_as_nodes(managers: &Managers) {
 
 fn create(managers: &Managers, name: &str, chunks: u64) -> Result<(), CallError> {
     hear_from_nodes(managers);
-    let request = Create { name: name.into(), size: chunks * GIB, chunk_size: GIB, token: rand::random() };
+    let request = Create {
+        name: name.into(),
+        size: chunks * GIB,
+        chunk_size: GIB,
+        token: rand::random(),
+        wrapped_key: None,
+    };
     managers.create(&request).map(drop)
 }
 

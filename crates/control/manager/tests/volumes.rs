@@ -115,7 +115,7 @@ fn bad_requests_are_rejected() {
         ("new", (MAX_VOLUME_CHUNKS + 1) * GIB, GIB, Rejection::TooManyChunks(MAX_VOLUME_CHUNKS + 1)),
         ("new", u64::MAX - 511, GIB, Rejection::TooManyChunks(1 << 34)),
     ] {
-        let request = Create { name: name.into(), size, chunk_size, token: 0 };
+        let request = Create { name: name.into(), size, chunk_size, token: 0, wrapped_key: None };
         assert_eq!(world.cluster.create(world.now, &request), Err(rejection));
     }
 }

@@ -483,6 +483,11 @@ impl Job {
         !self.overdue && !self.abandoned
     }
 
+    /// Where it begins in the volume.
+    pub fn offset(&self) -> u64 {
+        self.base + self.pieces[0].range.offset
+    }
+
     pub fn chunks(&self) -> std::ops::Range<usize> {
         self.first_chunk..self.first_chunk + self.pieces.len()
     }

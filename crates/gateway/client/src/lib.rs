@@ -7,7 +7,7 @@
 //!
 //! | Module | What it does |
 //! |---|---|
-//! | `volume` | admits the request, and answers it in the end |
+//! | `volume` | admits the request, encrypts it if the volume has a key, and answers it in the end |
 //! | `job` | cuts it into one piece for each chunk, and runs the three steps of a cross-chunk write |
 //! | `overlap` | holds each piece until the earlier ones that it overlaps allow it to go |
 //! | `throttle` | holds it until the volume's limits allow it, if there are any |

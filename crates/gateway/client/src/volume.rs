@@ -4,6 +4,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use parvol_encryption::{DataKey, SectorCipher};
 use parvol_io::{Digest, NetEvent, SharedMemory};
 use parvol_types::control::{IoLimits, Layout};
 use parvol_types::limits::{GATEWAY_DATA_BYTES, GATEWAY_REQUESTS, GATEWAY_WRITES, MAX_REQUEST_BYTES};
@@ -28,7 +29,7 @@ use crate::router::{Answered, Router, View};
 use crate::session::Sessions;
 use crate::takeover::Takeover;
 use crate::throttle::Throttle;
-use crate::{Completion, Failure, LayoutError, Request, RequestId, RollbackStage, layout};
+use crate::{Completion, Failure, LayoutError, Reply, Request, RequestId, RollbackStage, layout};
 
 /// A request this old is copied out of the buffer that it arrived in, which it would keep alive.
 const DETACH_AFTER: Duration = Duration::from_millis(200);
@@ -109,6 +110,8 @@ pub struct Volume {
     rollback: RollbackStage,
     classifier: Classifier,
     throttle: Throttle,
+    /// With one, only encrypted sectors get past `submit`, so neither plain text nor a hash of it reaches a node (C27).
+    cipher: Option<SectorCipher>,
     next_id: RequestId,
     /// Jobs age in order, so each of these is a cursor: no earlier job needs the treatment.
     next_to_detach: RequestId,
@@ -174,6 +177,7 @@ impl Volume {
             rollback: RollbackStage::Idle,
             classifier: Classifier::new(),
             throttle: Throttle::default(),
+            cipher: None,
             next_id: RequestId(0),
             next_to_detach: RequestId(0),
             next_to_time_out: RequestId(0),
@@ -184,6 +188,11 @@ impl Volume {
             completions: VecDeque::new(),
             meters: VolumeMeters::default(),
         }
+    }
+
+    /// Encrypts what is written, and decrypts what is read. Call this before the first request.
+    pub fn set_key(&mut self, key: &DataKey) {
+        self.cipher = Some(SectorCipher::new(key));
     }
 
     /// Whether it refuses every change.
@@ -511,6 +520,12 @@ impl Volume {
     ) -> Result<RequestId, Failure> {
         self.meters.failures += u64::from(self.stopped.is_some());
         self.check(&request)?;
+        let (request, digest) = match (&mut self.cipher, request) {
+            (Some(cipher), Request::Write { offset, data }) => {
+                (Request::Write { offset, data: cipher.encrypt(offset, &data) }, Digest::new())
+            }
+            (_, request) => (request, digest),
+        };
         let id = self.next_id;
         self.next_id.0 += 1;
         let class = match &request {
@@ -821,7 +836,12 @@ impl Volume {
         let load = if job.is_overdue() { &mut self.overdue } else { &mut self.awaited };
         load.remove(&job);
         if job.has_caller() {
-            let result = job.into_result();
+            let result = match (&mut self.cipher, job.offset(), job.into_result()) {
+                (Some(cipher), offset, Ok(Reply::Data(data))) => {
+                    Ok(Reply::Data(cipher.decrypt(offset, &data)))
+                }
+                (.., result) => result,
+            };
             self.meters.failures += u64::from(result.is_err());
             self.completions.push_back(Completion { id, result });
         }

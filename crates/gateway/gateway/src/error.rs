@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use parvol_api::remote::CallError;
 use parvol_client::LayoutError;
+use parvol_encryption::KeyError;
 use parvol_types::Epoch;
 
 use crate::ResumeError;
@@ -21,6 +22,9 @@ pub enum Error {
     /// The managers refused the attachment.
     #[error(transparent)]
     Refused(#[from] CallError),
+    /// The key does not fit the volume.
+    #[error(transparent)]
+    Key(#[from] KeyError),
     /// The volume's owner is not a dead attachment of this host.
     #[error(
         "{name} was not resumed: it is attached by {owner}, {reason}; stop that, or take it over with --force"

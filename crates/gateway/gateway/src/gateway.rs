@@ -10,6 +10,7 @@ use parvol_api::remote::Managers;
 use parvol_api::standby::Claim;
 use parvol_api::{Attachment, GatewayReport, Owner, OwnerProcess, split_snapshot_name};
 use parvol_client::{Options, Volume, recorded_handovers};
+use parvol_encryption::{DataKey, KeySource};
 use parvol_io::mailbox::{self, Mailbox};
 use parvol_io::{Reactor, ResumeSignals, SharedMemory};
 use parvol_tls::{Callers, Grant, TlsTransport};
@@ -17,7 +18,7 @@ use parvol_types::access::VolumeKey;
 use parvol_types::control::IoLimits;
 use parvol_types::ownership::OwnerQuery;
 use parvol_types::watermark::Handover;
-use parvol_types::{Epoch, VolumeId};
+use parvol_types::{Epoch, VolumeId, WrappedKey};
 use parvol_workers::{Policy, ThreadedTransport};
 use tracing::warn;
 
@@ -36,6 +37,8 @@ use crate::{
 pub struct Config {
     /// The volume's name. With `VOLUME@SNAPSHOT` the gateway serves that snapshot, read-only, and owns nothing.
     pub name: String,
+    /// What opens it if it is encrypted. That is checked before the volume is taken from anyone.
+    pub keys: KeySource,
     /// How the managers describe this owner to whoever else wants the volume.
     pub owner: String,
     /// The process whose end shows that this attachment is dead.
@@ -76,6 +79,8 @@ pub struct Config {
 /// What becomes of an attachment.
 #[derive(Debug)]
 pub enum Event {
+    /// The volume is encrypted with this key, which a successor can be given. It comes just before `Attached`.
+    Unlocked(DataKey),
     /// The managers have given it an epoch, which no node has been sent yet.
     Attached(AttachmentId),
     /// Every earlier owner is fenced, and the front end accepts clients.
@@ -172,7 +177,8 @@ impl Gateway {
         let relay =
             last_attachment.as_ref().and_then(|file| start_relay(file, &inherited, managers.credential()));
         let Some(Taken {
-            attachment: Attachment { epoch, layout, limits, grant, reserve_bytes, revoked, .. },
+            attachment: Attachment { epoch, layout, limits, grant, reserve_bytes, revoked, wrapped_key, .. },
+            keys,
             is_takeover,
             is_leased,
             owner,
@@ -184,6 +190,7 @@ impl Gateway {
         let last_attachment = last_attachment.map(|file| {
             LastAttachment::new(file, Access { epoch, layout: layout.clone(), grant: grant.clone() })
         });
+        let data_key = unlock(&keys, &config.name, wrapped_key, tell);
         tell(Event::Attached(AttachmentId {
             cluster: layout.cluster,
             volume: layout.volume,
@@ -205,6 +212,7 @@ impl Gateway {
         .and_then(|queries| {
             let size_queries = size_queries::start(&managers, Some(config.name.clone()), &mailbox)?;
             let mut volume = Volume::attach(layout, epoch, Options { io_timeout: config.io_timeout })?;
+            data_key?.inspect(|key| volume.set_key(key));
             volume.set_limits(limits);
             volume.set_machine(parvol_io::boot_id());
             volume.watch_resumes(signals.watch(), signals.waiver(config.never_restored).ok());
@@ -247,8 +255,9 @@ impl Gateway {
             return Ok(());
         };
         let id = reader::id_of(found.as_ref(), &attachment);
+        let Attachment { layout, grant, reserve_bytes, revoked, wrapped_key, .. } = attachment;
+        let data_key = unlock(&config.keys, &config.name, wrapped_key, tell)?;
         tell(Event::Attached(id));
-        let Attachment { layout, grant, reserve_bytes, revoked, .. } = attachment;
         let key = VolumeKey { cluster: id.cluster, volume: id.volume };
         managers.credential().inspect(|credential| credential.revocations().extend(&revoked));
         let transport = transport(&managers, Callers::ReadersOf(key), grant, &front_end);
@@ -276,10 +285,20 @@ impl Gateway {
             Some(snapshot) => Volume::open_snapshot(layout, snapshot.id, snapshot.size, options)?,
             None => Volume::open_read_only(layout, options)?,
         };
+        data_key.inspect(|key| volume.set_key(key));
         volume.set_limits(config.read_limits);
         EventLoop::new(&config, id.epoch, reserve_bytes, reactor, transport, DataPath { volume, front_end })
             .run(&messages, queries, size_queries, tell)
     }
+}
+
+fn unlock(
+    keys: &KeySource,
+    name: &str,
+    wrapped_key: Option<WrappedKey>,
+    tell: &dyn Fn(Event),
+) -> Result<Option<DataKey>, Error> {
+    Ok(keys.unlock(name, wrapped_key.as_ref())?.inspect(|key| tell(Event::Unlocked(key.clone()))))
 }
 
 fn transport(

@@ -8,6 +8,7 @@ use std::time::Duration;
 use parvol_api::lease::{is_plain_mount, may_be_leased, successor_name};
 use parvol_api::remote::{CallError, Managers};
 use parvol_api::{Attach, Attachment, Owner, VolumeIdentity, WatchCursor};
+use parvol_encryption::KeySource;
 use parvol_io::now;
 use parvol_tls::Credential;
 use parvol_types::watermark::Handover;
@@ -50,6 +51,8 @@ pub(crate) struct Taken {
     pub is_leased: bool,
     /// As the managers have it.
     pub owner: Owner,
+    /// For the attachment's wrapped key. It is unlocked already, unless the volume was replaced meanwhile.
+    pub keys: KeySource,
 }
 
 /// Waits for a manager, and for as long as that waits for the volume's nodes. Gives `None` if told to stop first.
@@ -68,6 +71,8 @@ pub(crate) fn take(
     let (mut replaces, mut watch) = (None, OwnerWatch::default());
     let (mut warned_of, mut last_heard) = (None, now());
     let mut takeover = Takeover { began: now(), timeout: takeover_timeout, seen: None };
+    // These name a volume whose key was checked before.
+    let mut keys = (config.succeeds.is_some() || config.claim.is_some()).then(|| config.keys.clone());
     while !is_stopped() {
         if config.force && now() - last_heard >= takeover_timeout {
             return Err(Error::TakeoverExpired(takeover_timeout));
@@ -93,6 +98,13 @@ pub(crate) fn take(
             managers.attach_exactly(&config.name, seen, &request())
         };
         let answer = match (config.succeeds, replaces, config.claim) {
+            _ if keys.is_none() => match managers.wrapped_key(&config.name) {
+                Ok((_, wrapped_key)) => {
+                    keys = Some(config.keys.unlocked(&config.name, wrapped_key.as_ref())?);
+                    continue;
+                }
+                Err(error) => Err(error),
+            },
             (Some(last), ..) => succeed(managers, &config.name, (last, inherited), &request())?,
             (None, Some(seen), _) => replace(seen),
             (None, None, Some(claim)) => managers.claim(&config.name, claim, &request()),
@@ -130,7 +142,8 @@ pub(crate) fn take(
             }
             attachment => {
                 let (attachment, owner) = (attachment?, request().owner);
-                return Ok(Some(Taken { attachment, is_takeover: force, is_leased: is_leased.get(), owner }));
+                let (is_leased, keys) = (is_leased.get(), keys.unwrap_or_default());
+                return Ok(Some(Taken { attachment, is_takeover: force, is_leased, owner, keys }));
             }
         }
     }

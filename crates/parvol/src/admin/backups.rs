@@ -1,18 +1,23 @@
 //! `parvol backup`. Only `create`, `restore` and `prune` need a cluster.
 
+use std::path::PathBuf;
+
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Args, Subcommand};
 use parvol_api::{ErrorCode, SnapshotView};
 use parvol_backup::{Backup, Bucket, Name, Repository, S3Settings, Source, Summary};
 use parvol_copy::{OpenSnapshot, Origin, Unconfirmed};
+use parvol_encryption::KeySource;
 use serde_json::json;
 use tracing::warn;
 
 use self::prune::Prune;
 use super::Admin;
 use super::copies::{Done, with_bar};
+use super::encryption::key_to_restore;
 use crate::cli::Global;
 use crate::failure::unless;
+use crate::keys::{self, KeyToCheck};
 use crate::output::{confirm, date_of, list, report, report_each, table, word};
 use crate::size::Size;
 
@@ -41,6 +46,8 @@ pub enum BackupCommand {
         #[arg(long, value_name = "SIZE")]
         bandwidth: Option<Size>,
         #[command(flatten)]
+        key: KeyToCheck,
+        #[command(flatten)]
         access: Access,
     },
     /// Make a new volume from a backup, in any cluster; repeat the command to resume
@@ -53,6 +60,9 @@ pub enum BackupCommand {
         /// Further backups, each with a new volume; all must be of snapshots that were taken together
         #[arg(value_name = "VOLUME@SNAPSHOT NEW")]
         more: Vec<String>,
+        /// A key that any of the volume's backups there has, for the new volume [default: run key_command, or keep this backup's]
+        #[arg(long, value_name = "FILE")]
+        key_file: Option<PathBuf>,
         #[command(flatten)]
         from: Location,
     },
@@ -126,20 +136,23 @@ impl Location {
 
 pub fn run(global: &Global, command: &BackupCommand) -> Result<()> {
     match command {
-        BackupCommand::Create { name, to, full, alone, bandwidth, access } => {
+        BackupCommand::Create { name, to, full, alone, bandwidth, key, access } => {
             let admin = Admin::connect(global)?;
             let back_up = |snapshot| admin.back_up(snapshot, || access.open(to, true), *full);
-            let done = admin.open_group(name, *alone, *bandwidth)?.into_iter().map(back_up);
+            let (given, group) = (keys::read(&key.key_file)?, admin.open_group(name, *alone, *bandwidth)?);
+            group.iter().try_for_each(|(name, _)| admin.check_key(name.volume(), &given))?;
+            let done = group.into_iter().map(back_up);
             report_each(global.json, &done.collect::<Result<Vec<_>>>()?, |it| it.sentence.clone())
         }
-        BackupCommand::Restore { name, new, more, from } => {
+        BackupCommand::Restore { name, new, more, key_file, from } => {
             let (pairs, rest) = more.as_chunks();
             ensure!(rest.is_empty(), ErrorCode::Invalid.because("name a new volume after each backup"));
             let mut targets = vec![(name.clone(), new.as_str())];
             for [name, new] in pairs {
                 targets.push((name.parse()?, new));
             }
-            Admin::connect(global)?.restore(&targets, &from.open()?)
+            let admin = Admin::connect(global)?;
+            admin.restore(&targets, &from.open()?, &admin.keys(key_file)?)
         }
         BackupCommand::List { from } => {
             report(global.json, &Repository::new(&from.open()?).list()?, |it| listing(it))
@@ -160,13 +173,14 @@ impl Admin {
         alone: bool,
         bandwidth: Option<Size>,
     ) -> Result<Vec<(Name, OpenSnapshot)>> {
-        let first = self.open_snapshot(name, "backup", bandwidth)?;
+        let first = self.open_snapshot(name, "backup", bandwidth, KeySource::AsStored)?;
         let SnapshotView { id, group: others, .. } = first.view().clone();
         let mut group = vec![(name.clone(), first)];
         for other in others.iter().filter(|_| !alone) {
             let context = || format!("{name} was taken together with {other}, which --alone leaves out");
             let other: Name = other.parse()?;
-            let snapshot = self.open_snapshot(&other, "backup", bandwidth).with_context(context)?;
+            let snapshot =
+                self.open_snapshot(&other, "backup", bandwidth, KeySource::AsStored).with_context(context)?;
             let changed = ErrorCode::Changed.because(format!("{other} has just been deleted and made again"));
             ensure!(snapshot.view().id == id, changed);
             group.push((other, snapshot));
@@ -199,9 +213,10 @@ impl Admin {
         Ok(Done { value, sentence })
     }
 
-    fn restore(&self, targets: &[(Name, &str)], bucket: &Bucket) -> Result<()> {
+    fn restore(&self, targets: &[(Name, &str)], bucket: &Bucket, keys: &KeySource) -> Result<()> {
         let repository = Repository::new(bucket);
         let backups = targets.iter().map(|it| repository.open(&it.0)).collect::<Result<Vec<_>, _>>()?;
+        let mut origins = Vec::new();
         for ((name, new), backup) in targets.iter().zip(&backups) {
             parvol_api::check_name(new)?;
             let twice =
@@ -214,11 +229,13 @@ impl Admin {
             );
             let is_together = parvol_copy::are_one_instant(backups[0].snapshot(), backup.snapshot());
             ensure!(is_together, ErrorCode::Refused.because(apart));
+            let wrapped_key = key_to_restore(name, backup, keys)?;
+            origins.push(Origin { wrapped_key, ..Origin::of(format!("backup {name}"), backup.snapshot()) });
         }
         self.check_room(targets[0].1, backups.iter().map(Backup::data_bytes).sum())?;
         let mut filled = Vec::new();
         for (at, ((name, new), backup)) in targets.iter().zip(&backups).enumerate() {
-            filled.push(self.restore_one(name, new, backup).map_err(|error| match at {
+            filled.push(self.restore_one(name, new, backup, &origins[at]).map_err(|error| match at {
                 0 => error,
                 _ => error.context(format!(
                     "the volumes before {new} are restored, so leave them out when you repeat this"
@@ -228,8 +245,8 @@ impl Admin {
         report_each(self.json, &filled, |it| it.sentence.clone())
     }
 
-    fn restore_one(&self, name: &Name, new: &str, backup: &Backup) -> Result<Done> {
-        let target = self.new_volume(new, &Origin::of(format!("backup {name}"), backup.snapshot()))?;
+    fn restore_one(&self, name: &Name, new: &str, backup: &Backup, origin: &Origin) -> Result<Done> {
+        let target = self.new_volume(new, origin)?;
         let restored = with_bar(backup.snapshot().size_bytes, |progress| backup.restore(&target, progress));
         let ((), written) = restored.map_err(|error| match error {
             parvol_backup::Error::Volume(error) if error.is::<Unconfirmed>() => anyhow!(error),

@@ -9,6 +9,7 @@ use parvol_api::remote::CallError;
 use parvol_api::{GatewayState, Rejection};
 use parvol_backup::{Name, Progress, Snapshot, Source};
 use parvol_copy::{Doubts, NewVolume, OpenSnapshot, Origin, Salvage};
+use parvol_encryption::KeySource;
 use parvol_tls::Role;
 use parvol_types::Range;
 use parvol_types::limits::MIN_BANDWIDTH_LIMIT;
@@ -16,6 +17,8 @@ use serde_json::json;
 use tracing::warn;
 
 use super::Admin;
+use crate::cli::CloneEncryption;
+use crate::keys::{self, KeyToCheck};
 use crate::output::{confirm, deliver, report, table};
 use crate::roles::gateway::owner_name;
 use crate::size::Size;
@@ -41,24 +44,57 @@ impl Done {
 }
 
 impl Admin {
-    pub fn clone_snapshot(&self, name: &Name, new: &str, bandwidth: Option<Size>) -> Result<()> {
-        let snapshot = self.open_snapshot(name, "clone", bandwidth)?;
+    pub fn clone_snapshot(
+        &self,
+        name: &Name,
+        new: &str,
+        bandwidth: Option<Size>,
+        encryption: &CloneEncryption,
+    ) -> Result<()> {
+        let (snapshot, origin) = self.open_to_clone(name, new, bandwidth, encryption)?;
         // The volume's usage is an upper bound, which mostly saves the search.
         if self.check_room(new, self.managers.volume(name.volume())?.summary.used_bytes).is_err() {
             self.check_room(new, parvol_backup::allocated_bytes(&snapshot)?)?;
         }
-        let target = self.new_volume(new, &Origin::of(format!("snapshot {name}"), &snapshot.describe()))?;
+        let target = self.new_volume(new, &origin)?;
         let ((), written) =
             with_bar(snapshot.size_bytes(), |progress| parvol_backup::copy(&snapshot, &target, progress))?;
         report(self.json, &Done::copy("Cloned", name, new, written), |it| it.sentence.clone())
     }
 
-    pub fn salvage(&self, name: &str, new: &str, yes: bool) -> Result<()> {
+    fn open_to_clone(
+        &self,
+        name: &Name,
+        new: &str,
+        bandwidth: Option<Size>,
+        options: &CloneEncryption,
+    ) -> Result<(OpenSnapshot, Origin)> {
+        let given = keys::read(&options.key_file)?;
+        if !options.encrypt {
+            self.check_key(name.volume(), &given)?;
+            let snapshot = self.open_snapshot(name, "clone", bandwidth, KeySource::AsStored)?;
+            let origin = Origin::of(format!("snapshot {name}"), &snapshot.describe());
+            return Ok((snapshot, origin));
+        }
+        let keys = given.or(self.key_command.clone());
+        let of_source = match self.managers.volume(name.volume())?.summary.wrapped_key {
+            Some(wrapped) => keys.unlocked(name.volume(), Some(&wrapped))?,
+            None => KeySource::None,
+        };
+        let (data_key, wrapped_key) = self.key_to_fill(new, &keys::read(&options.new_key_file)?.or(keys))?;
+        let snapshot = self.open_snapshot(name, "clone", bandwidth, of_source)?;
+        // Another description keeps it from resuming a clone that has the source's data key.
+        let origin = Origin::of(format!("snapshot {name}, encrypted anew"), &snapshot.describe());
+        Ok((snapshot, Origin { wrapped_key: Some(wrapped_key), data_key: Some(data_key), ..origin }))
+    }
+
+    pub fn salvage(&self, name: &str, new: &str, key: &KeyToCheck, yes: bool) -> Result<()> {
         ensure!(
             self.managers.credential().is_none_or(|credential| credential.role() == Some(Role::Admin)),
             "nodes let only an admin read single replicas; use an admin's credential"
         );
         parvol_api::check_name(new)?;
+        self.check_key(name, &keys::read(&key.key_file)?)?;
         let volume = self.managers.volume(name)?;
         if !yes {
             let action = format!("copy {name} to {new}, although the copy may lack acknowledged writes");
@@ -97,11 +133,12 @@ impl Admin {
         name: &Name,
         purpose: &str,
         bandwidth: Option<Size>,
+        keys: KeySource,
     ) -> Result<OpenSnapshot> {
         let bandwidth = bandwidth.map_or(0, |size| size.0);
         ensure!(!(1..MIN_BANDWIDTH_LIMIT).contains(&bandwidth), Rejection::BadBandwidth);
         let reader = format!("a {purpose} in {}", owner_name());
-        OpenSnapshot::open(&self.managers, name, reader, bandwidth).map_err(|error| anyhow!(error))
+        OpenSnapshot::open_with(&self.managers, name, reader, bandwidth, keys).map_err(|error| anyhow!(error))
     }
 
     /// A copy that is resumed has some of its data in place, and pauses if the rest does not fit.

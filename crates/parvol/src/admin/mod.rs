@@ -5,6 +5,7 @@ mod cluster;
 mod copies;
 mod credentials;
 mod detach;
+mod encryption;
 mod events;
 mod guards;
 mod maintenance;
@@ -23,6 +24,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use parvol_api::remote::Managers;
 use parvol_api::{ErrorCode, Status};
+use parvol_encryption::KeySource;
 use parvol_manager::server::DashboardProxy;
 use serde_json::json;
 
@@ -42,6 +44,7 @@ pub struct Admin {
     pub json: bool,
     /// For a gateway.
     pub never_restored: Option<bool>,
+    pub key_command: KeySource,
 }
 
 impl Admin {
@@ -52,6 +55,7 @@ impl Admin {
             managers: config::managers(config.managers, credential)?.with_retry_for(TIMEOUT),
             json: global.json,
             never_restored: config.never_restored,
+            key_command: config.key_command.map(|it| it.into_source(base)).unwrap_or_default(),
         })
     }
 

@@ -1,5 +1,6 @@
 //! `parvol volume`.
 
+use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -8,6 +9,7 @@ use parvol_api::remote::CallError;
 use parvol_api::{Create, ErrorCode, Rejection, VolumeSummary, VolumeView};
 use parvol_types::control::IoLimits;
 
+use super::encryption::new_key;
 use super::{Admin, report_deletion};
 use crate::failure::unless;
 use crate::output::{confirm, date_of, list, report, table, with_sentences, word};
@@ -19,18 +21,38 @@ const SETTLING: Duration = Duration::from_secs(3);
 const STORING: Duration = Duration::from_secs(10);
 
 impl Admin {
-    pub fn create(&self, name: &str, size: Size, chunk_size: Size, if_not_exists: bool) -> Result<()> {
-        let request =
-            Create { name: name.into(), size: size.0, chunk_size: chunk_size.0, token: rand::random() };
+    /// `encryption` has the key file, if one is named.
+    pub fn create(
+        &self,
+        name: &str,
+        size: Size,
+        chunk_size: Size,
+        encryption: Option<&Option<PathBuf>>,
+        if_not_exists: bool,
+    ) -> Result<()> {
+        let keys = encryption.map(|file| self.keys(file)).transpose()?;
+        let wrapped_key = keys.as_ref().map(|keys| new_key(name, keys)).transpose()?.map(|it| it.1);
+        let request = Create {
+            name: name.into(),
+            size: size.0,
+            chunk_size: chunk_size.0,
+            token: rand::random(),
+            wrapped_key,
+        };
         let made =
             unless(ErrorCode::Exists, if_not_exists, self.managers.create(&request).map_err(Into::into))?;
         let volume = self.once_led(name)?;
         let found = &volume.summary;
-        if made.is_none() && (found.size < size.0 || found.chunk_size != chunk_size.0 || found.fill.is_some())
-        {
+        let differs = found.size < size.0
+            || found.chunk_size != chunk_size.0
+            || found.wrapped_key.is_some() != keys.is_some();
+        if made.is_none() && (differs || found.fill.is_some()) {
             let advice = "is not what was asked for; choose another name, or see `parvol volume show`";
             bail!(ErrorCode::Exists.because(format!("the existing volume {} {advice}", outline(&volume))));
         }
+        keys.filter(|_| made.is_none())
+            .map(|keys| keys.unlock(name, found.wrapped_key.as_ref()))
+            .transpose()?;
         report(self.json, &volume, |volume| match made {
             Some(_) => format!("Created {}.", outline(volume)),
             None => format!("{} exists already.", outline(volume)),
@@ -97,6 +119,9 @@ impl Admin {
             let chunks = table(["CHUNK", "LEADER", "REPLICAS", "IN SYNC", "LEAVING", "HEALTH"], rows);
             let summary = summaries(std::slice::from_ref(&volume.summary));
             let sentences = volume.summary.problems.iter().cloned().chain(describe_limits(&volume.summary));
+            let key = volume.summary.wrapped_key.as_ref();
+            let sentences =
+                sentences.chain(key.map(|key| format!("{name} is encrypted, with the data key {}.", key.id)));
             let sentences =
                 sentences.chain(describe_fill(&volume.summary)).chain(describe_copies(&volume.summary));
             format!("{}\n\n{chunks}", with_sentences(summary, sentences))
@@ -139,8 +164,9 @@ impl Admin {
 }
 
 fn outline(volume: &VolumeView) -> String {
-    let VolumeSummary { name, size, chunk_size, .. } = &volume.summary;
-    format!("{name} ({}, chunks: {} of {})", Size(*size), volume.chunks.len(), Size(*chunk_size))
+    let VolumeSummary { name, size, chunk_size, wrapped_key, .. } = &volume.summary;
+    let encrypted = if wrapped_key.is_some() { ", encrypted" } else { "" };
+    format!("{name} ({}, chunks: {} of {}{encrypted})", Size(*size), volume.chunks.len(), Size(*chunk_size))
 }
 
 /// A sentence, if the volume has a limit.

@@ -163,6 +163,7 @@ impl Launcher {
     fn client_config(&self) -> ClientConfig {
         let Layout { manager_addresses, admin_credential, .. } = &self.layout;
         ClientConfig {
+            key_command: None,
             managers: manager_addresses.clone(),
             credential: admin_credential.clone(),
             never_restored: None,
@@ -173,6 +174,7 @@ impl Launcher {
     fn attach(&mut self, name: &str, awaits_socket: bool) -> Result<String> {
         if let Err(CallError::NotFound(_)) = self.managers.volume(name) {
             let request = Create {
+                wrapped_key: None,
                 name: name.into(),
                 size: VOLUME_BYTES,
                 chunk_size: DEFAULT_CHUNK_BYTES,

@@ -10,6 +10,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use parvol_api::OwnerProcess;
 use parvol_api::standby::Claim;
+use parvol_encryption::{DataKey, KeySource};
 use parvol_gateway::AttachmentId;
 use parvol_mount::Driver;
 use rustix::event::{PollFd, PollFlags, Timespec};
@@ -30,7 +31,7 @@ const ANCILLARY_BYTES: usize = rustix::cmsg_space!(ScmRights(4));
 pub enum Command {
     /// Follows [`Report::Prepared`], once the last gateway's process has ended. Its first descriptor is the memory
     /// for [`parvol_gateway::Gateway::record_commands`], or a snapshot's [`parvol_gateway::kernel::Overlay`].
-    Start(Start),
+    Start(Box<Start>),
     /// End the requests in progress, release the volume and exit. A second one does not wait for the requests.
     Stop,
     /// Comes just before `Start`, with the descriptor of the mount's [`parvol_gateway::Lease`].
@@ -63,6 +64,9 @@ pub struct Start {
     pub host_is_off: bool,
     #[serde(default)]
     pub claim: Option<Claim>,
+    /// With none, the gateway has its configuration's command.
+    #[serde(default)]
+    pub keys: KeySource,
 }
 
 /// From the gateway.
@@ -87,6 +91,8 @@ pub enum Report {
     Checking,
     /// See [`parvol_gateway::Event::Reserve`].
     Reserve(u64),
+    /// See [`parvol_gateway::Event::Unlocked`].
+    Unlocked(DataKey),
 }
 
 /// The fields are those of [`parvol_gateway::Event::Ready`].

@@ -40,7 +40,7 @@ fn serve(global: &Global, options: &MountGateway) -> Result<()> {
         options.protocol == PROTOCOL,
         "this version of parvol cannot serve a mount that the running one began; unmount, and mount again"
     );
-    let Admin { managers, never_restored, .. } = Admin::connect(global)?;
+    let Admin { managers, never_restored, key_command, .. } = Admin::connect(global)?;
     if options.check_managers {
         // A read-only credential may ask for a snapshot, but not for a volume's identity.
         match split_snapshot_name(&options.name) {
@@ -54,7 +54,7 @@ fn serve(global: &Global, options: &MountGateway) -> Result<()> {
         match control::receive(stdin()) {
             Some((Command::Lease, mut sent)) => lease = sent.pop().map(Lease::from_descriptor).transpose()?,
             Some((Command::LastAttachment, mut sent)) => last_attachment = sent.pop(),
-            Some((Command::Start(start), descriptors)) => break (start, descriptors),
+            Some((Command::Start(start), descriptors)) => break (*start, descriptors),
             Some((Command::Stop | Command::AllowRelease, _)) | None => return Ok(()),
         }
     };
@@ -75,6 +75,7 @@ fn serve(global: &Global, options: &MountGateway) -> Result<()> {
     let name = options.name.clone();
     let config = Config {
         name,
+        keys: start.keys.or(key_command),
         owner,
         token: Some(token),
         process,
@@ -130,6 +131,7 @@ fn tell(event: Event) {
 
 fn tell_through(socket: impl AsFd, event: Event) {
     let report = match event {
+        Event::Unlocked(key) => Report::Unlocked(key),
         Event::Attached(attachment) => Report::Attached(attachment),
         Event::Ready { size_bytes, reserve_bytes, is_blank, .. } => {
             Report::Ready(Ready { size_bytes, reserve_bytes, is_blank })

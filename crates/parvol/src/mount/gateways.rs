@@ -20,6 +20,7 @@ use anyhow::{Result, anyhow, bail};
 use parvol_api::Owner;
 use parvol_api::lease::{is_plain_mount, mount_name};
 use parvol_client::COMMAND_RECORD_BYTES;
+use parvol_encryption::KeySource;
 use parvol_gateway::kernel::{Connection, Overlay};
 use parvol_gateway::{AttachmentId, Lease, Loss, Observation, TakeoverWatch};
 use parvol_mount::{Driver, Fence, Message};
@@ -145,6 +146,7 @@ impl<'a> Gateways<'a> {
             withholds_release: true,
             host_is_off: options.host_is_off,
             claim: options.assignment.map(|it| it.claim),
+            keys: KeySource::None,
         };
         let memory = overlay.map_or_else(new_command_record, |overlay| overlay.0.try_clone())?;
         let (sender, inputs) = mpsc::channel();
@@ -174,6 +176,11 @@ impl<'a> Gateways<'a> {
             pause: Duration::ZERO,
             deadline: None,
         })
+    }
+
+    /// What the first gateway unlocks the volume with. The others are given the data key, so they need no file or command.
+    pub fn set_keys(&mut self, keys: KeySource) {
+        self.start.keys = keys;
     }
 
     pub fn handle(&self) -> Handle {
@@ -284,7 +291,7 @@ impl<'a> Gateways<'a> {
         successor.send(&Command::Lease, &[self.lease.as_fd()]);
         successor.send(&Command::LastAttachment, &[self.last_attachment.as_fd()]);
         successor.send(
-            &Command::Start(self.start.clone()),
+            &Command::Start(self.start.clone().into()),
             &[self.memory.as_fd(), device.as_fd(), requests.as_fd()],
         );
         (self.active, self.is_attaching) = (self.successor.take(), true);
@@ -332,6 +339,7 @@ impl<'a> Gateways<'a> {
         };
         match report {
             Report::Prepared => process.is_prepared = true,
+            Report::Unlocked(key) => self.start.keys = KeySource::Unlocked(key),
             Report::Attached(attachment) => self.note_attachment(attachment)?,
             Report::Checking => self.watch.iter().for_each(TakeoverWatch::note_check),
             Report::Ready(ready) => {

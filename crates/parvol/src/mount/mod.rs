@@ -34,6 +34,7 @@ use self::gateways::Gateways;
 use self::mounting::Mounting;
 use self::sentinel::Sentinel;
 use crate::cli::{self, Global, OnFence};
+use crate::keys;
 use crate::process::PidFile;
 
 /// How long killed writers have to let go of the device, after a mount was cut off.
@@ -74,6 +75,8 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
         return standby::run(global, options);
     }
     options.assignment.iter().try_for_each(standby::Assignment::follow_parent)?;
+    let keys =
+        options.assignment.map_or_else(|| keys::read(&options.key.key_file), |it| it.receive_keys())?;
     let overlay = snapshot::prepare(options)?;
     let mut signals = signals::catch()?;
     let Checked { driver, is_read_only, cgroups, command } = Checked::new(options)?;
@@ -93,7 +96,8 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
     let freezer = Freezer::new(overlay.is_none().then(|| lease.clone()))?;
     let fence = &Fence::new(freezer.clone());
     let sentinel = Sentinel::start(&connection, fence)?;
-    let gateways = Gateways::new(global, options, driver, connection, overlay.as_ref(), fence, lease)?;
+    let mut gateways = Gateways::new(global, options, driver, connection, overlay.as_ref(), fence, lease)?;
+    gateways.set_keys(keys);
     let handle = gateways.handle();
 
     let (supervisor, messages) = mpsc::channel();

@@ -41,7 +41,8 @@ pub fn run(global: &Global, options: &Attach) -> Result<()> {
             }
         }
         Event::Lost(reason) => error!("{reason}"),
-        Event::Attached(_)
+        Event::Unlocked(_)
+        | Event::Attached(_)
         | Event::Grown(_)
         | Event::Reserve(_)
         | Event::Checking
@@ -61,12 +62,14 @@ fn serve(
         "{} is a snapshot, which has no owner; leave out --force and --resume",
         options.name
     );
-    let Admin { managers, never_restored, .. } = Admin::connect(global)?;
+    let admin = Admin::connect(global)?;
+    let (keys, Admin { managers, never_restored, .. }) = (admin.keys(&options.key.key_file)?, admin);
     options.listen.map(|address| global.check_exposure(address, managers.credential())).transpose()?;
     let _pid_file = options.pid_file.as_deref().map(PidFile::claim).transpose()?;
     let last = LastAttachment::of(&options.name).filter(|_| options.resume);
     let config = Config {
         name: options.name.clone(),
+        keys,
         owner: owner_name(),
         process: parvol_gateway::this_process(),
         force: options.force,

@@ -68,6 +68,11 @@ call("post", "/v1/volumes/{name}/resize", {"size": 1 << 30}, 409, name="db")
 for iops, status in [(500, 200), (500, 200), (600, 412)]:
     call("post", "/v1/volumes/{name}/limits", {"iops": iops, "limits_revision": 0}, status, name="db")
 assert call("get", "/v1/volumes/{name}", name="db")["limits"] == {"iops": 500, "bandwidth": 0}
+key = {"id": "a" * 32, "revision": 0, "sealed": "A" * 96}
+call("post", "/v1/volumes", {"name": "sealed", "size": 1 << 26, "wrapped_key": key})
+for revision, status in [(1, 200), (1, 200), (3, 412)]:
+    call("post", "/v1/volumes/{name}/key", {**key, "revision": revision}, status, name="sealed")
+call("delete", "/v1/volumes/{name}", name="sealed")
 call("get", "/v1/volumes/{name}", status=404, name="other")
 volume = call("get", "/v1/volumes/{name}", name="db")["id"]
 assert call("get", "/v1/volumes/{name}/identity", name="db")["id"] == volume

@@ -15,7 +15,14 @@ pub fn managers(cluster: &Cluster) -> Managers {
 
 fn open(cluster: &Cluster, description: &str, contents: &str) -> Result<NewVolume, String> {
     let (description, contents) = (description.into(), contents.into());
-    let origin = Origin { description, contents, size_bytes: 4 * GIB, chunk_bytes: 3 * GIB };
+    let origin = Origin {
+        description,
+        contents,
+        size_bytes: 4 * GIB,
+        chunk_bytes: 3 * GIB,
+        wrapped_key: None,
+        data_key: None,
+    };
     NewVolume::open(&managers(cluster), "new", &origin, "the test".into()).map_err(|error| error.to_string())
 }
 

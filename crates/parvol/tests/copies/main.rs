@@ -6,6 +6,7 @@ mod clients;
 mod harness;
 
 mod backups;
+mod encryption;
 mod fills;
 mod groups;
 mod rollbacks;

@@ -4,6 +4,7 @@ mod cgroups;
 mod command;
 mod conformance;
 mod device;
+mod encryption;
 mod eviction;
 mod exerciser;
 mod growth;

@@ -91,7 +91,13 @@ fn creating_a_volume_does_not_make_the_cluster_unavailable() {
     let signal_nodes = |signal| (1..=3).for_each(|id| cluster.signal(&format!("node-{id}"), signal));
     let managers = cluster.api();
     signal_nodes(Signal::STOP);
-    let request = parvol_api::Create { name: "db".into(), size: 1 << 30, chunk_size: 64 << 20, token: 1 };
+    let request = parvol_api::Create {
+        name: "db".into(),
+        size: 1 << 30,
+        chunk_size: 64 << 20,
+        token: 1,
+        wrapped_key: None,
+    };
     let health = managers.create(&request).map(|volume| volume.summary.health);
     signal_nodes(Signal::CONT);
     assert_ne!(health.unwrap(), parvol_api::Health::Unavailable);

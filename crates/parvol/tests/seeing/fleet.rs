@@ -92,7 +92,13 @@ impl Fleet {
 
     fn attach(&self, number: u64) -> (parvol_types::VolumeId, GatewayReport) {
         let name = format!("db-{number:03}");
-        let volume = Create { name: name.clone(), size: 2000 * GIB, chunk_size: 10 * GIB, token: number };
+        let volume = Create {
+            name: name.clone(),
+            size: 2000 * GIB,
+            chunk_size: 10 * GIB,
+            token: number,
+            wrapped_key: None,
+        };
         self.managers.create(&volume).unwrap();
         let owner = if number == 123 { MARKUP.into() } else { format!("process 812 on sql-{number:03}") };
         let request = Attach { owner: Owner { name: owner, token: number, process: None }, force: false };

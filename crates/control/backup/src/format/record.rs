@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 use super::{BackupId, Object};
 use crate::{Description, Error};
 
-const VERSION: u32 = 1;
+const PLAIN_VERSION: u32 = 1;
+/// It adds the wrapped key. A program that ignored that would restore encrypted sectors as if they were the data.
+const ENCRYPTED_VERSION: u32 = 2;
 
 /// Written before any other object of a backup.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,9 +47,9 @@ fn first_line(path: &str, json: &[u8]) -> String {
     format!("parvol backup {hash}\n")
 }
 
-pub(crate) fn encode_record(path: &str, record: &impl Serialize) -> Bytes {
-    let json =
-        serde_json::to_string_pretty(&Versioned { version: VERSION, record }).expect("plain data") + "\n";
+pub(crate) fn encode_record(path: &str, snapshot: &Description, record: &impl Serialize) -> Bytes {
+    let version = if snapshot.wrapped_key.is_some() { ENCRYPTED_VERSION } else { PLAIN_VERSION };
+    let json = serde_json::to_string_pretty(&Versioned { version, record }).expect("plain data") + "\n";
     (first_line(path, json.as_bytes()) + &json).into()
 }
 
@@ -58,7 +60,7 @@ pub(crate) fn decode_record<T: DeserializeOwned>(path: &str, bytes: &[u8]) -> Re
         return Err(damaged());
     }
     match serde_json::from_slice::<Versioned<Unknown>>(json).map_err(|_| damaged())?.version {
-        VERSION => serde_json::from_slice(json).map_err(|_| damaged()),
+        PLAIN_VERSION | ENCRYPTED_VERSION => serde_json::from_slice(json).map_err(|_| damaged()),
         version => Err(Error::Newer { object: path.into(), version }),
     }
 }

@@ -141,7 +141,13 @@ impl Source for Image {
 impl Snapshot for Image {
     fn describe(&self) -> Description {
         let (identity, taken_at) = (self.identity(self.name()), 1_800_000_000 + self.names.len() as u64);
-        Description { identity, size_bytes: self.size_bytes, chunk_bytes: 64 * MIB, taken_at }
+        Description {
+            identity,
+            size_bytes: self.size_bytes,
+            chunk_bytes: 64 * MIB,
+            taken_at,
+            wrapped_key: None,
+        }
     }
 
     fn earlier(&self) -> Vec<String> {

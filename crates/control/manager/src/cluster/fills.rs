@@ -62,18 +62,24 @@ impl Cluster {
         }
         let (token, epoch) = (volume.token, Epoch::default());
         let fresh = Fill { source: source.clone(), contents: *contents, token, epoch, filled_bytes: 0 };
+        volume.wrapped_key.iter().try_for_each(|key| self.check_new_key(key))?;
         let Some(id) = *resumes else { return self.create_with(now, volume, Some(fresh)) };
         let record = &self.volumes.get(&id).ok_or(Rejection::VolumeGone)?.record;
         let shape = (&volume.name, volume.size, volume.chunk_size);
         let fill = record.fill.as_ref().ok_or_else(|| Rejection::NameTaken(record.name.clone()))?;
         if fill.source != *source || shape != (&record.name, record.size_bytes, record.chunk_bytes) {
             return Err(Rejection::Unfilled { volume: record.name.clone(), origin: fill.source.clone() });
+        } else if !record.encryption.has_data_key(&volume.wrapped_key) {
+            return Err(Rejection::FilledWithOtherKey(record.name.clone()));
         }
         let filled_bytes = if fill.contents == *contents { fill.filled_bytes } else { 0 };
         let fill = Some(Fill { epoch: fill.epoch, filled_bytes, ..fresh });
-        Ok(Vec::from_iter(
-            (fill != record.fill).then(|| Change::Volume(id, VolumeRecord { fill, ..record.clone() })),
-        ))
+        let resumed = VolumeRecord {
+            fill,
+            encryption: record.encryption.rewrapped_as(&volume.wrapped_key),
+            ..record.clone()
+        };
+        Ok(Vec::from_iter((resumed != *record).then_some(Change::Volume(id, resumed))))
     }
 
     /// Notes how far the latest command that fills the volume has come.

@@ -21,6 +21,7 @@ use parvol_types::{
 };
 
 use super::fills::Fill;
+use super::keys::Encryption;
 use super::older_disks::OlderCopy;
 use super::periods::{LastTrust, TrustRevision};
 use super::records::{ChunkCopy, Member, NodeCopy};
@@ -72,7 +73,14 @@ layout!([V3] {
         owner: Option<Owner>,
         token: u64,
         created: u64,
-    } without { grown_from_bytes: None, limits: IoLimits::default(), limits_revision: 0, fill: None, last_backup: None };
+    } without {
+        grown_from_bytes: None,
+        limits: IoLimits::default(),
+        limits_revision: 0,
+        encryption: Encryption(None),
+        fill: None,
+        last_backup: None
+    };
     struct NodeRecord {
         location: Location,
         cell: u32,
@@ -118,6 +126,7 @@ layout!([V4] {
         grown_from_bytes: Option<u64>,
         limits: IoLimits,
         limits_revision: u64,
+        encryption: Encryption,
         fill: Option<Fill>,
         last_backup: Option<u64>,
     };
@@ -200,6 +209,20 @@ impl Codec<V4> for LastTrust {
     fn decode(bytes: &mut &[u8]) -> Option<Self> {
         let (period, revision) = if take_flag(bytes, 2) { Codec::<V4>::decode(bytes)? } else { (Term(0), 0) };
         Some(Self { period, revision })
+    }
+}
+
+/// It precedes an `Option`, which never begins with 2. Without it a volume's record has the bytes of level 1.
+impl Codec<V4> for Encryption {
+    fn encode(&self, bytes: &mut Vec<u8>) {
+        if let Some(key) = &self.0 {
+            bytes.push(2);
+            Codec::<V4>::encode(key, bytes);
+        }
+    }
+
+    fn decode(bytes: &mut &[u8]) -> Option<Self> {
+        Some(Self(if take_flag(bytes, 2) { Some(Codec::<V4>::decode(bytes)?) } else { None }))
     }
 }
 

@@ -23,6 +23,7 @@ mod handovers;
 mod health;
 mod invariants;
 mod inventories;
+mod keys;
 mod loading;
 mod lost_writes;
 mod maintenance;

@@ -159,6 +159,7 @@ impl Cluster {
             layout,
             limits: volume.limits,
             snapshot: self.wanted_snapshot(id, volume.epoch),
+            wrapped_key: volume.encryption.0.clone(),
             grant: None,
             signer: None,
             revoked: self.revocations.ids(),

@@ -8,9 +8,12 @@ use parvol_types::lineage::DiskPosition;
 use parvol_types::text::escape;
 use parvol_types::trust::OperatorsWord;
 use parvol_types::version::{Level, Program};
-use parvol_types::{ChunkId, DiskId, Epoch, MetadataVersion, NodeId, ReplicaId, Term, TrustId, VolumeId};
+use parvol_types::{
+    ChunkId, DiskId, Epoch, MetadataVersion, NodeId, ReplicaId, Term, TrustId, VolumeId, WrappedKey,
+};
 
 use super::fills::Fill;
+use super::keys::Encryption;
 use super::older_disks::OlderCopy;
 use super::periods::{LastTrust, TrustRevision};
 use super::snapshots::SnapshotList;
@@ -145,6 +148,7 @@ pub struct VolumeRecord {
     pub(super) limits: IoLimits,
     /// How often they have been set.
     pub(super) limits_revision: u64,
+    pub(super) encryption: Encryption,
     /// Present until the command that fills it has finished.
     pub(super) fill: Option<Fill>,
     /// When the latest snapshot that has been backed up was taken.
@@ -179,6 +183,7 @@ impl VolumeRecord {
             owner: owned.owner.clone(),
             limits: limited.limits,
             limits_revision: limited.limits_revision,
+            encryption: self.encryption.merged_with(&other.encryption),
             // A fill that has ended never begins again.
             fill: owned.fill.clone().filter(|_| self.fill.is_some() && other.fill.is_some()),
             last_backup: self.last_backup.max(other.last_backup),
@@ -281,6 +286,7 @@ impl ChunkCopy {
         snapshots.records.iter_mut().for_each(|record| record.name = escape(&record.name));
         let is_valid = (MIN_CHUNK_BYTES..=MAX_CHUNK_BYTES).contains(&volume.chunk_bytes)
             && volume.size_bytes > 0
+            && volume.encryption.0.as_ref().is_none_or(WrappedKey::is_well_formed)
             && chunk.target.len() == REPLICAS;
         is_valid.then_some(Self { volume, chunk, snapshots })
     }

@@ -77,6 +77,7 @@ impl Cluster {
             snapshot_bytes: self.volumes[&id].usage.snapshot_bytes(),
             limits: record.limits,
             limits_revision: record.limits_revision,
+            wrapped_key: record.encryption.0.clone(),
             epoch: record.epoch,
             owner: record.owner.as_ref().map(|owner| owner.name.clone()),
             readers: self.readers.of(assessment.now, id),

@@ -12,6 +12,7 @@ use parvol_types::{ChunkId, Epoch, Time, VolumeId};
 
 use super::fills::Fill;
 use super::founding::Founder;
+use super::keys::Encryption;
 use super::{Change, Cluster, VolumeRecord};
 
 impl Cluster {
@@ -31,17 +32,19 @@ impl Cluster {
         request: &Create,
         fill: Option<Fill>,
     ) -> Result<Vec<Change>, Rejection> {
-        let Create { name, size, chunk_size, token } = request.clone();
+        let Create { name, size, chunk_size, token, wrapped_key } = request.clone();
         if self.deleted.values().any(|&used| used == token) {
             return Err(Rejection::TokenUsed);
         } else if let Some(made) = self.made_with(token, &name) {
-            let is_repeat =
-                (&made.name, made.first_size_bytes(), made.chunk_bytes) == (&name, size, chunk_size);
+            let is_repeat = (&made.name, made.first_size_bytes(), made.chunk_bytes)
+                == (&name, size, chunk_size)
+                && made.encryption.has_data_key(&wrapped_key);
             return if is_repeat { Ok(Vec::new()) } else { Err(Rejection::TokenReused) };
         } else if self.names.contains_key(&name) {
             return Err(Rejection::NameTaken(name));
         }
         check_name(&name)?;
+        wrapped_key.iter().try_for_each(|key| self.check_new_key(key))?;
         if !(MIN_CHUNK_BYTES..=MAX_CHUNK_BYTES).contains(&chunk_size) || !chunk_size.is_multiple_of(MIB) {
             return Err(Rejection::BadChunkSize);
         }
@@ -57,6 +60,7 @@ impl Cluster {
             grown_from_bytes: None,
             limits: IoLimits::default(),
             limits_revision: 0,
+            encryption: Encryption(wrapped_key),
             fill,
             last_backup: None,
         };

@@ -171,7 +171,7 @@ fn a_late_heartbeat_of_an_ended_run_does_not_stop_the_running_one() {
 fn a_bit_that_flips_on_the_way_changes_no_request_and_no_answer() {
     let rig = Rig::new();
     let damage = |sound, damaged| *rig.relay.damage.lock().unwrap() = Some((sound, damaged));
-    let request = Create { name: "db".into(), size: GIB, chunk_size: GIB, token: 1 };
+    let request = Create { name: "db".into(), size: GIB, chunk_size: GIB, token: 1, wrapped_key: None };
     damage("\"db\"", "\"dc\"");
     rig.relayed.create(&request).unwrap();
     assert_eq!(rig.direct.volumes().unwrap()[0].name, "db");

@@ -119,7 +119,7 @@ fn each_change_that_a_recovery_missed_is_noticed_by_itself() {
     }));
 
     let mut world = World::new(3);
-    let volume = Create { name: "db".into(), size: GIB, chunk_size: GIB, token: 1 };
+    let volume = Create { name: "db".into(), size: GIB, chunk_size: GIB, token: 1, wrapped_key: None };
     let fill = BeginFill { volume, source: "base@monday".into(), contents: 0, resumes: None };
     world.decide(|cluster, now| cluster.begin_fill(now, &fill)).unwrap();
     attach(&mut world);

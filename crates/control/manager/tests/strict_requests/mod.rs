@@ -107,7 +107,7 @@ fn a_resize_or_a_delete_that_names_an_epoch_is_refused_after_another_attachment(
 #[test]
 fn a_token_repeats_only_the_same_create_even_after_the_volume_has_grown() {
     let rig = Rig::new();
-    let first = Create { name: "db".into(), size: 2 * GIB, chunk_size: GIB, token: 1 };
+    let first = Create { name: "db".into(), size: 2 * GIB, chunk_size: GIB, token: 1, wrapped_key: None };
     rig.direct.create(&first).unwrap();
     for size in [2 * GIB, 3 * GIB] {
         hear_from_nodes(&rig.direct);

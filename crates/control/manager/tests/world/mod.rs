@@ -294,8 +294,13 @@ impl World {
 
     pub fn create(&mut self, name: &str, chunks: u64) -> Result<(), Rejection> {
         self.serial += 1;
-        let request =
-            Create { name: name.into(), size: chunks * 10 * GIB, chunk_size: 10 * GIB, token: self.serial };
+        let request = Create {
+            name: name.into(),
+            size: chunks * 10 * GIB,
+            chunk_size: 10 * GIB,
+            token: self.serial,
+            wrapped_key: None,
+        };
         self.decide(|cluster, now| cluster.create(now, &request))
     }
 

@@ -11,7 +11,9 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use parvol_api::remote::CallError;
 use parvol_api::standby::{StandbyAdvice, StandbyState, Verdict};
+use parvol_encryption::KeySource;
 use parvol_io::mailbox;
 use parvol_mount::{MountPoint, PrivateDirectory};
 use serde_json::json;
@@ -45,6 +47,9 @@ struct Standby<'a> {
     options: &'a cli::Mount,
     /// In the order of the volumes' names, so that all hosts contend for the same one first.
     points: Vec<PathBuf>,
+    /// For each volume. From the first advice on they are unlocked, so a takeover needs no key and outlasts its change.
+    keys: Vec<KeySource>,
+    is_unlocked: bool,
     after: Duration,
     reports: Reports,
     inputs: Receiver<Input>,
@@ -60,12 +65,15 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
     let _pid_file = options.pid_file.as_deref().map(PidFile::claim).transpose()?;
     let (names, points): (Vec<_>, _) = volumes.into_iter().unzip();
     let ((sender, inputs), after) = (mpsc::channel(), options.after.unwrap_or(DEFAULT_AFTER));
-    let reports = Reports::start(Admin::connect(global)?.managers, names, after, sender.clone())?;
+    let admin = Admin::connect(global)?;
+    let keys = vec![admin.keys(&options.key.key_file)?; names.len()];
+    let reports = Reports::start(admin.managers, names, after, sender.clone())?;
     let of_signals = sender.clone();
     mailbox::spawn("signals", move || {
         signals.forever().for_each(|it| _ = of_signals.send(Input::Signal(it)))
     })?;
-    let standby = Standby { global, options, points, after, reports, inputs, sender };
+    let mut standby =
+        Standby { global, options, points, keys, is_unlocked: false, after, reports, inputs, sender };
     let outcome = standby.run();
     standby.reports.leave();
     outcome
@@ -94,7 +102,7 @@ fn check(options: &cli::Mount, volumes: &[(String, PathBuf)]) -> Result<()> {
 }
 
 impl Standby<'_> {
-    fn run(&self) -> Result<()> {
+    fn run(&mut self) -> Result<()> {
         let mut decider = Decider::default();
         while let Some(advice) = self.wait(&mut decider)? {
             let (end, epochs) = Tenure::run(self, &advice)?;
@@ -108,10 +116,22 @@ impl Standby<'_> {
         Ok(())
     }
 
+    /// Fails if a key is wrong. Gives false if a manager must be asked again.
+    fn unlock(&mut self, advice: &[StandbyAdvice]) -> Result<bool> {
+        for (keys, StandbyAdvice { name, .. }) in self.keys.iter_mut().zip(advice) {
+            let wrapped_key = match self.reports.managers.wrapped_key(name) {
+                Err(CallError::Unreachable(_) | CallError::TooEarly(_)) => return Ok(false),
+                found => found?.1,
+            };
+            *keys = keys.unlocked(name, wrapped_key.as_ref())?;
+        }
+        Ok(true)
+    }
+
     /// Gives the advice on which to take the volumes, or `None` if told to stop.
-    fn wait(&self, decider: &mut Decider) -> Result<Option<Vec<StandbyAdvice>>> {
+    fn wait(&mut self, decider: &mut Decider) -> Result<Option<Vec<StandbyAdvice>>> {
         self.reports.set(StandbyState::Waiting, Vec::new());
-        let (began, mut is_announced, mut unsupported) = (Instant::now(), false, None);
+        let (mut began, mut is_announced, mut unsupported) = (Instant::now(), false, None);
         loop {
             let advice = match self.inputs.recv()? {
                 Input::Advice(advice, asked_at) if asked_at >= began => advice,
@@ -119,6 +139,13 @@ impl Standby<'_> {
                 Input::Signal(_) => return Ok(None),
                 Input::Refused(error) => bail!(error),
             };
+            if !self.is_unlocked {
+                // Unlocking may take long, so the advice is asked for again.
+                self.is_unlocked = self.unlock(&advice)?;
+                began = Instant::now();
+                self.reports.set(StandbyState::Waiting, Vec::new());
+                continue;
+            }
             if decider.should_take(Instant::now(), &advice)? {
                 for StandbyAdvice { name, owner, .. } in &advice {
                     owner.iter().for_each(|owner| info!("taking {name} over, since nobody hears {owner}"));

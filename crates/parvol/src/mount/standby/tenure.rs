@@ -15,6 +15,7 @@ use anyhow::{Context, Error, Result, anyhow, ensure};
 use clap::ValueEnum;
 use parvol_api::VolumeIdentity;
 use parvol_api::standby::{Claim, StandbyAdvice, StandbyState, Verdict};
+use parvol_encryption::KeySource;
 use parvol_io::mailbox;
 use parvol_mount::SIGNAL_ECHO;
 use rustix::process::{Pid, Signal, getppid, kill_process, set_parent_process_death_signal};
@@ -47,6 +48,11 @@ impl Assignment {
             "the standby that started this mount has ended"
         );
         Ok(())
+    }
+
+    /// They come on the standard input, which unlike the arguments no other user can read.
+    pub fn receive_keys(&self) -> Result<KeySource> {
+        serde_json::from_reader(std::io::stdin()).context("the standby that started this mount has ended")
     }
 }
 
@@ -231,6 +237,8 @@ impl<'a> Tenure<'a> {
     fn start_mounts(&mut self, count: usize) -> Result<()> {
         for index in self.mounts.len()..count {
             let mut child = self.mount_command(index)?.spawn().context("cannot start a mount")?;
+            // The pipe has room for it. If the mount has ended, that is noticed below.
+            serde_json::to_writer(child.stdin.take().expect("it is piped"), &self.standby.keys[index]).ok();
             let (id, inputs) = (child.id(), self.standby.sender.clone());
             let output = BufReader::new(child.stdout.take().expect("it is piped"));
             self.mounts.push(Mount { child, is_mounted: false, exit: None });
@@ -271,7 +279,7 @@ impl<'a> Tenure<'a> {
         self.cgroups.iter().for_each(|cgroup| _ = mount.arg("--cgroup").arg(cgroup));
         mount.arg(name).arg(std::path::absolute(&self.standby.points[index])?);
         // A terminal's signals come through the standby alone.
-        mount.env_remove("NOTIFY_SOCKET").stdin(Stdio::null()).stdout(Stdio::piped()).process_group(0);
+        mount.env_remove("NOTIFY_SOCKET").stdin(Stdio::piped()).stdout(Stdio::piped()).process_group(0);
         Ok(mount)
     }
 }

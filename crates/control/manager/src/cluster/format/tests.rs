@@ -27,6 +27,7 @@ fn volume() -> VolumeRecord {
         grown_from_bytes: None,
         limits: IoLimits::default(),
         limits_revision: 0,
+        encryption: Encryption(None),
         fill: None,
         last_backup: None,
     }
@@ -155,6 +156,13 @@ fn records_of_a_volume() {
         Change::Volume(VOLUME, grown),
         "0180808080808080020264628080808080408080808028cd01ad02ae02010373716caf0200b002b1020180808080\
          8020c40280808001090000",
+    );
+    let key = parvol_types::WrappedKey { id: "ab".into(), revision: 7, sealed: "CD".into() };
+    assert_golden(
+        V4,
+        Change::Volume(VOLUME, VolumeRecord { encryption: Encryption(Some(key)), ..volume() }),
+        "0180808080808080020264628080808080408080808028cd01ad02ae02010373716caf0200b002b10200000000\
+         02026162070243440000",
     );
     let fill = Fill { source: "db".into(), contents: 1, token: 2, epoch: EPOCH, filled_bytes: 3 };
     assert_golden(V4, Some(fill), "010264620102ad02ae0203");

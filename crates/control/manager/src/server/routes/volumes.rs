@@ -14,7 +14,7 @@ use parvol_api::{
 use parvol_tls::Grant;
 use parvol_types::access::VolumeKey;
 use parvol_types::ownership::{OwnerQuery, OwnerReply};
-use parvol_types::{Epoch, Time, VolumeId};
+use parvol_types::{Epoch, Time, VolumeId, WrappedKey};
 use utoipa_axum::routes;
 
 use super::{Active, Answer, Routes, garbled, json, pack, watermarks};
@@ -38,6 +38,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(resize))
         .routes(routes!(rename))
         .routes(routes!(set_limits))
+        .routes(routes!(rekey))
         .routes(routes!(attach))
         .routes(routes!(layout))
         .routes(routes!(renew_grant))
@@ -89,7 +90,8 @@ async fn identify(
 /// It can be attached at once, although its chunks show as degraded until their first leaders have reported.
 #[utoipa::path(post, path = "/v1/volumes", tag = "volumes", responses((status = OK, body = VolumeView)))]
 async fn create(active: Active, Extension(caller): Extension<Caller>, Json(request): Json<Create>) -> Answer {
-    let (name, detail) = (request.name.clone(), format!("{} bytes", request.size));
+    let encrypted = if request.wrapped_key.is_some() { ", encrypted" } else { "" };
+    let (name, detail) = (request.name.clone(), format!("{} bytes{encrypted}", request.size));
     let create = move |cluster: &Cluster, now, name: &str| {
         Ok(cluster.audited(cluster.create(now, &request)?, caller.did("create", name, &detail)))
     };
@@ -213,6 +215,30 @@ async fn set_limits(
         Ok(cluster.audited(cluster.set_limits(name, request)?, caller.did("limit", name, &given.join(", "))))
     };
     change(active, name, set_limits).await
+}
+
+/// Replace an encrypted volume's wrapped key
+///
+/// It must have the same `id`, and the next `revision`. A manager cannot tell whether it holds the volume's data key, and
+/// nothing opens the volume if it does not. Keep the old user's key until `has_unstored_change` is false.
+#[utoipa::path(post, path = "/v1/volumes/{name}/key", tag = "volumes",
+    params(VolumeSeen), responses((status = OK, body = VolumeView)))]
+async fn rekey(
+    active: Active,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    Query(seen): Query<VolumeSeen>,
+    Json(key): Json<WrappedKey>,
+) -> Answer {
+    if let Ok(volume) = active.0.read(|cluster, _| cluster.lookup(&name)) {
+        await_confirmation(&active.0, volume).await;
+    }
+    let rekey = move |cluster: &Cluster, _, name: &str| {
+        cluster.check_same_volume(name, seen)?;
+        let event = caller.did("rekey", name, &format!("to revision {}", key.revision));
+        Ok(cluster.audited(cluster.rekey(name, &key)?, event))
+    };
+    change(active, name, rekey).await
 }
 
 /// Delete a volume and all its data

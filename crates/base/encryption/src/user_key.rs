@@ -1,0 +1,75 @@
+//! The key that a user keeps. It is the same key however it is written down.
+
+use std::fmt;
+use std::io::{self, Read};
+
+use base64::Engine;
+use base64::alphabet::STANDARD;
+use base64::engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig};
+use serde::{Deserialize, Serialize};
+
+use crate::Malformed;
+
+/// In hex that is 128 bits. Every node has the wrapped key, so a key that can be guessed protects nothing.
+pub(crate) const MIN_KEY_BYTES: usize = 32;
+pub(crate) const MAX_KEY_BYTES: usize = 8192;
+
+/// It takes any random letters and digits, but for one length in four.
+const BASE64: GeneralPurpose = GeneralPurpose::new(
+    &STANDARD,
+    GeneralPurposeConfig::new()
+        .with_decode_padding_mode(DecodePaddingMode::Indifferent)
+        .with_decode_allow_trailing_bits(true),
+);
+
+/// Wraps the data keys of any number of volumes.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UserKey(pub(crate) Vec<u8>);
+
+impl UserKey {
+    /// Takes raw bytes, or text with their hex or base64. What this gives for a file must never change (C19).
+    pub fn parse(saved: &[u8]) -> Result<Self, Malformed> {
+        if saved.len() > MAX_KEY_BYTES {
+            return Err(Malformed::Long);
+        }
+        let Some(text) = as_text(saved) else { return check_length(saved).map(|()| Self(saved.into())) };
+        let text = String::from_iter(text.split(['\r', '\n']).map(str::trim));
+        check_length(text.as_bytes())?;
+        if text.bytes().all(|byte| byte.is_ascii_hexdigit()) {
+            let (pairs, []) = text.as_bytes().as_chunks::<2>() else { return Err(Malformed::OddHex) };
+            let digit = |byte: u8| char::from(byte).to_digit(16).expect("it was checked") as u8;
+            return Ok(Self(pairs.iter().map(|&[high, low]| digit(high) << 4 | digit(low)).collect()));
+        }
+        BASE64.decode(text.replace('-', "+").replace('_', "/")).map(Self).map_err(|_| Malformed::OtherText)
+    }
+}
+
+impl fmt::Debug for UserKey {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("UserKey")
+    }
+}
+
+/// Reads enough to tell that a key is too long.
+pub(crate) fn read_saved(input: impl Read) -> io::Result<Vec<u8>> {
+    let mut saved = Vec::new();
+    input.take(MAX_KEY_BYTES as u64 + 1).read_to_end(&mut saved)?;
+    Ok(saved)
+}
+
+/// Random bytes may begin with a byte order mark, and most are then valid UTF-16, but not ASCII.
+fn as_text(saved: &[u8]) -> Option<String> {
+    let (text, encoding, has_errors) = encoding_rs::UTF_8.decode(saved);
+    let is_text = !has_errors
+        && (encoding == encoding_rs::UTF_8 || text.is_ascii())
+        && text.chars().all(|it| !it.is_control() || it.is_ascii_whitespace());
+    is_text.then(|| text.into())
+}
+
+fn check_length(key: &[u8]) -> Result<(), Malformed> {
+    match key.len() {
+        0 => Err(Malformed::Empty),
+        length @ ..MIN_KEY_BYTES => Err(Malformed::Short(length)),
+        _ => Ok(()),
+    }
+}
