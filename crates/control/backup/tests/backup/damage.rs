@@ -138,7 +138,7 @@ fn a_later_format_is_refused_and_left_unharmed() {
     let resumed = c.next("d");
     start_only(&memory, &resumed);
     let path = memory.all().into_keys().find(|it| it.contains("/b.") && it.ends_with(".manifest")).unwrap();
-    let json = r#"{"version": 2, "anything": []}"#;
+    let json = r#"{"version": 3, "anything": []}"#;
     let hash = blake3::hash(format!("{path}\n{json}").as_bytes());
     memory.put(&path, format!("parvol backup {hash}\n{json}").into()).unwrap();
     let before = memory.all();
@@ -148,7 +148,7 @@ fn a_later_format_is_refused_and_left_unharmed() {
         .into_iter()
         .chain([create(&memory, &resumed).err(), restore(&memory, "b", &Target::default()).err()])
     {
-        assert!(matches!(error, Some(Error::Newer { version: 2, .. })), "{error:?}");
+        assert!(matches!(error, Some(Error::Newer { version: 3, .. })), "{error:?}");
     }
     assert_eq!(memory.all(), before);
     let states = Repository::new(&memory).list().unwrap().into_iter().map(|it| it.state);
