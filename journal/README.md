@@ -73,6 +73,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [log-through-a-mount.md](log-through-a-mount.md): the hops of an append through a mount, earlier workers, and ten options that did not shorten its tail.
 - [database-speed.md](database-speed.md): where a database waits on a mount, hop by hop, and the three changes that shortened it.
 - [commit-path.md](commit-path.md): one commit traced through the kernel and the disk, the roofline, and seven options.
+- [where-the-time-goes.md](where-the-time-goes.md): the main job beside the limits of the hardware, by phase and by kind of work, on one machine and in a fleet.
 - [slowest-appends.md](slowest-appends.md): the tail of `steady` hop by hop; each rule of pacing switched off; overlapping the sync of pages.
 - [outliving-the-gateway.md](outliving-the-gateway.md): a mount restarts its gateway, and unanswered requests wait in shared memory.
 - [losing-a-mount.md](losing-a-mount.md): a fenced mount shuts its file system down and kills its writers; a takeover begins with a trial mount.

@@ -93,3 +93,9 @@ With a forerunner of the kept changes it held 23,000, or 0.56. Those are single 
 Seven runs before them had restarted the nodes on used stores, where resyncs went on, and gave 9,000 to 25,000. They are not comparable.
 
 Not tried: a network that does not spend the nodes' own cores.
+
+## Questions for 0.4
+4. Where does the main job's time go among 600 servers and 400 volumes, and what breaks first beyond it? One machine has the cores for a thirtieth of that load.
+5. The first two questions again, under the busy volume's load through a mount.
+
+[Where the time goes](where-the-time-goes.md) has the answers.
