@@ -549,6 +549,23 @@ pub enum VolumeCommand {
         #[arg(long, value_name = "HOST")]
         to: Option<String>,
     },
+    /// Let a host's credential attach a volume
+    Assign {
+        /// The volume
+        name: String,
+        /// The name that was given to `parvol tls issue host`
+        host: String,
+    },
+    /// Take a volume from the host that it is assigned to, and shut that host out
+    Unassign {
+        /// The volume
+        name: String,
+        /// That host; nothing changes if the volume has another or none
+        host: String,
+        /// Even if the volume is attached
+        #[arg(long)]
+        force: bool,
+    },
     /// Fence an owner that has died, and leave the volume with none
     Detach {
         /// The volume
@@ -799,6 +816,12 @@ pub enum Holder {
     Admin,
     /// For a dashboard or a monitor, which may look at the cluster and at no data
     Viewer,
+    /// For a machine, which may attach the volumes that `parvol volume assign` gives it
+    Host {
+        /// Its name; under Kubernetes, that of its Node
+        #[arg(value_name = "NAME")]
+        machine: String,
+    },
     /// For a gateway or an NBD client, which may use these volumes and no later ones of the same names
     Client {
         /// Each by name, which is looked up through --config, or as CLUSTER/ID

@@ -57,6 +57,8 @@ const EXAMPLES: &[(&str, &[&str])] = &[
             "parvol volume rollback db@monday wal@monday --delete-later-snapshots --yes",
         ],
     ),
+    ("volume assign", &["parvol volume assign db host-a"]),
+    ("volume unassign", &["parvol volume unassign db host-a"]),
     ("volume rename", &["parvol volume rename restored db"]),
     (
         "volume clone",

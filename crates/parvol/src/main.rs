@@ -81,6 +81,8 @@ fn run(cli: &Cli) -> Result<()> {
             VolumeCommand::Rename { name, new } => admin()?.rename(name, new),
             VolumeCommand::Salvage { name, new, key, yes } => admin()?.salvage(name, new, key, *yes),
             VolumeCommand::Move { name, to } => admin()?.move_volume(name, to.as_deref()),
+            VolumeCommand::Assign { name, host } => admin()?.assign(name, host),
+            VolumeCommand::Unassign { name, host, force } => admin()?.unassign(name, host, *force),
             VolumeCommand::Detach { name, force, host_is_off } => admin()?.detach(name, *force, *host_is_off),
             VolumeCommand::Delete { name, force, yes, if_exists } => {
                 admin()?.delete(name, *force, *yes, *if_exists)

@@ -38,6 +38,9 @@ pub fn issue(global: &Global, options: &Issue) -> Result<()> {
         Holder::Manager => Role::Manager,
         Holder::Admin => Role::Admin,
         Holder::Viewer => Role::Viewer,
+        Holder::Host { machine } => {
+            parvol_api::check_host_name(machine).map(|()| Role::Host(machine.clone()))?
+        }
         Holder::Client { volumes, read_only } => {
             let keys = volumes.iter().map(|volume| volume_key(global, volume)).collect::<Result<_>>()?;
             if *read_only { Role::Reader(keys) } else { Role::Client(keys) }
@@ -68,7 +71,7 @@ fn name_for(role: &Role, options: &Issue, out: &Path) -> Result<Option<String>> 
             );
             Ok(Some(name.clone()))
         }
-        (None, Role::Node(_) | Role::Manager) => Ok(None),
+        (None, Role::Node(_) | Role::Manager | Role::Host(_)) => Ok(None),
         (None, _) => Ok(std::path::absolute(out)?.file_name().map(|name| shown(&name.to_string_lossy()))),
     }
 }

@@ -29,6 +29,8 @@ pub enum Role {
     Client(Vec<VolumeKey>),
     /// Someone who may only read these volumes and their snapshots.
     Reader(Vec<VolumeKey>),
+    /// A machine, which may attach the volumes that are assigned to this name. Only the managers know which those are.
+    Host(String),
 }
 
 impl Role {
@@ -42,12 +44,12 @@ impl Role {
         matches!(self, Self::Node(ids) if ids.contains(&node))
     }
 
-    /// Whether it may attach this volume, or use an attachment of it.
+    /// Whether the certificate alone lets it attach this volume, or use an attachment of it.
     pub fn may_use(&self, volume: VolumeKey) -> bool {
         match self {
             Self::Admin => true,
             Self::Client(volumes) => volumes.contains(&volume),
-            Self::Node(_) | Self::Manager | Self::Viewer | Self::Reader(_) => false,
+            Self::Node(_) | Self::Manager | Self::Viewer | Self::Reader(_) | Self::Host(_) => false,
         }
     }
 
@@ -69,6 +71,7 @@ impl Role {
             ["manager"] => Some(Self::Manager),
             ["admin"] => Some(Self::Admin),
             ["viewer"] => Some(Self::Viewer),
+            [host] if host.starts_with("host/") => host.strip_prefix("host/").map(|it| Self::Host(it.into())),
             ref nodes @ [first, ..] if first.starts_with("node/") => {
                 let ids = nodes.iter().map(|claim| claim.strip_prefix("node/")?.parse().ok().map(NodeId));
                 ids.collect::<Option<_>>().map(Self::Node)
@@ -95,6 +98,7 @@ impl Role {
         match self {
             Self::Node(ids) => ids.iter().map(|id| format!("{SCHEME}node/{id}")).collect(),
             Self::Manager | Self::Admin | Self::Viewer => vec![format!("{SCHEME}{self}")],
+            Self::Host(name) => vec![format!("{SCHEME}host/{name}")],
             Self::Client(keys) | Self::Reader(keys) => {
                 let kind = if matches!(self, Self::Client(_)) { "volume" } else { "read" };
                 keys.iter().map(|key| format!("{SCHEME}{kind}/{}/{}", key.cluster, key.volume)).collect()
@@ -106,7 +110,7 @@ impl Role {
         match self {
             Self::Node(ids) => ids.iter().copied().map(node_name).collect(),
             Self::Manager => vec![manager_name()],
-            Self::Admin | Self::Viewer | Self::Client(_) | Self::Reader(_) => Vec::new(),
+            Self::Admin | Self::Viewer | Self::Client(_) | Self::Reader(_) | Self::Host(_) => Vec::new(),
         }
     }
 }
@@ -123,6 +127,7 @@ impl fmt::Display for Role {
             Self::Viewer => f.write_str("viewer"),
             Self::Client(_) => f.write_str("client"),
             Self::Reader(_) => f.write_str("read-only client"),
+            Self::Host(name) => write!(f, "host {name}"),
         }
     }
 }

@@ -10,6 +10,7 @@ mod credentials;
 mod failure;
 mod fill;
 mod health;
+mod hosts;
 pub mod https;
 pub mod layout_follower;
 pub mod lease;
@@ -47,6 +48,7 @@ pub use self::credentials::{CredentialState, CredentialView, Revoke, Revoked};
 pub use self::failure::{ErrorCode, Failure};
 pub use self::fill::{BeginFill, FillProgress, FillView};
 pub use self::health::{GatewayState, Health, Obstacle};
+pub use self::hosts::{Host, check_host_name};
 pub use self::overview::{
     Event, GatewayReport, NearNodes, NodeRow, Overview, Rate, Repair, Sample, Tone, VolumeRow,
 };
@@ -537,6 +539,9 @@ pub struct VolumeSummary {
     pub epoch: Epoch,
     /// Its owner, if it is attached.
     pub owner: Option<String>,
+    /// The host whose credential may attach it.
+    #[serde(default)]
+    pub host: Option<String>,
     /// Present until the command that fills it has finished. Nothing else can attach it meanwhile.
     pub fill: Option<FillView>,
     /// Who reads it or its snapshots without owning it: read-only attachments, backups and clones.

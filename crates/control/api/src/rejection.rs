@@ -17,6 +17,12 @@ use crate::ErrorCode;
 pub enum Rejection {
     #[error("this credential does not allow that; use one that names this volume or node, or an admin's")]
     Forbidden,
+    #[error("this credential opens only the volumes of host {0}; have an admin run `parvol volume assign`")]
+    NotAssigned(String),
+    #[error("volume {volume} is assigned to host {host}; run `parvol volume unassign {volume} {host}` first")]
+    Assigned { volume: String, host: String },
+    #[error("a host's name has 1 to 253 letters, digits, dots, dashes and underscores; give another")]
+    BadHost,
     #[error("there is no volume named {0}; `parvol volume list` shows those that exist")]
     NoSuchVolume(String),
     #[error("the volume has been deleted")]
@@ -338,15 +344,16 @@ impl Rejection {
     pub fn code(&self) -> ErrorCode {
         use Rejection::*;
         match self {
-            BadWrappedKey | BadGroup | BadBandwidth | BadMaintenance | BadName | BadOwner | BadSize
-            | BadChunkSize | BadSnapshotName | BadNode | TooManyChunks(_) | Shrinks(_) | TokenUsed
-            | TokenReused => ErrorCode::Invalid,
-            Forbidden => ErrorCode::Forbidden,
+            BadWrappedKey | BadGroup | BadHost | BadBandwidth | BadMaintenance | BadName | BadOwner
+            | BadSize | BadChunkSize | BadSnapshotName | BadNode | TooManyChunks(_) | Shrinks(_)
+            | TokenUsed | TokenReused => ErrorCode::Invalid,
+            Forbidden | NotAssigned(_) => ErrorCode::Forbidden,
             NoSuchVolume(_) | NoSuchSnapshot(_) | NoSuchNode(_) | NoSuchManager(_) | VolumeGone => {
                 ErrorCode::NotFound
             }
             NameTaken(_) | SnapshotNameTaken(_) => ErrorCode::Exists,
             Owned { .. }
+            | Assigned { .. }
             | OwnerRuns { .. }
             | OwnerReachesNodes { .. }
             | LaterTakeoverWon(_)

@@ -352,6 +352,25 @@ impl Managers {
         self.post(&format!("{}/detach?id={id}&epoch={epoch}&force={force}&wait=1", volume_path(name)?), &())
     }
 
+    /// Assigns the volume that was `seen` to a host.
+    pub fn assign(&self, name: &str, seen: VolumeIdentity, host: &str) -> Result<VolumeView, CallError> {
+        let path = format!("{}/assign?id={}&epoch={}", volume_path(name)?, seen.id, seen.epoch);
+        self.post(&path, &crate::Host { host: host.into() })
+    }
+
+    /// Takes it from that host. Repeat it while it is too early.
+    pub fn unassign(
+        &self,
+        name: &str,
+        seen: VolumeIdentity,
+        host: &str,
+        force: bool,
+    ) -> Result<VolumeView, CallError> {
+        let VolumeIdentity { id, epoch } = seen;
+        let path = format!("{}/unassign?id={id}&epoch={epoch}&force={force}&wait=1", volume_path(name)?);
+        self.post(&path, &crate::Host { host: host.into() })
+    }
+
     /// Asks the plain mount that was `seen` to release the volume.
     pub fn request_release(
         &self,

@@ -187,12 +187,13 @@ fn describe_fill(volume: &VolumeSummary) -> Option<String> {
     Some(format!("{} is {percent}% filled from {}, and cannot be attached yet.", volume.name, fill.source))
 }
 
-/// A sentence for each reader, and one for the last backup.
+/// A sentence for its host, for each reader and standby, and for the last backup.
 fn describe_copies(volume: &VolumeSummary) -> impl Iterator<Item = String> {
     let readers = volume.readers.iter().map(|reader| format!("{} is read by {reader}.", volume.name));
     let standbys =
         volume.standbys.iter().map(|standby| format!("{} has the standby {standby}.", volume.name));
-    readers
+    let host = volume.host.iter().map(|host| format!("{} is assigned to the host {host}.", volume.name));
+    host.chain(readers)
         .chain(standbys)
         .chain(volume.last_backup.map(|taken| format!("Its latest backup is of {}.", date_of(taken))))
 }

@@ -131,6 +131,9 @@ for _ in range(2):
     assert call("get", "/v1/volumes/{name}/identity", name="copy")["epoch"] == epoch + 1
 call("post", "/v1/volumes/{name}/rename", {"name": "db"}, 409, name="copy")
 assert call("post", "/v1/volumes/{name}/rename", {"name": "other"}, name="copy")["id"] == copy
+assert call("post", "/v1/volumes/{name}/assign", {"host": "a"}, name="other")["host"] == "a"
+call("post", "/v1/volumes/{name}/assign", {"host": "b"}, 409, name="other")
+assert call("post", "/v1/volumes/{name}/unassign", {"host": "a"}, name="other")["host"] is None
 
 call("get", "/v1/ok-to-stop", nodes="1,2")
 call("get", "/v1/ok-to-stop", status=400, nodes="one")

@@ -138,7 +138,7 @@ pub fn as_user_of(key: VolumeKey) -> Hello {
     Hello::new(key.cluster, Caller::Client { volume: key.volume })
 }
 
-/// A connection to node 1.
+/// A connection to a node, by default node 1.
 pub struct Intruder {
     pub stream: StreamOwned<ClientConnection, TcpStream>,
     inbox: BytesMut,
@@ -146,10 +146,20 @@ pub struct Intruder {
 
 impl Intruder {
     pub fn call(cluster: &Cluster, tls: Arc<ClientConfig>, grant: Option<&Grant>, hello: Hello) -> Self {
-        let socket = TcpStream::connect(cluster.address("node-1")).unwrap();
+        Self::call_node(cluster, 1, tls, grant, hello)
+    }
+
+    pub fn call_node(
+        cluster: &Cluster,
+        node: u32,
+        tls: Arc<ClientConfig>,
+        grant: Option<&Grant>,
+        hello: Hello,
+    ) -> Self {
+        let socket = TcpStream::connect(cluster.address(&format!("node-{node}"))).unwrap();
         socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
         socket.set_nodelay(true).unwrap();
-        let stream = StreamOwned::new(ClientConnection::new(tls, node_name(NodeId(1))).unwrap(), socket);
+        let stream = StreamOwned::new(ClientConnection::new(tls, node_name(NodeId(node))).unwrap(), socket);
         let mut intruder = Self { stream, inbox: BytesMut::new() };
         let grant = grant.map(|grant| postcard::to_stdvec(grant).unwrap()).unwrap_or_default();
         intruder.stream.write_all(&[&(grant.len() as u16).to_le_bytes()[..], &grant].concat()).ok();

@@ -7,6 +7,7 @@ mod crowds;
 mod expiry;
 #[path = "../harness/mod.rs"]
 mod harness;
+mod hosts;
 mod intruder;
 mod nonsense;
 mod roles;

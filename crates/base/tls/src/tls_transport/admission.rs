@@ -92,6 +92,8 @@ impl Callers {
                 let may_hold = |it: &Grant| {
                     role == Role::Manager
                         || role.may_use(it.volume)
+                        // No fence ends a grant to read, so it would outlast the volume's assignment.
+                        || matches!(role, Role::Host(_)) && it.epoch != Grant::READER
                         || it.epoch == Grant::READER && role.may_read(it.volume)
                 };
                 let grant = grant.filter(|it| may_hold(it) && it.is_for(certificate, credential));

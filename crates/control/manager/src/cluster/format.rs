@@ -256,6 +256,7 @@ layout!([V3, V4] {
         20 => Maintenance(node: NodeId, until: Option<u64>),
         21 => Managers(addresses: Vec<String>),
         22 => Clients(id: VolumeId, clients: ClientLists),
+        30 => Host(id: VolumeId, host: Option<String>),
     };
     struct ClientLists { version: (u64, u64), lists: Vec<(u32, String)> };
     struct AuditEvent {

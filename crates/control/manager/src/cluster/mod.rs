@@ -21,6 +21,7 @@ mod gateways;
 mod groups;
 mod handovers;
 mod health;
+mod hosts;
 mod invariants;
 mod inventories;
 mod keys;
@@ -156,6 +157,8 @@ struct Volume {
     notes: EpochNotes,
     watermarks: WatermarkRecord,
     clients: ClientLists,
+    /// The host that it is assigned to.
+    host: Option<String>,
     /// The latest epoch that any of its replicas has reported. It is not stored.
     reported_epoch: Epoch,
     usage: Usage,
@@ -278,6 +281,7 @@ impl Cluster {
                 Change::Snapshots(id, list) => self.put_snapshots(id, list),
                 Change::EpochNotes(id, notes) => self.volumes[&id].notes = notes,
                 Change::Clients(id, clients) => self.volumes[&id].clients = clients,
+                Change::Host(id, host) => self.volumes[&id].host = host,
                 Change::Watermarks(id, record) => self.put_watermarks(id, record),
                 Change::Maintenance(id, until) => self.put_maintenance(id, until),
                 Change::Managers(addresses) => self.managers.put(addresses),
@@ -381,6 +385,7 @@ impl Cluster {
                     notes,
                     watermarks,
                     clients,
+                    host: None,
                     reported_epoch,
                     usage,
                     recent,

@@ -44,6 +44,8 @@ pub enum Change {
     Watermarks(VolumeId, WatermarkRecord),
     /// Since level 3: the lists of a volume's NBD clients are different.
     Clients(VolumeId, super::ClientLists),
+    /// Since level 3: a volume is assigned to this host, or no longer to any.
+    Host(VolumeId, Option<String>),
     /// Since level 3: a node is in maintenance until this many seconds after 1970, or no longer.
     Maintenance(NodeId, Option<u64>),
     /// Since level 3: these managers are missed when they are down.

@@ -80,6 +80,7 @@ impl Cluster {
             wrapped_key: record.encryption.0.clone(),
             epoch: record.epoch,
             owner: record.owner.as_ref().map(|owner| owner.name.clone()),
+            host: self.volumes[&id].host.clone(),
             readers: self.readers.of(assessment.now, id),
             standbys: self.volumes[&id].recent.standbys.waiting(assessment.now),
             last_backup: record.last_backup,

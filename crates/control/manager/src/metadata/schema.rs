@@ -132,6 +132,7 @@ pub fn ops(changes: &[Change]) -> Vec<Op> {
             Change::Snapshots(id, _) => format!("{}3", under(*id)),
             Change::EpochNotes(id, _) => format!("{}4", under(*id)),
             Change::Clients(id, _) => format!("{}9", under(*id)),
+            Change::Host(id, _) => format!("{}host", under(*id)),
             Change::Watermarks(id, _) => format!("{}5", under(*id)),
             Change::Timeline(timeline) => format!("{STATE}timeline/{:020}", timeline.first_revision),
             Change::Compared(id, ..) => format!("{STATE}compared/{:010}", id.0),

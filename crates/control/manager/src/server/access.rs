@@ -17,6 +17,7 @@ use parvol_types::text::printable;
 use parvol_types::{ClusterId, NodeId, VolumeId};
 use rustls::pki_types::CertificateDer;
 
+use super::active_manager::ActiveManager;
 use super::holders::Holder;
 use super::routes::failure;
 use super::unix_millis;
@@ -87,8 +88,25 @@ impl Caller {
         matches!(self.role(), None | Some(Role::Manager)).then_some(()).ok_or(Rejection::Forbidden)
     }
 
-    /// Keeps a client to the volumes that its credential names.
-    pub fn check_volume(&self, cluster: ClusterId, volume: VolumeId) -> Result<(), Rejection> {
+    /// Keeps a client to the volumes that its credential names, and a host to those that are assigned to it.
+    pub fn check_volume(&self, manager: &ActiveManager, volume: VolumeId) -> Result<(), Rejection> {
+        match self.role() {
+            Some(Role::Host(host)) => manager.read(|cluster, _| cluster.check_assigned(volume, host)),
+            _ => self.check_named(manager.manager_lock.cluster, volume),
+        }
+    }
+
+    /// The same by name. Neither is told which other names exist.
+    pub fn check_name(&self, cluster: &Cluster, name: &str) -> Result<(), Rejection> {
+        match (self.role(), cluster.lookup(name)) {
+            (Some(Role::Client(_) | Role::Reader(_)), Err(_)) => Err(Rejection::Forbidden),
+            (Some(Role::Host(host)), Err(_)) => Err(Rejection::NotAssigned(host.clone())),
+            (Some(Role::Host(host)), Ok(volume)) => cluster.check_assigned(volume, host),
+            (_, volume) => self.check_named(cluster.id(), volume?),
+        }
+    }
+
+    fn check_named(&self, cluster: ClusterId, volume: VolumeId) -> Result<(), Rejection> {
         match self.role() {
             Some(role @ (Role::Client(_) | Role::Reader(_)))
                 if !role.may_read(VolumeKey { cluster, volume }) =>
@@ -96,14 +114,6 @@ impl Caller {
                 Err(Rejection::Forbidden)
             }
             _ => Ok(()),
-        }
-    }
-
-    /// The same by name. A client is not told which other names exist.
-    pub fn check_name(&self, cluster: &Cluster, name: &str) -> Result<(), Rejection> {
-        match (self.role(), cluster.lookup(name)) {
-            (Some(Role::Client(_) | Role::Reader(_)), Err(_)) => Err(Rejection::Forbidden),
-            (_, volume) => self.check_volume(cluster.id(), volume?),
         }
     }
 }
@@ -135,6 +145,7 @@ fn allows(role: &Role, method: &Method, route: &str, node: Option<NodeId>) -> bo
             node.is_some_and(|node| role.may_be(node))
         }
         (_, Role::Admin) => true,
+        ("/v1/layouts/{volume}/read-grant", Role::Host(_)) => false,
         ("/v1/volumes/{name}/snapshots/{snapshot}/backup", Role::Client(_) | Role::Reader(_)) => true,
         (
             "/v1/layouts/{volume}/read-grant" | "/v1/layouts/{volume}/reader" | "/v1/layouts/{volume}/floors",
@@ -148,15 +159,22 @@ fn allows(role: &Role, method: &Method, route: &str, node: Option<NodeId>) -> bo
             Role::Reader(_),
         ) => method == Method::GET,
         (_, Role::Reader(_)) => false,
-        ("/v1/volumes/{name}/attach" | "/v1/volumes/{name}/identity", Role::Client(_)) => true,
-        ("/v1/volumes/{name}/detach" | "/v1/volumes/{name}/request-release", Role::Client(_)) => true,
+        ("/v1/volumes/{name}/attach" | "/v1/volumes/{name}/identity", Role::Client(_) | Role::Host(_)) => {
+            true
+        }
+        (
+            "/v1/volumes/{name}/detach" | "/v1/volumes/{name}/request-release",
+            Role::Client(_) | Role::Host(_),
+        ) => true,
         ("/v1/volumes/{name}/snapshots" | "/v1/volumes/{name}/move", Role::Client(_)) => true,
         ("/v1/snapshots", Role::Client(_)) => method == Method::POST,
         ("/v1/volumes/{name}/snapshots/{snapshot}", Role::Client(_)) => method == Method::GET,
         ("/v1/volumes/{name}/identity", _) => false,
-        (_, Role::Client(_)) if route.starts_with("/v1/layouts/{volume}") => true,
-        ("/v1/volumes/{name}", Role::Client(_)) | (_, Role::Viewer | Role::Node(_)) => method == Method::GET,
-        (_, Role::Client(_) | Role::Manager) => false,
+        (_, Role::Client(_) | Role::Host(_)) if route.starts_with("/v1/layouts/{volume}") => true,
+        ("/v1/volumes/{name}", Role::Client(_) | Role::Host(_)) | (_, Role::Viewer | Role::Node(_)) => {
+            method == Method::GET
+        }
+        (_, Role::Client(_) | Role::Host(_) | Role::Manager) => false,
     }
 }
 

@@ -4,6 +4,7 @@
 
 mod credentials;
 mod detach;
+mod hosts;
 mod nbd_clients;
 mod node_calls;
 mod nodes;
@@ -87,6 +88,7 @@ pub(super) fn router(manager: Arc<Manager>, on_loopback: bool) -> Router {
         snapshots::routes(),
         rollbacks::routes(),
         detach::routes(),
+        hosts::routes(),
         watermarks::routes(),
         plain_mounts::routes(),
         nbd_clients::routes(),

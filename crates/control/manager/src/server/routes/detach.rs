@@ -58,7 +58,7 @@ async fn detach(
     Query(request): Query<Detach>,
     Query(seen): Query<VolumeSeen>,
 ) -> Answer {
-    let deadline = Instant::now() + Duration::from_secs(request.wait.unwrap_or(DEFAULT_WAIT_SECONDS).into());
+    let deadline = deadline(request);
     let active = active.current()?;
     // However long this waits, it is about the attachment that it found.
     let found = active
@@ -67,6 +67,27 @@ async fn detach(
     let seen = VolumeSeen { id: seen.id.or(Some(found.id.0)), epoch: seen.epoch.or(Some(found.epoch)) };
     let job =
         Job { active: Active(active.0.clone(), None), manager, caller, name, seen, force: request.force };
+    finish(&active, job, deadline).await
+}
+
+/// Gives the volume to the manager, in place of its owner if it has one. A [`Job`] then fences and releases it.
+pub(super) fn begin(cluster: &Cluster, name: &str) -> Result<Vec<Change>, Rejection> {
+    let is_leased = cluster.owner(cluster.lookup(name)?).is_some_and(|(_, owner)| may_be_leased(&owner));
+    let successor = Owner { name: successor_name(OWNER, is_leased), token: rand::random(), process: None };
+    cluster.attach(name, &Attach { owner: successor, force: true })
+}
+
+/// Whether that has been done.
+pub(super) fn has_begun(owner: &str) -> bool {
+    owner.starts_with(OWNER)
+}
+
+pub(super) fn deadline(request: Detach) -> Instant {
+    Instant::now() + Duration::from_secs(request.wait.unwrap_or(DEFAULT_WAIT_SECONDS).into())
+}
+
+/// Answers with the volume once it has no owner.
+pub(super) async fn finish(active: &Active, job: Job, deadline: Instant) -> Answer {
     loop {
         let job = job.clone();
         match active.block(move |_| job.advance()).await {
@@ -83,13 +104,13 @@ async fn detach(
 }
 
 #[derive(Clone)]
-struct Job {
-    active: Active,
-    manager: Arc<Manager>,
-    caller: Caller,
-    name: String,
-    seen: VolumeSeen,
-    force: bool,
+pub(super) struct Job {
+    pub active: Active,
+    pub manager: Arc<Manager>,
+    pub caller: Caller,
+    pub name: String,
+    pub seen: VolumeSeen,
+    pub force: bool,
 }
 
 impl Job {
@@ -120,10 +141,11 @@ impl Job {
 
     fn take_over(&self, cluster: &Cluster, now: Time) -> Result<Vec<Change>, Rejection> {
         let (name, volume) = (&self.name, cluster.lookup(&self.name)?);
+        self.caller.check_name(cluster, name)?;
         cluster.check_same_volume(name, VolumeSeen { epoch: None, ..self.seen })?;
         cluster.check_confirmed(volume)?;
         let Some((epoch, owner)) = cluster.owner(volume) else { return Ok(Vec::new()) };
-        let is_repeat = owner.starts_with(OWNER);
+        let is_repeat = has_begun(&owner);
         if self.stage(volume, epoch).is_some() {
             return Ok(Vec::new());
         } else if !is_repeat {
@@ -142,12 +164,7 @@ impl Job {
                 OwnerPresence::None | OwnerPresence::Gone(_) => {}
             }
         }
-        let successor = Owner {
-            name: successor_name(OWNER, may_be_leased(&owner)),
-            token: rand::random(),
-            process: None,
-        };
-        let changes = cluster.attach(name, &Attach { owner: successor, force: true })?;
+        let changes = begin(cluster, name)?;
         let event = self.caller.did("detach", name, &format!("from {owner}"));
         Ok(if is_repeat { changes } else { cluster.audited(changes, event) })
     }

@@ -21,7 +21,7 @@ async fn client_lists(
     Extension(caller): Extension<Caller>,
     Path(volume): Path<VolumeId>,
 ) -> Answer {
-    caller.check_volume(active.0.manager_lock.cluster, volume)?;
+    caller.check_volume(&active.0, volume)?;
     json(
         active
             .block(move |it| it.decide(|_, _| Ok(Vec::new()), |cluster, _| cluster.client_lists(volume)))
@@ -38,6 +38,6 @@ async fn store_clients(
     Path(volume): Path<VolumeId>,
     Json(request): Json<StoreClients>,
 ) -> Answer {
-    caller.check_volume(active.0.manager_lock.cluster, volume)?;
+    caller.check_volume(&active.0, volume)?;
     active.decide(move |cluster, _| cluster.store_clients(volume, &request)).await
 }

@@ -45,6 +45,6 @@ async fn report_mount(
     Path(volume): Path<VolumeId>,
     Json(process): Json<OwnerProcess>,
 ) -> Answer {
-    caller.check_volume(active.0.manager_lock.cluster, volume)?;
+    caller.check_volume(&active.0, volume)?;
     json(active.0.update(|cluster, now| cluster.hear_mount(now, volume, process)))
 }

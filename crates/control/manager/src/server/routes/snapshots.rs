@@ -197,7 +197,7 @@ async fn read_grant(
     Path(volume): Path<VolumeId>,
 ) -> Answer {
     let key = VolumeKey { cluster: active.0.manager_lock.cluster, volume };
-    caller.check_volume(key.cluster, volume)?;
+    caller.check_volume(&active.0, volume)?;
     // Every reader asks this first, with or without TLS.
     active.0.read(|cluster, _| cluster.check_not_rolled_back(volume))?;
     active.0.read(|cluster, _| cluster.check_readable(volume))?;
@@ -213,7 +213,7 @@ async fn report_reader(
     Path(volume): Path<VolumeId>,
     Json(report): Json<ReaderReport>,
 ) -> Answer {
-    caller.check_volume(active.0.manager_lock.cluster, volume)?;
+    caller.check_volume(&active.0, volume)?;
     active.0.update(|cluster, now| cluster.hear_reader(now, volume, &report));
     json(())
 }

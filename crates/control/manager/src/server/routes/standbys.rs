@@ -23,7 +23,7 @@ async fn report_standby(
     Path(volume): Path<VolumeId>,
     Json(report): Json<StandbyReport>,
 ) -> Answer {
-    caller.check_volume(active.0.manager_lock.cluster, volume)?;
+    caller.check_volume(&active.0, volume)?;
     json(active.0.update(|cluster, now| cluster.hear_standby_host(now, volume, report))?)
 }
 

@@ -99,7 +99,7 @@ async fn create(active: Active, Extension(caller): Extension<Caller>, Json(reque
 }
 
 /// Makes a decision about the volume of this name, and answers with the volume as that leaves it.
-async fn change(
+pub(super) async fn change(
     active: Active,
     name: String,
     decide: impl FnOnce(&Cluster, Time, &str) -> Result<Vec<Change>, Rejection> + Send + 'static,
@@ -359,7 +359,7 @@ async fn renew_grant(
     Json(owner): Json<Owner>,
 ) -> Answer {
     let key = VolumeKey { cluster: active.0.manager_lock.cluster, volume };
-    caller.check_volume(key.cluster, volume)?;
+    caller.check_volume(&active.0, volume)?;
     let epoch = active.0.read(|cluster, _| cluster.epoch_of(volume, &owner))?;
     json(epoch.and_then(|epoch| grant(&manager, &caller, key, epoch)))
 }
@@ -377,7 +377,7 @@ async fn release(
     Path(volume): Path<VolumeId>,
     Json(request): Json<Release>,
 ) -> Answer {
-    caller.check_volume(active.0.manager_lock.cluster, volume)?;
+    caller.check_volume(&active.0, volume)?;
     active.decide(move |cluster, _| Ok(cluster.release(volume, request.epoch))).await
 }
 
@@ -394,7 +394,7 @@ async fn layout(
     Query(seen): Query<WatchCursor>,
     Query(kept): Query<LayoutSeen>,
 ) -> Answer {
-    caller.check_volume(active.0.manager_lock.cluster, volume)?;
+    caller.check_volume(&active.0, volume)?;
     let active = active.current()?;
     let (topic, manager_term) = (Topic::Layout(volume), active.0.manager_lock.timeline.0);
     let kept = kept.size.filter(|_| seen.manager_term == manager_term).map(|size| (seen.revision, size));
@@ -434,7 +434,7 @@ async fn report(
     Path(volume): Path<VolumeId>,
     body: Packed,
 ) -> Answer {
-    caller.check_volume(active.0.manager_lock.cluster, volume)?;
+    caller.check_volume(&active.0, volume)?;
     let Some(report) = body.unpack::<GatewayReport>() else { return Ok(garbled()) };
     pack(hear_report(&active, volume, report))
 }
@@ -448,7 +448,7 @@ async fn near_nodes(
     Path(volume): Path<VolumeId>,
     Json(near): Json<NearNodes>,
 ) -> Answer {
-    caller.check_volume(active.0.manager_lock.cluster, volume)?;
+    caller.check_volume(&active.0, volume)?;
     active.0.update(|cluster, now| cluster.hear_near_nodes(now, volume, &near));
     json(())
 }
@@ -478,7 +478,7 @@ async fn floors(
     Path(volume): Path<VolumeId>,
     body: Packed,
 ) -> Answer {
-    caller.check_volume(active.0.manager_lock.cluster, volume)?;
+    caller.check_volume(&active.0, volume)?;
     let Some(chunks) = body.unpack::<Vec<u32>>() else { return Ok(garbled()) };
     active.block(ActiveManager::confirm).await?;
     pack(active.0.update(|cluster, now| {
@@ -501,7 +501,7 @@ async fn resumable_session(
     Path(volume): Path<VolumeId>,
     body: Packed,
 ) -> Answer {
-    caller.check_volume(active.0.manager_lock.cluster, volume)?;
+    caller.check_volume(&active.0, volume)?;
     let Some((query, report, nonce, parvol_api::Appended(cut))) = body.unpack::<(_, Option<_>, _, _)>()
     else {
         return Ok(garbled());

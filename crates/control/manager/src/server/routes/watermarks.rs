@@ -33,7 +33,7 @@ async fn hand_over(
     Path(volume): Path<VolumeId>,
     body: Packed,
 ) -> Answer {
-    caller.check_volume(active.0.manager_lock.cluster, volume)?;
+    caller.check_volume(&active.0, volume)?;
     let Some(handover) = body.unpack::<Handover>() else { return Ok(garbled()) };
     pack(active.block(move |active_manager| store(active_manager, volume, &handover)).await?)
 }
