@@ -102,6 +102,17 @@ pub enum Command {
     /// Shut down the file system of a mount that has lost its volume or been killed, and kill its writers
     #[command(hide = true)]
     MountEvict(MountEvict),
+    /// Copy a new file system to a mount's device
+    #[command(hide = true)]
+    MountFormat {
+        /// What mkfs has written
+        image: PathBuf,
+        /// The device
+        device: PathBuf,
+        /// Copy the first block, which is otherwise left out
+        #[arg(long)]
+        finish: bool,
+    },
     /// Wait for the death of a mount, and then do the same
     #[command(hide = true)]
     MountSentinel,
@@ -262,9 +273,12 @@ pub struct Mount {
     pub name: String,
     /// Where to mount it: an empty directory, which is made if it is missing
     pub mountpoint: PathBuf,
-    /// Make ext4 first if the volume is blank; one that holds anything is never formatted
+    /// Make a file system first if the volume is blank; one that holds anything is never formatted
     #[arg(long)]
     pub format: bool,
+    /// With --format: which file system to make [default: ext4]
+    #[arg(long, requires = "format", value_name = "TYPE")]
+    pub fs_type: Option<FsType>,
     /// Take the volume from its present owner, whose reads and writes are refused from then on
     #[arg(long)]
     pub force: bool,
@@ -413,6 +427,22 @@ pub enum Driver {
     Nbd,
     /// FUSE and a loop device with direct I/O
     Fuse,
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+pub enum FsType {
+    Ext4,
+    Xfs,
+}
+
+impl Mount {
+    /// What to make on a blank volume.
+    pub fn new_file_system(&self) -> Option<parvol_mount::format::Format> {
+        self.format.then_some(match self.fs_type {
+            None | Some(FsType::Ext4) => parvol_mount::format::Format::Ext4,
+            Some(FsType::Xfs) => parvol_mount::format::Format::Xfs,
+        })
+    }
 }
 
 impl From<Driver> for parvol_mount::Driver {

@@ -51,6 +51,12 @@ fn run(cli: &Cli) -> Result<()> {
         Command::Attach(options) => roles::gateway::run(global, options),
         Command::Mount(options) => mount::run(global, options),
         Command::MountEvict(options) => mount::evict(options),
+        Command::MountFormat { image, device, finish: false } => {
+            parvol_mount::format::begin_copy(image, device)
+        }
+        Command::MountFormat { image, device, finish: true } => {
+            parvol_mount::format::finish_copy(image, device)
+        }
         Command::MountInit(options) => mount::command::init(options),
         Command::Cgroup(cli::CgroupCommand::Add(options)) => mount::cgroups::add(global, options),
         Command::MountSentinel => mount::sentinel::run(),

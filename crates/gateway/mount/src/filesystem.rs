@@ -1,4 +1,4 @@
-//! Recognising, making and mounting the file system on a device.
+//! Recognising and mounting the file system on a device.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail};
 use crate::identity::{FileSystemId, Mounts};
 use crate::processes::Process;
 use crate::table::Entry;
-use crate::tool::{self, BLKID, DD, FSFREEZE, MKFS, MOUNT, SH, SYNC, UMOUNT, UNSHARE, run};
+use crate::tool::{self, BLKID, DD, FSFREEZE, MOUNT, SH, SYNC, UMOUNT, UNSHARE, run};
 use crate::{Device, DeviceNode, table};
 
 /// The type of the device's file system. Anything else that is recognised, such as a partition table,
@@ -48,22 +48,6 @@ pub fn read_command(device: &DeviceNode) -> Result<Command> {
 /// Writes out what the kernel has cached for the device itself.
 pub fn flush(device: &dyn Device) -> Result<()> {
     device.node().run(SYNC.command()?.arg(device.path())).map(drop)
-}
-
-/// Says what is missing for [`format()`].
-pub fn check_formatter() -> Result<()> {
-    MKFS.find().map(drop)
-}
-
-/// Makes ext4 on a device that is blank.
-pub fn format(device: &dyn Device) -> Result<()> {
-    // Unless it is told that they are zero already, ext4 writes out its inode tables behind the
-    // database's back: 32 GiB for a volume of 2 TiB.
-    let blank = ["-E", "nodiscard,assume_storage_prezeroed=1"];
-    device
-        .node()
-        .run(MKFS.command()?.args(["-q", "-b", "4096", "-e", "remount-ro"]).args(blank).arg(device.path()))
-        .map(drop)
 }
 
 /// Whether these options of `mount -o` ask for a read-only mount.

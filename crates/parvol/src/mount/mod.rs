@@ -59,9 +59,7 @@ impl Checked {
             parvol_mount::check_privileges()?;
         }
         parvol_mount::become_io_flusher()?;
-        if options.format {
-            parvol_mount::check_formatter()?;
-        }
+        options.new_file_system().into_iter().try_for_each(parvol_mount::format::Format::check)?;
         let mut cgroups = Result::<Vec<_>>::from_iter(options.cgroup.iter().map(|path| Cgroup::at(path)))?;
         cgroups.iter().try_for_each(Cgroup::check)?;
         let command = Command::prepare(&options.command, cgroups.first(), &options.mountpoint)?;

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::mpsc::{Receiver, Sender};
 
-use anyhow::{Error, Result, ensure};
+use anyhow::{Context, Error, Result, ensure};
 use parvol_gateway::kernel::Overlay;
 use parvol_mount::{
     Cgroup, Device, DirtyLimit, Driver, Fence, Growth, Message, Mount, MountPoint, PrivateDirectory,
@@ -40,7 +40,7 @@ impl Mounting<'_> {
     /// Returns when the file system has gone, or has been cut off. `directory` is needed only until it is mounted.
     pub fn run(&self, device: &mut dyn Device, ready: Ready, directory: PrivateDirectory) -> Result<()> {
         let Self { options, point, overlay, fence, .. } = *self;
-        let kind = file_system(options, device, ready.is_blank)?;
+        let kind = file_system(options, device, ready)?;
         let limit = DirtyLimit::new(device, ready.reserve_bytes);
         // A database that did not wait for the mount may have started in the directory meanwhile.
         point.check()?;
@@ -85,22 +85,27 @@ impl Mounting<'_> {
 }
 
 /// The type of the volume's file system, which is made first if that is allowed.
-fn file_system(options: &cli::Mount, device: &mut dyn Device, is_blank: bool) -> Result<String> {
+fn file_system(options: &cli::Mount, device: &mut dyn Device, ready: Ready) -> Result<String> {
     let name = &options.name;
     if let Some(kind) = parvol_mount::probe(device)? {
         return Ok(kind);
     }
     ensure!(!name.contains('@'), "{name} has no file system; look at it through `parvol attach`");
-    ensure!(options.format, "{name} has no file system; if it is new, add --format to make one");
+    let format = options.new_file_system();
+    let format = format
+        .with_context(|| format!("{name} has no file system; if it is new, add --format to make one"))?;
     // That no signature was found proves nothing: a raw database has none.
     ensure!(
-        is_blank,
-        "{name} has no file system but is not blank, so it was not formatted; look at it through `parvol \
-         attach`, or if its first format was interrupted, use a new volume"
+        ready.is_blank || parvol_mount::format::is_unfinished(device)?,
+        "{name} has no file system but is not blank, so it was not formatted; look at it through `parvol attach`"
     );
-    info!("making ext4 on {name}");
-    parvol_mount::format(device)?;
-    Ok("ext4".into())
+    info!(
+        "making {} on {name}{}",
+        format.kind(),
+        if ready.is_blank { "" } else { " again, after an interruption" }
+    );
+    format.make(device, ready.size_bytes, ready.is_blank)?;
+    Ok(format.kind().into())
 }
 
 fn announce(global: &Global, options: &cli::Mount, device: &dyn Device, point: &Path) {

@@ -7,6 +7,7 @@ mod device;
 mod encryption;
 mod eviction;
 mod exerciser;
+mod format;
 mod growth;
 #[path = "../harness/mod.rs"]
 mod harness;

@@ -275,6 +275,7 @@ impl<'a> Tenure<'a> {
         mount.args(options.format.then_some("--format")).args(options.no_grow.then_some("--no-grow"));
         mount.args(options.options.iter().map(|list| format!("--options={list}")));
         mount.args(choice("on-fence", Some(options.on_fence))).args(choice("driver", options.driver));
+        mount.args(choice("fs-type", options.fs_type));
         mount.args(options.metrics.filter(|_| index == 0).map(|address| format!("--metrics={address}")));
         self.cgroups.iter().for_each(|cgroup| _ = mount.arg("--cgroup").arg(cgroup));
         mount.arg(name).arg(std::path::absolute(&self.standby.points[index])?);
