@@ -335,6 +335,13 @@ pub struct Mount {
 pub enum CgroupCommand {
     /// Give a running mount a further cgroup, as `mount --cgroup` does
     Add(AddCgroup),
+    /// Have a running mount forget a cgroup that is empty or has gone
+    Remove {
+        /// Where the volume is mounted
+        mountpoint: PathBuf,
+        /// The cgroup's directory
+        cgroup: PathBuf,
+    },
 }
 
 #[derive(Debug, Args)]

@@ -112,6 +112,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
             "parvol mount db@monday /mnt/monday",
         ],
     ),
+    ("cgroup remove", &["parvol cgroup remove /srv/db /sys/fs/cgroup/db"]),
     ("cgroup add", &["parvol cgroup add /srv/db /sys/fs/cgroup/db", "parvol cgroup add /srv/db --own"]),
     ("node run", &["parvol node run --config node-7.toml"]),
     (

@@ -59,6 +59,9 @@ fn run(cli: &Cli) -> Result<()> {
         }
         Command::MountInit(options) => mount::command::init(options),
         Command::Cgroup(cli::CgroupCommand::Add(options)) => mount::cgroups::add(global, options),
+        Command::Cgroup(cli::CgroupCommand::Remove { mountpoint, cgroup }) => {
+            mount::cgroups::remove(global, mountpoint, cgroup)
+        }
         Command::MountSentinel => mount::sentinel::run(),
         Command::MountGateway(options) => mount::gateway_process::run(global, options),
         Command::Status { check: true, .. } => admin::check_health(admin()),

@@ -9,6 +9,7 @@
 
 use std::io::{self, PipeReader, PipeWriter};
 use std::os::fd::{AsFd, BorrowedFd};
+use std::path::Path;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -108,6 +109,23 @@ impl Freezer {
         }
         self.step(&mut state);
         state.check_open()
+    }
+
+    /// Forgets a cgroup that is empty or has gone. A repeat succeeds.
+    pub fn remove(&self, path: &Path) -> Result<()> {
+        let (mut guard, mut others) = (self.guard(), self.cgroups());
+        let Some(place) = others.iter().position(|it| it.path() == path) else { return Ok(()) };
+        ensure!(
+            others.remove(place).is_empty(),
+            "{} has processes, which may have the volume's data; end them first",
+            path.display()
+        );
+        let successor = Guard::killing(&others, &self.0.lifeline.0)?;
+        guard.replace(successor).into_iter().for_each(Guard::dismiss);
+        let mut member = self.state().cgroups.remove(place);
+        member.thaw();
+        member.pin.into_iter().for_each(Pin::end);
+        Ok(())
     }
 
     /// The volume is lost. Whatever is in the cgroups, or enters them, is killed until they are [let go](Self::let_go).

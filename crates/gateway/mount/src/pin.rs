@@ -54,6 +54,13 @@ impl Pin {
         [&child, cgroup].iter().any(|it| it.has(self.process) || it.take(self.process).is_ok())
     }
 
+    /// The process stays until the mount ends, unless this is the thread that made it.
+    pub fn end(mut self) {
+        self.pull();
+        self.is_inserted = false;
+        parvol_io::end_unkillable(self.process).ok();
+    }
+
     /// Takes the process out. The child stays until the cgroup is thawed, since other mounts share it.
     pub fn pull(&mut self) {
         self.is_inserted = self.is_inserted && self.home.take(self.process).is_err();

@@ -104,6 +104,27 @@ fn a_cgroup_that_is_added_without_a_manager_stops_no_io_and_is_announced_later()
     wait_until("the managers know", || owner(&cluster).ends_with("with a cgroup (a mount)"));
 }
 
+#[test]
+fn a_mount_forgets_a_cgroup_only_once_that_is_empty() {
+    let (kept, forgotten, cluster) = (Cgroup::new(), Cgroup::new(), cluster());
+    let mount = mount_with_data(&cluster, &kept.option());
+    add(as_root("env"), &mount.point, &forgotten.0).unwrap();
+    let remove =
+        || as_root(PARVOL).args(["cgroup", "remove"]).args([&mount.point, &forgotten.0]).output().unwrap();
+    let user = server(&cluster, forgotten.python(), &mount, "pass");
+    assert!(String::from_utf8(remove().stderr).unwrap().contains("has processes"));
+    forgotten.shell("echo 1 >$0/cgroup.kill");
+    drop(user);
+    wait_until("it is forgotten", || remove().status.success());
+    assert!(remove().status.success());
+    signal_all(&cluster, Signal::STOP);
+    wait_until("the lease has expired", || {
+        mount.process.log().contains("its cgroups are frozen") && kept.is_frozen()
+    });
+    assert!(!forgotten.is_frozen());
+    signal_all(&cluster, Signal::CONT);
+}
+
 /// As a service's is, when the service restarts.
 #[test]
 fn a_cgroup_that_is_removed_and_made_again_is_still_the_mounts() {

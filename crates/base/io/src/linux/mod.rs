@@ -48,6 +48,6 @@ pub use shutdown::shut_down_file_system;
 pub use signals::{block_stop_signals, take_signals, unblock_signals};
 pub use sockets::{DetachedSocket, Sockets};
 pub use tcp::TcpProbe;
-pub use unkillable::spawn_unkillable;
+pub use unkillable::{end_unkillable, spawn_unkillable};
 pub use volatile::{Volatility, volatile_backing};
 pub use watch::Watched;

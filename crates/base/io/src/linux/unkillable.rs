@@ -33,3 +33,12 @@ pub fn spawn_unkillable(command: &mut Command) -> io::Result<Pid> {
         Err(_) => Err(io::Error::other("a process that is stopped at its exit can be killed")),
     }
 }
+
+/// Lets a process from [`spawn_unkillable`] end, and waits for it. Only the thread that started it can.
+pub fn end_unkillable(pid: Pid) -> io::Result<()> {
+    // SAFETY: this request reads and writes no memory.
+    if unsafe { libc::ptrace(libc::PTRACE_DETACH, pid.as_raw_pid(), 0usize, 0usize) } != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    Ok(retry_on_intr(|| waitpid(Some(pid), WaitOptions::empty())).map(drop)?)
+}
