@@ -71,32 +71,7 @@ fn run(cli: &Cli) -> Result<()> {
         Command::Cluster(command) => admin()?.cluster(command),
         Command::Top { once } => admin()?.top(*once),
         Command::Backup(command) => admin::backups::run(global, command),
-        Command::Volume(command) => match command {
-            VolumeCommand::Create { name, size, chunk_size, encrypt, key_file, if_not_exists } => {
-                admin()?.create(name, *size, *chunk_size, encrypt.then_some(key_file), *if_not_exists)
-            }
-            VolumeCommand::Rekey { name, key, new_key_file } => admin()?.rekey(name, key, new_key_file),
-            VolumeCommand::Verify { name } => admin()?.verify(name),
-            VolumeCommand::List => admin()?.list_volumes(),
-            VolumeCommand::Show { name } => admin()?.show(name),
-            VolumeCommand::Resize { name, size } => admin()?.resize(name, *size),
-            VolumeCommand::Set { name, iops, bandwidth } => admin()?.set_limits(name, *iops, *bandwidth),
-            VolumeCommand::Clone { name, new, bandwidth, encryption } => {
-                admin()?.clone_snapshot(name, new, *bandwidth, encryption)
-            }
-            VolumeCommand::Rollback { snapshots, delete_later_snapshots, yes } => {
-                admin()?.roll_back(snapshots, *delete_later_snapshots, *yes)
-            }
-            VolumeCommand::Rename { name, new } => admin()?.rename(name, new),
-            VolumeCommand::Salvage { name, new, key, yes } => admin()?.salvage(name, new, key, *yes),
-            VolumeCommand::Move { name, to } => admin()?.move_volume(name, to.as_deref()),
-            VolumeCommand::Assign { name, host } => admin()?.assign(name, host),
-            VolumeCommand::Unassign { name, host, force } => admin()?.unassign(name, host, *force),
-            VolumeCommand::Detach { name, force, host_is_off } => admin()?.detach(name, *force, *host_is_off),
-            VolumeCommand::Delete { name, force, yes, if_exists } => {
-                admin()?.delete(name, *force, *yes, *if_exists)
-            }
-        },
+        Command::Volume(command) => run_volume_command(global, command),
         Command::Snapshot(command) => admin()?.snapshot(command),
         Command::Node(command) => match command {
             NodeCommand::Run { replace, retired_dir } => {
@@ -139,6 +114,36 @@ fn run(cli: &Cli) -> Result<()> {
         Command::Completions { shell } => {
             clap_complete::generate(*shell, &mut Cli::command(), "parvol", &mut std::io::stdout());
             Ok(())
+        }
+    }
+}
+
+fn run_volume_command(global: &cli::Global, command: &VolumeCommand) -> Result<()> {
+    let admin = || Admin::connect(global);
+    match command {
+        VolumeCommand::Create { name, size, chunk_size, encrypt, key_file, if_not_exists } => {
+            admin()?.create(name, *size, *chunk_size, encrypt.then_some(key_file), *if_not_exists)
+        }
+        VolumeCommand::Rekey { name, key, new_key_file } => admin()?.rekey(name, key, new_key_file),
+        VolumeCommand::Verify { name } => admin()?.verify(name),
+        VolumeCommand::List => admin()?.list_volumes(),
+        VolumeCommand::Show { name } => admin()?.show(name),
+        VolumeCommand::Resize { name, size } => admin()?.resize(name, *size),
+        VolumeCommand::Set { name, iops, bandwidth } => admin()?.set_limits(name, *iops, *bandwidth),
+        VolumeCommand::Clone { name, new, bandwidth, encryption } => {
+            admin()?.clone_snapshot(name, new, *bandwidth, encryption)
+        }
+        VolumeCommand::Rollback { snapshots, delete_later_snapshots, yes } => {
+            admin()?.roll_back(snapshots, *delete_later_snapshots, *yes)
+        }
+        VolumeCommand::Rename { name, new } => admin()?.rename(name, new),
+        VolumeCommand::Salvage { name, new, key, yes } => admin()?.salvage(name, new, key, *yes),
+        VolumeCommand::Move { name, to } => admin()?.move_volume(name, to.as_deref()),
+        VolumeCommand::Assign { name, host } => admin()?.assign(name, host),
+        VolumeCommand::Unassign { name, host, force } => admin()?.unassign(name, host, *force),
+        VolumeCommand::Detach { name, force, host_is_off } => admin()?.detach(name, *force, *host_is_off),
+        VolumeCommand::Delete { name, force, yes, if_exists } => {
+            admin()?.delete(name, *force, *yes, *if_exists)
         }
     }
 }
