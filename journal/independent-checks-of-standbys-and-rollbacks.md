@@ -1,6 +1,6 @@
 # Independent checks of standbys and rollbacks
 
-These ran on the unchanged release build of af0d4744, as separate processes. Each machine was a network namespace with its own boot id, on one host with a load of 50 to 75 on 32 cores.
+These ran on the unchanged release build of af0d4744, or of the commit that a row names, as separate processes. Each machine was a network namespace with its own boot id, on one host with a load of 50 to 75 on 32 cores.
 `never_restored` chose the mode. The scripts share no code with the product, and are not in the repository. No commit was lost, no read was wrong, and no two databases answered.
 
 ## Found
@@ -25,6 +25,7 @@ Each ran in both modes, unless it names one.
 | Power cuts that lose the drives' caches | The audit's `power` and `snapshot-power`, and in the waived mode `readers` |
 | Maintenance | In the waived mode: no rebuild until its end, also under a new manager, and repair beside three nodes in maintenance |
 | Near leaders | They followed the owner, and left a node that was in maintenance or out of its reach. After such a cut they returned in 50 to 100 s, where the script had allowed 40 s. Only TCP's handshakes were delayed |
+| Encryption, on 3c1ad126 | 54 rollbacks under 36 faults, and in the safe mode 10 faults among standbys. In that mode too, wrong keys were refused, a `rekey` outlasted a rollback and a recovery, and no store, backup, log or metadata had the plain text or a user's key. The search found the plain text of an unencrypted volume |
 
 The checkers of standbys, rollbacks and groups each rejected a planted violation.
 
