@@ -48,6 +48,8 @@ pub struct StandbyAdvice {
     pub name: String,
     /// The number of its latest epoch.
     pub epoch: u64,
+    /// The number of the last that may have had an owner. A snapshot of a free volume takes an epoch too.
+    pub last_owned_epoch: u64,
     /// Its owner.
     pub owner: Option<String>,
     /// What that means for this standby.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use parvol_api::lease::mount_name;
 use parvol_api::standby::{StandbyReport, StandbyState, Verdict};
 use parvol_api::{
-    AdminState, Attach, GATEWAY_SILENCE, GatewayReport, HEARTBEAT, Health, Owner, OwnerProcess,
+    AdminState, Attach, GATEWAY_SILENCE, GatewayReport, HEARTBEAT, Health, Owner, OwnerProcess, VolumeSeen,
 };
 use parvol_manager::cluster::OwnerPresence;
 use parvol_types::limits::{
@@ -318,6 +318,23 @@ fn advise(world: &mut World) -> Verdict {
         .hear_standby_host(world.now, world.cluster.lookup("db").unwrap(), standby(1))
         .unwrap()
         .verdict
+}
+
+/// Bug 2461. A new name takes an epoch without an owner, as a snapshot does.
+#[test]
+fn a_planned_move_outlasts_an_epoch_that_has_no_owner() {
+    let (mut world, chunk, epoch) = attached(3, 2);
+    world.decide(|cluster, _| Ok(cluster.release(chunk.volume, epoch))).unwrap();
+    assert_eq!(advise(&mut world), Verdict::Free);
+    let seen = VolumeSeen { id: Some(chunk.volume.0), epoch: Some(epoch.number) };
+    world.cluster.request_move(world.now, "db", seen, None).unwrap();
+    for (old, new) in [("db", "other"), ("other", "db")] {
+        world
+            .decide(|cluster, now| cluster.rename(now, old, VolumeSeen { epoch: None, ..seen }, new))
+            .unwrap();
+    }
+    assert_eq!(advise(&mut world), Verdict::Offered);
+    world.cluster.request_move(world.now, "db", seen, None).unwrap();
 }
 
 #[test]

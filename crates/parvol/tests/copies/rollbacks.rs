@@ -81,6 +81,9 @@ fn one_that_is_cut_short_keeps_everyone_out_until_it_is_repeated() {
     wait_until("the volume is confirmed", || {
         cluster.fail("volume detach db --force").contains("is being rolled back")
     });
+    cluster.wait_for_status("it advises no takeover", |status| {
+        status.to_string().contains("until its rollback")
+    });
     let socket = cluster.path("never.sock");
     for command in [
         &format!("attach db --force --socket {}", socket.display()),

@@ -26,6 +26,11 @@ impl EpochNotes {
 }
 
 impl Cluster {
+    /// The last epoch of a known volume that may have had an owner.
+    pub(super) fn last_owned_epoch(&self, id: VolumeId) -> Epoch {
+        self.volumes[&id].notes.last_owned(self.latest_epoch(id).expect("it is known"))
+    }
+
     /// Stores the record of a volume that has no owner, with its next epoch. Its last owner can still resume.
     pub(super) fn take_unowned_epoch(&self, id: VolumeId, record: VolumeRecord) -> (Epoch, [Change; 2]) {
         let epoch = Epoch { timeline: self.timelines.current(), ..record.epoch.next() };

@@ -84,10 +84,6 @@ impl Standbys {
         own.and_then(|it| it.returned_at).is_some_and(|at| now - at < GATEWAY_SILENCE)
     }
 
-    fn planned_move(&self, now: Time, epoch: u64) -> Option<&PlannedMove> {
-        self.planned_move.as_ref().filter(|it| now - it.requested_at < REQUEST_LAPSES && it.from.0 == epoch)
-    }
-
     pub fn waiting(&self, now: Time) -> Vec<String> {
         let mut names =
             Vec::from_iter(self.known.iter().filter(|it| it.is_waiting(now)).map(|it| it.name.clone()));
@@ -104,6 +100,14 @@ impl Standbys {
 }
 
 impl Cluster {
+    /// It lapses when nobody asks for it any more, or the volume has had another owner.
+    fn planned_move(&self, now: Time, id: VolumeId) -> Option<&PlannedMove> {
+        let planned = self.volumes.get(&id)?.recent.standbys.planned_move.as_ref();
+        planned.filter(|it| {
+            now - it.requested_at < REQUEST_LAPSES && it.from.0 == self.last_owned_epoch(id).number
+        })
+    }
+
     /// Takes a standby's report.
     pub fn hear_standby_host(
         &mut self,
@@ -118,8 +122,7 @@ impl Cluster {
             self.volumes[&id].recent.standbys.unobserved_at = Some(now);
         }
         let record = self.with_reported_owner(id);
-        let move_to =
-            self.volumes[&id].recent.standbys.planned_move(now, record.epoch.number).map(|it| it.to);
+        let move_to = self.planned_move(now, id).map(|it| it.to);
         let has_just_returned = self.volumes[&id].recent.standbys.has_just_returned(now, report.process);
         let is_target = move_to == Some(report.process);
         let verdict = match &record.owner {
@@ -135,7 +138,13 @@ impl Cluster {
             },
         };
         let owner = record.owner.map(|owner| owner.name);
-        Ok(StandbyAdvice { name: record.name, epoch: record.epoch.number, owner, verdict })
+        Ok(StandbyAdvice {
+            name: record.name,
+            epoch: record.epoch.number,
+            last_owned_epoch: self.last_owned_epoch(id).number,
+            owner,
+            verdict,
+        })
     }
 
     /// Fails if the volume has an owner that a standby may not replace. The sender may be repeating its request.
@@ -215,12 +224,14 @@ impl Cluster {
         if progress.state != StandbyState::Waiting {
             return Ok(progress);
         }
-        self.check_same_volume(name, seen)?;
+        let epoch = self.last_owned_epoch(id).number;
+        if seen.epoch.is_some_and(|seen| !(epoch..=record.epoch.number).contains(&seen)) {
+            return Err(Rejection::EpochChanged);
+        }
         // No database is stopped for an attachment that would be refused, or could not finish.
         self.check_confirmed(id)?;
         self.check_not_rolled_back(id)?;
-        let (to, epoch) = (target.report.process, record.epoch.number);
-        let earlier = standbys.planned_move(now, epoch);
+        let (to, earlier) = (target.report.process, self.planned_move(now, id));
         match &record.owner {
             _ if earlier.is_some_and(|it| it.to != to) => return Err(Rejection::OtherMove),
             None => {}
@@ -237,7 +248,7 @@ impl Cluster {
 
     /// The name of the owner that has just made way for a planned move.
     pub fn moved_owner(&self, now: Time, id: VolumeId) -> Option<String> {
-        self.volumes[&id].recent.standbys.planned_move(now, self.latest_epoch(id)?.number)?.from.1.clone()
+        self.planned_move(now, id)?.from.1.clone()
     }
 
     /// Those that wait, for each volume that has some.
@@ -247,19 +258,19 @@ impl Cluster {
     }
 
     pub(super) fn standby_warnings(&self, now: Time) -> Vec<String> {
-        let volumes = || self.volumes.values().map(|it| (&it.record, &it.recent.standbys));
+        let volumes = || self.volumes.iter().map(|(&id, it)| (id, &it.record, &it.recent.standbys));
         let missed =
-            volumes().flat_map(|(record, standbys)| standbys.missed(now).map(move |it| (record, it)));
+            volumes().flat_map(|(_, record, standbys)| standbys.missed(now).map(move |it| (record, it)));
         let mut warnings = abridge(missed, |(record, it)| {
             let silence = roughly(now - it.heard_at);
             format!("The standby for {}, {}, has not reported for {silence}.", record.name, it.name)
         });
-        let idle = volumes().filter(|(record, standbys)| {
+        let idle = volumes().filter(|&(id, record, standbys)| {
             standbys.known.iter().any(|it| it.is_waiting(now))
-                && standbys.planned_move(now, record.epoch.number).is_none()
+                && self.planned_move(now, id).is_none()
                 && !record.owner.as_ref().is_some_and(|owner| has_cgroup(&owner.name))
         });
-        warnings.extend(abridge(idle, |(record, _)| match (&record.name, &record.owner) {
+        warnings.extend(abridge(idle, |(_, record, _)| match (&record.name, &record.owner) {
             (name, None) => format!("{name} has no owner, and its standbys wait for `parvol volume move {name}`."),
             (name, Some(Owner { name: owner, .. })) => {
                 format!("No standby will take {name} over, since its owner, {owner}, is not a mount with a cgroup.")

@@ -186,6 +186,9 @@ impl Cluster {
             GatewayState::Serving => format!("Volume {name} serves."),
             GatewayState::Slow => format!("Volume {name} is slow: requests wait for seconds, or time out."),
             GatewayState::Failing => format!("Requests to volume {name} keep failing or timing out."),
+            GatewayState::Silent if record.rollback_target().is_some() => {
+                format!("Volume {name} is not served until its rollback has ended.")
+            }
             GatewayState::Silent
                 if matches!(self.owner_presence(now, volume), super::OwnerPresence::HeardBy(_)) =>
             {

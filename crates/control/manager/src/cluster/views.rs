@@ -52,7 +52,7 @@ impl Cluster {
         Ok(VolumeView {
             summary: self.volume_summary(&assessment, id),
             has_unstored_change: self.check_stored(now, id, self.revision_to_store(id)).is_err(),
-            last_owned_epoch: self.latest_epoch(id).map(|latest| self.volumes[&id].notes.last_owned(latest)),
+            last_owned_epoch: Some(self.last_owned_epoch(id)),
             gateway_pid: self.gateway_pid(id),
             owner_process: self.with_reported_owner(id).owner.and_then(|owner| owner.process),
             owner_silent_seconds: self.owner_silence(now, id).map(|silence| silence.as_secs()),

@@ -49,7 +49,9 @@ impl Decider {
     /// Fails if this standby's mount has failed by itself, and has released the volumes. Nobody would start the database again.
     pub fn should_take(&mut self, now: Instant, advice: &[StandbyAdvice]) -> Result<bool> {
         let (has_other_owner, idle_for) = match &self.last {
-            Some((at, epochs)) => (advice.iter().zip(epochs).any(|(it, &own)| it.epoch > own), now - *at),
+            Some((at, epochs)) => {
+                (advice.iter().zip(epochs).any(|(it, &own)| it.last_owned_epoch > own), now - *at)
+            }
             None => (
                 advice.iter().any(|it| matches!(it.verdict, Verdict::Owned | Verdict::Unsupported)),
                 Duration::MAX,
@@ -60,6 +62,8 @@ impl Decider {
             matches!(self.if_free, IfFree::Fail(_)) && advice.iter().any(|it| it.verdict != Verdict::Free);
         if has_other_owner || is_still_owned {
             self.if_free = IfFree::Leave;
+        } else if matches!(self.if_free, IfFree::Fail(_)) && self.has_lost_to_a_snapshot(advice) {
+            self.if_free = IfFree::Take;
         }
         let is_due = |it: &StandbyAdvice| matches!(it.verdict, Verdict::Gone | Verdict::Offered);
         if !advice.iter().all(|it| is_due(it) || it.verdict == Verdict::Free) {
@@ -77,6 +81,12 @@ impl Decider {
             IfFree::Leave => Ok(false),
         }
     }
+
+    /// Whether a snapshot has taken the epoch that one of its mounts asked for.
+    fn has_lost_to_a_snapshot(&self, advice: &[StandbyAdvice]) -> bool {
+        let epochs = self.last.iter().flat_map(|(_, epochs)| epochs);
+        advice.iter().zip(epochs).any(|(it, &own)| it.last_owned_epoch < own && own <= it.epoch)
+    }
 }
 
 #[cfg(test)]
@@ -86,7 +96,13 @@ mod tests {
     use super::*;
 
     fn takes(decider: &mut Decider, now: Instant, epoch: u64, verdicts: &[Verdict]) -> Result<bool> {
-        let advice = |&verdict| StandbyAdvice { name: "db".into(), epoch, owner: None, verdict };
+        let advice = |&verdict| StandbyAdvice {
+            name: "db".into(),
+            epoch,
+            last_owned_epoch: epoch,
+            owner: None,
+            verdict,
+        };
         decider.should_take(now, &Vec::from_iter(verdicts.iter().map(advice)))
     }
 
@@ -115,6 +131,19 @@ mod tests {
         assert!(!takes(decider, now, 4, &[Free]).unwrap());
         assert!(takes(decider, now + MOVE_WAIT, 4, &[Free]).unwrap());
         assert!(!takes(decider, now + MOVE_WAIT, 5, &[Free]).unwrap());
+    }
+
+    /// Bug 2461.
+    #[test]
+    fn a_snapshot_is_no_other_owner() {
+        let now = Instant::now();
+        let snapshot = |last_owned_epoch| {
+            [StandbyAdvice { name: "db".into(), epoch: 5, last_owned_epoch, owner: None, verdict: Free }]
+        };
+        assert!(Decider::after_move(now, vec![4]).should_take(now + MOVE_WAIT, &snapshot(4)).unwrap());
+        let failed = |own| Decider::after_failure(now, vec![own], anyhow::anyhow!("refused"));
+        assert!(failed(5).should_take(now, &snapshot(4)).unwrap());
+        failed(4).should_take(now, &snapshot(4)).unwrap_err();
     }
 
     /// Bug 2241.
