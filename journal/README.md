@@ -722,6 +722,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1963](bugs/1963-takeover-from-an-unheard-owner.md): A takeover overrode an owner that reached no manager.
 - [2380](bugs/2380-owner-finds-a-relay-too-late.md): The owner of a large volume found a node that relays too late.
 - [2381](bugs/2381-last-handover-only-in-memory.md): A power cut ended the nodes' copies of the last handover.
+- [2383](bugs/2383-missed-upgrade-needs-a-manager.md): Only a manager could tell a node of an upgrade.
 - [2240](bugs/2240-owner-that-reaches-no-node.md): An owner that reached only the managers stalled readers and repair.
 - [1700](bugs/1700-restored-voter-gives-up-its-blocks.md): A restored voter that was vouched for gave up its blocks beside a log-only one.
 - [1701](bugs/1701-resync-stores-a-snapshot-again.md): A resync stored a snapshot's data a second time, and could fill the follower.

@@ -295,6 +295,8 @@ impl InboundState {
                         }
                         Caller::Node { node, disk } => {
                             let caller = admit(turn, conn, node, &disk, None)?;
+                            // This node may have missed an upgrade, and reach no manager (C12).
+                            turn.context.store.raise_level(hello.levels.oldest);
                             turn.context.peers.on_hello(conn, node, turn.context.now);
                             Self::Peer(caller, None)
                         }

@@ -213,6 +213,12 @@ impl Node {
             self.announced_level = self.context.store.level();
             self.replicas.touch_where(|_| true, |replica| replica.set_level(self.announced_level));
             self.configure_peers();
+            // A peer that reaches no manager learns the level from a hello, and a path check sends one. New replicas
+            // have yet to open their connections.
+            if self.replicas.iter().any(|replica| replica.group().applied().prefix().0 > 0) {
+                let (table, now) = (&mut self.context.peers.table, self.context.now);
+                Vec::from_iter(table.reachable(now)).into_iter().for_each(|peer| table.check_path(peer, now));
+            }
             self.report_version += 1;
         }
     }
