@@ -684,7 +684,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1324](bugs/1324-repair-by-checksums-without-cache.md): A repair by checksums mostly failed if the index had no cache.
 - [1325](bugs/1325-killed-beside-a-hung-disk.md): A server that is killed while a disk hangs cannot start its sound disks. **Open.**
 - [1303](bugs/1303-rebuild-beside-fast-disks.md): A flooded chunk is rebuilt very slowly onto a disk that is far slower than the others. **Open.**
-- [1304](bugs/1304-idle-chunk-beside-a-one-way-cut.md): A chunk can stay without a leader beside a one-way cut during a move. **Open.**
+- [1304](bugs/1304-idle-chunk-beside-a-one-way-cut.md): A chunk can stay without a leader beside a one-way cut during a move.
 - [1305](bugs/1305-mount-waits-for-anothers-device.md): A new mount waited for another volume's stalled device.
 - [1306](bugs/1306-rebuild-of-a-later-layer-loops.md): An interrupted rebuild can loop if most of the data is newer than the oldest snapshot.
 - [1400](bugs/1400-fork-seen-late.md): A fork that is seen late leaves one replica without a write.
@@ -722,6 +722,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1963](bugs/1963-takeover-from-an-unheard-owner.md): A takeover overrode an owner that reached no manager.
 - [2380](bugs/2380-owner-finds-a-relay-too-late.md): The owner of a large volume found a node that relays too late.
 - [2381](bugs/2381-last-handover-only-in-memory.md): A power cut ended the nodes' copies of the last handover.
+- [2386](bugs/2386-dead-connections-in-turn.md): A resumed gateway's dead connections took 7 s each.
 - [2383](bugs/2383-missed-upgrade-needs-a-manager.md): Only a manager could tell a node of an upgrade.
 - [2240](bugs/2240-owner-that-reaches-no-node.md): An owner that reached only the managers stalled readers and repair.
 - [1700](bugs/1700-restored-voter-gives-up-its-blocks.md): A restored voter that was vouched for gave up its blocks beside a log-only one.

@@ -1,7 +1,5 @@
 # 1304. A chunk can stay without a leader beside a one-way cut during a move
 
-**This bug is open.** It loses nothing.
-
 ## How it showed
 The audit's part `mixed` met it once, on an overloaded machine. One node's calls to its peers were lost, and the manager was restarted.
 A chunk was being moved, since another node had lost large packets until just before. A chunk that only the gateway's checks of health used had no leader for 20 s, until the cut ended.
@@ -22,16 +20,18 @@ The leaving replica is elected, and at once hands over again. In the run that wa
 
 The pause after a failed transfer, and the turn of the next successor, are part of a leader's state and end with its term.
 
-The logs show all four steps. They do not show why the leaving replica's own roll call ends at once. Probably the mute node's answer, which goes back along the asker's connection (`node/src/roll_call.rs`), reaches it and not the successor.
+The mute node's answer to a roll call goes back along the asker's connection (`node/src/roll_call.rs`). But a node that cannot call is isolated, and proves no new connection.
+So a replica whose connections to it are older than the cut hears it, and one that has dialled since does not.
 
-## Fixes to try
-- A replica remembers its transfer beyond the term. If it is the next to lead, that transfer has failed: it pauses, serves, and then tries another successor.
-- Find out why the mute node's answer does not reach the successor.
+## Fix
+A replica remembers a needed transfer beyond the term. If it is the next to lead, that transfer has failed: it pauses, serves, and then tries another successor.
+In 16 directed runs, 15 had a read that waited over 20 s. With the fix, and the new replica in the gateway's layout, the longest wait was 6.6 s.
 
 ## What was tried
+None of these showed it, since the successor's connections were as old as the leader's.
 - The audit's `mixed`, changed to repeat the last two faults and the new manager five times on twelve chunks. Every promise held.
 - 935 directed runs of the simulator, in which a leader or a follower cannot call, and another node is drained up to 9 s later, half of them with a new manager. No read waited over 2 s.
 - 1,500 runs in which the cut begins at a random instant of a move under load, and 1,500 in which the leader is drained just after the cut, with slow disks and short pauses. None stalled.
 
 ## Test
-It has no expected failure, since only the audit on a loaded machine reproduces it, and not every time. `an_idle_chunk_serves_while_it_moves_beside_a_node_that_cannot_call` in `sim/tests/scenarios/moves.rs` has those faults, and passes.
+`a_chunk_serves_although_only_its_leaving_leader_is_elected_at_once` in `node/tests/scenarios/mute_voter.rs`, and `a_leaving_leader_that_is_elected_again_serves_and_then_tries_another_successor` in `model/tests/scenarios/removal.rs`.

@@ -15,11 +15,10 @@ The simulator failed 11 of about 4,850 new seeds in the [final check](../final-c
 | 2692861001987, 3388142000594 | Full disks beside a broken node. Not traced. |
 | 2692861002651, 2692861003311 | Requests wait beside a broken node. Not traced. |
 
-On 085a9b93, 1 of 947 new seeds stalled. In 2669727000193 a gateway's connections to two nodes are dead, and each takes 7 s to be given up, as in the fourth row.
-Fixed seed 281 does the same on a30a5ea7. A gateway is resumed from an image at 143.7 s, and its read goes to a new leader at 147.5 s over a connection that the resume has left dead. That is given up at 154.6 s, and the read is then refused, rightly.
+On 085a9b93, 1 of 947 new seeds stalled, as in the fourth row.
 
 ## Fix
-None was tried. For the dead connections, a gateway could give up all that have been silent since the first was sent to, instead of timing each from its own first request.
+The dead connections of the fourth row are [fixed](2386-dead-connections-in-turn.md).
 
 ## Test
-`known_issue_some_seeds_stall_after_several_faults` in `sim/tests/seeds.rs` plays six of the seeds. A change of timing can hide each, as witnesses did the first. Seed 281 is in `sim/known-stalls.txt`.
+`known_issue_some_seeds_stall_after_several_faults` in `sim/tests/seeds.rs` plays six of the seeds. A change of timing can hide each, as witnesses did the first.

@@ -96,8 +96,8 @@ struct Connection {
     /// When bytes were last seen to arrive or to leave the queue, and what was queued at the last look.
     moved_at: Time,
     unsent_bytes: usize,
-    /// Whether it has been sent a ping since bytes last arrived.
-    is_pinged: bool,
+    /// When it was sent a ping, if no bytes have arrived since.
+    pinged_at: Option<Time>,
 }
 
 #[derive(Debug)]
@@ -196,10 +196,22 @@ impl Links {
     pub fn ping_if_quiet(&mut self, now: Time, net: &mut impl Transport, conn: Conn) {
         if let Some(connection) = self.nodes.get_mut(&conn)
             && now - connection.moved_at >= OVERDUE
-            && !std::mem::replace(&mut connection.is_pinged, true)
+            && connection.pinged_at.is_none()
         {
+            connection.pinged_at = Some(now);
             wire::send(net, conn, &ping(self.volume));
         }
+    }
+
+    /// The same for all of a node's connections.
+    pub fn ping_all_quiet(&mut self, now: Time, net: &mut impl Transport, node: NodeId) {
+        let Some(&Link { channels, spares, .. }) = self.links.get(&node) else { return };
+        channels.into_iter().chain(spares).flatten().for_each(|conn| self.ping_if_quiet(now, net, conn));
+    }
+
+    /// For how long such a ping has gone unanswered.
+    pub fn ping_wait(&self, now: Time, conn: Conn) -> Duration {
+        self.nodes.get(&conn).and_then(|it| it.pinged_at).map_or(Duration::ZERO, |at| now - at)
     }
 
     /// Whether nothing has moved on a connection for this long, although its node is not busy and a new
@@ -279,7 +291,7 @@ impl Links {
             wire::send(net, conn, &self.hello);
             self.nodes.insert(
                 conn,
-                Connection { node, new_since: Some(now), moved_at: now, unsent_bytes: 0, is_pinged: false },
+                Connection { node, new_since: Some(now), moved_at: now, unsent_bytes: 0, pinged_at: None },
             );
             conn
         };
@@ -313,7 +325,7 @@ impl Links {
         conn: Conn,
     ) -> Option<(NodeId, Frame<Response>)> {
         let connection = self.nodes.get_mut(&conn)?;
-        (connection.moved_at, connection.is_pinged) = (now, false);
+        (connection.moved_at, connection.pinged_at) = (now, None);
         let node = connection.node;
         match wire::receive(net, conn) {
             Ok(frame) => {

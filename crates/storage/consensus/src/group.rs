@@ -105,6 +105,8 @@ pub struct Group {
     /// For how many more timeouts it lets others stand.
     withdrawn: u8,
     failed_candidacy: Option<FailedCandidacy>,
+    /// The voter that a needed transfer has told to stand, until the next term history shows who has won.
+    told_successor: Option<ReplicaId>,
     log: Log,
     chunk_state: ChunkState,
     target: Option<Target>,
@@ -163,6 +165,7 @@ impl Group {
             role: Role::Follower(Follower::default()),
             withdrawn: 0,
             failed_candidacy: None,
+            told_successor: None,
             log: Log::open(state.term_history, state.base, state.checkpoint.index, found),
             chunk_state: state.checkpoint.chunk_state,
             target: None,

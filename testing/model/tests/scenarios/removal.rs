@@ -39,3 +39,24 @@ fn it_keeps_them_while_its_removal_is_not_committed() -> Run {
     assert_eq!(world.blocks(C), [1, 0]);
     world.heal()
 }
+
+/// Bug 1304. Its successors do not win, as when only it hears a third voter.
+#[test]
+fn a_leaving_leader_that_is_elected_again_serves_and_then_tries_another_successor() -> Run {
+    let mut world = super::world()?;
+    let told = |world: &mut World| {
+        let lost = world.run_if(|it| it.body() != Some(&Body::TimeoutNow))?;
+        Ok::<_, Violation>(lost.first().map(|it| it.to))
+    };
+    world.step(Step::Replace(A))?;
+    let first = told(&mut world)?.expect("it hands over");
+
+    world.step(Step::Stand(A, parvol_types::Term(3)))?;
+    assert_eq!(told(&mut world)?, None, "it hands over again at once");
+    let write = world.write(A, P)?;
+    assert!(told(&mut world)?.is_none() && world.is_answered(write));
+    let second =
+        (0..20).find_map(|_| world.step(Step::Timeout(A)).and_then(|()| told(&mut world)).transpose());
+    assert_ne!(second.expect("it tries again")?, first);
+    world.heal()
+}

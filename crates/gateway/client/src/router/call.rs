@@ -221,7 +221,12 @@ impl Call {
         let leader = leader?;
         if self.is_overdue(now) {
             links.ping_if_quiet(now, net, sent.conn);
-            if links.is_dead(now, net, sent.conn, GIVE_UP) && now - sent.first >= GIVE_UP {
+            let ping_wait = links.ping_wait(now, sent.conn);
+            // What has killed this connection may have killed those to the next leader, which are then timed from now.
+            if ping_wait >= SILENCE && links.has_passed_path_check(now, leader) {
+                route.replicas().for_each(|node| links.ping_all_quiet(now, net, node));
+            }
+            if links.is_dead(now, net, sent.conn, GIVE_UP) && ping_wait.max(now - sent.first) >= GIVE_UP {
                 // Long checks that fail must not prolong themselves.
                 if links.has_passed_path_check(now, leader) {
                     links.lengthen_path_check(now, leader, self.transfer_bytes());

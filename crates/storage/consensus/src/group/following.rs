@@ -192,7 +192,7 @@ impl Group {
         self.carry_over_to(&term_history);
         self.log.accept(term_history);
         self.forget_lost_writes();
-        self.rivals = Vec::new();
+        (self.rivals, self.told_successor) = (Vec::new(), None);
         self.save(true);
         self.release();
         self.log.sweep(&mut self.effects);

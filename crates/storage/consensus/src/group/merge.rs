@@ -9,6 +9,7 @@ use parvol_types::{EntryId, Incarnation, Index, NodeId, ReplicaId, Term};
 
 use super::election::is_enough;
 use super::leadership::Leader;
+use super::transfer::FailedTransfers;
 use super::witnesses::Proposed;
 use super::{Group, Role, send};
 use crate::{
@@ -232,15 +233,14 @@ impl Group {
             true => self.roll.inherited.max(verdict.applied).min(verdict.end),
             false => verdict.end,
         };
+        let failed_transfers =
+            self.told_successor.map(|it| FailedTransfers::after(it, self.settings.timeout));
         self.accept(self.term_history_after(&verdict));
         let members =
             self.counted(self.pending_members().last().unwrap_or(&self.chunk_state.members)).clone();
-        self.role = Role::Leader(Box::new(Leader::new(
-            self.me,
-            members,
-            verdict.end,
-            IndexSet::through(verdict.applied),
-        )));
+        let mut leader = Leader::new(self.me, members, verdict.end, IndexSet::through(verdict.applied));
+        leader.failed_transfers = failed_transfers.unwrap_or_default();
+        self.role = Role::Leader(Box::new(leader));
         self.roll.note_elected(self.term, inherited, links);
         self.begin_chain();
         self.lead_with_vouch();

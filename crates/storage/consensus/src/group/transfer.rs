@@ -4,7 +4,8 @@
 //! up before that would admit entries which it lacks, and be elected again. So it says at once that it stands, and the
 //! leader waits for it.
 //!
-//! A transfer that fails is followed by a pause, in which the leader admits entries and starts no other.
+//! A transfer that fails is followed by a pause, in which the leader admits entries and starts no other. A needed one has
+//! also failed if the same replica is the next to lead, as it is if only it hears some voter.
 
 use parvol_types::{NodeId, ReplicaId};
 
@@ -37,6 +38,13 @@ pub(super) struct FailedTransfers {
     doublings: u8,
 }
 
+impl FailedTransfers {
+    /// The pause that follows a transfer to this successor.
+    pub fn after(successor: ReplicaId, timeout: u8) -> Self {
+        Self { last_successor: Some(successor), pause_timeouts: timeout.saturating_mul(PAUSE), doublings: 0 }
+    }
+}
+
 impl Leader {
     /// Whether a transfer, or the pause after one, waits for a timeout.
     pub(super) fn is_timing_transfer(&self) -> bool {
@@ -62,9 +70,8 @@ impl Leader {
             return;
         }
         *failed = FailedTransfers {
-            last_successor: Some(transfer.to),
-            pause_timeouts: timeout.saturating_mul(PAUSE),
             doublings: MOST_DOUBLINGS.min(failed.doublings + u8::from(transfer.is_needed && !transfer.told)),
+            ..FailedTransfers::after(transfer.to, timeout)
         };
         // It may have been mute since its last ack. It is no successor again until it has answered.
         if let Some(peer) = self.follower(transfer.to) {
@@ -127,6 +134,7 @@ impl Group {
                 .any(|peer| peer.id == transfer.to && peer.stored.prefix() == leader.last)
         {
             transfer.told = true;
+            self.told_successor = transfer.is_needed.then_some(transfer.to);
             transfer.timeouts_left = transfer.timeouts_left.min(self.settings.timeout);
             self.effects.push(send(self.term, transfer.to, Body::TimeoutNow));
         }

@@ -15,6 +15,7 @@ mod load;
 mod missed_moves;
 mod mistaken_trust;
 mod mode;
+mod mute_voter;
 mod old_copies;
 mod older_copies;
 mod outrun_copies;
