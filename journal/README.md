@@ -24,6 +24,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [deleting-the-fork-repair.md](deleting-the-fork-repair.md): a fork that remains is kept and named, and not joined.
 - [full-rounds.md](full-rounds.md): why a gateway on a voter's machine waits for all three replicas, and what that costs.
 - [waiver.md](waiver.md): which machines need no witness against a resume, and where their signals are read.
+- [trust-in-advance.md](trust-in-advance.md): `never_restored` stands for `node trust`, and how often a power cut still needs a person.
 - [applied-marks.md](applied-marks.md): the store records which entries it has applied, in place of guessing that from stamps.
 - [restore-review.md](restore-review.md): an independent review of the rule for restored disks, and why a manager stores each vouch's term.
 - [watermarks.md](watermarks.md): an owner hands on which writes were answered, and when a manager calls an owner gone.
@@ -722,6 +723,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1963](bugs/1963-takeover-from-an-unheard-owner.md): A takeover overrode an owner that reached no manager.
 - [2380](bugs/2380-owner-finds-a-relay-too-late.md): The owner of a large volume found a node that relays too late.
 - [2381](bugs/2381-last-handover-only-in-memory.md): A power cut ended the nodes' copies of the last handover.
+- [2382](bugs/2382-trust-refused-after-a-start.md): `node trust` was refused just after a node's start.
 - [2386](bugs/2386-dead-connections-in-turn.md): A resumed gateway's dead connections took 7 s each.
 - [2383](bugs/2383-missed-upgrade-needs-a-manager.md): Only a manager could tell a node of an upgrade.
 - [2240](bugs/2240-owner-that-reaches-no-node.md): An owner that reached only the managers stalled readers and repair.

@@ -30,7 +30,7 @@ Death is taken from the manager, with four conditions:
 | The manager has not heard the owner for 4 s | A running clone is fenced |
 | No node has had one of the owner's health checks, which it sends every 0.4 s | A clone that reaches no manager is fenced, although it serves its database (C12). The first version lacked this |
 | The resumer has seen the same epoch for 4 s | Of two clones that boot together, the second fences the first before its first report |
-| A manager that has never heard the owner has been active for 10 s | Every owner is silent to a new manager, and one call to a dead manager can take a gateway 4 s |
+| A manager that has never heard the owner has been active for 10 s, or [calls it gone](watermarks.md#when-an-owner-is-gone) | Every owner is silent to a new manager, and one call to a dead manager can take a gateway 4 s |
 
 The request then names the epoch that was watched, so a takeover in between wins.
 

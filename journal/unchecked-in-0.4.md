@@ -33,7 +33,6 @@ Each has an expected failure. [An independent review](independent-checks-of-0.4.
 | With one voter dead, and a gateway whose layout lacks the new replica, a scenario's leader changed every 3 s until the layout was refreshed | Seen once, beside rollbacks |
 | With FUSE, a mount's own trim that meets a chunk without a majority holds up the whole device | [trimming-mounts.md](trimming-mounts.md) |
 | PostgreSQL took 17.3 s to return in one of six runs in which a member of etcd died with its host | The goal is 15 s |
-| `node trust` just after a node's start was once refused because the node's record had changed | A second try is safe |
 
 ## Failures on an overloaded machine
 

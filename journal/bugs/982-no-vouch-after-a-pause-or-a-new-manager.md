@@ -5,7 +5,7 @@
 ## How it showed
 It is what [bug 869](869-short-outage-ends-vouching.md) left, and bugs [285](285-slow-clock-taken-for-a-restore.md) and [390](390-first-cookie-with-an-old-time.md). One node is down, and a second is untrusted. Before the chunk has served again, one of these ends the owner's session:
 
-- The gateway is paused for 2 s or more, within a gap of 5 s between two answers of the manager.
+- The gateway runs in the safe mode, and is paused for 2 s or more, within a gap of 5 s between two answers of the manager.
 - Its clock or the manager's loses 1 s, as when a machine is frozen with its clock or the clock changes pace.
 - The manager restarts, or another becomes active.
 
@@ -16,7 +16,9 @@ Each looks like a restore. A gateway that is resumed from its memory, with its c
 A new manager cannot tell that its metadata is not old, so it may confirm an owner that has been fenced.
 
 ## Fix
-None. Each way to serve trades this stall for a wrong answer. Below, A is dead, B is untrusted, and C has run throughout.
+A gateway with a [waiver](../waiver.md) keeps its session through a pause, since its machine would have signalled a resume. With [`never_restored`](../trust-in-advance.md) on the nodes, none of these needs an operator.
+
+For the rest there is none. Each way to serve trades this stall for a wrong answer. Below, A is dead, B is untrusted, and C has run throughout.
 
 | Tried | Result |
 |---|---|
@@ -29,8 +31,8 @@ No rule that uses only what these processes know can do better:
 - **A new manager.** In one run, the manager is down for a while. In another, the owner and C are cut off from it for that time. A second owner takes over and writes to A and B, and then B's disk and the metadata are restored.
   All that is left is again in the same state, and C9 forbids a vouch. A takeover cannot wait to leave a trace on C, since it must work with one node down.
 
-The first needs a sign from outside the image, such as a hypervisor's generation id. C8 excepts a restore that looks like a pause, so serving would break no promise, but it would give old data where the chunk waits today.
-The second could be narrowed for a standby that has watched etcd without a break, if each owner also kept a session with it. That was not tried.
+The first needs a sign from outside the image, which is what a waiver is. C8 excepts a restore that looks like a pause, so serving would break no promise, but it would give old data where the chunk waits today.
+The second could be narrowed for a standby that has watched etcd without a break, if each owner also kept a session with it. That was not tried. It would not help with managers on the storage servers, where two absent servers are a majority of etcd and can have been restored too.
 
 ## Tests
 `known_issue_a_gateway_that_was_paused_with_a_second_node_does_not_vouch` in `node/tests/scenarios/vouches.rs`.

@@ -56,6 +56,8 @@ pub struct ServerConfig {
     /// The operator's word that this machine's disks and memory never come back from an image, or that they may
     /// without a signal. By default the machine is asked.
     pub never_restored: Option<bool>,
+    /// Whether that word also stands for `parvol node trust`, as it does by default.
+    pub auto_trust: Option<bool>,
     /// Also of each `[[disk]]` that gives none.
     pub capacity: Option<Size>,
     /// The size of a new store. As it grows, it keeps at least a quarter of this free.
@@ -120,6 +122,10 @@ impl DiskConfig {
 impl ServerConfig {
     /// Every disk, with its `data` joined to `base`. There is at least one, and no two have anything in common.
     pub fn disks(&self, base: &Path) -> Result<Vec<DiskConfig>> {
+        ensure!(
+            self.auto_trust != Some(true) || self.never_restored == Some(true),
+            "`auto_trust = true` needs `never_restored = true`; add that if it is so, or remove `auto_trust`"
+        );
         let mut disks = Vec::<DiskConfig>::new();
         for DiskConfig { id, listen, advertise, data, capacity } in
             self.first_disk()?.into_iter().chain(self.more_disks.iter().cloned())

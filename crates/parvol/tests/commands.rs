@@ -312,6 +312,29 @@ fn a_detach_that_is_delayed_spares_the_next_owner() {
     qemu_io(&owner.uri, &["write -P 1 0 4k"]);
 }
 
+/// Bug 2382.
+#[test]
+fn a_trust_works_although_the_node_begins_another_run_meanwhile() {
+    let mut cluster = Cluster::start("");
+    cluster.run("volume create db --size 64M --chunk-size 64M");
+    cluster.wait_healthy();
+    let manager = fs::read_to_string(cluster.path("client.toml")).unwrap().split('"').nth(1).unwrap().into();
+    let ((held, is_held), (release, released)) = (mpsc::channel(), mpsc::channel());
+    let relay = relay_that_holds_a_change(manager, held, released);
+    fs::write(cluster.path("slow.toml"), format!("managers = ['{relay}']")).unwrap();
+    let revision = |cluster: &Cluster| cluster.api().node(parvol_types::NodeId(1)).unwrap().revision;
+    let mut command = cluster.command("node trust 1 --config");
+    let mut trust =
+        harness::Process::spawn(command.arg(cluster.path("slow.toml")), cluster.path("trust.log"));
+    is_held.recv_timeout(harness::LIMIT).unwrap();
+    let before = revision(&cluster);
+    cluster.signal("node-1", Signal::KILL);
+    cluster.restart("node-1");
+    cluster.wait_for_status("its next run serves", |it| revision(&cluster) != before && it["health"] == "ok");
+    release.send(()).unwrap();
+    assert!(trust.wait().success(), "{}", trust.log());
+}
+
 #[test]
 fn output_that_nobody_reads_stops_no_role() {
     let cluster = Cluster::start("");

@@ -14,8 +14,10 @@ pub enum Waiver {
     BareMetal,
     /// Its hypervisor changes a counter before the guest runs again.
     Vmclock,
-    /// The operator has said that it never comes back from an image.
+    /// The operator has said that it never comes back from an image, and lets the managers trust its disks for that reason.
     NeverRestored,
+    /// The same, but only the operator's command trusts its disks.
+    NeverResumed,
 }
 
 impl fmt::Display for Waiver {
@@ -24,6 +26,7 @@ impl fmt::Display for Waiver {
             Self::BareMetal => "bare metal",
             Self::Vmclock => "VMClock",
             Self::NeverRestored => "never_restored",
+            Self::NeverResumed => "never_restored, no auto_trust",
         })
     }
 }

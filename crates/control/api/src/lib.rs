@@ -577,6 +577,9 @@ pub struct VolumeView {
     pub owner_process: Option<OwnerProcess>,
     /// For how many seconds this manager has not heard from its owner, if no node hears from it either.
     pub owner_silent_seconds: Option<u64>,
+    /// Whether it has an owner, and the manager and all its nodes that may be running have listened for that in vain.
+    #[serde(default)]
+    pub is_owner_gone: bool,
     /// Its chunks.
     pub chunks: Vec<ChunkView>,
 }

@@ -61,6 +61,8 @@ struct Session {
 pub(crate) struct ManagerSession {
     pub machine: Option<BootId>,
     pub resumes: ResumeWatch,
+    /// Whether those show every resume, so that a pause hides none.
+    pub has_waiver: bool,
     epoch: Epoch,
     session: Option<Session>,
     /// That of all queries since the last reply.
@@ -139,7 +141,7 @@ impl ManagerSession {
         }
         let gap = (next.answered_at - last.asked_at).max(last.managers_time_to(next).unwrap_or_default());
         gap < SESSION_LAPSE
-            || self.resumed_at <= last.asked_at
+            || (self.has_waiver || self.resumed_at <= last.asked_at)
                 && first.clocks_agree_until(last)
                 && last.clocks_agree_until(next)
     }

@@ -301,7 +301,7 @@ impl Volume {
     /// and is not vouched for until it has answered. With a `waiver`, a voter on its machine costs no wait otherwise (C8).
     pub fn watch_resumes(&mut self, watch: ResumeWatch, waiver: Option<Waiver>) {
         self.sessions.router.machine.watch(watch.clone(), waiver.is_some());
-        self.manager.resumes = watch;
+        (self.manager.resumes, self.manager.has_waiver) = (watch, waiver.is_some());
     }
 
     /// Call it once news has arrived, and before that is used.

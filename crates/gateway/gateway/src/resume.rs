@@ -9,7 +9,8 @@ use parvol_types::{Epoch, Time, VolumeId};
 
 use crate::identity;
 
-/// A manager that has never heard from the owner may be new, and the owner may still be looking for it.
+/// A manager that has never heard from the owner may be new, and the owner may still be looking for it. The nodes
+/// would hear such an owner, so this is needed only until all of them have said that they do not.
 const SILENCE_AT_A_NEW_MANAGER: Duration = HEARTBEAT.saturating_mul(10);
 
 /// Why `--resume` leaves a volume's owner alone.
@@ -63,7 +64,8 @@ impl OwnerWatch {
             self.since = now;
         }
         let watched = now - self.since;
-        let enough = if volume.gateway_pid.is_some() { GATEWAY_SILENCE } else { SILENCE_AT_A_NEW_MANAGER };
+        let is_missed = volume.gateway_pid.is_some() || volume.is_owner_gone;
+        let enough = if is_missed { GATEWAY_SILENCE } else { SILENCE_AT_A_NEW_MANAGER };
         let sign_of_life = match volume.owner_silent_seconds {
             _ if identity::is_running_here(owner) => ResumeError::RunsHere,
             None => ResumeError::RunsOnClone,

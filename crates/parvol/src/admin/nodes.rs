@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use parvol_api::remote::{CallError, Managers};
-use parvol_api::{AdminState, ErrorCode, NodeState, NodeView, Reserve};
+use parvol_api::{AdminState, ErrorCode, HEARTBEAT, NodeState, NodeView, Reserve};
 use parvol_types::NodeId;
 use serde_json::json;
 
@@ -17,6 +17,8 @@ use crate::size::Size;
 
 /// After this long without progress, the cluster's problems are shown.
 const STUCK: Duration = Duration::from_secs(15);
+/// They outlast a node's wait for its peers and the managers after a start.
+const TRUST_TRIES: u32 = 6;
 
 /// A node's state, and whether it is short of space, slow or not durable.
 pub fn state(node: &NodeView) -> String {
@@ -115,10 +117,23 @@ impl Admin {
     }
 
     pub fn trust(&self, ids: &[u32], word: TrustCall) -> Result<()> {
-        ids.iter().try_for_each(|&id| word(&self.managers, NodeId(id)))?;
+        ids.iter().try_for_each(|&id| self.trust_node(NodeId(id), word))?;
         report(self.json, &json!({ "trusted": ids }), |_| {
             format!("Vouched for the disk of node {}.", list(ids))
         })
+    }
+
+    /// The word is for one run of the node. One that has just started begins another as soon as it reaches a peer.
+    fn trust_node(&self, id: NodeId, word: TrustCall) -> Result<(), CallError> {
+        for _ in 1..TRUST_TRIES {
+            match word(&self.managers, id) {
+                Err(CallError::Changed(_) | CallError::Rejected(_, ErrorCode::NotYet)) => {
+                    thread::sleep(HEARTBEAT / 2)
+                }
+                answer => return answer,
+            }
+        }
+        word(&self.managers, id)
     }
 
     /// Trusts no more nodes than the waiting chunks need, since each may be a mistake.

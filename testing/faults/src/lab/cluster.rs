@@ -78,8 +78,8 @@ impl Cluster {
         let managers = format!("managers = {:?}\n", control.hosts().map(Host::address).collect::<Vec<_>>());
         let mut cluster = Self { network, control, nodes: BTreeMap::new(), disks: BTreeMap::new() };
 
-        let mode = Mode::chosen().setting();
-        fs::write("client.toml", plan.credential("admin")? + &managers + mode)?;
+        let mode = Mode::chosen().node_setting();
+        fs::write("client.toml", plan.credential("admin")? + &managers + Mode::chosen().setting())?;
         cluster.start_manager()?;
 
         for id in 1..=plan.nodes {

@@ -42,6 +42,11 @@ impl Mode {
             Self::Waived => "never_restored = true\n",
         }
     }
+
+    /// The same for a node. On bare metal nothing trusts a disk unasked, and the lab does restore disks.
+    pub(super) fn node_setting(self) -> String {
+        self.setting().to_owned() + if self == Self::Waived { "auto_trust = false\n" } else { "" }
+    }
 }
 
 /// Runs its further arguments on a host's network, and with its boot id. They see the sandbox's later mounts too.

@@ -57,7 +57,7 @@ impl Cluster {
         })
     }
 
-    fn unix_seconds(&self, now: Time) -> u64 {
+    pub(super) fn unix_seconds(&self, now: Time) -> u64 {
         self.started_unix_seconds + (now - self.started).as_secs()
     }
 }

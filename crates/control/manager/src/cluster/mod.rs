@@ -59,6 +59,7 @@ mod snapshots;
 mod space;
 mod staleness;
 mod standbys;
+mod standing_trust;
 mod status;
 mod stop_check;
 mod stored_changes;

@@ -4,14 +4,14 @@
 //! journal or node spec opens below its last report. It catches up like any other, but nothing short of `--accept-loss`
 //! lets it count in place of an absent voter, or beside a second older copy.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use parvol_api::{Heartbeat, Rejection};
 use parvol_types::limits::REPLICAS;
 use parvol_types::trust::OperatorsWord;
 use parvol_types::{ChunkId, Incarnation, NodeId, Time, VolumeId};
 
-use super::nodes::Node;
+use super::nodes::{Hearing, Node};
 use super::records::Member;
 use super::status::name_some_nodes;
 use super::{ChunkRecord, Cluster};
@@ -40,6 +40,22 @@ impl Node {
             || last.zip(beat.report.store.journal).is_some_and(|(last, journal)| {
                 journal.opened_at < last.position || journal.opened_revision < last.revision
             })
+    }
+
+    /// What speaks for or against a trust, as the rest of a sentence about its disk.
+    fn evidence(&self) -> &'static str {
+        let has_dropped =
+            |heard: &Hearing| heard.replicas.keys().any(|key| heard.replicas[key].marks.may_have_forgotten);
+        if self.record.older_copy.0 {
+            "lacks writes that a manager or a peer knows it to have had, so it is an older copy"
+        } else if self.heard.as_ref().is_some_and(has_dropped) {
+            "has dropped a write, which a power cut may have torn before it was acknowledged"
+        } else if self.reached_by(self.record.disk).is_some() {
+            "has all that the managers and its running peers know it to have had, so it is current unless it was \
+             copied in its last seconds, or they were set back with it"
+        } else {
+            "cannot be checked, since no manager has recorded how far it had got"
+        }
     }
 
     pub(super) fn note_position(&mut self, now: Time, beat: &Heartbeat) {
@@ -128,6 +144,18 @@ impl Cluster {
         let records = older.flat_map(|node| node.chunks.keys()).map(|&it| self.chunk(it));
         let rejection = self.refusal_of_older_copies(|| now, records)?;
         Some(format!("Some volumes cannot be attached or repaired: {rejection}."))
+    }
+
+    /// What is known of the disks of these nodes, which wait for a trust. Disks with the same evidence share a sentence.
+    pub(super) fn explain_evidence(
+        &self,
+        nodes: impl Iterator<Item = NodeId>,
+    ) -> impl Iterator<Item = String> {
+        let mut by_evidence = BTreeMap::<_, BTreeSet<_>>::new();
+        for id in BTreeSet::from_iter(nodes) {
+            by_evidence.entry(self.nodes[&id].evidence()).or_default().insert(id);
+        }
+        by_evidence.into_iter().map(|(it, nodes)| format!("The disk of {} {it}.", name_some_nodes(&nodes)))
     }
 
     /// For a cluster that is otherwise ok, where an operator might go on to restore the next disk.

@@ -7,6 +7,7 @@ use std::vec;
 use parvol_api::HEARTBEAT;
 use parvol_types::Time;
 
+use super::standing_trust::StandingTrust;
 use super::{Change, Cluster};
 
 const CELLS_PER_ROUND: usize = 8;
@@ -15,9 +16,10 @@ const REPAIR_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// News from one cell can matter to the balance of another, as when it has gained room for a full node's replicas.
 const BALANCE_AGAIN_AFTER: Duration = HEARTBEAT.saturating_mul(5);
 
-/// Takes the cells in turn, those with news only. Repair comes before balancing.
+/// Takes the cells in turn, those with news only. Trust comes before repair, and that before balancing.
 #[derive(Debug, Default)]
 pub struct Planner {
+    trusts: StandingTrust,
     repairs: Turns,
     balances: Turns,
     /// When the cells were last found to be as even as they can be made.
@@ -54,6 +56,11 @@ impl Planner {
     /// The next steps, at most one transaction's worth. Ask again once they are applied, when [`Cluster::stirs`]
     /// rises, while [`Self::is_behind`], and twice a second.
     pub fn next(&mut self, cluster: &Cluster, now: Time) -> Vec<Change> {
+        let trust = self.trusts.next(cluster, now);
+        if !trust.is_empty() {
+            self.is_behind = true;
+            return trust;
+        }
         let visit = Visit { at: now, stirs: cluster.stirs() };
         let mut due = self.repairs.due(cluster, |last| now - last.at >= REPAIR_AGAIN_AFTER);
         let visited = due.by_ref().inspect(|&cell| _ = self.repairs.0.insert(cell, visit));

@@ -45,7 +45,9 @@ impl Cluster {
             problems.extend(abridge(troubled, |(&id, node)| self.explain_node(&assessment, id, node)));
         }
         let waiting = waiting::awaited_nodes(&findings);
-        problems.extend(self.explain_unvouched_moves(waiting.iter().flat_map(|it| &it.untrusted).copied()));
+        let untrusted = waiting.iter().flat_map(|it| &it.untrusted).copied();
+        problems.extend(self.explain_evidence(untrusted.clone()));
+        problems.extend(self.explain_unvouched_moves(untrusted));
         problems.extend(self.explain_waiting_moves(now));
         problems.extend(self.explain_reserves());
         if total < REPLICAS {

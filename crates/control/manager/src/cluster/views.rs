@@ -56,6 +56,7 @@ impl Cluster {
             gateway_pid: self.gateway_pid(id),
             owner_process: self.with_reported_owner(id).owner.and_then(|owner| owner.process),
             owner_silent_seconds: self.owner_silence(now, id).map(|silence| silence.as_secs()),
+            is_owner_gone: matches!(self.owner_presence(now, id), super::OwnerPresence::Gone(_)),
             chunks: chunks.collect(),
         })
     }

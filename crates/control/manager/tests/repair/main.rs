@@ -11,6 +11,7 @@ mod older_disks;
 mod periods;
 mod recoveries;
 mod replaced_disks;
+mod standing_trust;
 mod unproved_moves;
 #[path = "../world/mod.rs"]
 mod world;

@@ -29,6 +29,7 @@ pub struct Node {
     /// Whether it reports to the manager and does nothing for its groups, as with a hung disk.
     pub hung: bool,
     pub untrusted: bool,
+    pub waiver: Option<parvol_types::resumes::Waiver>,
     /// Whether it says that it is full whatever it holds.
     pub full: bool,
     /// Whether it says that it is full although it has room, as a node does while it recalls credit.
@@ -198,6 +199,7 @@ impl World {
             cut_off: false,
             hung: false,
             untrusted: false,
+            waiver: None,
             full: false,
             has_lately_refused: false,
             reserve_released: false,
@@ -504,6 +506,7 @@ impl World {
         let mut beat = heartbeat(id, node.location.clone(), node.disk.id);
         (beat.report.trust, beat.report.capacity_bytes) = (node.trust, node.capacity_bytes);
         (beat.report.used_bytes, beat.report.room_bytes) = (node.used_bytes(), node.room_bytes());
+        beat.report.store.waiver = node.waiver;
         beat.report.reserve_bytes = node.reserve_bytes();
         beat.report.full = node.room_bytes() == 0 || node.has_lately_refused;
         beat.report.version = node.reconciled.1;

@@ -10,6 +10,7 @@ use parvol_api::reporter::Reporter;
 use parvol_io::{Disk, Reactor, ResumeSignals, now};
 use parvol_node::{Config, HostId, Node, OpenError};
 use parvol_store::{Label, OpenError as StoreError};
+use parvol_types::resumes::Waiver;
 use tracing::warn;
 
 use super::disk::{Backing, NodeDisk};
@@ -139,7 +140,10 @@ fn settings(plan: &NodePlan) -> Config {
     settings.address = Some(plan.location.address);
     settings.host = Some(HostId::of(&plan.location.host));
     settings.boot = parvol_io::boot_id();
-    settings.waiver = ResumeSignals::own().waiver(config.never_restored).ok();
+    settings.waiver = match ResumeSignals::own().waiver(config.never_restored) {
+        Ok(Waiver::NeverRestored) if config.auto_trust == Some(false) => Some(Waiver::NeverResumed),
+        waiver => waiver.ok(),
+    };
     settings.server = Some(plan.shared.id);
     settings.peer_timeout = config.peer_timeout.unwrap_or(settings.peer_timeout);
     settings.disk_timeout = config.disk_timeout.unwrap_or(settings.disk_timeout);

@@ -46,6 +46,7 @@ mod space;
 mod split_votes;
 mod stalls;
 mod standby;
+mod torn_writes;
 mod untrusted_and_full;
 mod upgrades;
 mod vouches;

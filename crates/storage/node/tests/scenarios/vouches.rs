@@ -3,6 +3,7 @@
 use parvol_client::{Reply, Request};
 use parvol_types::Range;
 use parvol_types::limits::MIB;
+use parvol_types::resumes::Waiver;
 
 use crate::SECOND;
 use crate::cluster::{Cluster, PAGE};
@@ -49,7 +50,17 @@ fn an_outage_of_the_whole_network_beside_a_dead_node_needs_no_operator() {
 #[test]
 #[should_panic(expected = "the chunk waits")]
 fn known_issue_a_gateway_that_was_paused_with_a_second_node_does_not_vouch() {
+    pause_the_gateway_with_a_second_node(None);
+}
+
+#[test]
+fn a_paused_gateway_vouches_if_its_machine_would_have_signalled_a_resume() {
+    pause_the_gateway_with_a_second_node(Some(Waiver::BareMetal));
+}
+
+fn pause_the_gateway_with_a_second_node(waiver: Option<Waiver>) {
     let mut cluster = Cluster::start(1, |_| {});
+    cluster.volume.watch_resumes(Default::default(), waiver);
     cluster.write([0]);
     cluster.kill(2);
     idle(&mut cluster, 5);
