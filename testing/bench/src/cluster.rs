@@ -59,7 +59,7 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn start(options: &Options, build: &Build, data: PathBuf, scratch: PathBuf) -> Result<Self> {
-        let Build { binary, tls, through, machines, .. } = build.clone();
+        let Build { binary, tls, is_encrypted, through, machines, .. } = build.clone();
         fs::create_dir(&scratch)?;
         let (capacity, tls) = (options.node_capacity(), if tls { "--tls" } else { "" });
         let (nodes, ordering) = (options.nodes(), &options.ordering);
@@ -69,9 +69,10 @@ impl Cluster {
         let _devices = devices.collect::<Result<_>>()?;
         let mut dev = Dev::start(binary, &arguments, data, &scratch)?;
         dev.spread_over(machines)?;
+        let encrypt = if is_encrypted { dev.configure_key().map(|()| "--encrypt")? } else { "" };
         let (uri, attachment) = match through {
-            Through::Nbd => create_and_attach(&dev, VOLUME, options, &scratch)?,
-            Through::Mount => mounted::create_file(&dev, VOLUME, options.size, &scratch)?,
+            Through::Nbd => create_and_attach(&dev, VOLUME, encrypt, options, &scratch)?,
+            Through::Mount => mounted::create_file(&dev, VOLUME, encrypt, options.size, &scratch)?,
         };
         let gateway_pid = if through == Through::Mount { gateway_of_mount(&dev)? } else { attachment.pid() };
         Ok(Self { uri, scratch, gateway_pid, _attachment: attachment, dev, _devices })
@@ -79,7 +80,7 @@ impl Cluster {
 
     /// A second volume like the first: its URI, and its gateway.
     pub fn add_volume(&self, name: &str, options: &Options) -> Result<(String, Process)> {
-        create_and_attach(&self.dev, name, options, &self.scratch)
+        create_and_attach(&self.dev, name, "", options, &self.scratch)
     }
 
     pub fn attach(&self, name: &str) -> Result<(String, Process)> {
@@ -138,8 +139,17 @@ fn gateway_of_mount(dev: &Dev) -> Result<Pid> {
     pid.and_then(|pid| Pid::from_raw(pid as i32)).context("the gateway has no process id")
 }
 
-fn create_and_attach(dev: &Dev, name: &str, options: &Options, scratch: &Path) -> Result<(String, Process)> {
-    dev.ask(&format!("volume create {name} --size={} --chunk-size={}", options.size, options.chunk_size))?;
+fn create_and_attach(
+    dev: &Dev,
+    name: &str,
+    encrypt: &str,
+    options: &Options,
+    scratch: &Path,
+) -> Result<(String, Process)> {
+    dev.ask(&format!(
+        "volume create {name} {encrypt} --size={} --chunk-size={}",
+        options.size, options.chunk_size
+    ))?;
     attach(dev, name, scratch)
 }
 

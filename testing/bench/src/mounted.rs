@@ -11,10 +11,19 @@ pub const CHUNKS: u64 = 200;
 const MIB: u64 = 1 << 20;
 const LEAST_CHUNK_BYTES: u64 = 64 * MIB;
 
-/// Creates and mounts the volume. Gives the path of the file, and the mount.
-pub fn create_file(dev: &Dev, name: &str, file_bytes: u64, scratch: &Path) -> Result<(String, Process)> {
+/// Creates and mounts the volume. `encrypt` is that option, or empty. Gives the path of the file, and the mount.
+pub fn create_file(
+    dev: &Dev,
+    name: &str,
+    encrypt: &str,
+    file_bytes: u64,
+    scratch: &Path,
+) -> Result<(String, Process)> {
     let chunk_bytes = (2 * file_bytes / CHUNKS).next_multiple_of(LEAST_CHUNK_BYTES);
-    dev.ask(&format!("volume create {name} --size={} --chunk-size={chunk_bytes}", CHUNKS * chunk_bytes))?;
+    dev.ask(&format!(
+        "volume create {name} {encrypt} --size={} --chunk-size={chunk_bytes}",
+        CHUNKS * chunk_bytes
+    ))?;
     // Always through FUSE, which every kernel has, so that figures from different machines compare.
     let (mut command, point) =
         (dev.command(&format!("mount {name} --driver fuse --format")), scratch.join(name));

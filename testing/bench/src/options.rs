@@ -7,7 +7,7 @@ use clap::builder::ArgPredicate::IsPresent;
 use clap::{Parser, ValueEnum};
 use parvol_testbed::{DiskLayout, Machines};
 
-use crate::target::{MOUNT, PARVOL, TLS, VM, numbered};
+use crate::target::{ENCRYPTED, MOUNT, PARVOL, TLS, VM, numbered};
 use crate::workload::Workload;
 
 /// Runs database workloads through fio on a local file, the floor and a three-node volume, in turn
@@ -84,6 +84,9 @@ pub struct Options {
     /// Also measure a second cluster, with mutual TLS, beside each that is reached through nbd
     #[arg(long)]
     pub tls: bool,
+    /// Also measure a cluster whose volume is encrypted beside each
+    #[arg(long, conflicts_with_all = ["trouble", "is_wanted", "snapshots"])]
+    encrypted: bool,
     /// Measure this NBD export, OVERWRITING its first --size bytes; starts no cluster without --parvol
     #[arg(long)]
     pub uri: Vec<String>,
@@ -128,6 +131,7 @@ pub struct Build {
     pub name: String,
     pub binary: PathBuf,
     pub tls: bool,
+    pub is_encrypted: bool,
     pub through: Through,
     pub machines: Machines,
 }
@@ -202,12 +206,17 @@ impl Options {
             for (name, binary) in numbered(PARVOL, self.binaries()) {
                 let name = format!("{name}{}{kind}", if is_mount { MOUNT } else { "" });
                 let tls = is_mount || self.trouble.volumes.is_some();
-                let build = Build { name, binary, tls, through, machines };
+                let build = Build { name, binary, tls, is_encrypted: false, through, machines };
                 let with_tls = Build { name: format!("{}{TLS}", build.name), tls: true, ..build.clone() };
                 builds.extend([build].into_iter().chain((self.tls && !is_mount).then_some(with_tls)));
             }
         }
-        builds
+        let with_twin = |build: Build| {
+            let twin =
+                Build { name: format!("{}{ENCRYPTED}", build.name), is_encrypted: true, ..build.clone() };
+            [build].into_iter().chain(self.encrypted.then_some(twin))
+        };
+        builds.into_iter().flat_map(with_twin).collect()
     }
 
     pub fn binaries(&self) -> Vec<PathBuf> {

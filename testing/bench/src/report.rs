@@ -9,7 +9,7 @@ use comfy_table::{CellAlignment, Table, presets};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::Cpu;
-use crate::target::{CEPH, FLOOR, LOCAL, MOUNT, NEW, PARVOL, TLS, VM};
+use crate::target::{CEPH, ENCRYPTED, FLOOR, LOCAL, MOUNT, NEW, PARVOL, TLS, VM};
 use crate::windows::Windows;
 use crate::workload::{Stream, Workload};
 
@@ -206,7 +206,7 @@ impl Report {
             let shape = rest.strip_prefix(|it| matches!(it, '2'..='9'))?;
             Some(format!("{PARVOL}-1{shape}"))
         });
-        let simpler = || [NEW, TLS, VM].into_iter().find_map(|suffix| target.strip_suffix(suffix));
+        let simpler = || [NEW, ENCRYPTED, TLS, VM].into_iter().find_map(|suffix| target.strip_suffix(suffix));
         let variant_of = first.as_deref().or_else(simpler);
         let earlier = self.targets().into_iter().take_while(|&other| other != target);
         earlier.filter(|&other| other == LOCAL || other == FLOOR || Some(other) == variant_of).collect()

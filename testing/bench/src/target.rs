@@ -24,6 +24,8 @@ pub const MOUNT: &str = "-mount";
 pub const VM: &str = "-vm";
 /// Ends the name of a cluster with TLS.
 pub const TLS: &str = "-tls";
+/// Ends the name of a cluster whose volume is encrypted.
+pub const ENCRYPTED: &str = "-xts";
 /// Ends the name of a cluster that was started for one run.
 pub const NEW: &str = "-new";
 

@@ -77,6 +77,13 @@ impl DevDir {
         Ok(fs::write(self.path(&format!("{name}.boot")), fs::read("/proc/sys/kernel/random/uuid")?)?)
     }
 
+    /// Makes a key, and has every later command use it for the volumes that are encrypted.
+    pub fn configure_key(&self) -> Result<()> {
+        fs::write(self.path("volumes.key"), fs::read("/proc/sys/kernel/random/uuid")?)?;
+        let config = fs::read_to_string(self.path("client.toml"))?;
+        Ok(fs::write(self.path("client.toml"), format!("key_command = 'cat volumes.key'\n{config}"))?)
+    }
+
     /// A process, while it lives. It holds a lock on its pid file.
     pub fn pid(&self, name: &str) -> Option<Pid> {
         let path = self.path(&format!("{name}.pid"));
