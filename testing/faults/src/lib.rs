@@ -16,6 +16,7 @@
 
 pub mod check;
 mod crowding;
+mod encryption;
 mod fault;
 pub mod figures;
 pub mod history;

@@ -15,7 +15,7 @@ use crate::lab::cluster::Plan;
 use crate::lab::{admin, pass};
 use crate::load::Workload;
 use crate::rig::{CRUISE, Rig, Shape, VOLUME};
-use crate::{Tally, partial};
+use crate::{Tally, encryption, partial};
 
 /// How long service may take to resume beside a sound majority, unless a node fails only in part.
 const LONGEST_WAIT: Duration = Duration::from_secs(4);
@@ -64,6 +64,7 @@ pub(crate) enum Length {
 /// Inflicts at least that many faults on a new cluster. Of consecutive seeds, every second has TLS, every
 /// third has three nodes and not five, and every fifth has a gateway that gives up on requests quickly.
 /// The others have a read-only attachment too. Of every seven, three take snapshots, and four have one writing connection.
+/// Of every eleven, four have an encrypted volume.
 pub fn round(seed: u64, faults: u64) -> Result<Tally> {
     round_on(&Plan::default(), seed, faults)
 }
@@ -91,6 +92,7 @@ fn play(base: &Plan, seed: u64, length: Length, takes_snapshots: bool) -> Result
         workload: Workload { seed, ..Shape::default().workload },
         io_timeout: seed.is_multiple_of(5).then_some(Duration::from_millis(300)),
         is_shared: seed < FIRST_FREE_SEED || seed % 7 % 2 == 1,
+        is_encrypted: seed >= FIRST_FREE_SEED && seed % 11 < 4,
         ..Shape::default()
     };
     Rig::run(&plan, shape, |rig| {
@@ -125,7 +127,7 @@ fn play(base: &Plan, seed: u64, length: Length, takes_snapshots: bool) -> Result
             rig.tally.absorb(&taker.finish()?);
             ensure!(rig.tally.get("snapshots made") > 1, "C21: no snapshot was made before the faults ended");
         }
-        Ok(())
+        if rig.shape.is_encrypted { encryption::check(rig) } else { Ok(()) }
     })
 }
 

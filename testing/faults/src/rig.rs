@@ -10,6 +10,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 
+use crate::encryption;
 use crate::history::{History, Moment, Request, Verb};
 use crate::lab::cluster::{Cluster, Plan};
 use crate::lab::network::Host;
@@ -31,12 +32,13 @@ pub struct Shape {
     pub io_timeout: Option<Duration>,
     /// Whether it is attached with `--shared`, and changed on several connections.
     pub is_shared: bool,
+    pub is_encrypted: bool,
 }
 
 impl Default for Shape {
     fn default() -> Self {
         let workload = Workload { mix: Mix::Everything, chunk: 64 * MIB, reach: 4 * MIB, seed: 0 };
-        Self { chunks: 8, workload, io_timeout: None, is_shared: true }
+        Self { chunks: 8, workload, io_timeout: None, is_shared: true, is_encrypted: false }
     }
 }
 
@@ -60,8 +62,9 @@ impl Rig {
     pub fn run(plan: &Plan, shape: Shape, test: impl FnOnce(&mut Self) -> Result<()>) -> Result<Tally> {
         let cluster = Cluster::start(plan)?;
         let chunk_mib = shape.workload.chunk / MIB;
+        let encrypt = if shape.is_encrypted { encryption::configure().map(|()| "--encrypt")? } else { "" };
         admin::run(&format!(
-            "volume create {VOLUME} --size {}M --chunk-size {chunk_mib}M",
+            "volume create {VOLUME} {encrypt} --size {}M --chunk-size {chunk_mib}M",
             shape.chunks * chunk_mib
         ))?;
         let load = Load::start(vec![address(0)?, address(1)?], shape.workload, Path::new(HISTORY))?;

@@ -38,6 +38,7 @@ pub(crate) struct Control {
     policy: Policy,
     mistake: Option<MetadataMistake>,
     takes_snapshots: bool,
+    is_encrypted: bool,
     stored: Backup,
     /// Absent while the manager is down.
     pub cluster: Option<Cluster>,
@@ -67,6 +68,7 @@ impl Control {
             policy: plan.policy,
             mistake: plan.metadata_mistake,
             takes_snapshots: plan.takes_snapshots,
+            is_encrypted: plan.is_encrypted,
             stored: Backup { cluster: CLUSTER, commits: Vec::new() },
             cluster: Some(cluster),
             hidden: BTreeSet::new(),
@@ -195,7 +197,7 @@ impl Control {
             size: chunks * chunk_bytes,
             chunk_size: chunk_bytes,
             token: volume.0,
-            wrapped_key: None,
+            wrapped_key: self.is_encrypted.then(|| crate::encryption::new_key(volume)),
         };
         let cluster = self.decide(|cluster| cluster.create(now, &request))?;
         assert_eq!(cluster.lookup(&request.name), Ok(volume));

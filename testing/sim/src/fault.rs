@@ -334,7 +334,10 @@ impl Simulation {
         let blocks = image.written().filter(|block| {
             let mut head = [0; 8];
             image.read(block.start, &mut head);
-            fault == Fault::BadSectors || sectors::is_data(&head) == (fault == Fault::FlipData)
+            // Encrypted data cannot be told from the rest.
+            fault == Fault::BadSectors
+                || self.plan.is_encrypted
+                || sectors::is_data(&head) == (fault == Fault::FlipData)
         });
         let hits = self.rng.random_range(1..if fault == Fault::FlipData { 60 } else { 12 });
         let blocks = blocks.choose_multiple(&mut self.rng, hits);

@@ -15,6 +15,7 @@ mod capacity;
 mod control;
 mod copies;
 mod damage;
+mod encryption;
 mod exhaustion;
 mod failover;
 mod fault;

@@ -36,6 +36,9 @@ enum Command {
         /// Play seeds that take snapshots of volumes.
         #[arg(long)]
         snapshots: bool,
+        /// Play seeds whose volumes are encrypted.
+        #[arg(long)]
+        encrypted: bool,
         /// Play only the seeds that begin with a rollback.
         #[arg(long, conflicts_with_all = ["short_of_space", "partial_failures"])]
         rollbacks: bool,
@@ -63,6 +66,7 @@ fn main() -> ExitCode {
     let passed = match Command::parse() {
         Command::Soak {
             snapshots,
+            encrypted,
             seeds,
             from,
             threads,
@@ -85,9 +89,11 @@ fn main() -> ExitCode {
                     && (!rollbacks || plan.rollback.is_some() || plan.has_unnoticed_restore)
             };
             let from = from + if snapshots { Plan::FIRST_WITH_SNAPSHOTS } else { 0 };
+            let base = if encrypted { Plan::FIRST_ENCRYPTED } else { 0 };
+            let from = base + from;
             println!(
                 "playing {seeds} seeds from {from}; those of the waived mode are {} or more",
-                Plan::FIRST_WAIVED
+                base + Plan::FIRST_WAIVED
             );
             let seeds =
                 (from..from + seeds).map(|seed| seed + u64::from(is_waived(seed)) * Plan::FIRST_WAIVED);

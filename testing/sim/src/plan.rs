@@ -71,6 +71,8 @@ pub struct Plan {
     pub chain_length: usize,
     /// Whether each volume has a read-only attachment too.
     pub has_readers: bool,
+    /// Whether the volumes are encrypted.
+    pub is_encrypted: bool,
     /// Whether the run ends with a damaged disk that `status` tells the operator to trust.
     pub trusts_damage: bool,
     /// Whether another disk may fail once a damaged one has been repaired.
@@ -110,6 +112,8 @@ impl Mode {
 impl Plan {
     /// From here on the seeds begin again, in the waived mode or a mixed one.
     pub const FIRST_WAIVED: u64 = 4_000_000_000_000;
+    /// From here on the seeds of both modes begin again, with encrypted volumes.
+    pub const FIRST_ENCRYPTED: u64 = 25 * Self::FIRST_WAIVED;
     /// This seed and as many again take snapshots of volumes.
     pub const FIRST_WITH_SNAPSHOTS: u64 = 1_000_000_000_000;
     /// Tests rely on what the seeds below this one reach.
@@ -172,10 +176,11 @@ impl Plan {
             takes_snapshots: seed % Self::FIRST_WITH_CROWDING >= Self::FIRST_WITH_SNAPSHOTS,
             chain_length: 0,
             has_readers: seed >= Self::FIRST_WITH_READERS && seed.is_multiple_of(3),
+            is_encrypted: seed >= Self::FIRST_ENCRYPTED,
             trusts_damage: seed % 7 == 1,
             damages_several_disks: seed % 13 < 9,
             has_shared_machines: seed % 5 == 2,
-            mode: match seed {
+            mode: match seed % Self::FIRST_ENCRYPTED {
                 ..Self::FIRST_WAIVED => Mode::Safe,
                 _ if seed % 17 < 4 => Mode::Mixed,
                 _ => Mode::Waived,
@@ -294,6 +299,7 @@ impl Plan {
             faults_per_round: 0,
             fault_gap: Duration::ZERO,
             has_readers: false,
+            is_encrypted: false,
             trusts_damage: false,
             damages_several_disks: false,
             has_shared_machines: false,

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use parvol_api::Attachment;
 use parvol_client::{Options, Reply, Request, RequestId, Volume};
 use parvol_io::virt::{Host, VirtNet};
 use parvol_manager::cluster::Cluster;
@@ -33,10 +34,16 @@ pub(crate) struct Reader {
 }
 
 impl Reader {
-    fn open(layout: Layout, host: &Host, plan: &Plan, rng: &mut Rng) -> Self {
+    fn open(
+        Attachment { layout, wrapped_key, .. }: Attachment,
+        host: &Host,
+        plan: &Plan,
+        rng: &mut Rng,
+    ) -> Self {
         let id = layout.volume;
+        let volume = Volume::open_read_only(layout, Options::default()).expect("the layout is sound");
         #[allow(unused_mut, reason = "only a planted fault changes it")]
-        let mut volume = Volume::open_read_only(layout, Options::default()).expect("the layout is sound");
+        let mut volume = crate::encryption::unlock(volume, &wrapped_key);
         #[cfg(feature = "planted-faults")]
         plan.owner_mistake.into_iter().for_each(|fault| volume.plant(fault));
         let workload = Workload { kinds: [0, 10, 0, 1], crossing: 0.3, depth: 8, ..plan.workload };
@@ -123,9 +130,9 @@ pub(crate) fn ask_manager(volume: &mut Volume, (now, clock): (Time, Time), manag
 impl Simulation {
     /// Attaches a volume read-only, unless the manager is down. [`burst`](Self::burst) gives it work too.
     pub fn attach_reader(&mut self, volume: VolumeId) -> Option<()> {
-        let layout = self.control.attachment(self.now(), volume)?.layout;
+        let attachment = self.control.attachment(self.now(), volume)?;
         let host = self.new_host();
-        self.readers.push(Reader::open(layout, &host, &self.plan, &mut self.rng));
+        self.readers.push(Reader::open(attachment, &host, &self.plan, &mut self.rng));
         Some(())
     }
 

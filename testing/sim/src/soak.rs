@@ -28,6 +28,9 @@ fn run_unless(is_cancelled: Arc<AtomicBool>, plan: Plan, prints: bool) -> Run {
         let mut simulation = Simulation::start(plan)?;
         simulation.is_cancelled = is_cancelled;
         simulation.play().map_err(|violation| simulation.look_past(violation))?;
+        if simulation.plan.is_encrypted {
+            simulation.search_for_plain_text()?;
+        }
         Ok((simulation.fingerprint(), Duration::from_nanos(simulation.now().nanos)))
     };
     let (result, reached) = record(prints, || catch_unwind(AssertUnwindSafe(play)));

@@ -34,6 +34,8 @@ pub enum Violation {
     SnapshotLost(SnapshotId, String),
     #[error("C21: snapshot {snapshot} differs from {since} at {offset}, and does not list that as a change")]
     UnlistedChange { snapshot: SnapshotId, since: SnapshotId, offset: u64 },
+    #[error("C27: the drive of node {0} has plain text at {1}")]
+    PlainText(NodeId, u64),
     #[error("node {0} does not start: {1}")]
     Unstartable(NodeId, String),
     #[error("{0} keeps asking for a step, and no time passes")]

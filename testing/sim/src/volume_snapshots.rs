@@ -230,12 +230,12 @@ impl Simulation {
 
     fn start_reader(&mut self, of: (VolumeId, SnapshotId)) {
         let size_bytes = self.snapshots.ready[&of].1;
-        let layout = self.control.attachment(self.now(), of.0).map(|attachment| attachment.layout);
-        let Some(Ok(volume)) =
-            layout.map(|it| Volume::open_snapshot(it, of.1, size_bytes, Default::default()))
+        let Some(attachment) = self.control.attachment(self.now(), of.0) else { return };
+        let Ok(volume) = Volume::open_snapshot(attachment.layout, of.1, size_bytes, Default::default())
         else {
             return;
         };
+        let volume = crate::encryption::unlock(volume, &attachment.wrapped_key);
         let (net, process) = (self.new_host().start(), Process::start(&self.plan, &mut self.rng));
         let arenas = || self.plan.workload.arenas(size_bytes);
         // As in an incremental backup, whose base may have been deleted since.

@@ -107,13 +107,17 @@ impl Disk {
     /// Flips a bit in every sector that begins with these bytes, and says how many did.
     pub fn damage_sectors(&self, beginning: &[u8]) -> Result<usize> {
         let file = File::options().read(true).write(true).open(self.store()?)?;
-        let bytes = fs::read(self.store()?)?;
-        let sectors = bytes.chunks(crate::SECTOR_BYTES).zip((0..).step_by(crate::SECTOR_BYTES));
-        let found: Vec<u64> =
-            sectors.filter(|(sector, _)| sector.starts_with(beginning)).map(|it| it.1).collect();
+        let found = self.find_sectors(beginning)?;
         found.iter().try_for_each(|offset| flip(&file, offset + 100, 0))?;
         file.sync_all()?;
         Ok(found.len())
+    }
+
+    /// The offset of each sector of the store that begins so.
+    pub fn find_sectors(&self, beginning: &[u8]) -> Result<Vec<u64>> {
+        let bytes = fs::read(self.store()?)?;
+        let sectors = bytes.chunks(crate::SECTOR_BYTES).zip((0..).step_by(crate::SECTOR_BYTES));
+        Ok(sectors.filter(|(sector, _)| sector.starts_with(beginning)).map(|it| it.1).collect())
     }
 
     /// The largest of the node's files.

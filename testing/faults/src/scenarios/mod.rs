@@ -50,6 +50,8 @@ pub const ALL: &[Scenario] = &[
     scenario("takeover-waits", true, owners::takeover_waits),
     scenario("snapshots", true, || round_with_snapshots(2, Length::Faults(4))),
     scenario("snapshots-under-every-fault", false, || round_with_snapshots(4, Length::EveryKind)),
+    // This seed has an encrypted volume, and a reader.
+    scenario("encrypted-under-every-fault", false, || round_with_snapshots(112, Length::EveryKind)),
     scenario("groups-and-rollbacks", false, rollbacks::groups_and_rollbacks),
     scenario("no-majority", true, majority::no_majority),
     scenario("dead-connections", true, majority::dead_connections),

@@ -103,6 +103,6 @@ impl Gateway {
 }
 
 pub(super) fn attach((attachment, options): &(Attachment, Options)) -> Volume {
-    Volume::attach(attachment.layout.clone(), attachment.epoch, *options)
-        .expect("the manager's layouts are sound")
+    let volume = Volume::attach(attachment.layout.clone(), attachment.epoch, *options);
+    crate::encryption::unlock(volume.expect("the manager's layouts are sound"), &attachment.wrapped_key)
 }
