@@ -103,7 +103,7 @@ need-test-tools:
 ##@ Break it at length
 .PHONY: faults faults-availability faults-databases faults-upgrade audit soak prove
 
-faults: ## Real faults on real processes; without ARGS, the next three too ARGS="--faults 80 --seed 7"
+faults: ## Real faults on real processes; without ARGS, the next four too ARGS="--faults 80 --seed 7"
 	scripts/need $(FAULT_TOOLS)
 	$(RELEASE) --package parvol-faults
 	exec target/release/parvol-faults run $(ARGS)
@@ -116,6 +116,9 @@ faults-availability: ## How soon a volume serves after each pair of faults      
 
 faults-databases: need-databases ## PostgreSQL and MariaDB while nodes, gateways and hosts die  ARGS="--engine mariadb"
 	exec target/release/parvol-databases faults $(ARGS)
+
+faults-rollbacks: need-databases ## PostgreSQL on two volumes, rolled back while nodes fail     ARGS="--rounds 5"
+	exec target/release/parvol-databases rollbacks $(ARGS)
 
 faults-upgrade: need-databases other-versions ## Both through rolling upgrades                               ARGS="--engine mariadb"
 	target/release/parvol-databases roll-from target/versions/parvol-0.3.0 $(ARGS)
@@ -131,6 +134,7 @@ audit: other-versions ## An independent recorder and checker, through every faul
 soak: ## New seeds for the simulator, on all cores                   SEEDS=1000
 	cargo run --locked --package parvol-sim -- soak --seeds $(SEEDS)
 	cargo run --locked --package parvol-sim -- soak --seeds $$(($(SEEDS) / 4)) --snapshots
+	cargo run --locked --package parvol-sim -- soak --seeds $$(($(SEEDS) / 20)) --snapshots --encrypted
 
 prove: ## The model check's deep searches and long walks              ARGS="--list", or some of those names
 	cargo run --release --package parvol-model --example prove --locked -- $(ARGS)

@@ -33,6 +33,21 @@ impl<'a> Cluster<'a> {
         Self::with_volume(site, dev, &format!("--size {mib}M --chunk-size {chunk_size}"))
     }
 
+    /// With an encrypted `db`, a second volume `wal`, and room for the snapshots of both.
+    pub fn with_log_volume(site: &'a Site) -> Result<Self> {
+        let (mib, dir) = (site.disk_mib(), site.disk.path().join("cluster"));
+        let arguments = format!("--node-capacity {}M", 4 * mib);
+        let dev = Dev::start(site.options.binary()?, &arguments, dir, site.scratch.path())?;
+        dev.configure_key()?;
+        dev.ask("volume create wal --size 1G --chunk-size 64M")?;
+        Self::with_volume(site, dev, &format!("--size {mib}M --chunk-size 64M --encrypt"))
+    }
+
+    /// Runs a command that must succeed.
+    pub fn run(&self, arguments: &str) -> Result<()> {
+        self.dev.ask(arguments).map(drop)
+    }
+
     /// As users run it: with TLS, and a volume of 200 chunks.
     pub fn deploy(site: &'a Site, disks: &Disks, machines: Machines) -> Result<Self> {
         // A mount may hold a 64th of a node in dirty pages. With small nodes the kernel would throttle the database as it

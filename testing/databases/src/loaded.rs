@@ -46,6 +46,13 @@ impl<'a> Loaded<'a> {
         self.confirmed()
     }
 
+    /// Kills the database, and gives its host.
+    pub fn kill_database(mut self) -> Result<Host> {
+        self.database.server.kill();
+        self.load.wait()?;
+        Ok(self.host)
+    }
+
     fn confirmed(mut self) -> Result<Confirmed> {
         self.load.wait()?;
         let mut confirmed = self.database.engine.confirmed(&self.database.home)?;

@@ -9,6 +9,7 @@ mod faults;
 mod loaded;
 mod pages;
 mod probe;
+mod rollbacks;
 mod site;
 mod trace;
 mod upgrade;
@@ -39,6 +40,8 @@ enum Task {
     Faults(faults::Options),
     /// Take a snapshot under load, and start a second server from it
     Snapshot,
+    /// Roll PostgreSQL, with its log on a second volume, back to snapshots that were taken under load while nodes fail
+    Rollbacks(rollbacks::Options),
     /// Upgrade every role under load, one at a time, and go back once before the level is raised
     UpgradeTo {
         /// A program with a further level, from `scripts/build-version next`
@@ -122,6 +125,7 @@ fn run(Cli { task, options }: &Cli) -> Result<()> {
             with_each_engine(&|site, engine| faults::run(site, engine, task, machines))
         }),
         Task::Snapshot => with_each_engine(&faults::start_from_snapshot),
+        Task::Rollbacks(task) => on_new_site(options, |site| rollbacks::run(site, task)),
         Task::UpgradeTo { next } => {
             with_each_engine(&|site, engine| upgrade::rolling::to_next(site, engine, next))
         }
