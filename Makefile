@@ -101,13 +101,13 @@ need-test-tools:
 	scripts/unpack postgresql postgresql postgresql-client
 
 ##@ Break it at length
-.PHONY: faults faults-availability faults-databases faults-upgrade audit soak prove
+.PHONY: faults faults-availability faults-databases faults-rollbacks faults-upgrade audit soak prove
 
 faults: ## Real faults on real processes; without ARGS, the next four too ARGS="--faults 80 --seed 7"
 	scripts/need $(FAULT_TOOLS)
 	$(RELEASE) --package parvol-faults
 	exec target/release/parvol-faults run $(ARGS)
-	$(if $(ARGS),,$(MAKE) faults-availability faults-databases faults-upgrade)
+	$(if $(ARGS),,$(MAKE) faults-availability faults-databases faults-rollbacks faults-upgrade)
 
 faults-availability: ## How soon a volume serves after each pair of faults          ARGS="--without-word"
 	scripts/need $(FAULT_TOOLS) python3

@@ -10,8 +10,14 @@ A clone of 170 MiB was accepted on nodes of 200 MiB. It filled them, and a write
 | The manager reserves the copy's size. | Production may need that room later, and then the copy must give way all the same. Judged on paper. |
 | **The copy reads the nodes' room, and keeps itself below 80%.** | Chosen. Only an admin may make one, so it can be trusted to. Nothing changes on the data path. |
 
-Reports are up to 2 s old, which at full speed is more than a small node holds. So a copy takes half of what is spare at each reading, less what it has written in the last 2 s.
-Three or more copies that start in the same 2 s can therefore pass 80% together, if each can write a third of the spare room in that time.
+Reports are up to 2 s old, which at full speed is more than a small node holds. So a copy takes a share of what is spare at each reading, less what it has written in the last 2 s.
+
+| The share, if n copies run | Verdict |
+|---|---|
+| A half | The first choice. Six clones that started together [filled every node](bugs/2400-copies-together-fill-the-nodes.md). |
+| 1/(n+1) | A copy does not see those that start after its reading, and 1/2 + 1/3 + 1/4 is over 1. Judged on paper. |
+| By age, so that the oldest finishes first | A resumed copy is old and starts late, so two can both take the largest share. Judged on paper. |
+| **1/(n(n+1))** | Chosen. The sum is below 1 in any order of starts. With 1 TiB spare, each of 30 copies may still write 560 MiB a second. |
 
 The first check cannot know where the chunks will be placed. It refuses only what fits under no placement, and leaves the rest to the pause.
 

@@ -573,6 +573,9 @@ pub struct VolumeView {
     /// Whether the nodes are not known to have stored its last change, so that a loss of the metadata could undo that.
     #[serde(default)]
     pub has_unstored_change: bool,
+    /// The `contents` that it was filled with, until it is first attached or rolled back. It needs level 3.
+    #[serde(default)]
+    pub filled_with: Option<u64>,
     /// What its owner said of itself when it attached.
     pub owner_process: Option<OwnerProcess>,
     /// For how many seconds this manager has not heard from its owner, if no node hears from it either.

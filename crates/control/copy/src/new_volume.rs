@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parvol_api::remote::{CallError, Managers};
-use parvol_api::{BeginFill, Create, FillProgress, Rejection};
+use parvol_api::{BeginFill, Create, FillProgress, Rejection, VolumeView};
 use parvol_backup::{Description, Sink, VolumeError};
 use parvol_client::Request;
 use parvol_encryption::{DataKey, KeySource};
@@ -38,6 +38,18 @@ impl Origin {
         let Description { size_bytes, chunk_bytes, .. } = *snapshot;
         let (contents, wrapped_key) = (snapshot.identity.clone(), snapshot.wrapped_key.clone());
         Self { description, contents, size_bytes, chunk_bytes, wrapped_key, data_key: None }
+    }
+
+    /// Whether the volume is a finished copy of it, and has not been attached since.
+    pub fn has_filled(&self, volume: &VolumeView) -> bool {
+        let [own, found] =
+            [&self.wrapped_key, &volume.summary.wrapped_key].map(|it| it.as_ref().map(|it| &it.sealed));
+        volume.filled_with == Some(self.digest()) && own == found
+    }
+
+    fn digest(&self) -> u64 {
+        let hash = blake3::hash(self.contents.as_bytes());
+        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }
 }
 
@@ -73,7 +85,6 @@ impl NewVolume {
             identity => Some(identity?.id),
         };
         let (token, size_bytes) = (rand::random(), origin.size_bytes);
-        let hash = blake3::hash(origin.contents.as_bytes());
         let begun = managers.begin_fill(&BeginFill {
             volume: Create {
                 name: name.into(),
@@ -83,7 +94,7 @@ impl NewVolume {
                 wrapped_key: origin.wrapped_key.clone(),
             },
             source: origin.description.clone(),
-            contents: u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")),
+            contents: origin.digest(),
             resumes,
         })?;
         let keys = origin.data_key.clone().map_or(KeySource::AsStored, KeySource::Unlocked);
@@ -122,6 +133,9 @@ impl Sink for NewVolume {
     }
 
     fn set_filled_bytes(&self, filled_bytes: u64) -> Result<(), VolumeError> {
+        if filled_bytes >= self.size_bytes {
+            self.allowance.lock().expect("no panic").await_reports();
+        }
         let progress = FillProgress { token: self.token, epoch: self.attachment.epoch, filled_bytes };
         match self.managers.note_fill(self.attachment.volume, progress) {
             Err(error @ CallError::Unreachable(_)) if filled_bytes < self.size_bytes => {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use indicatif::BinaryBytes;
 use parvol_api::remote::{CallError, Managers};
-use parvol_api::{ErrorCode, Failure, HEARTBEAT, NodeView};
+use parvol_api::{ErrorCode, Failure, GatewayState, HEARTBEAT, NodeView, VolumeSummary};
 use parvol_types::NodeId;
 use parvol_types::limits::REPLICAS;
 use tracing::{info, warn};
@@ -17,12 +17,20 @@ const MOST_PERCENT: u64 = 80;
 const LAG: Duration = HEARTBEAT.saturating_mul(2);
 /// How long a copy goes on within its last allowance after no manager has answered.
 const WITHOUT_MANAGER: Duration = Duration::from_secs(60);
+/// Copies that each take this part of the spare room would have to end by the dozen within [`LAG`] to fill a node.
+const NOTICEABLE_PART: u64 = 100;
 const PAUSE: Duration = Duration::from_millis(500);
 
 fn spare_bytes(node: &NodeView) -> u64 {
     let usable_bytes =
         node.room_bytes.map_or(node.capacity_bytes, |room| node.used_bytes.saturating_add(room));
     (usable_bytes / 100 * MOST_PERCENT).saturating_sub(node.used_bytes)
+}
+
+/// A copy's part of a node's spare room, if it sees this many running, itself included. Others may start before it looks
+/// again, and the nth sees at least n. So the parts are 1/2, 1/6, 1/12 and so on, which never add up to the whole.
+fn share_bytes(spare_bytes: u64, copies: u64) -> u64 {
+    spare_bytes / (copies * (copies + 1))
 }
 
 /// The most data of which every node could take at most one copy, and all of them three.
@@ -56,14 +64,23 @@ pub(crate) struct Allowance {
     chunks: Vec<Vec<NodeId>>,
     /// A node that does not report has none, and is written to later by a resync.
     left_bytes: BTreeMap<NodeId, u64>,
+    spare_bytes: BTreeMap<NodeId, u64>,
     recent: VecDeque<(Instant, NodeId, u64)>,
     read_again_at: Instant,
 }
 
 impl Allowance {
     pub fn new(name: &str, chunk_bytes: u64) -> Self {
-        let (chunks, left_bytes, recent) = Default::default();
-        Self { name: name.into(), chunk_bytes, chunks, left_bytes, recent, read_again_at: Instant::now() }
+        let (chunks, left_bytes, spare_bytes, recent) = Default::default();
+        Self {
+            name: name.into(),
+            chunk_bytes,
+            chunks,
+            left_bytes,
+            spare_bytes,
+            recent,
+            read_again_at: Instant::now(),
+        }
     }
 
     /// Returns once these offsets and lengths may be written.
@@ -101,13 +118,29 @@ impl Allowance {
         }
     }
 
-    /// It takes half of what is spare, since other copies may be counting on the same.
+    /// A copy that has ended is not counted by the others. So one that has just taken a noticeable part of some node's
+    /// spare room first waits until the nodes' reports show that.
+    pub fn await_reports(&self) {
+        let written = |node| self.recent.iter().filter(|it| it.1 == node).map(|it| it.2).sum::<u64>();
+        let is_noticeable =
+            self.spare_bytes.iter().any(|(&node, spare)| written(node) > spare / NOTICEABLE_PART);
+        if let Some(&(last, ..)) = self.recent.back().filter(|_| is_noticeable) {
+            thread::sleep(LAG.saturating_sub(last.elapsed()));
+        }
+    }
+
     fn read(&mut self, managers: &Managers) -> Result<(), CallError> {
         let asked_at = Instant::now();
-        let (volume, nodes) = (managers.volume(&self.name)?, managers.nodes()?);
+        // A copy that ends in between is then counted, or shows in the nodes' reports.
+        let (volume, all, nodes) = (managers.volume(&self.name)?, managers.volumes()?, managers.nodes()?);
+        let is_heard = |it: &VolumeSummary| it.gateway.is_some_and(|it| it != GatewayState::Silent);
+        let others = all.iter().filter(|it| it.fill.is_some() && it.name != self.name && is_heard(it));
+        let copies = others.count() as u64 + 1;
         self.chunks = volume.chunks.into_iter().map(|chunk| chunk.replicas).collect();
         let reporting = nodes.iter().filter(|node| node.room_bytes.is_some());
-        self.left_bytes = reporting.map(|node| (node.id, spare_bytes(node) / 2)).collect();
+        self.spare_bytes = reporting.map(|node| (node.id, spare_bytes(node))).collect();
+        self.left_bytes =
+            self.spare_bytes.iter().map(|(&node, &spare)| (node, share_bytes(spare, copies))).collect();
         self.recent.retain(|&(at, ..)| at + LAG > asked_at);
         for &(_, node, bytes) in &self.recent {
             self.left_bytes.entry(node).and_modify(|left| *left = left.saturating_sub(bytes));
@@ -119,6 +152,11 @@ impl Allowance {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn copies_that_start_one_after_another_never_take_more_than_is_spare() {
+        assert!((1..=10_000).map(|copies| share_bytes(1 << 40, copies)).sum::<u64>() < 1 << 40);
+    }
 
     #[test]
     fn no_node_counts_for_more_than_one_copy() {

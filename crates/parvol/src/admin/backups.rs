@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Args, Subcommand};
-use parvol_api::{ErrorCode, SnapshotView};
+use parvol_api::{ErrorCode, Rejection, SnapshotView};
 use parvol_backup::{Backup, Bucket, Name, Repository, S3Settings, Source, Summary};
 use parvol_copy::{OpenSnapshot, Origin, Unconfirmed};
 use parvol_encryption::KeySource;
@@ -232,15 +232,24 @@ impl Admin {
             let wrapped_key = key_to_restore(name, backup, keys)?;
             origins.push(Origin { wrapped_key, ..Origin::of(format!("backup {name}"), backup.snapshot()) });
         }
-        self.check_room(targets[0].1, backups.iter().map(Backup::data_bytes).sum())?;
+        let (mut is_restored, mut new_bytes) = (Vec::new(), 0);
+        for (((_, new), backup), origin) in targets.iter().zip(&backups).zip(&origins) {
+            let found = unless(ErrorCode::NotFound, true, self.managers.volume(new).map_err(Into::into))?;
+            // One that is resumed has some of its data in place, and pauses if the rest does not fit.
+            new_bytes += if found.is_none() { backup.data_bytes() } else { 0 };
+            let finished = found.filter(|it| it.summary.fill.is_none());
+            // An interrupted restore of a group has finished some of its volumes.
+            let is_own = finished.as_ref().is_none_or(|it| targets.len() > 1 && origin.has_filled(it));
+            ensure!(is_own, Rejection::NameTaken((*new).into()));
+            is_restored.push(finished.is_some());
+        }
+        parvol_copy::check_room(&self.managers.nodes()?, new_bytes)?;
         let mut filled = Vec::new();
-        for (at, ((name, new), backup)) in targets.iter().zip(&backups).enumerate() {
-            filled.push(self.restore_one(name, new, backup, &origins[at]).map_err(|error| match at {
-                0 => error,
-                _ => error.context(format!(
-                    "the volumes before {new} are restored, so leave them out when you repeat this"
-                )),
-            })?);
+        for (at, (name, new)) in targets.iter().enumerate() {
+            filled.push(match is_restored[at] {
+                true => self.once_stored(new, |_| true).map(|_| Done::copy("Restored", name, new, 0))?,
+                false => self.restore_one(name, new, &backups[at], &origins[at])?,
+            });
         }
         report_each(self.json, &filled, |it| it.sentence.clone())
     }

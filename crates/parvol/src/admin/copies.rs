@@ -142,7 +142,7 @@ impl Admin {
     }
 
     /// A copy that is resumed has some of its data in place, and pauses if the rest does not fit.
-    pub(super) fn check_room(&self, new: &str, data_bytes: u64) -> Result<()> {
+    fn check_room(&self, new: &str, data_bytes: u64) -> Result<()> {
         match self.managers.identify(new) {
             Err(CallError::NotFound(_)) => Ok(parvol_copy::check_room(&self.managers.nodes()?, data_bytes)?),
             found => Ok(found.map(drop)?),

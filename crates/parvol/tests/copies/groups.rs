@@ -93,3 +93,28 @@ fn if_a_part_fails_there_is_no_snapshot() {
     wait_until("its owner is heard", || cluster.json("volume show wal")["gateway"] != "silent");
     cluster.run("snapshot create db@a wal@a");
 }
+
+#[test]
+fn a_restore_of_a_group_that_has_failed_in_its_second_volume_is_repeated_as_typed() {
+    let cluster = with_two_volumes("");
+    Counter::start(&cluster).stop(&cluster);
+    cluster.run("snapshot create db@a wal@a");
+    let url = format!("file://{}", cluster.path("backups").display());
+    cluster.run(&format!("backup create db@a --to {url}"));
+    assert!(cluster.fail(&format!("backup restore db@a db2 wal@a wal --from {url}")).contains("wal exists"));
+    assert!(cluster.api().volume("db2").is_err());
+
+    let restore = format!("backup restore db@a db2 wal@a wal2 --from {url} --log error");
+    let (data, away) = (cluster.path("backups/wal/segments"), cluster.path("away"));
+    std::fs::rename(&data, &away).unwrap();
+    assert!(cluster.fail(&restore).contains("wal2 stays unusable"));
+    std::fs::rename(away, data).unwrap();
+    let restored = cluster.json(&restore);
+    assert!(restored[0]["written_bytes"] == 0 && restored[1]["written_bytes"] != 0, "{restored}");
+    cluster.run(&restore);
+    assert!(
+        cluster.fail(&format!("backup restore db@a wal2 wal@a db2 --from {url}")).contains("wal2 exists")
+    );
+    assert_eq!(count_in(&cluster, ["db2", "wal2"]), count_in(&cluster, ["db@a", "wal@a"]));
+    assert!(cluster.fail(&restore).contains("db2 exists"), "it may have been written since");
+}

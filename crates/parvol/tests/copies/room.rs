@@ -61,3 +61,18 @@ fn one_that_runs_short_waits_while_other_volumes_write_and_goes_on_when_there_is
     second.assert_succeeds();
     qemu_io(&cluster.attach("new", "").uri, &["read -P 7 0 30M", "read -P 7 30M 30M"]);
 }
+
+/// Bug 2400.
+#[test]
+fn copies_that_each_fit_alone_leave_room_when_they_start_together() {
+    let (cluster, prod) = with_a_snapshot(60);
+    let clone = |name| {
+        Process::spawn(&mut cluster.command(&format!("volume clone big@s {name}")), cluster.path(name))
+    };
+    let mut clones = ["a.log", "b.log", "c.log"].map(clone);
+    wait_until("each waits, or has ended", || {
+        assert_eq!(cluster.api().nodes().unwrap().iter().find(|node| node.full).map(|node| node.id), None);
+        clones.iter_mut().all(|it| it.log().contains("the copy waits") || !it.is_running())
+    });
+    write(&prod, 0..10);
+}

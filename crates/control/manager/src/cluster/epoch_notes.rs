@@ -16,7 +16,12 @@ pub struct EpochNotes {
     pub(super) filled_in: Option<Epoch>,
     /// The token of each [takeover](super::takeovers) that has been told to wait, in the order of their coming.
     pub(super) takeovers: Vec<u64>,
+    pub(super) filled_with: FilledWith,
 }
+
+/// Since level 3: the epoch in which its fill ended, and the [contents](parvol_api::BeginFill::contents) of that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct FilledWith(pub Option<(Epoch, u64)>);
 
 impl EpochNotes {
     /// The last epoch up to this one that may have had an owner.
@@ -29,6 +34,12 @@ impl Cluster {
     /// The last epoch of a known volume that may have had an owner.
     pub(super) fn last_owned_epoch(&self, id: VolumeId) -> Epoch {
         self.volumes[&id].notes.last_owned(self.latest_epoch(id).expect("it is known"))
+    }
+
+    /// What the volume was filled with, if nothing can have changed it since.
+    pub(super) fn untouched_contents(&self, id: VolumeId) -> Option<u64> {
+        let (epoch, contents) = self.volumes[&id].notes.filled_with.0?;
+        (self.last_owned_epoch(id) == epoch).then_some(contents)
     }
 
     /// Stores the record of a volume that has no owner, with its next epoch. Its last owner can still resume.

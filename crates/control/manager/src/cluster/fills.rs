@@ -2,8 +2,10 @@
 
 use parvol_api::{BeginFill, FillProgress, FillView, Owner, Rejection};
 use parvol_types::limits::MAX_NAME_BYTES;
+use parvol_types::version::Level;
 use parvol_types::{Epoch, Time, VolumeId};
 
+use super::epoch_notes::FilledWith;
 use super::{Change, Cluster, VolumeRecord};
 
 /// What a volume's record holds until it is full.
@@ -90,9 +92,12 @@ impl Cluster {
             None if is_latest || self.volumes[&id].notes.filled_in == Some(request.epoch) => Ok(Vec::new()),
             Some(fill) if is_latest && fill.token == request.token => {
                 if request.filled_bytes >= record.size_bytes {
+                    let contents = (self.level >= Level::THIRD).then_some((request.epoch, fill.contents));
                     return Ok(vec![
                         Change::Volume(id, VolumeRecord { fill: None, owner: None, ..record.clone() }),
-                        self.edit_epoch_notes(id, |notes| notes.filled_in = Some(request.epoch)),
+                        self.edit_epoch_notes(id, |notes| {
+                            (notes.filled_in, notes.filled_with) = (Some(request.epoch), FilledWith(contents))
+                        }),
                     ]);
                 }
                 let filled_bytes = fill.filled_bytes.max(request.filled_bytes);

@@ -20,6 +20,7 @@ use parvol_types::{
     SnapshotId, Term, TimelineId, TrustId, VolumeId, layout,
 };
 
+use super::epoch_notes::FilledWith;
 use super::fills::Fill;
 use super::keys::Encryption;
 use super::older_disks::OlderCopy;
@@ -215,15 +216,34 @@ impl Codec<V4> for LastTrust {
 /// It precedes an `Option`, which never begins with 2. Without it a volume's record has the bytes of level 1.
 impl Codec<V4> for Encryption {
     fn encode(&self, bytes: &mut Vec<u8>) {
-        if let Some(key) = &self.0 {
-            bytes.push(2);
-            Codec::<V4>::encode(key, bytes);
-        }
+        encode_flagged::<V4>(&self.0, bytes);
     }
 
     fn decode(bytes: &mut &[u8]) -> Option<Self> {
-        Some(Self(if take_flag(bytes, 2) { Some(Codec::<V4>::decode(bytes)?) } else { None }))
+        decode_flagged::<V4, _>(bytes).map(Self)
     }
+}
+
+/// The same for a volume's notes.
+impl<F> Codec<F> for FilledWith {
+    fn encode(&self, bytes: &mut Vec<u8>) {
+        encode_flagged::<F>(&self.0, bytes);
+    }
+
+    fn decode(bytes: &mut &[u8]) -> Option<Self> {
+        decode_flagged::<F, _>(bytes).map(Self)
+    }
+}
+
+fn encode_flagged<F>(value: &Option<impl Codec<F>>, bytes: &mut Vec<u8>) {
+    if let Some(value) = value {
+        bytes.push(2);
+        value.encode(bytes);
+    }
+}
+
+fn decode_flagged<F, T: Codec<F>>(bytes: &mut &[u8]) -> Option<Option<T>> {
+    if take_flag(bytes, 2) { T::decode(bytes).map(Some) } else { Some(None) }
 }
 
 fn take_flag(bytes: &mut &[u8], flag: u8) -> bool {
@@ -291,7 +311,7 @@ layout!([V3, V4] {
 
     struct NodeCopy { cell: u32, admin_state: AdminState };
 
-    struct EpochNotes { snapshot: Option<(Epoch, Epoch)>, filled_in: Option<Epoch>, takeovers: Vec<u64> };
+    struct EpochNotes { snapshot: Option<(Epoch, Epoch)>, filled_with: FilledWith, filled_in: Option<Epoch>, takeovers: Vec<u64> };
 
     struct WatermarkRecord { acked: BTreeMap<u32, (Epoch, IndexSet<Seq>)>, given_up: BTreeMap<u32, (Epoch, u32)> };
 

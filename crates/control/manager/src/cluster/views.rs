@@ -53,6 +53,7 @@ impl Cluster {
             summary: self.volume_summary(&assessment, id),
             has_unstored_change: self.check_stored(now, id, self.revision_to_store(id)).is_err(),
             last_owned_epoch: Some(self.last_owned_epoch(id)),
+            filled_with: self.untouched_contents(id),
             gateway_pid: self.gateway_pid(id),
             owner_process: self.with_reported_owner(id).owner.and_then(|owner| owner.process),
             owner_silent_seconds: self.owner_silence(now, id).map(|silence| silence.as_secs()),

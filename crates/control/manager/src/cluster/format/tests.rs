@@ -65,11 +65,18 @@ fn records_of_the_cluster() {
     let version = MetadataVersion { timeline, revision: 312 };
     assert_golden(V4, Change::Compared(NodeId(313), DiskId(314), version), "0bb902ba02b502b802");
     let notes = EpochNotes {
+        filled_with: FilledWith(None),
         snapshot: Some((EPOCH, Epoch::default())),
         filled_in: Some(EPOCH),
         takeovers: vec![3, 4],
     };
-    assert_golden(V4, Change::EpochNotes(VolumeId(2), notes), "0c0201ad02ae02000001ad02ae02020304");
+    assert_golden(V4, Change::EpochNotes(VolumeId(2), notes.clone()), "0c0201ad02ae02000001ad02ae02020304");
+    let notes = EpochNotes { filled_with: FilledWith(Some((EPOCH, 9))), ..notes };
+    assert_golden(
+        V4,
+        Change::EpochNotes(VolumeId(2), notes),
+        "0c0201ad02ae02000002ad02ae020901ad02ae02020304",
+    );
     let acked = [(1, (Epoch::new(3), IndexSet::through(Seq(66))))].into();
     let record = WatermarkRecord { acked, given_up: [(4, (Epoch::new(5), 6))].into() };
     assert_golden(V4, Change::Watermarks(VolumeId(2), record), "0d02010103000101030104050006");
