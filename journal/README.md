@@ -43,6 +43,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [paged-index.md](paged-index.md): the index is paged, so that memory, restart and a turn of the loop stay bounded at 4 TB.
 - [snapshot-groups.md](snapshot-groups.md): owners place their cuts, and a manager admits them together.
 - [rollback.md](rollback.md): a rollback empties the layers above a snapshot, and to a resync is a write.
+- [encryption.md](encryption.md): AES-XTS in the volume library, with a wrapped key in the metadata and zeroes as holes.
 - [room-for-copies.md](room-for-copies.md): a clone or a restore keeps itself below 80% of each node.
 - [layers.md](layers.md): a snapshot is a frozen layer of a chunk's map, and deleting it is a merge.
 - [space-reuse.md](space-reuse.md): new writes go into the gaps; cleaning segments lost.
