@@ -86,7 +86,7 @@ systemctl() {
         'reload parvol-node') kill -HUP "$(cat "$cluster/$machine.pid")" ;;
         'start parvol-manager') start manager ;;
         'restart parvol-manager') stop "$machine" && start "$machine" ;;
-        'reload parvol-mount@*') root kill -USR1 $(root cat parvol-mount@*.pid) ;;
+        'reload parvol-mount@* parvol-postgresql@* parvol-mariadb@*') root kill -USR1 $(root cat parvol-mount@*.pid) ;;
         'enable --now '*@*) start_unit "$3" ;;
         'stop '*@*) stop_unit "$2" ;;
         'mask '*@* | 'unmask '*@*) ;;
