@@ -14,3 +14,14 @@ so one test's syncs stalled another's, and two checkouts could not be tested at 
 | `make check` | It leaves out the long searches, the floods, and whatever needs a guest, a browser or a database. |
 
 The changes were made together, and not timed one by one.
+
+## Tests that failed by chance
+Two changes in a row were refused because one test of 2,300 failed once. So the tests of real processes were run again and again beside a load of 60 to 90 on 32 cores, and each failure was traced.
+
+| Test | Cause | Change |
+|---|---|---|
+| A clone that runs short | [Bug 2460](bugs/2460-size-stays-off-after-writes-end.md) | The product |
+| `a_second_signal_ends_a_mount_that_is_busy_and_stalled` | With a `sync` under way, the mount's thaw waits for the file system's lock, and it says "still stopping" where the test awaited "is busy". A planted `sync -f` showed this | It awaits the advice to send another signal, which both messages give. What it checks after that is the same |
+| The package in a guest "fell silent" | Emulated, `dpkg -i` and the first mount take 40 s beside busy cores, and a line was allowed 90 s | That test, which has no fault, and the boot of systemd get five times as long. All other steps keep their limit |
+
+The simulations now run at the lowest priority, and the scenarios' waived mode beside the other tests and no longer after them.

@@ -38,8 +38,15 @@ impl Guest {
         let image = image.canonicalize().expect("`make test` makes the guest's image");
         let drive = format!("file={},snapshot=on", image.display());
         let mut guest = Self::start(cluster, Some(drive), "-m 1536 -smp 2", disks);
-        guest.run(&format!("exec sh /start-systemd {machine_id:032x}"));
+        guest.installing(|guest| _ = guest.run(&format!("exec sh /start-systemd {machine_id:032x}")));
         guest
+    }
+
+    /// For steps that meet no fault and only compute, as a boot or `dpkg` does. Emulated, they take half of `LIMIT`.
+    pub fn installing(&mut self, steps: impl FnOnce(&mut Self)) {
+        self.serial.get_ref().set_read_timeout(Some(5 * LIMIT)).unwrap();
+        steps(self);
+        self.serial.get_ref().set_read_timeout(Some(LIMIT)).unwrap();
     }
 
     /// Shuts it down in order, and waits until its power is off.
@@ -141,11 +148,13 @@ impl Guest {
         self.run(&format!("for try in $(seq {tries}); do {line} && break; sleep 0.2; done; {line}"));
     }
 
+    #[track_caller]
     fn attempt(&mut self, line: &str) -> (bool, String) {
         writeln!(self.serial.get_mut(), "{line}").unwrap();
         self.answer()
     }
 
+    #[track_caller]
     fn answer(&mut self) -> (bool, String) {
         let mut output = String::new();
         for line in (&mut self.serial).lines().map_while(Result::ok) {

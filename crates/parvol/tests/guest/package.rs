@@ -10,8 +10,8 @@ use crate::machine::Guest;
 const CLIENT: &str = r#"managers = ["10.0.2.15:7100"]"#;
 const DISK: &str = "/dev/disk/by-id/virtio-spare";
 
-/// Boots a guest that has a blank disk, and installs the package in place of the files that other tests use.
-fn install(cluster: &Cluster) -> Guest {
+/// Boots a guest that has a blank disk, and the package in place of the files that other tests use.
+fn boot(cluster: &Cluster) -> Guest {
     let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts/package");
     succeed(Command::new(script).arg(PARVOL).arg(cluster.path("package")).arg("--fast"));
     let package = fs::read_dir(cluster.path("package")).unwrap().next().unwrap().unwrap().path();
@@ -20,7 +20,7 @@ fn install(cluster: &Cluster) -> Guest {
         Guest::boot_systemd_with(cluster, 1, &[("package", &package), ("spare", &cluster.path("spare"))]);
     guest.run("rm -r /usr/bin/parvol /etc/parvol /etc/systemd/system/parvol-*.service && udevadm settle");
     let bytes = package.metadata().unwrap().len();
-    guest.run(&format!("head -c {bytes} /dev/disk/by-id/virtio-package >/parvol.deb && dpkg -i /parvol.deb"));
+    guest.run(&format!("head -c {bytes} /dev/disk/by-id/virtio-package >/parvol.deb"));
     guest
 }
 
@@ -57,7 +57,12 @@ fn configure(guest: &mut Guest) {
 #[test]
 fn a_cluster_runs_from_the_package_and_keeps_its_data_through_a_purge() {
     let cluster = Cluster::start("");
-    let mut guest = install(&cluster);
+    boot(&cluster).installing(install_and_purge);
+}
+
+fn install_and_purge(guest: &mut Guest) {
+    guest.run("dpkg -i /parvol.deb");
+    guest.run("ls /usr/share/doc/parvol/docs/{deploy,internals/protocol}.md");
     guest.run("dpkg -s parvol | grep '^Depends:' | grep libc6 | grep psmisc");
     guest.run("zgrep -qF '+500G' /usr/share/man/man1/parvol-volume-resize.1.gz");
     guest.run("source /usr/share/bash-completion/completions/parvol && complete -p parvol");
@@ -65,7 +70,7 @@ fn a_cluster_runs_from_the_package_and_keeps_its_data_through_a_purge() {
     guest.run("ls /usr/share/parvol/{mariadb,postgresql@}.service.d/parvol.conf");
     guest.fail("systemctl is-active --quiet parvol-node parvol-manager");
 
-    configure(&mut guest);
+    configure(guest);
     guest.run("touch disks/spare && udevadm trigger --subsystem-match=block --settle");
     assert_eq!(guest.run(&format!("stat -Lc %U {DISK} /dev/vda")), "parvol\nroot");
     guest.run("parvol node format --config node3.toml");
@@ -76,7 +81,7 @@ fn a_cluster_runs_from_the_package_and_keeps_its_data_through_a_purge() {
     guest.await_that("journalctl -u parvol-node | grep -q reloaded");
 
     guest.run("parvol volume create db --size 64M && parvol tls issue client db --out db-tls");
-    write(&mut guest, "db", &[CLIENT, r#"credential = "db-tls""#]);
+    write(guest, "db", &[CLIENT, r#"credential = "db-tls""#]);
     guest.run("systemctl start parvol-mount@db && echo kept >/srv/db/file");
 
     let processes = "systemctl show --value -p MainPID parvol-manager parvol-node parvol-mount@db";

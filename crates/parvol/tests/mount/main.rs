@@ -299,7 +299,8 @@ fn a_second_signal_ends_a_mount_that_is_busy_and_stalled() {
     }
     let saving = thread::spawn(move || open.write_all(b"never").and_then(|()| open.sync_all()));
     mount.signal("TERM");
-    mount.await_words("is busy");
+    // A `sync` anywhere on the machine holds the file system's lock, and the mount then says only that it is still stopping.
+    mount.await_words("another signal");
     mount.signal("TERM");
     mount.ends(false, "was cut off");
     saving.join().unwrap().unwrap_err();
