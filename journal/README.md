@@ -139,6 +139,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [second-review.md](second-review.md): an independent review of eras, mounts, the one NBD writer, many disks and worker threads.
 - [protocol-review.md](protocol-review.md): what an independent reading of the protocol found.
 - [reading-the-manual.md](reading-the-manual.md): what an independent reading of the manual, without the code, could not follow.
+- [following-the-manual.md](following-the-manual.md): the manual followed under systemd, and an independent audit of encryption.
 - [simulator.md](simulator.md): a whole cluster under one seed, and its bugs.
 - [tests-and-luck.md](tests-and-luck.md): seeds for scenarios, and recorded stalls.
 - [finite-space.md](finite-space.md): nodes that fill up in the simulator and the model, and which stalls a checker may excuse.
