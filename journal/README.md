@@ -789,3 +789,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2121](bugs/2121-snapshot-cut-twice.md): An owner that was resumed with its replicas could give a snapshot other bytes.
 - [2122](bugs/2122-a-little-spare-room-admitted-a-flood.md): A little spare room admitted any number of entries without a payload.
 - [2360](bugs/2360-bad-sector-under-a-torn-append.md): One bad sector under a torn append kept a whole store shut.
+- [2361](bugs/2361-overwrites-crawl-on-nodes-that-are-all-but-full.md): Overwrites crawled on nodes that were all but full.

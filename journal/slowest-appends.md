@@ -81,8 +81,7 @@ On one virtual disk nearly each has a load that misses it. Cells have the log's 
 
 The last two rows are within the noise, so those rules may yet go. The rule for slow disks needs a disk that we did not have. Under MariaDB's trace no variant stood out. So none was deleted. The rows with 689 / 1,190 and 612 / 1,013 had the patch for bursts throughout.
 
-**A nearly full store could not judge them.** With 512 MiB of data on nodes of 640 MiB, every variant delivered only 9 to 20% of `steady`'s log, with a p99 of 21 to 37 ms. That is about the 20 ms for which the journal lingers,
-so writes may be waiting for a commit to free space. This was not traced, nor compared with an earlier version.
+**A nearly full store could not judge them.** With 512 MiB of data on nodes of 640 MiB, every variant delivered only 9 to 20% of `steady`'s log, with a p99 of 21 to 37 ms. That was [bug 2361](bugs/2361-overwrites-crawl-on-nodes-that-are-all-but-full.md).
 
 ## What was not kept
 

@@ -391,6 +391,10 @@ impl Replica {
         self.group.make_room(&turn.links(self.chunk));
     }
 
+    pub fn release_unneeded(&mut self) {
+        self.group.release_unneeded();
+    }
+
     pub fn compact(&mut self) {
         self.group.compact();
     }

@@ -159,11 +159,17 @@ impl Replicas {
             }
         }
         let any = !self.touched.is_empty();
+        // An entry keeps its blocks in use after they have been overwritten.
+        let NodeContext { space, store, .. } = &*turn.context;
+        let is_short_of_room = any && self.retained_bytes > space.writable_bytes(store) / 2;
         while (must_finish || !turn.context.store.journal_backlog().is_full())
             && let Some(chunk) = self.touched.pop_front()
         {
             let Some(slot) = self.slots.get_mut(&chunk) else { continue };
             (slot.is_touched, slot.advanced_at, slot.advanced_in) = (false, turn.context.now, self.reviews);
+            if is_short_of_room {
+                slot.replica.release_unneeded();
+            }
             let due = slot.replica.advance(turn);
             if !slot.has_news && slot.replica.may_have_news(&turn.links(chunk)) {
                 slot.has_news = true;

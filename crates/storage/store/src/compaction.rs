@@ -139,8 +139,7 @@ impl<D: Disk> Store<D> {
             let waste = waste_sectors / u64::from(BLOCK_SECTORS);
             // Waste that is left alone for a while is often overwritten, so wait until it matters.
             let (total, used) = (self.space.total(), self.space.total() - self.space.free());
-            let left = self.room_blocks() + self.growth.limit_blocks(&self.space) - total;
-            if waste > (used / 3).min(left).max(total / 256) {
+            if waste > (used / 3).min(self.writable_blocks()).max(total / 256) {
                 (self.compaction.cursor, self.compaction.swept_sectors) = (Some(Default::default()), made);
             }
         }

@@ -11,6 +11,9 @@ use crate::record::{Position, Summary};
 use crate::write_queues::JournalNeed;
 use crate::{Event, Store};
 
+/// A commit takes space itself, so it is not hurried to free less than this.
+const LEAST_HURRIED_BLOCKS: u64 = 64;
+
 impl<D: Disk> Store<D> {
     /// The next piece of news. It can leave work to start, so [`Store::flush`] before sleeping.
     pub fn poll(&mut self) -> Option<Event> {
@@ -50,7 +53,7 @@ impl<D: Disk> Store<D> {
         if self.may_sweep() {
             self.checkpoints.sweep(&self.state, &mut self.journal, &self.space);
         }
-        self.journal.notice(now);
+        self.journal.notice(now, self.needs_released_space());
         self.launch(self.journal_need());
         if self.may_commit() {
             let due = self.journal.due(self.ready()).is_some_and(|due| due <= now)
@@ -102,6 +105,12 @@ impl<D: Disk> Store<D> {
         !self.journal.is_writing()
             && (self.journal.is_awaited() || self.write_queues.may_start_bulk())
             && !waits_for_superblock
+    }
+
+    /// Whether writes would soon wait for the space that the next commit frees.
+    fn needs_released_space(&self) -> bool {
+        let released_blocks = self.space.released_blocks();
+        released_blocks >= LEAST_HURRIED_BLOCKS && released_blocks > self.writable_blocks() / 4
     }
 
     fn may_sweep(&self) -> bool {
@@ -189,6 +198,7 @@ impl<D: Disk> Store<D> {
             first_batch: self.write_queues.first_batch_after(position),
             reserved_space: self.write_queues.segments_after(position),
         };
+        self.space.note_commit();
         match self.journal.commit(&summary, &mut self.space, &mut self.device, self.now) {
             Ok(()) => self.checkpoints.plan(&self.state, &self.journal, &self.space),
             Err(error) => self.fail(error),

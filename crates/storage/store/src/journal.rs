@@ -55,6 +55,7 @@ pub struct Journal {
     reports: VecDeque<(Position, Event)>,
     urgent: VecDeque<Position>,
     lingering_since: Option<Time>,
+    is_hurried: bool,
 }
 
 impl Journal {
@@ -84,6 +85,7 @@ impl Journal {
             reports: VecDeque::new(),
             urgent: VecDeque::new(),
             lingering_since: None,
+            is_hurried: false,
         }
     }
 
@@ -148,8 +150,9 @@ impl Journal {
         !self.urgent.is_empty()
     }
 
-    /// Starts the clock of records that have come since it was last called.
-    pub fn notice(&mut self, now: Time) {
+    /// Starts the clock of records that have come since it was last called. None lingers if it `is_hurried`.
+    pub fn notice(&mut self, now: Time, is_hurried: bool) {
+        self.is_hurried = is_hurried;
         if !self.lengths.is_empty() {
             self.lingering_since.get_or_insert(now);
         }
@@ -157,8 +160,8 @@ impl Journal {
 
     /// When the oldest record that is in no commit will have waited long enough.
     pub fn lingers_until(&self) -> Option<Time> {
-        self.lingering_since
-            .map(|since| if self.queue.len() >= FULL_COMMIT_BYTES { since } else { since + LINGER })
+        let may_linger = self.queue.len() < FULL_COMMIT_BYTES && !self.is_hurried;
+        self.lingering_since.map(|since| if may_linger { since + LINGER } else { since })
     }
 
     /// Where the next commit should end, if all records up to `ready` could be in it.

@@ -97,7 +97,7 @@ pub struct Paging {
     read_errors: BTreeSet<LeafKey>,
     /// The leaves whose pages could not be read, and when each is tried again.
     retries: VecDeque<(LeafKey, Time)>,
-    /// The last leaves that [`Store::load_and_keep`] has read, oldest first.
+    /// The last leaves that [`Store::load_and_keep`] was asked for, oldest first.
     kept: VecDeque<LeafKey>,
     /// How many leaves have become unreadable since a page was last read.
     newly_unreadable: u32,
@@ -242,14 +242,15 @@ impl<D: Disk> Store<D> {
 
     /// Starts to read a leaf if need be, for a caller that may come back much later. The last few stay in memory.
     pub(crate) fn load_and_keep(&mut self, key: LeafKey) {
-        if self.state.index.leaf(key).is_some_and(|leaf| !leaf.is_loaded()) {
+        let Some(leaf) = self.state.index.leaf(key) else { return };
+        if !leaf.is_loaded() {
             self.load(key);
-            self.paging.kept.retain(|&kept| kept != key);
-            if self.paging.kept.len() == KEPT_LEAVES {
-                self.paging.kept.pop_front();
-            }
-            self.paging.kept.push_back(key);
         }
+        self.paging.kept.retain(|&kept| kept != key);
+        if self.paging.kept.len() == KEPT_LEAVES {
+            self.paging.kept.pop_front();
+        }
+        self.paging.kept.push_back(key);
     }
 
     /// Starts to read a leaf that is not loaded, unless that has been done.
@@ -458,7 +459,8 @@ impl<D: Disk> Store<D> {
         Wanted {
             fewer_changes: self.budgeted_changes() > self.paging.most_changes()
                 && self.may_borrow(LARGEST_PAGES_BLOCKS),
-            settling: totals.unsettled_blocks > 0 && totals.unsettled_blocks > self.room_blocks() / 16,
+            settling: totals.unsettled_blocks > 0
+                && totals.unsettled_blocks > self.writable_blocks().min(self.room_blocks()) / 16,
             deferred_pages: totals.deferred_changes > 0 && self.has_room_to_spend(LARGEST_PAGES_BLOCKS),
         }
     }

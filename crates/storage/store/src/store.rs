@@ -573,6 +573,11 @@ impl<D: Disk> Store<D> {
         self.free_blocks().saturating_sub(self.reserve_blocks())
     }
 
+    /// The part of [`Self::room_bytes`] that is not [kept](Self::keep_free) from clients' writes.
+    pub(crate) fn writable_blocks(&self) -> u64 {
+        self.room_bytes().saturating_sub(self.paging.kept_free_bytes) / BLOCK_BYTES
+    }
+
     pub(crate) fn promised_blocks(&self) -> u64 {
         self.set_aside_blocks.iter().sum()
     }

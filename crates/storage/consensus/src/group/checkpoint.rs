@@ -65,6 +65,13 @@ impl Group {
         }
     }
 
+    /// Releases the entries that no member needs, without waiting for a checkpoint to be due.
+    pub fn release_unneeded(&mut self) {
+        if self.log.base < self.releasable() {
+            self.checkpoint_now();
+        }
+    }
+
     /// Whether it holds any entry that [`compact`](Self::compact) would release.
     pub fn can_compact(&self) -> bool {
         self.log.base < self.log.applied.prefix() && !self.is_log_only()

@@ -46,6 +46,8 @@ struct Promise {
     /// For entries that it has already made.
     reserved_bytes: u64,
     credit_bytes: u64,
+    /// The part of that which the last grant named.
+    granted_bytes: u64,
     made_at: Time,
 }
 
@@ -71,7 +73,7 @@ pub(crate) struct Space {
     full_until: Time,
     /// Whether a write has just had to wait for credit, for the file to grow, or for its turn at a loan.
     pub has_deferred_write: bool,
-    /// Until then credit is given only on request, because unused credit has kept something waiting.
+    /// Until then a peer's credit follows what it uses, because unused credit has kept something waiting.
     contended_until: Time,
 }
 
@@ -245,12 +247,18 @@ impl Space {
         }
         let wanted_bytes =
             if claim.wanted_bytes <= unpromised_bytes { ample_bytes.min(unpromised_bytes) } else { 0 };
-        let credit_bytes =
-            self.standing_credit_bytes(store, peers, now).min(unpromised_bytes).max(wanted_bytes);
+        let spent_bytes = before.granted_bytes.saturating_sub(claim.credit_bytes);
+        let unasked_bytes = self.standing_credit_bytes(store, peers, spent_bytes, now);
+        let credit_bytes = unasked_bytes.min(unpromised_bytes).max(wanted_bytes);
         assert!(credit_bytes <= unpromised_bytes, "no room is promised twice");
         // Until the answer arrives, the peer may spend the credit that it had.
         let kept_bytes = claim.credit_bytes.min(before.credit_bytes);
-        let promise = Promise { reserved_bytes, credit_bytes: credit_bytes.max(kept_bytes), made_at: now };
+        let promise = Promise {
+            reserved_bytes,
+            credit_bytes: credit_bytes.max(kept_bytes),
+            granted_bytes: credit_bytes,
+            made_at: now,
+        };
         self.promised_bytes += promise.bytes();
         self.promises.insert(to, promise);
         let (size_bytes, room_bytes) = self.backing_bytes(store);
@@ -313,19 +321,19 @@ impl Space {
         self.promised_bytes = self.promises.values().map(|promise| promise.bytes()).sum();
     }
 
-    /// The peers that have far more credit than they would be given now.
+    /// The peers that have far more credit than they would be given now if they had spent none.
     pub fn overpromised(&self, store: &Store, peers: usize, now: Time) -> Vec<NodeId> {
-        let most_bytes = 2 * self.standing_credit_bytes(store, peers, now);
+        let most_bytes = 2 * self.standing_credit_bytes(store, peers, 0, now);
         let excessive = self.promises.iter().filter(|(_, promise)| promise.credit_bytes > most_bytes);
         excessive.map(|(&peer, _)| peer).collect()
     }
 
-    fn standing_credit_bytes(&self, store: &Store, peers: usize, now: Time) -> u64 {
-        if self.is_contended(now) {
-            return 0;
-        }
+    /// The credit that a peer gets without asking, if it has spent this much of its last grant. A request is for one write, so
+    /// a busy peer that got no more would wait a round trip for each.
+    fn standing_credit_bytes(&self, store: &Store, peers: usize, spent_bytes: u64, now: Time) -> u64 {
+        let most_bytes = if self.is_contended(now) { 2 * spent_bytes } else { u64::MAX };
         (self.promisable_bytes(store) / STANDING_CREDIT_DIVISOR / peers.max(1) as u64)
-            .min(STANDING_CREDIT_BYTES)
+            .min(STANDING_CREDIT_BYTES.min(most_bytes))
     }
 
     fn refuse(&mut self, store: &Store, bytes: u64, now: Time) {

@@ -115,6 +115,11 @@ impl Load {
         self.clients[client].longest_wait
     }
 
+    /// How many requests a client has made.
+    pub fn sent(&self, client: usize) -> u64 {
+        self.clients[client].sent
+    }
+
     /// Whether a client has a request in flight.
     pub fn is_waiting(&self, client: usize) -> bool {
         self.clients[client].in_flight > 0

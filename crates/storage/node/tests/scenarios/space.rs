@@ -6,6 +6,7 @@ use parvol_types::{ChunkId, Range, VolumeId};
 
 use crate::SECOND;
 use crate::cluster::{Cluster, PAGE};
+use crate::load::{Client, Load};
 
 const PAGES_PER_MIB: u64 = MIB / PAGE;
 
@@ -169,4 +170,25 @@ fn large_overwrites_on_nodes_that_are_nearly_full_need_no_copy() {
     for idle_seconds in 0..16 {
         assert!(!overwrites_need_a_resync(idle_seconds), "after {idle_seconds} s");
     }
+}
+
+/// Bug 2361. The log's appends overwrite parts of pages, which leaves waste for compaction.
+#[test]
+fn overwrites_keep_their_pace_on_nodes_that_are_all_but_full() {
+    let [roomy, tight] = [40, 3].map(|room_mib| {
+        let mut cluster = Cluster::with_capacities(2, [128; 3]);
+        cluster.write(pages(0..64));
+        for mib in 64.. {
+            cluster.settle();
+            if cluster.report(0).room_bytes < (room_mib + 1) * MIB {
+                break;
+            }
+            cluster.write(pages(mib..mib + 1));
+        }
+        let log = Client::log(0).scattered().flat_out(1);
+        let mut load = Load::new([log, Client::writer(0, PAGE).scattered().flat_out(8)]);
+        load.run(&mut cluster, SECOND);
+        [0, 1].map(|client| load.sent(client))
+    });
+    assert!((0..2).all(|client| tight[client] > roomy[client] / 2), "{tight:?} against {roomy:?}");
 }

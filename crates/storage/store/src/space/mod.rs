@@ -50,6 +50,8 @@ pub struct Space {
     /// The blocks from here on are fresh.
     written: u32,
     releases: VecDeque<(Position, Run)>,
+    /// See [`Self::released_blocks`].
+    released_blocks: u64,
     /// For each segment, its longest run of free blocks that are not fresh.
     longest: MaxTree,
     /// The segments for which that is out of date.
@@ -110,6 +112,16 @@ impl Space {
     pub fn release(&mut self, run: Run, position: Position) {
         let position = if planted!(ReuseBeforeDurable) { Position(0) } else { position };
         self.releases.push_back((position, run));
+        self.released_blocks += u64::from(run.len);
+    }
+
+    /// At most how many blocks will be freed by what has been released since the last [`Self::note_commit`].
+    pub fn released_blocks(&self) -> u64 {
+        self.released_blocks
+    }
+
+    pub fn note_commit(&mut self) {
+        self.released_blocks = 0;
     }
 
     /// How many releases have yet to free their blocks.
