@@ -36,7 +36,7 @@ pub trait Codec<F>: Sized {
 
 /// `prefix`, and then the value.
 pub fn encode_after<F, T: Codec<F>>(prefix: &[u8], value: &T) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(64);
+    let mut bytes = Vec::with_capacity(128);
     bytes.extend_from_slice(prefix);
     value.encode(&mut bytes);
     bytes

@@ -71,8 +71,8 @@ pub(crate) fn encode<T: Codec<V4> + Codec<V5>>(value: &T, level: Level) -> Bytes
         true => encode_after::<V5, T>(&[VERSION], value),
         false => encode_after::<V4, T>(&[4], value),
     };
-    // `Bytes` would need a second allocation to remember spare capacity.
-    bytes.into_boxed_slice().into()
+    // `Bytes` would need a second allocation to remember spare capacity, and shrinking leaves a splinter in the heap.
+    Bytes::copy_from_slice(&bytes)
 }
 
 pub(crate) fn decode<T: Codec<V3> + Codec<V4> + Codec<V5>>(bytes: &[u8]) -> Option<T> {

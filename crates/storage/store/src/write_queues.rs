@@ -11,6 +11,7 @@ use bytes::Bytes;
 use parvol_io::{Disk, DiskOp};
 use parvol_types::limits::{BATCHES_IN_FLIGHT, KIB, SECTOR_BYTES};
 use parvol_types::{ChunkId, EntryId, Histogram, Time, TrafficClass};
+use rustc_hash::FxHashMap;
 
 use crate::batch::{self, Header};
 use crate::checksum::Key;
@@ -176,7 +177,7 @@ pub struct WriteQueues {
     next_number: u64,
     unjournaled: VecDeque<Unjournaled>,
     /// What reads must take from memory, by block.
-    unwritten: BTreeMap<u32, Bytes>,
+    unwritten: FxHashMap<u32, Bytes>,
     /// The write queue of each batch that has just ended, and when and how it began. Only the next launch is told the time.
     landed: Vec<(usize, Time, Pace)>,
     pub sync_times: Histogram,
@@ -197,7 +198,7 @@ impl WriteQueues {
             next_flight: 0,
             next_number: 0,
             unjournaled: VecDeque::new(),
-            unwritten: BTreeMap::new(),
+            unwritten: FxHashMap::default(),
             landed: Vec::new(),
             sync_times: Histogram::default(),
             written_bytes: 0,

@@ -46,10 +46,9 @@ impl Outbox {
 
     /// Takes its bytes, and leaves room for as many again.
     pub fn take(&mut self) -> Self {
-        let (pieces, copied) = (
-            VecDeque::with_capacity(self.pieces.len().max(KEPT_PIECES / 2)),
-            BytesMut::with_capacity(self.copied.len().max(KEPT_BYTES / 2)),
-        );
+        // The C library tidies its whole heap for a request of 1 KiB or more, and most turns send one short frame.
+        let (pieces, copied) =
+            (VecDeque::with_capacity(self.pieces.len()), BytesMut::with_capacity(2 * self.copied.len()));
         std::mem::replace(self, Self { pieces, copied, ..Self::default() })
     }
 
