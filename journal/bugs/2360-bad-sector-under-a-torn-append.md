@@ -15,5 +15,9 @@ The append is dropped, as one with a wrong checksum is, and every replica is mar
 
 Holding the entry as damaged would keep more. But it would take a torn write for damage, and leave a group with an entry that no replica can read.
 
+## What the same search found
+In one of about 600 further seeds, both places of the journal's next page were bad sectors, as we had first guessed. Recovery refuses that store and overwrites nothing, as the format says:
+it cannot tell a page that was never written from one whose copies are both gone. Writing each place before the journal names it would tell them apart, and was not built.
+
 ## Test
 `a_bad_sector_under_one_of_the_last_appends_costs_only_that_and_is_recorded`. The test of [bug 720](720-read-error-cuts-the-journal.md) had required a refusal here at the last attempt too. It now requires it at the earlier ones, as it does for headers.
