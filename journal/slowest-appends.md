@@ -60,7 +60,8 @@ The gain is small, and near the noise. We expected 40 at the median, but the lea
 The calmest healthy runs had a p99 of 780 to 865, so that is about 1.9 and 1.6 times healthy, against a goal of 1.5. A drain was run once: 1,578 before, and 2,622 with 95% delivered after.
 That cluster's healthy run just before had 1,787, and copies have one batch in flight either way, so we suspect the host. It was not repeated. Rebuilds were not measured.
 
-The patch's timing led the store's model to [bug 2360](bugs/2360-bad-sector-under-a-torn-append.md).
+With the patch, `followers_have_another_leader_slow_the_volume_that_delays_a_log` fails under its own seed in the waived mode, at 2.4 times healthy ([below](#a-fragile-test)). That keeps it out.
+Its timing also led the store's model to [bug 2360](bugs/2360-bad-sector-under-a-torn-append.md).
 
 ## The rules of pacing, each switched off
 
