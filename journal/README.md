@@ -17,6 +17,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [evidence-of-a-restore.md](evidence-of-a-restore.md): how nodes show a gateway or a manager that it was restored, where a partition shows nothing.
 - [roll-calls.md](roll-calls.md): why elections and fences ask all three replicas, and how forked logs are repaired.
 - [witnesses.md](witnesses.md): how two of three witnesses prevent a fork, without waiting for the slower follower.
+- [pledges.md](pledges.md): the owner agrees to a slot in its request, which saves the witnesses' round trip.
 - [round-trip.md](round-trip.md): three ways to save the witnesses' round trip; two lose a write, and one is safe in a model.
 - [shared-reads.md](shared-reads.md): one round confirms all the reads that an owner sends together.
 - [verify-digests.md](verify-digests.md): `volume verify` off the event loop, at the cost of what is written.
@@ -788,5 +789,8 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2120](bugs/2120-forgotten-snapshot-called-deleted.md): A leader that had forgotten a snapshot told its readers that it was deleted.
 - [2121](bugs/2121-snapshot-cut-twice.md): An owner that was resumed with its replicas could give a snapshot other bytes.
 - [2122](bugs/2122-a-little-spare-room-admitted-a-flood.md): A little spare room admitted any number of entries without a payload.
+- [2320](bugs/2320-witness-to-the-loss-of-an-applied-write.md): A voter agreed to a term history that skipped a write which it had applied.
+- [2321](bugs/2321-three-stalls-after-a-resume.md): Three stalls after a resume that nobody noticed.
+- [2322](bugs/2322-readmitted-without-its-echo.md): A witness that had restarted could be readmitted without what it had agreed to.
 - [2360](bugs/2360-bad-sector-under-a-torn-append.md): One bad sector under a torn append kept a whole store shut.
 - [2361](bugs/2361-overwrites-crawl-on-nodes-that-are-all-but-full.md): Overwrites crawled on nodes that were all but full.

@@ -5,7 +5,7 @@ In the safe mode an entry waits for [two witnesses](witnesses.md) before it goes
 [performance.md](../docs/performance.md) has the safe mode beside the waived one on real processes.
 
 A way to save it may ship only if no answered write is ever on a losing branch, and branches need not be joined. [round-trip-model.rs](round-trip-model.rs) searches three ways exhaustively.
-It has three replicas, an owner, two slots, two terms and one resume that nothing notices. Nothing was built, and the cost stays.
+It has three replicas, an owner, two slots, two terms and one resume that nothing notices. The third was [built later](pledges.md).
 
 ## Two ways that lose a write
 | Way | An entry leaves | It is answered |
@@ -36,10 +36,10 @@ The leader writes its own copy when the first follower has echoed, which is no l
 | The leader writes its copy at once | 680,106 | a fork |
 | An untrusted follower takes such an entry | 919,988 | a fork |
 
-It was not built, for what the model leaves out:
+It was not built at first, for what the model leaves out:
 
 - The owner must fix the order of a chunk's commands. Today a log append overtakes pages, on a connection of its own. So it could agree in advance only while nothing else of that chunk is on its way.
 - It cannot take its word back. If the leader gives that slot to something else, as when the write finds no room or the members change, the owner is no witness until both followers have agreed. Beside a lost follower that takes an election.
 - The chain covers what the leader adds to a command, such as its look-behind, which the owner does not know.
 
-A log that has its chunk to itself meets the first condition nearly always, so this is the design to try next.
+A log that has its chunk to itself meets the first condition nearly always, so this design was [tried next](pledges.md).

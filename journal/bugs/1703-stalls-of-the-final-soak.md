@@ -17,6 +17,9 @@ The simulator failed 11 of about 4,850 new seeds in the [final check](../final-c
 
 On 085a9b93, 1 of 947 new seeds stalled, as in the fourth row.
 
+Fixed seed 266 stalls since [pledges](../pledges.md) moved its timing. One node's disk hangs, and the operator trusts the two others. The first connects but answers no roll call, so the elections wait 4 s until it is lost,
+and a takeover then waits 5 s more. That is just over the bound of 10 s. The seed is in `sim/known-stalls.txt`.
+
 ## Fix
 The dead connections of the fourth row are [fixed](2386-dead-connections-in-turn.md).
 

@@ -6,13 +6,13 @@ use std::process::ExitCode;
 use parvol_model::search::{Search, large, quick};
 use parvol_model::snapshots::{self, Cut, Layers};
 use parvol_model::walk::{
-    ONE_SMALL_DISK, RESUMES, ROLL_CALLS, SHORT_OF_SPACE, VOUCHING, WITNESSES, walk_all,
+    ONE_SMALL_DISK, PLEDGES, RESUMES, ROLL_CALLS, SHORT_OF_SPACE, VOUCHING, WITNESSES, walk_all,
 };
 use parvol_model::{Sight, threads};
 
 const WITH_ROLL_CALLS: &str = "roll-calls";
 const SNAPSHOTS: &str = "snapshots";
-const WALKS: [(&str, Range<u64>); 7] = [
+const WALKS: [(&str, Range<u64>); 9] = [
     ("walks", 0..100_000),
     ("walks-short-of-space", SHORT_OF_SPACE..SHORT_OF_SPACE + 20_000),
     ("walks-one-small-disk", ONE_SMALL_DISK..ONE_SMALL_DISK + 20_000),
@@ -20,6 +20,8 @@ const WALKS: [(&str, Range<u64>); 7] = [
     ("walks-roll-calls", ROLL_CALLS..ROLL_CALLS + 40_000),
     ("walks-witnesses", WITNESSES..WITNESSES + 20_000),
     ("walks-resumes", RESUMES..RESUMES + 200_000),
+    ("walks-pledges", WITNESSES + PLEDGES..WITNESSES + PLEDGES + 20_000),
+    ("walks-resumes-pledges", RESUMES + PLEDGES..RESUMES + PLEDGES + 200_000),
 ];
 
 fn main() -> ExitCode {

@@ -202,6 +202,7 @@ pub struct World {
     calls_rolls: bool,
     pub(crate) has_witnesses: bool,
     keeps_objections: bool,
+    pub(crate) gives_pledges: bool,
     is_owner_gone: bool,
     /// The host on whose machine the owners run.
     owners_host: Option<HostId>,
@@ -250,6 +251,7 @@ impl World {
             calls_rolls: false,
             has_witnesses: false,
             keeps_objections: false,
+            gives_pledges: false,
             is_owner_gone: false,
             owners_host: None,
             may_fork: false,
@@ -405,14 +407,20 @@ impl World {
                 let epoch = self.owners.take_over(forgotten);
                 self.name_owner(epoch, forgotten > 0);
             }
-            Step::Issue(epoch, job) => drop(self.owners.issue(epoch, job, &mut self.oracle)),
+            Step::Issue(epoch, job) => {
+                let id = self.owners.issue(epoch, job, &mut self.oracle);
+                id.filter(|_| self.gives_pledges).into_iter().for_each(|id| self.pledge(id));
+            }
             Step::Cancel(id) => self.owners.cancel(id, &mut self.oracle),
             Step::Submit(id, at) | Step::SubmitLate(id, at) | Step::SubmitUnheard(id, at) => {
                 let (request, heard) =
                     (self.owners.requests[id].clone(), step != Step::SubmitUnheard(id, at));
                 let is_fresh = step == Step::Submit(id, at) || self.may_fork && !heard;
-                let expected =
-                    if is_fresh { self.expected(request.epoch, request.chunk) } else { Expected::default() };
+                let first = self.first_expected(&request);
+                let expected = match is_fresh {
+                    true => Expected { pledge: first.pledge, ..self.expected(request.epoch, request.chunk) },
+                    false => first,
+                };
                 return self.on_host(at, |host, out| host.submit(&request, &expected, heard, out));
             }
             Step::ReadLive(range, at) => {

@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 use crate::control::Target;
 use crate::limits::{MAX_COUNTER, MAX_INDEX_SET_SPAN, REPLICAS};
 use crate::lineage::KnownDisk;
+use crate::request::Command;
 use crate::watermark::Watermark;
-use crate::witness::{Agreed, Announcement, OwnerEcho};
+use crate::witness::{Agreed, Announcement, OwnerEcho, Pledge};
 use crate::{Epoch, Incarnation, IndexSet, NodeId, ReplicaId, Seq, Term};
 
 /// Terms are divided into *eras* of this many. Each vouch starts one.
@@ -127,6 +128,9 @@ pub struct Expected {
     /// With an owner's read: another call confirms it, so it needs no round. It travels as the request's kind.
     #[serde(skip)]
     pub is_confirmed_elsewhere: bool,
+    /// With a command. It travels in the request's body.
+    #[serde(skip)]
+    pub pledge: Option<Pledge>,
     /// With a fence or a reader's read: what earlier owners have handed on. It travels in the request's body.
     #[serde(skip)]
     pub watermark: Option<Box<Watermark>>,
@@ -187,9 +191,21 @@ impl Receipts {
         term: Term,
         it: &Announcement,
     ) -> Option<OwnerEcho> {
-        let is_well_formed = !matches!(it, Announcement::Entries(chain, _) if !chain.is_well_formed());
+        let is_well_formed = !matches!(it, Announcement::Entries(chain, ..) if !chain.is_well_formed());
         let echo = (is_well_formed && term < terms_of(epoch).end).then(|| self.agreed.hear(term, it))?;
-        Some(OwnerEcho { epoch, has_fenced, term: self.agreed.term, echo })
+        self.agreed.invited.take_if(|_| !has_fenced);
+        let Agreed { term, is_pledge, invited, .. } = self.agreed;
+        Some(OwnerEcho { epoch, has_fenced, term, echo, is_pledge, is_invited: invited.is_some() })
+    }
+
+    /// Agrees in advance to the slot of a command that has yet to be sent, if the leader has invited that.
+    pub fn pledge(&mut self, command: &Command) {
+        self.agreed.pledge(command)
+    }
+
+    /// What to send with a new command.
+    pub fn last_pledge(&self) -> Option<Pledge> {
+        self.agreed.last_pledge()
     }
 
     /// Takes the term of an answer, and returns whether the answer counts. One from below the floor does not,

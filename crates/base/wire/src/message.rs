@@ -12,7 +12,7 @@ use parvol_types::set_back::Testimony;
 use parvol_types::version::Levels;
 use parvol_types::vouch::{ChunkStatus, Expected, Identity, Vouch};
 use parvol_types::watermark::{Handover, Watermark};
-use parvol_types::witness::{Announcement, OwnerEcho};
+use parvol_types::witness::{Announcement, OwnerEcho, Pledge};
 use parvol_types::{
     ChunkId, ClusterId, DiskId, Epoch, Index, NodeId, Range, ReplicaId, SnapshotId, Term, TrustId, VolumeId,
 };
@@ -98,8 +98,17 @@ impl Request {
         Self { tag, chunk, ask, expected: Expected::default(), freshness: None }
     }
 
-    /// What to send in its place, if it is of a kind that carries a watermark and known disks, and has either.
+    /// What to send in its place, if it expects anything that does not travel in [`Expected`] itself.
     pub fn packed(&self) -> Option<Self> {
+        if let (RequestBody::Command(command), Some(pledge)) = (&self.ask, self.expected.pledge) {
+            let ask = RequestBody::Pledged(Box::new((command.clone(), pledge)));
+            return Some(Self {
+                ask,
+                expected: self.expected.clone(),
+                freshness: self.freshness.clone(),
+                ..*self
+            });
+        }
         if let (&RequestBody::Read { epoch, range }, true) = (&self.ask, self.expected.is_confirmed_elsewhere)
         {
             return Some(Self { ask: RequestBody::UnconfirmedRead(epoch, range), ..self.clone() });
@@ -123,6 +132,10 @@ impl Request {
 
     /// Undoes that. A node calls it before it looks at a request.
     pub fn unpack(&mut self) {
+        if let RequestBody::Pledged(packed) = &self.ask {
+            let (command, pledge) = (**packed).clone();
+            (self.ask, self.expected.pledge) = (RequestBody::Command(command), Some(pledge));
+        }
         if let RequestBody::UnconfirmedRead(epoch, range) = self.ask {
             (self.ask, self.expected.is_confirmed_elsewhere) = (RequestBody::Read { epoch, range }, true);
         }
@@ -195,6 +208,8 @@ pub enum RequestBody {
     Handover(Box<Handover>),
     /// From level 3, and only on the wire: a [`Self::Read`] that [needs no round](Expected::is_confirmed_elsewhere).
     UnconfirmedRead(Epoch, Range),
+    /// The same for a [`Self::Command`] that has a [pledge](Expected::pledge).
+    Pledged(Box<(Command, Pledge)>),
 }
 
 /// The requests that carry a watermark.
@@ -260,6 +275,7 @@ impl RequestBody {
             | Self::Live(_)
             | Self::WithWatermark(..)
             | Self::UnconfirmedRead(..)
+            | Self::Pledged(_)
             | Self::Ping
             | Self::Lead
             | Self::Identify => None,

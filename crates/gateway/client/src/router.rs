@@ -42,6 +42,7 @@ use crate::vouching::Vouching;
 mod call;
 mod disks;
 mod held_reads;
+mod pledges;
 mod relays;
 mod route;
 mod shared_reads;
@@ -383,7 +384,8 @@ impl Router {
         let mut due = None;
         for (_, call) in self.calls.range_mut(self.first_new..) {
             call.made = now;
-            let route = &self.routes[call.chunk()];
+            let route = &mut self.routes[call.chunk()];
+            route.pledging.see_to(now, call, &mut self.vouching);
             let again = match route.leader(now, &self.links) {
                 Some(leader) => {
                     call.send(now, net, &mut self.links, leader, route, &self.vouching).min(now + BEAT)

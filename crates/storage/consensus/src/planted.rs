@@ -181,10 +181,20 @@ pub enum Fault {
     TakeRivalOfEcho,
     /// A voter agrees to a term history that drops its entries.
     EchoAnyTermHistory,
+    /// It agrees to one that skips a slot which it has applied.
+    EchoPastApplied,
+    /// A voter is readmitted before it has echoed the leader's chain itself.
+    ReadmitWithoutItsEcho,
     /// An owner takes answers from before a term history that it has agreed to.
     OwnerStaysInOldTerm,
     /// A leader that steps down keeps the entries that no two witnesses have agreed to.
     KeepUnwitnessedEntries,
+    /// A follower stores a pledged entry whatever it has agreed to.
+    StoreAnyPledged,
+    /// An untrusted one stores it.
+    StorePledgedUntrusted,
+    /// A leader writes its own copy on the pledge alone.
+    WriteOnPledge,
 }
 
 /// Whether the settings have this [`Fault`] switched on.

@@ -15,7 +15,11 @@ impl Envelope {
 
     /// The slot of the entry that it brings from a leader.
     pub fn slot(&self) -> Option<Index> {
-        if let Body::Append(entry, _) = self.body()? { Some(entry.id.index) } else { None }
+        if let Body::Append(entry, _) | Body::AppendPledged(entry, ..) = self.body()? {
+            Some(entry.id.index)
+        } else {
+            None
+        }
     }
 }
 

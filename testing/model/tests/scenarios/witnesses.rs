@@ -85,6 +85,46 @@ fn an_owner_that_has_agreed_to_a_term_history_takes_no_earlier_answer() -> Run {
     answer_after_an_election(attached(|setup| setup.black_box = true)?)
 }
 
+/// B acknowledges the first write and is resumed. A answers it after C's roll call, and before C's proposal arrives.
+/// Returns whether C then serves without it.
+fn answer_during_an_election(world: &mut World) -> Result<bool, Violation> {
+    let is_ack = |it: &Envelope| matches!(it.body(), Some(Body::Ack(_)));
+    // Only a leader that was elected with a roll call tells what it has answered from what it holds.
+    world.require_witnesses();
+    world.elect(B, 2, &ALL)?;
+    world.elect(A, 3, &ALL)?;
+    take_image(world, B)?;
+    world.step(Step::Submit(0, A))?;
+    let acks = world.run_if(|it| it.to != C && !is_ack(it))?;
+    world.step(Step::Submit(1, A))?;
+    world.run_if(|it| it.to != B)?;
+    world.step(Step::ResumeUnnoticed(B))?;
+    world.step(Step::Stand(C, parvol_types::Term(4)))?;
+    let held =
+        world.run_if(|it| it.to != A && !is_owners(it) || matches!(it.body(), Some(Body::Compare(..))))?;
+    acks.into_iter().filter(is_ack).for_each(|it| world.post(it));
+    world.run_if(|it| it.to == A)?;
+    assert!(world.is_answered(0));
+    held.into_iter().filter(|it| matches!(it.body(), Some(Body::Propose(_)))).for_each(|it| world.post(it));
+    world.run_if(|it| !is_owners(it))?;
+    Ok(serves(world, C) && world.blocks(C)[0] == 0)
+}
+
+/// Bug 2320.
+#[test]
+fn a_voter_refuses_a_term_history_that_skips_what_it_has_applied() -> Run {
+    #[cfg(feature = "planted-faults")]
+    {
+        let fault = Some(parvol_consensus::Fault::EchoPastApplied);
+        let mut planted = attached(|setup| (setup.black_box, setup.settings.planted) = (true, fault))?;
+        assert!(answer_during_an_election(&mut planted)?, "the fault escaped");
+    }
+    let mut world = attached(|setup| setup.black_box = true)?;
+    assert!(!answer_during_an_election(&mut world)?, "an answered write is lost");
+    world.step(Step::Announce(B))?;
+    world.heal()
+}
+
 /// Each life puts one request to one follower, and both release whatever they have. Returns whether both applied one.
 fn release_in_each_life(world: &mut World, is_cancelled: bool) -> Result<bool, Violation> {
     take_image(world, A)?;

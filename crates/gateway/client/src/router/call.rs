@@ -7,6 +7,7 @@ use parvol_types::limits::{KIB, MAX_EXTENTS, SECTOR_BYTES};
 use parvol_types::reader::LiveQuery;
 use parvol_types::request::{Command, Op, Outcome};
 use parvol_types::timing::{Backoff, ELECTION, GIVE_UP, MEMORY, OVERDUE, SILENCE};
+use parvol_types::witness::Pledge;
 use parvol_types::{NodeId, Range, Time};
 use parvol_wire::{Payload, Request, RequestBody, ResponseBody, SnapshotQuery, Transport};
 
@@ -44,7 +45,8 @@ pub(super) struct Call {
     pub made: Time,
     /// Whether it is a read that another call [confirms](super::shared_reads).
     pub shares_round: bool,
-    channel: Channel,
+    pub pledge: Option<Pledge>,
+    pub channel: Channel,
     /// How often it has been sent, to any node.
     copies: u32,
     sent: Option<Sent>,
@@ -71,6 +73,7 @@ impl Call {
             payload,
             made,
             shares_round: false,
+            pledge: None,
             channel,
             copies: 0,
             sent: None,
@@ -176,6 +179,7 @@ impl Call {
         // Behind a stalled write this takes kilobytes, so no call keeps it.
         self.message.expected = vouching.expected(self.chunk());
         self.message.expected.is_confirmed_elsewhere = self.shares_round;
+        self.message.expected.pledge = self.pledge;
         let tag = self.message.tag;
         if self.message.ask.is_readers() {
             self.message.tag = vouching.watermarks.tag(self.chunk(), tag);

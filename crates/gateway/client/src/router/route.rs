@@ -16,6 +16,7 @@ use parvol_types::witness::OwnerEcho;
 use parvol_types::{NodeId, Time};
 use parvol_wire::{Payload, Request, Transport};
 
+use super::pledges::Pledging;
 use crate::links::{Channel, Links};
 
 /// Holds the repeats of refused payloads to 100 MB/s.
@@ -23,6 +24,7 @@ const REST_NANOS_PER_BYTE: u64 = 10;
 
 #[derive(Debug)]
 pub(super) struct Route {
+    pub pledging: Pledging,
     pub last_echo: Option<OwnerEcho>,
     replicas: Vec<NodeId>,
     leader: Option<NodeId>,
@@ -51,6 +53,7 @@ pub(super) struct Route {
 impl Route {
     pub fn new(replicas: &[NodeId]) -> Self {
         Self {
+            pledging: Pledging::default(),
             last_echo: None,
             replicas: replicas.to_vec(),
             leader: replicas.first().copied(),

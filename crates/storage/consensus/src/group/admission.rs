@@ -135,6 +135,12 @@ impl Group {
         if leaving || id.index.0 > MAX_COUNTER || !self.log.applied.reaches(id.index, self.settings.window) {
             return Err(RequestError::Busy);
         }
+        // A fence ends the owner's part as a witness, so its pledges no longer matter.
+        if matches!(action, Action::Members(_) | Action::DeleteSnapshot(_))
+            && leader.witnesses.as_mut().is_some_and(|it| !it.is_waived && !it.pledges.make_way())
+        {
+            return Err(RequestError::Busy);
+        }
 
         let unapplied = (leader.last.0 - self.log.applied.prefix().0) as usize;
         leader.footprints.drain(..leader.footprints.len() - unapplied);

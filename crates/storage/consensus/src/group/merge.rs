@@ -202,6 +202,13 @@ impl Group {
                 candidate.decided = Some((proposed.is_none().then(|| links.note_decision()), verdict));
                 candidate.proposed = proposed;
             }
+        } else if let Some(proposed) = &candidate.proposed
+            && candidate.votes.iter().any(|(&voter, vote)| proposed.leaves_out(voter, &vote.known))
+            && let Some((verdict, false)) = self.decide(candidate)
+        {
+            let term_history = self.term_history_after(&verdict);
+            let Role::Candidate(candidate) = &mut self.role else { return };
+            candidate.proposed.as_mut().expect("it was just seen").merge_more(&term_history, verdict.merged);
         }
         self.lead_if_confirmed(links);
     }

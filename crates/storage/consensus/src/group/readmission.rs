@@ -9,7 +9,7 @@ use parvol_types::{Incarnation, Index, ReplicaId};
 use super::leadership::{Leader, Progress};
 use super::{Group, Role, send};
 use crate::vouch::period_after;
-use crate::{Body, Links, Round, Stage};
+use crate::{Body, Links, Round, Settings, Stage};
 
 /// What an untrusted replica must see happen, fixed once the voters refuse any other copy of its disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -35,7 +35,7 @@ impl Leader {
         }
     }
 
-    fn may_readmit(&self, untrusted: &Progress, readmission: Readmission) -> bool {
+    fn may_readmit(&self, untrusted: &Progress, readmission: Readmission, settings: &Settings) -> bool {
         if !untrusted.awaits_all_voters() {
             return untrusted.stage == Stage::Joined;
         }
@@ -48,9 +48,11 @@ impl Leader {
             // It may also have been a witness to another life of this leader, and so may the others.
             let has_seen_chain =
                 |id| self.witnesses.as_ref().is_none_or(|it| it.has_heard(id, readmission.round));
-            others.all(|peer| {
-                peer.confirmed >= readmission.round && has_seen_chain(peer.id) && holds(peer, members)
-            })
+            // What it echoed before may yet find its second witness, so it must agree to that again.
+            (has_seen_chain(untrusted.id) || planted!(settings, ReadmitWithoutItsEcho))
+                && others.all(|peer| {
+                    peer.confirmed >= readmission.round && has_seen_chain(peer.id) && holds(peer, members)
+                })
         } else {
             self.serving && self.rounds.confirmed >= readmission.round
         };
@@ -166,7 +168,7 @@ impl Group {
                         told: false,
                     }),
                     (Some(incarnation), Some(readmission))
-                        if !readmission.told && leader.may_readmit(peer, readmission) =>
+                        if !readmission.told && leader.may_readmit(peer, readmission, &self.settings) =>
                     {
                         self.effects.push(send(self.term, peer.id, Body::Readmit(incarnation)));
                         Some(Readmission { told: true, ..readmission })

@@ -108,7 +108,7 @@ impl Replica {
         if let Err(refusal) = self.check_caller(turn.context, ask, expected) {
             return client.answer(turn, Err(refusal));
         }
-        if awaits_witnesses {
+        if awaits_witnesses || self.awaits_its_turn(turn.context.now, &request) {
             return self.requests.parked.hold_or_refuse(turn, request);
         }
         turn.context.space.has_deferred_write = false;
@@ -158,9 +158,8 @@ impl Replica {
             | RequestBody::WithWatermark(..)
             | RequestBody::Echo(_)
             | RequestBody::Handover(_)
-            | RequestBody::UnconfirmedRead(..) => {
-                unreachable!("the node sees to it")
-            }
+            | RequestBody::UnconfirmedRead(..)
+            | RequestBody::Pledged(_) => unreachable!("the node sees to it"),
             RequestBody::Check(epoch) => {
                 self.requests.reads.start_check(turn.context, &info, &mut self.group, epoch).map(Some)
             }
@@ -171,7 +170,7 @@ impl Replica {
             }
         });
         match started {
-            Ok(None) => {}
+            Ok(None) => self.take_pledge(turn, &request),
             Ok(Some(mut started)) => {
                 if needs_full_round {
                     started.0 = self.group.start_full_round().unwrap_or(started.0);

@@ -20,6 +20,7 @@ mod old_copies;
 mod older_copies;
 mod outrun_copies;
 mod partial_faults;
+mod pledges;
 mod relays;
 mod removed_replicas;
 mod replaced_disk;
