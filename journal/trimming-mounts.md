@@ -22,7 +22,19 @@ None but the last was built.
 A pass begins when the use has fallen 64 MiB below its peak, or after a day. Beginning one after any write would notice more, but XFS trims all its free space again in each pass.
 A pass first syncs the top directory: ext4 counts a deleted file's blocks as free at once, but trims them only after its journal has committed.
 
+## A chunk without a majority
+
+With the `fuse` driver a pass that reached such a chunk held up the whole device until the chunk was back (C7). Only the last option was built.
+
+| Option | Against it |
+|---|---|
+| Fail a trim that waits for long | The gateway cannot tell it from write-zeroes, whose failure reaches the file system since Linux 6.11 |
+| Refuse it as unsupported, so that write-zeroes falls back to writes | The loop driver then sends no more trims, which a full cluster needs |
+| Ask the manager for the volume's health | It may be down (C12), and it knows later |
+| **Each step ends by reading a sector from each chunk of the next.** The driver does not wait for a read, so only the pass stalls | 17 runs of `dd` for each GiB |
+
 ## What is left
 
 - An operator's own `fstrim` on XFS still holds up commits with the `fuse` driver. We found no setting of the block layer that limits trims alone.
-- With that driver, a pass that reaches a chunk without a majority holds up the whole device until the chunk is back.
+- With that driver the device still waits if a chunk loses its majority in the moment between its read and its trim, and for an operator's trim of a stalled chunk.
+  Before Linux 6.10, XFS may also trim the part of a hole that lies beyond the step. That was not tried.

@@ -30,7 +30,7 @@ Each has an expected failure. [An independent review](independent-checks-of-0.4.
 | `followers_have_another_leader_slow…` fails under 2 of 16 other seeds | [slowest-appends.md](slowest-appends.md#a-fragile-test) |
 | Beside a flood and a slower follower, a new log waits 150 to 180 ms about a second after its start, with no fault, in 3 of 24 seeds | [The test of bug 550](changed-tests-0.4/backlog-reads.md) |
 | With one voter dead, and a gateway whose layout lacks the new replica, a scenario's leader changed every 3 s until the layout was refreshed | Seen once, beside rollbacks |
-| With FUSE, a mount's own trim that meets a chunk without a majority holds up the whole device | [trimming-mounts.md](trimming-mounts.md) |
+| With FUSE, a chunk that loses its majority just as the mount trims it holds up the whole device | [trimming-mounts.md](trimming-mounts.md) |
 | PostgreSQL took 17.3 s to return in one of six runs in which a member of etcd died with its host | The goal is 15 s |
 
 ## Failures on an overloaded machine

@@ -1,6 +1,5 @@
 //! Grows a device and its mounted file system after their volume.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::thread::{self, JoinHandle};
 
@@ -8,7 +7,7 @@ use anyhow::{Result, bail, ensure};
 use tracing::{info, warn};
 
 use crate::tool::{BTRFS, RESIZE2FS, XFS_GROWFS, run};
-use crate::{Device, DeviceNode, Driver, fuse, kernel, queue};
+use crate::{Device, DeviceNode, Driver, fuse, kernel};
 
 /// The work waits for I/O, so it has a thread of its own. Dropping this waits for that, which must happen before
 /// the device is given back.
@@ -81,10 +80,8 @@ impl Target {
             Driver::Nbd => kernel::resize(self.device.path(), size_bytes)?,
             Driver::Fuse => fuse::resize(&self.device)?,
         }
-        let sectors: u64 =
-            fs::read_to_string(queue::sysfs(self.device.path()).join("size"))?.trim().parse()?;
         ensure!(
-            sectors >= size_bytes / 512,
+            self.device.size_bytes()? >= size_bytes,
             "this kernel has kept the size of {}",
             self.device.path().display()
         );

@@ -42,9 +42,13 @@ impl DeviceNode {
         self.check().map(|()| reserve(self.path.clone()))
     }
 
+    pub(crate) fn size_bytes(&self) -> Result<u64> {
+        let sectors: u64 = fs::read_to_string(queue::sysfs(&self.path).join("size"))?.trim().parse()?;
+        Ok(sectors * 512)
+    }
+
     pub(crate) fn has_sectors(&self) -> bool {
-        let size = Path::new("/sys/block").join(self.path.file_name().unwrap_or_default()).join("size");
-        !std::fs::read_to_string(size).is_ok_and(|size| size.trim() == "0")
+        !self.size_bytes().is_ok_and(|bytes| bytes == 0)
     }
 
     fn check(&self) -> Result<()> {

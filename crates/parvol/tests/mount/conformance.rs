@@ -58,19 +58,24 @@ fn trims_and_zeroes_read_as_zeroes_and_free_their_space(disk: &Disk) {
     }
 }
 
-fn a_hundred_stalled_writes_hold_up_no_other_chunk(disk: &Disk) {
-    let cluster = disk.cluster;
+/// One of the 16 chunks, and nodes without which it has no majority. The first chunk has no replica on them.
+pub fn stallable_chunk(cluster: &Cluster) -> (u64, Vec<String>) {
     let chunks = cluster.json("volume show db")["chunks"].clone();
     let replicas = |chunk: usize| chunks[chunk]["replicas"].as_array().unwrap().clone();
     let apart =
         |chunk| Vec::from_iter(replicas(chunk).into_iter().filter(|node| !replicas(0).contains(node)));
     let stalled =
         (1..16).find(|&chunk| apart(chunk).len() >= 2).expect("every chunk has the first one's majority");
-    let signal =
-        |signal| apart(stalled).iter().for_each(|node| cluster.signal(&format!("node-{node}"), signal));
+    (stalled as u64, apart(stalled).iter().map(|node| format!("node-{node}")).collect())
+}
+
+fn a_hundred_stalled_writes_hold_up_no_other_chunk(disk: &Disk) {
+    let cluster = disk.cluster;
+    let (stalled, nodes) = stallable_chunk(cluster);
+    let signal = |signal| nodes.iter().for_each(|node| cluster.signal(node, signal));
     // QEMU's NBD client has 16 requests in flight at most. The gaps keep the kernel from merging them.
     let pages = |verb: &'static str, writer: u64| {
-        let start = stalled as u64 * CHUNK_BYTES + (writer << 20);
+        let start = stalled * CHUNK_BYTES + (writer << 20);
         (0..15).map(move |page| format!("{verb} -P {writer} {} 16k", start + (page << 15)))
     };
     signal(Signal::STOP);
