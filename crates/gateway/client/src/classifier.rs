@@ -31,7 +31,7 @@ const MOST_CONFIDENCE: u8 = 8;
 const MOST_REWRITES: u8 = 128;
 /// A busy log that goes on in another file does so within this time.
 const MOVE_WITHIN: Duration = Duration::from_millis(100);
-/// A log does not go back to what it wrote this recently. Neighbouring hot pages do.
+/// A log does not go back to what it wrote this recently, unless it has been elsewhere for `MOVE_WITHIN`. Neighbouring hot pages do.
 const SETTLED_BYTES: u64 = MIB;
 /// A log that has not been written for this long needs no protection from other small writes.
 const LOG_IDLE_AFTER: Duration = Duration::from_secs(1);
@@ -93,8 +93,9 @@ pub(crate) struct Classifier {
     /// Each is in the slot that its end hashes to, until another takes that slot.
     candidates: Box<[Option<Tail>; CANDIDATES]>,
     logs: Vec<Log>,
-    /// Where the last sequence ended that turned out to be hot pages. No log is believed to begin there.
-    hot_spot: Option<u64>,
+    /// Where the last sequence ended that turned out to be hot pages, and when. No log is believed to begin there for
+    /// `LOG_IDLE_AFTER`.
+    hot_spot: Option<(u64, Time)>,
     strays: RateMeter,
     long_appends: RateMeter,
 }
@@ -137,6 +138,15 @@ impl Classifier {
         if is_urgent { TrafficClass::Urgent } else { TrafficClass::Bulk }
     }
 
+    /// Whether a write would continue or rewrite the end of a log.
+    pub fn is_append(&self, range: Range) -> bool {
+        self.continued_log(range).is_some()
+    }
+
+    fn continued_log(&self, range: Range) -> Option<usize> {
+        self.logs.iter().position(|log| ends_within(range).any(|end| end == log.tail.end))
+    }
+
     fn extends_log(
         &mut self,
         now: Time,
@@ -144,14 +154,13 @@ impl Classifier {
         range: Range,
         is_answered: impl Fn(RequestId) -> bool,
     ) -> bool {
-        let Some(at) = self.logs.iter().position(|log| ends_within(range).any(|end| end == log.tail.end))
-        else {
+        let Some(at) = self.continued_log(range) else {
             let is_just_behind = |log: &Log| {
                 let start = log.tail.start.max(log.tail.end.saturating_sub(SETTLED_BYTES));
-                (start..log.tail.end).contains(&range.offset)
+                (start..log.tail.end).contains(&range.offset) && now - log.written_at < MOVE_WITHIN
             };
             if let Some(at) = self.logs.iter().position(is_just_behind) {
-                self.hot_spot = Some(self.logs.swap_remove(at).tail.end);
+                self.hot_spot = Some((self.logs.swap_remove(at).tail.end, now));
             }
             return false;
         };
@@ -197,7 +206,9 @@ impl Classifier {
             self.candidates[slot(tail.end)] = Some(tail);
             return false;
         }
-        if self.hot_spot.is_some_and(|spot| spot.abs_diff(tail.end) < SETTLED_BYTES) {
+        let is_near =
+            |(spot, at): (u64, Time)| spot.abs_diff(tail.end) < SETTLED_BYTES && now - at < LOG_IDLE_AFTER;
+        if self.hot_spot.is_some_and(is_near) {
             return false;
         }
         if self.logs.len() == MOST_LOGS {

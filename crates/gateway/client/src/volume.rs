@@ -14,7 +14,7 @@ use parvol_types::request::{Command, Op, Outcome, RequestError};
 use parvol_types::resumes::{ResumeWatch, Waiver};
 use parvol_types::version::Level;
 use parvol_types::watermark::Handover;
-use parvol_types::{BootId, Epoch, SnapshotId, Time, TrafficClass};
+use parvol_types::{BootId, Epoch, Range, SnapshotId, Time, TrafficClass};
 use parvol_wire::{RequestBody, ResponseBody, Transport};
 use smallvec::{SmallVec, smallvec};
 use tracing::debug;
@@ -541,6 +541,11 @@ impl Volume {
         self.awaited.add(&job);
         self.jobs.insert(id, Box::new(job));
         Ok(id)
+    }
+
+    /// Whether a write of this range would be taken for an append to a log.
+    pub fn is_append(&self, range: Range) -> bool {
+        self.classifier.is_append(range)
     }
 
     /// Whether a request in progress is a write that no client is thought to wait for.

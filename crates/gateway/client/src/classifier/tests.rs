@@ -71,6 +71,20 @@ fn a_log_that_moves_to_another_file_is_recognised_at_its_second_write() {
 }
 
 #[test]
+fn a_log_that_starts_again_in_a_fragmented_file_is_urgent_in_every_extent() {
+    let mut writer = Writer::new();
+    // Four extents of 512 KiB. It ends in the middle of the last, as a log does that is reset after a checkpoint.
+    let mut urgent_in_a_pass = || {
+        let append = |&block: &u64| {
+            writer.pages(19, 16 * KIB);
+            writer.write((1 + block / 128) * LOG_START + block % 128 * 4 * KIB, 4 * KIB, true)
+        };
+        (0..448).filter(append).count()
+    };
+    assert_eq!([(); 3].map(|()| urgent_in_a_pass()), [448; 3]);
+}
+
+#[test]
 fn pages_just_before_a_log_do_not_disturb_it() {
     let mut writer = Writer::new();
     let mut append = |block: u64| {
