@@ -4,9 +4,8 @@ use std::io::{self, IoSlice};
 use std::os::fd::OwnedFd;
 use std::rc::Rc;
 
-use bytes::Bytes;
-use parvol_client::{Reply, Request};
-use parvol_gateway::kernel::{self, Connection};
+use parvol_client::Reply;
+use parvol_gateway::kernel::{self, Connection, Kind};
 use parvol_types::Range;
 use parvol_types::limits::{FUSE_REQUEST_BYTES, FUSE_REQUESTS};
 use rustix::fs::{FallocateFlags, FileType};
@@ -53,18 +52,15 @@ impl kernel::Session for Session {
             .fill(|buffer| Ok(rustix::io::retry_on_intr(|| rustix::io::read(&*self.device, &mut *buffer))?))
     }
 
-    fn decode(&mut self, slot: Slot, size_bytes: u64) -> Option<(Slot, Request)> {
+    fn decode(&mut self, slot: Slot, size_bytes: u64) -> Option<(Slot, Kind, Range)> {
         let (header, body) = self.slots.request(&slot);
-        let ((transfer, data), (allocation, _)) = (split::<TransferIn>(body), split::<FallocateIn>(body));
+        let (transfer, allocation) = (split::<TransferIn>(body).0, split::<FallocateIn>(body).0);
         let zeroing = FallocateFlags::PUNCH_HOLE | FallocateFlags::ZERO_RANGE;
-        let request = match header.opcode {
-            abi::READ => Request::Read(Range::new(transfer.offset, transfer.size.into())),
-            abi::WRITE => Request::Write {
-                offset: transfer.offset,
-                data: Bytes::copy_from_slice(&data[..transfer.size as usize]),
-            },
+        let (kind, range) = match header.opcode {
+            abi::READ => (Kind::Read, Range::new(transfer.offset, transfer.size.into())),
+            abi::WRITE => (Kind::Write, Range::new(transfer.offset, transfer.size.into())),
             abi::FALLOCATE if allocation.mode & zeroing.bits() != 0 => {
-                Request::Zero(Range::new(allocation.offset, allocation.length))
+                (Kind::Trim, Range::new(allocation.offset, allocation.length))
             }
             opcode => {
                 self.answer_about_file(opcode, header.unique, size_bytes);
@@ -72,7 +68,12 @@ impl kernel::Session for Session {
                 return None;
             }
         };
-        Some((slot, request))
+        Some((slot, kind, range))
+    }
+
+    fn data(&self, slot: &Slot) -> &[u8] {
+        let (transfer, data) = split::<TransferIn>(self.slots.request(slot).1);
+        &data[..transfer.size as usize]
     }
 
     fn answer(&mut self, slot: Slot, result: Result<Reply, Errno>) {

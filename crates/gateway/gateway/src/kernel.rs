@@ -9,7 +9,9 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::rc::Rc;
 
+use bytes::Bytes;
 use parvol_client::{Reply, Request};
+use parvol_types::Range;
 use rustix::fs::MemfdFlags;
 use rustix::io::Errno;
 
@@ -37,6 +39,17 @@ impl Connection {
     }
 }
 
+/// What the kernel can ask of a range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// Its bytes.
+    Read,
+    /// That it hold the request's [data](Session::data).
+    Write,
+    /// That it hold zeroes.
+    Trim,
+}
+
 /// The protocol of a [`Connection`]. All its state is in the connection, so another process can take over at any moment.
 pub trait Session: Sized {
     /// Stands for a request that has been received and not answered.
@@ -55,7 +68,21 @@ pub trait Session: Sized {
     fn receive(&mut self) -> io::Result<Self::Slot>;
 
     /// Gives what a request asks of a disk of this size. One that asks nothing of it is answered here.
-    fn decode(&mut self, slot: Self::Slot, size_bytes: u64) -> Option<(Self::Slot, Request)>;
+    fn decode(&mut self, slot: Self::Slot, size_bytes: u64) -> Option<(Self::Slot, Kind, Range)>;
+
+    /// The data of a request that was decoded as a write.
+    fn data(&self, slot: &Self::Slot) -> &[u8];
+
+    /// A decoded request, with a copy of its data.
+    fn request(&self, slot: &Self::Slot, kind: Kind, range: Range) -> Request {
+        match kind {
+            Kind::Read => Request::Read(range),
+            Kind::Write => {
+                Request::Write { offset: range.offset, data: Bytes::copy_from_slice(self.data(slot)) }
+            }
+            Kind::Trim => Request::Zero(range),
+        }
+    }
 
     /// Answers a request that was [decoded](Self::decode). No later server repeats it.
     fn answer(&mut self, slot: Self::Slot, result: Result<Reply, Errno>);

@@ -99,12 +99,12 @@ impl Trimmer {
             while [ $at -lt $last ]; do probe $at; at=$((at + stride)); done; probe $last"#;
         let mut shell = SH.command()?;
         shell.args(["-ec", SCRIPT]).arg(self.device.path()).arg(DD.find()?);
-        shell.args([range.offset, range.end() - 1, MIN_CHUNK_BYTES].map(|it| (it / SECTOR_BYTES).to_string()));
+        shell
+            .args([range.offset, range.end() - 1, MIN_CHUNK_BYTES].map(|it| (it / SECTOR_BYTES).to_string()));
         shell.arg(first.get_program()).args(first.get_args());
         Ok(shell)
     }
 }
-
 
 /// What the step that begins here trims. A file system's size leaves out its own structures, so the last takes all the rest.
 fn step_at(offset: u64, file_system_bytes: u64, device_bytes: u64) -> Option<Range> {

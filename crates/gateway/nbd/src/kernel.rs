@@ -9,9 +9,9 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::rc::Rc;
 
-use bytes::Bytes;
-use parvol_client::{Reply, Request};
-use parvol_gateway::kernel::{self, Connection};
+use parvol_client::Reply;
+use parvol_gateway::kernel::{self, Connection, Kind};
+use parvol_types::Range;
 use parvol_types::limits::NBD_REPLY_BYTES;
 use rustix::io::Errno;
 
@@ -57,14 +57,12 @@ impl kernel::Session for Session {
         self.slots.receive(&self.socket)
     }
 
-    fn decode(&mut self, slot: Slot, _: u64) -> Option<(Slot, Request)> {
-        let (command, data) = self.slots.request(&slot);
-        let request = match command.verb {
-            Some(Verb::Read) => Request::Read(command.range()),
-            Some(Verb::Write) => {
-                Request::Write { offset: command.offset, data: Bytes::copy_from_slice(data) }
-            }
-            Some(Verb::Trim | Verb::WriteZeroes) => Request::Zero(command.range()),
+    fn decode(&mut self, slot: Slot, _: u64) -> Option<(Slot, Kind, Range)> {
+        let command = self.slots.request(&slot).0;
+        let kind = match command.verb {
+            Some(Verb::Read) => Kind::Read,
+            Some(Verb::Write) => Kind::Write,
+            Some(Verb::Trim | Verb::WriteZeroes) => Kind::Trim,
             other => {
                 self.answer(
                     slot,
@@ -73,7 +71,11 @@ impl kernel::Session for Session {
                 return None;
             }
         };
-        Some((slot, request))
+        Some((slot, kind, command.range()))
+    }
+
+    fn data(&self, slot: &Slot) -> &[u8] {
+        self.slots.request(slot).1
     }
 
     fn answer(&mut self, slot: Slot, result: Result<Reply, Errno>) {

@@ -22,7 +22,8 @@ pub fn serve_scratch_disk<S: Session>(connection: Connection, disk: &File) -> io
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => continue,
             received => received?,
         };
-        if let Some((slot, request)) = session.decode(slot, size_bytes) {
+        if let Some((slot, kind, range)) = session.decode(slot, size_bytes) {
+            let request = session.request(&slot, kind, range);
             session.answer(slot, carry_out(request, disk).map_err(|_| Errno::IO));
         }
     }

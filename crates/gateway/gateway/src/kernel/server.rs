@@ -7,6 +7,9 @@
 //!
 //! A write that lies within an earlier write need not wait, since repeating the earlier one undoes it whole. That lets a
 //! hot page be written more than once in a round trip.
+//!
+//! The kernel's queue is in order of arrival, so it is read well ahead of the work on pages. A write that is no append to a log
+//! stays in its slot until a turn has time for it. Appends and reads pass those that they do not conflict with.
 
 use std::collections::VecDeque;
 use std::io;
@@ -14,19 +17,21 @@ use std::os::fd::OwnedFd;
 use std::rc::Rc;
 use std::time::Duration;
 
-use parvol_client::{Completion, Failure, Reply, Request, RequestId, Volume};
+use parvol_client::{Completion, Failure, Reply, RequestId, Volume};
 use parvol_io::{Net, Reactor, Watched};
 use parvol_types::limits::BULK_TURN_BYTES;
 use parvol_types::{Range, Time};
 use rustix::io::Errno;
 use tracing::{debug, info, trace};
 
-use super::{Connection, Overlay, Session};
+use super::{Connection, Kind, Overlay, Session};
 use crate::FrontEnd;
 
 /// How soon it tries again to send replies that the kernel had no room for.
 const FLUSH_RETRY: Duration = Duration::from_millis(1);
-/// A loop device ends each request on the gateway's core, in about 15 µs, and a batch of pages ends all at once.
+/// How much data it takes from the kernel in a turn. That costs a fraction of what sending it does.
+const READ_TURN_BYTES: u64 = 4 * BULK_TURN_BYTES as u64;
+/// An answer costs about 10 µs, and a batch of pages ends all at once.
 const BULK_ANSWERS_PER_TURN: usize = 4;
 
 /// Serves a volume through a [`Connection`].
@@ -47,6 +52,9 @@ pub struct Server<S: Session> {
     ended_bulk: VecDeque<Completion>,
     /// Whether a request has been answered since the held ones were last looked at, or one of them lacked only room.
     must_retry_held: bool,
+    /// How much more of the writes that are no appends may be submitted in this turn, and whether one waits for the next.
+    turn_bytes: u64,
+    has_deferred: bool,
     next_flush: Option<Time>,
 }
 
@@ -56,18 +64,11 @@ struct Pending<Slot> {
     range: Range,
     arrived: Time,
     /// Until it is submitted.
-    held: Option<Request>,
+    is_held: bool,
     id: Option<RequestId>,
     is_bulk: bool,
     /// From its end until every earlier request that it conflicts with has been answered.
     result: Option<Result<Reply, Failure>>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Kind {
-    Read,
-    Write,
-    Trim,
 }
 
 impl<Slot> Pending<Slot> {
@@ -78,7 +79,7 @@ impl<Slot> Pending<Slot> {
     fn must_wait_for(&self, earlier: &Self) -> bool {
         let is_rewrite =
             (self.kind, earlier.kind) == (Kind::Write, Kind::Write) && earlier.range.covers(self.range);
-        self.conflicts_with(earlier) && !(is_rewrite && earlier.held.is_none())
+        self.conflicts_with(earlier) && (earlier.is_held || !is_rewrite)
     }
 }
 
@@ -92,23 +93,16 @@ impl<S: Session> FrontEnd for Server<S> {
         Ok("the kernel".into())
     }
 
-    fn advance(&mut self, now: Time, _: &mut impl Net, volume: &mut Volume) {
-        if self.input.is_none() {
-            return;
+    fn advance(&mut self, now: Time, net: &mut impl Net, volume: &mut Volume) {
+        // An append that has ended is answered before any page is copied.
+        while let Some(completion) = volume.poll() {
+            self.complete(net, completion);
         }
-        for slot in std::mem::take(&mut self.inherited) {
-            self.take(now, volume, slot);
-        }
-        // What has been taken is sent, and what has ended is answered, before more pages are copied.
-        let mut copied_bytes = 0;
-        self.has_unread_input = true;
-        while copied_bytes < BULK_TURN_BYTES as u64
-            && self.session.has_room()
-            && let Some(slot) = self.receive()
-        {
-            copied_bytes += self.take(now, volume, slot);
-            if self.is_newest_the_only_urgent_write() {
-                break;
+        self.turn_bytes = 0;
+        if !self.read(now, volume) {
+            self.turn_bytes = BULK_TURN_BYTES as u64;
+            if std::mem::take(&mut self.has_deferred) {
+                self.submit_from(0, now, volume);
             }
         }
     }
@@ -140,7 +134,7 @@ impl<S: Session> FrontEnd for Server<S> {
 
     fn deadline(&self) -> Option<Time> {
         let can_read = self.input.is_some() && self.has_unread_input && self.session.has_room();
-        (can_read || !self.ended_bulk.is_empty()).then(Time::default).or(self.next_flush)
+        (can_read || self.has_deferred || !self.ended_bulk.is_empty()).then(Time::default).or(self.next_flush)
     }
 
     fn clients(&self) -> usize {
@@ -152,7 +146,7 @@ impl<S: Session> FrontEnd for Server<S> {
     }
 
     fn has_unsent_replies(&self, _: &impl Net) -> bool {
-        self.session.has_unsent_replies() || !self.ended_bulk.is_empty()
+        self.session.has_unsent_replies() || self.has_deferred || !self.ended_bulk.is_empty()
     }
 }
 
@@ -170,6 +164,8 @@ impl<S: Session> Server<S> {
             pending: Vec::new(),
             ended_bulk: VecDeque::new(),
             must_retry_held: false,
+            turn_bytes: 0,
+            has_deferred: false,
             next_flush: None,
         })
     }
@@ -186,6 +182,29 @@ impl<S: Session> Server<S> {
             .iter()
             .position(|pending| pending.id == Some(id))
             .expect("only this front end makes requests")
+    }
+
+    /// Takes a turn's worth of requests from the kernel. Gives whether it stopped early, for an append that is to be sent.
+    fn read(&mut self, now: Time, volume: &mut Volume) -> bool {
+        if self.input.is_none() {
+            return false;
+        }
+        for slot in std::mem::take(&mut self.inherited) {
+            self.take(now, volume, slot);
+        }
+        let mut read_bytes = 0;
+        self.has_unread_input = true;
+        while read_bytes < READ_TURN_BYTES
+            && self.session.has_room()
+            && let Some(slot) = self.receive()
+        {
+            let data_bytes = self.take(now, volume, slot);
+            if data_bytes > 0 && self.is_newest_the_only_urgent_write() {
+                return true;
+            }
+            read_bytes += data_bytes;
+        }
+        false
     }
 
     /// Such a write is sent at once. Where there are many, they gain more from sharing a send.
@@ -208,56 +227,59 @@ impl<S: Session> Server<S> {
 
     /// Gives how much data came with the request.
     fn take(&mut self, now: Time, volume: &mut Volume, slot: S::Slot) -> u64 {
-        let Some((slot, request)) = self.session.decode(slot, volume.layout().size_bytes) else { return 0 };
-        let range = request.range();
-        let (kind, data_bytes) = match request {
-            Request::Write { .. } => {
-                // Shows an operator how a database's pages are cut up on their way here.
-                trace!(offset = range.offset, bytes = range.len, "write");
-                (Kind::Write, range.len)
-            }
-            Request::Zero(_) => (Kind::Trim, 0),
-            Request::Read(_) | Request::Extents(_) | Request::Changes { .. } => (Kind::Read, 0),
+        let Some((slot, kind, range)) = self.session.decode(slot, volume.layout().size_bytes) else {
+            return 0;
         };
+        if kind == Kind::Write {
+            // Shows an operator how a database's pages are cut up on their way here.
+            trace!(offset = range.offset, bytes = range.len, "write");
+        }
         self.pending.push(Pending {
             slot,
             kind,
             range,
             arrived: now,
-            held: Some(request),
+            is_held: true,
             id: None,
             is_bulk: false,
             result: None,
         });
         self.submit_from(self.pending.len() - 1, now, volume);
-        data_bytes
+        if kind == Kind::Write { range.len } else { 0 }
     }
 
     /// Submits each held request, from this position on, that waits for no earlier one. Gives whether any did.
     fn submit_from(&mut self, mut at: usize, now: Time, volume: &mut Volume) -> bool {
         let mut any = false;
         while let (earlier, [pending, ..]) = self.pending.split_at_mut(at) {
-            let is_free = pending.held.is_some() && !earlier.iter().any(|other| pending.must_wait_for(other));
-            let has_room =
-                || volume.has_room(if pending.kind == Kind::Write { pending.range.len } else { 0 });
-            let is_due = is_free && has_room();
+            let Pending { kind, range, is_held, .. } = *pending;
+            let data_bytes = if kind == Kind::Write { range.len } else { 0 };
+            let is_deferred = is_held && data_bytes > 0 && self.turn_bytes == 0 && !volume.is_append(range);
+            let is_free =
+                is_held && !is_deferred && !earlier.iter().any(|other| pending.must_wait_for(other));
+            let is_due = is_free && volume.has_room(data_bytes);
+            self.has_deferred |= is_deferred;
             self.must_retry_held |= is_free && !is_due;
-            any |= is_due;
-            let outcome = match (pending.held.take_if(|_| is_due), &self.overlay) {
-                (Some(Request::Write { offset, data }), Some(overlay)) => {
-                    Some(overlay.write(offset, &data).map_err(|_| Failure::ReadOnly))
-                }
-                (Some(Request::Zero(range)), Some(overlay)) => {
-                    Some(overlay.zero(range).map_err(|_| Failure::ReadOnly))
-                }
-                (Some(request), _) => {
-                    let submitted = volume.submit(now, request);
+            if !is_due {
+                at += 1;
+                continue;
+            }
+            (any, pending.is_held) = (true, false);
+            self.turn_bytes = self.turn_bytes.saturating_sub(data_bytes);
+            let outcome = match (kind, &self.overlay) {
+                (Kind::Write, Some(overlay)) => Some(
+                    overlay
+                        .write(range.offset, self.session.data(&pending.slot))
+                        .map_err(|_| Failure::ReadOnly),
+                ),
+                (Kind::Trim, Some(overlay)) => Some(overlay.zero(range).map_err(|_| Failure::ReadOnly)),
+                _ => {
+                    let submitted = volume.submit(now, self.session.request(&pending.slot, kind, range));
                     submitted
                         .map(|id| (pending.id, pending.is_bulk) = (Some(id), volume.is_bulk(id)))
                         .err()
                         .map(Err)
                 }
-                (None, _) => None,
             };
             match outcome {
                 Some(result) => self.finish(at, result.map(|()| Reply::Done)),

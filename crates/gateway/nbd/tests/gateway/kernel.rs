@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 use std::{env, io};
 
 use parvol_client::{Reply, Request};
-use parvol_gateway::kernel::{Connection, Session as _};
+use parvol_gateway::kernel::{self, Connection, Session as _};
 use parvol_nbd::kernel::{Session, socket_pair};
 
 use crate::rig::{DISCONNECT, READ, TRIM, WRITE, command, write};
@@ -24,6 +24,12 @@ fn copy(Connection { device, requests }: &Connection) -> Connection {
     Connection { device: device.try_clone().unwrap(), requests: requests.try_clone().unwrap() }
 }
 
+fn decode<S: kernel::Session>(session: &mut S, slot: S::Slot) -> (S::Slot, Request) {
+    let (slot, kind, range) = session.decode(slot, 0).unwrap();
+    let request = session.request(&slot, kind, range);
+    (slot, request)
+}
+
 #[test]
 fn requests_stay_whole_and_in_order_if_each_byte_goes_to_another_session() {
     let (connection, mut driver) = connect();
@@ -33,7 +39,7 @@ fn requests_stay_whole_and_in_order_if_each_byte_goes_to_another_session() {
         while session.receive().is_ok() {}
     }
     let (mut session, unanswered) = Session::open(copy(&connection)).unwrap();
-    let requests = unanswered.into_iter().map(|slot| match session.decode(slot, 0).unwrap().1 {
+    let requests = unanswered.into_iter().map(|slot| match decode(&mut session, slot).1 {
         Request::Write { offset, data } => (offset, data.to_vec()),
         other => (other.range().offset, Vec::new()),
     });
@@ -87,7 +93,7 @@ fn serve_pattern(requests: &str) {
     let (mut session, mut slots) = Session::open(Connection { device, requests }).unwrap();
     loop {
         for slot in slots.drain(..) {
-            let (slot, request) = session.decode(slot, 0).unwrap();
+            let (slot, request) = decode(&mut session, slot);
             let expected = pattern(request.range().offset, request.range().len as usize);
             let result = match request {
                 Request::Read(_) => Ok(Reply::Data(expected.into())),

@@ -38,11 +38,16 @@ impl Rig {
         assert_eq!(rig.gateway.volume.state(), State::Ready);
         rig.script.log.clear();
         rig.script.hold(|request| matches!(request.ask, RequestBody::Command(_) | RequestBody::Read { .. }));
-        rig.driver.write_all(&requests.concat()).unwrap();
         rig.driver.set_nonblocking(true).unwrap();
-        rig.gateway.front_end.open(&mut Reactor::new().unwrap()).unwrap();
-        rig.run();
+        rig.send(requests);
         rig
+    }
+
+    fn send(&mut self, requests: &[Vec<u8>]) {
+        self.driver.write_all(&requests.concat()).unwrap();
+        // No reactor tells it of new input.
+        self.gateway.front_end.open(&mut Reactor::new().unwrap()).unwrap();
+        self.run();
     }
 
     fn run(&mut self) {
@@ -98,9 +103,7 @@ fn rewrites_of_a_page_are_sent_together_and_answered_in_order() {
 fn an_urgent_write_is_answered_ahead_of_pages_that_ended_before_it() {
     let pages = Vec::from_iter((0..20).map(|page| write(page, page * 16384, 16384, 1)));
     let mut rig = Rig::holding(0, &pages[..10]);
-    rig.driver.write_all(&[pages[10..].concat(), write(20, 20 * 16384, 512, 2)].concat()).unwrap();
-    rig.gateway.front_end.open(&mut Reactor::new().unwrap()).unwrap();
-    rig.run();
+    rig.send(&[pages[10..].concat(), write(20, 20 * 16384, 512, 2)]);
     assert_eq!(rig.writes_sent(), 21);
     rig.script.hold(|_| false);
     let end = rig.script.world.now() + Duration::from_millis(20);
@@ -111,6 +114,30 @@ fn an_urgent_write_is_answered_ahead_of_pages_that_ended_before_it() {
     rig.run();
     assert_eq!(rig.reply(), 20);
     assert_eq!(BTreeSet::from_iter((0..20).map(|_| rig.reply())), (0..20).collect());
+}
+
+#[test]
+fn an_append_passes_the_pages_that_came_before_it_unless_it_overlaps_one() {
+    const LOG: u64 = 512 << 10;
+    for (last_page, place) in [(9 * 16384, 0), (LOG + 1024, 10)] {
+        let mut rig = Rig::holding(0, &[]);
+        rig.release();
+        for block in 0..4 {
+            rig.send(&[write(block, LOG + block * 512, 512, 1)]);
+            assert_eq!(rig.reply(), block);
+        }
+        rig.script.log.clear();
+        let offsets = (0..9).map(|page| page * 16384).chain([last_page]);
+        let pages = offsets.map(|offset| write(offset, offset, 16384, 2));
+        rig.send(&Vec::from_iter(pages.chain([write(10, LOG + 4 * 512, 512, 3)])));
+        let commands = rig.script.log.iter().filter_map(|arrival| match &arrival.request.ask {
+            RequestBody::Command(command) => Some((command.seq, command.op.payload_bytes())),
+            _ => None,
+        });
+        let lengths = BTreeSet::from_iter(commands).into_iter().map(|(_, bytes)| bytes);
+        assert_eq!(Vec::from_iter(lengths).iter().position(|&bytes| bytes == 512), Some(place));
+        assert_eq!(rig.script.chunks[0].read(Range::new(LOG + 4 * 512, 512)), [3; 512].to_vec());
+    }
 }
 
 #[test]
