@@ -142,7 +142,8 @@ impl TlsTransport {
         }
     }
 
-    fn is_encrypted(&self, conn: Conn) -> bool {
+    /// Whether a connection on this thread has a session.
+    pub fn is_encrypted(&self, conn: Conn) -> bool {
         self.sessions.contains_key(&conn)
     }
 

@@ -20,7 +20,8 @@ pub struct Policy {
     pub disk_threads: usize,
     /// How often a loop considers offloading.
     pub period: Duration,
-    /// It does so if it has been busy for this much of that time. An urgent write waits for a busy loop at each hop.
+    /// It offloads encrypted connections if it has been busy for this much of that time. An urgent write waits for a busy loop at
+    /// each hop. Without a cipher to take with them, workers gain nothing before the loop is overloaded.
     pub busy_percent: u32,
     /// It offloads each connection whose long transfers add up to this much in that time.
     pub streamed_bytes: usize,
@@ -28,8 +29,8 @@ pub struct Policy {
     pub long_streamed_bytes: usize,
     /// A connection comes back after this long at well under the rate for which it was offloaded.
     pub linger: Duration,
-    /// A loop that has been this busy also offloads *light* connections, which have had fewer long transfers than that.
-    /// Those of a hundred volumes take half of its time. They come back once it is less than a third as busy.
+    /// A loop that has been this busy in the last few periods is *overloaded*. It also offloads *light* connections, which have
+    /// had fewer long transfers than that. Those of a hundred volumes take half of its time. They come back once it is less than a third as busy.
     pub overloaded_percent: u32,
     /// A light connection also comes back if it streams less than this in one `linger`.
     pub light_bytes: usize,

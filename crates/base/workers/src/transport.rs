@@ -13,6 +13,9 @@ use crate::pool::Pool;
 use crate::worker::{Command, Report, Settings};
 use crate::{Policy, ThreadedNet};
 
+/// One period may be all a burst, which a loop that is not overloaded works off by itself.
+const OVERLOAD_PERIODS: usize = 4;
+
 /// The TLS state and the workers of one event loop. It is used like a [`TlsTransport`].
 pub struct ThreadedTransport {
     pub(crate) tls: TlsTransport,
@@ -24,6 +27,8 @@ pub struct ThreadedTransport {
     digester: Option<Digester>,
     policy: Policy,
     reviewed_at: Time,
+    /// How long the loop was busy in each of the last periods, and how long that was.
+    periods: [(Duration, Duration); OVERLOAD_PERIODS],
     /// When the loop last considered taking its light connections back, and how long it has been busy since.
     light_reviewed_at: Time,
     busy: Duration,
@@ -43,6 +48,7 @@ impl ThreadedTransport {
             digester,
             policy,
             reviewed_at,
+            periods: [(Duration::ZERO, policy.period); OVERLOAD_PERIODS],
             light_reviewed_at,
             busy,
         }
@@ -135,8 +141,14 @@ impl ThreadedTransport {
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
         let busy = elapsed.saturating_sub(reactor.take_idle_time());
         self.busy += busy;
-        let [is_saturated, is_overloaded] = [self.policy.busy_percent, self.policy.overloaded_percent]
-            .map(|percent| busy * 100 >= elapsed * percent);
+        self.periods.rotate_right(1);
+        self.periods[0] = (busy, elapsed);
+        let is_busy = |periods: &[(Duration, Duration)], percent: u32| {
+            periods.iter().map(|it| it.0 * 100).sum::<Duration>()
+                >= periods.iter().map(|it| it.1 * percent).sum::<Duration>()
+        };
+        let is_half_busy = is_busy(&self.periods[..1], self.policy.busy_percent);
+        let is_overloaded = is_busy(&self.periods, self.policy.overloaded_percent);
         let heavy_bytes = self.policy.streamed_bytes_in(elapsed);
         let streaming =
             reactor.net().take_streaming(if is_overloaded { heavy_bytes.min(1) } else { heavy_bytes });
@@ -147,6 +159,7 @@ impl ThreadedTransport {
             }
             let has_long_messages = with_long_messages.contains(&conn);
             let is_light = bytes < heavy_bytes;
+            let is_saturated = is_overloaded || is_half_busy && self.tls.is_encrypted(conn);
             let as_heavy = || self.policy.least_bytes(bytes, elapsed, has_long_messages, is_saturated);
             let Some(least_bytes) = is_light.then_some(self.policy.light_bytes).or_else(as_heavy) else {
                 continue;

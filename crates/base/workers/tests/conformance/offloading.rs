@@ -40,6 +40,22 @@ fn a_stream_gets_workers_that_end_with_it_and_short_messages_get_none() {
 }
 
 #[test]
+fn a_loop_that_is_busy_but_not_overloaded_offloads_only_encrypted_pages() {
+    let policy = Policy { busy_percent: 0, overloaded_percent: 101, ..eager(usize::MAX) };
+    for tls in [false, true] {
+        let rig = &mut Rig::new(Mode::Threaded, tls, policy);
+        let (dialled, accepted) = rig.connect();
+        rig.callee.start_reading(accepted);
+        let mut most_threads = 0;
+        for _ in 0..20 {
+            exchange(rig, dialled, &random_payload(16 << 10));
+            most_threads = most_threads.max(rig.caller.transport.threads());
+        }
+        assert_eq!(most_threads, usize::from(tls));
+    }
+}
+
+#[test]
 fn long_messages_leave_a_loop_that_has_time_to_spare_and_come_with_digests() {
     let policy = Policy {
         busy_percent: 101,

@@ -38,7 +38,7 @@ pub fn eager(process_threads: usize) -> Policy {
     Policy {
         process_threads,
         loop_threads: 2,
-        busy_percent: 0,
+        overloaded_percent: 0,
         streamed_bytes: 0,
         period,
         ..Policy::for_cores(1)
