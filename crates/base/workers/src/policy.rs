@@ -18,6 +18,8 @@ pub struct Policy {
     pub page_threads: usize,
     /// The most threads that copy and check for one disk.
     pub disk_threads: usize,
+    /// Whether a worker that has a single connection polls.
+    pub may_poll: bool,
     /// How often a loop considers offloading.
     pub period: Duration,
     /// It offloads encrypted connections if it has been busy for this much of that time. An urgent write waits for a busy loop at
@@ -49,6 +51,7 @@ impl Policy {
             loop_threads: 4,
             page_threads: 3,
             disk_threads: (cores / RESERVED_CORES).min(3),
+            may_poll: true,
             period: Duration::from_millis(10),
             busy_percent: 50,
             streamed_bytes: 64 << 10,

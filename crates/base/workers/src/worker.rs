@@ -142,7 +142,7 @@ impl Worker {
             }
             // Few connections mean few groups, whose every hop would wait for a wake-up. With many, polling would
             // double a node's processor time for each write and gain little.
-            self.reactor.set_polling(if self.connections.len() == 1 {
+            self.reactor.set_polling(if self.policy.may_poll && self.connections.len() == 1 {
                 Polling::Adaptive
             } else {
                 Polling::Never

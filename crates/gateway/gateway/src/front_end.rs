@@ -29,6 +29,11 @@ pub trait FrontEnd {
     /// credentials are revoked must serve none of them.
     fn set_suspended(&mut self, _is_suspended: bool) {}
 
+    /// Whether its clients are on the gateway's network, so that a worker thread may carry their requests.
+    fn has_network_clients(&self) -> bool {
+        true
+    }
+
     /// The [digest](Net::take_digest) of a message that a worker thread has received, from a client or from a node.
     fn digester(&self) -> fn(&[u8]) -> Digest {
         |_| Digest::new()

@@ -309,7 +309,9 @@ fn transport(
 ) -> ThreadedTransport {
     let callers = if front_end.requires_tls() { callers } else { Callers::Anyone };
     let tls = TlsTransport::new(managers.credential().cloned(), grant, callers);
-    ThreadedTransport::new(tls, Policy::for_this_machine()).with_digester(Arc::new(front_end.digester()))
+    // Otherwise no append passes through a worker, and the cores that they would poll on are the database's.
+    let policy = Policy { may_poll: front_end.has_network_clients(), ..Policy::for_this_machine() };
+    ThreadedTransport::new(tls, policy).with_digester(Arc::new(front_end.digester()))
 }
 
 /// Starts the thread that hands over while the event loop runs.

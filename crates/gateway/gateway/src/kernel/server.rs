@@ -84,6 +84,10 @@ impl<Slot> Pending<Slot> {
 }
 
 impl<S: Session> FrontEnd for Server<S> {
+    fn has_network_clients(&self) -> bool {
+        false
+    }
+
     fn open(&mut self, reactor: &mut Reactor) -> io::Result<String> {
         self.input = Some(reactor.watch(self.session.device())?);
         self.has_unread_input = true;
