@@ -74,6 +74,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [resume.md](resume.md): how a host recognises its own dead attachment.
 - [fuse-front-end.md](fuse-front-end.md): the gateway serves FUSE itself, and what a database gains from each setting of its device.
 - [log-through-a-mount.md](log-through-a-mount.md): the hops of an append through a mount, earlier workers, and ten options that did not shorten its tail.
+- [appends-pass-pages.md](appends-pass-pages.md): a trace of the slow appends through a mount; a log that was taken for pages, reading ahead of the pages, and workers that sleep.
 - [database-speed.md](database-speed.md): where a database waits on a mount, hop by hop, and the three changes that shortened it.
 - [commit-path.md](commit-path.md): one commit traced through the kernel and the disk, the roofline, and seven options.
 - [where-the-time-goes.md](where-the-time-goes.md): the main job beside the limits of the hardware, by phase and by kind of work, on one machine and in a fleet.

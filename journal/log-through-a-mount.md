@@ -88,6 +88,6 @@ Workers take about 40% of that, so **one loop can reach about 40,000,** and 80,0
 It delivers 32,000 to 34,000, as does a gateway with a single worker. Every loop is then about as busy as it can be, so a second loop in the gateway was not built: three nodes could not show its gain.
 `busy` gets 50 to 65% of its pages and at most half of its log.
 
-In the slowest 3% of `steady`'s appends, sampled at 10 kHz, the loops mostly polled while the workers of the nodes' loop devices copied pages. So most of the remaining tail seems to be appends behind batches of pages at the disks.
+In the slowest 3% of `steady`'s appends, sampled at 10 kHz, the loops mostly polled while the workers of the nodes' loop devices copied pages. So most of the remaining tail seems to be appends behind batches of pages at the disks. [A trace](appends-pass-pages.md) later showed otherwise.
 
 Not measured: the kernel's NBD driver, which gets the same settings and loop, and the databases. Not tried: handing a write's slot on without a copy, and TLS records that are opened in place, each worth a few per cent by the profile.
