@@ -21,7 +21,10 @@ Fixed seed 266 stalls since [pledges](../pledges.md) moved its timing. One node'
 and a takeover then waits 5 s more. That is just over the bound of 10 s. The seed is in `sim/known-stalls.txt`.
 
 ## Fix
-The dead connections of the fourth row are [fixed](2386-dead-connections-in-turn.md).
+The dead connections of the fourth row are [fixed](2386-dead-connections-in-turn.md), and so is [seed 2692861002651](2385-vouch-waits-for-a-broken-leader.md).
+
+The other ten seeds no longer stall, but changes of timing may only have hidden their kinds. The first row's still shows in a directed scenario. The voter without descriptors would have to learn the restarted one's trust id,
+and its entries, by way of the third. That was not tried. The rate has not been measured again.
 
 ## Test
-`known_issue_some_seeds_stall_after_several_faults` in `sim/tests/seeds.rs` plays six of the seeds. A change of timing can hide each, as witnesses did the first.
+`known_issue_a_restart_beside_a_node_without_descriptors_needs_a_manager` in `node/tests/scenarios/vouches.rs`. It replaces a test that expected one of six seeds to stall, and that any change of timing could break.

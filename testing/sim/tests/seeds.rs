@@ -237,19 +237,3 @@ fn the_seeds_that_once_stalled_beside_a_broken_node_pass() {
 fn the_seeds_that_once_waited_for_the_operators_command_pass() {
     play(&[2_518_648_000_175, 2_518_648_000_140, 2_518_648_000_199]);
 }
-
-/// Bug 1703.
-#[test]
-#[should_panic(expected = "waited in vain for answers")]
-fn known_issue_some_seeds_stall_after_several_faults() {
-    for seed in [
-        2_692_861_001_147,
-        2_692_861_001_987,
-        2_692_861_002_651,
-        2_692_861_003_311,
-        3_388_142_000_242,
-        3_388_142_000_594,
-    ] {
-        run(Plan::draw(seed), false).result.unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
-    }
-}

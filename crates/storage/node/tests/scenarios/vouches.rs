@@ -72,3 +72,19 @@ fn pause_the_gateway_with_a_second_node(waiver: Option<Waiver>) {
     cluster.submit(Request::Read(Range::new(0, PAGE)));
     assert!(cluster.reply_within(60 * SECOND).is_some(), "the chunk waits");
 }
+
+/// Bug 1703. A readmission needs every voter, and one can take no new connection. Only a vouch could do without it.
+#[test]
+fn known_issue_a_restart_beside_a_node_without_descriptors_needs_a_manager() {
+    crate::seeds::fails_under_seeds("the chunk waits", || {
+        let mut cluster = Cluster::start(1, |_| {});
+        cluster.write([0]);
+        cluster.has_manager = false;
+        cluster.machines[2].host.exhaust_descriptors(true);
+        cluster.kill(0);
+        cluster.boot(0);
+        idle(&mut cluster, 1);
+        cluster.submit(write(0, MIB));
+        assert!(cluster.reply_within(30 * SECOND).is_some(), "the chunk waits");
+    });
+}
