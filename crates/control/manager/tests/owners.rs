@@ -320,6 +320,21 @@ fn advise(world: &mut World) -> Verdict {
         .verdict
 }
 
+/// Its attachment is logged as a takeover only while the move stands.
+#[test]
+fn a_planned_move_stands_while_its_target_starts_slowly() {
+    let (mut world, chunk, epoch) = attached(3, 2);
+    world.decide(|cluster, _| Ok(cluster.release(chunk.volume, epoch))).unwrap();
+    advise(&mut world);
+    for _ in 0..5 {
+        world.cluster.request_move(world.now, "db", VolumeSeen::default(), Some("b")).unwrap();
+        world.pass(HEARTBEAT);
+        let starting = StandbyReport { state: StandbyState::Starting, ..standby(1) };
+        let advice = world.cluster.hear_standby_host(world.now, chunk.volume, starting).unwrap();
+        assert_eq!(advice.verdict, Verdict::Offered);
+    }
+}
+
 /// Bug 2461. A new name takes an epoch without an owner, as a snapshot does.
 #[test]
 fn a_planned_move_outlasts_an_epoch_that_has_no_owner() {

@@ -222,6 +222,15 @@ impl Cluster {
         };
         let progress = MoveProgress { to: target.name.clone(), state: target.report.state };
         if progress.state != StandbyState::Waiting {
+            // The target may take long to attach, and the audit log must then still name the owner that made way.
+            if self.planned_move(now, id).is_some_and(|it| it.to == target.report.process) {
+                self.volumes[&id]
+                    .recent
+                    .standbys
+                    .planned_move
+                    .iter_mut()
+                    .for_each(|it| it.requested_at = now);
+            }
             return Ok(progress);
         }
         let epoch = self.last_owned_epoch(id).number;
