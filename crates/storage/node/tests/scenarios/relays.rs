@@ -57,8 +57,11 @@ fn an_owner_finds_the_one_node_that_relays_before_a_takeover_stops_waiting() {
 fn it_then_troubles_no_further_nodes_and_finds_another_when_that_one_fails() {
     let mut cluster = wide_volume();
     assert!(is_heard_through(&mut cluster, 6, HANDOVER_WAIT));
-    (0..cluster.machines.len()).for_each(|at| drop(hear(&mut cluster, at, 1)));
-    cluster.run_within(RELAY_EVERY, |_| false);
+    // No node is left with anything of the first round.
+    cluster.run_within(RELAY_EVERY, |cluster| {
+        (0..cluster.machines.len()).for_each(|at| drop(hear(cluster, at, 1)));
+        false
+    });
     relay(&mut cluster, false);
     cluster.run_within(RELAY_EVERY, |_| false);
     let asked = (0..cluster.machines.len()).filter(|&at| !hear(&mut cluster, at, 1).is_empty());
