@@ -146,6 +146,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [tests-and-luck.md](tests-and-luck.md): seeds for scenarios, and recorded stalls.
 - [finite-space.md](finite-space.md): nodes that fill up in the simulator and the model, and which stalls a checker may excuse.
 - [fault-tests.md](fault-tests.md): real faults on real processes, the judge of their histories, and the counts.
+- [starved-gateways.md](starved-gateways.md): timeouts that stretch when every node is late, and a bound on path checks that gained nothing.
 - [separate-machines.md](separate-machines.md): the cluster on thirty machines, and through power cuts.
 - [checks-after-0.2.md](checks-after-0.2.md): the checks and the cost of the first fixes to 0.2.0.
 - [limits-of-0.2.md](limits-of-0.2.md): what became of each limit of 0.2.0 that admits a loss or a wrong answer.
@@ -781,6 +782,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1901](bugs/1901-released-reserve-frees-no-write.md): Stores that filled without standby room gain no write from their reserve. **Open.**
 - [2040](bugs/2040-urgent-writes-gain-when-waived.md): In the waived mode, a flood of urgent writes gets more than its share. **Open.**
 - [2280](bugs/2280-rebuild-searches-every-layer-again.md): A rebuild searched all the layers below each layer again.
+- [2300](bugs/2300-late-gateway-keeps-itself-late.md): A gateway on a busy host kept itself late.
 - [2460](bugs/2460-size-stays-off-after-writes-end.md): A volume's reported space stayed up to 3% off after writes had ended.
 - [2461](bugs/2461-snapshot-during-a-move.md): A snapshot during a planned move left no host running the database.
 - [1902](bugs/1902-drain-beside-a-node-that-cannot-call.md): A drain beside a node that cannot call can hold up writes for over 2 s. **Open.**

@@ -39,6 +39,7 @@ mod manager_session;
 mod nonce;
 mod overlap;
 mod own_machine;
+mod patience;
 mod replica_calls;
 mod request;
 mod rollback;

@@ -16,9 +16,12 @@ use parvol_types::limits::PAGE_CHANNEL_BYTES;
 use parvol_types::timing::{BEAT, Backoff, HANG_UP, OVERDUE, POLL, SILENCE};
 use parvol_types::{ChunkId, NodeId, Time, TrafficClass, VolumeId};
 use parvol_wire::{
-    self as wire, Caller, Frame, Hello, PathCheck, Payload, Request, RequestBody, Response, Transport,
+    self as wire, Caller, Frame, Hello, PathCheck, Payload, Request, RequestBody, Response, ResponseBody,
+    Transport,
 };
 use tracing::{debug, warn};
+
+use crate::patience::{Lateness, Patience};
 
 /// The tag of requests whose answers say only that the node is there.
 pub(crate) const IGNORED_TAG: u64 = 0;
@@ -74,6 +77,7 @@ struct Link {
     stands_in_until: Time,
     /// Since when the node has owed an answer and said nothing.
     quiet_since: Option<Time>,
+    lateness: Lateness,
     pinged: Option<Time>,
     /// Present from the loss of its connections until it is heard again.
     outage: Option<Outage>,
@@ -106,12 +110,19 @@ pub(crate) struct Links {
     volume: VolumeId,
     links: BTreeMap<NodeId, Link>,
     nodes: BTreeMap<Conn, Connection>,
+    pub patience: Patience,
 }
 
 impl Links {
     pub fn new(layout: &Layout) -> Self {
         let hello = Hello::new(layout.cluster, Caller::Client { volume: layout.volume });
-        let mut links = Self { hello, volume: layout.volume, links: BTreeMap::new(), nodes: BTreeMap::new() };
+        let mut links = Self {
+            hello,
+            volume: layout.volume,
+            links: BTreeMap::new(),
+            nodes: BTreeMap::new(),
+            patience: Patience::default(),
+        };
         links.set_layout(layout);
         links
     }
@@ -132,6 +143,7 @@ impl Links {
                 spares: [None; 2],
                 stands_in_until: Time::default(),
                 quiet_since: None,
+                lateness: Lateness::default(),
                 pinged: None,
                 outage: None,
                 path: PathCheck::default(),
@@ -151,7 +163,8 @@ impl Links {
     /// kept for a while, so that nothing has to be sent again if it was only short of a processor.
     pub fn is_reachable(&self, now: Time, node: NodeId) -> bool {
         self.links.get(&node).is_some_and(|link| {
-            link.outage.is_none() && link.pinged.is_none_or(|pinged| now - pinged < SILENCE)
+            link.outage.is_none()
+                && link.pinged.is_none_or(|pinged| now - pinged < self.patience.stretch(SILENCE))
         })
     }
 
@@ -330,7 +343,11 @@ impl Links {
         match wire::receive(net, conn) {
             Ok(frame) => {
                 let link = self.links.get_mut(&node).expect("a connection has a link");
-                (link.quiet_since, link.pinged) = (None, None);
+                let is_pong = frame
+                    .as_ref()
+                    .is_some_and(|it: &Frame<Response>| matches!(it.header.answer, Ok(ResponseBody::Pong)));
+                link.lateness.note_heard(now, link.quiet_since.take(), is_pong);
+                link.pinged = None;
                 if frame.is_some() {
                     (link.outage, connection.new_since) = (None, None);
                 }
@@ -352,6 +369,7 @@ impl Links {
         let Some(since) = new_since.filter(|_| link.working_conn(&self.nodes).is_some()) else {
             return self.hang_up(now, net, node);
         };
+        link.lateness.forget_pings();
         link.stands_in_until = now + OVERDUE + 4 * (now - since);
         link.pinged.take_if(|_| link.channels[Channel::Control as usize] == Some(conn));
         for slot in link.channels.iter_mut().chain(&mut link.spares) {
@@ -374,11 +392,13 @@ impl Links {
         let since = link.outage.map_or(now, |outage| outage.since);
         let redial_at = now + Backoff { first: POLL, longest: SILENCE }.clamp((now - since) / 4);
         (link.quiet_since, link.pinged, link.moved) = (None, None, false);
+        link.lateness.forget_pings();
         link.outage = Some(Outage { since, redial_at });
     }
 
     /// Pings the nodes that are quiet, and hangs up on those that stay so. It must run on every beat while an answer is owed.
     pub fn watch(&mut self, now: Time, net: &mut impl Transport) {
+        self.patience = Patience::new(now, self.links.values().map(|link| &link.lateness));
         for (&node, link) in &mut self.links {
             link.advance_path_check(now, net, node, (&self.hello, self.volume));
         }
@@ -388,10 +408,12 @@ impl Links {
             .filter(|(_, link)| link.moved || link.quiet_since.is_some_and(|since| now - since >= BEAT));
         for node in troubled.map(|(node, _)| *node).collect::<Vec<_>>() {
             let link = self.links.get_mut(&node).expect("it was just listed");
-            if link.moved || link.pinged.is_some_and(|pinged| now - pinged >= HANG_UP) {
+            if link.moved || link.pinged.is_some_and(|pinged| now - pinged >= self.patience.stretch(HANG_UP))
+            {
                 self.hang_up(now, net, node);
             } else if link.pinged.is_none() {
                 link.pinged = Some(now);
+                link.lateness.note_ping(now);
                 self.send(now, net, (node, Channel::Control), &ping(self.volume), &Payload::EMPTY);
             }
         }

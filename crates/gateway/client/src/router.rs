@@ -661,14 +661,16 @@ impl Router {
             let due =
                 call.retry_if_due(now, net, &mut self.links, &self.routes[call.chunk()], &self.vouching);
             next = due.map_or(next, |due| next.min(due));
-            overdue.extend(call.is_overdue(now).then(|| call.chunk()));
+            overdue.extend(call.is_overdue(now, &self.links).then(|| call.chunk()));
         }
         self.sweep_at = (!oldest.is_empty()).then_some(next);
 
-        let mut stalled = BTreeSet::new();
+        let (mut stalled, patience) = (BTreeSet::new(), self.links.patience);
         for (&chunk, &(made, _)) in &oldest {
             // A leader that can commit nothing may still answer reads.
-            if now - made >= STUCK || self.routes[chunk].silence(now, made) >= OVERDUE {
+            if now - made >= patience.stretch(STUCK)
+                || self.routes[chunk].silence(now, made) >= patience.stretch(OVERDUE)
+            {
                 stalled.insert(chunk);
             }
         }

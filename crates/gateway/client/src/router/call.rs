@@ -98,8 +98,8 @@ impl Call {
 
     /// Whether no node has said anything about it for so long that the path to the leader is in doubt. A
     /// connection that loses packets may break sooner than that, so sending it again does not count.
-    pub fn is_overdue(&self, now: Time) -> bool {
-        self.copies > 0 && now - self.made.max(self.last_refused) >= OVERDUE
+    pub fn is_overdue(&self, now: Time, links: &Links) -> bool {
+        self.copies > 0 && now - self.made.max(self.last_refused) >= links.patience.stretch(OVERDUE)
     }
 
     /// That node will not answer.
@@ -194,7 +194,7 @@ impl Call {
             // arrive, and that can be an old one from a connection that we have closed. This covers that rare loss.
             let is_long = matches!(self.channel, Channel::Bulk | Channel::LongReads);
             let first = if is_long { GIVE_UP + OVERDUE } else { OVERDUE };
-            Backoff::doubling(first, MOST_DOUBLINGS).after(earlier)
+            Backoff::doubling(first.max(links.patience.stretch(OVERDUE)), MOST_DOUBLINGS).after(earlier)
         };
         self.copies += 1;
         self.sent = Some(Sent { node, conn, first, last: now, copies: earlier + 1, again_at: now + wait });
@@ -223,7 +223,7 @@ impl Call {
         };
         links.await_answer(now, sent.node);
         let leader = leader?;
-        if self.is_overdue(now) {
+        if self.is_overdue(now, links) {
             links.ping_if_quiet(now, net, sent.conn);
             let ping_wait = links.ping_wait(now, sent.conn);
             // What has killed this connection may have killed those to the next leader, which are then timed from now.

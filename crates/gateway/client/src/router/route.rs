@@ -208,7 +208,7 @@ impl Route {
         let leader = self.leader(now, links);
         // Small calls may be answered while large ones are stuck.
         let waited = if self.is_stuck { waited } else { waited.min(now - self.last_answer) };
-        if leader.is_some() && waited < SILENCE {
+        if leader.is_some() && waited < links.patience.stretch(SILENCE) {
             return None;
         }
         // A round planned during a long stall must not delay the search after the next failure.

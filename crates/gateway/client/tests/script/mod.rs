@@ -1,4 +1,4 @@
-//! Three nodes that speak the protocol from a script: one copy of each chunk, no consensus, and a
+//! Nodes that speak the protocol from a script: one copy of each chunk, no consensus, and a
 //! leader that the test appoints. They let a test stop the world between any two messages.
 #![allow(dead_code, reason = "each crate's tests use a part")]
 
@@ -57,6 +57,7 @@ pub struct Script {
     pub refuses_connections: bool,
     /// Every request that has arrived.
     pub log: Vec<Arrival>,
+    nodes: Vec<NodeId>,
     rule: Rule,
     nets: BTreeMap<NodeId, VirtNet>,
     greeted: BTreeSet<Conn>,
@@ -64,25 +65,36 @@ pub struct Script {
 }
 
 impl Script {
-    /// The first node leads every chunk.
+    /// Three nodes, of which the first leads every chunk.
     pub fn new(seed: u64, chunks: usize) -> Self {
+        Self::with_nodes(seed, chunks, NODES.len() as u32)
+    }
+
+    /// Each three nodes hold a chunk in turn, and the first of them leads it.
+    pub fn with_nodes(seed: u64, chunks: usize, nodes: u32) -> Self {
         let mut script = Self {
             world: World::new(seed),
             chunks: vec![Chunk::default(); chunks],
-            leaders: vec![Some(NODES[0]); chunks],
+            leaders: Vec::new(),
             term: Term(1),
             level: Level::NEWEST,
             untrusted_replicas: BTreeSet::new(),
             paused: BTreeSet::new(),
             refuses_connections: false,
             log: Vec::new(),
+            nodes: (0..nodes).map(NodeId).collect(),
             rule: Box::new(|_, _| None),
             nets: BTreeMap::new(),
             greeted: BTreeSet::new(),
             parked: Vec::new(),
         };
-        NODES.into_iter().for_each(|node| script.restart(node));
+        script.leaders = (0..chunks).map(|chunk| Some(script.replicas(chunk)[0])).collect();
+        (0..nodes).for_each(|node| script.restart(NodeId(node)));
         script
+    }
+
+    pub fn replicas(&self, chunk: usize) -> [NodeId; 3] {
+        [0, 1, 2].map(|place| self.nodes[(3 * chunk + place) % self.nodes.len()])
     }
 
     pub fn layout(&self, chunks: usize) -> Layout {
@@ -95,8 +107,12 @@ impl Script {
             volume: VolumeId(1),
             size_bytes: chunks as u64 * CHUNK,
             chunk_bytes: CHUNK,
-            chunks: vec![NODES.to_vec(); chunks],
-            nodes: NODES.map(|node| NodeAddress { node, address: self.host(node).address(PORT) }).to_vec(),
+            chunks: (0..chunks).map(|chunk| self.replicas(chunk).to_vec()).collect(),
+            nodes: self
+                .nodes
+                .iter()
+                .map(|&node| NodeAddress { node, address: self.host(node).address(PORT) })
+                .collect(),
         }
     }
 
@@ -124,7 +140,7 @@ impl Script {
     }
 
     pub fn step(&mut self) {
-        for node in NODES {
+        for node in self.nodes.clone() {
             if !self.paused.contains(&node) {
                 self.receive(node);
             }
@@ -189,8 +205,8 @@ impl Script {
                         term: self.term,
                         untrusted: is_untrusted,
                         is_leader: leader == Some(*node),
-                        voters: NODES.map(replica_on).into(),
-                        known_to: NODES.into(),
+                        voters: self.replicas(chunk).map(replica_on).into(),
+                        known_to: self.replicas(chunk).into(),
                     };
                     (Ok(ResponseBody::Identity(Box::new(identity), Box::default())), Vec::new())
                 }

@@ -3,6 +3,7 @@
 mod failover;
 mod full;
 mod limits;
+mod many_nodes;
 mod order;
 mod ownership;
 mod rig;

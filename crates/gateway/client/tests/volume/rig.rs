@@ -73,7 +73,11 @@ impl Rig {
     pub fn at_level(level: Level, seed: u64, chunks: usize, io_timeout: Option<Duration>) -> Self {
         let mut script = Script::new(seed, chunks);
         script.level = level;
-        let owner = Owner::new(&script, chunks, Epoch::new(1), Options { io_timeout });
+        Self::with_script(script, io_timeout)
+    }
+
+    pub fn with_script(script: Script, io_timeout: Option<Duration>) -> Self {
+        let owner = Owner::new(&script, script.chunks.len(), Epoch::new(1), Options { io_timeout });
         let mut rig = Self { script, owner, old: None, epoch: Epoch::new(1) };
         rig.until_ready();
         rig
