@@ -145,12 +145,13 @@ prove: ## The model check's deep searches and long walks              ARGS="--li
 # docs/performance.md has the command for each figure.
 # Beside Ceph, with a plot: make bench ARGS="--ceph --save target/all.json", then ARGS="--draw target/all.json"
 # Beside neighbours, rebuilds and slow nodes: make bench ARGS=--trouble. Parallel against strict ordering: ARGS=--blocking
-bench: ## The headline run: with a disk each, and on one disk         ARGS="steady", or ARGS="--help"
+bench: ## The headline run: a disk each, one disk, and 100 volumes    ARGS="steady", or ARGS="--help"
 	scripts/need $(BENCH_TOOLS)
 	$(if $(filter --ceph,$(ARGS)),scripts/need python3 && scripts/unpack ceph ceph-common ceph-mon ceph-osd)
 	$(RELEASE) --package parvol-bench
 	exec target/release/parvol-bench $(ARGS)
 	$(if $(ARGS),,exec target/release/parvol-bench --disks one)
+	$(if $(ARGS),,exec target/release/parvol-bench --volumes --dir /dev/shm --machines metal --rounds 1 --age 2G)
 
 bench-databases: need-databases ## PostgreSQL and MariaDB against a local disk                 ARGS="--engine mariadb --rounds 5"
 	exec target/release/parvol-databases bench $(if $(findstring --clients,$(ARGS)),,--clients 16) $(ARGS)

@@ -97,5 +97,6 @@ Not tried: a network that does not spend the nodes' own cores.
 ## Questions for 0.4
 4. Where does the main job's time go among 600 servers and 400 volumes, and what breaks first beyond it? One machine has the cores for a thirtieth of that load.
 5. The first two questions again, under the busy volume's load through a mount.
+6. Do stretched timeouts, and a bound on path checks, end the storm of a starved gateway? That needs over a hundred leaders for each volume, on cores of their own.
 
-[Where the time goes](where-the-time-goes.md) has the answers.
+[Where the time goes](where-the-time-goes.md) and [starved-gateways.md](starved-gateways.md) have the answers.

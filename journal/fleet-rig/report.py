@@ -46,7 +46,7 @@ def usage(records):
           + f"), others {mean(busy) - ours - mean(lambda it: share(it, 'steal')):.1f}, stolen {mean(lambda it: share(it, 'steal')):.1f}, iowait {mean(lambda it: share(it, 'iowait')):.1f}, idle {mean(lambda it: share(it, 'idle')):.1f}")
     disk = lambda it, what: max([value for key, value in it["machine"].items() if key.endswith(what) and "loop" not in key] or [0])
     print(f"    cores {sum(map(own, ordered)):.1f}; loop runs {spread((own(it, 'loop') for it in ordered), '{:.2f}')}, queued {spread((own(it, 'queued') for it in ordered), '{:.2f}')};"
-          f" packets {spread((it['machine'].get('packets', 0) for it in ordered), '{:,.0f}')}, resent {sum(it['machine'].get('resent', 0) for it in ordered):.0f};"
+          f" packets {spread((it['machine'].get('packets', 0) for it in ordered), '{:,.0f}')}, dialled {sum(it['machine'].get('dialled', 0) for it in ordered):.0f}, resent {sum(it['machine'].get('resent', 0) for it in ordered):.0f};"
           f" disk % {spread(disk(it, 'busy_ms') / 10 for it in ordered)}, MiB/s {spread(disk(it, 'sectors') / 2048 for it in ordered)}; stolen {spread(share(it, 'steal') for it in ordered)}")
     for host, it in sorted(seen.items(), key=lambda it: -busy(it[1]))[:3 if len(seen) > 9 else 0]:
         print(f"      {host}: busy {busy(it):.0f}, parvol {own(it):.2f}, stolen {share(it, 'steal'):.0f}, {disk(it, 'sectors') / 2048:.0f} MiB/s, speed {speeds.get(host)}")

@@ -39,7 +39,7 @@ def counters():
     for words in map(str.split, open("/proc/diskstats")):
         found |= {f"{words[2]}.{name}": int(words[at]) for name, at in (("writes", 7), ("sectors", 9), ("busy_ms", 12))}
     tcp = dict(zip(*(line.split() for line in open("/proc/net/snmp") if line.startswith("Tcp:"))))
-    return found | {"packets": int(tcp["OutSegs"]), "resent": int(tcp["RetransSegs"])}
+    return found | {"packets": int(tcp["OutSegs"]), "dialled": int(tcp["ActiveOpens"]), "resent": int(tcp["RetransSegs"])}
 
 
 def sort_samples(file, pids, loops):
