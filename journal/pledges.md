@@ -32,6 +32,11 @@ gateway's choice, and lacked the last fix below. Cells have the runs in order, i
 Through a mount the p99 is 1 to 13% above the waived mode's. **With the log and the pages in one chunk it is still 15 to 31% above,** since the slowest appends are those that meet pages on their way, and they have no pledge.
 A lone write takes 0.68 ms in the scenarios' virtual time, against 0.86 before, 0.71 at level 2 and 0.61 waived. The rest is that the leader's own disk no longer has a head start.
 
+## How it was checked
+The model's search `pledges` is exhaustive at 32,503 states. The simulator played 119 new seeds that begin with a rollback of a disk or a resume, and none failed. [One fixed seed](bugs/1703-stalls-of-the-final-soak.md) now stalls.
+Two of its scenarios had relied on a race that now goes the other way, and force it instead. `keeps_rival_branches` holds back the holder's objection, so that the leader writes its rival entry.
+`a_leader_whose_reads_hang_is_replaced_although_a_follower_missed_a_move` lets the newcomer meet its peers before the laggard dies, and asserts that the laggard has missed the move. What both then check is unchanged.
+
 ## Other designs
 | Design | Verdict |
 |---|---|
@@ -51,6 +56,8 @@ A lone write takes 0.68 ms in the scenarios' virtual time, against 0.86 before, 
 ## What it costs
 A write waits for the slower follower if its pledge is broken. That takes a command that is over a millisecond later than one that was sent after it, or one that is put off for lack of room.
 If a follower fails just then, the chunk waits until it is lost, and then for an election.
+
+If the leader and the owner are *both* resumed, on two machines, a fork was always possible. It took a holder that objected later than the two others agreed. Now the other follower stores the first pledged write at once, so it is certain.
 
 ## Shared reads stay in the waived mode
 A chunk gets a new leader, and its owner writes to it. The owner is then resumed unnoticed from before both. It reads that chunk from the old leader. No other chunk has seen anything,

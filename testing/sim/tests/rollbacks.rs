@@ -786,7 +786,11 @@ fn keeps_rival_branches(fault: Option<Fault>) -> Outcome {
     cluster.resume(a, true);
     cluster.inflict(Fault::RestoreGateways, a);
     cluster.heal()?;
+    // B's objection must come after C's echo, or A would not write its own copy.
+    cluster.host(b).cut_to(&cluster.host(a));
     cluster.write(VOLUME, ELSEWHERE)?;
+    cluster.run_for(10 * MOMENT)?;
+    cluster.host(b).reconnect_to(&cluster.host(a));
     cluster.run_for(A_WHILE / 2)?;
     assert!(has_rivals(&cluster), "the logs did not fork");
     assert!(![a, b, c].into_iter().any(|node| serves(&cluster, node)), "no election is needed");

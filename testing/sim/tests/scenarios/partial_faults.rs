@@ -86,7 +86,12 @@ fn a_leader_whose_reads_hang_is_replaced_although_a_follower_missed_a_move() -> 
     while cluster.group(leader, CHUNK).unwrap().latest_members().learners.is_empty() {
         cluster.run_for(Duration::from_micros(100))?;
     }
+    // A newcomer whose only peer so far dies has had a break, and would wait for that peer.
+    cluster.host(leader).cut_to(&cluster.host(laggard));
+    cluster.run_for(Duration::from_millis(10))?;
+    assert!(cluster.group(laggard, CHUNK).unwrap().latest_members().learners.is_empty());
     cluster.inflict(Fault::Kill, laggard);
+    cluster.host(leader).reconnect_to(&cluster.host(laggard));
     cluster.demand("the move", |cluster| cluster.group(old, CHUNK).is_none())?;
     cluster.inflict(Fault::Kill, old);
     write_pages(&mut cluster, 16)?;
