@@ -39,10 +39,35 @@ A node answers a read of unwritten or trimmed sectors with zeroes, which would d
 | Where the wrapped key is | In the volume's record, of which each replica has a copy for `manager recover` | A header in the volume, as LUKS has. A rollback would bring the old key back, a change would need the owner, and a wrong key would show only after the takeover |
 | When the key is checked | Before an epoch is asked for, and again against the attachment | By the manager, in the request to attach. A takeover from a plain mount stops that mount before it sends the request |
 | What a mount or a standby keeps | The data key | The user's key or the command. A crashed gateway would then stay down after a `rekey`, or while the key service is away |
-| Passphrases | Refused | A slow hash. Every node has the wrapped key to guess at, and an error message that a command prints would be taken for a key |
+| Passphrases | Refused where they can be told. At first any valid base64 was taken, and an independent check got words through. Text with no digit and three quarters in lower case is now refused | A slow hash. Every node has the wrapped key to guess at, and an error message that a command prints would be taken for a key |
 | Copies | Take the encrypted sectors, so a backup's host needs no key | A new data key for each. `clone --encrypt` does that on request |
 | Older programs | Level 3, and version 2 of a backup's records | A new field alone. 0.3.0 would ignore it, and restore noise |
 
 A backup's records never change, so after a `rekey` an old backup has the old wrapping. A restore that is given a key therefore tries the wrappings of all the volume's backups there.
 
 ## What it costs
+903d8e02 on the benchmark machine, 32 virtual cores, in the waived mode. A plain and an encrypted cluster took 14 turns of 0.5 s each, in three runs for each front end.
+
+```sh
+parvol-bench steady pages --encrypted --volume-only --through nbd --machines metal --brief --rounds 1 --seconds 7 --size 256M --age 512M
+```
+
+| Runs in order | NBD, plain | Encrypted | Mount, plain | Encrypted |
+|---|---|---|---|---|
+| `steady`: the log's p50, µs | 448; 478; 466 | 499; 493; 453 | 776; 847; 844 | 794; 927; 916 |
+| Its p99 | 1,266; 1,276; 1,318 | 1,432; 1,322; 1,207 | 2,785; 3,641; 3,143 | 2,998; 3,601; 3,281 |
+| % delivered | 100 | 100 | 97.2; 89.4; 92.6 | 94.5; 86.3; 89.1 |
+| The gateway's CPU for a request, µs | 151; 167; 161 | 173; 171; 166 | 224; 226; 225 | 230; 230; 230 |
+| `pages` a second | 34,647; 35,720; 33,429 | 34,469; 36,234; 36,132 | 22,057; 21,603; 20,186 | 21,725; 22,110; 21,073 |
+
+The median ratio of the p99 is 1.04 on both. The runs scatter by more than the goal of 5%, so they show only that the cost is near or under it. The gateway's CPU grows by about 5 µs a request, of which the cipher explains 2.7.
+The pages' rate does not move, since the gateway's loop is not what limits it.
+
+Not measured: the safe mode, processors without VAES, and a log beside long reads or writes. One of 1 MiB holds the loop for 170 µs, and one of 32 MiB for 5 ms. If that matters, the next step is to encrypt those on the worker threads.
+
+## Checks
+| | |
+|---|---|
+| The scenario `encrypted-under-every-fault`, in the safe mode | 52 faults of 35 kinds with snapshots and a reader, and no violation. No disk had the plain text of the last write |
+| 16 new seeds of the simulator, with snapshots | All passed, and no drive had plain text |
+| [An independent audit](following-the-manual.md#encryption) | No plain text or key outside the gateway's host |

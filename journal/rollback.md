@@ -45,4 +45,7 @@ The whole command, in a debug build on one busy machine with three nodes in memo
 | `volume rename`, of either size | 0.06 s |
 
 PostgreSQL, with its data and its log on two mounts, was rolled back 42 times in 103 s by hand. Each time the snapshots were taken under `pgbench`, and a table was then dropped. It always recovered with its balances
-equal and every transaction from before the snapshots, and `pg_amcheck` passed at the end. No node failed meanwhile, and no test repeats this. The fault scenario `groups-and-rollbacks` uses a counter on two volumes.
+equal and every transaction from before the snapshots, and `pg_amcheck` passed at the end. No node failed meanwhile.
+
+`make faults-rollbacks` does the same while nodes fail. In one run with tables of 32 MiB, all 50 rounds passed `pg_amcheck` with their books balanced. A node was killed or paused in each, before or after the snapshots, and in four of five it missed the rollback.
+With `--apart`, which takes the two snapshots one after the other, the first round ended in PostgreSQL's `PANIC: could not locate a valid checkpoint record`. The fault scenario `groups-and-rollbacks` uses a counter on two volumes.

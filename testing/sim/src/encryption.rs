@@ -10,7 +10,7 @@ use crate::recorder::count;
 use crate::{Rng, Simulation, Violation, sectors};
 
 fn user_key() -> UserKey {
-    UserKey::parse(&[1; 32]).expect("it is long enough")
+    UserKey::parse(&Vec::from_iter(0..32)).expect("it is a key")
 }
 
 pub(crate) fn new_key(volume: VolumeId) -> WrappedKey {

@@ -42,8 +42,10 @@ pub enum Malformed {
     Long,
     #[error("has an odd number of hex digits, so a part is missing")]
     OddHex,
+    #[error("repeats a few bytes, so it could be guessed")]
+    Repetitive,
     #[error(
-        "is text that is neither hex nor base64, such as a passphrase, or a key with a label, a comment or quotes"
+        "is text that is not the hex or base64 of random bytes, such as a passphrase, or a key with a label, a comment or quotes"
     )]
     OtherText,
 }

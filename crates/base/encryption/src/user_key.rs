@@ -1,5 +1,6 @@
 //! The key that a user keeps. It is the same key however it is written down.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::io::{self, Read};
 
@@ -13,6 +14,8 @@ use crate::Malformed;
 /// In hex that is 128 bits. Every node has the wrapped key, so a key that can be guessed protects nothing.
 pub(crate) const MIN_KEY_BYTES: usize = 32;
 pub(crate) const MAX_KEY_BYTES: usize = 8192;
+/// Under one random key in a billion has fewer different bytes.
+const MIN_DISTINCT_BYTES: usize = 8;
 
 /// It takes any random letters and digits, but for one length in four.
 const BASE64: GeneralPurpose = GeneralPurpose::new(
@@ -29,6 +32,15 @@ pub struct UserKey(pub(crate) Vec<u8>);
 impl UserKey {
     /// Takes raw bytes, or text with their hex or base64. What this gives for a file must never change (C19).
     pub fn parse(saved: &[u8]) -> Result<Self, Malformed> {
+        let key = Self::decode(saved)?;
+        if BTreeSet::from_iter(&key.0).len() < MIN_DISTINCT_BYTES {
+            Err(Malformed::Repetitive)
+        } else {
+            Ok(key)
+        }
+    }
+
+    fn decode(saved: &[u8]) -> Result<Self, Malformed> {
         if saved.len() > MAX_KEY_BYTES {
             return Err(Malformed::Long);
         }
@@ -39,6 +51,9 @@ impl UserKey {
             let (pairs, []) = text.as_bytes().as_chunks::<2>() else { return Err(Malformed::OddHex) };
             let digit = |byte: u8| char::from(byte).to_digit(16).expect("it was checked") as u8;
             return Ok(Self(pairs.iter().map(|&[high, low]| digit(high) << 4 | digit(low)).collect()));
+        }
+        if looks_like_words(&text) {
+            return Err(Malformed::OtherText);
         }
         BASE64.decode(text.replace('-', "+").replace('_', "/")).map(Self).map_err(|_| Malformed::OtherText)
     }
@@ -64,6 +79,12 @@ fn as_text(saved: &[u8]) -> Option<String> {
         && (encoding == encoding_rs::UTF_8 || text.is_ascii())
         && text.chars().all(|it| !it.is_control() || it.is_ascii_whitespace());
     is_text.then(|| text.into())
+}
+
+/// Words without spaces are valid base64. That of 32 random bytes looks like this about once in ten million times.
+fn looks_like_words(text: &str) -> bool {
+    let lower_case = text.bytes().filter(u8::is_ascii_lowercase).count();
+    4 * lower_case >= 3 * text.len() && !text.contains(|it: char| it.is_ascii_digit())
 }
 
 fn check_length(key: &[u8]) -> Result<(), Malformed> {

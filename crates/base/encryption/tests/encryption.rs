@@ -98,7 +98,7 @@ fn a_key_is_the_same_however_it_is_saved() {
 #[test]
 fn every_byte_of_a_raw_key_counts_whatever_it_looks_like() {
     for (start, end) in [(&b"\xff\xfe"[..], &b"ab"[..]), (b"\xef\xbb\xbf", b"a"), (b" \n", b"\r\n")] {
-        let raw = [start, &[0x9c; 28], end].concat();
+        let raw = [start, &Vec::from_iter(0x80..0x9c), end].concat();
         let hex = String::from_iter(raw.iter().map(|byte| format!("{byte:02x}")));
         assert_eq!(UserKey::parse(&raw).unwrap(), UserKey::parse(hex.as_bytes()).unwrap(), "{hex}");
     }
@@ -115,6 +115,10 @@ fn what_is_not_a_key_is_refused_with_its_cause() {
         (HEX[1..].into(), Malformed::OddHex),
         ("a long sentence that is easy to remember".into(), Malformed::OtherText),
         ("ein längerer Satz, den man sich merkt".into(), Malformed::OtherText),
+        ("ThisIsMyVeryLongDatabasePassword".into(), Malformed::OtherText),
+        ("several-words-that-are-joined-with-dashes-ok".into(), Malformed::OtherText),
+        ("0".repeat(64), Malformed::Repetitive),
+        ("\0".repeat(32), Malformed::Repetitive),
         (format!("KEY={HEX}"), Malformed::OtherText),
         (format!("\"{HEX}\""), Malformed::OtherText),
         (format!("# the database\n{HEX}"), Malformed::OtherText),

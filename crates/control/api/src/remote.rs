@@ -231,12 +231,12 @@ impl Managers {
 
     /// Makes a volume.
     pub fn create(&self, request: &Create) -> Result<VolumeView, CallError> {
-        self.post("volumes", request)
+        self.post("volumes", request).map_err(explain_unknown_key)
     }
 
     /// Makes a volume that is to be filled, or resumes filling one.
     pub fn begin_fill(&self, request: &BeginFill) -> Result<VolumeIdentity, CallError> {
-        self.post("fills", request)
+        self.post("fills", request).map_err(explain_unknown_key)
     }
 
     /// Says how far a fill has come, or ends it.
@@ -884,6 +884,16 @@ fn other_version(address: &str, program: Option<Program>) -> String {
 fn volume_path(name: &str) -> Result<String, CallError> {
     check_name(name)?;
     Ok(format!("volumes/{name}"))
+}
+
+/// A manager of 0.3.0 refuses an encrypted volume only as a field that it does not know.
+fn explain_unknown_key(error: CallError) -> CallError {
+    match error {
+        CallError::Rejected(why, _) if why.contains("unknown field `wrapped_key`") => {
+            Rejection::NeedsLevel("encryption", Level::THIRD).into()
+        }
+        error => error,
+    }
 }
 
 fn snapshot_path(volume: &str, name: &str) -> Result<String, CallError> {

@@ -243,8 +243,8 @@ fn a_command_in_the_configuration_gives_each_volume_its_key() {
 fn the_last_release_can_neither_attach_nor_restore_an_encrypted_volume() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     succeed(Command::new(root.join("scripts/build-version")).arg("0.3.0"));
-    let (cluster, _) = encrypted("");
-    let last = parvol_testbed::DevDir::new(root.join("target/versions/parvol-0.3.0"), cluster.path(""));
+    let ((cluster, key), binary) = (encrypted(""), root.join("target/versions/parvol-0.3.0"));
+    let last = parvol_testbed::DevDir::new(&binary, cluster.path(""));
     let url = format!("file://{}", cluster.path("backups").display());
     cluster.run(&format!("backup create db@a --to {url}"));
     let attach = format!("attach db --force --socket {}", cluster.path("unused").display());
@@ -254,5 +254,15 @@ fn the_last_release_can_neither_attach_nor_restore_an_encrypted_volume() {
         let output = last.command(&command).output().unwrap();
         let complaint = String::from_utf8_lossy(&output.stderr);
         assert!(!output.status.success() && complaint.contains(words), "{complaint}");
+    }
+
+    let old = parvol_testbed::DevDir::new(binary, cluster.path("old"));
+    let _dev =
+        old.start_all(parvol_testbed::Process::start, "", &cluster.path("old.log")).unwrap().with_grace();
+    let config = format!("--config {}", old.path("client.toml").display());
+    for command in
+        [format!("volume create db {SHAPE} --encrypt"), format!("backup restore db@a db --from {url}")]
+    {
+        assert_refused(&cluster, &format!("{command} --key-file {key} {config}"), "needs level 3");
     }
 }
