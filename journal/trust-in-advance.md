@@ -13,13 +13,13 @@ Only the last was built.
 | A node trusts itself after some seconds | The same for a disk that was written off, and nothing would keep two trusts from starting one period |
 | **The manager runs `node trust` for a chunk that waits** | No change to the protocol, and every refusal of the command holds. If the word is wrong, the absent replica still keeps the lost writes |
 
-It waits 2 s for an owner's vouch, which checks the writes where a trust checks nothing. A new manager does not, since no owner can vouch under it ([982](bugs/982-no-vouch-after-a-pause-or-a-new-manager.md)).
+It waits 3 s for an owner's vouch, which checks the writes where a trust checks nothing, and gives no trust after one that has failed ([2387](bugs/2387-trust-overrules-an-owner.md)). A new manager does not, since no owner can vouch under it ([982](bugs/982-no-vouch-after-a-pause-or-a-new-manager.md)).
 With all three reporting it waits 4 s for their election. A disk at a new address is left out, since the word says nothing of clones.
 
 The fault lab used `never_restored` to imitate bare metal, and restores disks. So does an operator whose machines cannot be resumed but who keeps images of disks. `auto_trust = false` is for both.
 
 ## What it gained
-`make faults-availability`, one run of each, with a debug build on a machine at a load of about 100 on 32 cores. Seconds run from the start of the programs until each of 200 chunks has taken a write.
+`make faults-availability`, one run of each, with a debug build on a machine at a load of about 100 on 32 cores. Seconds run from the start of the programs until each of 200 chunks has taken a write. The wait for a vouch was then 2 s.
 
 | Faults | One manager, apart | Three on etcd, apart | Managers and etcd on the servers |
 |---|---|---|---|

@@ -43,11 +43,14 @@ impl Node {
     }
 
     /// What speaks for or against a trust, as the rest of a sentence about its disk.
-    fn evidence(&self) -> &'static str {
+    fn evidence(&self, has_unused_vouch: bool) -> &'static str {
         let has_dropped =
             |heard: &Hearing| heard.replicas.keys().any(|key| heard.replicas[key].marks.may_have_forgotten);
         if self.record.older_copy.0 {
             "lacks writes that a manager or a peer knows it to have had, so it is an older copy"
+        } else if has_unused_vouch {
+            "has an owner's vouch that has elected nobody; if that lasts, it or its partner lacks acknowledged writes, so \
+             trust neither"
         } else if self.heard.as_ref().is_some_and(has_dropped) {
             "has dropped a write, which a power cut may have torn before it was acknowledged"
         } else if self.reached_by(self.record.disk).is_some() {
@@ -149,11 +152,15 @@ impl Cluster {
     /// What is known of the disks of these nodes, which wait for a trust. Disks with the same evidence share a sentence.
     pub(super) fn explain_evidence(
         &self,
+        now: Time,
         nodes: impl Iterator<Item = NodeId>,
     ) -> impl Iterator<Item = String> {
         let mut by_evidence = BTreeMap::<_, BTreeSet<_>>::new();
         for id in BTreeSet::from_iter(nodes) {
-            by_evidence.entry(self.nodes[&id].evidence()).or_default().insert(id);
+            by_evidence
+                .entry(self.nodes[&id].evidence(self.has_unused_vouch(now, id)))
+                .or_default()
+                .insert(id);
         }
         by_evidence.into_iter().map(|(it, nodes)| format!("The disk of {} {it}.", name_some_nodes(&nodes)))
     }

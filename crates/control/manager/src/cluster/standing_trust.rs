@@ -10,6 +10,7 @@ use parvol_api::{AuditEvent, HEARTBEAT, NodeSeen};
 use parvol_types::limits::REPLICAS;
 use parvol_types::resumes::Waiver;
 use parvol_types::timing::Backoff;
+use parvol_types::vouch::{era, is_operators_period};
 use parvol_types::{ChunkId, NodeId, Time, TrustId};
 
 use super::health::{Assessment, Fault};
@@ -18,7 +19,7 @@ use super::records::Member;
 use super::{Change, Cluster, OwnerPresence};
 
 /// By then an owner that can vouch has done so.
-const VOUCH_WAIT: Duration = HEARTBEAT.saturating_mul(2);
+const VOUCH_WAIT: Duration = HEARTBEAT.saturating_mul(3);
 /// A chunk that waits under so new a manager has hardly served under it, so no owner can vouch for it.
 const NEW_MANAGER: Duration = HEARTBEAT.saturating_mul(5);
 /// By then three voters that all report have elected a leader, unless one of them does no work.
@@ -53,6 +54,10 @@ impl StandingTrust {
             let node = &cluster.nodes[&id];
             let is_same_run = node.record.trust == awaited.run && node.has_standing_word(now);
             let Some(word) = cluster.trust(now, id).ok().filter(|_| is_same_run) else { continue };
+            if cluster.has_unused_vouch(now, id) {
+                awaited.due = now + LOOK_EVERY;
+                continue;
+            }
             let periods = cluster.reserve_periods(now, id);
             if !periods.is_empty() {
                 return periods;
@@ -121,6 +126,22 @@ impl Node {
 }
 
 impl Cluster {
+    /// Whether an owner has vouched for one of the node's untrusted replicas, and no member that reports has had a leader
+    /// since. If that lasts, the owner was promised a write that they lack, so a disk is old.
+    pub(super) fn has_unused_vouch(&self, now: Time, id: NodeId) -> bool {
+        self.nodes[&id].chunks.keys().any(|&chunk| {
+            let record = self.chunk(chunk);
+            let word = |member| self.word_of(now, chunk, member);
+            era(record.floor) > 0
+                && !is_operators_period(record.floor)
+                && record.members().filter(|it| it.replica.node == id).filter_map(word).any(|it| it.untrusted)
+                && record
+                    .members()
+                    .filter_map(word)
+                    .all(|it| it.term < record.floor || it.marks.has_older_history)
+        })
+    }
+
     fn standing_trust_event(&self, now: Time, id: NodeId) -> AuditEvent {
         AuditEvent {
             id: 0,

@@ -46,7 +46,7 @@ impl Cluster {
         }
         let waiting = waiting::awaited_nodes(&findings);
         let untrusted = waiting.iter().flat_map(|it| &it.untrusted).copied();
-        problems.extend(self.explain_evidence(untrusted.clone()));
+        problems.extend(self.explain_evidence(now, untrusted.clone()));
         problems.extend(self.explain_unvouched_moves(untrusted));
         problems.extend(self.explain_waiting_moves(now));
         problems.extend(self.explain_reserves());

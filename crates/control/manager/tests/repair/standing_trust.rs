@@ -5,6 +5,7 @@ use std::time::Duration;
 use parvol_api::{Attach, GatewayReport, Heartbeat, Owner};
 use parvol_manager::cluster::Planner;
 use parvol_types::lineage::{DiskPosition, Lineage};
+use parvol_types::ownership::OwnerQuery;
 use parvol_types::resumes::Waiver;
 use parvol_types::trust::OperatorsWord;
 use parvol_types::{NodeId, Term, TrustId};
@@ -88,10 +89,35 @@ fn an_owner_gets_its_turn_first() {
     let mut outage = Outage::new(WORD);
     let request = Attach { owner: Owner { name: "gateway".into(), token: 1, process: None }, force: true };
     outage.world.decide(|cluster, _| cluster.attach("db", &request)).unwrap();
-    outage.pass(2, |_| {});
+    outage.pass(3, |_| {});
     assert_eq!(outage.trusts(), 0);
     outage.pass(1, |_| {});
     assert_eq!(outage.trusted(), [2, 3]);
+}
+
+/// Bug 2387.
+#[test]
+fn a_vouch_that_elects_nobody_outweighs_the_word_and_one_that_has_served_does_not() {
+    const VOUCH: Term = Term((1 << 36) + (1 << 20));
+    for (has_served, trusted) in [(false, vec![]), (true, vec![2, 3])] {
+        let mut outage = Outage::new(WORD);
+        let request =
+            Attach { owner: Owner { name: "gateway".into(), token: 1, process: None }, force: true };
+        outage.world.decide(|cluster, _| cluster.attach("db", &request)).unwrap();
+        let volume = outage.world.cluster.lookup("db").unwrap();
+        let epoch = outage.world.cluster.latest_epoch(volume).unwrap();
+        let query = OwnerQuery { epoch, floors: vec![(0, VOUCH), (1, VOUCH)], ..Default::default() };
+        outage.world.decide(|cluster, _| Ok(cluster.raise_floors(volume, &query))).unwrap();
+        outage.pass(20, |beat| {
+            for replica in &mut beat.report.replicas {
+                (replica.term, replica.marks.has_older_history) = (VOUCH.next(), !has_served);
+            }
+        });
+        assert_eq!(outage.trusted(), trusted);
+        if !has_served {
+            assert_says(&outage.world, "has an owner's vouch that has elected nobody");
+        }
+    }
 }
 
 #[test]
