@@ -731,6 +731,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2382](bugs/2382-trust-refused-after-a-start.md): `node trust` was refused just after a node's start.
 - [2386](bugs/2386-dead-connections-in-turn.md): A resumed gateway's dead connections took 7 s each.
 - [2387](bugs/2387-trust-overrules-an-owner.md): A trust overrules an owner that knows a disk to be old. **Open.**
+- [2388](bugs/2388-resume-beside-a-dead-manager.md): `--resume` after a power cut takes over 10 s if the missing server held a manager. **Open.**
 - [2383](bugs/2383-missed-upgrade-needs-a-manager.md): Only a manager could tell a node of an upgrade.
 - [2385](bugs/2385-vouch-waits-for-a-broken-leader.md): A vouch for four kept waiting for a leader that failed in part.
 - [2240](bugs/2240-owner-that-reaches-no-node.md): An owner that reached only the managers stalled readers and repair.
