@@ -27,12 +27,16 @@ run: ## A local cluster of three nodes with a volume attached, until Ctrl-C
 	exec target/release/parvol dev --dir target/demo --attach demo
 
 ##@ Install it
-.PHONY: package
+.PHONY: package image
 
 package: ## A Debian package, in target/package/. GUIDED=no skips the profile, which takes sudo
 	$(if $(filter no,$(GUIDED)),$(RELEASE),scripts/need $(BENCH_TOOLS) && scripts/build-guided)
 	rm -rf target/package
 	scripts/package target/$(if $(filter no,$(GUIDED)),release,guided)/parvol target/package
+
+image: ## The image that the Helm chart runs, in target/parvol-csi.tar
+	$(RELEASE) --package parvol-csi
+	scripts/driver-image target/release target/parvol-csi.tar
 
 ##@ Test it
 .PHONY: test prepare test-build check golden lint crates each-test waived-scenarios short-faults cases try-install need-test-tools other-versions
@@ -54,7 +58,8 @@ check: lint need-test-tools ## For each commit: lint, and all but the longest te
 golden: ## Rewrite the golden files of the messages, after a change that docs/internals/compatibility.md allows
 	UPDATE_GOLDEN=1 cargo test $(TESTED) --quiet --test golden --bin parvol golden_
 
-lint: ## Formatting and clippy, with planted faults and as it ships
+lint: ## Formatting and clippy, with planted faults and as it ships; the Helm chart
+	scripts/lint-chart
 	cargo fmt --all --check
 	cargo clippy $(TESTED) --all-targets -- -D warnings
 	cargo clippy --workspace --locked --all-targets -- -D warnings
@@ -101,7 +106,7 @@ need-test-tools:
 	scripts/unpack postgresql postgresql postgresql-client
 
 ##@ Break it at length
-.PHONY: faults faults-availability faults-databases faults-rollbacks faults-upgrade audit soak prove
+.PHONY: faults faults-availability faults-databases faults-rollbacks faults-upgrade audit kubernetes soak prove
 
 faults: ## Real faults on real processes; without ARGS, the next four too ARGS="--faults 80 --seed 7"
 	scripts/need $(FAULT_TOOLS)
@@ -130,6 +135,13 @@ audit: other-versions ## An independent recorder and checker, through every faul
 	scripts/build-version 0.1.0
 	$(RELEASE)
 	exec testing/audit/audit run target/audit $(ARGS)
+
+kubernetes: image ## The CSI driver and its chart on three Kubernetes nodes      ARGS="sanity dead_node"
+	scripts/need iproute2 nftables openssl tzdata
+	scripts/unpack containerd containerd runc containernetworking-plugins etcd-server
+	scripts/unpack postgresql postgresql postgresql-client
+	scripts/need-conda kubernetes kubernetes-server=1.34 kubernetes-client=1.34 kubernetes-helm
+	exec testing/kubernetes/run $(ARGS)
 
 soak: ## New seeds for the simulator, on all cores                   SEEDS=1000
 	cargo run --locked --package parvol-sim -- soak --seeds $(SEEDS)
@@ -185,6 +197,6 @@ need-databases:
 	$(RELEASE) --package parvol-databases
 
 # Rust links with the C compiler, and the TLS library has parts in C.
-run package try-install test-build golden lint need-test-tools other-versions short-faults faults audit soak prove bench failover scale scale-peers scale-managers need-databases: need-compiler
+run package image try-install test-build golden lint need-test-tools other-versions short-faults faults audit soak prove bench failover scale scale-peers scale-managers need-databases: need-compiler
 need-compiler:
 	scripts/need gcc libc6-dev

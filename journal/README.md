@@ -66,6 +66,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [gateway-library.md](gateway-library.md): the gateway owns the volume and the loop, and lends the volume to a front end.
 - [mounting-a-volume.md](mounting-a-volume.md): from an NBD export to a file system, and databases on it.
 - [stopping-the-old-host.md](stopping-the-old-host.md): a mount freezes the cgroups that it was given, and one that has none is asked to release its volume.
+- [kubernetes.md](kubernetes.md): the CSI driver, credentials for hosts, and a format that can be killed.
 - [standby-hosts.md](standby-hosts.md): a standby attaches on a condition that the manager checks, and starts ordinary mounts.
 - [maintenance.md](maintenance.md): maintenance ends by the wall clock, and the managers' addresses are stored so that a dead one is missed.
 - [trimming-mounts.md](trimming-mounts.md): a mount trims by itself, in short steps; why a loop device's trims cannot be kept from in front of the log.

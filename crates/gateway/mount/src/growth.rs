@@ -3,11 +3,11 @@
 use std::path::{Path, PathBuf};
 use std::thread::{self, JoinHandle};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tracing::{info, warn};
 
 use crate::tool::{BTRFS, RESIZE2FS, XFS_GROWFS, run};
-use crate::{Device, DeviceNode, Driver, fuse, kernel};
+use crate::{Device, DeviceNode, Driver, FileSystemId, fuse, kernel};
 
 /// The work waits for I/O, so it has a thread of its own. Dropping this waits for that, which must happen before
 /// the device is given back.
@@ -64,6 +64,15 @@ impl Drop for Growth {
     }
 }
 
+/// Grows the ext4 or XFS that is mounted there to the size that its device has now. It waits for the device's I/O.
+pub fn grow_mounted(point: &Path) -> Result<()> {
+    const XFS_SUPER_MAGIC: i64 = 0x5846_5342;
+    let mounted =
+        FileSystemId::at(point)?.with_context(|| format!("no volume is mounted at {}", point.display()))?;
+    let kind = if rustix::fs::statfs(point)?.f_type == XFS_SUPER_MAGIC { "xfs" } else { "ext4" };
+    grow_file_system(kind, &DeviceNode::new(mounted.device()), point)
+}
+
 impl Target {
     fn grow(&self, size_bytes: u64) {
         let grown = if self.kind.is_some() { &self.point } else { self.device.path() }.display();
@@ -89,15 +98,16 @@ impl Target {
     }
 
     fn grow_file_system(&self) -> Result<()> {
-        match self.kind.as_deref() {
-            None => return Ok(()),
-            Some("ext2" | "ext3" | "ext4") => {
-                self.device.run(RESIZE2FS.command()?.arg(self.device.path()))?
-            }
-            Some("xfs") => run(XFS_GROWFS.command()?.arg("-d").arg(&self.point))?,
-            Some("btrfs") => run(BTRFS.command()?.args(["filesystem", "resize", "max"]).arg(&self.point))?,
-            Some(other) => bail!("parvol cannot grow {other}; use that file system's own tool"),
-        };
-        Ok(())
+        self.kind.iter().try_for_each(|kind| grow_file_system(kind, &self.device, &self.point))
     }
+}
+
+fn grow_file_system(kind: &str, device: &DeviceNode, point: &Path) -> Result<()> {
+    match kind {
+        "ext2" | "ext3" | "ext4" => device.run(RESIZE2FS.command()?.arg(device.path()))?,
+        "xfs" => run(XFS_GROWFS.command()?.arg("-d").arg(point))?,
+        "btrfs" => run(BTRFS.command()?.args(["filesystem", "resize", "max"]).arg(point))?,
+        other => bail!("parvol cannot grow {other}; use that file system's own tool"),
+    };
+    Ok(())
 }

@@ -42,7 +42,7 @@ pub use crate::eviction::check_privileges;
 pub use crate::fence::{Fence, evict};
 pub use crate::filesystem::{Mount, check_readable, flush, is_read_only, probe};
 pub use crate::freezer::Freezer;
-pub use crate::growth::Growth;
+pub use crate::growth::{Growth, grow_mounted};
 pub use crate::guard::{PrivateDirectory, socket_path};
 pub use crate::identity::FileSystemId;
 pub use crate::node::DeviceNode;

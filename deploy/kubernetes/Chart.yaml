@@ -1,0 +1,6 @@
+apiVersion: v2
+name: parvol
+description: A CSI driver for an existing parvol cluster
+version: 0.4.0
+appVersion: 0.4.0
+kubeVersion: ">=1.29.0-0"
