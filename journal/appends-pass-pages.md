@@ -91,4 +91,5 @@ So a second loop in the gateway was again not built: three nodes cannot show its
 - That the nodes' long turns mattered. Short ones took about 100 off their hops in the traces, and nothing off the whole.
 - That BBR's pacing delays bursts on loopback.
 
-Not measured: the kernel's NBD driver, which has the same front end, the safe mode, and the databases.
+**`make bench` was not run again,** so the headline's own figure after these changes is not known, nor what the later workers do without TLS.
+Also not measured: the kernel's NBD driver, which has the same front end, the safe mode, and the databases.
