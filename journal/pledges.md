@@ -33,9 +33,12 @@ Through a mount the p99 is 1 to 13% above the waived mode's. **With the log and 
 A lone write takes 0.68 ms in the scenarios' virtual time, against 0.86 before, 0.71 at level 2 and 0.61 waived. The rest is that the leader's own disk no longer has a head start.
 
 ## How it was checked
-The model's search `pledges` is exhaustive at 32,503 states. The simulator played 119 new seeds that begin with a rollback of a disk or a resume, and none failed. [One fixed seed](bugs/1703-stalls-of-the-final-soak.md) now stalls.
+The model's search `pledges` is exhaustive at 32,503 states. None of 90,000 walks through a resume with pledges forked or stalled, nor any of 1,000 with the other faults, of which only 55 had a pledge.
+The simulator played 119 new seeds that begin with a rollback of a disk or a resume, and none failed. [One fixed seed](bugs/1703-stalls-of-the-final-soak.md) now stalls.
 Two of its scenarios had relied on a race that now goes the other way, and force it instead. `keeps_rival_branches` holds back the holder's objection, so that the leader writes its rival entry.
 `a_leader_whose_reads_hang_is_replaced_although_a_follower_missed_a_move` lets the newcomer meet its peers before the laggard dies, and asserts that the laggard has missed the move. What both then check is unchanged.
+
+Not done: faults on real processes, PostgreSQL, pages flat out, and a run in turn with 0.3.0.
 
 ## Other designs
 | Design | Verdict |
