@@ -104,6 +104,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [worker-threads.md](worker-threads.md): a connection that carries a stream of bulk moves to a thread of its own, and back.
 - [payloads-off-the-loop.md](payloads-off-the-loop.md): workers hash, copy and check bulk, and poll only for one connection.
 - [cost-of-peers.md](cost-of-peers.md): what a write costs among 30 nodes; fewer challenges and pings, and why messages cannot share a send.
+- [urgent-first.md](urgent-first.md): letting an append pass the pages in a node's step gained nothing; mimalloc under 100 volumes.
 - [short-path.md](short-path.md): a write's instructions, change by change; 100 volumes on three disks; the profile-guided build.
 - [work-per-page.md](work-per-page.md): rings in place of trees; what allocators, shared challenges and thirty peers cost.
 - [transport.md](transport.md): nodes and clients pull whole, verified frames, wherever the bytes are moved.

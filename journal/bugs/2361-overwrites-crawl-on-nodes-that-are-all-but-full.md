@@ -2,10 +2,10 @@
 
 ## How it showed
 `parvol-bench steady --full --size 512M` delivered 9 to 20% of the log, with a p99 of 21 to 48 ms. Four fifths of a node of 640 MiB leave it only about 5 MiB for writes, because the journal's reserve,
-the headroom, the reserve and the standby room take the rest. A node of 4 TB gets there at over 99%. It is where any node stays once it has filled up, while its databases go on overwriting.
+the headroom, the reserve and the standby room take the rest. A large node gets there much later. It is where any node stays once it has filled up, while its databases go on overwriting.
 
 ## Cause
-We had guessed that writes waited for the journal's commit. That was one cause of four, and removing it changed nothing by itself. A trace of the grants, in virtual time, showed the others:
+We had guessed that writes waited for the journal's commit. That was one cause of four, and removing the first two left the case of 640 MiB as it was. A trace of the grants, in virtual time, showed the others:
 
 | | |
 |---|---|
@@ -26,6 +26,13 @@ A contended node gives a peer twice what it has spent of its last grant. So cred
 | 1; 640 | 75; 28 | 72; 26 | 1,000; 2.3 |
 | 1; 636 | 87; 25 | 410; 28 | 1,000; 2.4 |
 | 200; 530 | 1,000; 56 | 1,000; 2.1 | 1,000; 2.1 |
+
+On the benchmark machine, with a disk each, three runs in turn of `parvol-bench steady --full --through nbd --machines metal --seconds 2 --size 512M --age 1G`. The later build also had [the patch for bursts](../slowest-appends-bursts.patch).
+
+| | % delivered | The log's p99, ms |
+|---|---|---|
+| Before | 15; 18; 19 | 23.5; 22.4; 22.9 |
+| After | 100; 100; 100 | 1.5; 1.5; 1.6 |
 
 The new timing showed a second fault. A leaf that a full store had asked about for a trim was kept in memory only if it had to be read, so the trim's next attempt could find it gone. Now it always is.
 
