@@ -96,8 +96,11 @@ fn stop_until_it_frees_its_device(cluster: &Cluster) -> (Mount, PathBuf) {
         fs::remove_file(&waiting).ok();
         mount.process.log().contains("is mounted at")
     });
+    let device = mount.device();
     mount.signal("TERM");
     wait_until("it frees its device", || waiting.exists());
+    // Freeing the device waits for the requests in flight.
+    wait_until("no request is left", || device.read("inflight").split_whitespace().all(|count| count == "0"));
     (mount, waiting)
 }
 
