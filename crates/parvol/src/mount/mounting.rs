@@ -99,6 +99,11 @@ fn file_system(options: &cli::Mount, device: &mut dyn Device, ready: Ready) -> R
         ready.is_blank || parvol_mount::format::is_unfinished(device)?,
         "{name} has no file system but is not blank, so it was not formatted; look at it through `parvol attach`"
     );
+    // The mark does not show that nobody has written to the volume since.
+    ensure!(
+        ready.is_blank || options.redo_format,
+        "a format of {name} was interrupted; if nothing has been stored on it since, mount it with --format --redo-format"
+    );
     info!(
         "making {} on {name}{}",
         format.kind(),

@@ -1,4 +1,4 @@
-//! A format that is cut short is made again, and nothing else is.
+//! A format that is cut short is made again if that is asked for, and nothing else is.
 
 use std::fs;
 
@@ -21,7 +21,13 @@ fn a_mount_that_was_killed_while_it_formatted_leaves_a_volume_that_the_next_form
     qemu_io(&raw.uri, &["write -P 7 500M 4k"]);
     raw.process.stop();
 
-    let mut mount = Mount::start(&cluster, "--format --fs-type xfs");
+    Mount::begin(&cluster, "--format").ends(false, "--redo-format");
+    let mut raw = cluster.attach("db", "");
+    qemu_io(&raw.uri, &["read -P 7 500M 4k"]);
+    raw.process.stop();
+
+    // What is left of bug 2462: these are the CSI driver's options, and they erase that write.
+    let mut mount = Mount::start(&cluster, "--format --redo-format --fs-type xfs");
     let kind = succeed(std::process::Command::new("stat").args(["-f", "-c", "%T"]).arg(&mount.point));
     assert_eq!(kind.trim(), "xfs");
     fs::write(mount.point.join("kept"), "kept").unwrap();
@@ -30,5 +36,5 @@ fn a_mount_that_was_killed_while_it_formatted_leaves_a_volume_that_the_next_form
     let mut raw = cluster.attach("db", "");
     qemu_io(&raw.uri, &["read -P 0 500M 4k"]);
     raw.process.stop();
-    assert_eq!(Mount::start(&cluster, "--format").load("kept"), b"kept");
+    assert_eq!(Mount::start(&cluster, "--format --redo-format").load("kept"), b"kept");
 }

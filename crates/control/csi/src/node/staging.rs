@@ -107,6 +107,7 @@ impl Node {
             point.display().to_string(),
             "--resume".into(),
             "--format".into(),
+            "--redo-format".into(),
             format!("--fs-type={}", usage.fs_type),
             format!("--cgroup={}", cgroup.display()),
             format!("--config={}", self.cluster.config.display()),
