@@ -292,6 +292,9 @@ def crash(host):
             network("control", f"ip link delete {host} || true")  # First, so that its peers hear nothing.
         for number in [pid(host)] if read(STATE / host / "pid") else members(host):
             os.kill(number, signal.SIGKILL)
+        for number in members(host):  # nsenter stops when its child does, and must go on to reap that.
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(number, signal.SIGCONT)
         wait_for(f"{host} has ended", lambda: not members(host))
         for name, sequence in loops.items():  # A real power cut would reset them.
             if read(f"/sys/block/{name}/diskseq") == sequence and read(f"/sys/block/{name}/loop/backing_file"):
