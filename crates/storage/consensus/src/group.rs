@@ -99,6 +99,8 @@ pub struct Group {
     marks: LossMarks,
     /// Whether the operator has let it give up the writes that its chunk has lost.
     may_discard: bool,
+    /// The period of the last trust whose first term history needs its witnesses even if they are waived.
+    witnessed_trust: Term,
     log_only_after: Option<Index>,
     foreign: Option<Foreign>,
     /// Present if it must be mended before it accepts the offered term history: the highest stamp sent so far.
@@ -162,6 +164,7 @@ impl Group {
             untrusted: state.untrusted && !planted!(settings, UntrustedVotes),
             marks: state.marks,
             may_discard: false,
+            witnessed_trust: Term(0),
             log_only_after: state.log_only_after,
             foreign: state.foreign,
             mended_through: None,
@@ -346,6 +349,7 @@ impl Group {
         self.borrow_buffer(effects);
         self.advance_follower(links);
         self.advance_comparisons(links);
+        self.note_owner_after_trust(links);
         self.advance_candidate(links);
         self.advance_leader(links);
         self.take_effects(effects);

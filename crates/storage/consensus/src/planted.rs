@@ -93,6 +93,8 @@ pub enum Fault {
     ForgiveHoldUp,
     /// A replica that the operator trusts votes in the terms that it may have forgotten.
     TrustInSamePeriod,
+    /// In the waived mode, the election after a trust does not ask a connected owner.
+    TrustOverrulesOwner,
     /// A leader counts an ack without asking which entries its slots hold.
     CountAcksBySlot,
     /// A follower stores entries of two lives of its leader side by side.

@@ -1,6 +1,8 @@
 //! The owner has left, and the only replica that holds its last write is lost (bug 1470).
 
 use parvol_model::{Link, Promise, Step, World};
+use parvol_types::Term;
+use parvol_types::vouch::period_after;
 
 use super::restores::{FIRST, Run, attached, guards, take_over, then, write};
 use super::roll_calls::snapshot;
@@ -40,3 +42,18 @@ fn nor_without_what_a_connected_owner_has_objected_with() -> Run {
     world.keep_objections();
     take_over_from_an_unheard_owner(world)
 }
+
+// Bug 2387, in the waived mode.
+guards!(TrustOverrulesOwner, Fresh, fn a_trust_elects_nobody_without_what_a_connected_owner_was_promised(world) {
+    world.call_rolls();
+    world.keep_objections();
+    world.step(Step::Backup(B))?;
+    write(&mut world, A, P, &[A, B])?;
+    then(&mut world, &[Step::Crash(A), Step::Restore(B), Step::Start(B), Step::Trust(B)], &[])?;
+    then(&mut world, &[Step::Link(B, A, Link::Down), Step::Link(C, A, Link::Down)], &[])?;
+    then(&mut world, &[Step::Stand(B, period_after(Term(1)))], &[B, C])?;
+    // The next owner knows nothing of the write.
+    world.step(Step::TakeOver)?;
+    then(&mut world, &[Step::Submit(1, B)], &[B, C])?;
+    then(&mut world, &[Step::Read(FIRST.next(), P, B)], &[B, C])?;
+});

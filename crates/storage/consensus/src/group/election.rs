@@ -43,10 +43,10 @@ impl Group {
     /// others may do better, but would back this replica again if it stood at once. Asking with no
     /// standing makes them stand.
     pub fn withdraw(&mut self) {
-        // Damage may stop its voter too. Then the third must find both out of the way at once.
-        let damaged = matches!(&self.role, Role::Candidate(candidate) if candidate.has_heard_of_damage())
+        // Damage or a mistaken trust may stop its voter too. Then the third must find both out of the way at once.
+        let needs_third = matches!(&self.role, Role::Candidate(it) if it.has_heard_of_damage() || it.is_outranked)
             || self.log.damaged_in(&self.log.accepted.term_history).next().is_some();
-        self.withdraw_for(if damaged { TURNS_OF_OTHERS } else { 1 });
+        self.withdraw_for(if needs_third { TURNS_OF_OTHERS } else { 1 });
     }
 
     pub(super) fn withdraw_for(&mut self, timeouts: u8) {
@@ -118,6 +118,7 @@ impl Group {
     }
 
     pub(super) fn on_pre_vote(&mut self, from: ReplicaId, theirs: LogPosition, links: &impl Links) {
+        let is_outranked = self.needs_witnesses_after_trust() && theirs > self.log_position().0;
         let insists = match &mut self.role {
             Role::Leader(leader) => {
                 if let Some(peer) = leader.follower(from) {
@@ -125,7 +126,7 @@ impl Group {
                 }
                 return;
             }
-            Role::Candidate(_) => return,
+            Role::Candidate(candidate) => return candidate.is_outranked |= is_outranked,
             Role::Follower(follower) => {
                 // Whoever polls does not lead.
                 follower.leader.take_if(|leader| *leader == from);

@@ -32,6 +32,8 @@ pub(super) struct Candidate {
     /// once it is witnessed, or at level 2 once the decision of this number is confirmed.
     decided: Option<(Option<u64>, Verdict)>,
     pub proposed: Option<Proposed>,
+    /// After a trust, whether a replica with a better log wants to stand. It may have what the owner misses here.
+    pub is_outranked: bool,
 }
 
 impl Candidate {
@@ -89,6 +91,7 @@ impl Group {
                 lost_supplies: BTreeSet::new(),
                 decided: None,
                 proposed: None,
+                is_outranked: false,
             }));
         }
     }
@@ -224,7 +227,8 @@ impl Group {
     }
 
     fn lead_if_confirmed(&mut self, links: &mut impl Links) {
-        let is_waived = links.is_wait_waived(self.peers().map(|peer| peer.node));
+        let is_waived =
+            !self.needs_witnesses_after_trust() && links.is_wait_waived(self.peers().map(|peer| peer.node));
         let is_witnessed = !is_waived && self.is_term_history_witnessed(links);
         let Role::Candidate(candidate) = &mut self.role else { return };
         let Some((_, verdict)) = candidate

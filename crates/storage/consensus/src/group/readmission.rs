@@ -8,7 +8,7 @@ use parvol_types::{Incarnation, Index, ReplicaId};
 
 use super::leadership::{Leader, Progress};
 use super::{Group, Role, send};
-use crate::vouch::period_after;
+use crate::vouch::{is_operators_period, period, period_after};
 use crate::{Body, Links, Round, Settings, Stage};
 
 /// What an untrusted replica must see happen, fixed once the voters refuse any other copy of its disk.
@@ -74,6 +74,25 @@ impl Group {
         }
         self.trust();
         BTreeSet::from_iter(self.peers()).into_iter().for_each(|peer| self.send(peer, Body::Trusted));
+    }
+
+    /// An owner may know that the word is wrong. If one is connected before the chunk has elected on that word, the
+    /// election needs its witnesses in any mode, and the owner agrees only to a log that has all it was promised (C9).
+    ///
+    /// That outlasts the connection, since the owner may hand on what it knows, and the period, since it may yet vouch.
+    pub(super) fn note_owner_after_trust(&mut self, links: &impl Links) {
+        if self.log.accepted.term_history.term() < period(self.term)
+            && is_operators_period(self.term)
+            && self.has_witnesses(links)
+            && links.has_owner_since(self.chunk_state.epoch)
+            && !planted!(self.settings, TrustOverrulesOwner)
+        {
+            self.witnessed_trust = period(self.term);
+        }
+    }
+
+    pub(super) fn needs_witnesses_after_trust(&self) -> bool {
+        self.log.accepted.term_history.term() < self.witnessed_trust
     }
 
     /// Its disk is known to have forgotten nothing that matters.

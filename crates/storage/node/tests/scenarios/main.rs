@@ -48,6 +48,7 @@ mod split_votes;
 mod stalls;
 mod standby;
 mod torn_writes;
+mod trust_and_owner;
 mod untrusted_and_full;
 mod upgrades;
 mod vouches;

@@ -88,27 +88,3 @@ fn known_issue_a_restart_beside_a_node_without_descriptors_needs_a_manager() {
         assert!(cluster.reply_within(30 * SECOND).is_some(), "the chunk waits");
     });
 }
-
-/// Bug 2387. The manager gives this trust by itself if the nodes say `never_restored`.
-#[test]
-fn known_issue_a_mistaken_trust_overrules_an_owner_that_cannot_vouch() {
-    crate::seeds::fails_under_seeds("the write is lost", || {
-        let mut cluster = Cluster::start(1, |config| config.waiver = Some(Waiver::NeverRestored));
-        cluster.write([0]);
-        cluster.machines[2].host.isolate(true);
-        idle(&mut cluster, 6);
-        let image = cluster.machines[1].drive.snapshot();
-        cluster.write([0]);
-        (0..2).for_each(|at| cluster.kill(at));
-        cluster.machines[1].drive.restore(&image);
-        cluster.gateway_has_manager = false;
-        cluster.boot(1);
-        cluster.machines[2].host.isolate(false);
-        cluster.submit(Request::Read(Range::new(0, PAGE)));
-        idle(&mut cluster, 4);
-        (1..3).for_each(|at| cluster.trust(at));
-        idle(&mut cluster, 10);
-        cluster.boot(0);
-        assert!(cluster.reply_within(20 * SECOND) == Some(Reply::Data(cluster.page(0))), "the write is lost");
-    });
-}

@@ -1,0 +1,144 @@
+//! A trust does not overrule an owner that knows a disk to be old, although that cannot vouch (bug 2387, C9).
+
+use parvol_client::{Reply, Request};
+use parvol_node::Config;
+use parvol_types::Range;
+use parvol_types::resumes::Waiver;
+use parvol_types::trust::OperatorsWord;
+
+use crate::SECOND;
+use crate::cluster::{Cluster, PAGE};
+use crate::full_and_failed::{group, idle};
+use crate::seeds::{fails_under_seeds, under_seeds};
+
+const A: usize = 0;
+const B: usize = 1;
+const C: usize = 2;
+
+/// The manager then gives the trust by itself.
+fn never_restored(config: &mut Config) {
+    config.waiver = Some(Waiver::NeverRestored);
+}
+
+/// A is down, and B has restarted without the last write. If its disk `is_old`, it had that write in place of C, which only
+/// the owner knows. C keeps running, since a node that has not heard A waives no witnesses.
+fn restart_b(is_old: bool, tune: fn(&mut Config)) -> Cluster {
+    let mut cluster = Cluster::start(1, tune);
+    cluster.write([0]);
+    cluster.settle();
+    let absent = if is_old { C } else { B };
+    cluster.machines[absent].host.isolate(true);
+    idle(&mut cluster, 6);
+    let image = cluster.machines[B].drive.snapshot();
+    cluster.write([0]);
+    [A, B].into_iter().for_each(|at| cluster.kill(at));
+    if is_old {
+        cluster.machines[B].drive.restore(&image);
+    }
+    cluster.gateway_has_manager = false;
+    cluster.boot(B);
+    cluster.machines[absent].host.isolate(false);
+    cluster
+}
+
+fn trust_both(cluster: &mut Cluster) {
+    idle(cluster, 4);
+    [B, C].into_iter().for_each(|at| cluster.trust(at));
+}
+
+fn trust_during_a_read(is_old: bool, tune: fn(&mut Config)) -> Cluster {
+    let mut cluster = restart_b(is_old, tune);
+    cluster.submit(Request::Read(Range::new(0, PAGE)));
+    trust_both(&mut cluster);
+    cluster
+}
+
+fn has_leader(cluster: &mut Cluster) -> bool {
+    [B, C].into_iter().any(|at| group(cluster, at, 0).is_leader())
+}
+
+fn read_once_a_is_back(mut cluster: Cluster) {
+    idle(&mut cluster, 10);
+    cluster.boot(A);
+    assert!(cluster.reply_within(20 * SECOND) == Some(Reply::Data(cluster.page(0))), "the write is lost");
+    cluster.check();
+}
+
+#[test]
+fn a_mistaken_trust_waits_for_the_replica_that_has_what_the_owner_was_promised() {
+    for tune in [never_restored, crate::mode::safe] {
+        under_seeds(|| read_once_a_is_back(trust_during_a_read(true, tune)));
+    }
+}
+
+#[test]
+#[cfg(feature = "planted-faults")]
+#[should_panic(expected = "the write is lost")]
+fn unless_the_owner_is_not_asked() {
+    read_once_a_is_back(trust_during_a_read(true, |config| {
+        never_restored(config);
+        config.group.planted = Some(parvol_consensus::Fault::TrustOverrulesOwner);
+    }));
+}
+
+#[test]
+fn it_still_waits_once_that_owner_has_handed_over_and_left() {
+    under_seeds(|| {
+        let mut cluster = trust_during_a_read(true, never_restored);
+        idle(&mut cluster, 2);
+        cluster.hand_over();
+        cluster.attach_reader();
+        cluster.submit(Request::Read(Range::new(0, PAGE)));
+        read_once_a_is_back(cluster);
+    });
+}
+
+#[test]
+fn an_accepted_loss_ends_the_wait_for_the_next_owner() {
+    under_seeds(|| {
+        let mut cluster = trust_during_a_read(true, never_restored);
+        assert!(!cluster.run_within(10 * SECOND, has_leader));
+        cluster.hand_over();
+        cluster.take_over();
+        assert!(!cluster.run_within(10 * SECOND, has_leader));
+        cluster.give_up_watermarks();
+        [B, C].into_iter().for_each(|at| cluster.say(at, OperatorsWord::AcceptLoss));
+        cluster.write([0]);
+        cluster.read_back();
+    });
+}
+
+#[test]
+fn a_rightful_trust_does_not_wait_for_an_owner_that_agrees() {
+    under_seeds(|| {
+        let mut cluster = trust_during_a_read(false, never_restored);
+        assert!(cluster.run_within(SECOND, has_leader));
+        assert!(cluster.reply_within(2 * SECOND) == Some(Reply::Data(cluster.page(0))));
+    });
+}
+
+#[test]
+fn nor_for_one_that_is_dead() {
+    under_seeds(|| {
+        let mut cluster = restart_b(false, never_restored);
+        cluster.submit(Request::Read(Range::new(0, PAGE)));
+        idle(&mut cluster, 2);
+        cluster.attach_reader();
+        trust_both(&mut cluster);
+        // So nobody says that the owner is gone.
+        cluster.has_manager = false;
+        assert!(cluster.run_within(SECOND, has_leader));
+    });
+}
+
+/// What is left of bug 2387.
+#[test]
+fn known_issue_a_mistaken_trust_overrules_an_owner_that_is_not_connected() {
+    fails_under_seeds("the write is lost", || {
+        let mut cluster = restart_b(true, never_restored);
+        trust_both(&mut cluster);
+        idle(&mut cluster, 2);
+        cluster.submit(Request::Read(Range::new(0, PAGE)));
+        read_once_a_is_back(cluster);
+    });
+}
