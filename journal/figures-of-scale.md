@@ -118,7 +118,7 @@ The [journal](separate-machines.md) has the profile and what was tried.
 The steps of [deploy.md](../docs/deploy.md) were followed on 43 virtual machines: 3 for control, 30 for storage in five racks, and 10 that held three
 volumes each. But:
 
-- **Those machines had no package and no running systemd.** The package, all four units and the udev rule are [tested in one guest](../docs/install.md#what-is-tested), with the metadata in a file. Each unit's command was run by hand, the nodes' and managers' as the `parvol` user. etcd's
+- **Those machines had no package and no running systemd.** The package, all four units and the udev rule are [tested in one guest](../docs/internals/testing.md#installing-and-deploying), with the metadata in a file. Each unit's command was run by hand, the nodes' and managers' as the `parvol` user. etcd's
   program was copied in and given the same variables, as root.
 - The nodes used directories. Block devices have been tested only as loop devices and a virtual disk, and the line for `fstab` not at all. Each server had one disk.
 - Paths differed, `capacity` was `"6G"`, and `repair_wait` was `"30s"`. Clients' credentials named their volumes as `CLUSTER/ID`.

@@ -72,4 +72,4 @@ Under cgroup v1 the runtime kills a mount's guard together with the holder, so t
 - That a mount could keep the cgroups of pods that have gone. Each costs a process, so a job that runs each minute beside a database would have filled the node. Hence `parvol cgroup remove`.
 
 ## Not done
-Raw block volumes, storage nodes inside Kubernetes, and the list in [docs/kubernetes.md](../docs/kubernetes.md#what-is-tested).
+Raw block volumes, storage nodes inside Kubernetes, and the list in [docs/kubernetes.md](../docs/kubernetes.md#what-has-not-been-tried).
