@@ -160,6 +160,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [checks-with-standby-room.md](checks-with-standby-room.md): the scripts of the bugs of 0.2.0, wider rounds of faults, and what standby room cost.
 - [changed-tests.md](changed-tests.md): each test that was changed after it failed, and whether rightly.
 - [changed-tests-0.4/](changed-tests-0.4): the same for 0.4, with an [independent review](changed-tests-0.4/review.md).
+  Its pages: [applied-marks](changed-tests-0.4/applied-marks.md), [audit](changed-tests-0.4/audit.md), [backlog-reads](changed-tests-0.4/backlog-reads.md), [batch-headers](changed-tests-0.4/batch-headers.md), [both-modes](changed-tests-0.4/both-modes.md), [claims-of-space](changed-tests-0.4/claims-of-space.md), [forgotten-trusts](changed-tests-0.4/forgotten-trusts.md), [fork-repair](changed-tests-0.4/fork-repair.md), [level-1](changed-tests-0.4/level-1.md), [objections](changed-tests-0.4/objections.md), [older-copies](changed-tests-0.4/older-copies.md), [relays](changed-tests-0.4/relays.md), [replaced-clients](changed-tests-0.4/replaced-clients.md), [seeds-and-levels](changed-tests-0.4/seeds-and-levels.md), [short-path](changed-tests-0.4/short-path.md), [snapshot-admission](changed-tests-0.4/snapshot-admission.md), [takeovers-from-mounts](changed-tests-0.4/takeovers-from-mounts.md), [watermarks](changed-tests-0.4/watermarks.md), [witnesses](changed-tests-0.4/witnesses.md).
 - [independent-checks-of-0.4.md](independent-checks-of-0.4.md): recorded loads, the long checks' first results, and a review of later changed tests.
 - [independent-checks-of-standbys-and-rollbacks.md](independent-checks-of-standbys-and-rollbacks.md): recorded loads on standbys, groups, rollbacks, clones and shared reads.
 - [independent-checks-of-trust-and-writes.md](independent-checks-of-trust-and-writes.md): two losses, through trust in advance and a killed format, and a review of changed tests.
@@ -327,6 +328,8 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [136](bugs/136-trust-that-never-ends.md): One `node trust` went on trusting the node's replicas for the rest of its run.
 - [137](bugs/137-no-vouch-during-a-move.md): A vouch was void during most of a move.
 - [138](bugs/138-leader-replaced-as-it-returns.md): A gateway had a leader replaced just as that leader returned.
+- [200](bugs/200-vouch-between-two-moves.md): A vouch was void between two moves.
+- [201](bugs/201-learner-with-the-longest-log.md): A learner with the longest log kept a vouch from working.
 - [240](bugs/240-repeated-vouch-elects-two-pairs.md): A vouch for four replicas, repeated for three, let two pairs elect.
 - [241](bugs/241-vouched-clone-outlives-a-readmission.md): A clone that was vouched for kept its vote after its original had been readmitted.
 - [260](bugs/260-new-node-restored-beside-a-stranger.md): A node that was restored to when it was new voted beside a peer that had never heard of it.
@@ -737,12 +740,14 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2388](bugs/2388-resume-beside-a-dead-manager.md): `--resume` after a power cut takes over 10 s if the missing server held a manager. **Open.**
 - [2383](bugs/2383-missed-upgrade-needs-a-manager.md): Only a manager could tell a node of an upgrade.
 - [2385](bugs/2385-vouch-waits-for-a-broken-leader.md): A vouch for four kept waiting for a leader that failed in part.
+- [2400](bugs/2400-copies-together-fill-the-nodes.md): Copies that started together filled the nodes.
 - [2240](bugs/2240-owner-that-reaches-no-node.md): An owner that reached only the managers stalled readers and repair.
 - [1700](bugs/1700-restored-voter-gives-up-its-blocks.md): A restored voter that was vouched for gave up its blocks beside a log-only one.
 - [1701](bugs/1701-resync-stores-a-snapshot-again.md): A resync stored a snapshot's data a second time, and could fill the follower.
 - [1702](bugs/1702-missed-trim-of-written-zeroes.md): A follower that misses a trim of written zeroes can keep their space. **Open.**
 - [1740](bugs/1740-advice-names-a-dead-node.md): The advised trust of two older copies named a node that was down.
 - [1741](bugs/1741-stray-replica-of-a-new-chunk.md): A stray replica of a new chunk panicked the manager.
+- [1760](bugs/1760-verify-skips-a-snapshot.md): `volume verify` said ok without comparing a snapshot.
 - [1570](bugs/1570-successor-that-only-reads.md): A replaced NBD client overwrote a successor that had reconnected and only read.
 - [1571](bugs/1571-silent-successor.md): A replaced NBD client overwrote a successor that was silent.
 - [1572](bugs/1572-lone-client-locked-out.md): A lone NBD client that returns to an earlier address can be locked out. **Open.**

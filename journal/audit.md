@@ -1,6 +1,6 @@
 # An independent audit
 
-[The audit](../testing/audit/README.md) records what clients send and get back while nodes fail, and checks the record against each promise of the brief and
+[The audit](../testing/audit/README.md) records what clients send and get back while nodes fail, and checks the record against each promise of the requirements and
 the documents. Its author wrote none of the system. `make audit` repeats it, and prints the table below.
 [The first audit](#the-first-audit), under a light load, is now its part `script`.
 
@@ -113,7 +113,7 @@ A third review followed the change of C3, C8, C9 and C12. It reworded promises 2
 | 61 | A disk that was restored together with the metadata gives no answer before it has caught up | `old-metadata` |
 | 62 | The loss of a machine with a node and the gateway on it needs no operator | `lost-machines` |
 
-A fourth review listed what 0.2.0 adds, from the brief and the documents. It read the product's code only to diagnose a failure. [promises.py](../testing/audit/promises.py) has the words.
+A fourth review listed what 0.2.0 adds, from the requirements and the documents. It read the product's code only to diagnose a failure. [promises.py](../testing/audit/promises.py) has the words.
 
 | | Subject | Promised in | Parts |
 |---|---|---|---|
@@ -167,7 +167,7 @@ The checker rejects 47 planted violations, and accepts a twin of each. It also a
 
 ## What a pass does not show
 
-- The load is a tenth of the brief's 40,000 writes a second, on volumes that hold up to 260 MiB. A cluster has three to eight nodes on one machine, with disks in memory.
+- The load is a tenth of the required 40,000 writes a second, on volumes that hold up to 260 MiB. A cluster has three to eight nodes on one machine, with disks in memory.
 - The bounds are generous: 25 s for a request beside a sound majority, and 90 s for what happens by itself.
 - Order across connections is demanded where the clock implies it, and where a command was known to be in the gateway's socket and its client then closed or was replaced,
   as [nbd.md](../docs/nbd.md#order-across-connections) says. The load uses `--shared`, and successors are also tried without it.

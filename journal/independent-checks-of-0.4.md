@@ -1,6 +1,6 @@
 # Independent checks of 0.4
 
-These were made by someone who wrote none of the code, from the brief and [the guarantees](../docs/guarantees.md). All used real processes, with stores in memory.
+These were made by someone who wrote none of the code, from the requirements and [the guarantees](../docs/guarantees.md). All used real processes, with stores in memory.
 The machine had 32 cores and a load of 35 to 90, so no time here is a figure. Each result is the first. 085a9b93 was a release build, and later commits were debug builds unless a row says otherwise.
 
 **No acknowledged write was lost, and no answer was wrong,** other than by bugs 1962 and 1963 before their fix.

@@ -4,26 +4,26 @@ This is from reading alone, of commit 7134f085. Nothing was built or run. Tests 
 
 ## The proofs
 
-A proof holds only if no design can tell its two runs apart, and the brief requires one of them to be served. The numbered ones are the sections of `impossible.md`.
+A proof holds only if no design can tell its two runs apart, and the requirements demand that one of them is served. The numbered ones are the sections of `impossible.md`.
 The claims for rows 21 and 22 were not reviewed.
 
 | Proof | Verdict | Is the stated limit wider? |
 |---|---|---|
 | 1. A resume that looks like a pause | Holds where nothing signals a resume. Reading a hypervisor's generation counter is left to try where there is one. | Yes. C8 omits that condition, and also covers a holder that was replaced and an owner that left cleanly, for which the proof has no runs. |
 | 2. A resumed owner's write | Holds, on the same condition. It proves that the write must be answered, and not that either write must then be lost. | No. C8 lists what remains of forks as open bugs. |
-| 3. A vouch by a resumed gateway | Holds only given C9, since its twin has a second failure that the brief lets stall. Not vouching is left to try, though it gains little while section 1 stands. | No wider than for section 1. |
+| 3. A vouch by a resumed gateway | Holds only given C9, since its twin has a second failure that the requirements let stall. Not vouching is left to try, though it gains little while section 1 stands. | No wider than for section 1. |
 | 4. A copy of a disk, and old metadata | Holds only for a copy at the original's address. For a new address a fix is left: let no owner vouch for that disk until the operator says that the original has stopped. | Yes. C9's second case has no condition on the address. |
-| 5. Row 11, a restored disk is trusted | Holds only if nothing in reach has heard from the disk since its backup, which is rare, and it is the operator and not the brief that demands service. Comparing the disk with its last report to a manager is left to try. | Yes. C9 says that the cluster "cannot check" this. |
+| 5. Row 11, a restored disk is trusted | Holds only if nothing in reach has heard from the disk since its backup, which is rare, and it is the operator, and not the requirements, who demands service. Comparing the disk with its last report to a manager is left to try. | Yes. C9 says that the cluster "cannot check" this. |
 | 5. Row 23, a damaged batch header | Does not hold, since the runs are alike only in a format that answers after writing one header. Write the header twice, or answer once the journal names the batch, as appends over 256 KiB already do. | Yes. C9 and C10 state a choice of format as a limit. |
 | 5. Row 23, the journal's last page | Does not hold, since a power cut can tear both copies only if they are written together. Write them in turn over known contents, or demand `--accept-loss` after every unclean stop. | Yes, likewise. |
-| 5. Row 12, a forgotten move | Does not hold: a manager began the move, and the brief does not require service after the twin's three failures. Have a manager store that a move may end before it does, and refuse a plain trust of its old members after that. | Yes. C9 counts it among what cannot be checked. |
+| 5. Row 12, a forgotten move | Does not hold: a manager began the move, and the requirements do not demand service after the twin's three failures. Have a manager store that a move may end before it does, and refuse a plain trust of its old members after that. | Yes. C9 counts it among what cannot be checked. |
 | 5. A follower drops a write that it never saw committed | Holds for its log. Convergence does not require erasing the bytes, which could be set aside. | No. |
 | 6. A duplicate of a node | Holds if the owner is out of reach and no manager has a later report, granted that a volume must outlive a power cut. Comparing with those reports is left to try. | Yes. C9 states neither condition. |
 | 7. Two destroyed disks | Holds. | No. |
 | Row 13, a paused host | Holds for a pause that the host's clock does not count. Its remark on the scheduler is no proof, and a real-time sentinel or a deadline that the kernel enforces is left to try. | Yes. The table to which C6 refers puts a starved host in the same row. |
 | Row 13, a process that parvol may not stop | Holds for an NBD client on another machine, and not for a local process that has closed its files. A mount could remember who opened them or freeze the database's cgroup, and bug 1160 names a third way. | No. C6 calls missed users an open bug. |
-| Row 14, a late write on a shared export | The runs are alike, but the brief asks for one writer, so this is the cost of an option. Sharing only among the connections of one address or credential is left to try. | Slightly. C3 also covers clients that can be told apart. |
-| Row 15, a replaced client | Does not hold, since the brief does not require that a client which reconnects may write unasked. Refuse such connections until the volume is attached again, or give each writer its own export name, which the handshake does carry. | It matches the two runs, but is a choice. |
+| Row 14, a late write on a shared export | The runs are alike, but the requirements ask for one writer, so this is the cost of an option. Sharing only among the connections of one address or credential is left to try. | Slightly. C3 also covers clients that can be told apart. |
+| Row 15, a replaced client | Does not hold, since the requirements do not demand that a client which reconnects may write unasked. Refuse such connections until the volume is attached again, or give each writer its own export name, which the handshake does carry. | It matches the two runs, but is a choice. |
 | Row 16, a split write | Holds for an NBD client. It does not cover `mount --format`, which chooses the file system and could use `bigalloc`, with which the journal saw no page split. | Only in that C4 covers such a mount too. |
 | Row 17, bug 142 | It is right that waiting adds no copy, but that is neither two runs nor a failed attempt, since the patch passed the walks and seeds. It also leaves out the row's second half, the full stand-in, whose loss takes two disks. | No. C9 and C11 say what the code does. |
 

@@ -30,4 +30,4 @@ The versions of the manager's API and of a node's saved state are now 3, and the
 
 ## What did not work
 At first the store's version was not raised. An independent review found that a node then refused an earlier disk only after it had taken the
-clean mark from the managers and written to the store, although [operate.md](../../docs/operate.md#versions) promises that nothing changes.
+clean mark from the managers and written to the store, although the manual promised that nothing changes.

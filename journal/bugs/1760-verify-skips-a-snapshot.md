@@ -1,7 +1,7 @@
 # 1760. `volume verify` said ok without comparing a snapshot
 
 ## How it showed
-It was a lead, which a developer confirmed by reading the code. It was not seen on a running cluster, and 0.2.0 does not have it.
+It was suspected, and confirmed by reading the code. It was not seen on a running cluster, and 0.2.0 does not have it.
 
 ## Cause
 Since the fix of [bug 1541](1541-snapshot-ready-before-it-is-stored.md), a new manager lists a volume's last snapshot as `creating` until it knows that the nodes have stored it. `volume verify` compared only those listed as `ready`.
