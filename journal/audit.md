@@ -121,7 +121,7 @@ A fourth review listed what 0.2.0 adds, from the requirements and the documents.
 | 65 | Backups and clones | C21, backups.md | `backups` |
 | 66, 67 | Readers | C22 | `readers` |
 | 68 to 70 | Reads and writes through a mount, its gateway's death, and its loss of the volume | C1, C2, C6, C23 | `mount-ext4`, `mount-xfs` |
-| 71, 72 | `--resume`, and growth under load | databases.md, volumes.md | the same |
+| 71, 72 | `--resume`, and growth under load | mount.md, volumes.md | the same |
 | 73, 74 | Fair shares, and limits | C24, databases.md | `sharing`, `limits` |
 | 75 | Servers with several disks | configuration.md | `servers` |
 | 76 | Revocation | C14 | `revocation` |
