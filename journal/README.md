@@ -164,6 +164,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [independent-checks-of-0.4.md](independent-checks-of-0.4.md): recorded loads, the long checks' first results, and a review of later changed tests.
 - [independent-checks-of-standbys-and-rollbacks.md](independent-checks-of-standbys-and-rollbacks.md): recorded loads on standbys, groups, rollbacks, clones and shared reads.
 - [independent-checks-of-trust-and-writes.md](independent-checks-of-trust-and-writes.md): two losses, through trust in advance and a killed format, and a review of changed tests.
+- [independent-checks-of-pledges.md](independent-checks-of-pledges.md): recorded loads on pledges, a mount's order and nearly full nodes, and a review of changed tests.
 - [unchecked-in-0.4.md](unchecked-in-0.4.md): what is left to try, and which checks have not run.
 - [audit.md](audit.md): every promise checked from outside, on one machine and on six.
 
