@@ -113,10 +113,6 @@ impl Links for Beliefs {
         !self.has_witnesses && self.clock.is_some()
     }
 
-    fn has_owner_since(&self, _epoch: Epoch) -> bool {
-        self.keeps_objections
-    }
-
     fn clock(&self) -> Option<u64> {
         self.clock
     }

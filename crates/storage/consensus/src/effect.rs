@@ -262,7 +262,7 @@ pub enum Occasion {
     Request,
 }
 
-/// What the host knows of other nodes and of the way to them. Only the first six methods affect safety.
+/// What the host knows of other nodes and of the way to them. Only the first five methods affect safety.
 pub trait Links {
     /// At level 2, a candidate has decided how a term ends. Returns a number for [`is_confirmed`](Self::is_confirmed).
     fn note_decision(&mut self) -> u64 {
@@ -278,11 +278,6 @@ pub trait Links {
     /// Whether no member of a group with these peers can have been resumed unnoticed, and this host was not resumed until
     /// now. What the replica has decided so far then needs no witness.
     fn is_wait_waived(&self, _peers: impl Iterator<Item = NodeId>) -> bool {
-        false
-    }
-
-    /// Whether the volume's owner of this epoch, or a later one, is connected to the host.
-    fn has_owner_since(&self, _epoch: Epoch) -> bool {
         false
     }
 

@@ -349,7 +349,7 @@ impl Group {
         self.borrow_buffer(effects);
         self.advance_follower(links);
         self.advance_comparisons(links);
-        self.note_owner_after_trust(links);
+        self.note_trust(links);
         self.advance_candidate(links);
         self.advance_leader(links);
         self.take_effects(effects);

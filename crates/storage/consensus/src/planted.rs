@@ -93,7 +93,7 @@ pub enum Fault {
     ForgiveHoldUp,
     /// A replica that the operator trusts votes in the terms that it may have forgotten.
     TrustInSamePeriod,
-    /// In the waived mode, the election after a trust does not ask a connected owner.
+    /// In the waived mode, the election after a trust does not ask the owner.
     TrustOverrulesOwner,
     /// A leader counts an ack without asking which entries its slots hold.
     CountAcksBySlot,

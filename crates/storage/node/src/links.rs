@@ -2,7 +2,7 @@
 
 use parvol_consensus::{Demand, Links, RollCall, Room};
 use parvol_types::limits::{EXTENT_BYTES, QUEUE_SHARE_BYTES, space_for_entry};
-use parvol_types::{ChunkId, Epoch, NodeId};
+use parvol_types::{ChunkId, NodeId};
 use parvol_wire::Transport;
 
 use crate::context::NodeContext;
@@ -49,10 +49,6 @@ impl Links for GroupLinks<'_> {
 
     fn is_wait_waived(&self, peers: impl Iterator<Item = NodeId>) -> bool {
         resumes::waives_wait(self.context, peers)
-    }
-
-    fn has_owner_since(&self, epoch: Epoch) -> bool {
-        self.context.owners.since(self.chunk.volume, epoch).next().is_some()
     }
 
     fn clock(&self) -> Option<u64> {

@@ -76,15 +76,14 @@ impl Group {
         BTreeSet::from_iter(self.peers()).into_iter().for_each(|peer| self.send(peer, Body::Trusted));
     }
 
-    /// An owner may know that the word is wrong. If one is connected before the chunk has elected on that word, the
-    /// election needs its witnesses in any mode, and the owner agrees only to a log that has all it was promised (C9).
+    /// An owner may know that the word is wrong. So the first election on that word needs its witnesses
+    /// in any mode, and the owner agrees only to a log that has all it was promised (C9).
     ///
-    /// That outlasts the connection, since the owner may hand on what it knows, and the period, since it may yet vouch.
-    pub(super) fn note_owner_after_trust(&mut self, links: &impl Links) {
+    /// That outlasts the period, since the owner may yet vouch.
+    pub(super) fn note_trust(&mut self, links: &impl Links) {
         if self.log.accepted.term_history.term() < period(self.term)
             && is_operators_period(self.term)
             && self.has_witnesses(links)
-            && links.has_owner_since(self.chunk_state.epoch)
             && !planted!(self.settings, TrustOverrulesOwner)
         {
             self.witnessed_trust = period(self.term);

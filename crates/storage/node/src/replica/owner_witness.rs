@@ -43,7 +43,7 @@ impl OwnerConnections {
         self.0.contains_key(&(volume, epoch))
     }
 
-    pub fn since(&self, volume: VolumeId, epoch: Epoch) -> impl Iterator<Item = Conn> {
+    fn since(&self, volume: VolumeId, epoch: Epoch) -> impl Iterator<Item = Conn> {
         self.0.range((volume, epoch)..).take_while(move |(key, _)| key.0 == volume).map(|(_, &conn)| conn)
     }
 }

@@ -5,6 +5,7 @@ use parvol_node::Config;
 use parvol_types::Range;
 use parvol_types::resumes::Waiver;
 use parvol_types::trust::OperatorsWord;
+use parvol_types::version::Level;
 
 use crate::SECOND;
 use crate::cluster::{Cluster, PAGE};
@@ -22,8 +23,7 @@ fn never_restored(config: &mut Config) {
 
 /// A is down, and B has restarted without the last write. If its disk `is_old`, it had that write in place of C, which only
 /// the owner knows. C keeps running, since a node that has not heard A waives no witnesses.
-fn restart_b(is_old: bool, tune: fn(&mut Config)) -> Cluster {
-    let mut cluster = Cluster::start(1, tune);
+fn restart_b(is_old: bool, mut cluster: Cluster) -> Cluster {
     cluster.write([0]);
     cluster.settle();
     let absent = if is_old { C } else { B };
@@ -47,7 +47,7 @@ fn trust_both(cluster: &mut Cluster) {
 }
 
 fn trust_during_a_read(is_old: bool, tune: fn(&mut Config)) -> Cluster {
-    let mut cluster = restart_b(is_old, tune);
+    let mut cluster = restart_b(is_old, Cluster::start(1, tune));
     cluster.submit(Request::Read(Range::new(0, PAGE)));
     trust_both(&mut cluster);
     cluster
@@ -118,27 +118,34 @@ fn a_rightful_trust_does_not_wait_for_an_owner_that_agrees() {
 }
 
 #[test]
-fn nor_for_one_that_is_dead() {
+fn one_that_is_dead_holds_it_up_only_until_a_manager_says_so() {
     under_seeds(|| {
-        let mut cluster = restart_b(false, never_restored);
+        let mut cluster = restart_b(false, Cluster::start(1, never_restored));
         cluster.submit(Request::Read(Range::new(0, PAGE)));
         idle(&mut cluster, 2);
         cluster.attach_reader();
         trust_both(&mut cluster);
-        // So nobody says that the owner is gone.
-        cluster.has_manager = false;
-        assert!(cluster.run_within(SECOND, has_leader));
+        assert!(cluster.run_within(5 * SECOND, has_leader));
     });
+}
+
+fn trust_beside_an_idle_owner(cluster: Cluster) {
+    let mut cluster = restart_b(true, cluster);
+    trust_both(&mut cluster);
+    idle(&mut cluster, 2);
+    cluster.submit(Request::Read(Range::new(0, PAGE)));
+    read_once_a_is_back(cluster);
+}
+
+#[test]
+fn a_mistaken_trust_does_not_overrule_an_owner_that_is_not_connected() {
+    under_seeds(|| trust_beside_an_idle_owner(Cluster::start(1, never_restored)));
 }
 
 /// What is left of bug 2387.
 #[test]
-fn known_issue_a_mistaken_trust_overrules_an_owner_that_is_not_connected() {
+fn known_issue_it_does_below_level_3() {
     fails_under_seeds("the write is lost", || {
-        let mut cluster = restart_b(true, never_restored);
-        trust_both(&mut cluster);
-        idle(&mut cluster, 2);
-        cluster.submit(Request::Read(Range::new(0, PAGE)));
-        read_once_a_is_back(cluster);
+        trust_beside_an_idle_owner(Cluster::start_at(Level::OLDEST, 1, |_| {}))
     });
 }
