@@ -12,7 +12,8 @@ Each has a test that shows it. [An independent review](independent-checks-of-0.4
 | 2024 | A program that empties and remakes a frozen cgroup from another mount namespace. Only holding up opens would stop it, which harmed the host in 0.3.0 |
 | 2162 | A client that is replaced while no manager answers, before its gateway dies and its address moves. Waiting for a manager breaks C12, and a record in chunk 0 breaks C7. Neither was built |
 | 2462 | Only in the CSI driver. Its page has a fix that has not been tried |
-| 984, 2387 | Only below level 3 |
+| 2387 | Below level 3, and beside an owner that is paused, which looks dead |
+| 984 | Only below level 3 |
 
 ## Checks
 
@@ -40,6 +41,7 @@ Each has a test that shows it. [An independent review](independent-checks-of-0.4
 | 300 attachments at once take about 40 s, each gateway of a large fleet holds about 700 connections, and a saturated cluster stalls single chunks for seconds | [where-the-time-goes.md](where-the-time-goes.md) |
 | `pages_go_on_when_a_log_alone_outruns_a_slower_follower` failed under three of four other seeds | Before the last fix of pledges |
 | Recovery refuses a store whose journal's next page lies on bad sectors in both places, in 1 of about 600 further seeds of the store's model | [Bug 2360](bugs/2360-bad-sector-under-a-torn-append.md) |
+| At every 64th period, `node trust` had to be repeated in 5 of 6 tries, and `note_trust` skips that period, so its election may have no witnesses. No loss was provoked | That period seems to start an era |
 | PostgreSQL took 17.3 s to return in one of six runs in which a member of etcd died with its host | The goal is 15 s |
 
 ## Failures on an overloaded machine

@@ -1,6 +1,6 @@
 # 2387. A trust overrules an owner that knows a disk to be old
 
-**This bug is open.** It is left only below level 3.
+**This bug is open.** It is left below level 3, and beside an owner that nobody hears.
 
 ## How it showed
 An independent test restored a disk in spite of `never_restored = true`, from an image so late that only the owner knew. The other holder was down. The owner's vouch rightly elected nobody, and the manager then trusted both nodes.
@@ -24,7 +24,8 @@ The two trusted replicas then took turns as candidates, and kept the returning t
 | **Witnesses after every trust** | It takes one condition less, and every dead owner costs that wait. So `nor_for_one_that_is_dead`, which demanded a leader in 1 s with no manager, now demands one in 5 s with a manager. |
 
 ## What is left
-Below level 3 there are no witnesses, and an owner that [cannot vouch](982-no-vouch-after-a-pause-or-a-new-manager.md) is overruled. An owner that nobody hears counts as [gone](../impossible.md#8-an-owner-that-is-silent) at any level. It takes a word that is wrong, or [damage that leaves no mark](1462-damage-that-passes-for-torn.md).
+Below level 3 there are no witnesses, and an owner that [cannot vouch](982-no-vouch-after-a-pause-or-a-new-manager.md) is overruled. An owner that nobody hears counts as [gone](../impossible.md#8-an-owner-that-is-silent) at any level: on real processes, a reader got 12 old pages of 12 beside a paused one.
+The same independent check timed rightful trusts in advance, once each: I/O was served 1.8 s after the restart beside an idle owner, and within 7.6 s beside a dead, paused or cut-off one, or none. It takes a word that is wrong, or [damage that leaves no mark](1462-damage-that-passes-for-torn.md).
 
 ## Test
 `a_vouch_that_elects_nobody_outweighs_the_word_and_one_that_has_served_does_not` in `manager/tests/repair/standing_trust.rs`.
