@@ -797,6 +797,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2460](bugs/2460-size-stays-off-after-writes-end.md): A volume's reported space stayed up to 3% off after writes had ended.
 - [2461](bugs/2461-snapshot-during-a-move.md): A snapshot during a planned move left no host running the database.
 - [2462](bugs/2462-format-after-a-kill.md): A format after a killed one erased what had been written in between. **Open.**
+- [2463](bugs/2463-readers-wait-after-healing.md): A reader waits for good on a disk position that the manager has forgotten. **Open.**
 - [1902](bugs/1902-drain-beside-a-node-that-cannot-call.md): A drain beside a node that cannot call can hold up writes for over 2 s. **Open.**
 - [1940](bugs/1940-rebuild-gains-little-between-deletions.md): A rebuild can gain little while snapshots are deleted every second.
 - [1941](bugs/1941-backlog-of-long-writes-misses-the-bound.md): In one seed, a backlog of long writes across a border outlasts the simulator's bound. **Open.**

@@ -17,6 +17,9 @@ The simulator failed 11 of about 4,850 new seeds in the [final check](../final-c
 
 On 085a9b93, 1 of 947 new seeds stalled, as in the fourth row.
 
+On e1912917, 3 of 600 new seeds stalled, and none gave a wrong answer. Seed 2494231000133 waited in vain for "three copies while a node fails in part", and was not traced.
+The other two are [bug 2463](2463-readers-wait-after-healing.md).
+
 Fixed seed 266 stalls since [pledges](../pledges.md) moved its timing. One node's disk hangs, and the operator trusts the two others. The first connects but answers no roll call, so the elections wait 4 s until it is lost,
 and a takeover then waits 5 s more. That is just over the bound of 10 s. The seed is in `sim/known-stalls.txt`.
 
@@ -24,7 +27,7 @@ and a takeover then waits 5 s more. That is just over the bound of 10 s. The see
 The dead connections of the fourth row are [fixed](2386-dead-connections-in-turn.md), and so is [seed 2692861002651](2385-vouch-waits-for-a-broken-leader.md).
 
 The other ten seeds no longer stall, but changes of timing may only have hidden their kinds. The first row's still shows in a directed scenario. The voter without descriptors would have to learn the restarted one's trust id,
-and its entries, by way of the third. That was not tried. The rate has not been measured again.
+and its entries, by way of the third. That was not tried.
 
 ## Test
 `known_issue_a_restart_beside_a_node_without_descriptors_needs_a_manager` in `node/tests/scenarios/vouches.rs`. It replaces a test that expected one of six seeds to stall, and that any change of timing could break.
