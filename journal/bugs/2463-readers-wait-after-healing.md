@@ -32,4 +32,4 @@ Nothing else was run, and it has had no review. It has a price: the reader drops
 The alternative, not tried, is for a manager to hand out only stored positions, which protects readers from fewer restores.
 
 ## Test
-Only the two seeds, which any change of timing can hide. No expected failure runs in CI yet. A directed scenario would attach a reader, restart the manager before it stores a position, and restore that disk to before it.
+`known_issue_a_reader_waits_although_every_fault_has_healed` in `sim/tests/readers.rs` plays the first seed, and any change of timing can hide the bug from it. A directed scenario would attach a reader, restart the manager before it stores a position, and restore that disk to before it.
