@@ -99,3 +99,53 @@ parvol-databases bench --parvol BINARY --engine postgresql --clients 16 --disks 
 | The volume | 5,515; 4,444; 5,234 | 4,666; 4,878; 4,423 | 4,843; 5,593; 5,213 |
 
 Both modes' medians lie within the range of 0.3.0, so nothing was gained or lost there.
+
+## e1912917 beside 0.3.0
+
+The same kind of machine and the same two commands, three runs each in turn, under e1912917's benchmarks. Every check of the data passed.
+
+| steady | p50 | p99 | To local | p99.9 | Longest | % delivered | CPU: nodes + gateway |
+|---|---|---|---|---|---|---|---|
+| b2db2d22: local | 165; 166; 168 | 579; 552; 665 | | 752; 962; 2158 | 844; 4453; 5168 | 100 | |
+| The floor | 364; 376; 373 | 950; 797; 832 | 1.64; 1.44; 1.25 | 4944; 1327; 1329 | 50822; 2315; 2665 | 100 | |
+| NBD | 446; 458; 465 | 1126; 1276; 1251 | 1.94; 2.31; 1.88 | 1785; 1706; 2364 | 2278; 1978; 4386 | 100 | 300 + 71; 306 + 71; 314 + 71 |
+| A mount | 805; 798; 915 | 3135; 2823; 4030 | 5.41; 5.11; 6.06 | 4798; 4047; 6657 | 6390; 4773; 9015 | 97.7!; 100; 87! | 416 + 189; 410 + 181; 420 + 156 |
+| e1912917: local | 165; 159; 150 | 721; 509; 562 | | 3690; 812; 1077 | 7383; 1115; 3549 | 100 | |
+| The floor | 372; 345; 366 | 991; 736; 780 | 1.37; 1.44; 1.39 | 3011; 1193; 1217 | 4335; 6654; 2817 | 100 | |
+| NBD, waived | 472; 421; 441 | 1268; 1070; 1147 | 1.76; 2.10; 2.04 | 2166; 1658; 1546 | 8262; 1923; 2433 | 100 | 314 + 71; 313 + 72; 309 + 72 |
+| NBD, safe | 585; 489; 500 | 1573; 1326; 1452 | 2.18; 2.60; 2.58 | 2680; 1955; 2284 | 3959; 4391; 2807 | 100 | 347 + 71; 336 + 71; 352 + 71 |
+| A mount, waived | 715; 605; 663 | 1956; 1616; 1825 | 2.71; 3.17; 3.25 | 2832; 2064; 2517 | 3620; 3797; 2770 | 100 | 434 + 110; 415 + 107; 419 + 109 |
+| A mount, safe | 960; 710; 775 | 2044; 1842; 1787 | 2.83; 3.62; 3.18 | 2704; 2477; 2429 | 4516; 2768; 2806 | 95.2!; 100; 100 | 459 + 111; 419 + 107; 436 + 109 |
+
+A mount's p99 is over a third below that of 0.3.0's one run that counts, in both modes. Over NBD the waived mode lies within the range of 0.3.0, and **the safe mode is 16% slower**.
+
+| pgbench on a mount | b2db2d22 | e1912917, waived | Safe |
+|---|---|---|---|
+| Transactions a second: local | 9,068; 9,042; 9,296 | 8,816; 9,438; 9,239 | 8,550; 8,854; 9,102 |
+| The volume | 4,663; 4,359; 4,968 | 4,422; 4,749; 5,089 | 4,475; 4,419; 4,788 |
+| Commit p99: local | 2,608; 2,623; 2,250 | 2,535; 2,316; 2,408 | 2,385; 2,615; 2,366 |
+| The volume | 4,365; 4,762; 4,138 | 5,538; 4,728; 4,488 | 5,119; 4,677; 4,420 |
+
+Both modes' medians lie within the range of 0.3.0.
+
+A second machine ran 100 volumes (`--volumes --dir /dev/shm --machines metal --rounds 1 --age 2G`), and then `pages busy` with the options of `steady`.
+The first two runs of 0.3.0 reached a time limit after `busy`, so their data was not fully checked, and they gave no share delivered or CPU time.
+
+| | b2db2d22 | e1912917, waived | Safe |
+|---|---|---|---|
+| 100 volumes flat out, writes a second | 18,223; 13,931; 17,600 | 29,703; 22,458; 23,237 | |
+| At 100 a second each, p99 | 3,300; 4,649; 2,988 | 2,361; 2,859; 3,580 | |
+| At 200, writes a second | 17,976!; 16,134!; 18,823! | 20,021; 15,914!; 19,926 | |
+| Their p99 | 575,529; 748,717; 546,873 | 6,183; 710,849; 11,046 | |
+| pages a second: local | 57,054; 54,733; 54,170 | 63,354; 56,173; 56,700 | |
+| The floor | 47,962; 48,257; 49,291 | 54,517; 51,294; 50,657 | |
+| NBD | 31,702; 33,535; 32,237 | 37,907; 36,463; 35,269 | 32,473; 31,663; 30,781 |
+| A mount | 20,812; 19,873; 19,105 | 23,076; 22,688; 21,149 | 18,761; 19,610; 19,133 |
+| The nodes' CPU for a page: NBD | 216 | 191; 206; 211 | 229; 229; 241 |
+| A mount | 402 | 371; 380; 399 | 419; 408; 425 |
+| busy, requests a second: NBD | 27,598!; 24,458!; 25,350! | 23,721!; 23,330!; 25,084! | 21,057!; 20,826!; 20,857! |
+| A mount | 18,033!; 16,109!; 17,040! | 17,270!; 17,252!; 17,899! | 15,245!; 14,998!; 15,710! |
+| busy, the log's p99: NBD | 2,125; 1,410; 2,217 | 1,341; 1,352; 1,271 | 1,697; 1,733; 1,859 |
+| A mount | 3,958; 4,401; 3,953 | 1,770; 1,816; 1,735 | 2,087; 1,966; 2,076 |
+
+The waived mode takes 13 to 14% more pages, but the local file and the floor were also 4 to 6% faster beside it. No volume carries `busy`, and over NBD e1912917 delivers less of it than 0.3.0.
