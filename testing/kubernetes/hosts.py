@@ -20,7 +20,7 @@ ROOT = Path(__file__).resolve().parents[2]
 TARGET = ROOT / "target"
 STATE = TARGET / "kubernetes/state"
 INSIDE = Path("/run/state")  # where a host sees STATE, and may write to it
-API = "10.77.0.1"
+API = "10.76.0.1"
 # The kubelet would write these. With protectKernelDefaults it only reads them, and it reads stand-ins.
 SYSCTLS = {"vm/overcommit_memory": 1, "vm/panic_on_oom": 0, "kernel/panic": 10, "kernel/panic_on_oops": 1,
            "kernel/keys/root_maxkeys": 1000000, "kernel/keys/root_maxbytes": 25000000}
@@ -189,14 +189,14 @@ def node_programs(host):
         cni = {{ bin_dir = "{TARGET}/debian/containerd/usr/lib/cni", conf_dir = "{Path.cwd()}/cni" }}
         """)
     Path("kubelet.json").write_text(json.dumps({
-        "apiVersion": "kubelet.config.k8s.io/v1beta1", "kind": "KubeletConfiguration", "address": f"10.77.0.{10 + number}",
+        "apiVersion": "kubelet.config.k8s.io/v1beta1", "kind": "KubeletConfiguration", "address": f"10.76.0.{10 + number}",
         "authentication": {"anonymous": {"enabled": True}, "webhook": {"enabled": False}}, "authorization": {"mode": "AlwaysAllow"},
         "readOnlyPort": 0, "healthzPort": 0, "protectKernelDefaults": True, "oomScoreAdj": 0, "failSwapOn": False,
         "cgroupDriver": "cgroupfs", "makeIPTablesUtilChains": False, "resolvConf": "", "volumePluginDir": "/run/flex",
         "imageGCHighThresholdPercent": 100, "evictionHard": {"memory.available": "0%"}, "maxOpenFiles": 16384}))
     return [
         "containerd --config=containerd.toml",
-        f"kubelet --config=kubelet.json {kubeconfig} --node-ip=10.77.0.{10 + number}",
+        f"kubelet --config=kubelet.json {kubeconfig} --node-ip=10.76.0.{10 + number}",
         f"kube-proxy {kubeconfig} --proxy-mode=nftables --cluster-cidr=10.78.0.0/16 --conntrack-max-per-core=0 --oom-score-adj=0",
     ]
 
@@ -209,8 +209,8 @@ def boot(host):
     number = int(host[4:])
     start(host)
     network("control", f"""ip link add {host} type veth peer name eth0 address 02:00:00:00:00:{number:02x} netns {pid(host)}
-                           ip link set {host} master lan up; ip route replace 10.78.{number}.0/24 via 10.77.0.{10 + number}""")
-    network(host, f"ip addr add 10.77.0.{10 + number}/24 dev eth0; ip link set eth0 up; ip route add 10.78.0.0/15 via {API}")
+                           ip link set {host} master lan up; ip route replace 10.78.{number}.0/24 via 10.76.0.{10 + number}""")
+    network(host, f"ip addr add 10.76.0.{10 + number}/24 dev eth0; ip link set eth0 up; ip route add 10.78.0.0/15 via {API}")
     (STATE / host / "go").touch()
 
 
