@@ -17,7 +17,8 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [evidence-of-a-restore.md](evidence-of-a-restore.md): how nodes show a gateway or a manager that it was restored, where a partition shows nothing.
 - [roll-calls.md](roll-calls.md): why elections and fences ask all three replicas, and how forked logs are repaired.
 - [witnesses.md](witnesses.md): how two of three witnesses prevent a fork, without waiting for the slower follower.
-- [pledges.md](pledges.md): the owner agrees to a slot in its request, which saves the witnesses' round trip.
+- [pledges.md](pledges.md): the owner agreed to a slot in its request. That saved the witnesses' round trip but weakened C8, so it is only a patch.
+- [wait-for-witnesses.md](wait-for-witnesses.md): why an append waits 400 µs for its witnesses under load; putting it first in a step took a sixth off the p99, but is only a patch.
 - [round-trip.md](round-trip.md): three ways to save the witnesses' round trip; two lose a write, and one is safe in a model.
 - [shared-reads.md](shared-reads.md): one round confirms all the reads that an owner sends together.
 - [verify-digests.md](verify-digests.md): `volume verify` off the event loop, at the cost of what is written.
@@ -76,6 +77,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [fuse-front-end.md](fuse-front-end.md): the gateway serves FUSE itself, and what a database gains from each setting of its device.
 - [log-through-a-mount.md](log-through-a-mount.md): the hops of an append through a mount, earlier workers, and ten options that did not shorten its tail.
 - [appends-pass-pages.md](appends-pass-pages.md): a trace of the slow appends through a mount; a log that was taken for pages, reading ahead of the pages, and workers that sleep.
+- [tail-of-a-mount.md](tail-of-a-mount.md): what TLS, the mount and 200 chunks each add to the log's p99; a slow start and waits for cores make the tail, and no option shortened it.
 - [database-speed.md](database-speed.md): where a database waits on a mount, hop by hop, and the three changes that shortened it.
 - [commit-path.md](commit-path.md): one commit traced through the kernel and the disk, the roofline, and seven options.
 - [where-the-time-goes.md](where-the-time-goes.md): the main job beside the limits of the hardware, by phase and by kind of work, on one machine and in a fleet.
@@ -93,7 +95,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [baseline.md](baseline.md): the commit that later work is measured against.
 - [figures-of-0.1.md](figures-of-0.1.md): what was measured before 0.1.0, with Ceph, full nodes, slow replicas and lost packets.
 - [figures-of-0.2.md](figures-of-0.2.md): every run of 0.2, beside 0.1.0.
-- [figures-of-0.4.md](figures-of-0.4.md): 0.3.0 by today's method, and the log's p99 in both modes of 0.4.
+- [figures-of-0.4.md](figures-of-0.4.md): both modes of 0.4 beside 0.3.0, Ceph and the first version, and what encryption costs.
 - [six-hundred-nodes.md](six-hundred-nodes.md): fitting 600 nodes on one machine again, and killing one server of 4,000 replicas.
 - [figures-of-scale.md](figures-of-scale.md): 600 nodes on one machine, 160,000 simulated chunks, and thirty machines, all of earlier versions.
 - [speed-suspects.md](speed-suspects.md): where the remaining time may go, by reading alone.
@@ -105,6 +107,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [payloads-off-the-loop.md](payloads-off-the-loop.md): workers hash, copy and check bulk, and poll only for one connection.
 - [cost-of-peers.md](cost-of-peers.md): what a write costs among 30 nodes; fewer challenges and pings, and why messages cannot share a send.
 - [urgent-first.md](urgent-first.md): letting an append pass the pages in a node's step gained nothing; mimalloc under 100 volumes.
+- [throughput-of-many-chunks.md](throughput-of-many-chunks.md): the nodes' loops limit a mount, not the disks; workers, pacing, mimalloc and compiler settings gained too little.
 - [short-path.md](short-path.md): a write's instructions, change by change; 100 volumes on three disks; the profile-guided build.
 - [work-per-page.md](work-per-page.md): rings in place of trees; what allocators, shared challenges and thirty peers cost.
 - [transport.md](transport.md): nodes and clients pull whole, verified frames, wherever the bytes are moved.
@@ -157,14 +160,17 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [second-review-of-tests.md](second-review-of-tests.md): a second independent review of changed tests, and which of them were made strict again.
 - [checks-with-stricter-limits.md](checks-with-stricter-limits.md): what the fault runner and the audit found once they failed on waits of seconds.
 - [final-check-of-0.3.md](final-check-of-0.3.md): the first result of each long check on 0.3.0, and what its fixes cost.
+- [final-check-of-0.4.md](final-check-of-0.4.md): the first result of each long check on 0.4.0, and what the independent tests found.
+- [final-record-of-0.4.md](final-record-of-0.4.md): an independent record of 0.4.0 under faults, through NBD, mounts and an upgrade, and its rig.
 - [checks-with-standby-room.md](checks-with-standby-room.md): the scripts of the bugs of 0.2.0, wider rounds of faults, and what standby room cost.
 - [changed-tests.md](changed-tests.md): each test that was changed after it failed, and whether rightly.
 - [changed-tests-0.4/](changed-tests-0.4): the same for 0.4, with an [independent review](changed-tests-0.4/review.md).
-  Its pages: [applied-marks](changed-tests-0.4/applied-marks.md), [audit](changed-tests-0.4/audit.md), [backlog-reads](changed-tests-0.4/backlog-reads.md), [batch-headers](changed-tests-0.4/batch-headers.md), [both-modes](changed-tests-0.4/both-modes.md), [claims-of-space](changed-tests-0.4/claims-of-space.md), [forgotten-trusts](changed-tests-0.4/forgotten-trusts.md), [fork-repair](changed-tests-0.4/fork-repair.md), [level-1](changed-tests-0.4/level-1.md), [objections](changed-tests-0.4/objections.md), [older-copies](changed-tests-0.4/older-copies.md), [relays](changed-tests-0.4/relays.md), [replaced-clients](changed-tests-0.4/replaced-clients.md), [seeds-and-levels](changed-tests-0.4/seeds-and-levels.md), [short-path](changed-tests-0.4/short-path.md), [snapshot-admission](changed-tests-0.4/snapshot-admission.md), [takeovers-from-mounts](changed-tests-0.4/takeovers-from-mounts.md), [watermarks](changed-tests-0.4/watermarks.md), [witnesses](changed-tests-0.4/witnesses.md).
+  Its pages: [applied-marks](changed-tests-0.4/applied-marks.md), [audit](changed-tests-0.4/audit.md), [backlog-reads](changed-tests-0.4/backlog-reads.md), [batch-headers](changed-tests-0.4/batch-headers.md), [both-modes](changed-tests-0.4/both-modes.md), [claims-of-space](changed-tests-0.4/claims-of-space.md), [excuses-of-0.3](changed-tests-0.4/excuses-of-0.3.md), [forgotten-trusts](changed-tests-0.4/forgotten-trusts.md), [fork-repair](changed-tests-0.4/fork-repair.md), [level-1](changed-tests-0.4/level-1.md), [objections](changed-tests-0.4/objections.md), [older-copies](changed-tests-0.4/older-copies.md), [relays](changed-tests-0.4/relays.md), [replaced-clients](changed-tests-0.4/replaced-clients.md), [seeds-and-levels](changed-tests-0.4/seeds-and-levels.md), [short-path](changed-tests-0.4/short-path.md), [snapshot-admission](changed-tests-0.4/snapshot-admission.md), [takeovers-from-mounts](changed-tests-0.4/takeovers-from-mounts.md), [watermarks](changed-tests-0.4/watermarks.md), [witnesses](changed-tests-0.4/witnesses.md).
 - [independent-checks-of-0.4.md](independent-checks-of-0.4.md): recorded loads, the long checks' first results, and a review of later changed tests.
 - [independent-checks-of-standbys-and-rollbacks.md](independent-checks-of-standbys-and-rollbacks.md): recorded loads on standbys, groups, rollbacks, clones and shared reads.
 - [independent-checks-of-trust-and-writes.md](independent-checks-of-trust-and-writes.md): two losses, through trust in advance and a killed format, and a review of changed tests.
 - [independent-checks-of-pledges.md](independent-checks-of-pledges.md): recorded loads on pledges, a mount's order and nearly full nodes, and a review of changed tests.
+- [first-long-checks-of-0.4.md](first-long-checks-of-0.4.md): the first run of the faults and the audit on 0.4, and what the model check and the soak cost.
 - [unchecked-in-0.4.md](unchecked-in-0.4.md): what is left to try, and which checks have not run.
 - [audit.md](audit.md): every promise checked from outside, on one machine and on six.
 
@@ -738,7 +744,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2382](bugs/2382-trust-refused-after-a-start.md): `node trust` was refused just after a node's start.
 - [2386](bugs/2386-dead-connections-in-turn.md): A resumed gateway's dead connections took 7 s each.
 - [2387](bugs/2387-trust-overrules-an-owner.md): A trust overrules an owner that knows a disk to be old. **Open.**
-- [2388](bugs/2388-resume-beside-a-dead-manager.md): `--resume` after a power cut takes over 10 s if the missing server held a manager. **Open.**
+- [2388](bugs/2388-resume-beside-a-dead-manager.md): `--resume` after a power cut takes over 10 s if the missing server held a manager.
 - [2383](bugs/2383-missed-upgrade-needs-a-manager.md): Only a manager could tell a node of an upgrade.
 - [2385](bugs/2385-vouch-waits-for-a-broken-leader.md): A vouch for four kept waiting for a leader that failed in part.
 - [2400](bugs/2400-copies-together-fill-the-nodes.md): Copies that started together filled the nodes.
@@ -768,7 +774,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1800](bugs/1800-mount-point-left-at-the-limit-of-tasks.md): A mount near its limit of tasks left the mount point that it had made.
 - [1801](bugs/1801-upgrade-fills-a-node.md): The upgrade's steps did not say that it can make a nearly full node full.
 - [1802](bugs/1802-btrfs-options-beside-another-mount.md): `mount --force` refused options of btrfs beside any other mount.
-- [1525](bugs/1525-seeds-that-fail-after-standby-room.md): A node whose reads hang can be elected again after a trust of the other two. **Open.**
+- [1525](bugs/1525-seeds-that-fail-after-standby-room.md): A node whose reads hang can be elected again after a trust of the other two.
 - [1720](bugs/1720-node-without-peers-cannot-discard.md): A node whose replicas had all been replaced could not discard them.
 - [1721](bugs/1721-simulator-awaits-a-refused-drain.md): The simulator waited for a drain that the manager had refused.
 - [1803](bugs/1803-one-renewal-wakes-a-reader-of-two-mounts.md): One lease's renewal let a reader of two mounts read old data from the other.
@@ -787,8 +793,8 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1804](bugs/1804-btrfs-takeover-on-one-host.md): A takeover of btrfs hangs while a busy mount of it on the same host is cut off. **Open.**
 - [1805](bugs/1805-resync-copies-zero-sectors-up.md): A resync can store a snapshot's data twice if single sectors of it were overwritten with zeroes. **Open.**
 - [1703](bugs/1703-stalls-of-the-final-soak.md): In the simulator, about 1 seed in 440 stalls after several faults at once. **Open.**
-- [1781](bugs/1781-blocked-trims-fail-in-turn.md): On full disks, many overlapping trims that wait for a stalled write are refused only one at a time. **Open.**
-- [1806](bugs/1806-stores-outgrow-the-scale-test.md): A store takes more disk space than `make scale` allows, so that check fails. **Open.**
+- [1781](bugs/1781-blocked-trims-fail-in-turn.md): On full disks, many overlapping trims that wait for a stalled write are refused only one at a time.
+- [1806](bugs/1806-stores-outgrow-the-scale-test.md): A store takes more disk space than `make scale` allows, so that check fails.
 - [1900](bugs/1900-displaced-ids-hide-a-peers-own.md): A peer did not name a clone's latest run if it was first told of two others.
 - [1901](bugs/1901-released-reserve-frees-no-write.md): Stores that filled without standby room gain no write from their reserve. **Open.**
 - [2040](bugs/2040-urgent-writes-gain-when-waived.md): In the waived mode, a flood of urgent writes gets more than its share. **Open.**
@@ -796,8 +802,20 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2300](bugs/2300-late-gateway-keeps-itself-late.md): A gateway on a busy host kept itself late.
 - [2460](bugs/2460-size-stays-off-after-writes-end.md): A volume's reported space stayed up to 3% off after writes had ended.
 - [2461](bugs/2461-snapshot-during-a-move.md): A snapshot during a planned move left no host running the database.
-- [2462](bugs/2462-format-after-a-kill.md): A format after a killed one erased what had been written in between. **Open.**
+- [2462](bugs/2462-format-after-a-kill.md): A format after a killed one erased what had been written in between.
 - [2463](bugs/2463-readers-wait-after-healing.md): A reader waits for good on a disk position that the manager has forgotten. **Open.**
+- [2540](bugs/2540-duplicate-beside-a-node-that-has-not-joined.md): A duplicate node was accepted beside an original that had joined no cluster yet.
+- [2541](bugs/2541-duplicate-reads-only-the-first-message.md): At level 3, a duplicate with the address of a running node stopped that node.
+- [2542](bugs/2542-slow-leader-beside-a-recovered-peer.md): A slow leader kept its chunks while a peer that had recovered still counted as slow.
+- [2543](bugs/2543-snapshot-stalls-a-sound-neighbour.md): A snapshot stalls writes to a sound chunk beside one without a majority. **Open.**
+- [2560](bugs/2560-second-older-copy-looks-lone.md): A gateway gave up its evidence against the second of two older copies, and read old data.
+- [2562](bugs/2562-new-manager-forgets-positions.md): A new manager has forgotten how far the disks had got in the last 10 s. **Open.**
+- [2580](bugs/2580-used-vouch-blocks-trust.md): A vouch that had served long ago kept a node from being trusted in advance.
+- [2570](bugs/2570-clients-from-before-the-upgrade.md): An NBD client from before `cluster upgrade` was unknown on another host, and overwrote its successor.
+- [2571](bugs/2571-note-refused-twice.md): A note that was refused twice during an upgrade broke the gateway.
+- [2572](bugs/2572-outdated-copy-bars-the-writer.md): The managers' outdated list of NBD clients barred the true writer.
+- [2573](bugs/2573-filter-fills-across-outages.md): The filter of replaced NBD clients fills across outages, and refuses new names. **Open.**
+- [2561](bugs/2561-older-copies-found-in-turn.md): A chunk served old data after its two older copies had been found one after the other.
 - [1902](bugs/1902-drain-beside-a-node-that-cannot-call.md): A drain beside a node that cannot call can hold up writes for over 2 s. **Open.**
 - [1940](bugs/1940-rebuild-gains-little-between-deletions.md): A rebuild can gain little while snapshots are deleted every second.
 - [1941](bugs/1941-backlog-of-long-writes-misses-the-bound.md): In one seed, a backlog of long writes across a border outlasts the simulator's bound. **Open.**
@@ -809,5 +827,6 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2320](bugs/2320-witness-to-the-loss-of-an-applied-write.md): A voter agreed to a term history that skipped a write which it had applied.
 - [2321](bugs/2321-three-stalls-after-a-resume.md): Three stalls after a resume that nobody noticed.
 - [2322](bugs/2322-readmitted-without-its-echo.md): A witness that had restarted could be readmitted without what it had agreed to.
+- [2323](bugs/2323-holder-confirms-a-stale-read.md): The holder of a forgotten write confirmed a resumed owner's stale read.
 - [2360](bugs/2360-bad-sector-under-a-torn-append.md): One bad sector under a torn append kept a whole store shut.
 - [2361](bugs/2361-overwrites-crawl-on-nodes-that-are-all-but-full.md): Overwrites crawled on nodes that were all but full.

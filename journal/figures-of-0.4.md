@@ -1,5 +1,7 @@
 # The figures of 0.4
 
+The release's figures are [those of dc2ff9a1](#dc2ff9a1-beside-030). The sections before them are of earlier commits.
+
 b2db2d22 (0.3.0) and 65eb9621 ran in turn, three times each, on an idle machine of 32 virtual cores (AMD EPYC). Both ran under the benchmark programs of 65eb9621.
 Only the runs of 0.3.0 gave figures. [A shorter run](#3d771805-beside-030) then compared both modes with it.
 
@@ -149,3 +151,146 @@ The first two runs of 0.3.0 reached a time limit after `busy`, so their data was
 | A mount | 3,958; 4,401; 3,953 | 1,770; 1,816; 1,735 | 2,087; 1,966; 2,076 |
 
 The waived mode takes 13 to 14% more pages, but the local file and the floor were also 4 to 6% faster beside it. No volume carries `busy`, and over NBD e1912917 delivers less of it than 0.3.0.
+
+## dc2ff9a1 beside 0.3.0
+
+This is 0.4.0 after the removal of [pledges](pledges.md). The same kind of machine ran the two in turn, three times each, under dc2ff9a1's benchmarks and with a disk for each copy.
+Every check of the data passed, and no round was repeated. Cells have the runs in order, in µs, and ! marks one that delivered under 98%. Neither build was profile-guided.
+
+```sh
+parvol-bench steady commit pages busy --parvol BINARY --machines MODES --brief --rounds 1 --seconds 3 --size 512M --age 1536M
+parvol-databases bench --parvol BINARY --engine postgresql --clients 16 --disks each --machines MODES --rounds 3 --seconds 2
+```
+
+The first took 126 to 135 s with one mode and 191 to 200 s with two. The second took 60 to 69 s.
+
+| steady | p50 | p99 | To local | p99.9 | Longest | % delivered | CPU: nodes + gateway |
+|---|---|---|---|---|---|---|---|
+| b2db2d22: local | 147; 154; 179 | 481; 516; 644 | | 1157; 1053; 1258 | 6183; 3276; 4039 | 100 | |
+| The floor | 333; 360; 393 | 1052; 760; 929 | 2.19; 1.47; 1.44 | 4153; 1026; 3633 | 6014; 2225; 7996 | 100 | |
+| NBD | 450; 483; 531 | 1308; 1468; 1348 | 2.72; 2.84; 2.09 | 4055; 2559; 1862 | 4803; 3508; 4521 | 100 | 315 + 70; 305 + 69; 328 + 72 |
+| A mount | 721; 973; 889 | 3458; 3656; 3539 | 7.19; 7.09; 5.50 | 4949; 5316; 5576 | 8458; 6402; 6642 | 100; 84.1!; 91.3! | 396 + 149; 416 + 191; 432 + 191 |
+| dc2ff9a1: local | 182; 164; 176 | 651; 524; 666 | | 904; 719; 1229 | 2982; 756; 5141 | 100 | |
+| The floor | 362; 376; 387 | 835; 793; 818 | 1.28; 1.51; 1.23 | 7163; 1059; 1240 | 8283; 2745; 2672 | 100; 100; 99.9 | |
+| NBD, waived | 481; 487; 461 | 1230; 1241; 1321 | 1.89; 2.37; 1.98 | 2156; 1852; 2143 | 4805; 2204; 4561 | 100 | 304 + 71; 329 + 72; 325 + 71 |
+| NBD, safe | 627; 630; 643 | 1589; 1578; 1639 | 2.44; 3.01; 2.46 | 2387; 2192; 2370 | 2475; 6280; 2584 | 100 | 352 + 72; 349 + 71; 342 + 72 |
+| A mount, waived | 700; 736; 672 | 1785; 1998; 1754 | 2.74; 3.81; 2.63 | 2424; 2964; 2657 | 5079; 4208; 3140 | 100 | 442 + 111; 433 + 110; 436 + 111 |
+| A mount, safe | 1240; 1143; 1262 | 2507; 2366; 2493 | 3.85; 4.52; 3.74 | 3489; 3970; 3313 | 4591; 4561; 4292 | 78.6!; 84.5!; 77.9! | 498 + 121; 488 + 122; 498 + 125 |
+
+In the waived mode a mount's p99 is about half that of 0.3.0's one run that counts. Over NBD it is 8% lower, and the ranges overlap.
+**The safe mode is 18% slower than 0.3.0 over NBD, and its mount delivers less.** An append there takes over a millisecond, so a log with one in flight cannot make 1,000 a second.
+The local file's p99 was 516 beside 0.3.0 and 651 beside dc2ff9a1, by the medians. That flatters the newer ratios, so compare the waits themselves.
+
+| commit | p50 | p99 | p99.9 | Longest |
+|---|---|---|---|---|
+| b2db2d22: local | 110; 110; 113 | 217; 217; 217 | 422; 422; 371 | 9335; 5431; 3277 |
+| The floor | 264; 272; 287 | 449; 454; 481 | 684; 807; 693 | 4233; 7604; 5662 |
+| NBD | 391; 392; 401 | 624; 615; 635 | 959; 928; 793 | 8470; 5569; 5992 |
+| A mount | 459; 451; 484 | 873; 826; 835 | 1122; 1080; 1788 | 3282; 4788; 11895 |
+| dc2ff9a1: local | 109; 111; 112 | 237; 233; 240 | 567; 468; 454 | 7727; 4296; 4768 |
+| The floor | 277; 277; 290 | 498; 519; 532 | 665; 751; 756 | 5130; 8456; 6266 |
+| NBD, waived | 380; 384; 398 | 640; 664; 684 | 896; 1595; 922 | 4791; 5240; 8407 |
+| NBD, safe | 458; 453; 458 | 743; 711; 729 | 1031; 897; 916 | 4678; 6760; 4902 |
+| A mount, waived | 429; 422; 447 | 794; 811; 925 | 1045; 1141; 1372 | 6378; 4709; 4300 |
+| A mount, safe | 512; 506; 518 | 1041; 924; 962 | 1431; 1227; 1483 | 6086; 7007; 5065 |
+
+| | Pages a second | CPU for a page: nodes + gateway | busy: % delivered | Its log's p99 |
+|---|---|---|---|---|
+| b2db2d22: local | 46,525; 51,555; 51,385 | | 100 | 1569; 1245; 1372 |
+| The floor | 45,079; 51,197; 49,215 | | 99.8; 100; 100 | 1483; 891; 878 |
+| NBD | 30,584; 33,552; 34,626 | 232 + 48; 197 + 56; 211 + 61 | 57.9!; 63.2!; 64.9! | 1817; 1842; 1471 |
+| A mount | 19,289; 20,892; 19,768 | 402 + 162; 385 + 146; 397 + 153 | 36.8!; 41.8!; 38.1! | 4302; 3575; 3895 |
+| dc2ff9a1: local | 53,972; 51,353; 55,072 | | 100 | 1385; 1261; 1391 |
+| The floor | 50,818; 48,289; 54,143 | | 100 | 895; 892; 849 |
+| NBD, waived | 34,336; 34,714; 38,984 | 215 + 63; 211 + 68; 197 + 61 | 61.8!; 60.3!; 63.4! | 1208; 1310; 1203 |
+| NBD, safe | 30,876; 30,414; 29,436 | 246 + 57; 246 + 78; 253 + 60 | 57.1!; 54.8!; 56.2! | 1431; 1665; 1563 |
+| A mount, waived | 21,531; 22,022; 23,562 | 403 + 87; 393 + 84; 374 + 79 | 46.7!; 44.7!; 45.4! | 1525; 1898; 1671 |
+| A mount, safe | 17,425; 17,012; 18,593 | 464 + 105; 466 + 106; 438 + 98 | 36.5!; 34.9!; 37.7! | 2476; 2516; 2364 |
+
+In the waived mode a mount takes 11% more pages than 0.3.0, and NBD 3% more, with the local file 5% faster beside them. The safe mode takes 12% and 9% fewer.
+
+| pgbench on a mount | b2db2d22 | dc2ff9a1, waived | Safe |
+|---|---|---|---|
+| Transactions a second: local | 8,125; 8,543; 8,824 | 9,304; 8,738; 8,841 | 8,922; 8,562; 9,504 |
+| The volume | 4,135; 4,366; 4,752 | 4,671; 4,754; 4,738 | 4,300; 4,049; 4,622 |
+| To local | 0.51; 0.51; 0.54 | 0.50; 0.54; 0.54 | 0.48; 0.47; 0.49 |
+| Their p99: local | 5,567; 5,226; 5,065 | 4,898; 5,177; 5,070 | 4,970; 5,364; 4,809 |
+| The volume | 12,393; 11,293; 10,588 | 10,781; 11,042; 10,238 | 11,494; 13,115; 11,119 |
+| Commit p99: local | 2,658; 2,618; 2,297 | 2,535; 2,629; 2,388 | 2,332; 2,538; 2,412 |
+| The volume | 5,042; 4,941; 4,572 | 4,660; 4,791; 4,397 | 5,051; 5,697; 4,663 |
+
+Both modes' median rates lie within the range of 0.3.0. The safe mode's ratio was lower in every run.
+
+## dc2ff9a1 beside Ceph and the first version
+
+A second machine of the same kind ran this and the following sections, three times in turn. Every check of the data passed, and no round was repeated. Cells are as above.
+Here [the first version](baseline.md), 3ec0424, the waived mode of dc2ff9a1 and Debian's Ceph RBD took random turns within each run, with a disk for each copy.
+
+```sh
+parvol-bench commit steady pages read --through nbd --machines metal --parvol FIRST --parvol BINARY --ceph --brief --rounds 1 --seconds 2 --size 512M --age 1G
+```
+
+| | local | floor | 3ec0424 | dc2ff9a1 | Ceph |
+|---|---|---|---|---|---|
+| commit, p50 | 111; 121; 112 | 288; 288; 286 | 339; 352; 336 | 390; 408; 376 | 1965; 2387; 2112 |
+| Its p99 | 223; 224; 209 | 492; 485; 469 | 1332; 1428; 1487 | 608; 648; 575 | 2821; 3227; 2810 |
+| steady, p50 | 171; 163; 151 | 416; 361; 351 | 654; 544; 524 | 490; 441; 427 | 6173; 6168; 5600 |
+| Its p99 | 508; 517; 494 | 2789; 798; 730 | 2738; 2251; 2059 | 1397; 1077; 1080 | 10247; 9605; 10037 |
+| Its p99.9 | 729; 881; 1336 | 4912; 2979; 1078 | 4985; 4171; 4590 | 2053; 1451; 1463 | 14903; 12488; 22181 |
+| Its longest wait | 891; 2135; 1935 | 6361; 3973; 2665 | 8065; 4697; 5093 | 3008; 2185; 1669 | 14903; 12488; 22181 |
+| % delivered | 100 | 100 | 100 | 100 | 15.8!; 15.9!; 16.8! |
+| Pages a second | 44,326; 55,178; 57,334 | 45,021; 50,253; 55,871 | 26,401; 29,293; 34,086 | 28,104; 33,739; 35,867 | 6,292; 8,088; 8,730 |
+| The nodes' CPU for a page | | | 113; 103; 88 | 237; 223; 208 | 1813; 1545; 1498 |
+| read, p50 | 29; 28; 27 | | 179; 183; 164 | 213; 200; 192 | 525; 527; 474 |
+| Its p99 | 126; 124; 120 | | 804; 771; 750 | 328; 353; 327 | 840; 837; 743 |
+
+Since the first version the p99 of every wait here has about halved. **A lone read is 9 to 19% slower at the median, a lone append 12 to 16%, and a page takes the nodes twice the processor time.**
+
+## dc2ff9a1 on one disk
+
+All copies and the local file are on the machine's virtual disk. Every run delivered 100%.
+
+```sh
+parvol-bench steady --disks one --through nbd --brief --rounds 1 --seconds 3 --size 256M --age 768M
+```
+
+| steady | p50 | p99 | To local | p99.9 | Longest |
+|---|---|---|---|---|---|
+| local | 278; 263; 263 | 885; 834; 827 | | 1967; 1226; 1846 | 2914; 1910; 2456 |
+| The floor | 462; 431; 439 | 959; 966; 964 | 1.08; 1.16; 1.17 | 1381; 1491; 1764 | 2400; 2913; 2079 |
+| NBD, waived | 606; 614; 587 | 1554; 1573; 1453 | 1.76; 1.89; 1.76 | 2786; 2328; 2209 | 5637; 4290; 3283 |
+| NBD, safe | 800; 733; 762 | 1760; 1969; 1715 | 1.99; 2.36; 2.07 | 2806; 2907; 3085 | 3516; 5458; 3759 |
+
+## dc2ff9a1 with encryption
+
+```sh
+parvol-bench steady pages --encrypted --volume-only --through WAY --machines MODE --brief --rounds 1 --seconds 11 --turn 1 --size 512M --age 1G
+```
+
+| | A mount, waived | NBD, safe |
+|---|---|---|
+| steady, p50: plain | 606; 677; 815 | 560; 570; 823 |
+| Encrypted | 625; 686; 853 | 571; 580; 877 |
+| p99: plain | 1567; 1701; 2118 | 1291; 1377; 1971 |
+| Encrypted | 1548; 1711; 2162 | 1392; 1369; 1965 |
+| Ratio | 0.99; 1.01; 1.02 | 1.08; 0.99; 1.00 |
+| p99.9: plain | 2321; 2375; 3075 | 2171; 2232; 3179 |
+| Encrypted | 2232; 2463; 3634 | 1983; 2334; 2684 |
+| Pages a second: plain | 20,883; 20,859; 18,635 | 26,848; 30,061; 24,476 |
+| Encrypted | 20,075; 20,779; 17,905 | 27,754; 27,649; 24,299 |
+| Ratio | 0.96; 1.00; 0.96 | 1.03; 0.92; 0.99 |
+
+Every run delivered at least 99.8%. The machine's host was busy during the third. A mount's ratios lie within 4% of each other, but NBD's spread over 8% and 11%, which is too wide to judge a limit of 5%.
+A mount in the safe mode was left out, because it does not carry `steady`. These turns are twice as long as the headline's, so compare only within the table.
+
+## dc2ff9a1 with 100 volumes
+
+`parvol-bench --volumes --dir /dev/shm --machines metal --rounds 1 --age 2G` ran only twice, for lack of time. The second followed the third run with encryption, on the busy host.
+
+| | Writes a second | p50 | p99 |
+|---|---|---|---|
+| 100 a second each | 9,952; 10,036 | 1,386; 1,413 | 3,100; 3,738 |
+| 200 a second each | 20,013; 19,865 | 3,483; 7,056 | 6,768; 15,222 |
+| Flat out | 25,743; 21,175 | 7,614; 9,245 | 12,553; 16,126 |
+
+There was no time for sysbench, `--trouble`, `--blocking`, `--snapshots`, a mount on one disk, or 0.3.0 on one disk and beside Ceph.

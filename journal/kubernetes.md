@@ -34,7 +34,7 @@ A grant to read has no epoch, so a host gets none.
 | A mark at the start | Both `mkfs` programs erase that first |
 | **`mkfs` on a sparse image, which is copied with its first block last** | Chosen. Until then that block has the mark, so the volume itself says what it holds |
 
-The price is memory for the image, mostly XFS's log. A program that used such a half-made volume raw, and never wrote its first 4 KiB, would lose that data to the next `mount --format`.
+The price is memory for the image, mostly XFS's log. The mark also accounts for each sector that was copied, so that a later raw write is never taken for part of the format ([bug 2462](bugs/2462-format-after-a-kill.md)).
 
 ## Moving a pod off a dead node
 
@@ -70,6 +70,32 @@ Under cgroup v1 the runtime kills a mount's guard together with the holder, so t
 ## Wrong guesses
 - That the socket's peer id could show whether the holder has `hostPID`. It is 0 without, which rustix's type cannot hold. The holder looks for its own socket below `/proc/1/root`.
 - That a mount could keep the cgroups of pods that have gone. Each costs a process, so a job that runs each minute beside a database would have filled the node. Hence `parvol cgroup remove`.
+
+## The first whole run of a release build
+It ran the programs of 14c3c4f6, at a load of 100 to 200 on 32 cores.
+
+The first attempt ended after 3 s, before parvol had started: the harness did not find the control host's first process in its cgroup's list of members. No log showed a death. Version 1 may give a short list while threads start, so the harness now asks the process itself. That cause is a guess, and the failure has not returned.
+
+The second passed all 17 trials in 23 minutes, and found all 31,391 confirmed receipts.
+
+| Trial | Result |
+|---|---|
+| `sanity` | 72 passed, none failed, 1 pending, 35 skipped |
+| `restarts` | Longest pauses: plugin 0.08 s, controller 0.05, kubelet 0.06, upgrade 0.19 |
+| `killed_holder`, `lost_device`, `reboot` | Back after 23, 19 and 24 s |
+| `dead_node`, `isolated_node` | A commit 20 and 17 s after NotReady. The last old answer came 5.0 s after the cut |
+| `growth` | XFS grew. ext4 could not, for lack of `CAP_SYS_RESOURCE`, and its claim did not say that it had |
+
+An independent reading found three gaps in the trials.
+
+| Gap | Now | Runs |
+|---|---|---|
+| `lost_kubernetes` checked only the session, which could outlast a deletion that the kubelet had not heard of | The pod must be the same, and not being deleted | In the run above |
+| `killed_calls` held up only one of the plugin's five calls, so the others could end before the kill | Each waits for a stopped process, and must not be logged as done | 2 of 2, apart from that run |
+| Nothing killed the controllers in the attacher's work | `killed_failover` | 3 of 4, apart from that run, with commits after 13 to 16 s. The failure was the harness's: it joined two logs with no line break, and took an old line for a new one |
+
+The controller's calls are still killed only before their first request to a manager is answered. csi-sanity repeats them after their end. A kill between two steps of one, such as in the middle of a clone, has only been read.
+The same reading of the driver, the chart and the manager's checks of a host's credential found no further way to lose data, to format any, or to open another node's volume.
 
 ## Not done
 Raw block volumes, storage nodes inside Kubernetes, and the list in [docs/kubernetes.md](../docs/kubernetes.md#what-has-not-been-tried).

@@ -5,7 +5,7 @@ In the safe mode an entry waits for [two witnesses](witnesses.md) before it goes
 [performance.md](../docs/performance.md) has the safe mode beside the waived one on real processes.
 
 A way to save it may ship only if no answered write is ever on a losing branch, and branches need not be joined. [round-trip-model.rs](round-trip-model.rs) searches three ways exhaustively.
-It has three replicas, an owner, two slots, two terms and one resume that nothing notices. The third was [built later](pledges.md).
+It has three replicas, an owner, two slots, two terms and one resume that nothing notices. The third was [built later, and removed](pledges.md).
 
 ## Two ways that lose a write
 | Way | An entry leaves | It is answered |

@@ -47,7 +47,7 @@ The fault lab used `never_restored` to imitate bare metal, and restores disks. S
 | `reboots_in_turn_too_fast` | 3.5 s | 3.0 s | 2.8 s |
 | `down_and_host_cut_then_restart` | 1.0 s | 0.8 s | 1.3 s |
 
-Further runs of `power_cut_one_missing` with managers on the servers took up to 13.9 s ([2388](bugs/2388-resume-beside-a-dead-manager.md)).
+Further runs of `power_cut_one_missing` with managers on the servers took up to 13.9 s, and now take about 7.5 s ([2388](bugs/2388-resume-beside-a-dead-manager.md)).
 Before, `power_cut_all_return` took 10.2 s with one manager apart, all of it the wait of `--resume` at a new manager. That now ends when the nodes have not heard the owner for 4 s.
 With managers on the servers, about 3 s go to etcd's start and the manager's, and 2 s to its warm-up.
 

@@ -6,6 +6,9 @@
 The audit's part `hot-rebuilds` found it, twice in two runs, once it no longer slowed the other disks. The machine was overloaded both times.
 A node is lost while one chunk is written flat out, and the spare's disk does 15 MiB a second. Five replicas were rebuilt within the 75 s that it allows, and the flooded one was not.
 
+The simulator's seed 2494231000133 shows it with equal disks of 8 to 10 MiB/s. Two chunks are flooded, and one is rebuilt onto a node that holds the other.
+Each pass of 8 MiB takes 10 to 18 s, so the throttle is suspended under 2 s after each of its starts, and the copy has not ended after 70 s. That is the second cause below.
+
 ## Cause
 There are two, and the node's scenarios show each.
 

@@ -24,7 +24,7 @@ These were rejected by reasoning, and not built:
 
 ## Cost
 It is an error that 0.2.0 did not give. A stalled write that the refused trim covered has been cancelled for it, and gets `EIO`. Only a client that trims over unanswered writes can meet either.
-Trims that overlap each other are refused in turn, about two a second.
+At first, trims that overlap each other were refused in turn: [bug 1781](1781-blocked-trims-fail-in-turn.md).
 At first a long resync could pass for full disks: [bug 1780](1780-trim-refused-beside-a-resync.md).
 
 ## Tests

@@ -17,11 +17,11 @@ The simulator failed 11 of about 4,850 new seeds in the [final check](../final-c
 
 On 085a9b93, 1 of 947 new seeds stalled, as in the fourth row.
 
-On e1912917, 3 of 600 new seeds stalled, and none gave a wrong answer. Seed 2494231000133 waited in vain for "three copies while a node fails in part", and was not traced.
+On e1912917, 3 of 600 new seeds stalled, and none gave a wrong answer. Seed 2494231000133 waited in vain for "three copies while a node fails in part". A trace shows that to be [bug 1303](1303-rebuild-beside-fast-disks.md), which has its own expected failure.
 The other two are [bug 2463](2463-readers-wait-after-healing.md).
 
-Fixed seed 266 stalls since [pledges](../pledges.md) moved its timing. One node's disk hangs, and the operator trusts the two others. The first connects but answers no roll call, so the elections wait 4 s until it is lost,
-and a takeover then waits 5 s more. That is just over the bound of 10 s. The seed is in `sim/known-stalls.txt`.
+Fixed seed 266 stalled while [pledges](../pledges.md) moved its timing, as on 8b827557. One node's disk hangs, and the operator trusts the two others. The first connects but answers no roll call, so the elections wait 4 s until it is lost,
+and a takeover then waits 5 s more. That is just over the bound of 10 s. It passes without them, which only hides that kind.
 
 ## Fix
 The dead connections of the fourth row are [fixed](2386-dead-connections-in-turn.md), and so is [seed 2692861002651](2385-vouch-waits-for-a-broken-leader.md).

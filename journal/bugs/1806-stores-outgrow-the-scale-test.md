@@ -1,7 +1,5 @@
 # 1806. A store takes more disk space than `make scale` allows, so that check fails
 
-**This bug is open.** It loses nothing.
-
 ## How it showed
 In the [final check](../final-check-of-0.3.md), `make scale` stopped after its cluster of three nodes. Each store took 117 MiB, and 100 are allowed. So no larger cluster was tried.
 
@@ -10,12 +8,24 @@ It is not the [standby room](../standby-room.md), which so small a store does no
 Among three nodes that volume adds 200 replicas to each one's 400. Their reserve is then 75 MiB, a file grows to 114 MiB, and it never shrinks. From 30 nodes on the volume should add at most 20, so only the smallest size should fail.
 
 ## Fix
-The check's limit is unchanged. [One attempt](1806-margin.patch) counts only the first 16 MiB of the reserve towards either [rule of growth](../../docs/internals/format.md#growth), since the rest is free space.
-A store then took 106 MiB, and 114 with only the first rule changed. Among 30 nodes it took 78, and the check passed.
-The patch is not applied, since it does not fix this and would loosen `the_file_is_several_times_its_data…`.
+At the peak the reserve was 78 MiB, the contents 10 and the file's [margins](../../docs/internals/format.md#margins) 7, so there is little to spare.
 
-No rule of growth is likely to suffice. The reserve is about 78 MiB, the contents about 10, and the file's [margins](../../docs/internals/format.md#margins) 7, which leaves 5 for room to grow. The patch keeps up to 10.5, and would keep 6.5 if no reserve counted.
-Counting none, and leaving the first margin of a new file unwritten, should give about 97. That was not tried: it changes the operations of every format, and so the timing of every seeded test.
+| Change | A store among three nodes |
+|---|---|
+| None | 117 MiB |
+| [An earlier attempt](1806-margin.patch) counts only 16 MiB of the reserve towards growth. It would loosen `the_file_is_several_times_its_data…` | 106 |
+| **A file that is mostly reserve keeps only the fixed part of its room to grow,** and is not spread, since its reserve is free space | 100 |
+| **And the journal's slack has no room of its own** in the reserve of a store with many replicas | 99 and 98 |
 
-## Test
-`make scale`. None in `make test`.
+The slack keeps a small state from being swept all the time. It now lies in what the replicas' states leave of their allowances, and a sweep comes earlier if they use those up. So the reserve still holds the longest journal (C11).
+The second change touches no store of up to 128 replicas, and the first only if its file is over 256 MiB and nearly empty. Nothing that is stored changes.
+
+| Rejected | Why |
+|---|---|
+| Leave the first margin unwritten, for 5 MiB | Every start allocates the whole file again, and 0.3.0 would refuse such a file on a full file system |
+| A smaller allowance for a replica that was never written | Trims and fences add to its state, and must work on a full disk |
+
+A file grows in steps of about 5 MiB here, so single stores took 97 to 100 MiB. The check has only 1 or 2 MiB to spare among three nodes.
+
+## Tests
+`make scale`. In `store/tests/store/space.rs`, `a_file_that_is_mostly_reserve_has_little_else` and `the_states_of_many_chunks_can_use_up_their_allowances_in_a_full_store`.

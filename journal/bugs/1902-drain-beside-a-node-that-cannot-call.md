@@ -10,4 +10,5 @@ Nobody is elected in the next 3 s, and a write waits longer than the test's 2 s.
 Not traced. The leader probably hands over to node 2, and the other two are slow to elect one of themselves afterwards.
 
 ## Test
-That one, in `sim/tests/scenarios/moves.rs`, with the patch. No seed is known that fails without it.
+`known_issue_a_drain_beside_a_follower_that_cannot_call_holds_up_a_write` in `sim/tests/scenarios/moves.rs` plays that scenario under one seed after another, and needs no patch.
+Of the first 128 seeds, five had a write that waited 2.8 to 4.3 s: 21, 46, 49, 77 and 125. In each it was node 2 that could not call, and the first write that waited.

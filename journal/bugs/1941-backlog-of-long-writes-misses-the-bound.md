@@ -8,7 +8,12 @@ The storm leaves writes of up to 4 MiB across a chunk border in flight, on socke
 and other requests are answered until 4.3 s. One leader then slows its writes to a follower's rate. After 10 s, 21 requests that overlap those writes still wait, although the gateway sees no stalled chunk.
 
 ## Cause
-Not traced, so it is not known whether the writes are only slow. The last resume was 1.7 s before the wait began, and was of the broken node.
+The seed was traced at 76a1f611, with a longer bound. Nothing stalls. In the 10.4 s without an answer to a client, the gateway completed some 670 commands with 119 MiB, and never paused for more than 0.35 s.
+They belong to requests from five floods, which no client still waited for. The writes of a closed connection [go on](../../docs/nbd.md#closing-a-connection), and 48 of these crossed the border and overlapped, so they went one at a time.
+The later requests had to follow them (C3), and were answered about 14 s after the wait began. The seed then kept every other promise.
+
+## Fix
+None was tried. The gateway could drop such writes if they have yet to be issued, as it does once a write stalls on a full disk. That changes what a closed connection leaves behind.
 
 ## Test
-None shows it today, and no fix was aimed at it. The seed stalls at 76a1f611, and has passed since later changes shifted its timing.
+`known_issue_the_writes_of_a_client_that_has_gone_hold_up_the_next_one` in `sim/tests/scenarios/partial_faults.rs`. It needs no fault.

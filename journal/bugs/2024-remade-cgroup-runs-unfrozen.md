@@ -1,6 +1,6 @@
 # 2024. A cgroup that was made again ran unfrozen for up to 0.1 s
 
-**This bug is open.** What is left is a use that C6 nearly excepts, and its only known fix was rejected for its cost.
+**This bug is open.** What is left is a mount that cannot use FUSE, or cannot run or start a process for seconds.
 
 ## How it showed
 An independent test cut a host off, took its volume over, and restarted the old service, which removed its cgroup and made it again. In 9 of 10 restarts it read old data.
@@ -23,13 +23,35 @@ While the lease has expired, the mount *pins* each cgroup, and makes it if it is
 The file system's answers could be stopped instead. A shutdown is what an outage must not cause, and dropping its cache leaves dirty and mapped pages.
 Holding up opens with fanotify, as 0.3.0 did, would work for opens, though not for `stat` or `readlink`. It was rejected for its cost: every open on the host's mount waits for the mount in each outage ([2021](2021-the-search-for-users-harms-the-host.md)).
 
+## The second fix: a process that cannot be moved
+Those pins left a program that moves every process out, and that sees none of the mount's mounts. This page said that the removal cannot be refused, since root can move any process. That was wrong.
+Linux silently skips a task that has begun to tear itself down, and counts it as a member until it has closed its files. A stop by ptrace comes just before that point.
+
+So the mount also keeps an *anchor* ready: a shell that has a file of a private FUSE connection open. When the lease expires it is moved in and killed, and the mount leaves that file's `FLUSH` unanswered until the thaw.
+On Linux 7.3 a write of its id to another `cgroup.procs` succeeds and moves nothing, `cgroup.kill` does nothing, and `rmdir` gives `EBUSY`. No other kernel was tried, so the earlier pins stay.
+
+It waits uninterruptibly, since the freeze leaves a signal pending. That adds 1 to the load average for each cgroup in an outage. Linux would report it as hung after two minutes, so another replaces it every 20 s.
+
+| Option | |
+|---|---|
+| inotify, or `poll` on `cgroup.events` | Not built. Both tell of the removal afterwards, so they shorten the race and cannot end it |
+| Freezing an ancestor | The mount owns none of a service's. The same program could remake that too |
+| Holding the exit on a pipe's lock, which a blocked `splice` keeps | Not built. It needs no FUSE, but rests on a lock that Linux does not document, and stopping the holder frees it |
+| Killing the mount if its anchor is late, as for the other pins | The anchor must get a processor, so an outage of a busy host could then end a database |
+
 ## What is left
-A program that moves every process out, and that sees none of the mount's mounts, still removes the cgroup. `rmdir` refuses a cgroup for three reasons only: a process, a child, and a mount in the caller's namespace. That program removes the first two, and the third does not apply to it. Root may do both, so permissions do not help. That shows that the removal cannot be refused, and not that the old answer cannot be.
+| Case | |
+|---|---|
+| The mount cannot use `/dev/fuse`, as in a container that has only the `nbd` driver | It warns when it takes the cgroup |
+| The anchor, at nice -20, gets no processor in the 2 s before a takeover can return; or none could be started since the last was used or killed | The mount keeps trying |
+| A kernel whose `rmdir` ignores exiting tasks | None was seen |
+
+The other pins then still stop every program but one that moves the processes out from another mount namespace. What that starts can read old data for 0.1 s.
 
 The same program, run while the database is still there, moves that out and so thaws it. It is then a cache outside the mount's cgroups, which C6 excepts. systemd and container runtimes kill a cgroup's processes, and do not move them.
-The pin's process also ends with the mount, so only the mount point guards the moment between a mount's death and its file system's shutdown.
+Both processes also end with the mount, so only the mount point guards the moment between a mount's death and its file system's shutdown.
 
 A service that runs `parvol cgroup add --own` before its database, as the drop-ins do, has no gap: that call freezes it.
 
 ## Tests
-`a_cgroup_cannot_escape_its_freeze_by_being_made_again` and the three after it in `parvol/tests/mount/cgroups.rs`. The first of those is the expected failure.
+`a_cgroup_cannot_escape_its_freeze_by_being_made_again` and the four after it in `parvol/tests/mount/cgroups.rs`. The second of those is the expected failure.

@@ -10,4 +10,5 @@ About 1 in 3,000 of the model's first walks with [pledges](../pledges.md) stalle
 | 9000271469 | A follower was resumed while it was still joining, when no comparison is made. The leader credited it with entries that it had forgotten, and never sent them again. | After a loss of messages, such a follower's first ack replaces the earlier ones. |
 
 ## Test
-`the_walks_that_once_failed_pass` in the model's `pledges.rs`.
+The walks needed pledges, which are gone. In the order of the table, the model's `scenarios/witnesses.rs` has `a_follower_that_was_outvoted_leaves_the_term`, `a_candidate_merges_again_with_a_late_vote`
+and `a_follower_that_is_resumed_while_it_joins_is_sent_its_entries_again`. Their planted faults are `StayOutvoted`, `IgnoreLateVotes` and `KeepAcksOfJoining`.

@@ -1,6 +1,6 @@
 # 2463. A reader waits for good on a disk position that the manager has forgotten
 
-**This bug is open.** It loses nothing, and the owner is served.
+**This bug is open.** It loses nothing, and an attached owner is served.
 
 ## How it showed
 On e1912917, 2 of 600 new seeds ended with "C7: waited in vain for the answers to readers", after every fault had healed:
@@ -21,15 +21,17 @@ The manager's log shows neither position as stored. Nothing ends the wait: `NotL
 That left the reader alone with the position. The node was never told, so its generation did not rise, which is what ends such a refusal otherwise.
 Readers have carried positions since c05686d0, which is later than 085a9b93. That was not bisected.
 
-A new attachment gets the manager's positions, so attaching the reader again should end the wait. That was not tried.
+A fence carries the same positions, so a takeover waits in the same way. A new attachment gets the manager's positions, so starting the gateway again should end the wait.
 
-## A candidate fix
-With [2463-fix.patch](2463-fix.patch), a reader whose chunk is stalled asks a manager once a second, and takes its positions even if they are earlier.
-
-Both seeds pass with it on e1912917. In 2494231000359 the refusals begin at the same instant and end 1 s later. In 3354974000061 the run takes another course, so that pass shows little.
-
-Nothing else was run, and it has had no review. It has a price: the reader drops evidence of a restore, and is then protected only as well as a new attachment is. Whether that lets its reads go back must be checked first.
-The alternative, not tried, is for a manager to hand out only stored positions, which protects readers from fewer restores.
+## Options
+| Option | Result |
+|---|---|
+| The gateway gives up a position if only that voter lacks one, and all the others are trusted and agree to a new round ([2463-lone-older-copy.patch](2463-lone-older-copy.patch)) | Built and reverted. It ended the wait, but [gave old data](2560-second-older-copy-looks-lone.md) beside two restored disks. |
+| A stalled reader takes the manager's positions, even if they are earlier ([2463-fix.patch](2463-fix.patch)) | Both seeds passed. But it drops the evidence also when two disks lack it, or the other holder is absent, so reads could go back. |
+| A manager hands out only stored positions | Not built. Those are up to 10 s old until it misses the node, so more restores would pass. A restore of the metadata would bring the wait back. |
+| The gateway tells the node or the manager | Not built. Any reader could then make two nodes older copies, and stop every volume on them (C14, C22). |
+| The leader just serves beside the other voters | Not built. The reader would wait again whenever one of them is down. |
 
 ## Test
-`known_issue_a_reader_waits_although_every_fault_has_healed` in `sim/tests/readers.rs` plays the first seed, and any change of timing can hide the bug from it. A directed scenario would attach a reader, restart the manager before it stores a position, and restore that disk to before it.
+`known_issue_a_position_that_only_a_gateway_has_holds_it_up` in `node/tests/scenarios/older_copies.rs`, for a reader and a takeover, and for a leader's disk and a follower's.
+A fix must also pass the three tests after it, in which the position must not be given up.

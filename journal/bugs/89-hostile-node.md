@@ -45,6 +45,7 @@ Guard the nodes' keys.
 Two liars can hold half each. [security.md](../../docs/security.md#a-hostile-node) lists what one can tell a manager.
 
 ## Test
+`known_issue_a_peer_holds_a_nodes_free_space_for_seconds` is the expected failure, for the second row above.
 The three `a_peer_cannot_keep_a_nodes_free_space_` scenarios in `node/tests/scenarios/hostile/peer.rs` fail without the lapse.
 The budget has `a_manager_reads_only_two_of_a_credentials_longest_reports_at_once` in `parvol/tests/security/crowds.rs`.
 The other fixes have `under_tls_it_takes_the_word_of_two_servers_to_stop_a_manager` in `parvol/tests/returning_nodes`, `node/tests/scenarios/old_copies.rs`, and in `manager/tests/volumes.rs`

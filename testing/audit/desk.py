@@ -51,9 +51,9 @@ class SmallCluster(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(done.returncode, 0, done.stderr)
         return done.stdout
 
-    def refused(self, words, saying=""):
+    def refused(self, words, saying="", statuses=(1, 2)):
         done = self.command(words)
-        self.assertIn(done.returncode, (1, 2), (words, done.stderr))
+        self.assertIn(done.returncode, statuses, (words, done.stderr))
         self.assertIn(saying, done.stderr)
         self.assertNotIn("panicked", done.stderr)
 
@@ -195,7 +195,7 @@ class Desk(SmallCluster):
         self.works("--config db.toml volume show db")
         for words in "attach other --socket s", "volume show other", "volume delete db --yes", "node trust 1":
             self.refused(f"--config db.toml {words}")
-        self.refused("--config nobody.toml volume show db")
+        self.refused("--config nobody.toml volume show db", "no manager could answer", statuses=(75,))
         self.works("volume delete db --yes")
         self.works("volume create db --size 64M --chunk-size 64M")
         self.refused("--config db.toml attach db --socket s")

@@ -114,7 +114,7 @@ class Script:
         asks = "says", "C9", "parvol node trust", "status"
         parts = {**each((N1, N2), START), LEFT: [self.attach(patience=4)]}
         self.step("power is back for two, and for a new owner", parts, ("stalls", "C9"), asks)
-        self.step("the operator trusts them", {}, ("does", "C9", "node", "trust", "1", "2"), self.serves("C9"))
+        self.step("the operator trusts them", {}, ("trusts", "C9", "1", "2"), self.serves("C9"))
         self.step("the third returns", {N3: [START]}, self.mends("C9"))
 
     def old_disks(self):

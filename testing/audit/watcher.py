@@ -51,6 +51,12 @@ class Watcher(Machine):
 
         self.expect(promises, f"{text!r} from {' '.join(words)}", look)
 
+    def trusts(self, promises, *nodes):
+        """Plain trust must be enough, unless `status` says that the power cut has torn a write."""
+        advice = self.parvol("status")[1]
+        is_torn = "--accept-loss" in advice and "has dropped a write" in advice
+        self.does(promises, "node", "trust", *nodes, *["--accept-loss"] * is_torn)
+
     def create(self):
         self.says("setup", "3 up", "status")
         size = str(CHUNK * CHUNKS * SECTOR >> 20)

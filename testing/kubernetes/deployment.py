@@ -65,7 +65,7 @@ def await_driver():
 def log_of(node, part):
     """All that the present and the last containers of that part have printed on the node."""
     container = "holder" if part == "holder" else "driver"
-    return "".join(map(hosts.read, (STATE / node / "log/pods").glob(f"{NAMESPACE}_parvol-{part}-*/{container}/*.log")))
+    return "\n".join(map(hosts.read, (STATE / node / "log/pods").glob(f"{NAMESPACE}_parvol-{part}-*/{container}/*.log")))
 
 
 def start_parvol():

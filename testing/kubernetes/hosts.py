@@ -74,7 +74,8 @@ def make_group(group):
 
 def pid(host):
     number = int(read(STATE / host / "pid") or 0)
-    assert number in members(host), f"{host} is not running"
+    # Version 1 does not promise a whole list of a group's members while they change.
+    assert f"/{groups()[0].name}/{host}/" in read(f"/proc/{number}/cgroup"), f"{host} is not running"
     return number
 
 

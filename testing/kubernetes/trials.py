@@ -123,14 +123,15 @@ def reboot(pg):
     return figures
 
 
-def lose_node(pg, fault, repair, while_lost=lambda node, pod: None):
+def lose_node(pg, fault, repair, while_lost=lambda node, pod: None, while_moving=lambda: None):
     old, node, volume, _, reader = pg.pod(), pg.node(), volume_of("pg"), Session(pg), Session(pg, writes=False)
     is_ready = lambda: "NotReady" not in kubectl(f"get node {node}")
     began = now()
     fault(node)
     wait_for(f"{node} is not ready", lambda: not is_ready())
     noticed = now()
-    moved = pg.await_successor(old, 30)
+    while_moving()
+    moved = pg.await_successor(old, 30 - (now() - noticed))
     assert pg.node() != node
     while_lost(node, old)
     writer = Session(pg)
@@ -151,8 +152,21 @@ def dead_node(pg):
 
 
 @trial
+def killed_failover(pg):
+    """The same if both controllers are killed while they fence the node."""
+    before = set(log_of(CONTROLLER, "controller").splitlines())
+
+    def kill_controllers():
+        wait_for("the fence has begun", lambda: "detaching it" in (parvol(f"volume show {volume_of('pg')}")["owner"] or ""), 30)
+        send(CONTROLLER, COMMANDS["controller"])
+        assert not any("deleting the pod" in it for it in set(log_of(CONTROLLER, "controller").splitlines()) - before), "the kill came too late"
+
+    return lose_node(pg, hosts.crash, hosts.boot, while_moving=kill_controllers)
+
+
+@trial
 def isolated_node(pg):
-    """The same for a node with 100 other pods that reaches only the database's clients. Its pod gives no old answer."""
+    """The database also moves from a node with 100 other pods that reaches only the database's clients. Its pod gives no old answer."""
     def is_frozen(node, pod):
         events = on(node, "sh", "-c", f"cat $(find /sys/fs/cgroup -path '*pod{pod['metadata']['uid']}/cgroup.freeze')")
         assert events == "1" and processes(node, "^postgres"), "the old database is not frozen"
@@ -179,14 +193,15 @@ def outage(pg):
 @trial
 def lost_kubernetes(pg):
     """A node that loses only Kubernetes keeps its database. A volume that has lost its assignment gets it again."""
-    node, session = pg.node(), Session(pg)
+    old, node, session = pg.pod(), pg.node(), Session(pg)
     on(node, "nft", "table inet cut { chain host { type filter hook input priority 0; tcp sport 6443 drop; }; }")
     wait_for(f"{node} is not ready", lambda: "NotReady" in kubectl(f"get node {node}"))
     time.sleep(15)  # Longer than the controller takes to move a pod.
     on(node, "nft", "delete table inet cut")
     wait_for(f"{node} is ready", lambda: "NotReady" not in kubectl(f"get node {node}"))
     session.stop()
-    old = pg.pod()
+    kept = pg.pod()["metadata"]
+    assert kept.get("uid") == old["metadata"]["uid"] and "deletionTimestamp" not in kept, "its pod was deleted"
     # It fails if the controller assigns the volume again before the fence has ended.
     on("control", PARVOL, "volume", "unassign", volume_of("pg"), node, "--force", "--config", HOME / "admin.toml", check=False)
     pg.await_successor(old, 60)
@@ -226,7 +241,7 @@ def killed_format(pg):
         send(node, COMMANDS["holder"] if kind == "ext4" else f"parvol mount {volume}")
         parvol(f"volume set {volume} --iops 0")
         shell(kind, "echo kept > /data/file; sync /data/file /data")
-        assert f"making {kind} on {volume} again" in log_of(node, "holder")
+        assert re.search(f"{volume}: .*holds only an interrupted format", log_of(node, "holder"))
         remove(f"statefulset/{kind}")
         wait_for("the volume is free", lambda: not parvol(f"volume show {volume}")["host"])
         idle(kind, kind, node)
@@ -237,17 +252,18 @@ def killed_format(pg):
 
 
 @contextlib.contextmanager
-def killing(part, node, call, stalled=None):
-    """Kills that part once it has logged the call which the block sets off. The process `stalled` makes the call last."""
-    count = lambda: log_of(node, part).count(f"/{call} begins")
-    before = count()
-    stalled and send(*stalled, signal.SIGSTOP)
+def killing(part, node, call, stalled):
+    """Kills that part in the call which the block sets off. The process `stalled` is stopped, so that the call lasts."""
+    before = set(log_of(node, part).splitlines())
+    count = lambda words: sum(f"/{call}{words}" in it for it in set(log_of(node, part).splitlines()) - before)
+    send(*stalled, signal.SIGSTOP)
     try:
         yield
-        wait_for(f"{call} begins", lambda: count() > before, pause=0.002)
+        wait_for(f"{call} is under way", lambda: count(" begins") > count(":"), pause=0.002)
         send(node, COMMANDS[part])
+        assert not count(" is done"), f"{call} was done before the kill"
     finally:
-        stalled and send(*stalled, signal.SIGCONT)
+        send(*stalled, signal.SIGCONT)
     # The kubelet would wait longer before each restart.
     kubectl(f"delete {pods_of(part, node)}")
     await_driver()
@@ -257,22 +273,24 @@ def killing(part, node, call, stalled=None):
 def killed_calls(pg):
     """A volume's whole life, with the controller or the plugin killed in each call."""
     node, session = other_worker(pg.node()), Session(pg)
-    controller = lambda call: killing("controller", CONTROLLER, call, ("control", "parvol manager run"))
-    plugin = lambda call, stalled=None: killing("plugin", node, call, stalled)
+    manager, holder = ("control", "parvol manager run"), (node, COMMANDS["holder"])
+    mount = lambda claim: (node, f"parvol mount {volume_of(claim)}")
+    controller = lambda call: killing("controller", CONTROLLER, call, manager)
+    plugin = lambda call, stalled: killing("plugin", node, call, stalled)
     free = lambda claim: wait_for("the volume is free", lambda: not parvol(f"volume show {volume_of(claim)}")["host"])
     storage_class("xfs", **XFS)
     with controller("CreateVolume"):
         claim("first", "320Mi", "xfs")
-    with plugin("NodeStageVolume", (node, COMMANDS["holder"])):
+    with plugin("NodeStageVolume", holder):
         idle("first", "first", node)
     digest = shell("first", "head -c 8000000 /dev/urandom > /data/file; sync /data/file /data; md5sum /data/file")
     with controller("CreateSnapshot"):
         source = snapshot("early", "first")
     await_snapshot("early")
-    with plugin("NodeExpandVolume"), controller("ControllerExpandVolume"):
+    with plugin("NodeExpandVolume", mount("first")), controller("ControllerExpandVolume"):
         grow("first", "640Mi")
     wait_for("the claim has grown", lambda: capacity("first") == "640Mi")
-    with plugin("NodeUnpublishVolume"):
+    with plugin("NodeUnpublishVolume", holder):
         kubectl("delete --wait=false statefulset/first")
     free("first")
     with controller("CreateVolume"):
@@ -280,10 +298,13 @@ def killed_calls(pg):
     volume_of("restored")
     with controller("CreateVolume"):
         claim("cloned", "640Mi", "xfs", dataSource={"kind": "PersistentVolumeClaim", "name": "first"})
-    with plugin("NodePublishVolume"):
-        idle("cloned", "cloned", node)
+    idle("cloned", "cloned", node)
     assert shell("cloned", "md5sum /data/file") == digest
-    with plugin("NodeUnstageVolume"):
+    with plugin("NodePublishVolume", mount("cloned")):
+        idle("second", "cloned", node)
+    assert shell("second", "md5sum /data/file") == digest
+    remove("statefulset/second")
+    with plugin("NodeUnstageVolume", manager):
         kubectl("delete --wait=false statefulset/cloned")
     free("cloned")
     for name in ["first", "restored"]:

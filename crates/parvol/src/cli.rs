@@ -279,9 +279,6 @@ pub struct Mount {
     /// With --format: which file system to make [default: ext4]
     #[arg(long, requires = "format", value_name = "TYPE")]
     pub fs_type: Option<FsType>,
-    /// With --format: also format a volume whose last format was interrupted, and erase whatever was written to it since
-    #[arg(long, requires = "format", conflicts_with = "standby")]
-    pub redo_format: bool,
     /// Take the volume from its present owner, whose reads and writes are refused from then on
     #[arg(long)]
     pub force: bool,

@@ -297,17 +297,67 @@ fn a_client_that_is_replaced_without_a_manager_is_stored_when_one_is_back() {
     run_returning_clients(&port, "after_restart");
 }
 
+/// Plays a case while no manager runs, and kills the gateway before one does. Its successor is on that host.
+fn play_in_an_outage(cluster: &mut Cluster, gateway: Process, port: &str, case: &str, host: &str) -> Process {
+    cluster.signal("manager", Signal::KILL);
+    run_returning_clients(port, case);
+    rustix::process::kill_process(gateway.pid(), Signal::KILL).unwrap();
+    cluster.restart("manager");
+    move_address(cluster, gateway, port, host, "")
+}
+
+/// Bug 2162.
+#[test]
+fn a_client_that_was_replaced_while_no_manager_answered_is_refused_on_another_host() {
+    let (mut cluster, gateway, port) = three_chunks_over_tcp("");
+    let _next = play_in_an_outage(&mut cluster, gateway, &port, "before_restart", "b");
+    run_returning_clients(&port, "after_restart");
+}
+
+/// Bug 2162. The managers never hear of clients 1 to 13, and no host sees more than one outage.
+#[test]
+fn so_are_many_after_several_outages_and_a_gateway_at_another_port() {
+    let (mut cluster, mut gateway, port) = three_chunks_over_tcp("");
+    run_returning_clients(&port, "in_turn 0 0");
+    gateway = play_in_an_outage(&mut cluster, gateway, &port, "in_turn 1 12", "b");
+    gateway = play_in_an_outage(&mut cluster, gateway, &port, "in_turn 13 13", "c");
+    let (elsewhere, other_port) = listen(&cluster, "--listen 127.0.0.1:0 --force", "elsewhere.log");
+    run_returning_clients(&other_port, "in_turn 20 21");
+    drop(elsewhere);
+    for (host, options, case) in [
+        ("d", "", "only_the_last 0 13"),
+        ("e", "", "only_the_last 0 13"),
+        ("e", "--forget-clients", "in_turn 0 0"),
+        ("f", "", "in_turn 1 2"),
+    ] {
+        gateway = move_address(&cluster, gateway, &port, host, options);
+        run_returning_clients(&port, case);
+    }
+}
+
+/// Plays a case, and then loses the gateway's host and the metadata.
+fn play_and_lose_the_metadata(before: &str, after: &str) {
+    let (mut cluster, gateway, port) = three_chunks_over_tcp("");
+    run_returning_clients(&port, before);
+    rustix::process::kill_process(gateway.pid(), Signal::KILL).unwrap();
+    cluster.signal("manager", Signal::KILL);
+    fs::remove_file(cluster.path("manager.redb")).unwrap();
+    succeed(cluster.command("manager recover --config").arg(cluster.path("manager.toml")));
+    cluster.restart("manager");
+    let _next = move_address(&cluster, gateway, &port, "b", "--host-is-off");
+    run_returning_clients(&port, after);
+}
+
+#[test]
+fn the_last_replaced_clients_are_refused_on_another_host_after_the_metadata_was_lost() {
+    play_and_lose_the_metadata("in_turn 0 8", "only_the_last 0 8");
+}
+
 /// What is left of bug 2162.
 #[test]
 #[should_panic(expected = "a replaced client has written over its successor")]
-fn known_issue_a_client_that_was_replaced_while_no_manager_answered_is_unknown_on_another_host() {
-    let (mut cluster, gateway, port) = three_chunks_over_tcp("");
-    cluster.signal("manager", Signal::KILL);
-    run_returning_clients(&port, "before_restart");
-    rustix::process::kill_process(gateway.pid(), Signal::KILL).unwrap();
-    cluster.restart("manager");
-    let _next = move_address(&cluster, gateway, &port, "b", "");
-    run_returning_clients(&port, "after_restart");
+fn known_issue_an_earlier_replaced_client_is_unknown_on_another_host_after_the_metadata_was_lost() {
+    play_and_lose_the_metadata("in_turn 0 9", "only_the_last 0 9");
 }
 
 #[test]

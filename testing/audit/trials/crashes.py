@@ -225,14 +225,32 @@ async def power_cuts(t):
     c.start_node(2)
     await t.serving("P24", "once power is back for two nodes")
     await t.sweep("P2 P24")
+    await trust_after_a_cut(t, amid_writes=True)
+    await t.settle("P25")
+    await c.nodes[3].stop()
+    await t.serving("P16", "while node 3 is dead")
+    await trust_after_a_cut(t, amid_writes=False)
+
+
+async def trust_after_a_cut(t, amid_writes):
+    """Node 3 is down, and the others lose power and their owner. Plain trust must be enough, unless a write was torn."""
+    c = t.cluster
     await t.gateway.stop()
+    if not amid_writes:
+        await asyncio.sleep(5)
     await cut_power(t, [1, 2])
     c.start_node(1)
     c.start_node(2)
     waiting = t.begin_attach()
     await t.stalled("P17 P25", 6)
-    await t.says("P25", "parvol node trust")
+    await t.says("P25", "parvol node trust --without 3")
+    advice = (await c.command("status"))[2]
     await t.does("P25", "node", "trust", 1, 2)
+    if "--accept-loss" in advice:
+        is_torn = amid_writes and "has dropped a write" in advice
+        t.judge("P25", "only a torn write makes `status` ask for --accept-loss", is_torn, advice)
+        await t.stalled("P17 P25", 6)
+        await t.does("P25", "node", "trust", "--without", 3, "--accept-loss")  # No write is excused for it.
     await t.attach(gateway=waiting, promises="P25")
     await t.serving("P25", "once the operator trusts two nodes")
     await t.sweep("P25")

@@ -24,6 +24,8 @@ const LEAST_BYTES_PER_SECOND: u64 = 10 << 20;
 
 /// More than one thread of fio's makes. It would pause to enlarge a log, so each gets room for this at once.
 const MOST_PER_SECOND: f64 = 250_000.0;
+/// fio refuses to start with room for more.
+const MOST_LOG_ENTRIES: u64 = 1 << 20;
 
 #[derive(Clone, Copy)]
 pub struct Fio<'a> {
@@ -60,6 +62,7 @@ impl Fio<'_> {
                 (length, (end.as_secs_f64() * MOST_PER_SECOND) as u64, end.as_secs())
             }
         };
+        let entries = entries.min(MOST_LOG_ENTRIES);
         let options =
             format!("{length} --per_job_logs=0 --log_entries={entries} --disable_clat=1 --disable_slat=1");
         self.start(target, jobs, &options, seconds, Some(turn))?;

@@ -12,11 +12,13 @@ def test():
         disk = connect(rig.volume("v", "1G"))
 
         def resync(node):
-            """Starts a stopped node once the log has moved on."""
+            """Starts a stopped node once the log has moved on. Gives the leaders before and after."""
             for _ in range(80):
                 disk.pwrite(random.randbytes(MIB), 500 * MIB)
             wait_for("notice", lambda: rig.health() != "ok")
+            before = rig.leader("v")
             rig.start(node), rig.healthy()
+            return {before, rig.leader("v")}
 
         def make_leader(node):
             for _ in range(40):
@@ -37,11 +39,18 @@ def test():
 
         leader = rig.leader("v")
         with_zeroes, follower = sorted({1, 2, 3} - {with_holes}, key=lambda node: node != leader)
-        for leader in with_holes, with_zeroes:
-            make_leader(leader), rig.stop(follower)
-            for offset in OFFSETS:
-                disk.pwrite(random.randbytes(PAGE), offset)
-            resync(follower)
+
+        def resync_under(leader):
+            """The chunk may be handed over meanwhile, and then this starts again."""
+            for _ in range(20):
+                make_leader(leader), rig.stop(follower)
+                for offset in OFFSETS:
+                    disk.pwrite(random.randbytes(PAGE), offset)
+                if resync(follower) == {leader}:
+                    return
+            raise TimeoutError(f"node {leader} never led a whole resync")
+
+        resync_under(with_holes), resync_under(with_zeroes)
         time.sleep(6), rig.run("volume", "verify", "v")
         used = {node["id"]: node["used_bytes"] // MIB for node in rig.ask("node", "list")}
         excess = used[follower] - used[with_zeroes]

@@ -22,7 +22,7 @@ use crate::shared::Shared;
 use crate::{Sight, Sights};
 
 /// How long a roll call waits for a host that seems to be up.
-const LOST_AFTER_TIMEOUTS: u64 = 8;
+pub(crate) const LOST_AFTER_TIMEOUTS: u64 = 8;
 
 /// What one host sends another.
 #[derive(Clone, Debug, Hash)]
@@ -417,7 +417,6 @@ impl Host {
                     process.carry_out_effects(&mut self.disk, out);
                 }
                 process.arrived.extend(id.map(|id| (id, payload)));
-                out.sights.note(Sight::Pledged, matches!(message.body, Body::AppendPledged(..)));
                 let was_untrusted = process.group.is_untrusted();
                 let (is_reset, before) = (matches!(message.body, Body::Reset(_)), process.group.identity());
                 process.group.handle_message(from, message, &process.links);
@@ -430,7 +429,9 @@ impl Host {
             Packet::FromOwner(echo, expected) => {
                 out.sights.note(Sight::OwnerEchoed, true);
                 process.note_objection(echo.epoch, &expected);
-                process.take_owner_echo(&echo, expected)
+                let watermark = process.watermark_for(Some(echo.epoch), expected.watermark.as_deref());
+                let expected = Expected { watermark: watermark.map(Box::new), ..expected };
+                process.group.on_owner_echo(&echo, &expected, process.links.is_owner_beside_a_voter)
             }
             Packet::FromManager(question, watermark) => {
                 let watermark = process.watermark_for(None, Some(&watermark)).expect("one is carried");
@@ -471,9 +472,6 @@ impl Host {
                 None => process.group.fence(request.epoch, &mut process.links),
             });
         let term = process.group.term();
-        if let (Some(pledge), Ok(_)) = (expected.pledge, admission) {
-            process.take_owner_echo(&pledge.echo(request.epoch), expected.clone());
-        }
         let (asked, repeated) = (request.asked(), matches!(admission, Ok(Admission::Answered(_))));
         out.sights.note(Sight::Duplicate, repeated && request.command.is_some());
         let is_short = process.links.rooms.iter().any(|&room| room <= HEADROOM);
@@ -586,12 +584,6 @@ impl Process {
         let damaged = std::mem::take(&mut self.damaged);
         damaged.iter().for_each(|&id| self.group.handle_damaged(id));
         !damaged.is_empty()
-    }
-
-    fn take_owner_echo(&mut self, echo: &OwnerEcho, expected: Expected) {
-        let watermark = self.watermark_for(Some(echo.epoch), expected.watermark.as_deref());
-        let expected = Expected { watermark: watermark.map(Box::new), ..expected };
-        self.group.on_owner_echo(echo, &expected, self.links.is_owner_beside_a_voter)
     }
 
     /// Carries out a follower's effects so far, without a poll.
@@ -765,8 +757,7 @@ impl Process {
 fn send(disk: &Disk, to: ReplicaId, message: Message, out: &mut Outbox) -> Option<EntryId> {
     let mut payload = WriteId::default();
     if let Some(entry) = message.entry() {
-        let unwitnessed = || disk.unwitnessed.iter().find(|it| it.entry.id == entry.id);
-        match disk.live.records.get(&entry.id).map(|it| &**it).or_else(unwitnessed) {
+        match disk.live.records.get(&entry.id) {
             Some(record) if record.damaged => return Some(entry.id),
             Some(record) => payload = record.payload,
             None => out.events.push(Event::Missing(entry.id)),

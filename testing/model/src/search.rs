@@ -50,6 +50,8 @@ pub struct Budget {
     pub damages: u8,
     /// A leader's timer runs out.
     pub timeouts: u8,
+    /// A replica's roll calls give up on the silent. That counts only in a search that [calls rolls](Search::calls_rolls).
+    pub deadlines: u8,
     /// Any owner reads a whole chunk at any replica that believes it serves.
     pub reads: u8,
     /// Something that would wait for calm happens in the midst of things.

@@ -73,7 +73,6 @@ sights! {
     OwnerEchoed: "an owner answers as a witness",
     OwnerGone: "a manager stands in for an owner that is gone",
     Unwitnessed: "a leader drops an entry that lacks witnesses",
-    Pledged: "an entry travels on its owner's pledge",
     OutlastedTwoFaults: "a group serves with one host dead and another restarted",
 }
 

@@ -49,8 +49,6 @@ pub const FORKS_OF_SHORT_LOGS: u64 = 8_000_000_000;
 pub const RESUMES: u64 = 9_000_000_000;
 /// From this seed on, those walks also keep owners' objections.
 pub const OBJECTIONS: u64 = RESUMES + 500_000;
-/// Owners give pledges in this many walks, which begin this far past [`WITNESSES`], [`RESUMES`] and [`OBJECTIONS`].
-pub const PLEDGES: u64 = 250_000;
 /// Such a walk tries the death of one host and the restart of others after this many turns.
 const TURNS_BETWEEN_TWO_FAULTS: u32 = 2_000;
 /// While a replica is log-only, such a walk tries the loss of each disk after this many turns.
@@ -244,9 +242,6 @@ impl Walk {
         }
         if (WITNESSES..OLDEST_LEVEL).contains(&seed) || seed >= RESUMES {
             world.require_witnesses();
-        }
-        if world.has_witnesses && seed / PLEDGES % 2 == 1 {
-            world.give_pledges();
         }
         if seed >= OBJECTIONS {
             world.keep_objections();

@@ -82,6 +82,8 @@ pub enum Step {
     Poll(HostId),
     /// Its timer, if it has one, runs out.
     Timeout(HostId),
+    /// So much time passes that its roll calls give up on the silent. No timer runs out.
+    Deadline(HostId),
     /// Somebody needs a leader.
     Wake(HostId),
     /// It stands in this term, whatever a pre-vote would have said.
@@ -202,7 +204,6 @@ pub struct World {
     calls_rolls: bool,
     pub(crate) has_witnesses: bool,
     keeps_objections: bool,
-    pub(crate) gives_pledges: bool,
     is_owner_gone: bool,
     /// The host on whose machine the owners run.
     owners_host: Option<HostId>,
@@ -251,7 +252,6 @@ impl World {
             calls_rolls: false,
             has_witnesses: false,
             keeps_objections: false,
-            gives_pledges: false,
             is_owner_gone: false,
             owners_host: None,
             may_fork: false,
@@ -407,20 +407,14 @@ impl World {
                 let epoch = self.owners.take_over(forgotten);
                 self.name_owner(epoch, forgotten > 0);
             }
-            Step::Issue(epoch, job) => {
-                let id = self.owners.issue(epoch, job, &mut self.oracle);
-                id.filter(|_| self.gives_pledges).into_iter().for_each(|id| self.pledge(id));
-            }
+            Step::Issue(epoch, job) => drop(self.owners.issue(epoch, job, &mut self.oracle)),
             Step::Cancel(id) => self.owners.cancel(id, &mut self.oracle),
             Step::Submit(id, at) | Step::SubmitLate(id, at) | Step::SubmitUnheard(id, at) => {
                 let (request, heard) =
                     (self.owners.requests[id].clone(), step != Step::SubmitUnheard(id, at));
                 let is_fresh = step == Step::Submit(id, at) || self.may_fork && !heard;
-                let first = self.first_expected(&request);
-                let expected = match is_fresh {
-                    true => Expected { pledge: first.pledge, ..self.expected(request.epoch, request.chunk) },
-                    false => first,
-                };
+                let expected =
+                    if is_fresh { self.expected(request.epoch, request.chunk) } else { Expected::default() };
                 return self.on_host(at, |host, out| host.submit(&request, &expected, heard, out));
             }
             Step::ReadLive(range, at) => {
@@ -502,6 +496,9 @@ impl World {
                 if group.timer(links).is_some() {
                     group.handle_timeout(links);
                 }
+            }),
+            Step::Deadline(at) => self.on_process(at, |Process { links, .. }| {
+                links.clock = links.clock.map(|clock| clock + crate::host::LOST_AFTER_TIMEOUTS)
             }),
             Step::Wake(at) => self.on_process(at, |process| process.group.wake()),
             Step::Stand(at, term) => {

@@ -5,7 +5,8 @@
 
 use std::time::Duration;
 
-use parvol_api::AdminState;
+use parvol_api::{AdminState, Rejection};
+use parvol_manager::cluster::Cluster;
 use parvol_types::limits::{REPLICAS, STORE_MARGIN_BYTES};
 use parvol_types::{ChunkId, NodeId};
 use rand::Rng as _;
@@ -117,10 +118,7 @@ impl Simulation {
         });
         let Some(chunk) = movable.map(|(&chunk, _)| chunk).choose(&mut self.rng) else { return Ok(()) };
         self.count_if_full_among("drains", Some(chunk), 1);
-        // A manager that has just started refuses until it has heard from enough of the other nodes.
-        self.demand_within(TIMEOUT, "`node drain` to work", |simulation| {
-            simulation.control.decide(|cluster| cluster.set_admin_state(drained, AdminState::Drain)).is_some()
-        })?;
+        self.order_drain(drained)?;
         self.demand("a drain", |simulation| {
             // Balancing may first give the last ample node to one of the chunk's other replicas.
             let holders = &simulation.holders()[&chunk];
@@ -130,6 +128,25 @@ impl Simulation {
         })?;
         self.cure(Fault::Drain, drained);
         Ok(())
+    }
+
+    /// A manager that has just started may find the node indispensable, until it has heard every running node.
+    /// The command is repeated after that refusal and no other.
+    fn order_drain(&mut self, node: NodeId) -> Result<(), Violation> {
+        let mut is_accepted = false;
+        self.demand_within(TIMEOUT, "`node drain` to work", |simulation| {
+            let running = simulation.machines.iter().filter(|it| it.running.is_some()).count();
+            let is_informed = simulation.control.nodes_up(simulation.now()) >= running;
+            let mut is_indispensable = false;
+            let drain = |cluster: &Cluster| {
+                let changes = cluster.set_admin_state(node, AdminState::Drain);
+                is_indispensable = matches!(changes, Err(Rejection::Indispensable(_)));
+                changes
+            };
+            is_accepted = simulation.control.decide(drain).is_some();
+            is_informed || !is_indispensable
+        })?;
+        if is_accepted { Ok(()) } else { Err(self.stuck("the manager to accept `node drain`")) }
     }
 
     /// The nodes that say that they are full. Only the counts of what was reached rely on their word.

@@ -79,7 +79,7 @@ pub(crate) struct Gateway {
     submitted: u64,
     /// The trims that have timed out and go on, since the volume was last idle.
     overdue_trims: Vec<Range>,
-    /// The chunks that have had part of a cross-chunk write since then, or in which a takeover may abort one.
+    /// The chunks that have had part of a cross-chunk write or trim since then, or in which a takeover may abort one.
     crossed_chunks: BTreeSet<u32>,
 }
 
@@ -425,7 +425,7 @@ impl Gateway {
                 is_read: matches!(request, Request::Read(_) | Request::Extents(_)),
             };
             let ends = [in_flight.range.offset, in_flight.range.end() - 1].map(|it| self.chunk_at(it).index);
-            if in_flight.is_write && ends[0] != ends[1] {
+            if matches!(request, Request::Write { .. } | Request::Zero(_)) && ends[0] != ends[1] {
                 self.crossed_chunks.extend(ends);
             }
             self.submitted += 1;
@@ -529,6 +529,7 @@ fn outcome(result: &Result<Reply, Failure>) -> &'static str {
         Ok(Reply::Extents { .. }) => "block status checked",
         Err(Failure::Fenced { .. }) => "requests fenced",
         Err(Failure::TimedOut { .. }) => "requests timed out",
+        Err(Failure::Blocked { .. }) => "requests blocked",
         Err(_) => "requests refused",
     }
 }

@@ -192,6 +192,9 @@ impl History {
                 written.iter().for_each(|&part| shown[places(described, part)].fill(Sector::Explained));
                 self.explain(turn, shown)
             }
+            Err(Failure::Blocked { certain }) if !self.may_be_blocked(turn, *certain) => {
+                Err(Violation::Refused(turn))
+            }
             Err(
                 Failure::Fenced { certain: true }
                 | Failure::TimedOut { certain: true }
@@ -206,6 +209,21 @@ impl History {
                 | Failure::SnapshotDeleted,
             ) => Err(Violation::Refused(turn)),
         }
+    }
+
+    /// C11 lets a gateway refuse a trim across a border that waits for an earlier change. The changes that were
+    /// cancelled for that trim fail with it, and so do those that were cancelled for them.
+    fn may_be_blocked(&self, turn: Turn, certain: bool) -> bool {
+        let is_open = |it: &&Change| it.turn.epoch == turn.epoch && !it.outcome.is_some_and(Outcome::is_in);
+        let is_waiting_trim = |trim: &Change| {
+            let mut earlier = self.changes[..self.place_of(trim.turn)].iter().filter(is_open);
+            trim.content == Content::Zeroes
+                && trim.range.offset / self.chunk_bytes != (trim.range.end() - 1) / self.chunk_bytes
+                && earlier.any(|it| it.range.overlaps(trim.range))
+        };
+        let Some((own, later)) = self.changes[self.place_of(turn)..].split_first() else { return false };
+        let mut covers = later.iter().filter(is_open).filter(|it| it.range.overlaps(own.range));
+        own.turn == turn && if certain { is_waiting_trim(own) } else { covers.any(is_waiting_trim) }
     }
 
     /// The whole blocks that may hold data, now or when the writes in flight end. No range crosses a border.

@@ -109,6 +109,29 @@ fn a_refused_write_that_landed() {
 }
 
 #[test]
+fn a_request_that_is_blocked_without_a_waiting_trim_across_a_border() {
+    let blocked = |owner: &Owner, turn, certain| {
+        owner.history.clone().answer(turn, &Err(Failure::Blocked { certain })).is_ok()
+    };
+    let issue = |owner: &mut Owner, request| owner.history.issue(owner.epoch, &request);
+    let mut owner = Owner::new();
+    let free_trim = issue(&mut owner, Request::Zero(BOTH));
+    assert!(!blocked(&owner, free_trim, true));
+
+    let (write, _) = owner.issue(owner.epoch);
+    let read = issue(&mut owner, Request::Read(BOTH));
+    let trim_of_one_chunk = issue(&mut owner, Request::Zero(Range::new(BOTH.offset, SECTOR_BYTES)));
+    for turn in [write, read, trim_of_one_chunk] {
+        assert!(!blocked(&owner, turn, true) && !blocked(&owner, turn, false), "{turn}");
+    }
+
+    let trim = issue(&mut owner, Request::Zero(BOTH));
+    assert!(blocked(&owner, trim, true) && !blocked(&owner, trim, false));
+    assert!(blocked(&owner, write, false) && !blocked(&owner, write, true));
+    assert!(!blocked(&owner, read, false));
+}
+
+#[test]
 fn an_old_owner_that_is_served_after_a_takeover() {
     let mut owner = Owner::new();
     owner.take_over();

@@ -96,11 +96,3 @@ fn a_reader_that_shows_part_of_a_write_is_caught() {
         (0..40).any(|step| is_caught(read_after_the_owner_died(with(ReaderIgnoresIntents, step), step * 50)))
     );
 }
-
-/// Bug 2463. A change of timing can hide it from this seed, and that does not fix it.
-#[test]
-#[should_panic(expected = "waited in vain for the answers to readers")]
-fn known_issue_a_reader_waits_although_every_fault_has_healed() {
-    let outcome = parvol_sim::run(Plan::draw(2_494_231_000_359), false);
-    outcome.result.unwrap_or_else(|violation| panic!("{violation}"));
-}

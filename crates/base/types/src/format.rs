@@ -191,7 +191,7 @@ macro_rules! primitives {
 }
 
 primitives!(encode_varint: bool, u16, u32, u64, usize);
-primitives!(encode_postcard: u8, i64, [u8; 8], [u16; 3], [u32; 2], String, Bytes, SocketAddr);
+primitives!(encode_postcard: u8, i64, [u8; 8], [u16; 3], [u32; 2], [u64; 4], String, Bytes, SocketAddr);
 
 fn encode_postcard(value: &impl serde::Serialize, bytes: &mut Vec<u8>) {
     postcard::to_io(value, bytes).expect("a vector takes any encoding");

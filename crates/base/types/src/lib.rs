@@ -1,6 +1,7 @@
 //! The names, limits and plain data that every other crate shares.
 
 pub mod access;
+pub mod client_note;
 pub mod control;
 mod deque_map;
 pub mod format;

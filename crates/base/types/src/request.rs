@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::client_note::ClientNote;
+use crate::limits::SECTOR_BYTES;
 use crate::{Epoch, Fingerprint, IndexSet, NodeId, Range, Seq, SnapshotId};
 
 /// A change to a chunk. It may be sent any number of times, to any replica, and takes effect once.
@@ -73,6 +75,8 @@ pub enum Op {
     /// From level 3: makes the blocks those of the chunk's newest snapshot, which this names, or zeroes if it has none. It is
     /// ordered like a `Freeze`, and also drops [`SnapshotId::ROLLBACK`].
     Rollback(Option<SnapshotId>),
+    /// From level 3: changes no block, and is kept for later owners, who get it with the answer to their fences.
+    Note(ClientNote),
 }
 
 impl Op {
@@ -81,7 +85,7 @@ impl Op {
         match self {
             Self::Write(range) | Self::Prepare(_, range) | Self::Decide(_, range) => range.len,
             Self::Zero(_) | Self::Abort(_) | Self::Resolve(..) | Self::Cancel(_) | Self::Freeze(_) => 0,
-            Self::PrepareZero(..) | Self::DecideZero(..) | Self::Rollback(_) => 0,
+            Self::PrepareZero(..) | Self::DecideZero(..) | Self::Rollback(_) | Self::Note(_) => 0,
         }
     }
 
@@ -104,7 +108,7 @@ impl Op {
             Self::Write(range) | Self::Zero(range) | Self::Cancel(range) => Some(range),
             Self::Prepare(_, range) | Self::Decide(_, range) => Some(range),
             Self::PrepareZero(_, range, _) | Self::DecideZero(_, range) => Some(range),
-            Self::Abort(_) | Self::Resolve(..) | Self::Freeze(_) | Self::Rollback(_) => None,
+            Self::Abort(_) | Self::Resolve(..) | Self::Freeze(_) | Self::Rollback(_) | Self::Note(_) => None,
         }
     }
 
@@ -116,6 +120,7 @@ impl Op {
             Self::Write(range) | Self::Prepare(_, range) => Some(Self::Cancel(range)),
             Self::Zero(range) if crate::limits::space_for_trim(range) > 0 => Some(Self::Cancel(range)),
             Self::Decide(border, _) => Some(Self::Abort(border)),
+            Self::Note(_) => Some(Self::Cancel(Range::new(0, SECTOR_BYTES))),
             Self::Zero(_) | Self::Abort(_) | Self::Resolve(..) | Self::Cancel(_) | Self::Freeze(_) => None,
             Self::PrepareZero(..) | Self::DecideZero(..) | Self::Rollback(_) => None,
         }
@@ -148,7 +153,7 @@ pub enum Decision {
 /// A command or a fence has taken effect, durably.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Outcome {
-    /// Answers `Write`, `Zero`, `Prepare`, `Resolve`, `Cancel`, `Freeze` and `Rollback`.
+    /// Answers `Write`, `Zero`, `Prepare`, `Resolve`, `Cancel`, `Freeze`, `Rollback` and `Note`.
     Done,
     /// Answers `Decide` and `Abort`: the first decision, whichever command made it.
     Decided(Decision),

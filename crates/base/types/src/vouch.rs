@@ -8,17 +8,18 @@ use serde::{Deserialize, Serialize};
 use crate::control::Target;
 use crate::limits::{MAX_COUNTER, MAX_INDEX_SET_SPAN, REPLICAS};
 use crate::lineage::KnownDisk;
-use crate::request::Command;
 use crate::watermark::Watermark;
-use crate::witness::{Agreed, Announcement, OwnerEcho, Pledge};
+use crate::witness::{Agreed, Announcement, OwnerEcho};
 use crate::{Epoch, Incarnation, IndexSet, NodeId, ReplicaId, Seq, Term};
 
 /// Terms are divided into *eras* of this many. Each vouch starts one.
 const ERA_TERMS: u64 = 1 << 20;
-/// Eras are divided into *periods* of this many. The operator's word for a replica starts one.
+/// Eras are divided into *periods* of this many. The operator's word for a replica starts one, but never the first.
 const PERIOD_TERMS: u64 = 1 << 14;
 /// The most elections that a replica may have forgotten while neither the owner nor its partner heard of any.
 const UNHEARD_TERMS: u64 = ERA_TERMS / 2;
+/// The end of an era, from which a trust in each voter can lead into the next. No vouch starts that era.
+const LAST_TERMS: u64 = MAX_NAMED as u64 * PERIOD_TERMS;
 /// Each epoch number has this many terms to vouch in, above those of all lower numbers.
 const EPOCH_TERMS: u64 = 1 << 36;
 /// The most replicas that one vouch names: the voters, while one of them is being replaced.
@@ -41,9 +42,16 @@ pub fn is_operators_period(term: Term) -> bool {
     !period(term).0.is_multiple_of(ERA_TERMS)
 }
 
-/// The first term of a period that is later than any election which a replica in this term may have forgotten.
+/// The first term of an operator's period that is later than any election which a replica in this term may have forgotten.
 pub fn period_after(term: Term) -> Term {
-    period(Term(term.0.saturating_add(PERIOD_TERMS + PERIOD_TERMS / 2)))
+    let next = period(Term(term.0.saturating_add(PERIOD_TERMS + PERIOD_TERMS / 2)));
+    if is_operators_period(next) { next } else { Term(next.0 + PERIOD_TERMS) }
+}
+
+/// Whether a vouch may have started an era between a replica's term and a later one. A vouch leaps, so an era that
+/// merely follows a used-up one has none.
+pub fn may_pass_a_vouch(from: Term, to: Term) -> bool {
+    era(to) > era(Term(from.0.saturating_add(LAST_TERMS)))
 }
 
 /// The terms in which an epoch's owner may vouch. Half of all terms are left for elections, whatever it does.
@@ -128,9 +136,6 @@ pub struct Expected {
     /// With an owner's read: another call confirms it, so it needs no round. It travels as the request's kind.
     #[serde(skip)]
     pub is_confirmed_elsewhere: bool,
-    /// With a command. It travels in the request's body.
-    #[serde(skip)]
-    pub pledge: Option<Pledge>,
     /// With a fence or a reader's read: what earlier owners have handed on. It travels in the request's body.
     #[serde(skip)]
     pub watermark: Option<Box<Watermark>>,
@@ -191,21 +196,9 @@ impl Receipts {
         term: Term,
         it: &Announcement,
     ) -> Option<OwnerEcho> {
-        let is_well_formed = !matches!(it, Announcement::Entries(chain, ..) if !chain.is_well_formed());
+        let is_well_formed = !matches!(it, Announcement::Entries(chain, _) if !chain.is_well_formed());
         let echo = (is_well_formed && term < terms_of(epoch).end).then(|| self.agreed.hear(term, it))?;
-        self.agreed.invited.take_if(|_| !has_fenced);
-        let Agreed { term, is_pledge, invited, .. } = self.agreed;
-        Some(OwnerEcho { epoch, has_fenced, term, echo, is_pledge, is_invited: invited.is_some() })
-    }
-
-    /// Agrees in advance to the slot of a command that has yet to be sent, if the leader has invited that.
-    pub fn pledge(&mut self, command: &Command) {
-        self.agreed.pledge(command)
-    }
-
-    /// What to send with a new command.
-    pub fn last_pledge(&self) -> Option<Pledge> {
-        self.agreed.last_pledge()
+        Some(OwnerEcho { epoch, has_fenced, term: self.agreed.term, echo })
     }
 
     /// Takes the term of an answer, and returns whether the answer counts. One from below the floor does not,
@@ -270,7 +263,7 @@ impl Receipts {
         } else {
             trusted.map(|it| (it.replica, it.incarnation)).collect()
         };
-        let unheard = highest.max(terms_of(epoch).start).0.checked_add(UNHEARD_TERMS)?;
+        let unheard = highest.max(terms_of(epoch).start).0.checked_add(UNHEARD_TERMS + LAST_TERMS)?;
         let term = if is_repeat { floor } else { Term(unheard.checked_next_multiple_of(ERA_TERMS)?) };
         // The metadata may have been restored to before a target that a leader has.
         let unconfirmed = self.unlogged.as_ref().filter(|&it| it != target && !earlier.contains(it));
@@ -340,6 +333,32 @@ fn choose_named<'a>(identities: Vec<&'a Identity>, target: &Target, earlier: &[T
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// A replica may have forgotten elections, or have gone on unheard beside its clone.
+    #[test]
+    fn a_vouch_leaps_and_a_trust_does_not() {
+        let id = |node| ReplicaId { node: NodeId(node), serial: node };
+        let (epoch, target) = (Epoch::new(1), Target { generation: 0, voters: [1, 2, 3].map(id).into() });
+        for n in 1..=2 * ERA_TERMS / PERIOD_TERMS {
+            let term = Term(terms_of(epoch).start.0 + n * PERIOD_TERMS - 1);
+            assert!(is_operators_period(period_after(term)));
+            assert!(!may_pass_a_vouch(term, period_after(period_after(term))));
+
+            let identity = |node| Identity {
+                replica: id(node),
+                incarnation: Incarnation(1),
+                term,
+                untrusted: true,
+                is_leader: false,
+                voters: target.voters.clone(),
+                known_to: [1, 2].map(NodeId).into(),
+            };
+            let mut receipts = Receipts::new(Term(0));
+            assert!(receipts.accept(term));
+            let vouch = receipts.vouch(epoch, &[1, 2].map(identity), &target, &[]).unwrap();
+            assert!(may_pass_a_vouch(Term(term.0 + UNHEARD_TERMS - 1), vouch.term));
+        }
+    }
 
     /// Bug 355. Replica 2 is moving to 7, and 4 has restarted and cannot reach 3.
     #[test]

@@ -3,24 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_COUNTER, WINDOW_ENTRIES};
-use crate::request::{Command, Op};
-use crate::{Epoch, Fingerprint, Index, Seq, Term};
+use crate::{Epoch, Index, Term};
 
 /// A slot, and the value after it of the hash chain over a term's entries.
 pub type Edge = (Index, u64);
-
-/// Adds a number to a hash, with the finalizer of SplitMix64.
-pub fn mix(hash: u64, number: u64) -> u64 {
-    let mut mixed = (hash ^ number).wrapping_add(0x9e37_79b9_7f4a_7c15);
-    mixed = (mixed ^ mixed >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    mixed = (mixed ^ mixed >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-    mixed ^ mixed >> 31
-}
-
-/// The value of the hash chain after a command's entry. It covers nothing that the owner does not know.
-pub fn chain_after_command(before: u64, seq: Seq, op: Op, fingerprint: Fingerprint) -> u64 {
-    [0, seq.0, fingerprint.0, matches!(op, Op::Cancel(_) | Op::Abort(_)).into()].into_iter().fold(before, mix)
-}
 
 /// The end of a leader's hash chain.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -35,12 +21,6 @@ impl ChainEnd {
     /// Whether a leader may send it.
     pub fn is_well_formed(&self) -> bool {
         self.witnessed.0 <= MAX_COUNTER && (1..=WINDOW_ENTRIES + 1).contains(&(self.values.len() as u64))
-    }
-
-    /// The part that ends at a slot, if it covers that.
-    pub fn through(&self, slot: Index) -> Option<Self> {
-        let values = self.values.get(..=usize::try_from(slot.0.checked_sub(self.witnessed.0)?).ok()?)?;
-        Some(Self { witnessed: self.witnessed, values: values.to_vec() })
     }
 
     /// In order.
@@ -59,29 +39,8 @@ impl ChainEnd {
 pub enum Announcement {
     /// A hash of a candidate's name and of its term history.
     TermHistory(u64),
-    /// A leader's entries, and the number of the latest round of reads that waits for witnesses. If the leader wants
-    /// [pledges](Pledge), it adds the number of the command that would come next.
-    Entries(ChainEnd, u64, Option<Seq>),
-}
-
-/// An owner's agreement in advance to the chain that has a command in the next slot. It comes with that command, and with
-/// any later ones that have no pledge of their own, so that they do not take the slot.
-///
-/// It cannot be taken back. If the slot goes to anything else, the owner is no witness until the voters have settled it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Pledge {
-    /// The leader's.
-    pub term: Term,
-    /// The end of that chain.
-    pub edge: Edge,
-}
-
-impl Pledge {
-    /// What it amounts to. Only an owner whose fence has been answered gives one.
-    pub fn echo(self, epoch: Epoch) -> OwnerEcho {
-        let echo = Echo { edge: self.edge, round: 0 };
-        OwnerEcho { epoch, has_fenced: true, term: self.term, echo, is_pledge: true, is_invited: true }
-    }
+    /// A leader's entries, and the number of the latest round of reads that waits for witnesses.
+    Entries(ChainEnd, u64),
 }
 
 /// A witness's answer. It is the same whether or not the witness agrees, since the one that asked can tell.
@@ -104,10 +63,6 @@ pub struct OwnerEcho {
     pub term: Term,
     /// What that was.
     pub echo: Echo,
-    /// Whether that was a [`Pledge`], which no leader need ever have announced.
-    pub is_pledge: bool,
-    /// Whether it may pledge more.
-    pub is_invited: bool,
 }
 
 /// What an owner has agreed to in one chunk.
@@ -117,46 +72,29 @@ pub(crate) struct Agreed {
     edge: Edge,
     /// The last term whose term history it was asked about. That may drop whatever an earlier term answers from now on.
     pub floor: Term,
-    /// Whether the edge is that of a pledge.
-    pub is_pledge: bool,
-    /// The command for which the leader wants the next pledge.
-    pub invited: Option<Seq>,
 }
 
 impl Agreed {
     /// Agrees to an announcement if that includes all that it has agreed to before.
     pub fn hear(&mut self, term: Term, announcement: &Announcement) -> Echo {
         let is_new_term = term > self.term;
-        (self.term, self.invited) = (self.term.max(term), None);
+        self.term = self.term.max(term);
         match announcement {
             Announcement::TermHistory(hash) => {
                 if is_new_term {
-                    (self.edge, self.floor, self.is_pledge) = ((Index(0), *hash), term, false);
+                    (self.edge, self.floor) = ((Index(0), *hash), term);
                 }
                 Echo { edge: self.edge, round: 0 }
             }
-            Announcement::Entries(chain, round, invited) => {
+            Announcement::Entries(chain, round) => {
                 // What the two other witnesses have settled otherwise never left its maker.
                 let (slot, value) = self.edge;
                 let is_included = slot <= chain.witnessed || chain.at(slot) == Some(value);
                 if is_new_term || term == self.term && is_included {
                     self.edge = chain.edges().next_back().unwrap_or(self.edge);
-                    (self.is_pledge, self.invited) = (false, *invited);
                 }
                 Echo { edge: self.edge, round: *round }
             }
         }
-    }
-
-    /// Agrees to a new command in the next slot, if the edge covers every earlier command.
-    pub fn pledge(&mut self, &Command { seq, op, fingerprint, .. }: &Command) {
-        if self.invited == Some(seq) && matches!(op, Op::Write(_)) {
-            self.edge = (self.edge.0.next(), chain_after_command(self.edge.1, seq, op, fingerprint));
-            (self.is_pledge, self.invited) = (true, Some(seq.next()));
-        }
-    }
-
-    pub fn last_pledge(&self) -> Option<Pledge> {
-        self.is_pledge.then_some(Pledge { term: self.term, edge: self.edge })
     }
 }

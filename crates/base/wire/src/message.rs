@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use parvol_types::client_note::ClientNotes;
 use parvol_types::freshness::{Freshness, Tick};
 use parvol_types::limits::{DISPLACED_TRUST_IDS, HELLO_TRUST_IDS};
 use parvol_types::lineage::KnownDisk;
@@ -12,7 +13,7 @@ use parvol_types::set_back::Testimony;
 use parvol_types::version::Levels;
 use parvol_types::vouch::{ChunkStatus, Expected, Identity, Vouch};
 use parvol_types::watermark::{Handover, Watermark};
-use parvol_types::witness::{Announcement, OwnerEcho, Pledge};
+use parvol_types::witness::{Announcement, OwnerEcho};
 use parvol_types::{
     ChunkId, ClusterId, DiskId, Epoch, Index, NodeId, Range, ReplicaId, SnapshotId, Term, TrustId, VolumeId,
 };
@@ -98,17 +99,8 @@ impl Request {
         Self { tag, chunk, ask, expected: Expected::default(), freshness: None }
     }
 
-    /// What to send in its place, if it expects anything that does not travel in [`Expected`] itself.
+    /// What to send in its place, if it is of a kind that carries a watermark and known disks, and has either.
     pub fn packed(&self) -> Option<Self> {
-        if let (RequestBody::Command(command), Some(pledge)) = (&self.ask, self.expected.pledge) {
-            let ask = RequestBody::Pledged(Box::new((command.clone(), pledge)));
-            return Some(Self {
-                ask,
-                expected: self.expected.clone(),
-                freshness: self.freshness.clone(),
-                ..*self
-            });
-        }
         if let (&RequestBody::Read { epoch, range }, true) = (&self.ask, self.expected.is_confirmed_elsewhere)
         {
             return Some(Self { ask: RequestBody::UnconfirmedRead(epoch, range), ..self.clone() });
@@ -132,10 +124,6 @@ impl Request {
 
     /// Undoes that. A node calls it before it looks at a request.
     pub fn unpack(&mut self) {
-        if let RequestBody::Pledged(packed) = &self.ask {
-            let (command, pledge) = (**packed).clone();
-            (self.ask, self.expected.pledge) = (RequestBody::Command(command), Some(pledge));
-        }
         if let RequestBody::UnconfirmedRead(epoch, range) = self.ask {
             (self.ask, self.expected.is_confirmed_elsewhere) = (RequestBody::Read { epoch, range }, true);
         }
@@ -208,8 +196,6 @@ pub enum RequestBody {
     Handover(Box<Handover>),
     /// From level 3, and only on the wire: a [`Self::Read`] that [needs no round](Expected::is_confirmed_elsewhere).
     UnconfirmedRead(Epoch, Range),
-    /// The same for a [`Self::Command`] that has a [pledge](Expected::pledge).
-    Pledged(Box<(Command, Pledge)>),
 }
 
 /// The requests that carry a watermark.
@@ -275,7 +261,6 @@ impl RequestBody {
             | Self::Live(_)
             | Self::WithWatermark(..)
             | Self::UnconfirmedRead(..)
-            | Self::Pledged(_)
             | Self::Ping
             | Self::Lead
             | Self::Identify => None,
@@ -358,4 +343,6 @@ pub enum ResponseBody {
     /// Since level 3: these voters have started, perhaps on older copies of their disks, since the reader last asked a
     /// manager. It must ask again, and then repeat the request with these [runs](KnownDisk::run).
     NewRuns(Vec<(NodeId, TrustId)>),
+    /// Since level 3: the answer to a fence, from a chunk that has notes.
+    WithNotes(Outcome, ClientNotes),
 }

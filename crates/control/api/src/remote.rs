@@ -1,5 +1,7 @@
 //! Calling the managers, from an ordinary thread. It needs no runtime, so an idle node stays small.
 
+mod probes;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread;
@@ -18,6 +20,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use ureq::http::{HeaderMap, Method, Request, Response, StatusCode, header};
 
+use self::probes::{Probes, Reach};
 use crate::lease::{ReleaseProgress, RequestRelease};
 use crate::nbd_clients::{ClientList, StoreClients};
 use crate::server_link::{NewNodeSpec, NodeSpecPoll};
@@ -111,7 +114,7 @@ pub struct Managers {
 }
 
 impl Managers {
-    /// From `host:port` addresses. Each call tries each of them once.
+    /// From `host:port` addresses. A call fails once each of them has failed it.
     pub fn new(addresses: Vec<String>) -> Self {
         let (active, retry_for) = (Arc::default(), Duration::ZERO);
         Self {
@@ -740,26 +743,30 @@ impl Managers {
         body: Option<(&str, &[u8])>,
     ) -> Result<Response<Vec<u8>>, CallError> {
         let began = Instant::now();
-        let deadline = began + self.retry_for;
+        let (deadline, count) = (began + self.retry_for, self.addresses.len());
+        let (mut probes, mut may_retry) = (Probes::new(self), true);
+        // A manager of another version or cluster is believed only if no other answers.
+        let (mut excuses, mut refusals) = (vec![None; count], vec![None; count]);
         'rounds: loop {
             let unresolved = self.addresses.iter().filter(|address| names::is_pending(address)).count();
             let name_deadline = (unresolved > 0 && !self.retry_for.is_zero()).then(|| began + NAME_TIMEOUT);
-            let (first, count) = (self.active.load(Ordering::Relaxed), self.addresses.len());
-            // A manager of another version or cluster is believed only if no other answers.
-            let (mut excuses, mut refusal) = (Vec::new(), None);
+            let first = self.active.load(Ordering::Relaxed);
             for turn in (first..first + count).map(|turn| turn % count) {
                 let address = &self.addresses[turn];
-                match self.attempt_if_compatible(turn, method, path, body) {
-                    Ok(Err(program)) => refusal = Some(other_version(address, program)),
+                let answer = match probes.check(turn, may_retry) {
+                    Reach::Unknown => continue,
+                    Reach::Answers => self.attempt_if_compatible(turn, method, path, body),
+                    Reach::OtherVersion(program) => Ok(Err(program)),
+                    Reach::Failed(error) => Err(error),
+                };
+                let excuse = |why: &str| (Some(format!("{address}: {why}")), None);
+                (excuses[turn], refusals[turn]) = match answer {
+                    Ok(Err(program)) => (None, Some(other_version(address, program))),
                     Ok(Ok(response)) if response.status() == StatusCode::MISDIRECTED_REQUEST => {
-                        refusal = Some(reason(&response))
+                        (None, Some(reason(&response)))
                     }
-                    Ok(Ok(response)) if NOT_ACTIVE.contains(&response.status()) => {
-                        excuses.push(format!("{address}: {}", reason(&response)))
-                    }
-                    Err(error) => {
-                        excuses.push(format!("{address}: {}", error.to_string().trim_start_matches("io: ")))
-                    }
+                    Ok(Ok(response)) if NOT_ACTIVE.contains(&response.status()) => excuse(&reason(&response)),
+                    Err(error) => excuse(error.to_string().trim_start_matches("io: ")),
                     Ok(Ok(response)) => {
                         let next = turn + usize::from(response.headers().contains_key(CUT_OFF));
                         self.active.store(next % count, Ordering::Relaxed);
@@ -769,9 +776,15 @@ impl Managers {
                         thread::sleep(RETRY_PAUSE);
                         continue 'rounds;
                     }
-                }
+                };
             }
-            if Instant::now() >= name_deadline.map_or(deadline, |it| it.max(deadline)) || excuses.is_empty() {
+            may_retry = Instant::now() < name_deadline.map_or(deadline, |it| it.max(deadline));
+            if probes.wait() {
+                continue;
+            }
+            let excuses = Vec::from_iter(excuses.iter().flatten().map(String::as_str));
+            if !may_retry || excuses.is_empty() {
+                let refusal = refusals.into_iter().flatten().next();
                 return Err(
                     refusal.map_or_else(|| CallError::Unreachable(excuses.join("; ")), CallError::refused)
                 );

@@ -121,12 +121,18 @@ async fn serve_call(
     let frame = read_frame(body).await;
     let answer = tokio::task::spawn_blocking(move || {
         let method = head.uri.path().trim_start_matches("/csi.v1.");
-        if !QUESTIONS.iter().any(|it| method.contains(it)) {
+        let is_logged = !QUESTIONS.iter().any(|it| method.contains(it));
+        if is_logged {
             info!("{method} begins");
         }
         let answer =
             frame.and_then(|frame| service.handle(&Call { method, message: &frame[PREFIX_BYTES..] }));
-        answer.inspect_err(|error| warn!("{method}: {error:#}"))
+        match &answer {
+            Ok(_) if is_logged => info!("{method} is done"),
+            Ok(_) => {}
+            Err(error) => warn!("{method}: {error:#}"),
+        }
+        answer
     });
     let answer = answer.await.unwrap_or_else(|panic| Err(panic.into()));
     let mut stream = reply

@@ -5,7 +5,7 @@
 //! with a default may be added.
 
 use std::collections::BTreeMap;
-use std::io::{BufRead, BufReader, Read, Write};
+use std::io::{BufRead, BufReader, Read};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::os::unix::process::ExitStatusExt;
@@ -17,8 +17,8 @@ use std::time::Duration;
 use std::{fs, io, thread};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use parvol_mount::json_line::{receive, send};
 use rustix::process::{Pid, Signal, kill_process};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use signal_hook::consts::SIGTERM;
 
@@ -233,14 +233,4 @@ fn follow(
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
-}
-
-fn send(mut socket: &UnixStream, message: &impl Serialize) -> Result<()> {
-    Ok(socket.write_all(format!("{}\n", serde_json::to_string(message)?).as_bytes())?)
-}
-
-fn receive<T: DeserializeOwned>(socket: &UnixStream) -> Result<T> {
-    let mut line = String::new();
-    BufReader::new(socket).read_line(&mut line)?;
-    Ok(serde_json::from_str(&line)?)
 }

@@ -13,6 +13,7 @@ use parvol_manager::cluster::OwnerPresence;
 use parvol_types::limits::{
     MAX_API_REQUEST_BYTES, MAX_COUNTER, MAX_VOLUME_CHUNKS, SESSION_COMMANDS, UNRECORDED_EPOCHS,
 };
+use parvol_types::ownership::OwnerQuery;
 use parvol_types::watermark::{HANDOVER_WAIT, Handover, OwnerQuestion, Watermark};
 use parvol_types::{ChunkId, Epoch, IndexSet, NodeId, Seq, TimelineId};
 use world::World;
@@ -194,6 +195,17 @@ fn an_owner_is_gone_only_when_no_manager_and_no_node_can_be_hearing_it() {
     assert_eq!(look(&mut world), OwnerPresence::Unwatched);
     report_for(&mut world, 1, &[1, 2, 3], &[]);
     assert_eq!(look(&mut world), OwnerPresence::Gone(GATEWAY_SILENCE));
+}
+
+/// Bug 2387. An idle owner would never find out that the chunk lacks what it was promised.
+#[test]
+fn an_owner_that_was_taken_for_gone_checks_the_chunks_that_went_on_without_it() {
+    let (mut world, chunk, epoch) = attached(3, 2);
+    report_for(&mut world, 30, &[1, 2, 3], &[]);
+    assert!(ask(&mut world, NodeId(1), chunk, through(epoch, 9)).is_some());
+    report_for(&mut world, 30, &[1, 2, 3], &[]);
+    let query = OwnerQuery { epoch, ..OwnerQuery::default() };
+    assert_eq!(world.cluster.answer_owner(world.now, chunk.volume, &query).unwrap().leaderless, [0]);
 }
 
 /// Bug 1962.
@@ -390,4 +402,49 @@ fn a_new_manager_knows_from_the_nodes_how_long_the_owner_has_been_silent() {
     assert_eq!(advise(&mut world), Verdict::Gone);
     report_for(&mut world, 1, &[1, 2, 3], &[(ChunkId { volume, index: 0 }, epoch)]);
     assert_ne!(advise(&mut world), Verdict::Gone);
+}
+
+/// Nodes 1 and 2 report to a new manager each second, and have run for `uptime` when it starts. Node 3 stays away.
+/// Gives the second in which it first misses the owner. Node 1 hears that in the seconds `heard`.
+fn second_of_missing(uptime: u32, heard: &[u32]) -> u32 {
+    let (mut world, chunk, epoch) = attached(3, 1);
+    world.node(3).up = false;
+    world.restart_manager();
+    let is_missed = |&second: &u32| {
+        for id in [1, 2] {
+            let mut beat = world.heartbeat(NodeId(id));
+            beat.report.meters.uptime = (uptime + second) * HEARTBEAT;
+            beat.report
+                .running_owners
+                .extend((id == 1 && heard.contains(&second)).then_some((chunk.volume, epoch)));
+            world.cluster.hear(world.now, beat);
+        }
+        let is_missed = world.cluster.is_owner_missed(world.now, chunk.volume);
+        world.now = world.now + HEARTBEAT;
+        is_missed
+    };
+    (0..20).find(is_missed).unwrap()
+}
+
+/// Bug 2388.
+#[test]
+fn after_a_power_cut_the_nodes_own_wait_for_the_owner_counts_towards_a_resume() {
+    assert_eq!(second_of_missing(4, &[]), 2);
+    assert_eq!(second_of_missing(1, &[]), 3);
+    assert_eq!(second_of_missing(0, &[]), 4);
+    assert_eq!(second_of_missing(4, &[0]), 4, "an owner that was heard gets the whole watch");
+    assert_eq!(second_of_missing(4, &[0, 1, 2, 3, 4, 5]), 7);
+}
+
+#[test]
+fn an_owner_that_has_just_attached_is_not_missed() {
+    let (mut world, chunk, _) = attached(3, 1);
+    report_for(&mut world, 20, &[1, 2, 3], &[]);
+    assert!(world.cluster.is_owner_missed(world.now, chunk.volume));
+    take_over(&mut world);
+    for _ in 0..GATEWAY_SILENCE.as_secs() {
+        assert!(!world.cluster.is_owner_missed(world.now, chunk.volume));
+        report_for(&mut world, 1, &[1, 2, 3], &[]);
+    }
+    assert!(world.cluster.is_owner_missed(world.now, chunk.volume));
 }

@@ -7,6 +7,7 @@
 //! Only a later chunk can release an intent, and a trim's may cover whole chunks. So a trim first probes all its chunks,
 //! and can be withdrawn until each has answered (C7).
 
+use std::collections::BTreeSet;
 use std::mem::take;
 
 use parvol_io::Digest;
@@ -198,13 +199,15 @@ impl Job {
         }
     }
 
-    /// Whether it is a trim that could free space in one chunk now, but waits for its turn in another.
-    pub fn withholds_space(&self) -> bool {
-        self.kind == Kind::CrossChunkZero
-            && self
-                .pieces
-                .iter()
-                .any(|piece| piece.stage == Stage::Clear && piece.range.len >= WITHHELD_BYTES)
+    /// The chunks in which it could free space, if it is a trim that waits for its turn in another.
+    /// In those of `unblocked` it need not have had its turn yet.
+    pub fn withheld_chunks(&self, unblocked: &BTreeSet<usize>) -> Vec<usize> {
+        let withheld = self.chunks().zip(&self.pieces).filter(|(chunk, piece)| {
+            self.kind == Kind::CrossChunkZero
+                && piece.range.len >= WITHHELD_BYTES
+                && (piece.stage == Stage::Clear || piece.stage == Stage::Waiting && unblocked.contains(chunk))
+        });
+        withheld.map(|(chunk, _)| chunk).collect()
     }
 
     fn start_live(&mut self, chunk: usize, sessions: &mut Sessions) {

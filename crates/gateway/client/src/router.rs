@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use parvol_io::{Conn, NetEvent};
+use parvol_types::client_note::ClientNotes;
 use parvol_types::control::Layout;
 use parvol_types::freshness::Freshness;
 use parvol_types::limits::{HEALTH_CHECKS, SECTOR_BYTES};
@@ -42,7 +43,6 @@ use crate::vouching::Vouching;
 mod call;
 mod disks;
 mod held_reads;
-mod pledges;
 mod relays;
 mod route;
 mod shared_reads;
@@ -89,6 +89,8 @@ pub(crate) struct Router {
     pub relays: Relays,
     pub record: Option<CommandRecord>,
     pub machine: OwnMachine,
+    /// What came with the answers to the fences.
+    pub found_notes: ClientNotes,
     /// When the latest call that has succeeded was made.
     pub confirmed_at: Time,
     #[cfg(feature = "planted-faults")]
@@ -125,6 +127,7 @@ impl Router {
             relays: Relays::default(),
             record: None,
             machine: OwnMachine::default(),
+            found_notes: ClientNotes::default(),
             confirmed_at: Time::default(),
             #[cfg(feature = "planted-faults")]
             planted: None,
@@ -354,7 +357,11 @@ impl Router {
                 self.replaced.retain(|_, node| !self.links.has_passed_path_check(now, *node));
             }
             NetEvent::Received(conn) => {
-                while let Some((node, frame)) = self.links.receive(now, net, conn) {
+                while let Some((node, mut frame)) = self.links.receive(now, net, conn) {
+                    if let Ok(ResponseBody::WithNotes(outcome, notes)) = &frame.header.answer {
+                        notes.0.iter().for_each(|&(epoch, note)| self.found_notes.add(epoch, note));
+                        frame.header.answer = Ok(ResponseBody::Outcome(*outcome));
+                    }
                     match &frame.header.answer {
                         Ok(ResponseBody::Announcement(maker, chunk, it)) => {
                             self.echo(now, net, (*maker, conn), *chunk as usize, frame.header.term, it)
@@ -384,8 +391,7 @@ impl Router {
         let mut due = None;
         for (_, call) in self.calls.range_mut(self.first_new..) {
             call.made = now;
-            let route = &mut self.routes[call.chunk()];
-            route.pledging.see_to(now, call, &mut self.vouching);
+            let route = &self.routes[call.chunk()];
             let again = match route.leader(now, &self.links) {
                 Some(leader) => {
                     call.send(now, net, &mut self.links, leader, route, &self.vouching).min(now + BEAT)
@@ -435,6 +441,10 @@ impl Router {
         };
         let answer = match answer {
             _ if origin == Origin::Foreign => Err(RequestError::Invalid),
+            // That node has yet to learn of level 3, and may have no manager to tell it (C12).
+            Err(RequestError::Invalid) if call.is_note() => return self.cancel_write(CallId(tag)),
+            // That refuses another copy of the note. Its cancellation is valid at every level.
+            Err(RequestError::Invalid) if call.is_cancelled_note() => return,
             Ok(ResponseBody::NewRuns(runs)) => {
                 self.vouching.disks.note_runs(now, call.chunk(), &runs);
                 Err(RequestError::Busy)

@@ -1,9 +1,12 @@
 //! This owner's dealings with each chunk: which claims may go, and the numbering of commands.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
+use parvol_types::client_note::ClientNote;
 use parvol_types::limits::{SESSION_COMMANDS, SESSION_WRITES};
 use parvol_types::request::{Command, Op};
+use parvol_types::version::Level;
 use parvol_types::{Epoch, Range, Seq, Time};
 use parvol_wire::{Payload, RequestBody};
 
@@ -18,6 +21,8 @@ use crate::router::{CallId, Router};
 const CROSS_CHUNK_STEPS: u64 = 4;
 /// The window of every chunk while too many commands are overdue, since any may be the next to stall.
 const SHORT_WINDOW: u64 = 16 + CROSS_CHUNK_STEPS;
+/// How long changes go on without a note that a node has refused, before it is sent again.
+const NOTE_RETRY: Duration = Duration::from_millis(500);
 
 /// What a request would add to the commands that a stalled chunk makes the gateway remember.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +60,20 @@ pub(crate) struct Sessions {
     /// The chunks in which some claim may have become clear.
     ready: VecDeque<usize>,
     has_short_windows: bool,
+    notes: Notes,
+}
+
+/// A note goes to the chunks that changes wait for, so a chunk that stalls holds up no other (C7).
+#[derive(Debug, Default)]
+struct Notes {
+    /// The latest, until some chunk has stored it.
+    unstored: Option<ClientNote>,
+    /// Each chunk is sent one at a time.
+    unanswered: BTreeMap<usize, ClientNote>,
+    /// Where it goes if no change follows, as after a client's goodbye.
+    last_chunk: Option<usize>,
+    /// Set while it rests after a refusal.
+    retry_at: Option<Time>,
 }
 
 impl Sessions {
@@ -67,6 +86,7 @@ impl Sessions {
             sessions: Vec::new(),
             ready: VecDeque::new(),
             has_short_windows: false,
+            notes: Notes::default(),
         }
     }
 
@@ -146,12 +166,62 @@ impl Sessions {
     /// A command can never be taken back, while a request that waits can time out and free its
     /// memory. So a chunk that has let one time out gets no more of the kind until it answers.
     pub fn admit(&mut self, chunk: usize, id: RequestId, write_kind: WriteKind) -> bool {
-        let session = &mut self.sessions[chunk];
+        let session = &self.sessions[chunk];
         let room = session.overdue[write_kind as usize] == 0 && !session.is_window_full(write_kind);
-        if !room {
-            session.held.insert(id);
+        let may_go = room && self.due_note().is_none();
+        if !may_go {
+            self.sessions[chunk].held.insert(id);
+            self.send_note(chunk);
+        } else if self.notes.unstored.is_some() {
+            self.notes.last_chunk = Some(chunk);
         }
-        room
+        may_go
+    }
+
+    /// It is kept until some chunk has stored it.
+    pub fn leave_note(&mut self, note: ClientNote) {
+        (self.notes.unstored, self.notes.retry_at) = (Some(note), None);
+    }
+
+    /// The note that changes wait for. They do not while the nodes cannot store it (C12, C20).
+    fn due_note(&self) -> Option<ClientNote> {
+        let can_be_stored = self.router.machine.level >= Some(Level::THIRD) && self.notes.retry_at.is_none();
+        self.notes.unstored.filter(|_| can_be_stored)
+    }
+
+    /// Sends a note that is due, although no change may wait for it.
+    pub fn advance_note(&mut self) {
+        self.notes.retry_at.take_if(|at| *at <= self.now);
+        self.notes.last_chunk.into_iter().for_each(|chunk| self.send_note(chunk));
+    }
+
+    pub fn note_deadline(&self) -> Option<Time> {
+        self.notes.retry_at
+    }
+
+    fn send_note(&mut self, chunk: usize) {
+        if let Some(note) = self.due_note()
+            && !self.notes.unanswered.contains_key(&chunk)
+            && !self.sessions[chunk].is_window_full(WriteKind::Zeroes)
+        {
+            self.notes.unanswered.insert(chunk, note);
+            self.command(chunk, None, Op::Note(note), Predecessors::new(), Payload::EMPTY);
+        }
+    }
+
+    /// A note that was cancelled does not count as stored.
+    pub fn note_answered(&mut self, chunk: usize, is_stored: bool) {
+        self.notes.last_chunk = Some(chunk);
+        if self.notes.unanswered.remove(&chunk) == self.notes.unstored {
+            self.notes.unstored.take_if(|_| is_stored);
+            self.notes.retry_at = (!is_stored).then(|| self.now + NOTE_RETRY);
+        }
+        self.send_note(chunk);
+        for chunk in 0..self.sessions.len() {
+            if !self.sessions[chunk].held.is_empty() {
+                self.mark_ready(chunk).offer_held();
+            }
+        }
     }
 
     /// Hands back a claim that was clear and did not go ahead, for `next_clear` to return again.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use parvol_encryption::{DataKey, SectorCipher};
 use parvol_io::{Digest, NetEvent, SharedMemory};
+use parvol_types::client_note::{ClientNote, ClientNotes};
 use parvol_types::control::{IoLimits, Layout};
 use parvol_types::limits::{GATEWAY_DATA_BYTES, GATEWAY_REQUESTS, GATEWAY_WRITES, MAX_REQUEST_BYTES};
 use parvol_types::meters::VolumeMeters;
@@ -268,6 +269,24 @@ impl Volume {
             _ => {}
         }
         self.rollback
+    }
+
+    /// Has some chunk store this for later owners, as soon as the nodes are at level 3. From then on, no write or trim
+    /// leaves before that. The volume then needs a step.
+    pub fn leave_note(&mut self, note: ClientNote) {
+        if !self.is_read_only() {
+            self.sessions.leave_note(note);
+        }
+    }
+
+    /// The notes of earlier owners. All have been found once it is ready.
+    pub fn found_notes(&self) -> &ClientNotes {
+        &self.sessions.router.found_notes
+    }
+
+    /// The epoch that it was attached with.
+    pub fn epoch(&self) -> Epoch {
+        self.sessions.epoch()
     }
 
     /// Makes a mistake from now on.
@@ -611,6 +630,9 @@ impl Volume {
         self.sessions.set_short_windows(self.overdue.requests >= OVERDUE_LOADS * GATEWAY_REQUESTS);
         self.throttle.release(now, &mut self.sessions);
         self.cuts.advance(now, &mut self.sessions);
+        if self.stopped.is_none() {
+            self.sessions.advance_note();
+        }
         while let Some((chunk, id, after)) = self.sessions.next_clear() {
             if !self.cuts.start(chunk, id, &mut self.sessions) && self.throttle.admit(chunk, id) {
                 self.jobs.get_mut(&id).expect("a claim has a job").start(chunk, after, &mut self.sessions);
@@ -628,7 +650,8 @@ impl Volume {
         let timeout = self.options.io_timeout.and_then(|timeout| {
             self.jobs.range(self.next_to_time_out..).next().map(|(_, job)| job.submitted + timeout)
         });
-        [timeout, self.sessions.router.deadline(), self.throttle.deadline(), self.cuts.deadline()]
+        let note = self.sessions.note_deadline().filter(|_| self.stopped.is_none());
+        [timeout, note, self.sessions.router.deadline(), self.throttle.deadline(), self.cuts.deadline()]
             .into_iter()
             .flatten()
             .min()
@@ -702,6 +725,12 @@ impl Volume {
         } else if let RequestBody::Command(Command { op: Op::Freeze(snapshot), .. }) = answered.ask {
             let is_frozen = answered.result == Ok(ResponseBody::Outcome(Outcome::Done));
             self.cuts.answered(chunk, snapshot, is_frozen, &mut self.sessions);
+        } else if let RequestBody::Command(Command { op: op @ (Op::Note(_) | Op::Cancel(_)), .. }) =
+            answered.ask
+        {
+            if self.stopped.is_none() {
+                self.sessions.note_answered(chunk, matches!(op, Op::Note(_)));
+            }
         } else if let (Ok(ResponseBody::Outcome(outcome)), None) = (answered.result, self.stopped) {
             self.takeover.answered(chunk, &answered.ask, outcome, &mut self.sessions);
         }
@@ -729,10 +758,14 @@ impl Volume {
         if full_for < LASTING_STALL {
             return;
         }
-        let trims = self.jobs.range(stalled..).filter(|(_, job)| job.withholds_space());
+        let trims = self.jobs.range(stalled..).filter(|(_, job)| job.has_two_phases());
+        // The next trim would take a refused one's place in these chunks, and withhold the same space.
+        let mut unblocked = BTreeSet::new();
         // In order, since one may wait for the write only by way of another.
         for id in trims.map(|(&id, _)| id).collect::<Vec<_>>() {
-            if self.waits_for(id, stalled) {
+            let withheld = self.jobs[&id].withheld_chunks(&unblocked);
+            if !withheld.is_empty() && self.waits_for(id, stalled) {
+                unblocked.extend(withheld);
                 debug!("refusing a trim that overlaps a stalled write");
                 let trim = self.jobs.get_mut(&id).expect("only earlier jobs have ended");
                 trim.fail_unissued(Failure::Blocked { certain: true }, &mut self.sessions);

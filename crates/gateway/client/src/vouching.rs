@@ -21,12 +21,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use parvol_types::limits::{OWNER_QUERY_CHUNKS, TRANSACTION_OPS};
 use parvol_types::ownership::{OwnerQuery, OwnerReply};
-use parvol_types::request::Command;
 use parvol_types::set_back::Testimony;
 use parvol_types::timing::OVERDUE;
 use parvol_types::vouch::{Expected, Identity, Receipts, Vouch};
 use parvol_types::watermark::Acked;
-use parvol_types::witness::{Announcement, OwnerEcho, Pledge};
+use parvol_types::witness::{Announcement, OwnerEcho};
 use parvol_types::{Epoch, NodeId, Term, Time};
 use parvol_wire::{RequestBody, ResponseBody};
 use tracing::debug;
@@ -137,13 +136,6 @@ impl Vouching {
     pub fn echo(&mut self, chunk: usize, term: Term, announcement: &Announcement) -> Option<OwnerEcho> {
         let state = self.chunks.get_mut(chunk)?;
         state.receipts.echo((self.epoch, state.is_fenced), term, announcement)
-    }
-
-    /// Agrees in advance to the slot of a new command, if one is given and the chunk has invited that. Returns the last pledge.
-    pub fn pledge(&mut self, chunk: usize, command: Option<&Command>) -> Option<Pledge> {
-        let receipts = &mut self.chunks[chunk].receipts;
-        command.into_iter().for_each(|command| receipts.pledge(command));
-        receipts.last_pledge()
     }
 
     /// For a reader. An unknown chunk is ignored.

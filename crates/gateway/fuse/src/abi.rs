@@ -12,6 +12,7 @@ pub const READ: u32 = 15;
 pub const WRITE: u32 = 16;
 pub const STATFS: u32 = 17;
 pub const RELEASE: u32 = 18;
+pub const FLUSH: u32 = 25;
 pub const INIT: u32 = 26;
 pub const INTERRUPT: u32 = 36;
 pub const BATCH_FORGET: u32 = 42;

@@ -9,11 +9,14 @@
 //! | `abi` | the kernel's messages |
 //! | `slots` | keeps each request in shared memory until it is answered |
 //! | `session` | turns the kernel's messages into a volume's requests, and their results into replies |
+//! | `slow_close` | serves an empty file, by which a mount holds up a process's exit |
 
 mod abi;
 mod connection;
 mod session;
 mod slots;
+mod slow_close;
 
 pub use connection::{grow, mount};
 pub use session::{INODE, Session};
+pub use slow_close::SlowClose;

@@ -63,7 +63,7 @@ impl kernel::Session for Session {
                 (Kind::Trim, Range::new(allocation.offset, allocation.length))
             }
             opcode => {
-                self.answer_about_file(opcode, header.unique, size_bytes);
+                answer_about_file(&self.device, opcode, header.unique, size_bytes);
                 self.slots.release(slot);
                 return None;
             }
@@ -95,46 +95,6 @@ impl kernel::Session for Session {
 }
 
 impl Session {
-    fn answer_about_file(&self, opcode: u32, unique: u64, size: u64) {
-        let answer = |body: &[u8]| reply(&self.device, unique, Ok(body));
-        match opcode {
-            abi::INIT => answer(
-                InitOut {
-                    major: abi::MAJOR,
-                    minor: abi::MINOR,
-                    flags: abi::ASYNC_READ | abi::BIG_WRITES | abi::ASYNC_DIO | abi::MAX_PAGES,
-                    max_background: FUSE_REQUESTS as u16,
-                    congestion_threshold: FUSE_REQUESTS as u16,
-                    max_write: FUSE_REQUEST_BYTES as u32,
-                    max_pages: REQUEST_PAGES,
-                    ..InitOut::default()
-                }
-                .as_bytes(),
-            ),
-            abi::GETATTR => answer(
-                AttrOut {
-                    valid_seconds: u32::MAX.into(),
-                    inode: INODE,
-                    size,
-                    mode: FileType::RegularFile.as_raw_mode() | 0o600,
-                    links: 1,
-                    block_size: BLOCK_BYTES,
-                    ..AttrOut::default()
-                }
-                .as_bytes(),
-            ),
-            abi::OPEN => {
-                let flags = abi::FOPEN_DIRECT_IO | abi::FOPEN_PARALLEL_DIRECT_WRITES;
-                answer(OpenOut { flags, ..OpenOut::default() }.as_bytes());
-            }
-            abi::STATFS => answer(StatfsOut { block_size: BLOCK_BYTES, ..StatfsOut::default() }.as_bytes()),
-            abi::RELEASE => answer(&[]),
-            abi::FORGET | abi::BATCH_FORGET | abi::INTERRUPT => {}
-            // For a flush or a sync, which have nothing to do (C1), the kernel takes this as success and sends no more.
-            _ => reply(&self.device, unique, Err(Errno::NOSYS)),
-        }
-    }
-
     /// The last server may have died between a reply and the release of its slot, or in the middle of a read that
     /// then failed. An empty reply to the request's interruption does nothing, and fails if the request has ended.
     fn is_awaited(&self, slot: &Slot) -> bool {
@@ -143,7 +103,47 @@ impl Session {
     }
 }
 
-fn reply(device: &OwnedFd, unique: u64, body: Result<&[u8], Errno>) {
+pub(crate) fn answer_about_file(device: &OwnedFd, opcode: u32, unique: u64, size: u64) {
+    let answer = |body: &[u8]| reply(device, unique, Ok(body));
+    match opcode {
+        abi::INIT => answer(
+            InitOut {
+                major: abi::MAJOR,
+                minor: abi::MINOR,
+                flags: abi::ASYNC_READ | abi::BIG_WRITES | abi::ASYNC_DIO | abi::MAX_PAGES,
+                max_background: FUSE_REQUESTS as u16,
+                congestion_threshold: FUSE_REQUESTS as u16,
+                max_write: FUSE_REQUEST_BYTES as u32,
+                max_pages: REQUEST_PAGES,
+                ..InitOut::default()
+            }
+            .as_bytes(),
+        ),
+        abi::GETATTR => answer(
+            AttrOut {
+                valid_seconds: u32::MAX.into(),
+                inode: INODE,
+                size,
+                mode: FileType::RegularFile.as_raw_mode() | 0o600,
+                links: 1,
+                block_size: BLOCK_BYTES,
+                ..AttrOut::default()
+            }
+            .as_bytes(),
+        ),
+        abi::OPEN => {
+            let flags = abi::FOPEN_DIRECT_IO | abi::FOPEN_PARALLEL_DIRECT_WRITES;
+            answer(OpenOut { flags, ..OpenOut::default() }.as_bytes());
+        }
+        abi::STATFS => answer(StatfsOut { block_size: BLOCK_BYTES, ..StatfsOut::default() }.as_bytes()),
+        abi::RELEASE => answer(&[]),
+        abi::FORGET | abi::BATCH_FORGET | abi::INTERRUPT => {}
+        // For a flush or a sync, which have nothing to do (C1), the kernel takes this as success and sends no more.
+        _ => reply(device, unique, Err(Errno::NOSYS)),
+    }
+}
+
+pub(crate) fn reply(device: &OwnedFd, unique: u64, body: Result<&[u8], Errno>) {
     match send(device, unique, body) {
         // The connection has ended, which the next read shows.
         Ok(_) | Err(Errno::NOENT | Errno::NODEV) => {}

@@ -70,7 +70,7 @@ pub struct Config {
     pub lease: Option<Lease>,
     /// The operator's word on whether this machine never comes back from an image.
     pub never_restored: Option<bool>,
-    /// Whether to find out if the volume is blank.
+    /// Whether to find out if the volume is blank. An interrupted format is then erased, if the volume holds nothing else.
     pub checks_blank: bool,
     /// How long a request may take before it fails. `None` waits for ever (C7).
     pub io_timeout: Option<Duration>,

@@ -13,6 +13,7 @@
 //! | [`kernel`] | the front end of a mount, whose unanswered requests outlive the gateway |
 //! | `blocking` | [`BlockingVolume`]: an attachment that the program calls itself |
 //! | `blank_check` | finds out whether the volume may be formatted |
+//! | [`format_mark`] | tells an interrupted format from data |
 //! | `layout_watcher` | the thread that follows the layout and the owner, and renews the credential |
 //! | `manager_session` | the thread that has the managers confirm the epoch, for the takeover and for vouching |
 //! | `reporter` | the thread that reports to the managers |
@@ -27,6 +28,7 @@ mod data_path;
 mod distances;
 mod error;
 mod event_loop;
+pub mod format_mark;
 mod front_end;
 mod gateway;
 mod handovers;

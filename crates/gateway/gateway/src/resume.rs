@@ -37,7 +37,8 @@ pub(crate) enum Verdict {
     Dead(VolumeIdentity),
 }
 
-/// One look is not enough: an owner is also silent until its first report, and seems to report for a while after its death.
+/// Unless the manager says that the owner is gone, one look is not enough: an owner is also silent until its first
+/// report, and seems to report for a while after its death.
 #[derive(Default)]
 pub(crate) struct OwnerWatch {
     attachment: Option<(VolumeId, Epoch)>,
@@ -64,12 +65,13 @@ impl OwnerWatch {
             self.since = now;
         }
         let watched = now - self.since;
-        let is_missed = volume.gateway_pid.is_some() || volume.is_owner_gone;
-        let enough = if is_missed { GATEWAY_SILENCE } else { SILENCE_AT_A_NEW_MANAGER };
+        let enough = if volume.gateway_pid.is_some() { GATEWAY_SILENCE } else { SILENCE_AT_A_NEW_MANAGER };
         let sign_of_life = match volume.owner_silent_seconds {
             _ if identity::is_running_here(owner) => ResumeError::RunsHere,
             None => ResumeError::RunsOnClone,
-            Some(seconds) if seconds >= enough.as_secs() && watched >= GATEWAY_SILENCE => {
+            Some(seconds)
+                if volume.is_owner_gone || seconds >= enough.as_secs() && watched >= GATEWAY_SILENCE =>
+            {
                 return Ok(Verdict::Dead(seen));
             }
             Some(_) => return Ok(Verdict::Unsure),

@@ -1,8 +1,7 @@
 //! Makes a file system in such a way that an interruption leaves either all of it, or a volume that says so.
 //!
 //! `mkfs` writes to a sparse image in memory, which is then copied. Both file systems have their superblock in the first
-//! 4 KiB. That block gets a [mark](MARK) before anything else is written and its real contents last, each in one write,
-//! which is atomic (C4).
+//! 4 KiB. That block gets a [mark](FormatMark) before each batch of other blocks, and its real contents last.
 
 use std::fs::File;
 use std::os::fd::AsRawFd;
@@ -12,17 +11,13 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::Result;
+use parvol_gateway::format_mark::{BATCH_BLOCKS, BLOCK_BYTES, FormatMark};
 use rustix::fs::{MemfdFlags, OFlags, SeekFrom, memfd_create, seek};
 use rustix::io::Errno;
 
 use crate::Device;
 use crate::filesystem::flush;
-use crate::tool::{BLKDISCARD, DD, MKFS, MKFS_XFS, Tool};
-
-const BLOCK_BYTES: usize = 4096;
-const COPY_BYTES: u64 = 1 << 20;
-/// It is stored, so it must not change.
-const MARK: &str = "parvol found this volume blank, and has not finished making a file system on it.";
+use crate::tool::{MKFS, MKFS_XFS, Tool};
 
 /// A file system that can be made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,8 +42,8 @@ impl Format {
         self.mkfs().0.find().map(drop)
     }
 
-    /// The device must be blank, unless it [`is_unfinished`].
-    pub fn make(self, device: &dyn Device, size_bytes: u64, is_blank: bool) -> Result<()> {
+    /// The device must be blank.
+    pub fn make(self, device: &dyn Device, size_bytes: u64) -> Result<()> {
         // The programs inherit it.
         let image = File::from(memfd_create("parvol-image", MemfdFlags::empty())?);
         image.set_len(size_bytes)?;
@@ -60,9 +55,6 @@ impl Format {
             node.run(child.arg0("parvol").args(["mount-format", &path]).arg(device.path()).args(flag))
         };
         node.run(mkfs.command()?.args(options.split(' ')).arg(&path))?;
-        if !is_blank {
-            node.run(BLKDISCARD.command()?.arg(format!("--offset={BLOCK_BYTES}")).arg(device.path()))?;
-        }
         copy(None)?;
         flush(device)?;
         copy(Some("--finish"))?;
@@ -80,32 +72,38 @@ impl Format {
     }
 }
 
-/// Whether the device holds only what an interrupted [`Format::make`] has left.
-pub fn is_unfinished(device: &dyn Device) -> Result<bool> {
-    let (mut dd, source) = (DD.command()?, format!("if={}", device.path().display()));
-    let first = device.node().run(dd.args([&source, "iflag=direct", "bs=4096", "count=1", "status=none"]))?;
-    Ok(first.trim_end_matches('\0') == MARK)
-}
-
 /// Marks the device, and copies all but the image's first block. It waits for the device's I/O.
 pub fn begin_copy(image: &Path, device: &Path) -> Result<()> {
-    write_first_block(device, MARK.as_bytes())?;
-    let (image, device) = (File::open(image)?, File::options().write(true).open(device)?);
-    let (mut offset, mut buffer) = (BLOCK_BYTES as u64, Vec::new());
+    let (image, cached) = (File::open(image)?, File::options().write(true).open(device)?);
+    let (mut offset, mut mark) = (BLOCK_BYTES as u64, FormatMark::default());
     loop {
-        offset = match seek(&image, SeekFrom::Data(offset)) {
-            Err(Errno::NXIO) => return Ok(device.sync_data()?),
+        let batch = next_batch(&image, &mut offset)?;
+        mark.announce(&batch);
+        write_first_block(device, &mark.encode())?;
+        if batch.is_empty() {
+            return Ok(());
+        }
+        batch.iter().try_for_each(|(offset, block)| cached.write_all_at(block, *offset))?;
+        cached.sync_data()?;
+    }
+}
+
+/// The next blocks that are not zero, with their offsets.
+fn next_batch(image: &File, offset: &mut u64) -> Result<Vec<(u64, Vec<u8>)>> {
+    let mut batch = Vec::new();
+    while batch.len() < BATCH_BLOCKS {
+        let start = match seek(image, SeekFrom::Data(*offset)) {
+            Err(Errno::NXIO) => break,
             start => start?,
         };
-        buffer.resize((seek(&image, SeekFrom::Hole(offset))? - offset).min(COPY_BYTES) as usize, 0);
-        image.read_exact_at(&mut buffer, offset)?;
-        for block in buffer.chunks(BLOCK_BYTES) {
-            if block.iter().any(|&byte| byte != 0) {
-                device.write_all_at(block, offset)?;
-            }
-            offset += block.len() as u64;
+        *offset = image.metadata()?.len().min(start + BLOCK_BYTES as u64);
+        let mut block = vec![0; (*offset - start) as usize];
+        image.read_exact_at(&mut block, start)?;
+        if block.iter().any(|&byte| byte != 0) {
+            batch.push((start, block));
         }
     }
+    Ok(batch)
 }
 
 /// Copies the first block. It waits for the device's I/O.
@@ -116,12 +114,11 @@ pub fn finish_copy(image: &Path, device: &Path) -> Result<()> {
 }
 
 /// Past the page cache, which may cut a block into several requests.
-fn write_first_block(device: &Path, bytes: &[u8]) -> Result<()> {
+fn write_first_block(device: &Path, bytes: &[u8; BLOCK_BYTES]) -> Result<()> {
     #[repr(align(4096))]
     struct Aligned([u8; BLOCK_BYTES]);
 
-    let mut block = Aligned([0; BLOCK_BYTES]);
-    block.0[..bytes.len()].copy_from_slice(bytes);
+    let block = Aligned(*bytes);
     let flags = (OFlags::DIRECT | OFlags::DSYNC).bits() as i32;
     Ok(File::options().write(true).custom_flags(flags).open(device)?.write_all_at(&block.0, 0)?)
 }

@@ -20,6 +20,7 @@ use parvol_io::{Deadline, mailbox, now};
 use rustix::thread::{ClockId, clock_nanosleep_absolute};
 use tracing::{info, warn};
 
+use crate::anchor::{Anchor, Anchors};
 use crate::cgroup::{Cgroup, Hold};
 use crate::guard::Guard;
 use crate::pin::Pin;
@@ -234,6 +235,20 @@ impl Freezer {
                 *guard = Some(successor);
                 warn!("the process that guards the cgroups has ended, and another replaces it");
             }
+            drop(guard);
+            self.start_spare_anchors();
+        }
+    }
+
+    /// The state is not locked while a process starts.
+    fn start_spare_anchors(&self) {
+        let is_needed = || self.state().anchors_without_spare().is_some();
+        while is_needed()
+            && let Ok(spare) = Anchor::new()
+        {
+            if let Some(anchors) = self.state().anchors_without_spare() {
+                anchors.spare = Some(spare);
+            }
         }
     }
 
@@ -270,6 +285,11 @@ impl Member {
 impl State {
     fn drop_pins(&mut self) {
         self.cgroups.iter_mut().for_each(|it| it.pin = None);
+    }
+
+    fn anchors_without_spare(&mut self) -> Option<&mut Anchors> {
+        let mut all = self.cgroups.iter_mut().filter_map(|it| Some(&mut it.pin.as_mut()?.anchors));
+        all.find_map(|it| it.lacks_spare().then_some(it))
     }
 
     fn check_open(&self) -> Result<()> {

@@ -3,6 +3,7 @@
 //! Whatever waits for the device's I/O runs as another process. If a thread of the process that keeps the kernel's
 //! connection open waited in the kernel, that process could not be killed: the connection would never close.
 
+mod anchor;
 mod cgroup;
 mod copies;
 mod device;
@@ -16,6 +17,7 @@ mod fuse;
 mod growth;
 mod guard;
 mod identity;
+pub mod json_line;
 mod kernel;
 mod netlink;
 mod node;

@@ -1,11 +1,13 @@
 //! Keeps a frozen cgroup from being removed, since one that is made anew is not frozen.
 //!
-//! Linux refuses to remove a cgroup that has a process, a child, or a mount on it. Each of these alone can be got around:
+//! Linux refuses to remove a cgroup that has a process, a child, or a mount on it. The first two of these can be got around, and the
+//! third takes a moment to put in place:
 //!
 //! | The pin has | Which stops a program that |
 //! |---|---|
 //! | A process that cannot be killed | kills all that is there first, as service managers and container runtimes do |
 //! | A child that is mounted on itself | moves the processes out first, if it sees this process's mounts |
+//! | An [`Anchor`], where the host has FUSE | does either, in any mount namespace |
 
 use std::fs;
 use std::os::unix::process::CommandExt;
@@ -14,7 +16,9 @@ use anyhow::{Context, Result};
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use rustix::mount::{UnmountFlags, mount_bind, unmount};
 use rustix::process::Pid;
+use tracing::warn;
 
+use crate::anchor::{Anchor, Anchors};
 use crate::cgroup::Cgroup;
 use crate::tool::SH;
 
@@ -27,6 +31,7 @@ pub(crate) struct Pin {
     /// Where it waits while it is not needed.
     home: Cgroup,
     is_inserted: bool,
+    pub anchors: Anchors,
 }
 
 impl Pin {
@@ -37,7 +42,13 @@ impl Pin {
             "cannot keep a cgroup from being removed, which needs Linux 6.0 or later and leave to ptrace a child; \
              run the database as the mount's command instead",
         )?;
-        Ok(Self { process, home, is_inserted: false })
+        let mut anchors = Anchors::default();
+        anchors.spare = Anchor::new()
+            .inspect_err(|error| {
+                warn!("cannot use /dev/fuse, so a frozen cgroup could be emptied and made again: {error}")
+            })
+            .ok();
+        Ok(Self { process, home, is_inserted: false, anchors })
     }
 
     /// Makes the cgroup exist until the pin is [pulled](Self::pull), and gives whether that has worked. It may be a new
@@ -51,6 +62,7 @@ impl Pin {
             mount_bind(child.path(), child.path()).ok();
         }
         // A cgroup's limits may allow it no child, and one that has controllers for its children takes no process.
+        self.anchors.keep_in([&child, cgroup]);
         [&child, cgroup].iter().any(|it| it.has(self.process) || it.take(self.process).is_ok())
     }
 
@@ -61,8 +73,9 @@ impl Pin {
         parvol_io::end_unkillable(self.process).ok();
     }
 
-    /// Takes the process out. The child stays until the cgroup is thawed, since other mounts share it.
+    /// Takes the processes out. The child stays until the cgroup is thawed, since other mounts share it.
     pub fn pull(&mut self) {
+        self.anchors.release();
         self.is_inserted = self.is_inserted && self.home.take(self.process).is_err();
     }
 }

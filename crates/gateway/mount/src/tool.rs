@@ -13,7 +13,6 @@ pub struct Tool {
     package: &'static str,
 }
 
-pub const BLKDISCARD: Tool = Tool { name: "blkdiscard", package: "util-linux" };
 pub const BLKID: Tool = Tool { name: "blkid", package: "util-linux" };
 pub const BLOCKDEV: Tool = Tool { name: "blockdev", package: "util-linux" };
 pub const BTRFS: Tool = Tool { name: "btrfs", package: "btrfs-progs" };

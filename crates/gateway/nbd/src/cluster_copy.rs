@@ -1,12 +1,14 @@
 //! The managers' copy of the file of clients, for a gateway on another host to which this one's address moves (C3).
 //!
-//! A new writer waits for that copy, but only for a moment: the data path needs no manager (C12). It is stored when one is back.
+//! A new writer waits for that copy, but only for a moment: the data path needs no manager (C12). It is stored when one is back,
+//! and until then a [note](parvol_types::client_note) stands in for it. Below level 3 it is offered until the level has risen.
 
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::io;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
-use std::{io, thread};
 
+use parvol_api::ErrorCode;
 use parvol_api::nbd_clients::{CLIENT_LIST_BYTES, ClientList, StoreClients};
 use parvol_api::remote::{CallError, Managers};
 use parvol_gateway::AttachmentId;
@@ -25,12 +27,12 @@ pub struct ClusterCopy(Arc<Mutex<Option<Loaded>>>);
 struct Loaded {
     lists: Vec<ClientList>,
     to_store: Sender<ClientList>,
-    /// For each list that was sent, whether the volume still had this owner.
-    outcomes: Receiver<bool>,
-    unanswered: usize,
+    /// What has become of the lists, which are numbered from 1.
+    outcomes: Receiver<(u64, Progress)>,
+    sent: u64,
+    answered: (u64, Progress),
     /// Until when the last is waited for.
     due: Instant,
-    is_refused: bool,
 }
 
 /// What has become of the last list.
@@ -39,6 +41,8 @@ pub(crate) enum Progress {
     Stored,
     Awaited,
     Overdue,
+    /// The managers answer, and cannot store it yet.
+    Postponed,
     /// A later owner has read the copy already.
     Refused,
 }
@@ -46,16 +50,20 @@ pub(crate) enum Progress {
 impl ClusterCopy {
     /// Call it once the attachment has its epoch, from when no earlier gateway can change the copy.
     pub fn load(&self, managers: &Managers, id: AttachmentId) {
-        let start = |lists| {
-            let ((to_store, queue), (tell, outcomes), managers) =
-                (mpsc::channel(), mpsc::channel(), managers.clone());
-            mailbox::spawn("clients", move || keep_stored(managers, id, &queue, &tell))?;
-            Ok(Loaded { lists, to_store, outcomes, unanswered: 0, due: Instant::now(), is_refused: false })
+        let mut storing = managers.clone();
+        let store = move |serial, list| {
+            let stored = storing.store_clients(id.volume, &StoreClients { epoch: id.epoch, serial, list });
+            if let Some(renewed) =
+                storing.credential().filter(|_| stored.is_err()).and_then(Credential::renewed)
+            {
+                storing = storing.clone().with_credential(Some(renewed));
+            }
+            stored
         };
         let lists = managers
             .client_lists(id.volume)
             .or_else(|it| if it.is_unknown_call() { Ok(Vec::new()) } else { Err(it) });
-        let loaded: io::Result<_> = lists.map_err(io::Error::other).and_then(start);
+        let loaded = lists.map_err(io::Error::other).and_then(|lists| Loaded::start(lists, store));
         *self.lock() = loaded
             .inspect_err(|error| warn!("cannot ask which NBD clients were replaced, so none may write until a restart can: {error}"))
             .ok();
@@ -80,7 +88,7 @@ impl ClusterCopy {
         let is_overdue = self.progress() == Progress::Overdue;
         if let Some(loaded) = self.lock().as_mut() {
             loaded.to_store.send(ClientList { port, lines: shortened(lines) }).ok();
-            loaded.unanswered += 1;
+            loaded.sent += 1;
             loaded.due = Instant::now() + if is_overdue { Duration::ZERO } else { STORE_WAIT };
         }
     }
@@ -88,13 +96,13 @@ impl ClusterCopy {
     pub(crate) fn progress(&self) -> Progress {
         let mut guard = self.lock();
         let Some(loaded) = guard.as_mut() else { return Progress::Refused };
-        for is_owner in loaded.outcomes.try_iter() {
-            loaded.unanswered -= 1;
-            loaded.is_refused |= !is_owner;
+        for outcome in loaded.outcomes.try_iter() {
+            if loaded.answered.1 != Progress::Refused {
+                loaded.answered = outcome;
+            }
         }
-        match loaded.unanswered {
-            _ if loaded.is_refused => Progress::Refused,
-            0 => Progress::Stored,
+        match loaded.answered {
+            (serial, progress) if serial == loaded.sent || progress == Progress::Refused => progress,
             _ if Instant::now() < loaded.due => Progress::Awaited,
             _ => Progress::Overdue,
         }
@@ -105,7 +113,18 @@ impl ClusterCopy {
     }
 }
 
-fn shortened(lines: &str) -> String {
+impl Loaded {
+    fn start(
+        lists: Vec<ClientList>,
+        store: impl FnMut(u64, ClientList) -> Result<(), CallError> + Send + 'static,
+    ) -> io::Result<Self> {
+        let ((to_store, queue), (tell, outcomes)) = (mpsc::channel(), mpsc::channel());
+        mailbox::spawn("clients", move || keep_stored(store, &queue, &tell))?;
+        Ok(Self { lists, to_store, outcomes, sent: 0, answered: (0, Progress::Stored), due: Instant::now() })
+    }
+}
+
+pub(crate) fn shortened(lines: &str) -> String {
     let mut lines = Vec::from_iter(lines.split_inclusive('\n'));
     let mut bytes: usize = lines.iter().map(|line| line.len()).sum();
     let mut dropped = 0;
@@ -117,37 +136,72 @@ fn shortened(lines: &str) -> String {
     lines.concat()
 }
 
-/// Stores the latest list, and answers for those that it has skipped too.
+/// Offers the latest list until it is stored, or the volume has a later owner.
 fn keep_stored(
-    mut managers: Managers,
-    id: AttachmentId,
+    mut store: impl FnMut(u64, ClientList) -> Result<(), CallError>,
     queue: &Receiver<ClientList>,
-    outcomes: &Sender<bool>,
+    outcomes: &Sender<(u64, Progress)>,
 ) {
-    let mut serial = 0;
-    while let Ok(mut list) = queue.recv() {
-        let answered = serial;
-        serial += 1;
-        let is_owner = loop {
-            queue.try_iter().for_each(|later| (list, serial) = (later, serial + 1));
-            match managers
-                .store_clients(id.volume, &StoreClients { epoch: id.epoch, serial, list: list.clone() })
-            {
-                Err(CallError::Changed(_)) => break false,
-                Err(error) if !error.is_unknown_call() => thread::sleep(RETRY),
-                _ => break true,
+    let (mut serial, mut answered, mut owed) = (0, 0, None);
+    loop {
+        let next = if owed.is_some() { queue.recv_timeout(RETRY) } else { queue.recv().map_err(Into::into) };
+        if next == Err(RecvTimeoutError::Disconnected) {
+            return;
+        }
+        next.into_iter().chain(queue.try_iter()).for_each(|list| (owed, serial) = (Some(list), serial + 1));
+        let Some(list) = owed.clone() else { continue };
+        let progress = match store(serial, list) {
+            Ok(()) => Progress::Stored,
+            Err(CallError::Changed(_)) => Progress::Refused,
+            Err(error) if error.code() == ErrorCode::Refused || error.is_unknown_call() => {
+                Progress::Postponed
             }
-            if let Some(renewed) = managers.credential().and_then(Credential::renewed) {
-                managers = managers.with_credential(Some(renewed));
-            }
+            Err(_) => continue,
         };
-        (answered..serial).for_each(|_| _ = outcomes.send(is_owner));
+        owed.take_if(|_| progress != Progress::Postponed);
+        // A writer that has been let in learns of a later owner from the fence.
+        if serial > answered || progress == Progress::Stored {
+            outcomes.send((serial, progress)).ok();
+        }
+        answered = serial;
+    }
+}
+
+#[cfg(test)]
+impl ClusterCopy {
+    /// Of managers that have these lines for port 1, and answer as `store` does.
+    pub(crate) fn scripted(
+        lines: &str,
+        store: impl FnMut(u64, ClientList) -> Result<(), CallError> + Send + 'static,
+    ) -> Self {
+        let lists = vec![ClientList { port: 1, lines: lines.into() }];
+        Self(Arc::new(Mutex::new(Some(Loaded::start(lists, store).unwrap()))))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use parvol_api::Rejection;
+    use parvol_types::version::Level;
+
     use super::*;
+
+    /// Bug 2570. No writer waits meanwhile.
+    #[test]
+    fn a_list_is_offered_until_the_managers_can_store_it() {
+        let too_old = CallError::Rejected("the manager does not have this call".into(), ErrorCode::NotFound);
+        let mut refusals = [too_old, Rejection::NeedsLevel("it", Level::THIRD).into()].into_iter();
+        let ((to_store, queue), (tell, outcomes)) = (mpsc::channel(), mpsc::channel());
+        let list = ClientList { port: 1, lines: "writer unknown\n".into() };
+        to_store.send(list.clone()).unwrap();
+        let store = move |_, offered| {
+            assert_eq!(offered, list);
+            refusals.next().map_or(Ok(()), Err)
+        };
+        std::thread::spawn(move || keep_stored(store, &queue, &tell));
+        assert_eq!(outcomes.recv(), Ok((1, Progress::Postponed)));
+        assert_eq!(outcomes.recv_timeout(Duration::from_secs(120)), Ok((1, Progress::Stored)));
+    }
 
     #[test]
     fn a_long_list_keeps_the_writer_and_the_latest_replaced() {

@@ -3,15 +3,14 @@
 //! The mount may be an older program than the command. Each request and answer is one line of JSON.
 
 use std::fs;
-use std::io::{BufRead, BufReader, Write};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use parvol_io::mailbox;
+use parvol_mount::json_line::{receive, send};
 use parvol_mount::{Cgroup, FileSystemId, Freezer, socket_path};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -100,14 +99,4 @@ fn serve(caller: &UnixStream, freezer: &Freezer) -> Result<()> {
     freezer.add(cgroup)?;
     tracing::info!("{} is among this mount's cgroups", path.display());
     Ok(())
-}
-
-fn send(mut socket: &UnixStream, message: &impl Serialize) -> Result<()> {
-    Ok(socket.write_all(format!("{}\n", serde_json::to_string(message)?).as_bytes())?)
-}
-
-fn receive<T: DeserializeOwned>(socket: &UnixStream) -> Result<T> {
-    let mut line = String::new();
-    BufReader::new(socket).read_line(&mut line)?;
-    Ok(serde_json::from_str(&line)?)
 }

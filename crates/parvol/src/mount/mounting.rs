@@ -96,20 +96,11 @@ fn file_system(options: &cli::Mount, device: &mut dyn Device, ready: Ready) -> R
         .with_context(|| format!("{name} has no file system; if it is new, add --format to make one"))?;
     // That no signature was found proves nothing: a raw database has none.
     ensure!(
-        ready.is_blank || parvol_mount::format::is_unfinished(device)?,
+        ready.is_blank,
         "{name} has no file system but is not blank, so it was not formatted; look at it through `parvol attach`"
     );
-    // The mark does not show that nobody has written to the volume since.
-    ensure!(
-        ready.is_blank || options.redo_format,
-        "a format of {name} was interrupted; if nothing has been stored on it since, mount it with --format --redo-format"
-    );
-    info!(
-        "making {} on {name}{}",
-        format.kind(),
-        if ready.is_blank { "" } else { " again, after an interruption" }
-    );
-    format.make(device, ready.size_bytes, ready.is_blank)?;
+    info!("making {} on {name}", format.kind());
+    format.make(device, ready.size_bytes)?;
     Ok(format.kind().into())
 }
 

@@ -145,6 +145,23 @@ def after_restart():
     Client(2, "new").writes()
 
 
+def numbered():
+    return [f"client-{number}" for number in range(int(sys.argv[3]), int(sys.argv[4]) + 1)]
+
+
+def in_turn():
+    for name in numbered():
+        Client(2, name).writes()
+
+
+def only_the_last():
+    *replaced, last = numbered()
+    Client(2, last).writes().reset()
+    for name in replaced:
+        Client(2, name).is_refused()
+    Client(2, last).writes()
+
+
 def nameless():
     Client(2).writes().reset()
 

@@ -1,6 +1,7 @@
 //! However a store is copied, moved or restored, an old copy does not vote until it has caught up (C9).
 
 use std::fs;
+use std::net::TcpListener;
 use std::process::Command;
 
 use crate::harness::{Attachment, Cluster, Process, Signal, qemu_io, succeed, wait_until};
@@ -221,6 +222,29 @@ fn a_duplicate_that_advertises_the_running_nodes_address_is_refused() {
     }
 }
 
+/// Bug 2541. A node that has run before, or is in the waived mode, sends other messages before its pong.
+#[test]
+fn so_is_one_beside_a_node_that_has_restarted_in_either_mode() {
+    for never_restored in [false, true] {
+        let (mut cluster, _attachment) = with_data();
+        cluster.signal("node-2", Signal::KILL);
+        cluster.reconfigure("node-2", "node-2", &[("never_restored", never_restored.into())]);
+        let config: toml::Table = fs::read_to_string(cluster.path("node-2.toml")).unwrap().parse().unwrap();
+        copy_node_2(&cluster, &[another_address(&cluster), ("advertise", config["listen"].clone())]);
+        cluster.restart("node-2");
+        wait_until("it serves", || cluster.log("node-2").matches("listens on").count() == 2);
+        assert_the_duplicate_never_serves(&cluster);
+        assert!(cluster.pid("node-2").is_some());
+    }
+}
+
+fn assert_the_duplicate_never_serves(cluster: &Cluster) {
+    let mut copy = start_the_copy(cluster, "");
+    wait_until("the duplicate ends or serves", || !copy.is_running() || copy.log().contains("listens on"));
+    assert!(!copy.log().contains("listens on"), "the duplicate serves");
+    assert!(!copy.wait().success() && copy.log().contains("this node is already running at"));
+}
+
 /// Bug 1064.
 #[test]
 fn so_is_one_on_an_empty_disk_that_starts_while_no_manager_runs() {
@@ -238,6 +262,30 @@ fn so_is_one_on_an_empty_disk_that_starts_while_no_manager_runs() {
     assert!(!copy.log().contains("listens on"), "the duplicate serves");
     cluster.restart("manager");
     assert!(!copy.wait().success() && copy.log().contains("this node is already running at"));
+}
+
+/// Bug 2540.
+#[test]
+fn so_is_one_beside_an_original_that_has_joined_no_cluster_yet() {
+    let cluster = Cluster::start_on_disk("");
+    let config: toml::Table = fs::read_to_string(cluster.path("node-2.toml")).unwrap().parse().unwrap();
+    let advertise = ("advertise", config["listen"].clone());
+    cluster.reconfigure(
+        "node-2",
+        "node-2-copy",
+        &[("data", "blank".into()), another_address(&cluster), advertise],
+    );
+    cluster.signal("node-2", Signal::KILL);
+    let deaf_manager = TcpListener::bind("127.0.0.1:0").unwrap();
+    let managers = ("managers", vec![deaf_manager.local_addr().unwrap().to_string()].into());
+    cluster.reconfigure("node-2", "original", &[("data", "new".into()), managers]);
+    let mut command = cluster.command("node run --config");
+    let mut original =
+        Process::spawn(command.arg(cluster.path("original.toml")), cluster.path("original.log"));
+    wait_until("the original listens", || original.log().contains("listens on"));
+
+    assert_the_duplicate_never_serves(&cluster);
+    assert!(original.is_running());
 }
 
 #[test]

@@ -132,7 +132,7 @@ fn a_mount_notices_the_loss_of_its_nbd_device() {
         .run("dd if=/dev/zero of=/mnt/balance bs=4k count=1 oflag=direct conv=notrunc 2>/tmp/dd & writer=$!");
     guest.await_that("grep -q '[1-9]' /sys/block/nbd*/inflight");
     guest.fail("kill -KILL $mount; wait $writer");
-    guest.await_that("(umount /mnt || ! grep -q /mnt /proc/mounts)");
+    guest.unmount_once_idle("/mnt");
     assert_nothing_is_left(&mut guest);
 }
 

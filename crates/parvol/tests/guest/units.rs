@@ -83,7 +83,7 @@ fn exercise(cluster: &Cluster, mut guest: Guest, database: &Database) {
     guest.await_that(&has_stopped);
     guest.fail(&find_process);
     // Whatever has killed the database may still have the file system open.
-    guest.await_that(&format!("(umount /srv/{volume} || ! grep -q /srv/{volume} /proc/mounts)"));
+    guest.unmount_once_idle(&format!("/srv/{volume}"));
 
     assert_eq!(guest.run(&format!("systemctl start {unit} && {balance}")), "100");
     guest.power_off();

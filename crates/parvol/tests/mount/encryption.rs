@@ -6,7 +6,7 @@ use crate::harness::{Cluster, PARVOL, as_root};
 use crate::{Mount, noise};
 
 /// Gives the option with the right key, and the file of another.
-fn encrypted() -> (Cluster, String, String) {
+pub fn encrypted() -> (Cluster, String, String) {
     let cluster = Cluster::start("");
     let [right, other] = ["right.key", "other.key"].map(|name| cluster.path(name).display().to_string());
     [&right, &other].iter().for_each(|path| fs::write(path, rand::random::<[u8; 32]>()).unwrap());

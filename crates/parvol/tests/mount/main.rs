@@ -325,7 +325,12 @@ fn a_mount_that_is_taken_over_or_killed_loses_nothing_that_was_synced() {
     let (gateway, device) = (second.gateway(), second.device());
     second.signal("KILL");
     second.process.wait();
-    wait_until("the sentinel lets go", || as_root("umount").arg(&second.point).status().unwrap().success());
+    wait_until("the sentinel lets go", || {
+        let umount = as_root("env").args(["LC_ALL=C", "umount"]).arg(&second.point).output().unwrap();
+        let error = String::from_utf8_lossy(&umount.stderr);
+        assert!(umount.status.success() || error.contains("target is busy"), "{error}");
+        umount.status.success()
+    });
     await_end(&gateway);
     device.await_release();
 

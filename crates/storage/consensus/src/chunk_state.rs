@@ -1,11 +1,13 @@
 //! The replicated state apart from the blocks: the owner, its commands, cross-chunk writes, members and snapshots.
 
+use parvol_types::client_note::{CLIENT_PORTS, ClientNotes};
 use parvol_types::control::InitialConfig;
 use parvol_types::limits::{MAX_COUNTER, MAX_INDEX_SET_SPAN};
 use parvol_types::request::{Applied, Command, CrossChunkId, Decision, Op, Outcome, RequestError};
 use parvol_types::{EntryId, Epoch, Fingerprint, Index, Range, Seq};
 use serde::{Deserialize, Serialize};
 
+use crate::encoded_state::EncodedState;
 use crate::entry::is_well_formed;
 use crate::{
     Action, AppliedAhead, Asked, CommandDigest, Effect, Entry, IndexSet, Intent, IntentKind, Members,
@@ -38,12 +40,14 @@ impl Checkpoint {
             && self.chunk_state.members.index <= self.index
             && self.chunk_state.snapshots.is_well_formed(self.index)
             && self.chunk_state.ahead.is_well_formed(self.index)
+            && self.chunk_state.notes.0.len() <= CLIENT_PORTS
             && self.chunk_state.intent.is_none_or(fits)
     }
 }
 
 /// The replicated state apart from the blocks.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "EncodedState", into = "EncodedState")]
 pub struct ChunkState {
     /// The owner.
     pub epoch: Epoch,
@@ -57,7 +61,6 @@ pub struct ChunkState {
     /// The same for `previous`.
     pub previous_digest: CommandDigest,
     /// The write across the upper border that awaits its decision.
-    #[serde(with = "crate::intent")]
     pub intent: Option<Intent>,
     /// The last write across the lower border that was decided here. The next cannot be prepared
     /// until this one is resolved, so by then nobody needs it.
@@ -70,6 +73,8 @@ pub struct ChunkState {
     pub snapshots: Snapshots,
     /// The entries after the applied prefix that it shows.
     pub ahead: AppliedAhead,
+    /// What owners have noted of their NBD clients.
+    pub notes: ClientNotes,
 }
 
 impl ChunkState {
@@ -91,6 +96,7 @@ impl ChunkState {
             },
             snapshots: Snapshots::default(),
             ahead: AppliedAhead::default(),
+            notes: ClientNotes::default(),
         }
     }
 
@@ -129,6 +135,10 @@ impl ChunkState {
             Op::Write(range) => Some(store(id, range)),
             Op::Zero(range) => Some(zero(range)),
             Op::Cancel(_) => None,
+            Op::Note(note) => {
+                self.notes.add(self.epoch, note);
+                None
+            }
             // The other half of a write that is still an intent here may be in the next chunk's snapshot.
             Op::Freeze(snapshot) => (self.intent.is_none() && self.snapshots.freeze(snapshot, id.index))
                 .then_some(Effect::Freeze(id.index)),

@@ -24,7 +24,6 @@ mod membership;
 mod mending;
 mod merge;
 mod old_terms;
-mod pledges;
 mod prefetch;
 mod readmission;
 mod reads;
@@ -78,10 +77,6 @@ pub struct Recovered {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-#[allow(
-    clippy::large_enum_variant,
-    reason = "most replicas follow, and a box would cost each entry a cache miss"
-)]
 enum Role {
     Follower(Follower),
     Candidate(Box<Candidate>),
@@ -99,8 +94,6 @@ pub struct Group {
     marks: LossMarks,
     /// Whether the operator has let it give up the writes that its chunk has lost.
     may_discard: bool,
-    /// The period of the last trust whose first term history needs its witnesses even if they are waived.
-    witnessed_trust: Term,
     log_only_after: Option<Index>,
     foreign: Option<Foreign>,
     /// Present if it must be mended before it accepts the offered term history: the highest stamp sent so far.
@@ -164,7 +157,6 @@ impl Group {
             untrusted: state.untrusted && !planted!(settings, UntrustedVotes),
             marks: state.marks,
             may_discard: false,
-            witnessed_trust: Term(0),
             log_only_after: state.log_only_after,
             foreign: state.foreign,
             mended_through: None,
@@ -224,7 +216,6 @@ impl Group {
             }
             Body::NewTerm(_)
             | Body::Append(..)
-            | Body::AppendPledged(..)
             | Body::Commit(_)
             | Body::ReadIndex(_)
             | Body::Announce(..)
@@ -254,9 +245,6 @@ impl Group {
             Body::Fetch(id) => self.on_fetch(from, id),
             Body::NewTerm(term_history) => self.on_new_term(from, term_history),
             Body::Append(entry, commit_info) => self.on_append(from, entry, &commit_info),
-            Body::AppendPledged(entry, commit_info, chain) => {
-                self.on_append_pledged(from, entry, &commit_info, &chain)
-            }
             Body::Commit(commit_info) => self.on_commit(from, &commit_info),
             Body::Announce(chain, round) => self.on_announce(from, &chain, round),
             Body::Propose(proposal) => self.on_propose(from, proposal),
@@ -349,7 +337,6 @@ impl Group {
         self.borrow_buffer(effects);
         self.advance_follower(links);
         self.advance_comparisons(links);
-        self.note_trust(links);
         self.advance_candidate(links);
         self.advance_leader(links);
         self.take_effects(effects);
@@ -426,8 +413,7 @@ impl Group {
     /// applied or acknowledged, since another replica has then answered.
     pub fn is_witnessed(&self, id: EntryId) -> bool {
         if self.uses_witnesses() && self.log.sound(id).is_some() {
-            return id.index <= self.last_witnessed()
-                || planted!(self.settings, WriteOnPledge) && id.index <= self.last_sendable();
+            return id.index <= self.last_witnessed();
         }
         let term_history = &self.log.accepted.term_history;
         let followers = if let Role::Leader(leader) = &self.role { &leader.followers[..] } else { &[] };

@@ -14,6 +14,7 @@ mod chain;
 mod chunk_state;
 mod command_digest;
 mod effect;
+mod encoded_state;
 mod entry;
 mod group;
 mod intent;

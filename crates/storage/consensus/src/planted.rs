@@ -191,12 +191,14 @@ pub enum Fault {
     OwnerStaysInOldTerm,
     /// A leader that steps down keeps the entries that no two witnesses have agreed to.
     KeepUnwitnessedEntries,
-    /// A follower stores a pledged entry whatever it has agreed to.
-    StoreAnyPledged,
-    /// An untrusted one stores it.
-    StorePledgedUntrusted,
-    /// A leader writes its own copy on the pledge alone.
-    WriteOnPledge,
+    /// A follower stays in a term whose witnesses have settled on the rival of an entry that it has agreed to.
+    StayOutvoted,
+    /// A candidate does not merge again with a vote that comes after its proposal.
+    IgnoreLateVotes,
+    /// A leader still credits a joining follower with entries that it no longer shows.
+    KeepAcksOfJoining,
+    /// A voter that holds an entry of the leader's earlier life confirms an owner's read.
+    ReadPastHeldEntries,
 }
 
 /// Whether the settings have this [`Fault`] switched on.

@@ -2,6 +2,7 @@
 //!
 //! It is frozen: see [`parvol_types::format`]. Messages are encoded by serde, and may change without it.
 
+use parvol_types::client_note::{ClientFilter, ClientNote};
 use parvol_types::format::Codec;
 use parvol_types::request::{CrossChunkId, Decision, Op};
 use parvol_types::{EntryId, Epoch, Index, Range, ReplicaId, Seq, SnapshotId, Term, layout};
@@ -28,7 +29,10 @@ layout!([V3, V4, V5] {
         8 => PrepareZero(id: CrossChunkId, range: Range, lower: Option<Seq>),
         9 => DecideZero(id: CrossChunkId, range: Range),
         10 => Rollback(id: Option<SnapshotId>),
+        11 => Note(note: ClientNote),
     };
+    struct ClientNote { port: u16, serial: u32, writer: u64, replaced: ClientFilter };
+    struct ClientFilter { 0: [u64; 4] };
     struct Range { offset: u64, len: u64 };
     struct CrossChunkId { epoch: Epoch, seq: Seq };
     enum Decision { 0 => Commit, 1 => Abort };
@@ -74,6 +78,7 @@ layout!([V3] {
         digest: Default::default(),
         previous_digest: Default::default(),
         snapshots: Default::default(),
+        notes: Default::default(),
         // It can show only entries of this version. They have no preconditions, so no merge takes them for repeats.
         ahead: Default::default()
     };

@@ -2,11 +2,13 @@
 //! the chunk state has their digests, the snapshots and the entries that it shows past a hole,
 //! and the state says which blocks came from another replica.
 
+use parvol_types::client_note::{ClientNote, ClientNotes};
 use parvol_types::format::Codec;
-use parvol_types::request::{CrossChunkId, Op};
+use parvol_types::request::{CrossChunkId, Decision, Op};
 use parvol_types::{EntryId, Epoch, Fingerprint, Index, Range, Seq, SnapshotId, Term, layout};
 use smallvec::SmallVec;
 
+use crate::encoded_state::EncodedDecision;
 use crate::intent::EncodedIntent;
 use crate::{
     Action, Checkpoint, ChunkState, Entry, Foreign, HardState, Intent, LookBehind, Members, PeerCopies,
@@ -49,6 +51,12 @@ layout!([V4, V5] {
         kind: Default::default()
     };
     enum EncodedIntent { 0 => Absent, 1 => Write(intent: Intent), 2 => Trim(intent: Intent, lower: Option<Seq>) };
+    enum EncodedDecision {
+        0 => Absent,
+        1 => Alone(decision: (CrossChunkId, Decision)),
+        2 => WithNotes(decision: Option<(CrossChunkId, Decision)>, notes: ClientNotes),
+    };
+    struct ClientNotes { 0: Vec<(Epoch, ClientNote)> };
     struct Snapshots { held: Vec<(SnapshotId, Index)>, last_deleted: SnapshotId };
 });
 
@@ -67,13 +75,14 @@ impl Codec<V4> for ChunkState {
             members,
             snapshots,
             ahead,
+            notes,
         } = self;
         Codec::<V4>::encode(epoch, bytes);
         stored_commands::encode(done, digest, bytes);
         Codec::<V4>::encode(&previous.as_ref().map(|&(epoch, _)| epoch), bytes);
         previous.iter().for_each(|(_, done)| stored_commands::encode(done, previous_digest, bytes));
         Codec::<V4>::encode(&EncodedIntent::new(*intent), bytes);
-        Codec::<V4>::encode(decision, bytes);
+        Codec::<V4>::encode(&EncodedDecision::new(*decision, notes.clone()), bytes);
         Codec::<V4>::encode(last_write, bytes);
         Codec::<V4>::encode(members, bytes);
         Codec::<V4>::encode(snapshots, bytes);
@@ -86,14 +95,17 @@ impl Codec<V4> for ChunkState {
         let previous_epoch: Option<Epoch> = Codec::<V4>::decode(bytes)?;
         let (previous_done, previous_digest) =
             if previous_epoch.is_some() { stored_commands::decode(bytes)? } else { Default::default() };
+        let intent = Codec::<V4>::decode(bytes).map(EncodedIntent::intent)?;
+        let (decision, notes) = Codec::<V4>::decode(bytes).map(EncodedDecision::split)?;
         Some(Self {
             epoch,
             done,
             digest,
             previous: previous_epoch.map(|epoch| (epoch, previous_done)),
             previous_digest,
-            intent: Codec::<V4>::decode(bytes).map(EncodedIntent::intent)?,
-            decision: Codec::<V4>::decode(bytes)?,
+            intent,
+            decision,
+            notes,
             last_write: Codec::<V4>::decode(bytes)?,
             members: Codec::<V4>::decode(bytes)?,
             snapshots: Codec::<V4>::decode(bytes)?,

@@ -43,9 +43,11 @@ impl Codec<V5> for ChunkState {
 #[cfg(test)]
 mod tests {
     use parvol_types::EntryId;
+    use parvol_types::client_note::{ClientFilter, ClientNote, ClientNotes};
     use parvol_types::format::assert_golden;
 
     use super::*;
+    use crate::encoded_state::EncodedDecision;
 
     /// These bytes must never be edited once 0.4.0 is released.
     #[test]
@@ -55,6 +57,15 @@ mod tests {
             parvol_types::request::Op::Rollback(Some(parvol_types::SnapshotId(304))),
             "0a01b002",
         );
+    }
+
+    /// Nor must these.
+    #[test]
+    fn a_note_of_clients() {
+        let note = ClientNote { port: 300, serial: 2, writer: 3, replaced: ClientFilter([4, 5, 6, 7]) };
+        assert_golden(V5, parvol_types::request::Op::Note(note), "0bac02020304050607");
+        let notes = ClientNotes(vec![(parvol_types::Epoch::new(9), note)]);
+        assert_golden(V5, EncodedDecision::new(None, notes), "0200010900ac02020304050607");
     }
 
     /// Nor must these.

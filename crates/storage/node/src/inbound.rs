@@ -278,7 +278,10 @@ impl InboundState {
                     let Some(hello) = parvol_wire::receive_hello(turn.net, conn)? else {
                         return Ok(Flow::Drained);
                     };
-                    if Some(hello.cluster) != cluster {
+                    // A duplicate of this node calls to learn that it runs, which it does before it has joined too.
+                    let is_duplicate =
+                        matches!(hello.from, Caller::Node { node, .. } if node == turn.context.config.id);
+                    if cluster.map_or(!is_duplicate, |own| own != hello.cluster) {
                         return Err(CloseReason::Cluster);
                     }
                     if !access::may_greet(turn.net.principal(conn), &hello) {
@@ -304,7 +307,7 @@ impl InboundState {
                     return Ok(Flow::Introduced(Box::new(hello.from)));
                 }
                 // What a frame makes the node save must be durable no earlier than the caller's trust id.
-                Self::Peer(..) if turn.context.stale_disk_detector.is_unsaved => {
+                Self::Peer(..) if turn.context.stale_disk_detector.is_unsaved && cluster.is_some() => {
                     return Ok(Flow::Held { had_turn });
                 }
                 Self::Peer(caller, held) => {

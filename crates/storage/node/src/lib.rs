@@ -47,6 +47,7 @@ pub use message::{
 };
 pub use node::{Node, OpenError};
 pub use node_spec::SpecError;
+pub use older_copy::Doubt;
 pub use parvol_consensus::Ordering;
 pub use parvol_store::Options as StoreOptions;
 pub use saved::inspect;

@@ -9,6 +9,7 @@ use parvol_types::{BootId, ChunkId, Index, NodeId, Range, ReplicaId, ServerId, T
 use parvol_wire::DiskIdentity;
 use serde::{Deserialize, Serialize};
 
+use crate::Doubt;
 use crate::HostId;
 
 /// The header of a frame between nodes. Only a `Pong`, a `StandbyGrant`, a `KeptPosition`, a `ViewOfCopies`, a `Proved`, a `KeepAlive`, an `Echo` or the answer to a roll call goes back along the caller's connection.
@@ -73,6 +74,8 @@ pub enum PeerMessage {
         is_older_copy: bool,
         /// That disk, for the caller to compare with what its clients know.
         own: Box<RunningDisk>,
+        /// What speaks against catching up from it.
+        doubt: Doubt,
     },
     /// From the node of this chunk's leader to a member's: refuse these too. The answer echoes the number. From level 3.
     OldCopies(ChunkId, Box<OldCopies>, u64),

@@ -11,7 +11,7 @@ use crate::context::Store;
 #[derive(Default)]
 pub(crate) struct Meters {
     pub counters: NodeCounters,
-    started: Time,
+    pub started: Time,
     write_times: Histogram,
     read_times: Histogram,
 }

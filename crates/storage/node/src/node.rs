@@ -18,6 +18,7 @@ use parvol_wire::{Caller, Hello, Payload, Transport};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::Doubt;
 use crate::context::{NodeContext, Store, Turn};
 use crate::continuity::resumes::Gate;
 use crate::disk_history::{self, StaleDiskDetector};
@@ -223,6 +224,11 @@ impl Node {
         }
     }
 
+    /// Its uptime counts from here, since a manager takes that for the time in which an owner could have reached it.
+    pub fn note_serving(&mut self, now: Time) {
+        self.context.meters.started = now;
+    }
+
     /// Gives it the signals of its machine. Each resume that they show isolates it.
     pub fn watch_resumes(&mut self, watch: ResumeWatch) {
         self.context.resumes = watch;
@@ -419,17 +425,21 @@ impl Node {
             || context.space.has_lately_refused(context.now)
             || context.space.is_contended(context.now)
             || !self.deferred.is_empty()
+            || context.positions.doubt() == Doubt::Older
     }
 
-    /// An older copy has caught up once it holds all that it should, and all of that votes.
+    /// An older copy has caught up once it holds all that it should, and all of that votes beside disks in no doubt.
     pub(crate) fn note_if_caught_up(&mut self) {
-        if self.context.positions.is_older_copy()
-            && self.has_reconciled
-            && self.deferred.is_empty()
-            && (self.replicas.is_empty()
-                || self.activity.is_running() && !self.context.peers.continuity.is_isolated())
-            && self.replicas.iter().all(|replica| !replica.group().is_untrusted())
+        if !self.context.positions.is_older_copy()
+            || !self.replicas.is_empty()
+                && (!self.activity.is_running() || self.context.peers.continuity.is_isolated())
         {
+            return;
+        }
+        let all_vote = self.replicas.iter().all(|replica| !replica.group().is_untrusted());
+        let are_sound = self.replicas.iter().all(|replica| self.context.has_sound_sources(replica.group()));
+        self.context.positions.note_sources(all_vote, are_sound);
+        if self.context.positions.doubt() == Doubt::None && self.has_reconciled && self.deferred.is_empty() {
             self.context.positions.note_caught_up(self.context.now);
             self.report_version += 1;
         }

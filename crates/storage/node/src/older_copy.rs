@@ -3,6 +3,9 @@
 //! Each ping says how far the sender's disk has got. The peer stores that [`DiskPosition`], and shows it back with each
 //! pong, as a manager does with each node spec. A disk that lacks one is an older copy until all its replicas vote again.
 //! Meanwhile they take neither a vouch nor a plain trust, and do nothing beside a voter on a second older copy.
+//!
+//! The second may be found only after the first has caught up beside it. So the first stays in [`Doubt`] until a manager
+//! has checked the other voters' disks, and until then it stops beside a second older copy although it votes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,6 +18,7 @@ use parvol_types::trust::OperatorsWord;
 use parvol_types::version::Level;
 use parvol_types::{DiskId, NodeId, Time, TrustId};
 use parvol_wire::Transport;
+use serde::{Deserialize, Serialize};
 
 use crate::context::{NodeContext, Store};
 use crate::health::disk_wait;
@@ -24,6 +28,18 @@ use crate::{PeerMessage, Recognition};
 const STORE_AFTER: Duration = Duration::from_secs(1);
 /// How long a node that has started waits for a manager's position before it goes on without (C12).
 const MANAGER_WAIT: Duration = Duration::from_secs(1);
+
+/// What speaks against a disk as the source of a catch-up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Doubt {
+    /// Nothing.
+    #[default]
+    None,
+    /// No manager has shown it a position since its last break, so it may yet turn out to be an older copy.
+    Unchecked,
+    /// It is an older copy, and has yet to catch up beside disks that are in no doubt.
+    Older,
+}
 
 /// What a node stores of its own disk's history and of its peers'.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -42,6 +58,10 @@ pub(crate) struct PositionKeeper {
     lineage_saved_at: Option<u64>,
     /// Whether the last change of that lineage was the end of a catch-up.
     has_caught_up: bool,
+    /// Whether a node spec has come since the last break.
+    is_checked: bool,
+    /// Whether all its replicas vote, and have done so beside disks that were in no doubt.
+    has_had_sound_sources: bool,
     /// A position that covers every entry and vote that a trusted replica has stored in this run.
     promised: Option<u64>,
     /// The revision of the operator's last word that it has taken.
@@ -61,6 +81,8 @@ impl PositionKeeper {
             save_by: None,
             lineage_saved_at: Some(0),
             has_caught_up: false,
+            is_checked: false,
+            has_had_sound_sources: false,
             promised: None,
             trusted_at: None,
             awaits_manager_until: Some(now + MANAGER_WAIT),
@@ -92,6 +114,24 @@ impl PositionKeeper {
     /// Whether anything in reach has shown this disk to be old, and it has not caught up since.
     pub fn is_older_copy(&self) -> bool {
         self.positions.own.is_older_copy
+    }
+
+    pub fn doubt(&self) -> Doubt {
+        match self.is_older_copy() {
+            true if !self.has_had_sound_sources => Doubt::Older,
+            false if !self.is_checked => Doubt::Unchecked,
+            _ => Doubt::None,
+        }
+    }
+
+    /// The machine may have been restored with its memory, unless the break is that of finding the disk to be older.
+    pub fn note_break(&mut self) {
+        self.is_checked &= self.is_older_copy();
+    }
+
+    /// What a peer is found to be after the catch-up does not count against it.
+    pub fn note_sources(&mut self, all_vote: bool, are_sound: bool) {
+        self.has_had_sound_sources = all_vote && (are_sound || self.has_had_sound_sources);
     }
 
     /// What others may be told. A crash cannot take the disk back behind it.
@@ -153,7 +193,7 @@ impl PositionKeeper {
     }
 
     fn start_generation(&mut self, lineage: Lineage, now: Time) {
-        (*self.change_lineage(now), self.promised) = (lineage, None);
+        (*self.change_lineage(now), self.promised, self.has_had_sound_sources) = (lineage, None, false);
     }
 
     /// A peer sends its position only once it has checked the one that is kept here.
@@ -224,7 +264,8 @@ impl NodeContext {
         if (yours.is_some() || is_older_copy || may_be_a_copy) && recognition != Recognition::Superseded {
             let lineage = self.positions.lineage().clone();
             let own = Box::new(RunningDisk { disk: self.disk, run: self.trust, lineage });
-            parvol_wire::send(net, conn, &PeerMessage::KeptPosition { yours, is_older_copy, own });
+            let doubt = self.positions.doubt();
+            parvol_wire::send(net, conn, &PeerMessage::KeptPosition { yours, is_older_copy, own, doubt });
         }
     }
 
@@ -252,7 +293,7 @@ impl NodeContext {
     }
 
     pub fn note_node_spec(&mut self, position: Option<DiskPosition>) {
-        self.positions.awaits_manager_until = None;
+        (self.positions.awaits_manager_until, self.positions.is_checked) = (None, true);
         position.into_iter().for_each(|it| self.check_position(it));
     }
 
@@ -271,13 +312,24 @@ impl NodeContext {
         self.positions.is_older_copy() && group.is_untrusted()
     }
 
+    /// Whether nothing speaks against the disks that the replica catches up from.
+    pub fn has_sound_sources(&self, group: &Group) -> bool {
+        group.latest_members().voters.iter().all(|voter| self.peers.table.doubt(voter.node) == Doubt::None)
+    }
+
+    /// Whether two voters may have been the only holders of a write, although one of them may vote again.
+    pub fn has_two_older_copies(&self, group: &Group) -> bool {
+        let doubt =
+            |node| if node == self.config.id { self.positions.doubt() } else { self.peers.table.doubt(node) };
+        let voters = group.latest_members().voters.iter();
+        voters.filter(|voter| doubt(voter.node) == Doubt::Older).count() > REPLICAS / 2
+    }
+
     /// Whether it and another voter may have been the only holders of a write. The votes of all would then lose that.
     pub fn is_one_of_two_older_copies(&self, group: &Group) -> bool {
-        self.is_known_to_be_old(group)
-            && group
-                .latest_members()
-                .voters
-                .iter()
-                .any(|voter| self.peers.table.may_be_older_copy(voter.node))
+        let voters = || group.latest_members().voters.iter();
+        self.positions.doubt() == Doubt::Older && self.has_two_older_copies(group)
+            || self.is_known_to_be_old(group)
+                && voters().any(|voter| self.peers.table.may_be_older_copy(voter.node))
     }
 }

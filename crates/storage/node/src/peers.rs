@@ -33,6 +33,7 @@ use self::pings::hang_up_after;
 use self::probes::Probes;
 use self::supplies::Supplies;
 pub(crate) use self::table::PeerTable;
+use crate::Doubt;
 use crate::continuity::{Continuity, Cookies};
 use crate::health::{PeerChange, RoundTrips};
 use crate::space::{Credit, Totals};
@@ -342,6 +343,8 @@ impl Peers {
     pub fn on_hello(&mut self, conn: Conn, node: NodeId, now: Time) {
         self.continuity.on_hello(conn, node, now);
         if let Some(peer) = self.table.get_mut(node).filter(|peer| !peer.health.is_reachable()) {
+            // It may have been restored since its last pong.
+            peer.doubt = peer.doubt.max(Doubt::Unchecked);
             peer.pings.redial_now(now);
             self.table.mark_due(now);
         }
@@ -383,7 +386,8 @@ impl Peers {
                 (Ok(PeerMessage::KeepAlive), Some(peer)) => peer.channels.on_keep_alive(conn),
                 (Ok(PeerMessage::StandbyGrant(grant)), Some(peer)) => peer.standby.on_grant(grant),
                 (Ok(PeerMessage::NoticesResumes), Some(peer)) => peer.has_claimed_waiver = true,
-                (Ok(PeerMessage::KeptPosition { yours, is_older_copy, own }), Some(peer)) => {
+                (Ok(PeerMessage::KeptPosition { yours, is_older_copy, own, doubt }), Some(peer)) => {
+                    (peer.says_doubt, peer.doubt) = (doubt, doubt);
                     (peer.says_older_copy, peer.running_disk) = (is_older_copy, Some(own));
                     self.shown_positions.extend(yours);
                 }

@@ -49,6 +49,7 @@ impl Activity {
                         "this node has lost touch with all its peers, so it will catch up before it votes"
                     );
                 }
+                turn.context.positions.note_break();
                 replicas.stop_all(turn);
                 turn.context.peers.continuity.decisions.abandon();
                 turn.context.has_run_replicas = true;

@@ -31,6 +31,8 @@ const LEAST_COMMIT_BYTES: u64 = 32 << 10;
 const SLICE_BYTES: u64 = 2 << 10;
 /// The most that the journal grows between sweeps, which bounds the time that a restart takes.
 const MOST_GROWTH_PAGES: u64 = 8192;
+/// Allowances beyond this, which are those of 128 replicas, stand in for the journal's slack.
+const LARGE_ALLOWANCE_PAGES: u64 = 512;
 
 /// Comes with each slice, so that a node that keeps crashing still finishes its sweep.
 #[derive(Clone, Copy, Debug)]
@@ -69,6 +71,12 @@ fn slack_pages(space: &Space) -> u64 {
     (space.total() / 128).clamp(16, 2048)
 }
 
+/// The part of that slack which has room of its own in the reserve. With many chunks the rest fits in what their states
+/// leave of their allowances, and [shrinks](is_due) if they use those up.
+fn reserved_slack_pages(allowed_bytes: u64, space: &Space) -> u64 {
+    slack_pages(space).saturating_sub(blocks_for(allowed_bytes).saturating_sub(LARGE_ALLOWANCE_PAGES))
+}
+
 /// The part of the reserve that does not depend on the state.
 fn spare_blocks(space: &Space) -> u64 {
     (space.total() / 32).clamp(160, 16384)
@@ -94,8 +102,9 @@ pub fn trim_floor_blocks(reserve_blocks: u64) -> u64 {
 
 /// The free blocks that the journal may need. At its longest it holds twice the state, then a
 /// sweep, and half as much again that came in meanwhile.
-fn reserve_blocks(state_bytes: u64, journal_blocks: u64, space: &Space) -> u64 {
-    let longest_blocks = RESERVE_FACTOR * blocks_for(state_bytes) + 4 * slack_pages(space);
+fn reserve_blocks(state_bytes: u64, allowed_bytes: u64, journal_blocks: u64, space: &Space) -> u64 {
+    let longest_blocks =
+        RESERVE_FACTOR * blocks_for(state_bytes) + 4 * reserved_slack_pages(allowed_bytes, space);
     longest_blocks.saturating_sub(journal_blocks) + spare_blocks(space)
 }
 
@@ -147,7 +156,7 @@ impl Checkpoints {
 
     /// The free blocks that the journal may need, also for the records that wait.
     pub fn reserve_blocks(&self, state: &State, journal: &Journal, space: &Space) -> u64 {
-        reserve_blocks(state.charged_bytes(), journal.blocks(), space)
+        reserve_blocks(state.charged_bytes(), state.allowed_bytes(), journal.blocks(), space)
             + 2 * blocks_for(journal.backlog_bytes())
     }
 
@@ -236,7 +245,9 @@ impl Checkpoints {
 fn is_due(state: &State, journal: &Journal, space: &Space) -> bool {
     let state_pages = blocks_for(state.checkpoint_bytes());
     let after_sweep = state_pages + state_pages / PACE;
-    let growth = (2 * state_pages - after_sweep + slack_pages(space)).min(MOST_GROWTH_PAGES);
+    let unused_pages = blocks_for(state.charged_bytes()) - state_pages;
+    let slack = slack_pages(space).min(reserved_slack_pages(state.allowed_bytes(), space) + 2 * unused_pages);
+    let growth = (2 * state_pages - after_sweep + slack).min(MOST_GROWTH_PAGES);
     journal.pages() > after_sweep + if is_cramped(state, space) { 8 } else { growth }
 }
 
@@ -258,9 +269,11 @@ mod tests {
         let unpaid_bytes = 400 * (MAX_CHUNK_SNAPSHOTS as u64 * PARENT_BYTES + MAX_RECORD_BYTES as u64);
         for layers in 1..=MAX_SNAPSHOTS as u64 + 1 {
             let index_bytes = layers * (4096 * GIB / (4 * MIB)) * HIDDEN_LEAF_BYTES;
-            let state_bytes = index_bytes + 400 * REPLICA_METADATA_BYTES;
+            let allowed_bytes = 400 * REPLICA_METADATA_BYTES;
+            let state_bytes = index_bytes + allowed_bytes;
             let journal_blocks = 2 * blocks_for(state_bytes + state_bytes / PACE);
-            let free_blocks = trim_floor_blocks(reserve_blocks(state_bytes, journal_blocks, &space));
+            let free_blocks =
+                trim_floor_blocks(reserve_blocks(state_bytes, allowed_bytes, journal_blocks, &space));
             let sweep_blocks =
                 2 * blocks_for((state_bytes + unpaid_bytes) * (CRAMPED_PACE + 1) / CRAMPED_PACE);
             assert!(sweep_blocks < free_blocks, "{layers} layers: {sweep_blocks} of {free_blocks}");

@@ -79,10 +79,14 @@ impl State {
     /// How long it may become without asking for room again: the chunks' states may grow within their allowances,
     /// and the trims that have been accepted may be applied.
     pub fn charged_bytes(&self) -> u64 {
-        let allowed_bytes = self.chunks.len() as u64 * self.allowance_bytes + self.extra_allowance_bytes;
         self.checkpoint_bytes()
-            + allowed_bytes.saturating_sub(self.chunk_state_bytes)
+            + self.allowed_bytes().saturating_sub(self.chunk_state_bytes)
             + self.promised_leaves * HIDDEN_LEAF_BYTES
+    }
+
+    /// How long all the chunks' states together are expected to become.
+    pub fn allowed_bytes(&self) -> u64 {
+        self.chunks.len() as u64 * self.allowance_bytes + self.extra_allowance_bytes
     }
 
     pub fn set_extra_allowance(&mut self, chunk: ChunkId, bytes: u64) {

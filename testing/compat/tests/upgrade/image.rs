@@ -77,6 +77,10 @@ impl Image {
         self.cluster.path(name)
     }
 
+    pub fn command(&self, arguments: &str) -> Command {
+        self.cluster.command(arguments)
+    }
+
     /// Runs a command in the image's directory, and gives what it printed.
     pub fn run(&self, arguments: &str) -> Result<String> {
         let mut command = self.cluster.command(arguments);
@@ -221,7 +225,12 @@ impl Image {
         let socket = self.path("volume.sock");
         let force = if volume.contains('@') { "" } else { "--force" };
         let mut command = self.cluster.command(&format!("attach {volume} {force} --socket"));
-        let mut gateway = Process::spawn(command.arg(&socket), &self.path("gateway.log"))?;
+        command.arg(&socket);
+        let key = self.path(&format!("tls/{}.key", volume.split_once('@').map_or(volume, |it| it.0)));
+        if key.exists() {
+            command.arg("--key-file").arg(key);
+        }
+        let mut gateway = Process::spawn(&mut command, &self.path("gateway.log"))?;
         gateway.await_that("the volume is attached", |_| socket.exists())?;
         let uri = format!("nbd+unix:///{volume}?socket={}", socket.display());
         action(&uri, self.manifest.histories.entry(volume.into()).or_default())?;

@@ -14,10 +14,15 @@ use crate::image::{Image, for_each_release};
 const LATER: u8 = 200;
 
 #[track_caller]
-pub fn assert_refusal(outcome: Result<String>) {
+fn assert_refusal(outcome: Result<String>) {
+    assert_refusal_advises("run th", outcome);
+}
+
+#[track_caller]
+pub fn assert_refusal_advises(remedy: &str, outcome: Result<String>) {
     let error = outcome.expect_err("it was accepted").to_string();
     let advice = error.lines().last().unwrap();
-    assert!(advice.contains("version") && advice.contains("run th"), "{error}");
+    assert!(advice.contains("version") && advice.contains(remedy), "{error}");
     assert!(
         !["damaged", "node format", "manager recover", "erase"].iter().any(|it| advice.contains(it)),
         "{error}"

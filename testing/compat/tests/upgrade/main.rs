@@ -6,6 +6,7 @@ mod contents;
 mod first_level;
 mod image;
 mod later_formats;
+mod nbd_clients;
 mod stores;
 
 use std::fs;
@@ -109,18 +110,35 @@ fn credentials_keep_their_rights_and_their_authority_issues_more() {
 }
 
 #[test]
+fn the_backup_of_an_encrypted_volume_is_restored() -> Result<()> {
+    let mut image =
+        Image::unpack(concat!(env!("CARGO_MANIFEST_DIR"), "/images/0.4.0/clean.tar.xz").as_ref())?;
+    image.start()?;
+    image.run("volume rename secret original")?;
+    image.run(&format!(
+        "backup restore secret@group secret --from file://{}",
+        image.path("backups").display()
+    ))?;
+    image.check_volume("secret")
+}
+
+#[test]
 #[ignore = "needs the last release's program: set PREVIOUS_PARVOL to its path"]
-fn the_last_release_refuses_what_this_one_has_opened_and_does_not_harm_it() {
+fn the_last_release_refuses_what_this_one_has_raised_and_does_not_harm_it() {
     let previous = std::env::var("PREVIOUS_PARVOL").expect("PREVIOUS_PARVOL is set");
     for_each_release("clean", |mut image| {
+        image.allow_volatile_store("node-1")?;
         fs::copy(image.path("node-1.toml"), image.path("old.toml"))?;
         image.start()?;
+        image.run("status --wait 80s")?;
+        image.run("cluster upgrade")?;
         image.crash();
         let store = fs::read(image.path("node-1/store"))?;
         for command in ["node run --config old.toml", "manager run", "manager recover"] {
             let mut old = Command::new(&previous);
             old.args(command.split(' ')).env("PARVOL_CONFIG", "manager.toml").current_dir(image.path(""));
-            later_formats::assert_refusal(Process::spawn(&mut old, &image.path("old.log"))?.finish());
+            let outcome = Process::spawn(&mut old, &image.path("old.log"))?.finish();
+            later_formats::assert_refusal_advises("install the newer", outcome);
         }
         let mut format = Command::new(&previous);
         assert!(run(format.args(["node", "format", "--config"]).arg(image.path("old.toml"))).is_err());

@@ -27,7 +27,8 @@ fn chunks(image: &Image) -> Result<Vec<Vec<Replica>>> {
     let mut chunks = BTreeMap::<_, Vec<_>>::new();
     for node in 1..=3 {
         let (_, found) = Store::open(drive(image, node)?.open(), Options::new(256 * MIB, 1))?;
-        for replica in found.chunks {
+        // The last index holds the volume's handover, which is no replica.
+        for replica in found.chunks.into_iter().filter(|it| it.chunk.index != u32::MAX) {
             chunks
                 .entry(replica.chunk)
                 .or_default()

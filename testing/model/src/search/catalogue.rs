@@ -21,6 +21,7 @@ const NONE: Budget = Budget {
     vouches: 0,
     damages: 0,
     timeouts: 0,
+    deadlines: 0,
     reads: 0,
     interruptions: 0,
 };
@@ -59,17 +60,16 @@ pub fn quick() -> Vec<Search> {
             "vouching-owners",
             Budget { cuts: 2, rollbacks: 1, metadata_rollbacks: 1, reads: 1, ..VOUCH },
         ),
-        clone("clone", Budget { cuts: ANY, switches: 1, reads: 1, ..NONE }),
+        clone("clone", Budget { cuts: ANY, switches: 1, reads: 1, deadlines: 1, ..NONE }),
         fork("fork", Budget { cuts: 2, elections: 1, ..NONE }),
         resume("resume", Budget { cuts: 2, elections: 1, ..NONE }),
-        pledges("pledges", Budget { cuts: 2, elections: 1, ..NONE }),
         promotion("promotion", Budget { elections: 1, cuts: 1, losses: 1, delays: 1, ..NONE }),
         damage("damage", Budget { elections: 2, cuts: 2, damages: 1, ..NONE }),
         border("border", Budget { elections: 1, cuts: 2, ..NONE }),
         full("full", Budget { elections: 2, cuts: 2, ..NONE }),
-        log_only("incomplete", Budget { elections: 2, cuts: 2, reads: 1, ..NONE }),
+        log_only("incomplete", Budget { elections: 2, cuts: 2, reads: 1, deadlines: 1, ..NONE }),
         any_writes("any-order-writes", 2, Budget { duplicates: 1, ..NONE }),
-        any_merge("any-order-merge", Budget { elections: 1, duplicates: 1, ..NONE }),
+        any_merge("any-order-merge", Budget { elections: 1, duplicates: 1, deadlines: 1, ..NONE }),
     ]
 }
 
@@ -112,7 +112,6 @@ pub fn large() -> Vec<Search> {
         setback("setback-large", &WRITES[..2], Budget { cuts: 2, setbacks: 1, ..VOUCH }),
         clone("clone-large", Budget { cuts: ANY, switches: 1, reads: 1, ..VOUCH }),
         resume("resume-lossy", Budget { cuts: 1, losses: 1, elections: 1, reads: 1, ..NONE }),
-        pledges("pledges-lossy", Budget { cuts: 1, losses: 1, elections: 1, reads: 1, ..NONE }),
         promotion("promotion-large", Budget { elections: 2, cuts: 1, losses: 1, delays: 1, ..NONE }),
         border("border-large", Budget { elections: 2, cuts: 2, reads: 1, ..NONE }),
         border("border-crash", Budget { elections: 1, cuts: 2, crashes: 1, ..NONE }),
@@ -256,19 +255,6 @@ fn resume(name: &'static str, budget: Budget) -> Search {
     search
 }
 
-/// The same, and the owner has pledged the writes' slots. Any other order breaks those pledges.
-fn pledges(name: &'static str, budget: Budget) -> Search {
-    let mut search = resume(name, budget);
-    search.sights.push(Sight::Pledged);
-    search.opening = |world| {
-        world.require_witnesses();
-        elect_for_an_image(world)?;
-        world.invite_pledges(0)?;
-        take_the_image(world)
-    };
-    search
-}
-
 /// A host and its clone both run, through a write and a takeover.
 fn clone(name: &'static str, budget: Budget) -> Search {
     Search {
@@ -349,19 +335,11 @@ fn arm_the_owner(world: &mut World) -> Result<(), Violation> {
 
 /// Three writes are on their way when the image is taken.
 fn image_the_leader(world: &mut World) -> Result<(), Violation> {
-    elect_for_an_image(world)?;
-    take_the_image(world)
-}
-
-fn elect_for_an_image(world: &mut World) -> Result<(), Violation> {
     world.call_rolls();
     world.may_fork = true;
     world.elect(1, 2, &[0, 1, 2])?;
     world.elect(0, 3, &[0, 1, 2])?;
-    arm_the_owner(world)
-}
-
-fn take_the_image(world: &mut World) -> Result<(), Violation> {
+    arm_the_owner(world)?;
     world.step(Step::Snapshot(0))?;
     [0, 1, 0]
         .into_iter()

@@ -50,6 +50,7 @@ pub enum Prod {
     Read(Epoch, HostId),
     Stand(HostId, Term),
     Timeout(HostId),
+    Deadline(HostId),
     PauseResyncs(HostId),
     /// With one bit for each queued change that lands first.
     Crash(HostId, u64),
@@ -165,6 +166,8 @@ impl Search {
         for (at, host) in world.hosts.iter().enumerate() {
             let is_imaged = self.imaged.is_none_or(|only| only == at);
             let own = game.prods_at(at).into_iter().filter(|&prod| is_imaged || prod != Prod::Backup(at));
+            let may_give_up = self.calls_rolls && game.left.deadlines > 0 && host.process.is_some();
+            let own = own.chain(may_give_up.then_some(Prod::Deadline(at)));
             prods.extend(own.map(|prod| (prod, Some(host.chunk))));
         }
         prods
@@ -374,6 +377,7 @@ impl Turn<'_> {
             Prod::Read(epoch, at) => (Some(&mut left.reads), vec![Step::Read(epoch, whole, at)]),
             Prod::Stand(at, term) => (Some(&mut left.elections), vec![Step::Stand(at, term)]),
             Prod::Timeout(at) => (Some(&mut left.timeouts), vec![Step::Timeout(at)]),
+            Prod::Deadline(at) => (Some(&mut left.deadlines), vec![Step::Deadline(at)]),
             Prod::PauseResyncs(at) => (None, vec![Step::PauseResyncs(at)]),
             Prod::Crash(at, landed) => {
                 let lands = (0..64).rev().filter(|n| landed >> n & 1 == 1).map(|n| Step::Land(at, n));

@@ -40,12 +40,6 @@ impl Walk {
         self.add_some(MISHAPS, &mut acts);
         self.take_turns(&acts, 300)?;
 
-        // The burst below is then pledged, and each life breaks other pledges.
-        if self.world.gives_pledges && self.random.random_bool(0.7) {
-            self.world.heal()?;
-            let leader = self.world.leaders(0).next().expect("it has healed");
-            self.world.invite_pledges(leader)?;
-        }
         let any = self.any_host();
         let resumed = self.world.leaders(0).next().filter(|_| self.random.random_bool(0.7)).unwrap_or(any);
         let mut peers = self.peers(resumed);

@@ -15,11 +15,7 @@ impl Envelope {
 
     /// The slot of the entry that it brings from a leader.
     pub fn slot(&self) -> Option<Index> {
-        if let Body::Append(entry, _) | Body::AppendPledged(entry, ..) = self.body()? {
-            Some(entry.id.index)
-        } else {
-            None
-        }
+        if let Body::Append(entry, _) = self.body()? { Some(entry.id.index) } else { None }
     }
 }
 
@@ -32,8 +28,10 @@ impl World {
     }
 
     /// The latest owner is resumed from a snapshot of its memory that was taken before its first command.
+    /// It forgets what it has heard and agreed to since [`Self::image_owners`].
     pub fn resume_owner(&mut self) {
         self.owners.resume();
+        self.resume_owners();
     }
 
     /// A host stands in a term, and only `among` hear of it.

@@ -10,13 +10,12 @@ use parvol_types::request::{Outcome, RequestError};
 use parvol_types::vouch::{MAX_EARLIER_TARGETS, terms_of};
 use parvol_types::watermark::Watermark;
 use parvol_types::witness::{Announcement, OwnerEcho};
-use parvol_types::{Epoch, Seq, Term};
+use parvol_types::{Epoch, Term};
 
 use super::{HostId, Step, World};
 use crate::disk::Block;
-use crate::owners::Request;
 use crate::shared::Shared;
-use crate::{RequestId, Sight, Violation};
+use crate::{Sight, Violation};
 
 /// What one owner knows of one chunk.
 #[derive(Clone, Debug, Default, Hash)]
@@ -30,8 +29,6 @@ struct Knowledge {
     is_fenced: bool,
     /// Whether the chunk has answered its own fence.
     has_fenced: bool,
-    /// What the first copy of each command with a pledge carries.
-    pledged: BTreeMap<Seq, Expected>,
 }
 
 /// What the manager tells owners.
@@ -268,30 +265,8 @@ impl World {
         receipts.echo((epoch, *has_fenced || epoch == Epoch::new(1)), term, it)
     }
 
-    /// An owner has just made this request.
-    pub(super) fn pledge(&mut self, id: RequestId) {
-        let (Request { epoch, chunk, command: Some(command), .. }, Some(vouching)) =
-            (&self.owners.requests[id], &mut self.vouching)
-        else {
-            return;
-        };
-        let Knowledge { receipts, pledged, .. } = vouching.of(*epoch, *chunk);
-        receipts.pledge(command);
-        if let pledge @ Some(_) = receipts.last_pledge() {
-            pledged.insert(command.seq, Expected { pledge, ..receipts.expected() });
-        }
-    }
-
-    /// The least that any copy of a request carries. A cancellation keeps the pledge of its write.
-    pub(super) fn first_expected(&self, request: &Request) -> Expected {
-        let knowledge =
-            self.vouching.as_ref().and_then(|it| it.knowledge.get(&(request.epoch, request.chunk)));
-        let pledged =
-            knowledge.zip(request.command.as_ref()).and_then(|(it, command)| it.pledged.get(&command.seq));
-        pledged.cloned().unwrap_or_default()
-    }
-
-    pub(super) fn image_owners(&mut self) {
+    /// Records what the owners have heard and agreed to.
+    pub fn image_owners(&mut self) {
         self.vouching.iter_mut().for_each(|vouching| vouching.imaged = vouching.knowledge.clone());
     }
 

@@ -25,17 +25,6 @@ impl World {
         self.keeps_objections = true;
     }
 
-    /// From now on owners pledge whenever they are invited to, although their requests arrive in any order.
-    pub fn give_pledges(&mut self) {
-        self.gives_pledges = true;
-    }
-
-    /// Writes until a sound leader has invited a pledge: the owner's first echo shows that its word counts.
-    pub fn invite_pledges(&mut self, leader: HostId) -> Result<(), Violation> {
-        self.give_pledges();
-        (0..2).try_for_each(|_| self.write(leader, crate::sectors(0, 1)).and_then(|_| self.drain()))
-    }
-
     /// The owners run on this host's machine. An image of it holds what they have heard and agreed to.
     pub fn put_owners_beside(&mut self, at: HostId) {
         self.owners_host = Some(at);

@@ -12,7 +12,6 @@ mod long_walks;
 mod mending;
 mod mending_when_full;
 mod old_terms;
-mod pledges;
 mod readmission;
 mod removal;
 mod restores;

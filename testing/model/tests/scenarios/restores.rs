@@ -18,7 +18,7 @@ const BOTH: Range = Range::new(0, Q.end());
 
 /// Makes a test of a run, given the fault that removes its condition and the promise that then breaks.
 macro_rules! guards {
-    ($fault:ident, $promise:ident, $(at $level:expr,)? fn $name:ident($world:ident) $body:block) => {
+    ($fault:ident $(and $also:ident)?, $promise:ident, $(at $level:expr,)? fn $name:ident($world:ident) $body:block) => {
         #[test]
         fn $name() -> Run {
             let run = |mut $world: World| -> Run {
@@ -33,7 +33,7 @@ macro_rules! guards {
                 let planted = attached(|setup| {
                     (setup.settings.planted, setup.black_box) = (Some(parvol_consensus::Fault::$fault), true);
                     // That check stands behind the other rules.
-                    setup.settings.also_planted = &[parvol_consensus::Fault::TrustOrdinaryElections];
+                    setup.settings.also_planted = &[parvol_consensus::Fault::TrustOrdinaryElections $(, parvol_consensus::Fault::$also)?];
                     $(setup.settings.level = $level;)?
                 });
                 let violation = run(planted?).expect_err("the fault escaped");

@@ -57,7 +57,7 @@ fn without_a_comparison_it_would() {
 }
 
 // Bug 284.
-guards!(ReadPastForgottenFence, OneWriter, fn nor_does_it_serve_the_owner_before_a_fence_that_it_has_forgotten(world) {
+guards!(ReadPastForgottenFence and ReadPastHeldEntries, OneWriter, fn nor_does_it_serve_the_owner_before_a_fence_that_it_has_forgotten(world) {
     snapshot(&mut world, A)?;
     take_over(&mut world, 0, &ALL)?;
     then(&mut world, &[Step::Submit(0, A)], &ALL)?;

@@ -44,7 +44,7 @@ fn nor_without_what_a_connected_owner_has_objected_with() -> Run {
 }
 
 // Bug 2387, in the waived mode.
-guards!(TrustOverrulesOwner, Fresh, fn a_trust_elects_nobody_without_what_a_connected_owner_was_promised(world) {
+guards!(TrustOverrulesOwner, Fresh, fn the_first_election_of_a_period_needs_its_witnesses_even_if_they_are_waived(world) {
     world.call_rolls();
     world.keep_objections();
     world.step(Step::Backup(B))?;

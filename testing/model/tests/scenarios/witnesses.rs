@@ -1,7 +1,8 @@
 //! A is resumed and nobody notices. These runs need the conditions of the witness rule that the walks seldom do.
 
 use parvol_consensus::Body;
-use parvol_model::{Envelope, Job, Link, Packet, Step, Violation, World};
+use parvol_model::{Envelope, Job, Link, Packet, Promise, Step, Violation, World};
+use parvol_types::{Index, Term};
 
 use super::restores::{FIRST, Run, attached, guards, take_over, then};
 use super::{A, B, C, P, Q, serves};
@@ -99,7 +100,7 @@ fn answer_during_an_election(world: &mut World) -> Result<bool, Violation> {
     world.step(Step::Submit(1, A))?;
     world.run_if(|it| it.to != B)?;
     world.step(Step::ResumeUnnoticed(B))?;
-    world.step(Step::Stand(C, parvol_types::Term(4)))?;
+    world.step(Step::Stand(C, Term(4)))?;
     let held =
         world.run_if(|it| it.to != A && !is_owners(it) || matches!(it.body(), Some(Body::Compare(..))))?;
     acks.into_iter().filter(is_ack).for_each(|it| world.post(it));
@@ -122,6 +123,74 @@ fn a_voter_refuses_a_term_history_that_skips_what_it_has_applied() -> Run {
     let mut world = attached(|setup| setup.black_box = true)?;
     assert!(!answer_during_an_election(&mut world)?, "an answered write is lost");
     world.step(Step::Announce(B))?;
+    world.heal()
+}
+
+// Bug 2322. B is a witness to an entry, restarts, and hears no more of that entry.
+guards!(ReadmitWithoutItsEcho, Unforked, fn a_voter_is_readmitted_only_once_it_has_echoed_the_chain(world) {
+    let is_announcement = |it: &Envelope| matches!(it.body(), Some(Body::Announce(..)));
+    take_image(&mut world, A)?;
+    world.step(Step::SubmitUnheard(1, A))?;
+    world.run_if(|it| it.to != C && !is_owners(it))?;
+    [Step::Crash(B), Step::Start(B), Step::Announce(B)].into_iter().try_for_each(|step| world.step(step))?;
+    world.run_if(|it| it.to != C && !is_owners(it) && !is_announcement(it))?;
+    for _ in 0..2 {
+        world.step(Step::Timeout(A))?;
+        world.run_if(|it| !is_owners(it) && (it.to != B || it.slot().is_none() && !is_announcement(it)))?;
+    }
+    then(&mut world, &[Step::ResumeUnnoticed(A), Step::SubmitLate(0, A)], &[A, B])?;
+});
+
+// Bug 2321. B alone has agreed to the first life's entry, and gets the second's by a resync. The next owner's fence needs B.
+guards!(StayOutvoted, Live, fn a_follower_that_was_outvoted_leaves_the_term(world) {
+    take_image(&mut world, A)?;
+    world.step(Step::Submit(0, A))?;
+    world.run_if(|it| it.to == B)?;
+    then(&mut world, &[Step::ResumeUnnoticed(A), Step::Submit(1, A)], &[A, C])?;
+    then(&mut world, &[Step::Compact(A)], &[A, C])?;
+    then(&mut world, &[Step::Announce(B), Step::Timeout(A)], &ALL)?;
+    then(&mut world, &[Step::TakeOver, Step::Submit(2, A)], &ALL)?;
+});
+
+// Bug 2321. B acknowledges one of the two entries that it needs to join, and forgets it.
+guards!(KeepAcksOfJoining, Live, fn a_follower_that_is_resumed_while_it_joins_is_sent_its_entries_again(world) {
+    take_image(&mut world, A)?;
+    then(&mut world, &[Step::Submit(0, A), Step::Submit(1, A)], &[A, C])?;
+    world.step(Step::Stand(C, Term(2)))?;
+    let entries = world.run_if(|it| it.to != B || it.slot().is_none())?;
+    world.step(Step::Snapshot(B))?;
+    world.post(entries.into_iter().next().expect("B is sent what it lacks"));
+    world.run_if(|it| it.slot().is_none_or(|slot| slot == Index(1)))?;
+    then(&mut world, &[Step::ResumeUnnoticed(B), Step::Announce(B)], &ALL)?;
+});
+
+/// B and C hold a write without the earlier one that it overlaps, so a merge skips it. C's vote comes after the proposal,
+/// and the owner is gone. Returns whether the candidate serves.
+fn elect_with_a_late_vote(world: &mut World) -> Result<bool, Violation> {
+    take_image(world, A)?;
+    world.step(Step::Submit(0, A))?;
+    world.write(A, P)?;
+    world.run_if(|it| it.slot() != Some(Index(1)) && !matches!(it.body(), Some(Body::Ack(_))))?;
+    then(world, &[Step::ResumeUnnoticed(A), Step::Withdraw(A), Step::OwnerGone(true)], &[])?;
+    world.step(Step::Stand(A, Term(2)))?;
+    let late = world.run_if(|it| it.from != C || !matches!(it.body(), Some(Body::Vote(_))))?;
+    assert!(!late.is_empty() && !serves(world, A));
+    late.into_iter().for_each(|it| world.post(it));
+    world.run_among(&ALL)?;
+    Ok(serves(world, A))
+}
+
+/// Bug 2321.
+#[test]
+fn a_candidate_merges_again_with_a_late_vote() -> Run {
+    #[cfg(feature = "planted-faults")]
+    {
+        let fault = Some(parvol_consensus::Fault::IgnoreLateVotes);
+        let mut planted = attached(|setup| setup.settings.planted = fault)?;
+        assert!(!elect_with_a_late_vote(&mut planted)?, "the fault escaped");
+    }
+    let mut world = attached(|_| {})?;
+    assert!(elect_with_a_late_vote(&mut world)?);
     world.heal()
 }
 
@@ -178,3 +247,60 @@ fn without_a_voter_and_the_owner_a_decision_waits_for_a_manager() -> Run {
     assert!(serves(&world, B));
     world.heal()
 }
+
+/// A and B answer a write of Q that C never hears of. A and the owner, on a machine of its own, are then both resumed.
+fn resume_with_the_owner(world: &mut World) -> Run {
+    world.require_witnesses();
+    then(world, &ALL.map(Step::Poll), &ALL)?;
+    // The owner has been a witness before.
+    (0..2).try_for_each(|_| then(world, &[Step::ReadLive(P, A)], &ALL))?;
+    world.step(Step::Snapshot(A))?;
+    world.image_owners();
+    let forgotten = world.write(A, Q)?;
+    world.run_among(&[A, B])?;
+    assert!(world.is_answered(forgotten));
+    world.resume_owner();
+    world.step(Step::ResumeUnnoticed(A))
+}
+
+/// The owner then writes P. A hears its witnesses in this order, in which A stands for the owner.
+fn write_after_both_are_resumed(order: [usize; 3]) -> Result<World, Violation> {
+    let mut world = attached(|_| {})?;
+    resume_with_the_owner(&mut world)?;
+    world.write(A, P)?;
+    for heard in 0..=order.len() {
+        let is_to_a = |it: &Envelope| it.to == A && !matches!(it.packet, Packet::ToOwner(..));
+        let held = world.run_if(|it| !is_to_a(it) || order[..heard].contains(&it.from))?;
+        held.into_iter().rev().for_each(|it| world.post(it));
+    }
+    Ok(world)
+}
+
+#[test]
+fn a_resumed_leader_and_owner_store_nothing_unless_the_holder_is_the_slowest_witness() -> Run {
+    for order in [[B, C, A], [B, A, C], [A, B, C], [C, B, A]] {
+        let mut world = write_after_both_are_resumed(order)?;
+        assert!(!world.is_answered(1), "{order:?}");
+        // The first request starts a roll call.
+        take_over(&mut world, 2, &ALL)?;
+        then(&mut world, &[Step::Submit(2, B)], &ALL)?;
+        assert!(world.is_answered(2), "{order:?}");
+        assert_eq!(ALL.map(|at| world.blocks(at)), [[0, 1]; 3], "{order:?}");
+    }
+    Ok(())
+}
+
+/// A limit of C8.
+#[test]
+fn if_it_is_they_fork_the_log() {
+    for order in [[A, C, B], [C, A, B]] {
+        let broken = write_after_both_are_resumed(order).err().map(|it| it.promise);
+        assert_eq!(broken, Some(Promise::Unforked), "{order:?}");
+    }
+}
+
+guards!(ReadPastHeldEntries, Fresh, fn the_holder_does_not_confirm_their_read(world) {
+    resume_with_the_owner(&mut world)?;
+    then(&mut world, &[Step::Read(FIRST, Q, A)], &[A, B])?;
+    take_over(&mut world, 1, &ALL)?;
+});

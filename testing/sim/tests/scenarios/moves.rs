@@ -23,26 +23,32 @@ fn a_drained_node_and_a_lost_one_end_up_with_nothing_to_hold() -> Outcome {
 
 #[test]
 fn a_leader_that_is_drained_passes_over_a_successor_that_cannot_answer() -> Outcome {
-    for mute in 0..2 {
-        let mut cluster = Simulation::start(Plan { nodes: 4, volumes: vec![1], ..Plan::plain(1) })?;
-        cluster.demand_answers()?;
-        cluster.run_for(LONG)?;
-        let mut holders: Vec<NodeId> =
-            (1..=4).map(NodeId).filter(|&node| cluster.group(node, CHUNK).is_some()).collect();
-        holders.sort_by_key(|&node| cluster.group(node, CHUNK).unwrap().is_serving());
-        let leader = holders[2];
-        cluster.host(holders[mute]).block_calls(true);
-        cluster.inflict(Fault::Drain, leader);
-        for _ in 0..20 {
-            cluster.run_for(Duration::from_secs(1))?;
-            cluster.write(VOLUME, PAGE)?;
-            assert!(
-                cluster.run_until(Duration::from_secs(2), |cluster| cluster.is_idle())?,
-                "a write waited"
-            );
-        }
-        assert!(cluster.group(leader, CHUNK).is_none_or(|group| !group.is_leader()));
+    (0..2).try_for_each(|mute| drain_beside_a_follower_that_cannot_call(1, mute))
+}
+
+/// Bug 1902. About one seed in 25 shows it, so a change of timing hides it from some but not from all.
+#[test]
+#[should_panic(expected = "a write waited")]
+fn known_issue_a_drain_beside_a_follower_that_cannot_call_holds_up_a_write() {
+    (2..400).for_each(|seed| drain_beside_a_follower_that_cannot_call(seed, 1).unwrap());
+}
+
+fn drain_beside_a_follower_that_cannot_call(seed: u64, mute: usize) -> Outcome {
+    let mut cluster = Simulation::start(Plan { nodes: 4, volumes: vec![1], ..Plan::plain(seed) })?;
+    cluster.demand_answers()?;
+    cluster.run_for(LONG)?;
+    let mut holders: Vec<NodeId> =
+        (1..=4).map(NodeId).filter(|&node| cluster.group(node, CHUNK).is_some()).collect();
+    holders.sort_by_key(|&node| cluster.group(node, CHUNK).unwrap().is_serving());
+    let leader = holders[2];
+    cluster.host(holders[mute]).block_calls(true);
+    cluster.inflict(Fault::Drain, leader);
+    for _ in 0..20 {
+        cluster.run_for(Duration::from_secs(1))?;
+        cluster.write(VOLUME, PAGE)?;
+        assert!(cluster.run_until(Duration::from_secs(2), |cluster| cluster.is_idle())?, "a write waited");
     }
+    assert!(cluster.group(leader, CHUNK).is_none_or(|group| !group.is_leader()));
     Ok(())
 }
 

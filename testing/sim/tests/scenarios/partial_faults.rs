@@ -319,3 +319,22 @@ fn one_candidacy_outlasts_the_roll_call_of_a_silent_voter() -> Outcome {
     }
     Ok(())
 }
+
+/// Bug 1941. The network and the writes are those of the seed that found it.
+#[test]
+#[should_panic(expected = "the next client waited")]
+fn known_issue_the_writes_of_a_client_that_has_gone_hold_up_the_next_one() {
+    let mut plan = Plan::plain(1);
+    (plan.net.socket_bytes, plan.net.latency.most) = (32 << 10, Duration::from_millis(2));
+    plan.workload.reach_bytes = 2 * MIB;
+    let border = plan.workload.chunk_bytes;
+    let mut cluster = Simulation::start(plan).unwrap();
+    cluster.demand_answers().unwrap();
+    (0..56).for_each(|_| cluster.write(VOLUME, Range::new(border - 2 * MIB, 4 * MIB)).unwrap());
+    cluster.disconnect_clients();
+    cluster.write(VOLUME, Range::new(border, PAGE.len)).unwrap();
+    let is_answered = |cluster: &mut Simulation| cluster.is_idle();
+    let is_prompt = cluster.run_until(Duration::from_secs(10), is_answered).unwrap();
+    assert!(cluster.run_until(LONG, is_answered).unwrap(), "the writes have stalled");
+    assert!(is_prompt, "the next client waited");
+}

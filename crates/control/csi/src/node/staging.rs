@@ -107,7 +107,6 @@ impl Node {
             point.display().to_string(),
             "--resume".into(),
             "--format".into(),
-            "--redo-format".into(),
             format!("--fs-type={}", usage.fs_type),
             format!("--cgroup={}", cgroup.display()),
             format!("--config={}", self.cluster.config.display()),

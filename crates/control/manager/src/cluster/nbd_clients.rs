@@ -3,12 +3,10 @@
 use parvol_api::Rejection;
 use parvol_api::nbd_clients::{CLIENT_LIST_BYTES, ClientList, StoreClients};
 use parvol_types::VolumeId;
+use parvol_types::client_note::CLIENT_PORTS;
 use parvol_types::version::Level;
 
 use super::{Change, Cluster};
-
-/// How many ports' lists a volume keeps.
-const PORTS: usize = 4;
 
 /// One volume's.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -36,13 +34,15 @@ impl Cluster {
             return Err(Rejection::EpochChanged);
         } else if self.latest_epoch(id) < Some(*epoch) {
             return Err(Rejection::OwnerNotYetHeard);
-        } else if self.level < Level::THIRD || (epoch.number, *serial) <= clients.version {
+        } else if self.level < Level::THIRD {
+            return Err(Rejection::NeedsLevel("a list of NBD clients", Level::THIRD));
+        } else if (epoch.number, *serial) <= clients.version {
             return Ok(Vec::new());
         }
         clients.version = (epoch.number, *serial);
         clients.lists.retain(|it| it.0 != u32::from(*port));
         clients.lists.extend((!lines.is_empty()).then(|| (u32::from(*port), lines.clone())));
-        clients.lists.drain(..clients.lists.len().saturating_sub(PORTS));
+        clients.lists.drain(..clients.lists.len().saturating_sub(CLIENT_PORTS));
         Ok(vec![Change::Clients(id, clients)])
     }
 }

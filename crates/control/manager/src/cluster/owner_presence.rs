@@ -95,6 +95,26 @@ impl Cluster {
         }
     }
 
+    /// Whether the owner's own host may take it for dead. A new manager says so before it would say [`OwnerPresence::Gone`],
+    /// since the nodes began to listen before it did, and their first reports cover some of that time.
+    pub fn is_owner_missed(&self, now: Time, volume: VolumeId) -> bool {
+        let Some((epoch, _)) = self.owner(volume) else { return false };
+        let (recent, Listening { since, last_at }) = (&self.volumes[&volume].recent, self.listening);
+        let was_heard = self.last_gateway_report(volume, epoch).is_some()
+            || recent.owner_heard.is_some_and(|it| it.0 == epoch)
+            || recent.owner_faded.is_some_and(|it| it.0 == epoch);
+        let have_nodes_listened = || {
+            let holders = self.nodes.iter().filter(|(id, _)| self.holds_part_of(**id, volume));
+            let uptimes = holders.filter_map(|(_, node)| node.live(now)).map(|it| it.report.meters.uptime);
+            last_at
+                .is_some_and(|at| now - at < REPORT_COVERS && at - since + REPORT_COVERS >= GATEWAY_SILENCE)
+                && uptimes.min().is_some_and(|least| least >= GATEWAY_SILENCE)
+                && self.node_that_may_hide_owner(now, volume).is_none()
+        };
+        matches!(self.owner_presence(now, volume), OwnerPresence::Gone(_))
+            || !was_heard && have_nodes_listened()
+    }
+
     /// For how long nobody has heard an owner that has only just fallen silent, by the nodes' own clocks. This needs no time of
     /// listening, so a new manager knows it as soon as all have reported.
     pub(super) fn owner_faded_for(&self, now: Time, volume: VolumeId) -> Option<Duration> {

@@ -10,7 +10,7 @@ use parvol_api::{AuditEvent, HEARTBEAT, NodeSeen};
 use parvol_types::limits::REPLICAS;
 use parvol_types::resumes::Waiver;
 use parvol_types::timing::Backoff;
-use parvol_types::vouch::{era, is_operators_period};
+use parvol_types::vouch::{era, is_operators_period, period};
 use parvol_types::{ChunkId, NodeId, Time, TrustId};
 
 use super::health::{Assessment, Fault};
@@ -135,10 +135,11 @@ impl Cluster {
             era(record.floor) > 0
                 && !is_operators_period(record.floor)
                 && record.members().filter(|it| it.replica.node == id).filter_map(word).any(|it| it.untrusted)
-                && record
-                    .members()
-                    .filter_map(word)
-                    .all(|it| it.term < record.floor || it.marks.has_older_history)
+                && record.members().filter_map(word).all(|it| {
+                    // In a later period, which a trust has begun, that mark is about the trust.
+                    it.term < record.floor
+                        || it.marks.has_older_history && period(it.term) == period(record.floor)
+                })
         })
     }
 

@@ -57,7 +57,7 @@ impl Cluster {
             gateway_pid: self.gateway_pid(id),
             owner_process: self.with_reported_owner(id).owner.and_then(|owner| owner.process),
             owner_silent_seconds: self.owner_silence(now, id).map(|silence| silence.as_secs()),
-            is_owner_gone: matches!(self.owner_presence(now, id), super::OwnerPresence::Gone(_)),
+            is_owner_gone: self.is_owner_missed(now, id),
             chunks: chunks.collect(),
         })
     }

@@ -258,8 +258,9 @@ impl Cluster {
             let presence =
                 *presences.entry(chunk.volume).or_insert_with(|| self.owner_presence(now, chunk.volume));
             let is_gone = matches!(presence, OwnerPresence::None | OwnerPresence::Gone(_));
-            if id.is_some() && !is_gone {
-                // The node cannot call the owner, which may be idle.
+            if id.is_some() {
+                // The node cannot call the owner, which may be idle. One that seems gone may only be paused, and must
+                // then object to what was decided without it.
                 self.volumes[&chunk.volume].recent.chunks_to_check.insert(chunk.index);
             }
             let stands_in = is_gone || self.is_out_of_owners_reach(now, chunk);

@@ -24,6 +24,8 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 /// For the first try of a short read, if there is another member. A manager that waited longer for a silent one would
 /// miss a standby's challenge.
 const SHORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A member whose machine is down must not cost a whole timeout while the others elect their leader.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Keys in one answer, unless etcd finds that too large. Nearly all values are tiny.
 const PAGE_KEYS: usize = 2000;
 /// How often each member is asked for its certificate. Calls use one member, over a lasting connection.
@@ -157,7 +159,8 @@ fn post(
 ) -> Result<Value, Fault> {
     let url = format!("{endpoint}/v3/{path}");
     names::await_host(&url);
-    read_answer(agent.post(url).config().timeout_global(Some(timeout)).build().send(body.to_string()))
+    let config = agent.post(url).config().timeout_global(Some(timeout)).timeout_recv_response(Some(timeout));
+    read_answer(config.timeout_connect(Some(CONNECT_TIMEOUT)).build().send(body.to_string()))
 }
 
 /// A key that the transaction both guards and writes, with its new value and its old revision. Such a transaction takes

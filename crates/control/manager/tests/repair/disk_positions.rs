@@ -62,6 +62,21 @@ fn a_new_manager_knows_how_far_a_disk_had_got_when_its_node_fell_silent() {
     }
 }
 
+/// Bug 2562.
+#[test]
+#[should_panic(expected = "the older copy passes for current")]
+fn known_issue_a_new_manager_has_forgotten_the_last_seconds() {
+    let mut world = with_volume(3, 1);
+    for second in 1..=6 {
+        report_position(&mut world, 100 * second);
+        tick(&mut world);
+    }
+    world.restart_manager();
+    start_from(&mut world, 100);
+    let refusal = world.cluster.trust(world.now, B).err();
+    assert_eq!(refusal, Some(Rejection::OlderCopy(B)), "the older copy passes for current");
+}
+
 #[test]
 fn the_position_of_a_node_that_runs_is_stored_now_and_then_and_only_if_it_has_moved() {
     let mut world = with_volume(3, 1);

@@ -8,6 +8,7 @@ use parvol_types::lineage::{DiskPosition, Lineage};
 use parvol_types::ownership::OwnerQuery;
 use parvol_types::resumes::Waiver;
 use parvol_types::trust::OperatorsWord;
+use parvol_types::vouch::period_after;
 use parvol_types::{NodeId, Term, TrustId};
 
 use crate::world::{World, location};
@@ -99,7 +100,12 @@ fn an_owner_gets_its_turn_first() {
 #[test]
 fn a_vouch_that_elects_nobody_outweighs_the_word_and_one_that_has_served_does_not() {
     const VOUCH: Term = Term((1 << 36) + (1 << 20));
-    for (has_served, trusted) in [(false, vec![]), (true, vec![2, 3])] {
+    // The last is bug 2580: the vouch has served, and a later trust has yet to elect anybody.
+    for (term, has_older_history, trusted) in [
+        (VOUCH.next(), true, vec![]),
+        (VOUCH.next(), false, vec![2, 3]),
+        (period_after(VOUCH), true, vec![2, 3]),
+    ] {
         let mut outage = Outage::new(WORD);
         let request =
             Attach { owner: Owner { name: "gateway".into(), token: 1, process: None }, force: true };
@@ -110,11 +116,11 @@ fn a_vouch_that_elects_nobody_outweighs_the_word_and_one_that_has_served_does_no
         outage.world.decide(|cluster, _| Ok(cluster.raise_floors(volume, &query))).unwrap();
         outage.pass(20, |beat| {
             for replica in &mut beat.report.replicas {
-                (replica.term, replica.marks.has_older_history) = (VOUCH.next(), !has_served);
+                (replica.term, replica.marks.has_older_history) = (term, has_older_history);
             }
         });
         assert_eq!(outage.trusted(), trusted);
-        if !has_served {
+        if trusted.is_empty() {
             assert_says(&outage.world, "has an owner's vouch that has elected nobody");
         }
     }

@@ -7,7 +7,6 @@ use parvol_types::limits::{KIB, MAX_EXTENTS, SECTOR_BYTES};
 use parvol_types::reader::LiveQuery;
 use parvol_types::request::{Command, Op, Outcome};
 use parvol_types::timing::{Backoff, ELECTION, GIVE_UP, MEMORY, OVERDUE, SILENCE};
-use parvol_types::witness::Pledge;
 use parvol_types::{NodeId, Range, Time};
 use parvol_wire::{Payload, Request, RequestBody, ResponseBody, SnapshotQuery, Transport};
 
@@ -45,8 +44,7 @@ pub(super) struct Call {
     pub made: Time,
     /// Whether it is a read that another call [confirms](super::shared_reads).
     pub shares_round: bool,
-    pub pledge: Option<Pledge>,
-    pub channel: Channel,
+    channel: Channel,
     /// How often it has been sent, to any node.
     copies: u32,
     sent: Option<Sent>,
@@ -73,7 +71,6 @@ impl Call {
             payload,
             made,
             shares_round: false,
-            pledge: None,
             channel,
             copies: 0,
             sent: None,
@@ -89,6 +86,15 @@ impl Call {
 
     pub fn command(&self) -> Option<&Command> {
         if let RequestBody::Command(command) = &self.message.ask { Some(command) } else { None }
+    }
+
+    pub fn is_note(&self) -> bool {
+        self.command().is_some_and(|it| matches!(it.op, Op::Note(_)))
+    }
+
+    /// A cancelled write serves a request, and a note serves none.
+    pub fn is_cancelled_note(&self) -> bool {
+        self.request.is_none() && self.command().is_some_and(|it| matches!(it.op, Op::Cancel(_)))
     }
 
     /// The node that owes the answer.
@@ -179,7 +185,6 @@ impl Call {
         // Behind a stalled write this takes kilobytes, so no call keeps it.
         self.message.expected = vouching.expected(self.chunk());
         self.message.expected.is_confirmed_elsewhere = self.shares_round;
-        self.message.expected.pledge = self.pledge;
         let tag = self.message.tag;
         if self.message.ask.is_readers() {
             self.message.tag = vouching.watermarks.tag(self.chunk(), tag);

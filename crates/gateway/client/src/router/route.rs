@@ -16,7 +16,6 @@ use parvol_types::witness::OwnerEcho;
 use parvol_types::{NodeId, Time};
 use parvol_wire::{Payload, Request, Transport};
 
-use super::pledges::Pledging;
 use crate::links::{Channel, Links};
 
 /// Holds the repeats of refused payloads to 100 MB/s.
@@ -24,7 +23,6 @@ const REST_NANOS_PER_BYTE: u64 = 10;
 
 #[derive(Debug)]
 pub(super) struct Route {
-    pub pledging: Pledging,
     pub last_echo: Option<OwnerEcho>,
     replicas: Vec<NodeId>,
     leader: Option<NodeId>,
@@ -53,7 +51,6 @@ pub(super) struct Route {
 impl Route {
     pub fn new(replicas: &[NodeId]) -> Self {
         Self {
-            pledging: Pledging::default(),
             last_echo: None,
             replicas: replicas.to_vec(),
             leader: replicas.first().copied(),

@@ -93,7 +93,6 @@ impl Chunk {
             | RequestBody::WithWatermark(..)
             | RequestBody::Handover(_)
             | RequestBody::UnconfirmedRead(..)
-            | RequestBody::Pledged(_)
             | RequestBody::Live(_)
             | RequestBody::Ping
             | RequestBody::Lead
@@ -138,7 +137,7 @@ impl Chunk {
         match op {
             Op::Write(range) | Op::Zero(range) => self.store(range, data),
             Op::Cancel(_) => self.has_cancelled = true,
-            Op::Rollback(_) => unreachable!("no script has one"),
+            Op::Rollback(_) | Op::Note(_) => unreachable!("no script has one"),
             Op::Freeze(id) => {
                 assert!(self.intent.is_none(), "a freeze within a cross-chunk write");
                 let copy = Self { sectors: self.sectors.clone(), ..Self::default() };

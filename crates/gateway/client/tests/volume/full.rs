@@ -540,8 +540,7 @@ fn a_trim_behind_a_stalled_write_that_stays_is_refused_so_that_others_can_make_r
 
 /// Bug 1781.
 #[test]
-#[should_panic(expected = "it was not refused with the first")]
-fn known_issue_overlapping_trims_behind_a_stalled_write_are_refused_in_turn() {
+fn overlapping_trims_behind_a_stalled_write_are_refused_together() {
     for has_reads in [false, true] {
         let mut rig = Rig::new(1, 2, None);
         fill(&mut rig, &[0, 1], |_| false);

@@ -12,7 +12,7 @@ use parvol_types::{Range, Seq};
 use parvol_wire::RequestBody;
 
 use crate::rig::*;
-use crate::script::{CHUNK, NODES};
+use crate::script::{CHUNK, NODES, Twist};
 
 #[test]
 fn a_stalled_chunk_waits_for_ever_and_holds_up_no_other() {
@@ -255,4 +255,20 @@ fn a_trim_waits_behind_a_chunk_that_is_only_busy() {
     let trimming = rig.submit(Request::Zero(Range::new(0, CHUNK + 512)));
     rig.pass(millis(60_000));
     assert!(!rig.owner.ended.contains_key(&trimming), "the trim did not wait");
+}
+
+/// Bug 2543. Chunk 0's freeze waits for the write across the border, and chunk 0's later writes wait for the freeze.
+#[test]
+#[should_panic(expected = "a write to the sound chunk waited")]
+fn known_issue_a_snapshot_stalls_the_neighbour_of_a_chunk_without_a_majority() {
+    let mut rig = Rig::new(1, 2, None);
+    rig.script.set_rule(|_, request| (request.chunk.index == 1).then_some(Twist::Hold));
+    rig.submit(write(CHUNK - 512, 1024, 1));
+    assert_eq!(rig.ask(write(0, 512, 2)), DONE);
+
+    rig.owner.volume.take_snapshot(parvol_types::SnapshotId(1));
+    let began = rig.now();
+    assert_eq!(rig.ask(write(0, 512, 3)), DONE);
+    let wait = rig.now() - began;
+    assert!(wait < millis(4_000), "a write to the sound chunk waited {wait:?}");
 }

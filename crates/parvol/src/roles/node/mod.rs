@@ -83,6 +83,7 @@ fn run_node(handle: &NodeHandle, requests: Receiver<Request>) -> Result<()> {
     info!("{}", ResumeSignals::own().describe(plan.shared.config.never_restored));
     let control = Control::start(config.id, link.clone(), reporter, handle.mailbox())?;
     handle.note_serving();
+    node.note_serving(parvol_io::now());
 
     let failed = |error| plan.shared.retired.note(&label, &error);
     let tls = TlsTransport::new(plan.credential.as_ref().map(Credential::latest), None, Callers::Cluster);

@@ -47,9 +47,13 @@ pub fn is_taken(plan: &NodePlan, node: &Node, go_on: impl Fn() -> bool) -> Resul
         tls.wait(&mut reactor, Some(deadline));
         let net = &mut tls.over(reactor.net());
         while let Some(event) = net.poll() {
-            if let Ok(Some(frame)) = parvol_wire::receive(net, conn) {
-                return Ok(matches!(frame.header, PeerMessage::Pong(pong) if pong.node == id));
-            } else if matches!(event, NetEvent::Closed(..)) {
+            // Other messages may come before the pong.
+            while let Ok(Some(frame)) = parvol_wire::receive(net, conn) {
+                if let PeerMessage::Pong(pong) = frame.header {
+                    return Ok(pong.node == id);
+                }
+            }
+            if matches!(event, NetEvent::Closed(..)) {
                 return Ok(false);
             }
         }

@@ -21,7 +21,8 @@ grep unsynced srv/db/last
 
 step
 stop_unit parvol-mount@db -KILL
-await root umount srv/db        # the sentinel uses it until it has shut it down
+# The sentinel uses it until it has shut it down.
+until error=$(root env LC_ALL=C umount srv/db 2>&1); do [[ $error == *'target is busy'* ]]; sleep 0.2; done
 root rmdir srv/db               # so that the next mount makes it, and can free the copies in other tests' mount namespaces
 await says 'parvol volume detach db'
 NEW=one recipe 'Move a database to another host' 2

@@ -74,7 +74,7 @@ impl Group {
             Op::Decide(border, _) | Op::DecideZero(border, _) => border.epoch == epoch,
             Op::Abort(border) | Op::Resolve(border, _) => border.epoch <= epoch,
             Op::Write(_) | Op::Zero(_) | Op::Cancel(_) | Op::Freeze(_) => true,
-            Op::Rollback(_) => self.settings.level >= parvol_types::version::Level::THIRD,
+            Op::Rollback(_) | Op::Note(_) => self.settings.level >= parvol_types::version::Level::THIRD,
         };
         seq.0 > 0 && is_ordered && is_own_cross_chunk_write && is_well_formed(&op, self.settings.chunk_bytes)
     }
@@ -133,12 +133,6 @@ impl Group {
         let id = EntryId { index: leader.last.next(), term: self.term };
         let leaving = leader.transfer.is_some() || !leader.members.has_voter(self.me);
         if leaving || id.index.0 > MAX_COUNTER || !self.log.applied.reaches(id.index, self.settings.window) {
-            return Err(RequestError::Busy);
-        }
-        // A fence ends the owner's part as a witness, so its pledges no longer matter.
-        if matches!(action, Action::Members(_) | Action::DeleteSnapshot(_))
-            && leader.witnesses.as_mut().is_some_and(|it| !it.is_waived && !it.pledges.make_way())
-        {
             return Err(RequestError::Busy);
         }
 

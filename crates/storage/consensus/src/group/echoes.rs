@@ -3,7 +3,8 @@
 //! It remembers them only in memory, since it is untrusted after a restart.
 
 use parvol_types::limits::MAX_COUNTER;
-use parvol_types::witness::{ChainEnd, Echo, Edge, chain_after_command, mix};
+use parvol_types::request::Op;
+use parvol_types::witness::{ChainEnd, Echo, Edge};
 use parvol_types::{Index, Prefetch, ReplicaId};
 
 use super::following::Follower;
@@ -17,8 +18,6 @@ pub(super) struct Echoed {
     pub proposal: Option<Box<Proposal>>,
     /// The values of the leader's chain around the entries that have yet to come, in order.
     edges: Vec<Edge>,
-    /// It may have agreed to values through this slot that were too far ahead to keep.
-    unkept: Index,
 }
 
 impl Echoed {
@@ -41,26 +40,15 @@ impl Echoed {
 
     /// Agrees to the end of a chain, unless it knows otherwise. Returns the edge that shows which.
     fn hear(&mut self, chain: &ChainEnd, prefix: Index, window: u64) -> Edge {
-        if let Some(rival) = self.rival_of(chain) {
+        if let Some(&rival) = self.edges.iter().find(|it| chain.at(it.0).is_some_and(|value| value != it.1)) {
             return rival;
         }
         let last = self.edges.last().map(|edge| edge.0);
         self.edges.extend(chain.edges().filter(|edge| Some(edge.0) > last));
         // It takes no entry outside the window, and the last value stands for all before it.
         let last = *self.edges.last().expect("a chain has a value");
-        let unkept = self.edges.iter().rev().nth(1).filter(|edge| edge.0.0 > prefix.0 + window);
-        self.unkept = unkept.map_or(self.unkept, |edge| edge.0.max(self.unkept));
         self.edges.retain(|&edge| edge == last || (prefix.0..=prefix.0 + window).contains(&edge.0.0));
         last
-    }
-
-    fn rival_of(&self, chain: &ChainEnd) -> Option<Edge> {
-        self.edges.iter().copied().find(|it| chain.at(it.0).is_some_and(|value| value != it.1))
-    }
-
-    /// Whether it is sure to have agreed to no rival of a chain, in a slot whose entry it has yet to get.
-    pub fn allows(&self, chain: &ChainEnd) -> bool {
-        self.unkept <= chain.witnessed && self.rival_of(chain).is_none()
     }
 
     pub fn prefetch(&self, cache: impl Prefetch) {
@@ -79,7 +67,9 @@ impl Echoed {
 pub(super) fn chain_after(before: u64, entry: &Entry) -> u64 {
     let add = |numbers: &[u64]| numbers.iter().copied().fold(before, mix);
     match &entry.action {
-        Action::Command(seq, op, fingerprint) => chain_after_command(before, *seq, *op, *fingerprint),
+        Action::Command(seq, op, fingerprint) => {
+            add(&[0, seq.0, fingerprint.0, matches!(op, Op::Cancel(_) | Op::Abort(_)).into()])
+        }
         Action::Fence(epoch) => add(&[1, epoch.number, epoch.timeline.0]),
         Action::Members(members) => {
             let serials = members.all().map(|id| id.serial.into());
@@ -87,6 +77,14 @@ pub(super) fn chain_after(before: u64, entry: &Entry) -> u64 {
         }
         Action::DeleteSnapshot(id) => add(&[3, id.0]),
     }
+}
+
+/// Adds a number to a hash, with the finalizer of SplitMix64.
+pub(super) fn mix(hash: u64, number: u64) -> u64 {
+    let mut mixed = (hash ^ number).wrapping_add(0x9e37_79b9_7f4a_7c15);
+    mixed = (mixed ^ mixed >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    mixed = (mixed ^ mixed >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    mixed ^ mixed >> 31
 }
 
 impl Group {
@@ -100,8 +98,7 @@ impl Group {
             follower.echoed.edges.clear();
         }
         let edge = follower.echoed.hear(chain, prefix, self.settings.window);
-        let echo = VoterEcho { holds_only_announced: self.holds_only(chain), ..self.echo(edge, round) };
-        self.send(from, Body::Echo(echo));
+        self.send(from, self.echo(edge, round, false));
     }
 
     /// Whether these entries wait for an echo that this follower has already given, which may then be held up on its way.
@@ -123,7 +120,7 @@ impl Group {
         let Role::Follower(follower) = &mut self.role else { return };
         follower.echoed.proposal.take_if(|_| planted!(self.settings, EchoAnything));
         let hash = follower.echoed.proposal.get_or_insert(proposal).hash;
-        self.send(from, Body::Echo(self.echo((Index(0), hash), Round(0))));
+        self.send(from, self.echo((Index(0), hash), Round(0), false));
     }
 
     /// Whether the merge has seen all that this replica holds and that may have been answered, or has kept it anyway.
@@ -148,8 +145,9 @@ impl Group {
         let is_rival = match body {
             Body::NewTerm(term_history) => echoed.is_rival_term_history(term_history),
             Body::Append(entry, _) => echoed.is_rival_entry(entry),
-            Body::Announce(chain, _) => echoed.is_outvoted_by(chain),
-            Body::AppendPledged(.., chain) => echoed.is_outvoted_by(chain),
+            Body::Announce(chain, _) => {
+                echoed.is_outvoted_by(chain) && !planted!(self.settings, StayOutvoted)
+            }
             _ => false,
         } && self.term.0 < MAX_COUNTER
             && !planted!(self.settings, TakeRivalOfEcho);
@@ -170,25 +168,25 @@ impl Group {
                 .then_some(((Index(0), proposal.hash), Round(0)))?,
             _ => return None,
         };
-        let echo = match replica {
-            Some(replica) if replica.term >= *term => replica.echo(edge, round),
-            _ => VoterEcho { echo: Echo { edge, round: round.0 }, ..Default::default() },
+        let body = match replica {
+            Some(replica) if replica.term >= *term => replica.echo(edge, round, true),
+            _ => Body::Echo(VoterEcho {
+                echo: Echo { edge, round: round.0 },
+                abstains: true,
+                ..Default::default()
+            }),
         };
-        let holds_only_announced =
-            matches!((replica, body), (Some(it), Body::Announce(chain, _)) if it.holds_only(chain));
-        let body = Body::Echo(VoterEcho { abstains: true, holds_only_announced, ..echo });
         // A later term deposes the one that has asked, as with any message.
         Some(Message { term: replica.map_or(*term, |it| it.term.max(*term)), body })
     }
 
-    fn echo(&self, edge: Edge, round: Round) -> VoterEcho {
-        VoterEcho {
+    fn echo(&self, edge: Edge, round: Round, abstains: bool) -> Body {
+        Body::Echo(VoterEcho {
             echo: Echo { edge, round: round.0 },
             held: if self.stage() == Stage::Joined { self.log.accepted.known.last() } else { Index(0) },
             incarnation: self.incarnation,
             untrusted: self.untrusted,
-            holds_only_announced: false,
-            abstains: false,
-        }
+            abstains,
+        })
     }
 }

@@ -118,7 +118,7 @@ impl Group {
     }
 
     pub(super) fn on_pre_vote(&mut self, from: ReplicaId, theirs: LogPosition, links: &impl Links) {
-        let is_outranked = self.needs_witnesses_after_trust() && theirs > self.log_position().0;
+        let is_outranked = self.needs_witnesses_for_period(links) && theirs > self.log_position().0;
         let insists = match &mut self.role {
             Role::Leader(leader) => {
                 if let Some(peer) = leader.follower(from) {

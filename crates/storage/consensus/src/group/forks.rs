@@ -104,8 +104,7 @@ impl Group {
         let base = base.max(self.log.base).min(Index(MAX_COUNTER));
         let mut slots = IndexSet::through(base);
         let near = self.log.after(base).take_while(|entry| entry.id.index.0 - base.0 <= MAX_INDEX_SET_SPAN);
-        let witnessed = self.last_witnessed();
-        let shared = near.filter(|entry| entry.id.index <= witnessed && wanted.contains(entry.id.index));
+        let shared = near.filter(|entry| wanted.contains(entry.id.index));
         let sum = SharedEntries::sum_of(shared.inspect(|entry| slots.insert(entry.id.index)));
         SharedEntries { base, slots, sum }
     }

@@ -163,7 +163,7 @@ impl Leader {
         leader
     }
 
-    /// The last slot whose entry may be written, here or by any follower.
+    /// The last slot whose entry may be sent and written.
     pub fn last_witnessed(&self) -> Index {
         self.witnesses.as_ref().map_or(self.last, |it| it.agreed.slot)
     }

@@ -32,7 +32,7 @@ pub(super) struct Candidate {
     /// once it is witnessed, or at level 2 once the decision of this number is confirmed.
     decided: Option<(Option<u64>, Verdict)>,
     pub proposed: Option<Proposed>,
-    /// After a trust, whether a replica with a better log wants to stand. It may have what the owner misses here.
+    /// In a new period, whether a replica with a better log wants to stand. It may have what the owner misses here.
     pub is_outranked: bool,
 }
 
@@ -207,6 +207,7 @@ impl Group {
             }
         } else if let Some(proposed) = &candidate.proposed
             && candidate.votes.iter().any(|(&voter, vote)| proposed.leaves_out(voter, &vote.known))
+            && !planted!(self.settings, IgnoreLateVotes)
             && let Some((verdict, false)) = self.decide(candidate)
         {
             let term_history = self.term_history_after(&verdict);
@@ -227,8 +228,8 @@ impl Group {
     }
 
     fn lead_if_confirmed(&mut self, links: &mut impl Links) {
-        let is_waived =
-            !self.needs_witnesses_after_trust() && links.is_wait_waived(self.peers().map(|peer| peer.node));
+        let is_waived = !self.needs_witnesses_for_period(links)
+            && links.is_wait_waived(self.peers().map(|peer| peer.node));
         let is_witnessed = !is_waived && self.is_term_history_witnessed(links);
         let Role::Candidate(candidate) = &mut self.role else { return };
         let Some((_, verdict)) = candidate

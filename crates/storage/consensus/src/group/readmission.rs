@@ -8,7 +8,7 @@ use parvol_types::{Incarnation, Index, ReplicaId};
 
 use super::leadership::{Leader, Progress};
 use super::{Group, Role, send};
-use crate::vouch::{is_operators_period, period, period_after};
+use crate::vouch::{period, period_after};
 use crate::{Body, Links, Round, Settings, Stage};
 
 /// What an untrusted replica must see happen, fixed once the voters refuse any other copy of its disk.
@@ -76,22 +76,13 @@ impl Group {
         BTreeSet::from_iter(self.peers()).into_iter().for_each(|peer| self.send(peer, Body::Trusted));
     }
 
-    /// An owner may know that the word is wrong. So the first election on that word needs its witnesses
-    /// in any mode, and the owner agrees only to a log that has all it was promised (C9).
-    ///
-    /// That outlasts the period, since the owner may yet vouch.
-    pub(super) fn note_trust(&mut self, links: &impl Links) {
-        if self.log.accepted.term_history.term() < period(self.term)
-            && is_operators_period(self.term)
+    /// Whether its next term history would be the first of a period. Only that can drop a committed entry, on a word that
+    /// an owner may know to be wrong. So it needs its witnesses in any mode, and the owner agrees only to a log that has
+    /// all it was promised (C9).
+    pub(super) fn needs_witnesses_for_period(&self, links: &impl Links) -> bool {
+        self.log.accepted.term_history.term() < period(self.term)
             && self.has_witnesses(links)
             && !planted!(self.settings, TrustOverrulesOwner)
-        {
-            self.witnessed_trust = period(self.term);
-        }
-    }
-
-    pub(super) fn needs_witnesses_after_trust(&self) -> bool {
-        self.log.accepted.term_history.term() < self.witnessed_trust
     }
 
     /// Its disk is known to have forgotten nothing that matters.

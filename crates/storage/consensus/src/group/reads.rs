@@ -157,8 +157,8 @@ impl Group {
         }
     }
 
-    /// A voter that knows a later owner confirms nothing, since this leader may have been restored to before that fence.
-    /// A comparison tells.
+    /// A voter confirms nothing if it knows a later owner, or holds an entry that has yet to leave this leader. The leader
+    /// may have been restored to before that, and a comparison tells.
     pub(super) fn on_confirmed(
         &mut self,
         from: ReplicaId,
@@ -168,7 +168,11 @@ impl Group {
     ) {
         let Role::Leader(leader) = &mut self.role else { return };
         let is_ahead = last > leader.last;
-        if leader.serving && epoch > leader.epoch && !planted!(self.settings, ReadPastForgottenFence) {
+        let knows_later_owner = epoch > leader.epoch && !planted!(self.settings, ReadPastForgottenFence);
+        let holds_more = leader.witnesses.is_some()
+            && last > leader.last_witnessed()
+            && !planted!(self.settings, ReadPastHeldEntries);
+        if leader.serving && (knows_later_owner || holds_more) {
             if leader.progress(from).is_some() && !self.roll.awaits(from) {
                 self.roll.open(from, true);
             }

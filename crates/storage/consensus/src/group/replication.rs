@@ -29,7 +29,7 @@ impl Group {
         let stored_by_all = links.clock().and(stored_by_all).unwrap_or_default();
         self.unforked_through = self.unforked_through.max(stored_by_all);
         let has_diverged_follower = leader.has_diverged_follower();
-        let mut unreadable = None;
+        let (witnessed, mut unreadable) = (leader.last_witnessed(), None);
         let stored_here = leader.stored_here(log);
         for at in 0..leader.followers.len() {
             let commit_info = |leader: &Leader| CommitInfo {
@@ -98,7 +98,7 @@ impl Group {
             if peer.probe.take_if(|probe| peer.stored.contains(probe.0)).is_some() {
                 (peer.sent, peer.sent_before_probe) = Default::default();
             }
-            let last = leader.last_to_send(&leader.followers[at]);
+            let last = peer.reserved.min(witnessed);
             while let Some(index) = leader.followers[at].next_to_send(log, last) {
                 if let Some(id) = log.accepted.term_history.entry_at(index) {
                     let Some(entry) = log.sound(id) else {
@@ -109,7 +109,7 @@ impl Group {
                         break;
                     }
                     let chain = leader.chain.as_ref().and_then(|chain| chain.before(index));
-                    let body = leader.append(entry, CommitInfo { chain, ..commit_info(leader) });
+                    let body = Body::Append(entry.clone(), CommitInfo { chain, ..commit_info(leader) });
                     self.effects.push(send(term, to, body));
                 }
                 let peer = &mut leader.followers[at];
@@ -149,7 +149,7 @@ impl Group {
                     stored_by_leader: Some(leader.stored_here(&self.log)),
                     stored_by_voter: None,
                 };
-                repeats.push(send(self.term, peer.id, leader.append(entry, commit_info)));
+                repeats.push(send(self.term, peer.id, Body::Append(entry.clone(), commit_info)));
             }
         }
         self.effects.append(&mut repeats);
@@ -168,12 +168,11 @@ impl Group {
         let can_compare = ack.committed >= self.log.base;
         let can_tell = ack.stage == Stage::Joined && leader.committed.prefix() >= self.log.base;
         leader.witnesses.iter_mut().for_each(|it| it.note_alive(from));
-        let is_of_another_life = ack.stored.last() > leader.last_sendable()
+        let is_of_another_life = ack.stored.last() > leader.last_witnessed()
             || leader.chain.as_ref().is_some_and(|chain| chain.contradicts(&ack.edges))
             || (ack.committed.min(ack.stored.last()) > settled
                 || can_compare && ack.checksum != self.log.checksum(self.term, &ack.stored, ack.committed))
                 && !planted!(self.settings, CountAcksBySlot);
-        let witnessed = leader.last_witnessed();
         let Some(peer) = leader.follower(from).filter(|_| !self.roll.ignores_acks_of(from)) else { return };
         if is_of_another_life {
             // Only this replica fills its term's slots. But an untrusted follower may show a history that the operator
@@ -197,7 +196,11 @@ impl Group {
             };
         }
         // No comparison shows that a follower was resumed before it has joined, and nothing rests on its acks until then.
-        if !peer.heard && peer.stage == Stage::Joining && !ack.stored.includes(&peer.stored) {
+        if !peer.heard
+            && peer.stage == Stage::Joining
+            && !ack.stored.includes(&peer.stored)
+            && !planted!(self.settings, KeepAcksOfJoining)
+        {
             peer.stored = IndexSet::default();
         }
         peer.heard = true;
@@ -207,10 +210,7 @@ impl Group {
         }
         let is_newly_trusted = peer.untrusted && !ack.untrusted;
         peer.untrusted &= ack.untrusted;
-        if can_compare && ack.stored.last() > witnessed {
-            // It has overtaken the echo of a pledged entry, which this replica cannot apply before it has written it.
-            peer.stored.extend(&IndexSet::through(ack.stored.prefix().min(witnessed)));
-        } else if can_compare {
+        if can_compare {
             peer.stored.extend(&ack.stored);
         } else {
             peer.stored.extend(&IndexSet::through(ack.stored.prefix().min(settled)));

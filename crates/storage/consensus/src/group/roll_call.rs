@@ -294,11 +294,8 @@ impl Group {
     }
 
     /// Whether a peer holds a slot whose entry has yet to leave this leader, and so one of an earlier life. That is no fork.
-    /// Nor is it one if the peer has something else in the slot of an entry that has left with only a pledge.
     fn has_forgotten_entries(&self, theirs: &Comparison) -> bool {
-        let shared = self.log.accepted.known.last().min(theirs.summary.known.last());
-        self.last_witnessed() < shared
-            && (self.last_sendable() < shared || theirs.has_forked || self.compared_with(theirs).has_forked)
+        self.last_witnessed() < self.log.accepted.known.last().min(theirs.summary.known.last())
             && theirs.summary.position.term_history == self.term
             && !self.has_parted_from(theirs.descent())
     }

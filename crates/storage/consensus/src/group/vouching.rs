@@ -2,7 +2,7 @@
 //! holds all that the owner was promised. The winner clears itself, and each of the others as it joins.
 //!
 //! A named replica may be a clone whose original still runs, beside the voter that seems to be dead. So a replica is
-//! untrusted when it enters a new era, unless that era's vouch says otherwise. Those two can then serve only below
+//! untrusted when it leaps into a new era, unless that era's vouch says otherwise. Those two can then serve only below
 //! the floor, where no owner listens.
 
 use parvol_types::limits::{MAX_COUNTER, REPLICAS};
@@ -10,7 +10,7 @@ use parvol_types::request::RequestError;
 use parvol_types::{Epoch, ReplicaId, Term};
 
 use super::{Group, Role};
-use crate::vouch::{era, terms_of};
+use crate::vouch::{era, may_pass_a_vouch, terms_of};
 use crate::{ChunkState, ChunkStatus, Expected, Identity, Members, TermHistory, Voter, Vouch};
 
 impl Group {
@@ -111,7 +111,7 @@ impl Group {
     /// The replica is about to enter this term.
     pub(super) fn prepare_for_era_of(&mut self, term: Term) {
         self.vouch = self.vouch.take().filter(|vouch| !self.has_expired(vouch, term));
-        self.untrusted |= era(term) > era(self.term)
+        self.untrusted |= may_pass_a_vouch(self.term, term)
             && !self.vouch.as_ref().is_some_and(|vouch| self.stays_trusted(vouch, term))
             && !planted!(self.settings, TrustedInEveryEra);
     }

@@ -1,7 +1,7 @@
 //! Two of three witnesses: what keeps a machine that is resumed from an image of its memory from deciding twice (C8).
 //!
-//! The *witnesses* of a leader or a candidate are the two other voters and the owner. An entry or a term history reaches
-//! a disk only once two of them have agreed to it. The same goes for the answer to a read whose
+//! The *witnesses* of a leader or a candidate are the two other voters and the owner. An entry or a term history leaves
+//! its maker, for the disk or for a peer, only once two of them have agreed to it. So does the answer to a read whose
 //! request is not itself a witness's word. A witness agrees only to what includes all that it knows (`echoes`). Any two
 //! pairs share a witness, so only one life of the maker can act.
 //!
@@ -11,18 +11,15 @@
 //! | a trusted majority, and the owner | |
 //! | a trusted majority, and a *stand-in* | once the other voters are [lost](Links::is_lost), or have abstained |
 //!
-//! The owner may agree in its request, and an entry then collects its second witness on its way (`pledges`).
-//!
 //! A stand-in is an owner that could have been resumed with a voter, a new owner that has yet to fence the chunk, or a
 //! manager which says that the owner is gone.
 
 use parvol_types::version::Level;
 use parvol_types::watermark::Watermark;
-use parvol_types::witness::{Announcement, ChainEnd, Echo, OwnerEcho, mix};
+use parvol_types::witness::{Announcement, ChainEnd, Echo, OwnerEcho};
 use parvol_types::{Epoch, Index, NodeId, Prefetch, ReplicaId};
 
-use super::echoes::chain_after;
-use super::pledges::{Invitation, Pledges};
+use super::echoes::{chain_after, mix};
 use super::{Group, Role, send};
 use crate::vouch::terms_of;
 use crate::{
@@ -83,8 +80,7 @@ pub(super) struct Witnesses {
     /// What enough of them have agreed to.
     pub agreed: Reach,
     /// A leader's hash chain, from the last slot that is agreed.
-    pub chain: ChainEnd,
-    pub pledges: Pledges,
+    chain: ChainEnd,
     /// The last round that needed no stand-in.
     unanimous: Round,
     /// A round that is agreed to, and the slot through which entries must be applied before its reads begin.
@@ -98,7 +94,7 @@ pub(super) struct Witnesses {
     question: Option<OwnerQuestion>,
     /// Whether an owner has answered, and no manager has since said that it is gone.
     has_owner: bool,
-    pub is_waived: bool,
+    is_waived: bool,
 }
 
 impl Witnesses {
@@ -113,7 +109,7 @@ impl Witnesses {
         self.chain.values.push(chain_after(self.last_value(), entry));
     }
 
-    pub fn last_value(&self) -> u64 {
+    fn last_value(&self) -> u64 {
         *self.chain.values.last().expect("the value of the last slot is kept")
     }
 
@@ -134,7 +130,7 @@ impl Witnesses {
 
     /// Whether something that was announced still lacks witnesses.
     pub fn is_waiting(&self) -> bool {
-        !self.agreed.covers(self.announced_to_owner) || self.pledges.is_recalled()
+        !self.agreed.covers(self.announced_to_owner)
     }
 
     /// Has those that owe an answer asked again.
@@ -142,13 +138,7 @@ impl Witnesses {
         (self.announced, self.announced_to_owner) = Default::default();
     }
 
-    /// Whether a voter is lost, so that the others will not do by themselves.
-    fn needs_the_owner(&self) -> bool {
-        self.question.is_some_and(|it| it.timeouts >= TIMEOUTS_BEFORE_ASKING)
-    }
-
     pub fn count_timeout(&mut self) {
-        self.pledges.count_timeout();
         self.voters.iter_mut().for_each(|(_, word)| word.is_late = word.owed_since.is_some());
         self.question.iter_mut().for_each(|it| it.timeouts = it.timeouts.saturating_add(1));
         self.repeat();
@@ -173,8 +163,6 @@ impl Witnesses {
         } else {
             word.agreed = word.agreed.or(reach);
             word.trusted = if is_trusted { word.trusted.or(reach) } else { word.trusted };
-            // Its ack may follow before the next poll.
-            self.agreed.slot = self.agreed.slot.max(word.trusted.slot.min(self.pledges.sendable));
         }
     }
 
@@ -262,7 +250,7 @@ impl Group {
         self.uses_witnesses() && links.clock().is_some()
     }
 
-    /// The last slot whose entry may be written.
+    /// The last slot whose entry may leave this replica.
     pub(super) fn last_witnessed(&self) -> Index {
         match &self.role {
             Role::Leader(leader) => leader.last_witnessed(),
@@ -337,12 +325,7 @@ impl Group {
         let readmissions = leader.followers.iter().filter_map(|peer| peer.readmission);
         let for_readmission = readmissions.map(|it| it.round).max().unwrap_or_default();
         let wanted = Reach { slot: leader.last, round: leader.rounds.full.max(leader.rounds.watched) };
-        let is_idle = |it: &Witnesses| {
-            it.agreed.covers(wanted)
-                && it.chain.witnessed == it.agreed.slot
-                && !it.pledges.is_recalled()
-                && for_readmission == Round(0)
-        };
+        let is_idle = |it: &Witnesses| it.agreed.covers(wanted) && for_readmission == Round(0);
         if !has_witnesses || leader.witnesses.as_ref().is_some_and(is_idle) {
             return;
         }
@@ -350,7 +333,6 @@ impl Group {
         // Two lives could otherwise each change the members to some whose pairs do not meet.
         let is_changing = leader.members.index > leader.last_witnessed() && !is_waived;
         let earlier_members = is_changing.then(|| self.counted(&self.chunk_state.members).clone());
-        let wants_pledges = !is_waived && self.wants_pledges(links);
         let (Role::Leader(leader), Some(now)) = (&mut self.role, links.clock()) else { return };
         let witnesses = leader.witnesses.get_or_insert_with(|| Witnesses::after(leader.last));
         witnesses.is_waived = is_waived;
@@ -371,14 +353,6 @@ impl Group {
         chain.values.drain(..(witnesses.agreed.slot.0 - chain.witnessed.0) as usize);
         chain.witnessed = witnesses.agreed.slot;
 
-        // Pledged entries announce themselves, and only the voters are asked again.
-        let is_newly_sendable = wants_pledges && witnesses.pledges.release();
-        if wants_pledges && (Reach { slot: witnesses.pledges.sendable, ..witnesses.agreed }).covers(wanted) {
-            witnesses.announced_to_owner = wanted;
-            if is_newly_sendable && for_readmission == Round(0) {
-                witnesses.announced = wanted;
-            }
-        }
         let for_owner = if witnesses.agreed.covers(wanted) { Reach::default() } else { wanted };
         let for_voters = match for_readmission {
             round if round > Round(0) && !is_waived => Reach { round: round.max(wanted.round), ..wanted },
@@ -391,14 +365,9 @@ impl Group {
                 self.effects.push(send(self.term, to, body));
             }
         }
-        if witnesses.pledges.take_recall() || !witnesses.announced_to_owner.covers(for_owner) {
+        if !witnesses.announced_to_owner.covers(for_owner) {
             witnesses.announced_to_owner = for_owner;
-            let invited = (wants_pledges && leader.admitted.prefix() == leader.admitted.last())
-                .then(|| leader.admitted.last().next());
-            if invited.is_some() {
-                witnesses.pledges.invitation = Invitation::Open;
-            }
-            let announcement = Announcement::Entries(chain.clone(), wanted.round.0, invited);
+            let announcement = Announcement::Entries(chain.clone(), wanted.round.0);
             self.effects.push(Effect::AskOwner(self.term, announcement));
         }
     }
@@ -442,14 +411,9 @@ impl Group {
 
     pub(super) fn on_echo(&mut self, from: ReplicaId, echo: &VoterEcho) {
         let holds_more = echo.held > self.last_witnessed() && !planted!(self.settings, IgnoreHeldEntries);
-        let (Ok(reach), false) = (self.reach_of(echo.echo), holds_more && echo.held > self.last_sendable())
-        else {
+        let (Ok(reach), false) = (self.reach_of(echo.echo), holds_more) else {
             return self.note_own_restore();
         };
-        // It may have stored a pledged entry, or another life's in that slot.
-        if holds_more && !echo.holds_only_announced {
-            return;
-        }
         // One that votes in a term has been there, under that incarnation, since it began.
         let has_voted = matches!(&self.role, Role::Candidate(it) if it.has_vote_of(from, echo.incarnation));
         let is_trusted = !echo.untrusted || has_voted || planted!(self.settings, TrustEveryEcho);
@@ -476,28 +440,13 @@ impl Group {
             return;
         }
         // The owner's word alone makes no replica untrusted. The next term history needs its agreement too.
-        let Ok(reach) = self.reach_of(echo.echo) else {
-            // A pledge may be for a command that is still on its way. If it is broken, only a new term frees the owner.
-            if !echo.is_pledge
-                || echo.epoch == latest_epoch && self.witnesses_mut().is_some_and(|it| it.needs_the_owner())
-            {
-                self.withdraw();
-            }
-            return;
-        };
+        let Ok(reach) = self.reach_of(echo.echo) else { return self.withdraw() };
         let is_witness = echo.has_fenced && echo.epoch == latest_epoch && !is_beside_a_voter
             || planted!(self.settings, AnyOwnerIsAWitness);
         let Some(witnesses) = self.witnesses_mut() else { return };
         (witnesses.stand_in, witnesses.has_owner) = (witnesses.stand_in.or(reach), true);
-        witnesses.pledges.would_count = is_witness;
-        if !echo.is_invited && witnesses.pledges.is_recalled() {
-            witnesses.pledges.invitation = Invitation::None;
-        }
         if is_witness {
             witnesses.owner = witnesses.owner.or(reach);
-            if echo.is_pledge {
-                witnesses.pledges.kept = witnesses.pledges.kept.max(reach.slot);
-            }
         }
     }
 

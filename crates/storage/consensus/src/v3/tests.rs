@@ -52,6 +52,7 @@ fn a_state() {
     let mut done = IndexSet::through(Seq(130));
     done.insert(Seq(200));
     let chunk_state = ChunkState {
+        notes: Default::default(),
         epoch: EPOCH.next(),
         done,
         previous: Some((EPOCH, IndexSet::through(Seq(5)))),

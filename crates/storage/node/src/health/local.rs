@@ -74,7 +74,8 @@ impl NodeHealth {
         }
 
         let is_outdone = |by: &dyn Fn(&PeerHealth) -> bool| {
-            let is_better = |peer: &&PeerHealth| peer.grade() == Grade::Good && by(peer);
+            // A peer is graded slow for long after it has recovered, so only its measurements count.
+            let is_better = |peer: &&PeerHealth| peer.is_up() && by(peer);
             2 * peers.table.watched(now).filter(is_better).count() > peers.table.watched(now).count()
         };
         let found = if self.comparison.is_some() && is_outdone(&|peer| peer.has_quicker_links(now)) {

@@ -13,6 +13,7 @@ use parvol_wire::Transport;
 use super::channels::{Channel, PeerChannels};
 use super::dialer::Dialer;
 use super::pings::PingSchedule;
+use crate::Doubt;
 use crate::health::{PeerChange, PeerHealth, RoundTrips};
 use crate::space::{Borrower, Credit};
 use crate::{HostId, OldCopies, Pong, Recognition, ViewOfCopies};
@@ -39,6 +40,9 @@ pub(super) struct Peer {
     /// Whether it has said that its disk is an older copy, ahead of the next pong and of the last.
     pub says_older_copy: bool,
     pub is_older_copy: bool,
+    /// What goes with its next pong, and what it last said.
+    pub says_doubt: Doubt,
+    pub doubt: Doubt,
     /// As of its last pong.
     pub running_disk: Option<Box<RunningDisk>>,
     /// What it must be told with the next ping, by the node that it is about.
@@ -73,6 +77,8 @@ impl Peer {
             has_stored_trust_id: false,
             says_older_copy: false,
             is_older_copy: false,
+            says_doubt: Doubt::None,
+            doubt: Doubt::Unchecked,
             running_disk: None,
             untold_copies: BTreeMap::new(),
             views_of_copies: BTreeMap::new(),
@@ -136,6 +142,7 @@ impl Peer {
         self.health.has_mute_connection =
             now < self.next_keep_alives + OVERDUE && self.channels.is_any_mute(now);
         self.is_older_copy = std::mem::take(&mut self.says_older_copy);
+        self.doubt = std::mem::take(&mut self.says_doubt);
         self.credit.on_grant(pong.grant);
         self.standby.on_pong(pong.grant);
         if let Some(recognition) = self.recognition(pong) {

@@ -10,6 +10,7 @@ use parvol_types::timing::HANG_UP;
 use parvol_types::{BootId, ChunkId, NodeId, Time};
 
 use super::peer::Peer;
+use crate::Doubt;
 use crate::health::{PeerChange, PeerHealth};
 use crate::space::{Borrower, Credit};
 use crate::{OldCopies, ViewOfCopies};
@@ -187,6 +188,10 @@ impl PeerTable {
     pub fn may_be_older_copy(&self, node: NodeId) -> bool {
         self.get(node)
             .is_some_and(|it| it.is_older_copy || it.health.is_reachable() && !it.has_stored_trust_id)
+    }
+
+    pub fn doubt(&self, node: NodeId) -> Doubt {
+        self.get(node).map_or(Doubt::None, |it| it.doubt)
     }
 
     /// What a peer that answers runs on.

@@ -53,6 +53,9 @@ impl Client {
         let mut response = self.response(Ok(ResponseBody::Outcome(outcome)));
         if let Asked::Fence(epoch) = asked {
             response.applied = chunk_state.applied_before(epoch);
+            if !chunk_state.notes.0.is_empty() {
+                response.answer = Ok(ResponseBody::WithNotes(outcome, chunk_state.notes.clone()));
+            }
         } else if let (Asked::Command(epoch, seq), true) = (asked, is_repeat) {
             response.applied = chunk_state.applied(epoch, Some(seq));
             if response.applied.is_none() {

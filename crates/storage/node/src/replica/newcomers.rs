@@ -33,7 +33,10 @@ impl Replica {
         }
         let voters = self.group.counted_voters();
         expected.disks.retain(|known| voters.iter().any(|voter| voter.node == known.node));
-        if expected.disks.iter().any(|known| context.lacks_position(known)) {
+        // A disk that has been told of a position no longer lacks it.
+        if expected.disks.iter().any(|known| context.lacks_position(known))
+            || context.has_two_older_copies(&self.group)
+        {
             return Some(Err(RequestError::NotLeader { leader: None }));
         }
         let runs = context.runs_unknown_to_reader(&expected.disks).filter(|_| ask.is_readers())?;

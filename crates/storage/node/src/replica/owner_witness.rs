@@ -8,13 +8,11 @@ use parvol_consensus::{Body, Expected, Message};
 use parvol_io::Conn;
 use parvol_types::freshness::Freshness;
 use parvol_types::limits::SMALL_WRITE_BYTES;
-use parvol_types::timing::TICK;
 use parvol_types::witness::{Announcement, OwnerEcho};
-use parvol_types::{Epoch, NodeId, Term, Time, VolumeId};
+use parvol_types::{Epoch, NodeId, Term, VolumeId};
 use parvol_wire::{RequestBody, Response, ResponseBody};
 
 use super::Replica;
-use super::client::Request;
 use crate::context::Turn;
 
 /// One connection of each owner, past or present, that has any to this node.
@@ -67,24 +65,6 @@ impl Replica {
             && self.group.peers().any(|peer| !turn.context.is_up_for(self.chunk, peer.node))
         {
             self.ask_owner(turn, from, message.term, Announcement::TermHistory(proposal.hash));
-        }
-    }
-
-    /// A command waits a moment for those that were pledged before it.
-    pub(super) fn awaits_its_turn(&self, now: Time, request: &Request) -> bool {
-        matches!((&request.ask, request.expected.pledge), (RequestBody::Command(command), Some(pledge))
-            if self.group.is_out_of_turn(command, pledge) && now < request.client.asked_at + TICK)
-    }
-
-    /// Call it once the command has its slot.
-    pub(super) fn take_pledge(&mut self, turn: &mut Turn, request: &Request) {
-        if let (RequestBody::Command(command), Some(pledge)) = (&request.ask, request.expected.pledge) {
-            self.on_owner_echo(
-                turn,
-                &pledge.echo(command.epoch),
-                &request.expected,
-                request.freshness.as_ref(),
-            );
         }
     }
 

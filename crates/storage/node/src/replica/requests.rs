@@ -108,7 +108,7 @@ impl Replica {
         if let Err(refusal) = self.check_caller(turn.context, ask, expected) {
             return client.answer(turn, Err(refusal));
         }
-        if awaits_witnesses || self.awaits_its_turn(turn.context.now, &request) {
+        if awaits_witnesses {
             return self.requests.parked.hold_or_refuse(turn, request);
         }
         turn.context.space.has_deferred_write = false;
@@ -156,10 +156,9 @@ impl Replica {
             }
             RequestBody::Salvage(_)
             | RequestBody::WithWatermark(..)
-            | RequestBody::Echo(_)
-            | RequestBody::Handover(_)
             | RequestBody::UnconfirmedRead(..)
-            | RequestBody::Pledged(_) => unreachable!("the node sees to it"),
+            | RequestBody::Handover(_)
+            | RequestBody::Echo(_) => unreachable!("the node sees to it"),
             RequestBody::Check(epoch) => {
                 self.requests.reads.start_check(turn.context, &info, &mut self.group, epoch).map(Some)
             }
@@ -170,7 +169,7 @@ impl Replica {
             }
         });
         match started {
-            Ok(None) => self.take_pledge(turn, &request),
+            Ok(None) => {}
             Ok(Some(mut started)) => {
                 if needs_full_round {
                     started.0 = self.group.start_full_round().unwrap_or(started.0);

@@ -112,7 +112,7 @@ pub(super) fn cost_bytes(op: Op) -> u64 {
             (range.end().div_ceil(BLOCK_BYTES) - range.offset / BLOCK_BYTES) * BLOCK_BYTES
         }
         Op::Zero(_) | Op::PrepareZero(..) | Op::DecideZero(..) => BLOCK_BYTES,
-        Op::Abort(_) | Op::Resolve(..) | Op::Cancel(_) | Op::Freeze(_) | Op::Rollback(_) => 0,
+        Op::Abort(_) | Op::Resolve(..) | Op::Cancel(_) | Op::Freeze(_) | Op::Rollback(_) | Op::Note(_) => 0,
     }
 }
 
@@ -275,7 +275,15 @@ impl WriteThrottle {
     /// Whether a command must wait.
     pub fn hold_back(&mut self, now: Time, op: Op, payload: &Payload) -> bool {
         if self.followers.is_empty()
-            || matches!(op, Op::Abort(_) | Op::Resolve(..) | Op::Cancel(_) | Op::Freeze(_) | Op::Rollback(_))
+            || matches!(
+                op,
+                Op::Abort(_)
+                    | Op::Resolve(..)
+                    | Op::Cancel(_)
+                    | Op::Freeze(_)
+                    | Op::Rollback(_)
+                    | Op::Note(_)
+            )
         {
             return false;
         }

@@ -1,6 +1,7 @@
 //! Each way in which a node comes back or is repaired, and that it takes the cheapest. Times are virtual.
 
 mod bursts;
+mod client_notes;
 mod clones;
 mod cluster;
 mod compared_pieces;
@@ -20,7 +21,6 @@ mod old_copies;
 mod older_copies;
 mod outrun_copies;
 mod partial_faults;
-mod pledges;
 mod relays;
 mod removed_replicas;
 mod replaced_disk;

@@ -247,6 +247,180 @@ fn nor_does_a_third_disk_that_is_current_but_behind_serve_beside_two() {
     });
 }
 
+/// One disk forgets a write and catches up. Only the layout has a position from after that write, as if the manager had
+/// handed it out and then restarted.
+fn with_a_forgotten_position(older: usize) -> Cluster {
+    let (mut cluster, _) = backed_up();
+    let backups = [A, B, C].map(|at| cluster.machines[at].drive.snapshot());
+    let backed_up_at = cluster.report(older).store.journal.unwrap().durable;
+    let slot = group(&cluster, older, 0).held_slots().end;
+    cluster.write([0]);
+    cluster.run_until(|cluster| group(cluster, older, 0).holds(slot));
+    cluster.machines[older].host.isolate(true);
+    cluster.reach("a position after the backup", |cluster| {
+        note_positions(cluster);
+        cluster.positions[older].2.journal > backed_up_at
+    });
+    restore(&mut cluster, older, &backups);
+    cluster.machines[older].host.isolate(false);
+    cluster.boot(older);
+    idle(&mut cluster, 5);
+    cluster.check();
+    let (lineage, _) = cluster.report(older).store.lineage.unwrap();
+    assert!(lineage.lacks(cluster.positions[older].2, u64::MAX), "the node has heard of that position");
+    cluster
+}
+
+/// Bug 2463.
+#[test]
+#[should_panic(expected = "the gateway waits with all nodes up")]
+fn known_issue_a_position_that_only_a_gateway_has_holds_it_up() {
+    let mut waits = Vec::new();
+    for attach in [Cluster::take_over, Cluster::attach_reader] {
+        for older in [A, B] {
+            let mut cluster = with_a_forgotten_position(older);
+            attach(&mut cluster);
+            cluster.positions.clear();
+            cluster.submit(Request::Read(Range::new(0, PAGE)));
+            waits.push(cluster.reply_within(20 * SECOND) != Some(Reply::Data(cluster.page(0))));
+        }
+    }
+    assert!(!waits.contains(&true), "the gateway waits with all nodes up: {waits:?}");
+}
+
+/// That one may be the only holder of what the disk has forgotten.
+#[test]
+fn it_is_not_given_up_while_another_voter_is_absent() {
+    under_seeds(|| {
+        for older in [A, B] {
+            let mut cluster = with_a_forgotten_position(older);
+            cluster.attach_reader();
+            cluster.positions.clear();
+            cluster.kill(C);
+            cluster.submit(Request::Read(Range::new(0, PAGE)));
+            assert_eq!(cluster.reply_within(20 * SECOND), None);
+        }
+    });
+}
+
+#[test]
+fn nor_before_a_manager_has_said_whether_the_others_are_older_copies_too() {
+    under_seeds(|| {
+        for has_manager in [false, true] {
+            let (mut cluster, backups) = backed_up();
+            note_positions(&mut cluster);
+            cluster.positions.truncate(1);
+            cluster.attach_reader();
+            note_positions(&mut cluster);
+            cluster.is_manager_beside_gateway = has_manager;
+            assert!(!reads_old_data(&mut cluster, &backups, |_| {}), "a stale page was read");
+        }
+    });
+}
+
+/// The manager tells a node the position that it has kept.
+fn show_position(cluster: &mut Cluster, at: usize) {
+    let mut node_spec = cluster.node_spec(at, &cluster.layout()).unwrap();
+    node_spec.trusted.reached = Some(cluster.positions[at].2);
+    cluster.reconcile(at, node_spec);
+}
+
+/// C misses the writes that A and B then forget. Only `first` reaches the manager, and votes again beside the other two.
+/// The owner is gone, and a reader has read those writes.
+fn with_one_of_two_found(first: usize) -> Cluster {
+    let mut cluster = Cluster::start(1, |_| {});
+    cluster.write(0..8);
+    idle(&mut cluster, 5);
+    let backups = [A, B, C].map(|at| cluster.machines[at].drive.snapshot());
+    cluster.machines[C].host.isolate(true);
+    cluster.write(8..12);
+    idle(&mut cluster, 5);
+    note_positions(&mut cluster);
+    cluster.attach_reader();
+    cluster.read_back();
+    (cluster.has_manager, cluster.is_manager_beside_gateway) = (false, true);
+    [A, B].into_iter().for_each(|at| restore(&mut cluster, at, &backups));
+    drop(std::mem::replace(&mut cluster.net, cluster.world.host([10, 0, 1, 9]).start()));
+    cluster.world.heal_net();
+    [A, B].into_iter().for_each(|at| cluster.boot(at));
+    [first, C].into_iter().for_each(|at| show_position(&mut cluster, at));
+    cluster.run_until(|cluster| is_older(cluster, first));
+    idle(&mut cluster, 5);
+    assert!(!group(&cluster, first, 0).is_untrusted() && !is_older(&cluster, A + B - first));
+    cluster
+}
+
+/// For a new owner, a new reader and an attached one, and with either disk found first. `check` is given the other disk,
+/// and a gateway that has just asked for a forgotten page.
+fn for_each_gateway_beside_two(check: fn(&mut Cluster, usize)) {
+    under_seeds(|| {
+        for attach in [Cluster::take_over, Cluster::attach_reader, |_: &mut Cluster| {}] {
+            for (first, second) in [(A, B), (B, A)] {
+                let mut cluster = with_one_of_two_found(first);
+                attach(&mut cluster);
+                cluster.submit(Request::Read(Range::new(8 * PAGE, PAGE)));
+                check(&mut cluster, second);
+            }
+        }
+    });
+}
+
+/// Bug 2560.
+#[test]
+fn the_second_of_two_older_copies_serves_no_gateway_after_the_first_has_caught_up() {
+    for_each_gateway_beside_two(|cluster, _| {
+        assert!(cluster.reply_within(20 * SECOND).is_none(), "a stale page was read");
+    });
+}
+
+/// Bug 2561.
+#[test]
+fn their_chunk_stops_once_the_second_is_found_too_until_the_loss_is_accepted() {
+    for_each_gateway_beside_two(|cluster, second| {
+        idle(cluster, 5);
+        show_position(cluster, second);
+        assert!(cluster.reply_within(20 * SECOND).is_none(), "a stale page was read");
+        assert!(is_older(cluster, A) && is_older(cluster, B));
+        cluster.has_manager = true;
+        [A, B].into_iter().for_each(|at| cluster.say(at, OperatorsWord::AcceptLoss));
+        assert!(cluster.reply_within(20 * SECOND) == Some(Reply::Data(vec![0; PAGE as usize].into())));
+    });
+}
+
+#[test]
+fn a_lone_older_copy_votes_at_once_and_counts_as_one_until_the_others_have_heard_from_a_manager() {
+    under_seeds(|| {
+        let (mut cluster, backups) = backed_up();
+        note_positions(&mut cluster);
+        cluster.has_manager = false;
+        cluster.cut_power(B);
+        restore(&mut cluster, A, &backups);
+        [A, B].into_iter().for_each(|at| cluster.boot(at));
+        [A, C].into_iter().for_each(|at| show_position(&mut cluster, at));
+        idle(&mut cluster, 5);
+        cluster.read_back();
+        assert!(is_older(&cluster, A) && !group(&cluster, A, 0).is_untrusted());
+        show_position(&mut cluster, B);
+        cluster.run_until(|cluster| !is_older(cluster, A));
+    });
+}
+
+/// C12. The first has caught up beside disks that a manager had checked.
+#[test]
+fn a_chunk_goes_on_without_a_manager_if_two_disks_are_restored_in_turn() {
+    under_seeds(|| {
+        let (mut cluster, backups) = backed_up();
+        cluster.has_manager = false;
+        for at in [A, B] {
+            restore(&mut cluster, at, &backups);
+            cluster.boot(at);
+            idle(&mut cluster, 5);
+            assert!(is_older(&cluster, at));
+            cluster.read_back();
+        }
+    });
+}
+
 #[test]
 fn a_reader_goes_on_after_a_power_cut_although_the_manager_never_answers() {
     let (mut cluster, _) = backed_up();

@@ -8,13 +8,14 @@ use parvol_node::{Config, HostId};
 use parvol_types::limits::MIN_CHUNK_BYTES;
 use parvol_types::resumes::Waiver;
 use parvol_types::version::Level;
-use parvol_types::{BootId, Range};
+use parvol_types::{BootId, Index, Range};
 
 use crate::SECOND;
 use crate::cluster::{Cluster, PAGE};
 use crate::full_and_failed::{group, idle};
 use crate::restored_machines::{Clock, Snapshot, cut_apart};
 use crate::roll_calls::{assert_recovers, restore};
+use crate::seeds::under_seeds;
 
 /// It leads at first.
 const A: usize = 0;
@@ -99,10 +100,15 @@ fn restored_with_a_follower_of_a_deposed_leader(tune: Tune) -> Cluster {
 const RESTORES: [fn(Tune) -> Cluster; 3] =
     [restored_with_the_leader, restored_with_two_replicas, restored_with_a_follower_of_a_deposed_leader];
 
-/// The gateway fails the request and stops, and its successor reads the forgotten write.
 #[track_caller]
 fn assert_is_not_served(mut cluster: Cluster, request: Request) {
     cluster.submit(request);
+    assert_it_stops(cluster);
+}
+
+/// The gateway fails its request and stops, and its successor reads the forgotten write.
+#[track_caller]
+fn assert_it_stops(mut cluster: Cluster) {
     let mut completion = None;
     for limit in [SECOND / 10, 20 * SECOND] {
         cluster.run_within(limit, |cluster| {
@@ -118,19 +124,19 @@ fn assert_is_not_served(mut cluster: Cluster, request: Request) {
 }
 
 /// A read-only attachment beside the cluster's owner, with one read.
-struct Reader {
+pub struct Reader {
     volume: Volume,
     net: VirtNet,
 }
 
 impl Reader {
-    fn start(cluster: &Cluster) -> Self {
+    pub fn start(cluster: &Cluster) -> Self {
         let mut volume = Volume::open_read_only(cluster.layout(), Default::default()).unwrap();
         volume.submit(cluster.world.now(), read()).unwrap();
         Self { volume, net: cluster.world.host([10, 0, 1, 3]).start() }
     }
 
-    fn is_answered_within(&mut self, cluster: &mut Cluster, limit: Duration) -> bool {
+    pub fn is_answered_within(&mut self, cluster: &mut Cluster, limit: Duration) -> bool {
         let mut completion = None;
         cluster.run_within(limit, |cluster| {
             let now = cluster.world.now();
@@ -170,6 +176,38 @@ fn an_owner_that_is_restored_with_a_voter_on_another_machine_reads_old_data() {
     let mut cluster = restored_with_the_leader(|_| {});
     cluster.volume.set_machine(Some(BootId(0)));
     assert_is_not_served(cluster, read());
+}
+
+/// The gateway has a machine of its own, and is resumed together with the leader. Only B holds the write that they forget.
+/// B's connections to A are dead, so A hears it only once it has replaced them.
+fn restored_with_the_leader_elsewhere() -> Cluster {
+    let [mut cluster, twin] = [(); 2].map(|()| {
+        let mut cluster = Cluster::with_snapshots(|_| {});
+        (0..4).for_each(|_| cluster.write([0]));
+        cluster.run_within(SECOND / 10, |_| false);
+        cluster
+    });
+    let snapshot = Snapshot::of(&mut cluster, A);
+    cut_apart(&cluster, A, C);
+    cluster.write([0]);
+    cluster.cut_power(A);
+    cluster.resume_gateway(twin);
+    restore(&mut cluster, A, &snapshot);
+    cluster
+}
+
+#[test]
+fn its_write_is_stored_nowhere_if_the_holder_is_heard_before_the_third() {
+    under_seeds(|| {
+        let mut cluster = restored_with_the_leader_elsewhere();
+        let slot = group(&cluster, B, 0).held_slots().end.0 - 1;
+        cluster.machines[C].host.cut_to(&cluster.machines[A].host);
+        cluster.submit(Request::Write { offset: 0, data: vec![7; PAGE as usize].into() });
+        cluster.reach("A has the write", |it| group(it, A, 0).holds(Index(slot)));
+        cluster.reach("A gives way", |it| !group(it, A, 0).is_leader());
+        assert!(!group(&cluster, C, 0).holds(Index(slot)), "C has stored a rival");
+        assert_it_stops(cluster);
+    });
 }
 
 /// The only holder of a write is dead, and the owner, which was not restored, has read or has been idle since.

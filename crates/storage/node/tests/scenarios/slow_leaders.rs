@@ -91,6 +91,29 @@ fn a_leader_whose_disk_hangs_under_writes_hands_over_before_its_peers_give_up_on
     assert_eq!(slowness(&cluster), [Some(Slowness::Disk), None, None]);
 }
 
+/// Bug 2542. Each relapse doubles the time for which machine 1 counts as slow after it has recovered.
+#[test]
+fn a_slow_leader_hands_over_beside_a_peer_that_has_only_just_recovered() {
+    let (mut cluster, mut load) = under_load();
+    let (slow, sound) = (Latency::micros(20_000, 21_000), Latency::micros(30, 300));
+    for _ in 0..3 {
+        assert!(load.run_until(&mut cluster, 20 * SECOND, |cluster| slowness(cluster) == [None; 3]));
+        cluster.machines[1].drive.set_latency(slow);
+        load.run(&mut cluster, 2 * SECOND);
+        cluster.machines[1].drive.set_latency(sound);
+    }
+    load.run(&mut cluster, 2 * SECOND);
+    assert_eq!((leads(&cluster, 0), slowness(&cluster)), (4, [None, Some(Slowness::Disk), None]));
+
+    cluster.machines[0].drive.set_latency(slow);
+    load.run(&mut cluster, SECOND);
+    assert_eq!((leads(&cluster, 0), leads(&cluster, 2)), (0, 4), "it still leads after a second");
+    cluster.machines[0].drive.set_latency(sound);
+    assert!(load.run_until(&mut cluster, 20 * SECOND, Cluster::is_whole));
+    load.finish(&mut cluster);
+    cluster.check();
+}
+
 #[test]
 fn an_idle_node_whose_packets_are_delayed_is_found_too() {
     let mut cluster = Cluster::with_data(1);

@@ -2,10 +2,12 @@
 
 use parvol_types::limits::{KIB, MIB};
 
-use crate::SECOND;
 use crate::cluster::{Cluster, PAGE};
+use crate::full_and_failed::{group, idle};
 use crate::load::{Client, Load};
 use crate::outrun_copies::{FOLLOWER_FAULTS, written_in_a_second};
+use crate::seeds::under_seeds;
+use crate::{SECOND, mode};
 
 fn pages() -> Client {
     Client::writer(0, 4 * PAGE).flat_out(32).scattered()
@@ -120,4 +122,22 @@ fn a_log_does_not_wait_for_reads_of_the_backlog_of_a_follower_that_has_failed() 
             "the log waited for the reads of resent entries: {stall:?} for {resent}"
         );
     }
+}
+
+#[test]
+fn no_write_waits_for_a_follower_that_pauses() {
+    under_seeds(|| {
+        let mut cluster = Cluster::start(1, mode::safe);
+        idle(&mut cluster, 3);
+        (0..10).for_each(|page| cluster.write([page]));
+        let leader = (0..3).find(|&at| group(&cluster, at, 0).is_leader()).unwrap();
+        cluster.machines[(leader + 1) % 3].is_paused = true;
+        for page in 0..2_000 {
+            let began = cluster.world.now();
+            cluster.write([page]);
+            let took = cluster.world.now() - began;
+            assert!(took < SECOND / 20, "{took:?}");
+        }
+        cluster.read_back();
+    });
 }

@@ -2,15 +2,17 @@
 
 use parvol_client::{Reply, Request};
 use parvol_node::Config;
-use parvol_types::Range;
 use parvol_types::resumes::Waiver;
 use parvol_types::trust::OperatorsWord;
 use parvol_types::version::Level;
+use parvol_types::vouch::{era, period_after};
+use parvol_types::{Range, Term};
 
 use crate::SECOND;
 use crate::cluster::{Cluster, PAGE};
 use crate::full_and_failed::{group, idle};
 use crate::seeds::{fails_under_seeds, under_seeds};
+use crate::shared_machines::Reader;
 
 const A: usize = 0;
 const B: usize = 1;
@@ -140,6 +142,53 @@ fn trust_beside_an_idle_owner(cluster: Cluster) {
 #[test]
 fn a_mistaken_trust_does_not_overrule_an_owner_that_is_not_connected() {
     under_seeds(|| trust_beside_an_idle_owner(Cluster::start(1, never_restored)));
+}
+
+#[test]
+fn an_owner_that_was_taken_for_gone_is_not_served_and_stops_the_readers_once_it_asks() {
+    under_seeds(|| {
+        let mut cluster = restart_b(true, Cluster::start(1, never_restored));
+        cluster.gateway().isolate(true);
+        cluster.is_owner_gone = true;
+        trust_both(&mut cluster);
+        cluster.reach("an election without the owner", has_leader);
+
+        cluster.gateway().isolate(false);
+        cluster.is_owner_gone = false;
+        cluster.submit(Request::Read(Range::new(0, PAGE)));
+        assert_eq!(cluster.reply_within(10 * SECOND), None);
+        assert!(has_leader(&mut cluster));
+        assert!(!Reader::start(&cluster).is_answered_within(&mut cluster, 20 * SECOND));
+    });
+}
+
+/// The chunk has been trusted so often that its era has no further period.
+fn at_the_end_of_an_era() -> Cluster {
+    let periods = std::iter::successors(Some(Term(1)), |&it| Some(period_after(it)));
+    let last = periods.take_while(|&it| era(it) == 0).last().unwrap();
+    let mut cluster = Cluster::start(1, never_restored);
+    cluster.store_floors(&[(0, last)]);
+    cluster.reach("a leader in the last period", |it| group(it, A, 0).term() > last && it.is_whole());
+    cluster
+}
+
+#[test]
+fn nor_does_one_that_ends_an_era() {
+    under_seeds(|| trust_beside_an_idle_owner(at_the_end_of_an_era()));
+}
+
+#[test]
+fn a_trust_that_ends_an_era_leaves_the_other_voter_trusted() {
+    under_seeds(|| {
+        let mut cluster = at_the_end_of_an_era();
+        cluster.add_bystander();
+        let mut cluster = restart_b(false, cluster);
+        idle(&mut cluster, 4);
+        assert!(group(&cluster, B, 0).is_untrusted() && !group(&cluster, C, 0).is_untrusted());
+        cluster.trust(B);
+        cluster.read_back();
+        assert_eq!(era(group(&cluster, C, 0).term()), 1);
+    });
 }
 
 /// What is left of bug 2387.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parvol_io::{Disk, DiskOp, is_out_of_space};
 use parvol_types::Time;
-use parvol_types::limits::GIB;
+use parvol_types::limits::{GIB, MIB};
 
 use super::Space;
 use crate::device::{Device, Purpose, zeroes_op};
@@ -24,6 +24,8 @@ const MEMORY: Duration = Duration::from_secs(2);
 /// The file's size in multiples of what it holds, where the file system has the room. The journal's reserve comes on
 /// top, and counts once: it is free space, so it breaks up no run.
 const SPREAD: u64 = 3;
+/// A reserve above this comes from having many replicas, and says nothing of how fast data may arrive.
+const LARGE_RESERVE_BLOCKS: u64 = 16 * MIB / BLOCK_BYTES;
 /// Allocation holds up the file's other writes, for a time that grows with its length.
 const MOST_STEP_BLOCKS: u64 = GIB / BLOCK_BYTES;
 /// Zeroes are written a quarter of a segment at a time, so that a log append waits little for them.
@@ -177,13 +179,15 @@ impl Growth {
         if total >= self.capacity {
             return 0;
         }
-        let margin = self.initial / 2 + used / 4;
+        let (held, reserve) = (total - free, free - room);
+        // The reserve alone makes such a file several times the size of its contents.
+        let is_mostly_reserve = reserve > LARGE_RESERVE_BLOCKS.max((SPREAD - 1) * held);
+        let margin = self.initial / 2 + if is_mostly_reserve { 0 } else { used / 4 };
         if room < wanted + margin / 2 {
             return wanted + margin - room;
         }
-        let held = total - free;
         let spread = used + (SPREAD - 1) * held;
-        let wants_spread = self.can_allocate && total < spread - held / 2;
+        let wants_spread = self.can_allocate && !is_mostly_reserve && total < spread - held / 2;
         if !(wants_spread || self.starved) || now < self.spread_at {
             return 0;
         }

@@ -248,6 +248,38 @@ fn the_file_is_several_times_its_data_and_not_several_times_the_journals_reserve
     assert!(rig.store().usage().file_bytes >= reserve_bytes + 100 * MIB);
 }
 
+/// Bug 1806.
+#[test]
+fn a_file_that_is_mostly_reserve_has_little_else() {
+    let (mut rig, _) = Rig::new(1024 * MIB);
+    rig.store().set_state_allowance(16 << 10);
+    for number in 0..600 {
+        rig.store().save(chunk(number), Bytes::new(), true);
+        rig.settle();
+        if number == 400 {
+            (0..80).for_each(|number| _ = rig.write(number * MIB, MIB / 8));
+        }
+    }
+    let needed_bytes = 600 * rig.store().room_bytes_per_chunk() + 10 * MIB;
+    let allocated_bytes = rig.store().allocated_bytes();
+    assert!((needed_bytes..=needed_bytes + 7 * MIB).contains(&allocated_bytes), "{allocated_bytes}");
+}
+
+#[test]
+fn the_states_of_many_chunks_can_use_up_their_allowances_in_a_full_store() {
+    let (mut rig, _) = Rig::new(48 * MIB);
+    rig.store().set_state_allowance(16 << 10);
+    (0..200).for_each(|number| _ = rig.store().save(chunk(number), Bytes::new(), true));
+    rig.settle();
+    fill(&mut rig, PAGE);
+    for number in (0..200).cycle().take(3000) {
+        rig.store().save(chunk(number), Bytes::from(vec![1; 16 << 10]), true);
+        let event = rig.until(|event| matches!(event, Event::Saved { .. } | Event::Failed(_)));
+        assert!(!matches!(event, Event::Failed(_)), "{event:?}");
+    }
+    assert!(rig.reopen().chunks.iter().all(|it| it.state.len() == 16 << 10));
+}
+
 #[test]
 fn restart_reads_in_proportion_to_the_state_and_not_to_its_history() {
     let (mut rig, _) = Rig::new(16 * MIB);

@@ -75,6 +75,9 @@ impl Cluster {
 
     /// Puts the gateway of an identical, shorter run in this one's place, with the clock that it has there.
     pub fn resume_gateway(&mut self, mut snapshot: Self) {
+        // Dropping the handle ends its process, which may be the one that is resumed.
+        self.gateway().lose_power();
+        self.net = self.world.host([10, 0, 2, 0]).start();
         self.net = self.gateway().resume(&snapshot.net.suspend());
         self.gateway_lag = self.world.now() - snapshot.world.now();
         self.volume = snapshot.volume;

@@ -148,15 +148,28 @@ fn a_peer_cannot_stop_writes_by_saying_that_it_was_refused() {
     write_beside_claims(|_, _| Some(CreditRequest { refused_bytes: u64::MAX, ..Default::default() }));
 }
 
-/// The outsider pings every node 100 times a second. `claim` is given the round, and the room for writes in the last pong.
+/// Bug 89. The write comes before the claim has lapsed, and gets a second.
+#[test]
+fn known_issue_a_peer_holds_a_nodes_free_space_for_seconds() {
+    crate::seeds::fails_under_seeds("one peer's claim took the node's room", || {
+        let claim = CreditRequest { reserved_bytes: u64::MAX, ..Default::default() };
+        write_within_rounds(100..200, |_, _| Some(claim));
+    });
+}
+
 fn write_beside_claims(claim: impl Fn(usize, u64) -> Option<CreditRequest>) {
+    write_within_rounds(500..1000, claim);
+}
+
+/// The outsider pings every node 100 times a second. `claim` is given the round, and the room for writes in the last pong.
+fn write_within_rounds(rounds: std::ops::Range<usize>, claim: impl Fn(usize, u64) -> Option<CreditRequest>) {
     let Outsider { mut cluster, mut net, .. } = Outsider::start(&[]);
     let (layout, from) = (cluster.layout(), Caller::Node { node: OUTSIDER.node, disk: Default::default() });
     let conns = Vec::from_iter(layout.nodes.iter().map(|node| net.connect(node.address)));
     conns.iter().for_each(|&conn| parvol_wire::send(&mut net, conn, &Hello::new(layout.cluster, from)));
     let mut writable_bytes = std::collections::BTreeMap::new();
     let (mut greeted, mut own_pong) = (conns.clone(), None);
-    let is_answered = (0..1000).any(|round| {
+    let is_answered = (0..rounds.end).any(|round| {
         // A claim counts only while its peer answers pings.
         while let Some(event) = net.poll() {
             let NetEvent::Received(conn) = event else { continue };
@@ -184,7 +197,7 @@ fn write_beside_claims(claim: impl Fn(usize, u64) -> Option<CreditRequest>) {
             }
         }
         net.flush();
-        if round == 500 {
+        if round == rounds.start {
             cluster.submit(parvol_client::Request::Write { offset: 0, data: vec![7; 1 << 20].into() });
         }
         cluster.reply_within(SECOND / 100).is_some()
