@@ -13,12 +13,14 @@ pub struct Level(pub u16);
 impl Level {
     /// The level of 0.2.0, and of what names none. This program opens what was stored at it, and works at [`Self::OLDEST`].
     pub const FIRST: Self = Self(1);
-    /// The level of all that the release after 0.3.0 adds.
+    /// The level of all that 0.4.0 added.
     pub const THIRD: Self = Self(3);
+    /// The level of all that the release after 0.4.0 adds.
+    pub const FOURTH: Self = Self(4);
     /// The lowest at which this program works, which is that of 0.3.0.
     pub const OLDEST: Self = Self(2);
     /// The highest at which this program works.
-    pub const NEWEST: Self = Self::THIRD;
+    pub const NEWEST: Self = Self::FOURTH;
 }
 
 /// The levels at which one end of a connection can work.
