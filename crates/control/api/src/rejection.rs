@@ -105,7 +105,7 @@ pub enum Rejection {
     #[error("volume {0} is not encrypted with that data key, so nothing was changed")]
     OtherDataKey(String),
     #[error(
-        "volume {0} was begun from an earlier source of that name, which had another data key; delete it first"
+        "volume {0} was begun with another data key, or has been given a later key than this; delete it first"
     )]
     FilledWithOtherKey(String),
     #[error("a limit on bandwidth must be at least {}K a second; give a size such as 100M, or 0 for no limit", MIN_BANDWIDTH_LIMIT / KIB)]

@@ -54,8 +54,16 @@ fn a_fill_resumes_only_with_its_data_key_and_takes_the_latest_wrapping() {
     for other in [None, Some(key("b", 5, "A"))] {
         assert_eq!(begin(2, other), Err(Rejection::FilledWithOtherKey("db".into())));
     }
-    begin(2, Some(key("a", 0, "B"))).unwrap();
-    assert_eq!(stored(&world), Some(key("a", 6, "B")));
+    // Bug 2600.
+    for no_later in [key("a", 0, "B"), key("a", 5, "B")] {
+        assert_eq!(begin(2, Some(no_later)), Err(Rejection::FilledWithOtherKey("db".into())));
+    }
+    begin(2, Some(key("a", 7, "B"))).unwrap();
+    begin(3, Some(key("a", 0, "B"))).unwrap();
+    assert_eq!(stored(&world), Some(key("a", 7, "B")));
+    world.settle();
+    let rekeyed = world.decide(|cluster, _| cluster.rekey("db", &key("a", 8, "C"))).map(drop);
+    assert_eq!(rekeyed, Err(Rejection::Unfilled { volume: "db".into(), origin: "a backup".into() }));
 }
 
 #[test]

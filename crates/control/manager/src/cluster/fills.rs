@@ -71,16 +71,12 @@ impl Cluster {
         let fill = record.fill.as_ref().ok_or_else(|| Rejection::NameTaken(record.name.clone()))?;
         if fill.source != *source || shape != (&record.name, record.size_bytes, record.chunk_bytes) {
             return Err(Rejection::Unfilled { volume: record.name.clone(), origin: fill.source.clone() });
-        } else if !record.encryption.has_data_key(&volume.wrapped_key) {
-            return Err(Rejection::FilledWithOtherKey(record.name.clone()));
         }
+        let encryption = record.encryption.resumed_with(&volume.wrapped_key);
+        let encryption = encryption.ok_or_else(|| Rejection::FilledWithOtherKey(record.name.clone()))?;
         let filled_bytes = if fill.contents == *contents { fill.filled_bytes } else { 0 };
         let fill = Some(Fill { epoch: fill.epoch, filled_bytes, ..fresh });
-        let resumed = VolumeRecord {
-            fill,
-            encryption: record.encryption.rewrapped_as(&volume.wrapped_key),
-            ..record.clone()
-        };
+        let resumed = VolumeRecord { fill, encryption, ..record.clone() };
         Ok(Vec::from_iter((resumed != *record).then_some(Change::Volume(id, resumed))))
     }
 

@@ -21,14 +21,12 @@ impl Encryption {
         Self(other.0.iter().chain(&self.0).max_by_key(|it| it.revision).cloned())
     }
 
-    /// A fill that is resumed leaves the volume with the user's key of the command that finishes it.
-    pub fn rewrapped_as(&self, key: &Option<WrappedKey>) -> Self {
-        match (&self.0, key) {
-            (Some(present), Some(key)) if present.sealed != key.sealed => {
-                Self(Some(WrappedKey { revision: present.revision.saturating_add(1), ..key.clone() }))
-            }
-            _ => self.clone(),
-        }
+    /// For a fill that is resumed with this key. It leaves the volume with that wrapping, so this is `None` if the volume has
+    /// another data key, or another wrapping that is no older.
+    pub fn resumed_with(&self, key: &Option<WrappedKey>) -> Option<Self> {
+        let merged = self.merged_with(&Self(key.clone()));
+        let [kept, wanted] = [&merged.0, key].map(|it| it.as_ref().map(|it| &it.sealed));
+        (self.has_data_key(key) && kept == wanted).then_some(merged)
     }
 }
 
@@ -52,6 +50,10 @@ impl Cluster {
             return Ok(Vec::new());
         } else if present.revision.checked_add(1) != Some(key.revision) {
             return Err(Rejection::KeyChanged);
+        }
+        if let Some(fill) = &record.fill {
+            // It has its source's revisions until it is full, and a later one of those would replace this.
+            return Err(Rejection::Unfilled { volume: name.into(), origin: fill.source.clone() });
         }
         self.check_confirmed(id)?;
         Ok(vec![Change::Volume(
