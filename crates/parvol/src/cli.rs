@@ -279,6 +279,9 @@ pub struct Mount {
     /// With --format: which file system to make [default: ext4]
     #[arg(long, requires = "format", value_name = "TYPE")]
     pub fs_type: Option<FsType>,
+    /// Has no effect, since --format starts an interrupted format again by itself
+    #[arg(long, requires = "format", hide = true)]
+    pub redo_format: bool,
     /// Take the volume from its present owner, whose reads and writes are refused from then on
     #[arg(long)]
     pub force: bool,

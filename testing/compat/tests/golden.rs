@@ -31,8 +31,21 @@ fn hex(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
+/// `make golden` does not rewrite these, so it cannot hide a change to a message that the last release knows.
+fn assert_reads_the_last_release<T: Serialize + DeserializeOwned>(title: &str) {
+    let lines = include_str!("../golden/last-release.txt").lines();
+    for (variant, sent) in lines.filter_map(|it| it.strip_prefix(title)?.strip_prefix(": ")?.split_once(": "))
+    {
+        let byte = |at| u8::from_str_radix(&sent[at..at + 2], 16).unwrap();
+        let value = postcard::from_bytes::<T>(&Vec::from_iter((0..sent.len()).step_by(2).map(byte)));
+        let again = value.map(|it| hex(&postcard::to_stdvec(&it).unwrap()));
+        assert_eq!(again.as_deref(), Ok(sent), "{title}: {variant} is no longer what the last release sends");
+    }
+}
+
 /// Each variant's sample, and its bytes.
 fn packed<T: Serialize + DeserializeOwned + Debug>(title: &str) -> String {
+    assert_reads_the_last_release::<T>(title);
     let describe = |(variant, value): (String, T)| {
         let bytes = postcard::to_stdvec(&value).unwrap();
         assert_eq!(format!("{:?}", postcard::from_bytes::<T>(&bytes).unwrap()), format!("{value:?}"));
@@ -77,25 +90,27 @@ fn golden_bodies_of_calls() {
         ),
         format!("{}: {:?}\n", checksum::HEADER, checksum::of_answer(Default::default(), b"body")),
         packed::<Heartbeat>("heartbeat"),
-        packed::<HeartbeatReply>("its answer"),
+        packed::<HeartbeatReply>("answer to heartbeat"),
         packed::<NodeSpecPoll>("poll for node specs"),
-        packed::<Vec<NewNodeSpec>>("its answer"),
+        packed::<Vec<NewNodeSpec>>("answer to poll for node specs"),
         packed::<(Location, Inventory)>("inventory"),
         packed::<GatewayReport>("gateway's report"),
         packed::<(OwnerQuery, Option<GatewayReport>)>("owner's session"),
-        packed::<(OwnerReply, Option<u32>)>("its answer"),
+        packed::<(OwnerReply, Option<u32>)>("answer to owner's session"),
         packed::<(OwnerQuery, Option<GatewayReport>, Option<u64>, Option<(SnapshotId, CutStage)>)>(
             "owner's resumable session",
         ),
-        packed::<(OwnerReply, Option<u32>, Option<u64>, Option<CutOrder>)>("its answer"),
+        packed::<(OwnerReply, Option<u32>, Option<u64>, Option<CutOrder>)>(
+            "answer to owner's resumable session",
+        ),
         packed::<Handover>("handover"),
         packed::<Vec<(parvol_types::VolumeId, Handover)>>("relayed handover"),
-        packed::<Option<parvol_types::Epoch>>("its answer"),
+        packed::<Option<parvol_types::Epoch>>("answer to relayed handover"),
         packed::<(Vec<(u32, Term)>, Option<Watermarks>, Vec<(NodeId, DiskId, DiskPosition)>)>(
             "floors for a reader",
         ),
         packed::<OwnerQuestion>("question about an owner"),
-        packed::<OwnerGone>("its answer"),
+        packed::<OwnerGone>("answer to question about an owner"),
         json_samples::<Attach>("attach"),
         json_samples::<Edition>("layout"),
         json_samples::<ReaderReport>("reader"),

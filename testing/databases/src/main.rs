@@ -49,7 +49,7 @@ enum Task {
     },
     /// The same from the last release to this program
     RollFrom {
-        /// That release's program, from `scripts/build-version 0.3.0`
+        /// That release's program, from `scripts/build-version 0.4.0`
         last: PathBuf,
     },
     /// Measure on a local disk and on a volume, in turn

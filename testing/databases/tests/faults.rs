@@ -49,6 +49,6 @@ fn postgresql_commits_all_through_a_rolling_upgrade_to_a_further_level() {
 
 #[test]
 fn postgresql_commits_all_through_a_rolling_upgrade_from_the_last_release() {
-    let (passed, said) = databases(&format!("roll-from {}", other_version("0.3.0")));
+    let (passed, said) = databases(&format!("roll-from {}", other_version("0.4.0")));
     assert!(passed, "{said}");
 }

@@ -77,6 +77,12 @@ impl DevDir {
         Ok(fs::write(self.path(&format!("{name}.boot")), fs::read("/proc/sys/kernel/random/uuid")?)?)
     }
 
+    /// Adds that key to the configuration of a node, or of the `client`.
+    pub fn set_never_restored(&self, name: &str, value: bool) -> Result<()> {
+        let file = self.path(&format!("{name}.toml"));
+        Ok(fs::write(&file, format!("never_restored = {value}\n{}", fs::read_to_string(&file)?))?)
+    }
+
     /// Makes a key, and has every later command use it for the volumes that are encrypted.
     pub fn configure_key(&self) -> Result<()> {
         fs::write(self.path("volumes.key"), fs::read("/proc/sys/kernel/random/uuid")?)?;

@@ -1,6 +1,6 @@
 //! Nodes that believe that they are on separate machines. On one they skip the defences against resumed machines.
 
-use std::{fmt, fs};
+use std::fmt;
 
 use anyhow::Result;
 use rustix::process::Signal;
@@ -35,17 +35,10 @@ impl Dev {
             return Ok(());
         }
         let nodes = self.ask("node list")?;
-        // A release that is measured for comparison may have only one mode, and no key for it.
-        let has_modes = nodes[0].get("waiver").is_some();
-        let configure = |dev: &Self, name: &str| {
-            let (file, is_waived) = (dev.path(&format!("{name}.toml")), machines == Machines::Metal);
-            let key = if has_modes { format!("never_restored = {is_waived}\n") } else { String::new() };
-            fs::write(&file, key + &fs::read_to_string(&file)?)
-        };
-        configure(self, "client")?;
+        self.set_never_restored("client", machines == Machines::Metal)?;
         for node in 1..=nodes.as_array().map_or(0, Vec::len) as u32 {
             let name = format!("node-{node}");
-            configure(self, &name)?;
+            self.set_never_restored(&name, machines == Machines::Metal)?;
             self.give_own_machine(&name)?;
             self.signal(node, Signal::TERM)?;
             wait_until("the node has stopped", || Ok(self.pid(&name).is_none()))?;

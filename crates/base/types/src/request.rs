@@ -75,7 +75,7 @@ pub enum Op {
     /// From level 3: makes the blocks those of the chunk's newest snapshot, which this names, or zeroes if it has none. It is
     /// ordered like a `Freeze`, and also drops [`SnapshotId::ROLLBACK`].
     Rollback(Option<SnapshotId>),
-    /// From level 3: changes no block, and is kept for later owners, who get it with the answer to their fences.
+    /// From level 4: changes no block, and is kept for later owners, who get it with the answer to their fences.
     Note(ClientNote),
 }
 

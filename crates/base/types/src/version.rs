@@ -54,6 +54,10 @@ impl Levels {
     }
 }
 
+/// A field that a neighbouring version still sends and expects. It is sent as its default, and its value cannot be read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Unused<T>(T);
+
 /// A release's number, such as `0.2.0`. It is only shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[cfg_attr(feature = "schema", derive(utoipa::ToSchema), schema(value_type = String))]

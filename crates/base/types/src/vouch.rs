@@ -196,9 +196,9 @@ impl Receipts {
         term: Term,
         it: &Announcement,
     ) -> Option<OwnerEcho> {
-        let is_well_formed = !matches!(it, Announcement::Entries(chain, _) if !chain.is_well_formed());
+        let is_well_formed = !matches!(it, Announcement::Entries(chain, ..) if !chain.is_well_formed());
         let echo = (is_well_formed && term < terms_of(epoch).end).then(|| self.agreed.hear(term, it))?;
-        Some(OwnerEcho { epoch, has_fenced, term: self.agreed.term, echo })
+        Some(OwnerEcho { epoch, has_fenced, term: self.agreed.term, echo, pledging: Default::default() })
     }
 
     /// Takes the term of an answer, and returns whether the answer counts. One from below the floor does not,

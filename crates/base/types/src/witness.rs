@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_COUNTER, WINDOW_ENTRIES};
-use crate::{Epoch, Index, Term};
+use crate::version::Unused;
+use crate::{Epoch, Index, Seq, Term};
 
 /// A slot, and the value after it of the hash chain over a term's entries.
 pub type Edge = (Index, u64);
@@ -39,8 +40,9 @@ impl ChainEnd {
 pub enum Announcement {
     /// A hash of a candidate's name and of its term history.
     TermHistory(u64),
-    /// A leader's entries, and the number of the latest round of reads that waits for witnesses.
-    Entries(ChainEnd, u64),
+    /// A leader's entries, and the number of the latest round of reads that waits for witnesses. A leader of 0.4.0 may add
+    /// an invitation to pledge, which an owner is free to ignore.
+    Entries(ChainEnd, u64, Unused<Option<Seq>>),
 }
 
 /// A witness's answer. It is the same whether or not the witness agrees, since the one that asked can tell.
@@ -63,6 +65,8 @@ pub struct OwnerEcho {
     pub term: Term,
     /// What that was.
     pub echo: Echo,
+    /// Whether an owner of 0.4.0 has pledged, and may pledge more. Only a leader of 0.4.0 invites that, for its own term.
+    pub pledging: Unused<(bool, bool)>,
 }
 
 /// What an owner has agreed to in one chunk.
@@ -86,7 +90,7 @@ impl Agreed {
                 }
                 Echo { edge: self.edge, round: 0 }
             }
-            Announcement::Entries(chain, round) => {
+            Announcement::Entries(chain, round, _) => {
                 // What the two other witnesses have settled otherwise never left its maker.
                 let (slot, value) = self.edge;
                 let is_included = slot <= chain.witnessed || chain.at(slot) == Some(value);

@@ -10,10 +10,10 @@ use parvol_types::reader::{Borders, LiveQuery};
 use parvol_types::request::{Applied, Command, Outcome, RequestError};
 use parvol_types::salvage::{Holdings, Patch, SalvageRequest};
 use parvol_types::set_back::Testimony;
-use parvol_types::version::Levels;
+use parvol_types::version::{Levels, Unused};
 use parvol_types::vouch::{ChunkStatus, Expected, Identity, Vouch};
 use parvol_types::watermark::{Handover, Watermark};
-use parvol_types::witness::{Announcement, OwnerEcho};
+use parvol_types::witness::{Announcement, Edge, OwnerEcho};
 use parvol_types::{
     ChunkId, ClusterId, DiskId, Epoch, Index, NodeId, Range, ReplicaId, SnapshotId, Term, TrustId, VolumeId,
 };
@@ -124,6 +124,9 @@ impl Request {
 
     /// Undoes that. A node calls it before it looks at a request.
     pub fn unpack(&mut self) {
+        if let RequestBody::Pledged(packed) = &self.ask {
+            self.ask = RequestBody::Command(packed.0.clone());
+        }
         if let RequestBody::UnconfirmedRead(epoch, range) = self.ask {
             (self.ask, self.expected.is_confirmed_elsewhere) = (RequestBody::Read { epoch, range }, true);
         }
@@ -196,6 +199,8 @@ pub enum RequestBody {
     Handover(Box<Handover>),
     /// From level 3, and only on the wire: a [`Self::Read`] that [needs no round](Expected::is_confirmed_elsewhere).
     UnconfirmedRead(Epoch, Range),
+    /// Only on the wire: a [`Self::Command`] from an owner of 0.4.0, with a pledge that it gave to a leader of 0.4.0.
+    Pledged(Box<(Command, Unused<(Term, Edge)>)>),
 }
 
 /// The requests that carry a watermark.
@@ -261,6 +266,7 @@ impl RequestBody {
             | Self::Live(_)
             | Self::WithWatermark(..)
             | Self::UnconfirmedRead(..)
+            | Self::Pledged(_)
             | Self::Ping
             | Self::Lead
             | Self::Identify => None,
@@ -343,6 +349,6 @@ pub enum ResponseBody {
     /// Since level 3: these voters have started, perhaps on older copies of their disks, since the reader last asked a
     /// manager. It must ask again, and then repeat the request with these [runs](KnownDisk::run).
     NewRuns(Vec<(NodeId, TrustId)>),
-    /// Since level 3: the answer to a fence, from a chunk that has notes.
+    /// Since level 4: the answer to a fence, from a chunk that has notes.
     WithNotes(Outcome, ClientNotes),
 }

@@ -185,7 +185,7 @@ impl Sessions {
 
     /// The note that changes wait for. They do not while the nodes cannot store it (C12, C20).
     fn due_note(&self) -> Option<ClientNote> {
-        let can_be_stored = self.router.machine.level >= Some(Level::THIRD) && self.notes.retry_at.is_none();
+        let can_be_stored = self.router.machine.level >= Some(Level::FOURTH) && self.notes.retry_at.is_none();
         self.notes.unstored.filter(|_| can_be_stored)
     }
 

@@ -271,7 +271,7 @@ impl Volume {
         self.rollback
     }
 
-    /// Has some chunk store this for later owners, as soon as the nodes are at level 3. From then on, no write or trim
+    /// Has some chunk store this for later owners, as soon as the nodes are at level 4. From then on, no write or trim
     /// leaves before that. The volume then needs a step.
     pub fn leave_note(&mut self, note: ClientNote) {
         if !self.is_read_only() {

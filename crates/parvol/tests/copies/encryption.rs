@@ -240,7 +240,7 @@ fn a_command_in_the_configuration_gives_each_volume_its_key() {
 }
 
 #[test]
-fn the_last_release_can_neither_attach_nor_restore_an_encrypted_volume() {
+fn a_release_without_encryption_can_neither_attach_nor_restore_an_encrypted_volume() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     succeed(Command::new(root.join("scripts/build-version")).arg("0.3.0"));
     let ((cluster, key), binary) = (encrypted(""), root.join("target/versions/parvol-0.3.0"));
@@ -249,7 +249,7 @@ fn the_last_release_can_neither_attach_nor_restore_an_encrypted_volume() {
     cluster.run(&format!("backup create db@a --to {url}"));
     let attach = format!("attach db --force --socket {}", cluster.path("unused").display());
     for (command, words) in
-        [(attach, "level 3"), (format!("backup verify db@a --from {url}"), "backup format 2")]
+        [(attach, "level 4"), (format!("backup verify db@a --from {url}"), "backup format 2")]
     {
         let output = last.command(&command).output().unwrap();
         let complaint = String::from_utf8_lossy(&output.stderr);

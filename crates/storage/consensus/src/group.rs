@@ -24,6 +24,7 @@ mod membership;
 mod mending;
 mod merge;
 mod old_terms;
+mod pledged_entries;
 mod prefetch;
 mod readmission;
 mod reads;
@@ -77,6 +78,10 @@ pub struct Recovered {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "most replicas follow, and a box would cost each entry a cache miss"
+)]
 enum Role {
     Follower(Follower),
     Candidate(Box<Candidate>),
@@ -216,6 +221,7 @@ impl Group {
             }
             Body::NewTerm(_)
             | Body::Append(..)
+            | Body::AppendPledged(..)
             | Body::Commit(_)
             | Body::ReadIndex(_)
             | Body::Announce(..)
@@ -245,6 +251,9 @@ impl Group {
             Body::Fetch(id) => self.on_fetch(from, id),
             Body::NewTerm(term_history) => self.on_new_term(from, term_history),
             Body::Append(entry, commit_info) => self.on_append(from, entry, &commit_info),
+            Body::AppendPledged(entry, commit_info, chain) => {
+                self.on_append_pledged(from, entry, &commit_info, &chain)
+            }
             Body::Commit(commit_info) => self.on_commit(from, &commit_info),
             Body::Announce(chain, round) => self.on_announce(from, &chain, round),
             Body::Propose(proposal) => self.on_propose(from, proposal),

@@ -89,8 +89,10 @@ pub enum Body {
     Announce(ChainEnd, Round),
     /// Since level 3, from a candidate: be a witness to this term history.
     Propose(Box<Proposal>),
-    /// The answer to either.
+    /// The answer to either, and to the next.
     Echo(VoterEcho),
+    /// From a leader of 0.4.0: the owner has pledged this chain, so store its last entry if you agree too.
+    AppendPledged(Entry, CommitInfo, Box<ChainEnd>),
 }
 
 /// A term history that a candidate has yet to save.
@@ -113,6 +115,8 @@ pub struct VoterEcho {
     pub echo: Echo,
     /// The last slot that it holds, if it has joined.
     pub held: Index,
+    /// For a leader of 0.4.0: whether all that it holds past the chain's witnessed slot is on that chain.
+    pub holds_only_announced: bool,
     /// Its own.
     pub incarnation: Incarnation,
     /// Whether it may have forgotten an earlier answer.
@@ -358,7 +362,7 @@ impl Message {
     /// The entry whose payload goes with this message.
     pub fn entry(&self) -> Option<&Entry> {
         match &self.body {
-            Body::Append(entry, _) | Body::FetchReply(entry) => Some(entry),
+            Body::Append(entry, _) | Body::AppendPledged(entry, ..) | Body::FetchReply(entry) => Some(entry),
             _ => None,
         }
     }
@@ -374,6 +378,7 @@ impl Message {
                 }
                 Body::Propose(it) => it.term_history.is_well_formed() && it.term_history.term() == self.term,
                 Body::Announce(chain, _) => chain.is_well_formed(),
+                Body::AppendPledged(.., chain) => chain.is_well_formed(),
                 Body::RequestVote(request_vote) => request_vote.log_position.term_history < self.term,
                 Body::Reset(reset) => reset.is_well_formed(chunk_bytes),
                 Body::Compare(_, it) | Body::CompareReply(_, Some(it)) => {

@@ -49,7 +49,7 @@ mod tests {
     use super::*;
     use crate::encoded_state::EncodedDecision;
 
-    /// These bytes must never be edited once 0.4.0 is released.
+    /// These bytes must never be edited.
     #[test]
     fn a_rollback() {
         assert_golden(
@@ -59,7 +59,7 @@ mod tests {
         );
     }
 
-    /// Nor must these.
+    /// Nor must these, which are written from level 4 on.
     #[test]
     fn a_note_of_clients() {
         let note = ClientNote { port: 300, serial: 2, writer: 3, replaced: ClientFilter([4, 5, 6, 7]) };

@@ -492,6 +492,7 @@ fn from_peer(
         | PeerMessage::StandbyGrant(_)
         | PeerMessage::NoticesResumes
         | PeerMessage::KeptPosition { .. }
+        | PeerMessage::Doubt(_)
         | PeerMessage::ViewOfCopies(..)
         | PeerMessage::Proved
         | PeerMessage::ChallengeReply(_)

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::Doubt;
 use crate::HostId;
 
-/// The header of a frame between nodes. Only a `Pong`, a `StandbyGrant`, a `KeptPosition`, a `ViewOfCopies`, a `Proved`, a `KeepAlive`, an `Echo` or the answer to a roll call goes back along the caller's connection.
+/// The header of a frame between nodes. Only a `Pong`, a `StandbyGrant`, a `KeptPosition`, a `Doubt`, a `ViewOfCopies`, a `Proved`, a `KeepAlive`, an `Echo` or the answer to a roll call goes back along the caller's connection.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "nearly every message is of the largest kind")]
 pub enum PeerMessage {
@@ -74,13 +74,13 @@ pub enum PeerMessage {
         is_older_copy: bool,
         /// That disk, for the caller to compare with what its clients know.
         own: Box<RunningDisk>,
-        /// What speaks against catching up from it.
-        doubt: Doubt,
     },
     /// From the node of this chunk's leader to a member's: refuse these too. The answer echoes the number. From level 3.
     OldCopies(ChunkId, Box<OldCopies>, u64),
     /// This is what I have durably stored of them.
     ViewOfCopies(Box<OldCopies>, ViewOfCopies),
+    /// Since level 4, after a `KeptPosition`: this speaks against catching up from my disk.
+    Doubt(Doubt),
 }
 
 /// The copies of a third node's disk that a node refuses.

@@ -5,7 +5,8 @@
 //! Meanwhile they take neither a vouch nor a plain trust, and do nothing beside a voter on a second older copy.
 //!
 //! The second may be found only after the first has caught up beside it. So the first stays in [`Doubt`] until a manager
-//! has checked the other voters' disks, and until then it stops beside a second older copy although it votes.
+//! has checked the other voters' disks, and until then it stops beside a second older copy although it votes. Peers tell each
+//! other of their doubts from level 4 on.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -264,8 +265,11 @@ impl NodeContext {
         if (yours.is_some() || is_older_copy || may_be_a_copy) && recognition != Recognition::Superseded {
             let lineage = self.positions.lineage().clone();
             let own = Box::new(RunningDisk { disk: self.disk, run: self.trust, lineage });
+            parvol_wire::send(net, conn, &PeerMessage::KeptPosition { yours, is_older_copy, own });
             let doubt = self.positions.doubt();
-            parvol_wire::send(net, conn, &PeerMessage::KeptPosition { yours, is_older_copy, own, doubt });
+            if doubt != Doubt::None && self.store.level() >= Level::FOURTH {
+                parvol_wire::send(net, conn, &PeerMessage::Doubt(doubt));
+            }
         }
     }
 

@@ -386,8 +386,8 @@ impl Peers {
                 (Ok(PeerMessage::KeepAlive), Some(peer)) => peer.channels.on_keep_alive(conn),
                 (Ok(PeerMessage::StandbyGrant(grant)), Some(peer)) => peer.standby.on_grant(grant),
                 (Ok(PeerMessage::NoticesResumes), Some(peer)) => peer.has_claimed_waiver = true,
-                (Ok(PeerMessage::KeptPosition { yours, is_older_copy, own, doubt }), Some(peer)) => {
-                    (peer.says_doubt, peer.doubt) = (doubt, doubt);
+                (Ok(PeerMessage::Doubt(doubt)), Some(peer)) => (peer.says_doubt, peer.doubt) = (doubt, doubt),
+                (Ok(PeerMessage::KeptPosition { yours, is_older_copy, own }), Some(peer)) => {
                     (peer.says_older_copy, peer.running_disk) = (is_older_copy, Some(own));
                     self.shown_positions.extend(yours);
                 }

@@ -44,6 +44,20 @@ impl<'a> Machines<'a> {
         Ok(machines)
     }
 
+    /// Gives each node a machine of its own, in the safe mode. Only then do writes need witnesses, and their messages.
+    pub fn spread_over_virtual_machines(&mut self) -> Result<()> {
+        let dir = self.dir(Version::Older);
+        dir.set_never_restored("client", false)?;
+        for node in NODES {
+            dir.set_never_restored(node, false)?;
+            dir.give_own_machine(node)?;
+            self.stop(node)?;
+            self.run(node, Version::Older)?;
+            self.settle(Version::Older)?;
+        }
+        Ok(())
+    }
+
     pub fn binary(&self, version: Version) -> &Path {
         &self.binaries[version as usize]
     }

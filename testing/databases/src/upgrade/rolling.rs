@@ -17,7 +17,7 @@ use crate::engine::{Commits, Engine};
 use crate::loaded::{Loaded, check_receipts};
 use crate::site::Site;
 
-const OWN_LEVEL: u64 = 3;
+const OWN_LEVEL: u64 = 4;
 /// The patched program logs this when it opens a store that holds what only its new message brings.
 const HAS_NEW_STATE: &str = "the fullest peer used";
 
@@ -32,7 +32,9 @@ struct Upgrade<'a> {
 }
 
 pub fn from_last(site: &Site, engine: &dyn Engine, last: &Path) -> Result<()> {
-    run(Machines::start(site, last, &site.options.binary()?)?, engine, OWN_LEVEL)
+    let mut machines = Machines::start(site, last, &site.options.binary()?)?;
+    machines.spread_over_virtual_machines()?;
+    run(machines, engine, OWN_LEVEL)
 }
 
 pub fn to_next(site: &Site, engine: &dyn Engine, next: &Path) -> Result<()> {
@@ -103,7 +105,7 @@ impl Upgrade<'_> {
         MANAGERS.into_iter().try_for_each(|manager| self.restart_manager(manager, Newer))?;
         self.use_commands()?;
         if self.has_patch() {
-            self.machines.refuses(Newer, "cluster note early", "that needs level 4")?;
+            self.machines.refuses(Newer, "cluster note early", "that needs level 5")?;
         }
 
         self.restart_node("node-1", Older)?;

@@ -12,6 +12,7 @@ mod long_walks;
 mod mending;
 mod mending_when_full;
 mod old_terms;
+mod pledged_entries;
 mod readmission;
 mod removal;
 mod restores;

@@ -93,6 +93,7 @@ impl Chunk {
             | RequestBody::WithWatermark(..)
             | RequestBody::Handover(_)
             | RequestBody::UnconfirmedRead(..)
+            | RequestBody::Pledged(_)
             | RequestBody::Live(_)
             | RequestBody::Ping
             | RequestBody::Lead

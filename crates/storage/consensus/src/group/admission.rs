@@ -2,6 +2,7 @@
 
 use parvol_types::limits::{MAX_COUNTER, MAX_PREDECESSORS, SESSION_COMMANDS};
 use parvol_types::request::{Command, CrossChunkId, Decision, Op, Outcome, RequestError};
+use parvol_types::version::Level;
 use parvol_types::{EntryId, Epoch};
 
 use super::leadership::Leader;
@@ -74,7 +75,8 @@ impl Group {
             Op::Decide(border, _) | Op::DecideZero(border, _) => border.epoch == epoch,
             Op::Abort(border) | Op::Resolve(border, _) => border.epoch <= epoch,
             Op::Write(_) | Op::Zero(_) | Op::Cancel(_) | Op::Freeze(_) => true,
-            Op::Rollback(_) | Op::Note(_) => self.settings.level >= parvol_types::version::Level::THIRD,
+            Op::Rollback(_) => self.settings.level >= Level::THIRD,
+            Op::Note(_) => self.settings.level >= Level::FOURTH,
         };
         seq.0 > 0 && is_ordered && is_own_cross_chunk_write && is_well_formed(&op, self.settings.chunk_bytes)
     }

@@ -18,6 +18,8 @@ pub(super) struct Echoed {
     pub proposal: Option<Box<Proposal>>,
     /// The values of the leader's chain around the entries that have yet to come, in order.
     edges: Vec<Edge>,
+    /// It may have agreed to values through this slot that were too far ahead to keep.
+    unkept: Index,
 }
 
 impl Echoed {
@@ -40,15 +42,26 @@ impl Echoed {
 
     /// Agrees to the end of a chain, unless it knows otherwise. Returns the edge that shows which.
     fn hear(&mut self, chain: &ChainEnd, prefix: Index, window: u64) -> Edge {
-        if let Some(&rival) = self.edges.iter().find(|it| chain.at(it.0).is_some_and(|value| value != it.1)) {
+        if let Some(rival) = self.rival_of(chain) {
             return rival;
         }
         let last = self.edges.last().map(|edge| edge.0);
         self.edges.extend(chain.edges().filter(|edge| Some(edge.0) > last));
         // It takes no entry outside the window, and the last value stands for all before it.
         let last = *self.edges.last().expect("a chain has a value");
+        let unkept = self.edges.iter().rev().nth(1).filter(|edge| edge.0.0 > prefix.0 + window);
+        self.unkept = unkept.map_or(self.unkept, |edge| edge.0.max(self.unkept));
         self.edges.retain(|&edge| edge == last || (prefix.0..=prefix.0 + window).contains(&edge.0.0));
         last
+    }
+
+    fn rival_of(&self, chain: &ChainEnd) -> Option<Edge> {
+        self.edges.iter().copied().find(|it| chain.at(it.0).is_some_and(|value| value != it.1))
+    }
+
+    /// Whether it is sure to have agreed to no rival of a chain, in a slot whose entry it has yet to get.
+    pub fn allows(&self, chain: &ChainEnd) -> bool {
+        self.unkept <= chain.witnessed && self.rival_of(chain).is_none()
     }
 
     pub fn prefetch(&self, cache: impl Prefetch) {
@@ -98,7 +111,8 @@ impl Group {
             follower.echoed.edges.clear();
         }
         let edge = follower.echoed.hear(chain, prefix, self.settings.window);
-        self.send(from, self.echo(edge, round, false));
+        let echo = VoterEcho { holds_only_announced: self.holds_only(chain), ..self.echo(edge, round) };
+        self.send(from, Body::Echo(echo));
     }
 
     /// Whether these entries wait for an echo that this follower has already given, which may then be held up on its way.
@@ -120,7 +134,7 @@ impl Group {
         let Role::Follower(follower) = &mut self.role else { return };
         follower.echoed.proposal.take_if(|_| planted!(self.settings, EchoAnything));
         let hash = follower.echoed.proposal.get_or_insert(proposal).hash;
-        self.send(from, self.echo((Index(0), hash), Round(0), false));
+        self.send(from, Body::Echo(self.echo((Index(0), hash), Round(0))));
     }
 
     /// Whether the merge has seen all that this replica holds and that may have been answered, or has kept it anyway.
@@ -148,6 +162,7 @@ impl Group {
             Body::Announce(chain, _) => {
                 echoed.is_outvoted_by(chain) && !planted!(self.settings, StayOutvoted)
             }
+            Body::AppendPledged(.., chain) => echoed.is_outvoted_by(chain),
             _ => false,
         } && self.term.0 < MAX_COUNTER
             && !planted!(self.settings, TakeRivalOfEcho);
@@ -168,25 +183,25 @@ impl Group {
                 .then_some(((Index(0), proposal.hash), Round(0)))?,
             _ => return None,
         };
-        let body = match replica {
-            Some(replica) if replica.term >= *term => replica.echo(edge, round, true),
-            _ => Body::Echo(VoterEcho {
-                echo: Echo { edge, round: round.0 },
-                abstains: true,
-                ..Default::default()
-            }),
+        let echo = match replica {
+            Some(replica) if replica.term >= *term => replica.echo(edge, round),
+            _ => VoterEcho { echo: Echo { edge, round: round.0 }, ..Default::default() },
         };
+        let holds_only_announced =
+            matches!((replica, body), (Some(it), Body::Announce(chain, _)) if it.holds_only(chain));
+        let body = Body::Echo(VoterEcho { abstains: true, holds_only_announced, ..echo });
         // A later term deposes the one that has asked, as with any message.
         Some(Message { term: replica.map_or(*term, |it| it.term.max(*term)), body })
     }
 
-    fn echo(&self, edge: Edge, round: Round, abstains: bool) -> Body {
-        Body::Echo(VoterEcho {
+    fn echo(&self, edge: Edge, round: Round) -> VoterEcho {
+        VoterEcho {
             echo: Echo { edge, round: round.0 },
             held: if self.stage() == Stage::Joined { self.log.accepted.known.last() } else { Index(0) },
             incarnation: self.incarnation,
             untrusted: self.untrusted,
-            abstains,
-        })
+            holds_only_announced: false,
+            abstains: false,
+        }
     }
 }

@@ -68,10 +68,16 @@ impl Group {
             Body::RequestVote(request) if votes => self.cast_blank_vote(from, request.incarnation),
             Body::Propose(proposal) if is_blank && is_current => self.on_propose(from, proposal),
             Body::Compare(question, theirs) => self.hold_up(from, question, &theirs),
-            Body::NewTerm(_) | Body::Append(..) | Body::Commit(_) | Body::Reset(_) if !is_current => {
+            Body::NewTerm(_)
+            | Body::Append(..)
+            | Body::AppendPledged(..)
+            | Body::Commit(_)
+            | Body::Reset(_)
+                if !is_current =>
+            {
                 self.send(from, Body::Stale)
             }
-            Body::NewTerm(_) | Body::Append(..) | Body::Commit(_) => {
+            Body::NewTerm(_) | Body::Append(..) | Body::AppendPledged(..) | Body::Commit(_) => {
                 self.hear_leader(from);
                 self.send(from, Body::Diverged(self.as_voter()));
             }

@@ -331,7 +331,7 @@ impl Group {
     /// A file system can take back room that was reserved. Two followers that then stored whichever entries
     /// happened to fit would each hold some that the other lacks, and neither could win a merge or join a seal.
     pub fn would_leave_holes(&self, message: &Message, room_entries: u64) -> bool {
-        let Body::Append(entry, _) = &message.body else { return false };
+        let (Body::Append(entry, _) | Body::AppendPledged(entry, ..)) = &message.body else { return false };
         let known = &self.log.offered.as_deref().unwrap_or(&self.log.accepted).known;
         let (prefix, index) = (known.prefix().0, entry.id.index);
         // The next entry of the prefix may use the last of the room.

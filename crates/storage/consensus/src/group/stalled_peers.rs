@@ -32,7 +32,11 @@ impl Group {
                 .unwrap_or_default()
         };
         let needs_sound_sender = match body {
-            Body::NewTerm(_) | Body::Append(..) | Body::Commit(_) | Body::ReadIndex(_) => true,
+            Body::NewTerm(_)
+            | Body::Append(..)
+            | Body::AppendPledged(..)
+            | Body::Commit(_)
+            | Body::ReadIndex(_) => true,
             Body::PreVote(_) | Body::RequestVote(_) => links.is_stalled(from.node),
             Body::PreVoteReply(_) => failed().lacked_votes && links.is_stalled(from.node),
             _ => false,

@@ -367,7 +367,7 @@ impl Group {
         }
         if !witnesses.announced_to_owner.covers(for_owner) {
             witnesses.announced_to_owner = for_owner;
-            let announcement = Announcement::Entries(chain.clone(), wanted.round.0);
+            let announcement = Announcement::Entries(chain.clone(), wanted.round.0, Default::default());
             self.effects.push(Effect::AskOwner(self.term, announcement));
         }
     }

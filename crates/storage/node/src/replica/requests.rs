@@ -157,6 +157,7 @@ impl Replica {
             RequestBody::Salvage(_)
             | RequestBody::WithWatermark(..)
             | RequestBody::UnconfirmedRead(..)
+            | RequestBody::Pledged(_)
             | RequestBody::Handover(_)
             | RequestBody::Echo(_) => unreachable!("the node sees to it"),
             RequestBody::Check(epoch) => {

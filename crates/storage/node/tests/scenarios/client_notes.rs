@@ -156,9 +156,9 @@ fn writers_follow_each_other_under_load_while_nodes_fail() {
 
 /// C12 and C20.
 #[test]
-fn writes_go_on_below_level_3_and_if_only_the_gateway_has_heard_of_the_upgrade() {
+fn writes_go_on_below_level_4_and_if_only_the_gateway_has_heard_of_the_upgrade() {
     under_seeds(|| {
-        let mut cluster = Cluster::start_at(Level::OLDEST, 1, |_| {});
+        let mut cluster = Cluster::start_at(Level::THIRD, 1, |_| {});
         leave(&mut cluster, 1);
         cluster.write(0..4);
         cluster.has_manager = false;
@@ -169,7 +169,7 @@ fn writes_go_on_below_level_3_and_if_only_the_gateway_has_heard_of_the_upgrade()
         cluster.has_manager = true;
         cluster.give_node_spec();
         cluster.reach("the nodes have heard", |cluster| {
-            (0..3).all(|at| cluster.report(at).level == Level::THIRD)
+            (0..3).all(|at| cluster.report(at).level == Level::FOURTH)
         });
         cluster.settle();
         leave(&mut cluster, 3);
@@ -185,7 +185,7 @@ fn has_note(cluster: &Cluster, chunk: u32) -> bool {
 
 /// Bug 2570. Nobody writes after the upgrade, of which the nodes hear before or after the gateway.
 #[test]
-fn a_note_from_below_level_3_is_stored_once_the_nodes_can() {
+fn a_note_from_below_level_4_is_stored_once_the_nodes_can() {
     under_seeds(|| {
         for are_nodes_late in [false, true] {
             let mut cluster = Cluster::start_at(Level::OLDEST, 2, |_| {});
