@@ -7,6 +7,9 @@ RELEASE = cargo build --release --locked --package parvol
 TESTED = --workspace --features planted-faults --locked
 export PATH := $(CURDIR)/target/tools/bin:$(PATH)
 SEEDS ?= 10000
+# `make test` gives the same random input to each run, and the long runs draw a new seed.
+RANDOM_TESTS = package(/^parvol-(types|wire|consensus|client|nbd|workers|tls)$$/) | test(/^exerciser::/)
+NEW_SEED := $(shell od -An -N4 -tu4 /dev/urandom | tr -d ' ')
 
 # Tests with timeouts must not run beside each other. Only `prepare` and `crates` do several things at once.
 ifndef AT_ONCE
@@ -75,12 +78,10 @@ each-test:
 waived-scenarios:
 	SCENARIO_MODE=waived cargo nextest run $(TESTED) --test-threads 8 -E 'binary_id(parvol-node::scenarios)'
 
-short-faults: test-build ## The brief part of `make faults`
-	scripts/need $(FAULT_TOOLS)
+short-faults: need-test-tools test-build ## The brief part of `make faults`
 	target/debug/parvol-faults run --short
 
 cases: need-test-tools test-build ## Scripts that show a bug on real processes; an open one must show ARGS="840 842"
-	scripts/need $(FAULT_TOOLS) exfat-fuse exfatprogs python3
 	testing/cases/run $(ARGS)
 
 try-install: ## `cargo install --git`, from a repository made of this tree
@@ -90,6 +91,7 @@ try-install: ## `cargo install --git`, from a repository made of this tree
 other-versions:
 	scripts/need git patch
 	scripts/build-version 0.3.0
+	scripts/build-version 0.4.0
 	scripts/build-version next
 
 need-test-tools:
@@ -99,19 +101,22 @@ need-test-tools:
 	scripts/need binutils bsdutils busybox-static dpkg-dev e2fsprogs mount qemu-system-x86
 	scripts/need btrfs-progs fdisk iproute2 util-linux xfsprogs
 	scripts/need chromium chromium-driver python3-jsonschema
+	scripts/need $(FAULT_TOOLS) exfat-fuse exfatprogs python3
 	scripts/unpack prometheus prometheus
 	scripts/unpack guest linux-image-cloud-amd64 nbd-client
 	scripts/unpack guest-vmgenid linux-image-6.12-cloud-amd64 nbd-client || scripts/unpack guest-vmgenid linux-image-cloud-amd64 nbd-client
 	scripts/image systemd systemd udev nbd-client libnbd-bin e2fsprogs mount psmisc postgresql mariadb-server
 	scripts/unpack postgresql postgresql postgresql-client
+	@qemu-system-x86_64 --version | head -n 1; uname -sr; ls target/debian/guest*/boot/vmlinuz*
+	@/sbin/debugfs -R 'cat /var/lib/dpkg/status' target/debian/systemd.img 2>/dev/null | sed -n '/^Package: systemd$$/,/^$$/s/^Version:/systemd/p'
 
 ##@ Break it at length
-.PHONY: faults faults-availability faults-databases faults-rollbacks faults-upgrade audit kubernetes soak prove
+.PHONY: faults faults-availability faults-databases faults-rollbacks faults-upgrade audit kubernetes soak check-random prove
 
 faults: ## Real faults on real processes; without ARGS, the next four too ARGS="--faults 80 --seed 7"
 	scripts/need $(FAULT_TOOLS)
 	$(RELEASE) --package parvol-faults
-	exec target/release/parvol-faults run $(ARGS)
+	TEST_SEED=$${TEST_SEED:-$(NEW_SEED)} exec target/release/parvol-faults run $(ARGS)
 	$(if $(ARGS),,$(MAKE) faults-availability faults-databases faults-rollbacks faults-upgrade)
 
 faults-availability: ## How soon a volume serves after each pair of faults          ARGS="--without-word"
@@ -126,7 +131,7 @@ faults-rollbacks: need-databases ## PostgreSQL on two volumes, rolled back while
 	exec target/release/parvol-databases rollbacks $(ARGS)
 
 faults-upgrade: need-databases other-versions ## Both through rolling upgrades                               ARGS="--engine mariadb"
-	target/release/parvol-databases roll-from target/versions/parvol-0.3.0 $(ARGS)
+	target/release/parvol-databases roll-from target/versions/parvol-0.4.0 $(ARGS)
 	exec target/release/parvol-databases upgrade-to target/versions/parvol-next $(ARGS)
 
 audit: other-versions ## An independent recorder and checker, through every fault    ARGS="--seed 7"
@@ -143,10 +148,14 @@ kubernetes: image ## The CSI driver and its chart on three Kubernetes nodes     
 	scripts/need-conda kubernetes kubernetes-server=1.34 kubernetes-client=1.34 kubernetes-helm
 	exec testing/kubernetes/run $(ARGS)
 
-soak: ## New seeds for the simulator, on all cores                   SEEDS=1000
+soak: ## New seeds for the properties and the simulator, on all cores SEEDS=1000
+	TEST_SEED=$(NEW_SEED) PROPTEST_RNG_SEED=$(NEW_SEED) $(MAKE) check-random
 	cargo run --locked --package parvol-sim -- soak --seeds $(SEEDS)
 	cargo run --locked --package parvol-sim -- soak --seeds $$(($(SEEDS) / 4)) --snapshots
 	cargo run --locked --package parvol-sim -- soak --seeds $$(($(SEEDS) / 20)) --snapshots --encrypted
+
+check-random: need-test-tools
+	cargo nextest run $(TESTED) -E '$(RANDOM_TESTS)'
 
 prove: ## The model check's deep searches and long walks              ARGS="--list", or some of those names
 	cargo run --release --package parvol-model --example prove --locked -- $(ARGS)

@@ -9,6 +9,7 @@ pub mod golden;
 mod machines;
 pub mod ports;
 mod process;
+mod random;
 mod s3;
 pub mod usage;
 mod wait;
@@ -18,8 +19,9 @@ pub use disks::{DiskLayout, Disks};
 pub use etcd::{Etcd, EtcdConfig};
 pub use machines::Machines;
 pub use process::{Process, run, tail};
+pub use random::rng;
 pub use s3::S3Server;
-pub use wait::{TEST_TIMEOUT, catch_signals, interrupt, pass, wait_until, wait_within};
+pub use wait::{TEST_TIMEOUT, catch_signals, interrupt, note_seen, pass, wait_until, wait_within};
 
 /// A new directory in memory. Its path is short enough for Unix sockets, and no other test's syncs can stall it.
 pub fn memory_dir(purpose: &str) -> std::io::Result<tempfile::TempDir> {

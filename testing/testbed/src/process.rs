@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::wait::{POLL, STEP_TIMEOUT, TEST_TIMEOUT, wait_within};
+use crate::wait::{POLL, STEP_TIMEOUT, TEST_TIMEOUT, note_seen, wait_within};
 
 const GRACE: Duration = Duration::from_secs(30);
 
@@ -135,7 +135,14 @@ impl Process {
 
     /// Waits for something that it has to be running for.
     pub fn await_that(&mut self, what: &str, mut condition: impl FnMut(&Self) -> bool) -> Result<()> {
-        wait_within(self.timeout, what, || Ok(condition(self) || self.ensure_running().map(|()| false)?))
+        let due = Instant::now() + self.timeout;
+        wait_within(self.timeout, what, || {
+            let is_met = condition(self) || self.ensure_running().map(|()| false)?;
+            if Instant::now() >= due {
+                note_seen(self.log());
+            }
+            Ok(is_met)
+        })
     }
 
     /// Waits until it has ended, in whatever way.
@@ -147,6 +154,7 @@ impl Process {
     /// Waits until it has succeeded, and gives what it printed.
     pub fn finish(&mut self) -> Result<String> {
         let (status, log) = (self.wait()?, self.output());
+        note_seen(log.clone());
         // A report in JSON would bury the complaint before it.
         let complaint = log.split("\n{").next().unwrap_or_default();
         ensure!(status.success(), "{} ended with {status}:\n{}", self.name, tail(complaint));

@@ -1,5 +1,6 @@
 //! Waits that end when the run is interrupted.
 
+use std::cell::Cell;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::thread;
@@ -8,6 +9,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
+use crate::tail;
+
 pub const POLL: Duration = Duration::from_millis(20);
 /// How long a test waits for anything that is promised to happen by itself. It only turns a hang into a failure.
 pub const TEST_TIMEOUT: Duration = Duration::from_secs(90);
@@ -15,6 +18,15 @@ pub const TEST_TIMEOUT: Duration = Duration::from_secs(90);
 pub const STEP_TIMEOUT: Duration = Duration::from_secs(300);
 
 static INTERRUPTED: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
+
+thread_local! {
+    static LAST_SEEN: Cell<String> = Cell::default();
+}
+
+/// Keeps what a condition has looked at. A wait that times out shows the last such.
+pub fn note_seen(what: String) {
+    LAST_SEEN.set(what);
+}
 
 /// Turns Ctrl-C into an error of the next wait, so that everything is cleaned up.
 pub fn catch_signals() -> Result<()> {
@@ -37,8 +49,11 @@ pub fn wait_until(what: &str, condition: impl FnMut() -> Result<bool>) -> Result
 /// Waits for something that has a limit of its own.
 pub fn wait_within(limit: Duration, what: &str, mut condition: impl FnMut() -> Result<bool>) -> Result<()> {
     let start = Instant::now();
+    LAST_SEEN.take();
     while !condition().with_context(|| format!("waiting until {what}"))? {
-        ensure!(start.elapsed() < limit, "waited {limit:?} in vain until {what}");
+        let seen = LAST_SEEN.take();
+        let ending = if seen.is_empty() { "" } else { ", and last saw:\n" };
+        ensure!(start.elapsed() < limit, "waited {limit:?} in vain until {what}{ending}{}", tail(&seen));
         pass((start.elapsed() / 10).clamp(Duration::from_millis(1), POLL))?;
     }
     Ok(())

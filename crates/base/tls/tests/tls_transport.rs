@@ -4,11 +4,12 @@ use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use parvol_io::{Conn, Net, NetEvent, Reactor, now};
+use parvol_testbed::rng;
 use parvol_tls::{Authority, Callers, Credential, FileError, Role, Terms, TlsTransport};
 use parvol_types::NodeId;
 use parvol_types::access::Principal;
 use parvol_types::limits::{INBOX_BYTES, SEAL_BYTES};
-use rand::RngCore;
+use rand::{Rng, RngCore};
 use tempfile::TempDir;
 
 const RECORD_BYTES: usize = 16 << 10;
@@ -69,11 +70,11 @@ fn until(ends: &mut [End; 2], mut condition: impl FnMut(&mut [End; 2]) -> bool) 
 fn a_reader_that_stops_pushes_back_and_then_gets_every_byte() {
     let (mut ends, [dialled, accepted]) = call(2);
     let mut data = vec![0; 48 << 20];
-    rand::rng().fill_bytes(&mut data);
+    rng().fill_bytes(&mut data);
     let data = Bytes::from(data);
     let mut rest = data.clone();
     while !rest.is_empty() {
-        let piece = rest.split_to(rest.len().min(1 << rand::random_range(0..22)));
+        let piece = rest.split_to(rest.len().min(1 << rng().random_range(0..22)));
         match piece.len() {
             ..1024 => ends[0].net().send_copy(dialled, &piece),
             _ => ends[0].net().send(dialled, piece),
@@ -160,7 +161,7 @@ fn cost_of_one_hop() {
         stat.split(' ').next().unwrap().parse::<f64>().unwrap()
     };
     let mut data = vec![0; 64 << 20];
-    rand::rng().fill_bytes(&mut data);
+    rng().fill_bytes(&mut data);
     let data = Bytes::from(data);
     for (tls, bytes, depth) in
         [(false, 4 << 10, 1), (true, 4 << 10, 1), (false, 16 << 10, 16), (true, 16 << 10, 16)]

@@ -167,11 +167,14 @@ mod tests {
     use std::collections::BTreeMap;
 
     use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
 
     use super::*;
     use crate::{Index, Term};
 
     proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
         #[test]
         fn it_behaves_as_a_tree_does(steps in prop::collection::vec((0..3u8, 0..24u64, 1..3u64), 0..300)) {
             let (mut map, mut tree) = (DequeMap::default(), BTreeMap::new());

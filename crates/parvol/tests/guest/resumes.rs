@@ -1,12 +1,12 @@
 //! A node in a guest that is really resumed from an image of its memory, or suspended (C8, bug 1470).
 
 use std::io::{BufRead, BufReader, Write};
-use std::net::TcpListener;
+use std::net::TcpStream;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::Duration;
 
-use crate::harness::{Cluster, Signal, qemu_io, wait_until};
+use crate::harness::{Cluster, Signal, free_port, qemu_io, wait_until};
 use crate::machine::Guest;
 
 const SIGNALS: &str = "grep -c 'this machine has been resumed' /tmp/log";
@@ -41,7 +41,7 @@ impl Lab {
     fn start(prepare: &str) -> Self {
         let (cluster, sockets) = (Cluster::start(""), tempfile::tempdir_in("/dev/shm").unwrap());
         let guest = Guest::boot_with_vmgenid(&cluster, &options(&sockets.path().join("monitor")));
-        let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+        let port = free_port();
         let mut lab = Self { guest, cluster, sockets, port };
         lab.forward_port();
         lab.cluster.signal("node-3", Signal::KILL);
@@ -65,6 +65,7 @@ impl Lab {
 
     fn forward_port(&self) {
         self.tell(&format!("hostfwd_add tcp:127.0.0.1:{}-:7200", self.port));
+        TcpStream::connect(("127.0.0.1", self.port)).expect("QEMU forwards the port");
     }
 
     /// The node has seen its first signal. It then holds what the others do.

@@ -41,6 +41,7 @@ pub fn succeed(command: &mut Command) -> String {
         command.output().unwrap_or_else(|error| panic!("{command:?}: {error}"));
     let (stdout, stderr) = (String::from_utf8_lossy(&stdout), String::from_utf8_lossy(&stderr));
     assert!(status.success(), "{command:?} ended with {status}:\n{stdout}{stderr}");
+    parvol_testbed::note_seen(format!("{stdout}{stderr}"));
     stdout.into_owned()
 }
 

@@ -64,8 +64,9 @@ fn files_stay_right_while_nodes_and_gateways_are_killed() {
     let (mut cluster, progress) = (cluster(), Arc::<Progress>::default());
     let mut mount = Mount::start(&cluster, "--format -o discard");
     let workers = ["a", "b", "c", "d"].map(|name| {
-        let (path, progress) = (mount.point.join(name), progress.clone());
-        (name, thread::spawn(move || exercise(&path, rand::random(), &progress)))
+        let (path, progress, seed) =
+            (mount.point.join(name), progress.clone(), parvol_testbed::rng().random());
+        (name, thread::spawn(move || exercise(&path, seed, &progress)))
     });
     let go_on = || {
         let goal = progress.operations.load(Ordering::Relaxed) + 200;

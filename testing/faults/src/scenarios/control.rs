@@ -65,7 +65,7 @@ fn expect_decisions(rig: &mut Rig) -> Result<()> {
     let resize =
         format!("volume resize {VOLUME} --size {}M", rig.shape.chunks * rig.shape.workload.chunk / MIB);
     wait_for("a manager decides", || Ok(admin::attempt(&resize)?.status.success()))?;
-    let cure = rig.amid_surge(|rig| Fault::Takeover.inflict(rig, 1, 1, &mut rand::rng()))?;
+    let cure = rig.amid_surge(|rig| Fault::Takeover.inflict(rig, 1, 1, &mut parvol_testbed::rng()))?;
     cure(rig)?;
     rig.expect_service()
 }
@@ -74,7 +74,7 @@ fn no_control_plane(plan: &Plan) -> Result<Tally> {
     Rig::run(plan, Shape::default(), |rig| {
         rig.cluster.kill_manager()?;
         for (node, fault) in [(1, Fault::Kill), (2, Fault::CutOff), (3, Fault::Pause), (1, Fault::Reboot)] {
-            let cure = rig.amid_surge(|rig| fault.inflict(rig, node, node, &mut rand::rng()))?;
+            let cure = rig.amid_surge(|rig| fault.inflict(rig, node, node, &mut parvol_testbed::rng()))?;
             rig.expect_service().with_context(|| format!("C12: after a node's {fault:?}"))?;
             cure(rig)?;
             pass(READMISSION)?;
@@ -100,7 +100,7 @@ pub fn interrupted_repair() -> Result<Tally> {
         rig.load.set_rate(CRUISE);
         for (fault, is_source) in [(Fault::Kill, true), (Fault::KillManager, true), (Fault::WipedDisk, false)]
         {
-            let (lost, rng) = (super::replicas(0)?[0], &mut rand::rng());
+            let (lost, rng) = (super::replicas(0)?[0], &mut parvol_testbed::rng());
             let come_back = Fault::LostForGood.inflict(rig, lost, lost, rng)?;
             let mut ends = None;
             wait_for("a copy is under way", || {

@@ -85,7 +85,7 @@ pub fn dead_connections() -> Result<Tally> {
 pub fn io_timeout() -> Result<Tally> {
     Rig::run(&Plan::default(), Shape { io_timeout: Some(STALL), ..Shape::default() }, |rig| {
         for fault in [Fault::Pause, Fault::CutOff, Fault::Kill, Fault::Mute] {
-            let (failed, rng) = (rig.load.totals().failed, &mut rand::rng());
+            let (failed, rng) = (rig.load.totals().failed, &mut parvol_testbed::rng());
             let cures =
                 rig.amid_surge(|rig| Ok([fault.inflict(rig, 1, 1, rng)?, fault.inflict(rig, 2, 2, rng)?]))?;
             let probes = rig.probe(Verb::Write, 0..rig.shape.chunks)?.ended()?;
@@ -113,7 +113,7 @@ pub fn interrupted_catch_up() -> Result<Tally> {
                 .find(|chunk| !chunk.in_sync.contains(&away))
                 .and_then(|it| it.leader);
             let source = source.context("no chunk is catching up")?;
-            let cure = fault.inflict(rig, source, source, &mut rand::rng())?;
+            let cure = fault.inflict(rig, source, source, &mut parvol_testbed::rng())?;
             rig.expect_service().with_context(|| format!("after the source's {fault:?}"))?;
             rig.load.sweep()?;
             cure(rig)?;
@@ -130,7 +130,7 @@ pub fn returning_node() -> Result<Tally> {
         for fault in [Fault::CutOff, Fault::Deaf, Fault::Mute, Fault::Pause, Fault::Kill, Fault::HungDisk] {
             let nodes = replicas(0)?;
             let elections = admin::node(nodes[0])?.count("elections");
-            let cure = fault.inflict(rig, nodes[2], nodes[1], &mut rand::rng())?;
+            let cure = fault.inflict(rig, nodes[2], nodes[1], &mut parvol_testbed::rng())?;
             pass(STALL)?;
             cure(rig)?;
             rig.settle()?;

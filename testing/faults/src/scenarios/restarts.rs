@@ -56,7 +56,7 @@ pub fn second_fault() -> Result<Tally> {
         let faults = [Pause, CutOff, PowerLoss, Deaf, Mute, KillAmidHoles, CutFromPeer, CrashLoop, HungDisk];
         for (fault, (node, peer)) in faults.into_iter().zip([(1, 2), (2, 1)].into_iter().cycle()) {
             rig.note(format_args!("{fault:?} (node {node})"));
-            let cure = rig.amid_surge(|rig| fault.inflict(rig, node, peer, &mut rand::rng()))?;
+            let cure = rig.amid_surge(|rig| fault.inflict(rig, node, peer, &mut parvol_testbed::rng()))?;
             pass(UNTIL_UNTRUSTED)?;
             rig.note(format_args!("curing {fault:?}"));
             cure(rig)?;

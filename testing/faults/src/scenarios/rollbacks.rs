@@ -42,8 +42,8 @@ pub fn groups_and_rollbacks() -> Result<Tally> {
             rig.note(format_args!("{fault:?} (node {node}) during a rollback"));
             thread::scope(|scope| {
                 let rollback = scope.spawn(|| admin::attempt(&command));
-                pass(Duration::from_millis(rand::rng().random_range(0..150)))?;
-                let cure = fault.inflict(rig, node, node % 3 + 1, &mut rand::rng())?;
+                pass(Duration::from_millis(parvol_testbed::rng().random_range(0..150)))?;
+                let cure = fault.inflict(rig, node, node % 3 + 1, &mut parvol_testbed::rng())?;
                 pass(Duration::from_secs(3))?;
                 cure(rig)?;
                 rollback.join().expect("it does not panic")

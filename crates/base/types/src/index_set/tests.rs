@@ -4,6 +4,7 @@ use crate::Index;
 use proptest::array::uniform4;
 use proptest::collection::vec;
 use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 
 use super::*;
 
@@ -37,6 +38,8 @@ fn assert_same(index_set: &IndexSet<Index>, twin: &BTreeSet<u64>) {
 }
 
 proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
     #[test]
     fn holds_what_was_put_in((index_set, twin) in twins()) {
         assert_same(&index_set, &twin);

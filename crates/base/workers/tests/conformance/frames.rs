@@ -5,11 +5,14 @@ use parvol_types::access::Principal;
 use parvol_types::limits::MAX_PAYLOAD_BYTES;
 use parvol_wire::{self as wire, Frame, FrameError, Payload};
 
+use parvol_testbed::rng;
+use rand::Rng;
+
 use crate::rig::{CALLEE, CALLER, encode, in_every_mode, random_payload};
 
 #[test]
 fn frames_of_every_size_arrive_whole_and_in_order_both_ways_on_each_connection() {
-    let sizes = (0..150).map(|_| rand::random_range(0..1 << rand::random_range(0..21)));
+    let sizes = (0..150).map(|_| rng().random_range(0..1 << rng().random_range(0..21)));
     let mut payloads = Vec::from_iter(sizes.map(random_payload));
     payloads.insert(75, random_payload(MAX_PAYLOAD_BYTES as usize));
     let sent = Vec::from_iter((0..).zip(payloads).map(|(header, payload)| Frame::<u64> { header, payload }));
@@ -22,7 +25,7 @@ fn frames_of_every_size_arrive_whole_and_in_order_both_ways_on_each_connection()
         for (frame, &(dialled, accepted)) in sent.iter().zip(pairs.iter().cycle()) {
             wire::send_with(&mut rig.caller.net(), dialled, &frame.header, &frame.payload);
             wire::send_with(&mut rig.callee.net(), accepted, &frame.header, &frame.payload);
-            rig.turns(rand::random_range(0..2));
+            rig.turns(rng().random_range(0..2));
         }
         rig.until(|rig| rig.caller.frames.len() + rig.callee.frames.len() == 2 * sent.len());
         for (first, (dialled, accepted)) in pairs.into_iter().enumerate() {

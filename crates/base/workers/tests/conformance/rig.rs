@@ -4,11 +4,12 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant, SystemTime};
 
 use parvol_io::{Conn, NetEvent, Polling, Reactor, Remote, now};
+use parvol_testbed::rng;
 use parvol_tls::{Authority, Callers, Credential, Role, Terms, TlsTransport};
 use parvol_types::{ClusterId, NodeId, TrafficClass, VolumeId};
 use parvol_wire::{self as wire, Caller, Frame, Hello, Payload, Transport};
 use parvol_workers::{Policy, ThreadedNet, ThreadedTransport};
-use rand::RngCore;
+use rand::{Rng, RngCore};
 use tempfile::TempDir;
 
 pub const CALLER: NodeId = NodeId(1);
@@ -47,7 +48,7 @@ pub fn eager(process_threads: usize) -> Policy {
 
 pub fn random_payload(bytes: usize) -> Payload {
     let mut data = vec![0; bytes];
-    rand::rng().fill_bytes(&mut data);
+    rng().fill_bytes(&mut data);
     Payload::new(data.into()).with_class(TrafficClass::Bulk)
 }
 
@@ -115,7 +116,7 @@ impl End {
     }
 
     pub fn turn(&mut self) {
-        if self.mode == Mode::Moving && rand::random_ratio(1, 4) {
+        if self.mode == Mode::Moving && rng().random_ratio(1, 4) {
             self.transport.recall_all(self.reactor.net());
         }
         self.transport.wait(&mut self.reactor, Some(now() + Duration::from_micros(100)));

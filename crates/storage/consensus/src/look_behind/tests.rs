@@ -1,5 +1,6 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 
 use super::*;
 
@@ -13,6 +14,8 @@ fn scan(range: Range, earlier: &[Range]) -> LookBehind {
 }
 
 proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
     /// The slow twin compares every pair. Each entry sees back only as far as its leader had not applied.
     #[test]
     fn every_overlap_is_waited_for_at_least_through_others(log in vec((range(), 0..20usize), 1..48)) {

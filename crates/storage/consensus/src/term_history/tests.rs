@@ -1,5 +1,6 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 
 use super::*;
 
@@ -41,6 +42,8 @@ fn assert_same(term_history: &TermHistory, slots: &[Option<Term>]) {
 }
 
 proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
     #[test]
     fn names_the_entry_of_every_slot((term_history, slots) in twins()) {
         prop_assert_eq!(term_history.base(), Index(0));
