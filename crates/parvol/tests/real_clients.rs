@@ -224,6 +224,61 @@ fn a_gateway_that_was_killed_still_refuses_the_client_that_it_had_replaced() {
     play_across_restarts("", &["before_restart", "after_restart"]);
 }
 
+/// Bug 2722.
+#[test]
+fn a_close_of_a_unix_socket_is_no_goodbye_for_a_client_with_a_name() {
+    let (_cluster, disk) = three_chunks("");
+    run_returning_clients(disk.socket.to_str().unwrap(), "proxied");
+}
+
+/// Bug 2723.
+#[test]
+fn a_fenced_gateway_leaves_the_file_of_clients_to_its_successor() {
+    let (cluster, mut fenced) = three_chunks("");
+    let (socket, cue) = (fenced.socket.to_str().unwrap().to_owned(), cluster.path("cue"));
+    let mut lingering = script("returning_clients.py");
+    lingering.args([&socket, "outlives_its_gateway"]).arg(&cue);
+    let lingering = Process::spawn(&mut lingering, cluster.path("client.log"));
+    wait_until("it has written", || lingering.log().contains("written"));
+    cluster.run("volume detach disk --force");
+    wait_until("the socket is free", || !fenced.socket.exists());
+    let attach = |log| {
+        let gateway = Process::spawn(
+            &mut cluster.command(&format!("attach disk --force --socket {socket}")),
+            cluster.path(log),
+        );
+        wait_until("it listens", || gateway.log().contains("is ready at"));
+        gateway
+    };
+
+    let next = attach("next.log");
+    run_returning_clients(&socket, "before_restart");
+    fs::write(cue, "").unwrap();
+    fenced.process.wait();
+    drop(next);
+    let _last = attach("last.log");
+    run_returning_clients(&socket, "after_restart");
+}
+
+/// Bug 2724. The gateway has its epoch, and then reaches no manager for longer than one call lasts.
+#[test]
+fn a_gateway_whose_manager_fails_during_the_attachment_takes_writes_afterwards() {
+    let cluster = Cluster::start("");
+    cluster.run("volume create disk --size 64M --chunk-size 64M");
+    let (config, cue) = (cluster.path("relayed.toml"), cluster.path("cue"));
+    let mut relay = script("failing_relay.py");
+    relay.arg(cluster.path("client.toml")).args([&config, &cue]).arg("/clients");
+    let _relay = Process::spawn(&mut relay, cluster.path("relay.log"));
+    wait_until("the relay listens", || config.exists());
+    let port = harness::free_port().to_string();
+    let options = format!("attach disk --listen 127.0.0.1:{port} --config {}", config.display());
+    let gateway = Process::spawn(&mut cluster.command(&options), cluster.path("attach.log"));
+    wait_until("a call has failed", || gateway.log().contains("which NBD clients were replaced"));
+    fs::write(cue, "").unwrap();
+    wait_until("it listens", || gateway.log().contains("is ready at"));
+    run_returning_clients(&port, "named");
+}
+
 /// Bug 2161.
 #[test]
 fn a_replaced_client_without_a_name_is_refused_across_restarts_of_the_gateway() {

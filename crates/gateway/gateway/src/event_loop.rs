@@ -292,7 +292,7 @@ impl<F: FrontEnd> EventLoop<F> {
             Message::Stop => {
                 // What has been accepted must end within `DRAIN`.
                 volume.set_limits(IoLimits::default());
-                self.reactor.net().stop_listening();
+                self.leave_endpoint();
                 self.data_path.front_end.shut_down();
                 self.stop_by = Some(if self.stop_by.is_some() { now } else { now + DRAIN });
             }
@@ -323,11 +323,16 @@ impl<F: FrontEnd> EventLoop<F> {
             );
         }
         if let Some(loss) = self.loss() {
-            self.reactor.net().stop_listening();
+            self.leave_endpoint();
             if self.data_path.front_end.clients() > 0 {
                 tell(Event::Lost(loss));
             }
         }
+    }
+
+    fn leave_endpoint(&mut self) {
+        self.data_path.front_end.leave_endpoint();
+        self.reactor.net().stop_listening();
     }
 
     fn open_if_ready(&mut self, tell: &dyn Fn(Event)) -> Result<(), Error> {

@@ -43,6 +43,9 @@ pub trait FrontEnd {
     /// closes the network's listeners when it stops or loses the volume.
     fn open(&mut self, reactor: &mut Reactor) -> io::Result<String>;
 
+    /// The gateway is about to close those listeners, and another may then open the same endpoint.
+    fn leave_endpoint(&mut self) {}
+
     /// Returns whether the event was about one of its connections. The others go to the volume.
     fn handle(&mut self, _now: Time, _net: &mut impl Net, _volume: &mut Volume, _event: NetEvent) -> bool {
         false

@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use parvol_io::PeerIdentity;
@@ -54,6 +55,8 @@ pub(crate) struct ClientFile {
     is_behind: bool,
     /// Whether it exists and could not be read. It is then left as it is.
     is_unread: bool,
+    /// Set once the gateway has left its endpoint: the file as it last knew it, if there was one.
+    left: Option<Option<File>>,
 }
 
 impl ClientFile {
@@ -92,10 +95,13 @@ impl ClientFile {
             note: None,
             is_behind: false,
             is_unread,
+            left: None,
         };
         // Either may be the later one: the file if no manager could store it, and the copy if the address has been elsewhere.
         // Whoever wrote the file had read the copy, but not the other way round.
-        let is_own_later = parse_version(&own) > parse_version(&file.copied) || file.copied.is_empty();
+        // A list of 0.4.0 has no version, and so may be later than any.
+        let is_own_later = parse_version(&file.copied).is_some_and(|it| Some(it) < parse_version(&own))
+            || file.copied.is_empty();
         if let Some((copy, port)) = file.copy.as_ref().filter(|_| is_own_later && !own.is_empty()) {
             copy.store(*port, &own);
             file.offered = Some(own.clone());
@@ -138,6 +144,22 @@ impl ClientFile {
     /// Whether the next gateway would know all that it must.
     pub fn is_current(&self) -> bool {
         !self.is_behind && !self.is_unread
+    }
+
+    /// The next gateway may take the file from now on, while this one still has clients. So this one goes on saving it
+    /// only until somebody else has.
+    pub fn leave_endpoint(&mut self) {
+        self.left.get_or_insert_with(|| File::open(&self.path).ok());
+    }
+
+    /// Each save replaces or removes the file, and so unlinks the one that was there.
+    fn check_still_own(&self) -> io::Result<()> {
+        let is_taken = match &self.left {
+            None => false,
+            Some(None) => self.path.try_exists()?,
+            Some(Some(known)) => known.metadata()?.nlink() == 0,
+        };
+        if is_taken { Err(io::Error::other("a later gateway has taken it")) } else { Ok(()) }
     }
 
     /// Of its copy in the cluster.
@@ -192,24 +214,30 @@ impl ClientFile {
         lacking.chain(last).fold(ClientFilter::default(), ClientFilter::union)
     }
 
-    fn store(&self, lines: &str) -> io::Result<()> {
+    fn store(&mut self, lines: &str) -> io::Result<()> {
+        self.check_still_own()?;
         if lines.is_empty() {
+            self.left.iter_mut().for_each(|known| *known = None);
             return fs::remove_file(&self.path)
                 .or_else(|it| if it.kind() == ErrorKind::NotFound { Ok(()) } else { Err(it) });
         }
         let directory = self.path.parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new("."));
         fs::create_dir_all(directory)?;
         // The directory of a socket may be one that others can write, so no link there is followed.
-        let draft = with_suffix(&self.path, ".new");
+        let draft = with_suffix(&self.path, if self.left.is_some() { ".last" } else { ".new" });
         fs::remove_file(&draft).ok();
         let mut file = File::create_new(&draft)?;
         file.write_all(format!("{}{}", self.first_line, lines).as_bytes())?;
         // No process outlives a power cut, but any other client may be on another machine.
         let are_local = lines.lines().all(|line| line.split(' ').nth(1) == Some("process"));
-        let sync = |file: File| if are_local { Ok(()) } else { file.sync_all() };
-        sync(file)?;
+        let sync = |file: &File| if are_local { Ok(()) } else { file.sync_all() };
+        sync(&file)?;
+        self.check_still_own()?;
         fs::rename(draft, &self.path)?;
-        sync(File::open(directory)?)
+        if let Some(known) = &mut self.left {
+            *known = Some(file);
+        }
+        sync(&File::open(directory)?)
     }
 
     fn describe(&self, client: &Client) -> String {
@@ -302,6 +330,17 @@ mod tests {
         };
         let _next = open(&path, 2, ClusterCopy::scripted("", store), None);
         assert_eq!(stored.recv_timeout(Duration::from_secs(60)).unwrap().lines, stored_lines(&path));
+    }
+
+    /// The address has been on a host that still ran 0.4.0, whose lists have no version.
+    #[test]
+    fn a_copy_without_a_version_is_not_taken_for_outdated() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("a");
+        open(&path, 1, outage(""), None).0.save(Some(&name(1)), [].into_iter());
+        let recalled = open(&path, 3, outage("writer name vm%2D2\nreplaced name vm%2D1\n"), None).1;
+        assert_eq!(recalled.writer, Some(name(2)));
+        assert!(recalled.replaced.contains(&name(1)));
     }
 
     /// Bug 2572. The managers have heard only of writer 0. Then it leaves or is replaced, and others follow it.

@@ -48,8 +48,9 @@ pub(crate) enum Progress {
 }
 
 impl ClusterCopy {
-    /// Call it once the attachment has its epoch, from when no earlier gateway can change the copy.
-    pub fn load(&self, managers: &Managers, id: AttachmentId) {
+    /// Call it once the attachment has its epoch, from when no earlier gateway can change the copy. Nobody can
+    /// write without it, so it waits for a manager as the attachment itself has, unless the gateway `is_stopped`.
+    pub fn load(&self, managers: &Managers, id: AttachmentId, is_stopped: impl Fn() -> bool) {
         let mut storing = managers.clone();
         let store = move |serial, list| {
             let stored = storing.store_clients(id.volume, &StoreClients { epoch: id.epoch, serial, list });
@@ -60,9 +61,16 @@ impl ClusterCopy {
             }
             stored
         };
-        let lists = managers
-            .client_lists(id.volume)
-            .or_else(|it| if it.is_unknown_call() { Ok(Vec::new()) } else { Err(it) });
+        let lists = loop {
+            match managers.client_lists(id.volume) {
+                Err(error) if error.is_unknown_call() => break Ok(Vec::new()),
+                Err(error @ (CallError::Unreachable(_) | CallError::TooEarly(_))) if !is_stopped() => {
+                    warn!("waiting to learn which NBD clients were replaced: {error}");
+                    std::thread::sleep(RETRY);
+                }
+                answer => break answer,
+            }
+        };
         let loaded = lists.map_err(io::Error::other).and_then(|lists| Loaded::start(lists, store));
         *self.lock() = loaded
             .inspect_err(|error| warn!("cannot ask which NBD clients were replaced, so none may write until a restart can: {error}"))

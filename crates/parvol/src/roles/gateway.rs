@@ -2,6 +2,8 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::{env, fs};
 
 use anyhow::{Context, Result};
@@ -83,6 +85,9 @@ fn serve(
         ..Config::default()
     };
     let is_writable = !options.read_only && parvol_api::split_snapshot_name(&options.name).is_none();
+    let is_stopped = Arc::new(AtomicBool::new(false));
+    let noted = is_stopped.clone();
+    let stops = stops.inspect(move |()| noted.store(true, Ordering::Relaxed));
     let gateway = prepare(global, managers.clone(), config, options.metrics, stops)?;
     let endpoint = match (&options.socket, options.listen) {
         (Some(path), _) => Endpoint::Unix(path.clone()),
@@ -112,7 +117,7 @@ fn serve(
             Event::Attached(attachment) => {
                 last.iter().for_each(|last| last.write(*attachment));
                 if is_writable && options.listen.is_some() {
-                    copy.load(&managers, *attachment);
+                    copy.load(&managers, *attachment, || is_stopped.load(Ordering::Relaxed));
                 }
             }
             // systemd kills a service that says this and stays, and may then start it again.

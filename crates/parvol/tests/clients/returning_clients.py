@@ -145,6 +145,24 @@ def after_restart():
     Client(2, "new").writes()
 
 
+def proxied():
+    """A proxy to a Unix socket closes its side when it loses its client, which has not left."""
+    Client(2, "old").writes().close()
+    Client(2, "new").writes().disk.shutdown()
+    Client(2, "old").is_refused()
+    Client(2, "last").writes()
+    Client(2, "new").writes()
+
+
+def outlives_its_gateway():
+    """It says goodbye to a gateway that was fenced long ago, once a file has appeared."""
+    client = Client(2, "first").writes()
+    print("written", flush=True)
+    while not os.path.exists(sys.argv[3]):
+        time.sleep(0.01)
+    client.disk.shutdown()
+
+
 def numbered():
     return [f"client-{number}" for number in range(int(sys.argv[3]), int(sys.argv[4]) + 1)]
 
