@@ -14,6 +14,10 @@ const RECORD_BYTES: u64 = 1 << 20;
 /// How often anything is tried again because another process has changed the catalog.
 pub(crate) const TRIES: usize = 50;
 
+pub(crate) fn get_record<T: DeserializeOwned>(objects: &dyn Objects, path: &str) -> Result<T, Error> {
+    decode_record(path, &objects.get(path, RECORD_BYTES)?)
+}
+
 /// One backup, and the records that it has.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Entry {
@@ -48,19 +52,21 @@ impl Entry {
     }
 
     fn get<T: DeserializeOwned>(&self, objects: &dyn Objects, record: Record) -> Result<T, Error> {
-        let path = record.path(&self.name, self.id);
-        decode_record(&path, &objects.get(&path, RECORD_BYTES)?)
+        get_record(objects, &record.path(&self.name, self.id))
     }
 
     pub fn put_start(&self, objects: &dyn Objects, start: &Start) -> Result<(), Error> {
         let path = Record::Start.path(&self.name, self.id);
-        objects.put(&path, encode_record(&path, &start.snapshot, start))
+        objects.put(&path, encode_record(&path, start.snapshot.wrapped_key.is_some(), start))
     }
 
     /// Two processes may be finishing one backup. The first manifest counts, since others may already rely on it.
     pub fn put_manifest(&self, objects: &dyn Objects, manifest: &Manifest) -> Result<(), Error> {
         let path = Record::Manifest.path(&self.name, self.id);
-        objects.put_if_absent(&path, encode_record(&path, &manifest.start.snapshot, manifest))
+        objects.put_if_absent(
+            &path,
+            encode_record(&path, manifest.start.snapshot.wrapped_key.is_some(), manifest),
+        )
     }
 
     pub fn mark_deleted(&self, objects: &dyn Objects) -> Result<(), Error> {

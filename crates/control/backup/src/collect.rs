@@ -15,7 +15,7 @@ use crate::catalog::{Catalog, Entry, TRIES};
 use crate::data::Directory;
 use crate::format::{Kind, Object, Record, Table};
 use crate::workers::for_each_segment;
-use crate::{Error, Objects};
+use crate::{Error, Objects, keys};
 
 /// Gives the bytes that it has freed.
 pub(crate) fn collect(objects: &dyn Objects, volume: &str) -> Result<u64, Error> {
@@ -76,6 +76,7 @@ impl Collection<'_> {
         if self.catalog.live().next().is_none() && needs.is_empty() {
             // What a listing or a removal has missed could never be collected without the records.
             self.sweep_all(&needs)?;
+            keys::keep_all(self.objects, self.catalog.deleted())?;
             self.remove_records()?;
         }
         Ok(())

@@ -1,9 +1,11 @@
-//! Makes a backup: its start record, its data, and last its manifest. Two rules hold however many processes take part.
+//! Makes a backup: its start record, its data, and last its manifest. Three rules hold however many processes take part.
 //!
 //! - It succeeds only when it has seen every object of the backup stored.
+//! - Before it completes a backup or succeeds, the repository has the key that the volume has then.
 //! - It deletes an unfinished backup only when a complete one stands in for it. Another process may be finishing any
 //!   backup at any moment, even one that this process started.
 
+use parvol_types::WrappedKey;
 use tracing::warn;
 
 use crate::catalog::{Catalog, Entry, TRIES};
@@ -11,7 +13,7 @@ use crate::collect::collect;
 use crate::error::unless_lost;
 use crate::format::{BackupId, Manifest, Record, Start};
 use crate::upload::upload;
-use crate::{Backup, Description, Error, Name, Objects, Progress, Snapshot};
+use crate::{Backup, Description, Error, Name, Objects, Progress, Snapshot, keys};
 
 /// A backup that is complete.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,11 +39,13 @@ pub(crate) fn create(
     let creation = Creation { objects, name, snapshot: snapshot.describe(), is_full };
     let (catalog, unfinished) = creation.begin(&earlier)?;
     let Some((entry, start)) = unfinished else {
+        creation.keep_keys(snapshot)?;
         let created = creation.confirm(&catalog, None)?.expect("it has a manifest");
         return Ok(Created { existed: true, ..created });
     };
     let base = start.base.and_then(|base| catalog.get(base));
-    let manifest = upload(objects, &entry, start, base, snapshot, progress)?;
+    let mut manifest = upload(objects, &entry, start, base, snapshot, progress)?;
+    manifest.start.snapshot.wrapped_key = creation.keep_keys(snapshot)?;
     creation.finish(&Backup { objects, entry, manifest })
 }
 
@@ -85,6 +89,19 @@ impl Creation<'_> {
             Entry::new(name.clone(), *own.insert(BackupId(rand::random()))).put_start(objects, &start)?;
         }
         Err(Error::Unsettled(name.volume().into()))
+    }
+
+    /// Stores the key that the volume had when this process began, and any that it has been given since. Gives the later.
+    fn keep_keys(&self, snapshot: &impl Snapshot) -> Result<Option<WrappedKey>, Error> {
+        let Some(first) = &self.snapshot.wrapped_key else { return Ok(None) };
+        keys::keep(self.objects, &self.snapshot)?;
+        let Some(later) =
+            snapshot.present_key().filter(|it| it.id == first.id && it.revision > first.revision)
+        else {
+            return Ok(Some(first.clone()));
+        };
+        keys::keep(self.objects, &Description { wrapped_key: Some(later.clone()), ..self.snapshot.clone() })?;
+        Ok(Some(later))
     }
 
     /// Writes the manifest of what has been uploaded, if all of that is there.

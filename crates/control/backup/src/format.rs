@@ -25,6 +25,10 @@ pub(crate) const PACK_EXTENTS: usize = (PACK_BYTES / BLOCK_BYTES) as usize;
 /// The most that any object holds, compressed or not. An index with a pack for each block has 16 MiB.
 pub(crate) const OBJECT_BYTES: u64 = 32 << 20;
 
+/// No volume can have this name, so release 0.4.0 takes it for foreign.
+pub(crate) const KEYS_DIRECTORY: &str = "_keys";
+pub(crate) const KEY_SUFFIX: &str = ".key";
+
 pub(crate) fn segment_range(number: u32, size_bytes: u64) -> Range {
     let offset = u64::from(number) * SEGMENT_BYTES;
     Range::new(offset, SEGMENT_BYTES.min(size_bytes.saturating_sub(offset)))
@@ -38,6 +42,7 @@ pub(crate) fn parse_segment(name: &str) -> Option<u32> {
 pub(crate) fn is_foreign(directory: &str, name: &str) -> bool {
     match directory.split_once('/') {
         None => parvol_api::check_name(name).is_err(),
+        Some((KEYS_DIRECTORY, _)) => !name.ends_with(KEY_SUFFIX),
         Some((volume, "records")) => Record::parse(volume, name).is_none(),
         Some((_, "segments")) => parse_segment(name).is_none(),
         Some(_) => Object::parse(name).is_none(),

@@ -14,6 +14,7 @@
 //! | `fill` | fills a sink in order and notes how far it has come; [`copy`] does so from a source |
 //! | `prune` | decides which backups have expired |
 //! | `collect` | removes what only deleted backups use |
+//! | `keys` | keeps and finds the wrappings of encrypted volumes' keys |
 //! | `catalog` | the records, which say which backups exist |
 //! | `data` | packs, indexes and tables: compressed, and named by their hash |
 //! | `format` | the names and the bytes of all objects |
@@ -30,6 +31,7 @@ mod data;
 mod error;
 mod fill;
 mod format;
+mod keys;
 mod plan;
 mod prune;
 mod repository;

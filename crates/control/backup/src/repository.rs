@@ -1,11 +1,9 @@
 //! The backups under one URL.
 
-use parvol_types::WrappedKey;
 use serde::Serialize;
 
 use crate::catalog::{Catalog, Entry};
 use crate::collect::collect;
-use crate::error::unless_lost;
 use crate::format::{Manifest, Record};
 use crate::{Created, Description, Error, Name, Objects, Progress, Snapshot, create};
 
@@ -92,15 +90,20 @@ impl<'a> Repository<'a> {
     /// Every backup that is not deleted, by volume and then by age.
     pub fn list(&self) -> Result<Vec<Summary>, Error> {
         let mut summaries = Vec::new();
-        for volume in
-            self.objects.list("")?.directories.iter().filter(|it| parvol_api::check_name(it).is_ok())
-        {
-            for entry in Catalog::read(self.objects, volume)?.live() {
+        for volume in self.volumes()? {
+            for entry in Catalog::read(self.objects, &volume)?.live() {
                 summaries.push(self.summarise(entry)?);
             }
         }
         summaries.sort_by_cached_key(|it| (it.name.volume().to_owned(), it.taken_at, it.name.clone()));
         Ok(summaries)
+    }
+
+    /// The names under which there are backups, or have been.
+    pub(crate) fn volumes(&self) -> Result<Vec<String>, Error> {
+        let mut names = self.objects.list("")?.directories;
+        names.retain(|name| parvol_api::check_name(name).is_ok());
+        Ok(names)
     }
 
     fn summarise(&self, entry: &Entry) -> Result<Summary, Error> {
@@ -169,18 +172,6 @@ impl<'a> Backup<'a> {
     /// How much data a restore writes.
     pub fn data_bytes(&self) -> u64 {
         self.manifest.data_bytes
-    }
-
-    /// Its wrapped key, and then every other wrapping of that data key that the volume's backups have.
-    pub fn wrapped_keys(&self) -> Result<Vec<WrappedKey>, Error> {
-        let mut keys = Vec::from_iter(self.snapshot().wrapped_key.clone());
-        for entry in Catalog::read(self.objects, self.entry.name.volume())?.live() {
-            let other = unless_lost(entry.describe(self.objects))?.and_then(|it| it.snapshot.wrapped_key);
-            keys.extend(
-                other.filter(|it| keys.first().is_some_and(|own| own.id == it.id) && !keys.contains(it)),
-            );
-        }
-        Ok(keys)
     }
 
     /// The snapshot that it was made of.

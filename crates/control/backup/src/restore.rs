@@ -44,6 +44,7 @@ impl Backup<'_> {
         // The manifest was read when the backup was opened.
         let verdict = Mutex::new(Verdict { sound_objects: 1, ..Verdict::default() });
         judge(&verdict, self.entry.start(self.objects))?;
+        self.key_records()?.into_iter().try_for_each(|read| judge(&verdict, read).map(drop))?;
         let table = judge(&verdict, self.table())?.unwrap_or_default();
         for_each_segment(0..size_bytes.div_ceil(SEGMENT_BYTES) as u32, |number| {
             let directory = self.directory(number);

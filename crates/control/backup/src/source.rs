@@ -35,6 +35,9 @@ pub trait Snapshot: Source {
     /// What the backup records of it.
     fn describe(&self) -> Description;
 
+    /// The wrapped key that its volume has now, if that can be learnt.
+    fn present_key(&self) -> Option<WrappedKey>;
+
     /// The [identities](Description::identity) of the snapshots that it can be compared with, the closest first.
     fn earlier(&self) -> Vec<String>;
 
@@ -45,7 +48,7 @@ pub trait Snapshot: Source {
 /// The snapshot that a backup was made of.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Description {
-    /// No other snapshot of any cluster ever has it.
+    /// `CLUSTER/VOLUME/SNAPSHOT/TIME`, by their ids. No other snapshot of any cluster ever has it.
     pub identity: String,
     /// The volume's size.
     pub size_bytes: u64,
@@ -53,9 +56,16 @@ pub struct Description {
     pub chunk_bytes: u64,
     /// When the snapshot was taken, in seconds since 1970. It is only shown.
     pub taken_at: u64,
-    /// Present if the bytes are encrypted. It is the one that the volume had when the backup began.
+    /// Present if the bytes are encrypted. It is the one that the volume had when the record was written.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub wrapped_key: Option<WrappedKey>,
+}
+
+impl Description {
+    /// The part of the identity that all snapshots of one volume share, whatever its name.
+    pub(crate) fn volume_identity(&self) -> &str {
+        self.identity.rsplitn(3, '/').last().unwrap_or_default()
+    }
 }
 
 /// A new volume that is being filled.

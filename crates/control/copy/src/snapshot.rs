@@ -2,16 +2,18 @@
 
 use bytes::Bytes;
 use parvol_api::remote::Managers;
-use parvol_api::{SnapshotState, SnapshotView};
+use parvol_api::{SnapshotState, SnapshotView, WatchCursor};
 use parvol_backup::{Description, Extents, Name, Snapshot, Source, VolumeError};
 use parvol_client::{Reply, Request};
 use parvol_encryption::KeySource;
 use parvol_gateway::{BlockingVolume, Config};
 use parvol_types::control::IoLimits;
 use parvol_types::{ClusterId, Range, SnapshotId, VolumeId, WrappedKey};
+use tracing::warn;
 
 /// A snapshot that this process reads.
 pub struct OpenSnapshot {
+    managers: Managers,
     volume: BlockingVolume,
     cluster: ClusterId,
     chunk_bytes: u64,
@@ -61,6 +63,7 @@ impl OpenSnapshot {
         earlier.reverse();
         let wrapped_key = summary.wrapped_key.filter(|_| is_as_stored);
         Ok(Self {
+            managers: managers.clone(),
             volume,
             cluster: attached.cluster,
             chunk_bytes: summary.chunk_size,
@@ -131,6 +134,13 @@ impl Snapshot for OpenSnapshot {
             taken_at,
             wrapped_key: self.wrapped_key.clone(),
         }
+    }
+
+    fn present_key(&self) -> Option<WrappedKey> {
+        let latest = self.managers.layout(self.view.volume_id, WatchCursor::default()).inspect_err(|error| {
+            warn!("if the volume's key has changed since this command began, repeat the command: {error}");
+        });
+        latest.ok()??.1.wrapped_key
     }
 
     fn earlier(&self) -> Vec<String> {

@@ -60,7 +60,7 @@ pub enum BackupCommand {
         /// Further backups, each with a new volume; all must be of snapshots that were taken together
         #[arg(value_name = "VOLUME@SNAPSHOT NEW")]
         more: Vec<String>,
-        /// A key that any of the volume's backups there has, for the new volume [default: run key_command, or keep this backup's]
+        /// A key that the volume had at any of its backups there, for the new volume [default: run key_command, or take the latest]
         #[arg(long, value_name = "FILE")]
         key_file: Option<PathBuf>,
         #[command(flatten)]

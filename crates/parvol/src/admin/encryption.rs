@@ -35,12 +35,11 @@ impl Admin {
         let volume = self.once_stored(name, |_| true)?;
         let is_kept = new.unlock(name, volume.summary.wrapped_key.as_ref()).is_ok();
         ensure!(is_kept, Rejection::KeyChanged);
+        let advice = "Keep the old key for the copies that were made before, and for the backups at each URL until a \
+                      `backup create` that you start from now on has succeeded there.";
         report(self.json, &volume, |_| match is_repeat {
-            true => format!("{name} has that key already."),
-            false => format!(
-                "Changed the key of {name}. Keep the old one for its earlier clones, and for its backups until a \
-                 later one is beside them."
-            ),
+            true => format!("{name} has that key already. {advice}"),
+            false => format!("Changed the key of {name}. {advice}"),
         })
     }
 
@@ -77,13 +76,17 @@ pub(super) fn new_key(name: &str, keys: &KeySource) -> Result<(DataKey, WrappedK
     }
 }
 
-/// The wrapped key for the volume that is restored from a backup. The volume's other backups there may have the same data
-/// key under another user's key, and that serves as well.
+/// The wrapped key for the volume that is restored from a backup: any of the repository's that the key opens. Without a key
+/// it is the latest, since the earlier ones may have been thrown away.
 pub(super) fn key_to_restore(name: &Name, backup: &Backup, keys: &KeySource) -> Result<Option<WrappedKey>> {
-    let (name, own) = (name.to_string(), backup.snapshot().wrapped_key.clone());
-    match (keys, own) {
+    let (name, wrappings) = (name.to_string(), backup.wrapped_keys()?);
+    let unlock = |wrappings: &[WrappedKey]| keys.unlock_any(&name, wrappings).map(|it| Some(it.1.clone()));
+    match (keys, wrappings.first()) {
         (KeySource::Given { .. }, None) => Err(KeyError::NotEncrypted(name).into()),
-        (KeySource::None, own) | (_, own @ None) => Ok(own),
-        (_, Some(_)) => Ok(Some(keys.unlock_any(&name, &backup.wrapped_keys()?)?.1.clone())),
+        (KeySource::None, latest) | (_, latest @ None) => Ok(latest.cloned()),
+        (_, Some(_)) => match unlock(&wrappings) {
+            Err(KeyError::Wrong { .. } | KeyError::Malformed { .. }) => Ok(unlock(&backup.search_wrapped_keys()?)?),
+            opened => Ok(opened?),
+        },
     }
 }

@@ -207,14 +207,44 @@ fn backups_are_made_without_a_key_and_restore_in_another_cluster_with_the_key_al
     let increment = cluster.json(&format!("backup create db@b --to {url}"));
     assert!(increment["base"] == "db@a" && increment["read_bytes"] == 4096, "{increment}");
 
-    other.run(&format!("backup restore db@a as-it-was --from {url}"));
+    other.run(&format!("backup restore db@a as-it-was --from {url} --key-file {old}"));
+    other.run(&format!("backup restore db@a by-default --from {url}"));
     other.run(&format!("backup restore db@a with-new-key --from {url} --key-file {new}"));
     other.run(&format!("backup restore db@b later --from {url}"));
     assert_refused(&other, "attach later", "no key was given");
     assert_reads(&other, "as-it-was", &old);
     assert_reads(&other, "with-new-key", &new);
+    assert_reads(&other, "by-default", &new);
     let later = [READS, &["read -P 2 100M 512", "read -P 0 104858112 3584"]].concat();
     with_attached(&other, "later", &format!("--key-file {new}"), &later);
+}
+
+/// Bugs 2601 to 2603.
+#[test]
+fn the_new_key_opens_a_backup_from_before_a_rename_when_all_later_ones_are_gone() {
+    let (cluster, old) = encrypted("");
+    let (url, new) = (format!("file://{}", cluster.path("backups").display()), key(&cluster, "new"));
+    let restore = |name: &str, options: &str| {
+        cluster.run(&format!("backup restore db@a {name} --from {url} {options}"));
+        assert_reads(&cluster, name, &new);
+    };
+    cluster.run(&format!("backup create db@a --to {url}"));
+    cluster.run("volume rename db orders");
+    // The key changes while the backup runs, which takes seconds at this rate.
+    let slowly = &mut cluster.command(&format!("backup create orders@a --to {url} --bandwidth 512K"));
+    let mut backup = crate::harness::Process::spawn(slowly, cluster.path("backup.log"));
+    wait_until("it has begun", || cluster.path("backups/orders/records").exists());
+    backup.signal(Signal::STOP);
+    cluster.run(&format!("volume rekey orders --key-file {old} --new-key-file {new}"));
+    backup.signal(Signal::CONT);
+    assert!(backup.wait().success());
+    restore("first", "");
+
+    // As release 0.4.0 would have left it.
+    fs::remove_dir_all(cluster.path("backups/_keys")).unwrap();
+    restore("second", &format!("--key-file {new}"));
+    cluster.run(&format!("backup delete orders@a --from {url} --yes"));
+    restore("third", &format!("--key-file {new}"));
 }
 
 #[test]

@@ -47,8 +47,8 @@ fn first_line(path: &str, json: &[u8]) -> String {
     format!("parvol backup {hash}\n")
 }
 
-pub(crate) fn encode_record(path: &str, snapshot: &Description, record: &impl Serialize) -> Bytes {
-    let version = if snapshot.wrapped_key.is_some() { ENCRYPTED_VERSION } else { PLAIN_VERSION };
+pub(crate) fn encode_record(path: &str, is_encrypted: bool, record: &impl Serialize) -> Bytes {
+    let version = if is_encrypted { ENCRYPTED_VERSION } else { PLAIN_VERSION };
     let json = serde_json::to_string_pretty(&Versioned { version, record }).expect("plain data") + "\n";
     (first_line(path, json.as_bytes()) + &json).into()
 }

@@ -7,6 +7,7 @@ mod golden;
 mod increments;
 mod interleavings;
 mod interruptions;
+mod keys;
 mod memory;
 mod mock_s3;
 mod retention;
@@ -29,6 +30,12 @@ fn name(snapshot: &str) -> Name {
 
 fn create(objects: &dyn Objects, snapshot: &Image) -> Result<Created, Error> {
     Repository::new(objects).create(&name(snapshot.name()), snapshot, false, &Progress::default())
+}
+
+/// Backs it up under another name of its volume.
+fn create_as(objects: &dyn Objects, volume: &str, snapshot: &Image) -> Result<Created, Error> {
+    let name = format!("{volume}@{}", snapshot.name()).parse().unwrap();
+    Repository::new(objects).create(&name, snapshot, false, &Progress::default())
 }
 
 fn create_full(objects: &dyn Objects, snapshot: &Image) -> Result<Created, Error> {

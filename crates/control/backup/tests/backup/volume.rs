@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parvol_backup::{Description, Extents, Sink, Snapshot, Source, VolumeError};
-use parvol_types::Range;
+use parvol_types::{Range, WrappedKey};
 
 use crate::{GIB, KIB, MIB};
 
@@ -26,6 +26,10 @@ pub struct Image {
     pub deleted: Vec<String>,
     pub cluster: u32,
     pub is_unreadable: bool,
+    /// Its volume's when a backup begins.
+    pub key: Option<WrappedKey>,
+    /// What that is changed to during the backup.
+    pub later_key: Option<WrappedKey>,
 }
 
 impl Image {
@@ -146,8 +150,12 @@ impl Snapshot for Image {
             size_bytes: self.size_bytes,
             chunk_bytes: 64 * MIB,
             taken_at,
-            wrapped_key: None,
+            wrapped_key: self.key.clone(),
         }
+    }
+
+    fn present_key(&self) -> Option<WrappedKey> {
+        self.later_key.clone().or(self.key.clone())
     }
 
     fn earlier(&self) -> Vec<String> {
