@@ -59,9 +59,10 @@ fn code_of(error: &(dyn Error + 'static)) -> Option<ErrorCode> {
     if let Some(error) = error.downcast_ref::<KeyError>() {
         return match error {
             KeyError::Unreadable { .. } | KeyError::Malformed { .. } => Some(ErrorCode::Invalid),
-            KeyError::Missing(_) | KeyError::Wrong { .. } | KeyError::NotEncrypted(_) => {
-                Some(ErrorCode::Refused)
-            }
+            KeyError::Missing(_)
+            | KeyError::Wrong { .. }
+            | KeyError::NotEncrypted(_)
+            | KeyError::NoLongerEncrypted { .. } => Some(ErrorCode::Refused),
             KeyError::Replaced(_) => Some(ErrorCode::Changed),
             KeyError::Command(_) => None,
         };

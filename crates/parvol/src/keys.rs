@@ -1,12 +1,14 @@
 //! Where a command gets the key of an encrypted volume: from `--key-file`, or else from `key_command`.
 
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
-use parvol_encryption::{KeyCommand, KeySource};
+use parvol_encryption::{KeyCommand, KeySource, KnownVolumes};
 use serde::{Deserialize, Serialize};
+
+use crate::process;
 
 /// Well within the time for which a takeover may wait.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
@@ -42,8 +44,8 @@ pub enum CommandSetting {
 }
 
 impl CommandSetting {
-    /// It runs in the configuration's directory.
-    pub fn into_source(self, base: &Path) -> KeySource {
+    /// `config` is the file that has it, and `base` that file's directory.
+    pub fn into_source(self, config: &Path, base: &Path) -> KeySource {
         let words = match self {
             Self::Line(line) => vec!["/bin/sh".into(), "-c".into(), line],
             Self::Words(words) => words,
@@ -52,6 +54,16 @@ impl CommandSetting {
             words,
             directory: Path::new(".").join(base),
             timeout: COMMAND_TIMEOUT,
+            known: Some(known_volumes(config)),
         })
     }
+}
+
+/// Each configuration has its own, since a host may use several clusters, and only the managers would say which this is.
+fn known_volumes(config: &Path) -> KnownVolumes {
+    // A link may be pointed elsewhere, and is still the same configuration.
+    let config = std::path::absolute(config).unwrap_or_else(|_| config.into());
+    let state = process::service_state_directory().unwrap_or_else(process::user_state_directory);
+    let within = config.components().filter(|part| matches!(part, Component::Normal(_)));
+    KnownVolumes(state.join("encrypted-volumes").join(PathBuf::from_iter(within)))
 }

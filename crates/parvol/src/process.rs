@@ -4,10 +4,10 @@ use std::cell::Cell;
 use std::fs::{self, File};
 use std::io::Write;
 use std::panic::{self, AssertUnwindSafe};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{env, thread};
 
 use anyhow::{Context, Result, ensure};
 use rustix::fs::Mode;
@@ -113,4 +113,19 @@ impl PidFile {
         File::open(path).ok()?.try_lock_shared().err()?;
         Pid::from_raw(fs::read_to_string(path).ok()?.trim().parse::<i32>().ok()?.max(0))
     }
+}
+
+/// Where systemd, or the user, has said to keep what must outlast this process.
+pub fn service_state_directory() -> Option<PathBuf> {
+    directory_in("STATE_DIRECTORY")
+}
+
+/// Where such things go otherwise.
+pub fn user_state_directory() -> PathBuf {
+    let of_user = directory_in("XDG_STATE_HOME").or_else(|| Some(env::home_dir()?.join(".local/state")));
+    of_user.unwrap_or("/var/lib".into()).join("parvol")
+}
+
+fn directory_in(variable: &str) -> Option<PathBuf> {
+    env::split_paths(&env::var_os(variable)?).find(|it| it.is_absolute())
 }

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
-use crate::KeyError;
-use crate::user_key::{MAX_KEY_BYTES, read_saved};
+use crate::user_key::{MAX_SAVED_BYTES, read_saved};
+use crate::{KeyError, KnownVolumes};
 
 const POLL: Duration = Duration::from_millis(2);
 
@@ -21,6 +21,9 @@ pub struct KeyCommand {
     pub directory: PathBuf,
     /// When it is killed.
     pub timeout: Duration,
+    /// The volumes that are refused unless they are encrypted.
+    #[serde(default)]
+    pub known: Option<KnownVolumes>,
 }
 
 impl KeyCommand {
@@ -30,6 +33,8 @@ impl KeyCommand {
         let mut command = Command::new(program);
         command.args(arguments).current_dir(&self.directory).stdin(Stdio::null()).stdout(Stdio::piped());
         command.env("PARVOL_VOLUME", volume).env("PARVOL_KEY_ID", key_id);
+        // A mount's gateway blocks some, and a program inherits that.
+        parvol_io::unblock_signals(&mut command);
         let mut child =
             command.spawn().map_err(|error| KeyError::Command(format!("cannot run {program}: {error}")))?;
         let printed = self.await_output(&mut child);
@@ -46,7 +51,7 @@ impl KeyCommand {
             if let Some(status) = child.try_wait().map_err(failed)?.filter(|_| reading.is_finished()) {
                 let printed = reading.join().expect("reading does not panic").map_err(failed)?;
                 // One that prints too much dies of the closed pipe, which is not the cause.
-                let is_whole = status.success() || printed.len() > MAX_KEY_BYTES;
+                let is_whole = status.success() || printed.len() > MAX_SAVED_BYTES;
                 return if is_whole { Ok(printed) } else { Err(format!("ended with {status}")) };
             }
             thread::sleep(POLL);

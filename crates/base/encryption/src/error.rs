@@ -18,6 +18,11 @@ pub enum KeyError {
         "{0} is not encrypted, so leave out --key-file; `parvol volume clone --encrypt` makes an encrypted copy of it"
     )]
     NotEncrypted(String),
+    #[error(
+        "{name} was encrypted when this host last used it, and the managers now present it as not encrypted, so nothing was \
+         read or written; if you have replaced it with a volume that is not, delete {file}"
+    )]
+    NoLongerEncrypted { name: String, file: String },
     #[error("{0} was deleted and made again after its key had been checked; repeat the command")]
     Replaced(String),
     #[error("cannot read the key file {path}: {reason}")]
@@ -45,7 +50,7 @@ pub enum Malformed {
     #[error("repeats a few bytes, so it could be guessed")]
     Repetitive,
     #[error(
-        "is text that is not the hex or base64 of random bytes, such as a passphrase, or a key with a label, a comment or quotes"
+        "is text that is not the hex or base64 of random bytes, such as a passphrase, a key with a label, a comment, quotes or a control character, or UTF-16 without a byte order mark"
     )]
     OtherText,
 }

@@ -5,9 +5,10 @@ use std::path::Path;
 
 use parvol_types::WrappedKey;
 use serde::{Deserialize, Serialize};
+use tracing::warn;
 
-use crate::user_key::read_saved;
-use crate::{DataKey, KeyCommand, KeyError, UserKey};
+use crate::user_key::{is_misread, read_saved};
+use crate::{DataKey, KeyCommand, KeyError, Malformed, UserKey};
 
 /// What a process has to open a volume with. Methods take the volume's or the snapshot's name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +22,9 @@ pub enum KeySource {
         origin: String,
         /// The key.
         key: UserKey,
+        /// It is text that does not spell this key. It still opens what release 0.4.0 made with it, and wraps nothing.
+        #[serde(default)]
+        is_misread: bool,
     },
     /// It is run for each volume that is encrypted.
     Command(KeyCommand),
@@ -42,7 +46,7 @@ impl KeySource {
     /// `origin` is for messages, as in "the key in db.key".
     pub fn parse(origin: String, saved: &[u8]) -> Result<Self, KeyError> {
         match UserKey::parse(saved) {
-            Ok(key) => Ok(Self::Given { origin, key }),
+            Ok(key) => Ok(Self::Given { origin, key, is_misread: is_misread(saved) }),
             Err(problem) => Err(KeyError::Malformed { origin, problem }),
         }
     }
@@ -56,12 +60,32 @@ impl KeySource {
     /// The key with which to encrypt and decrypt a volume's sectors, unless they are to be left as they are.
     pub fn unlock(&self, name: &str, wrapped: Option<&WrappedKey>) -> Result<Option<DataKey>, KeyError> {
         match (self, wrapped) {
-            (Self::AsStored, _) | (Self::None | Self::Command(_), None) => Ok(None),
+            (Self::AsStored, _) | (Self::None, None) => Ok(None),
+            (Self::Command(command), None) => {
+                command.known.iter().try_for_each(|known| known.check_plain(volume_of(name))).map(|()| None)
+            }
             (Self::Given { .. }, None) => Err(KeyError::NotEncrypted(name.into())),
             (Self::Unlocked(key), Some(wrapped)) if key.id() == wrapped.id => Ok(Some(key.clone())),
             (Self::Unlocked(_), _) => Err(KeyError::Replaced(name.into())),
-            (_, Some(wrapped)) => Ok(Some(self.unlock_any(name, std::slice::from_ref(wrapped))?.0)),
+            (_, Some(wrapped)) => {
+                let (key, _) = self.unlock_any(name, std::slice::from_ref(wrapped))?;
+                self.note(name, true);
+                Ok(Some(key))
+            }
         }
+    }
+
+    /// With a command, it remembers whether the name is to be an encrypted volume's. Only the user's own word may deny that.
+    pub fn note(&self, name: &str, is_encrypted: bool) {
+        if let Self::Command(KeyCommand { known: Some(known), .. }) = self {
+            known.set(volume_of(name), is_encrypted);
+        }
+    }
+
+    /// The same for a volume that the user has renamed. `is_encrypted` is what the managers say of it.
+    pub fn note_rename(&self, name: &str, new: &str, is_encrypted: bool) {
+        let was_known = matches!(self.unlock(name, None), Err(KeyError::NoLongerEncrypted { .. }));
+        self.note(new, is_encrypted || was_known);
     }
 
     /// The same as a source, which from then on needs neither the user's key nor a command.
@@ -75,25 +99,44 @@ impl KeySource {
         name: &str,
         wrappings: &'a [WrappedKey],
     ) -> Result<(DataKey, &'a WrappedKey), KeyError> {
-        let (origin, key) = self.user_key(name, &wrappings[0].id)?;
+        let (origin, key, is_misread) = self.user_key(name, &wrappings[0].id)?;
         let opened = wrappings.iter().find_map(|wrapped| Some((DataKey::unwrap(wrapped, &key)?, wrapped)));
-        opened.ok_or_else(|| KeyError::Wrong { name: name.into(), origin })
+        match opened {
+            None if is_misread => Err(KeyError::Malformed { origin, problem: Malformed::OtherText }),
+            None => Err(KeyError::Wrong { name: name.into(), origin }),
+            Some(opened) => {
+                if is_misread {
+                    warn!(
+                        "{origin} is text that does not spell the key of {name}, which only those very bytes open; \
+                         give it a new key with `parvol volume rekey`"
+                    );
+                }
+                Ok(opened)
+            }
+        }
     }
 
     /// Wraps a data key with the user's key.
-    pub fn wrap(&self, name: &str, key: &DataKey) -> Result<WrappedKey, KeyError> {
-        Ok(key.wrap(&self.user_key(name, &key.id())?.1))
+    pub fn wrap(&self, name: &str, data_key: &DataKey) -> Result<WrappedKey, KeyError> {
+        match self.user_key(name, &data_key.id())? {
+            (origin, _, true) => Err(KeyError::Malformed { origin, problem: Malformed::OtherText }),
+            (_, key, false) => Ok(data_key.wrap(&key)),
+        }
     }
 
-    fn user_key(&self, name: &str, key_id: &str) -> Result<(String, UserKey), KeyError> {
+    /// The fields of [`Self::Given`].
+    fn user_key(&self, name: &str, key_id: &str) -> Result<(String, UserKey, bool), KeyError> {
         match self {
-            Self::Given { origin, key } => Ok((origin.clone(), key.clone())),
+            Self::Given { origin, key, is_misread } => Ok((origin.clone(), key.clone(), *is_misread)),
             Self::Command(command) => {
-                let volume = name.split_once('@').map_or(name, |(volume, _)| volume);
-                let printed = command.run(volume, key_id)?;
+                let printed = command.run(volume_of(name), key_id)?;
                 Self::parse("the output of `key_command`".into(), &printed)?.user_key(name, key_id)
             }
             Self::None | Self::Unlocked(_) | Self::AsStored => Err(KeyError::Missing(name.into())),
         }
     }
+}
+
+fn volume_of(name: &str) -> &str {
+    name.split_once('@').map_or(name, |(volume, _)| volume)
 }

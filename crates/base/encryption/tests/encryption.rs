@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use parvol_encryption::{DataKey, KeyCommand, KeyError, KeySource, Malformed, SectorCipher, UserKey};
+use parvol_encryption::{
+    DataKey, KeyCommand, KeyError, KeySource, KnownVolumes, Malformed, SectorCipher, UserKey,
+};
 use parvol_types::WrappedKey;
 
 const HEX: &str = "e0e1e2e3e4e5e6e7e8e9eaebecedeeeff0f1f2f3f4f5f6f7f8f9fafbfcfdfeff";
@@ -127,6 +129,87 @@ fn what_is_not_a_key_is_refused_with_its_cause() {
     }
 }
 
+/// Bug 2604.
+#[test]
+fn text_that_spells_another_key_or_none_wraps_nothing_and_opens_what_the_last_release_made_with_it() {
+    let utf16 = |text: String| Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+    let latin1 = |text: String| Vec::from_iter(text.chars().map(|it| it as u8));
+    let russian = "хранилище ключей запечатано, повторите попытку позже";
+    let taken_as_raw = [
+        utf16(format!("{HEX}\r\n")),
+        utf16(BASE64.into()),
+        utf16(format!("\u{feff}# Schlüssel\r\n{HEX}\r\n")),
+        utf16(format!("\u{feff}{russian}")),
+        latin1(format!("# Schlüssel\n{BASE64}\n")),
+        latin1("ein längerer Satz, den man sich merkt".into()),
+        encoding_rs::KOI8_R.encode(russian).0.into(),
+        format!("{HEX}\0").into(),
+        format!("{BASE64}\x1a").into(),
+        format!("\x1b[31m{russian}\x1b[0m\n").into(),
+        "\x1b[31mError: the vault is sealed, try again later\x1b[0m\n".into(),
+    ];
+    for raw in &taken_as_raw {
+        let hex = String::from_iter(raw.iter().map(|byte| format!("{byte:02x}")));
+        assert_eq!(UserKey::parse(raw), UserKey::parse(hex.as_bytes()));
+        KeySource::parse("its hex".into(), hex.as_bytes()).unwrap().wrap("db", &data_key()).unwrap();
+    }
+    for saved in taken_as_raw.into_iter().chain([format!("0x{HEX}").into(), format!("key\n{HEX}").into()]) {
+        let source = KeySource::parse("the key".into(), &saved).unwrap();
+        for refusal in
+            [source.wrap("db", &data_key()).map(drop), source.unlock("db", Some(&wrapped())).map(drop)]
+        {
+            assert!(
+                matches!(refusal, Err(KeyError::Malformed { problem: Malformed::OtherText, .. })),
+                "{saved:?}"
+            );
+        }
+        let made = data_key().wrap(&UserKey::parse(&saved).unwrap());
+        assert_eq!(source.unlock("db", Some(&made)).unwrap(), Some(data_key()));
+    }
+}
+
+#[test]
+fn random_keys_of_every_length_are_taken_raw_and_as_hex() {
+    // The cipher is the source of random bytes, the same in each run.
+    let random = SectorCipher::new(&data_key()).encrypt(0, &vec![0; 1 << 20]);
+    for raw in [32, 33, 64, 4096, 8192].into_iter().flat_map(|length| random.chunks_exact(length)) {
+        let hex = String::from_iter(raw.iter().map(|byte| format!("{byte:02x}"))) + "\n";
+        let wrap =
+            |saved| KeySource::parse("the key".into(), saved).unwrap().wrap("db", &data_key()).unwrap();
+        assert_eq!(wrap(raw), wrap(hex.as_bytes()));
+    }
+}
+
+/// Bug 2605.
+#[test]
+fn a_name_that_a_command_has_opened_is_refused_as_plain_until_the_user_says_otherwise() {
+    let directory = tempfile::tempdir().unwrap();
+    let source = || {
+        KeySource::Command(KeyCommand {
+            words: vec!["echo".into(), HEX.into()],
+            directory: ".".into(),
+            timeout: Duration::from_secs(600),
+            known: Some(KnownVolumes(directory.path().join("a/b"))),
+        })
+    };
+    let is_refused = |name| matches!(source().unlock(name, None), Err(KeyError::NoLongerEncrypted { .. }));
+    source().unlock("db", Some(&wrapped())).unwrap();
+    source().note_rename("db", "orders", false);
+    assert_eq!(["db", "db@monday", "orders", "wal"].map(is_refused), [true, true, true, false]);
+    source().note_rename("wal", "db", false);
+    assert!(!is_refused("db"));
+}
+
+/// Bug 2606.
+#[test]
+fn a_command_has_no_signal_blocked() {
+    let _blocked = parvol_io::take_signals(&[15]);
+    let words =
+        ["sed", "-n", &format!("s/^SigBlk:\\s*0*$/{HEX}/p"), "/proc/self/status"].map(String::from).into();
+    let command = KeyCommand { words, directory: ".".into(), timeout: Duration::from_secs(600), known: None };
+    assert_eq!(KeySource::Command(command).unlock("db", Some(&wrapped())).unwrap(), Some(data_key()));
+}
+
 #[test]
 fn no_source_mixes_plain_text_and_encrypted_sectors() {
     let given = KeySource::parse("the key".into(), HEX.as_bytes()).unwrap();
@@ -140,7 +223,10 @@ fn no_source_mixes_plain_text_and_encrypted_sectors() {
     let shown = format!("{given:?} {unlocked:?}");
     assert_eq!(
         shown,
-        format!("Given {{ origin: \"the key\", key: UserKey }} Unlocked(DataKey({}))", wrapped().id)
+        format!(
+            "Given {{ origin: \"the key\", key: UserKey, is_misread: false }} Unlocked(DataKey({}))",
+            wrapped().id
+        )
     );
 }
 
@@ -150,7 +236,12 @@ fn a_command_is_told_the_volume_and_must_print_a_key_and_succeed_in_time() {
     std::fs::write(directory.path().join(format!("db-{}", wrapped().id)), BASE64).unwrap();
     let unlock = |words: &[&str], timeout| {
         let words = words.iter().map(|&word| word.into()).collect();
-        let source = KeySource::Command(KeyCommand { words, directory: directory.path().into(), timeout });
+        let source = KeySource::Command(KeyCommand {
+            words,
+            directory: directory.path().into(),
+            timeout,
+            known: None,
+        });
         assert_eq!(source.unlock("plain", None).unwrap(), None);
         source.unlock("db@monday", Some(&wrapped())).map_err(|error| error.to_string())
     };

@@ -150,7 +150,10 @@ impl Admin {
     }
 
     pub(super) fn new_volume(&self, name: &str, origin: &Origin) -> Result<NewVolume> {
-        NewVolume::open(&self.managers, name, origin, owner_name()).map_err(|error| anyhow!(error))
+        let volume =
+            NewVolume::open(&self.managers, name, origin, owner_name()).map_err(|error| anyhow!(error))?;
+        self.key_command.note(name, origin.wrapped_key.is_some());
+        Ok(volume)
     }
 }
 

@@ -32,6 +32,7 @@ impl Admin {
             let revision = present.revision.saturating_add(1);
             self.managers.rekey(name, id, &WrappedKey { revision, ..new.wrap(name, &key)? })?;
         }
+        self.key_command.note(name, true);
         let volume = self.once_stored(name, |_| true)?;
         let is_kept = new.unlock(name, volume.summary.wrapped_key.as_ref()).is_ok();
         ensure!(is_kept, Rejection::KeyChanged);
@@ -51,6 +52,16 @@ impl Admin {
         Ok(())
     }
 
+    /// The key for a volume that is to be made. If one that exists will do, a key that opens it need not be fit for a new one.
+    pub(super) fn key_to_create(&self, name: &str, keys: &KeySource, may_exist: bool) -> Result<WrappedKey> {
+        new_key(name, keys).map(|it| it.1).or_else(|error| {
+            let is_malformed = matches!(error.downcast_ref(), Some(KeyError::Malformed { .. }));
+            let existing =
+                (may_exist && is_malformed).then(|| self.managers.wrapped_key(name).ok()?.1).flatten();
+            existing.filter(|it| keys.unlock(name, Some(it)).is_ok()).ok_or(error)
+        })
+    }
+
     /// The key for a volume that is to be filled with plain text. One whose fill was interrupted has its key already.
     pub(super) fn key_to_fill(&self, name: &str, keys: &KeySource) -> Result<(DataKey, WrappedKey)> {
         let unfinished = match self.managers.volume(name) {
@@ -64,15 +75,15 @@ impl Admin {
     }
 }
 
-pub(super) fn new_key(name: &str, keys: &KeySource) -> Result<(DataKey, WrappedKey)> {
+fn new_key(name: &str, keys: &KeySource) -> Result<(DataKey, WrappedKey)> {
     let advice = "--encrypt needs a key; pass --key-file, or set `key_command` in the configuration";
     ensure!(*keys != KeySource::None, ErrorCode::Invalid.because(advice));
     let key = DataKey::generate();
     let wrapped = keys.wrap(name, &key)?;
     let advice = "`key_command` prints another key each time, so nothing would open the volume; correct it";
-    match keys.unlock(name, Some(&wrapped)) {
+    match keys.unlock_any(name, std::slice::from_ref(&wrapped)).map(drop) {
         Err(KeyError::Wrong { .. }) => Err(ErrorCode::Invalid.because(advice).into()),
-        opened => Ok(opened.map(|_| (key, wrapped))?),
+        opened => Ok(opened.map(|()| (key, wrapped))?),
     }
 }
 
@@ -85,7 +96,9 @@ pub(super) fn key_to_restore(name: &Name, backup: &Backup, keys: &KeySource) -> 
         (KeySource::Given { .. }, None) => Err(KeyError::NotEncrypted(name).into()),
         (KeySource::None, latest) | (_, latest @ None) => Ok(latest.cloned()),
         (_, Some(_)) => match unlock(&wrappings) {
-            Err(KeyError::Wrong { .. } | KeyError::Malformed { .. }) => Ok(unlock(&backup.search_wrapped_keys()?)?),
+            Err(KeyError::Wrong { .. } | KeyError::Malformed { .. }) => {
+                Ok(unlock(&backup.search_wrapped_keys()?)?)
+            }
             opened => Ok(opened?),
         },
     }

@@ -51,11 +51,12 @@ impl Admin {
     pub fn connect(global: &Global) -> Result<Self> {
         let (config, base) = global.load::<ClientConfig>()?;
         let credential = security::load(base, config.credential.as_deref())?;
+        let key_command = config.key_command.zip(global.config.as_deref());
         Ok(Self {
             managers: config::managers(config.managers, credential)?.with_retry_for(TIMEOUT),
             json: global.json,
             never_restored: config.never_restored,
-            key_command: config.key_command.map(|it| it.into_source(base)).unwrap_or_default(),
+            key_command: key_command.map(|(it, path)| it.into_source(path, base)).unwrap_or_default(),
         })
     }
 

@@ -9,7 +9,6 @@ use parvol_api::remote::CallError;
 use parvol_api::{Create, ErrorCode, Rejection, VolumeSummary, VolumeView};
 use parvol_types::control::IoLimits;
 
-use super::encryption::new_key;
 use super::{Admin, report_deletion};
 use crate::failure::unless;
 use crate::output::{confirm, date_of, list, report, table, with_sentences, word};
@@ -31,7 +30,8 @@ impl Admin {
         if_not_exists: bool,
     ) -> Result<()> {
         let keys = encryption.map(|file| self.keys(file)).transpose()?;
-        let wrapped_key = keys.as_ref().map(|keys| new_key(name, keys)).transpose()?.map(|it| it.1);
+        let wrapped_key =
+            keys.as_ref().map(|keys| self.key_to_create(name, keys, if_not_exists)).transpose()?;
         let request = Create {
             name: name.into(),
             size: size.0,
@@ -41,6 +41,7 @@ impl Admin {
         };
         let made =
             unless(ErrorCode::Exists, if_not_exists, self.managers.create(&request).map_err(Into::into))?;
+        made.iter().for_each(|_| self.key_command.note(name, keys.is_some()));
         let volume = self.once_led(name)?;
         let found = &volume.summary;
         let differs = found.size < size.0
@@ -78,7 +79,9 @@ impl Admin {
                 outcome => break outcome.map(drop)?,
             };
         }
-        report(self.json, &self.once_stored(new, |_| true)?, |_| format!("Renamed {name} to {new}."))
+        let volume = self.once_stored(new, |_| true)?;
+        self.key_command.note_rename(name, new, volume.summary.wrapped_key.is_some());
+        report(self.json, &volume, |_| format!("Renamed {name} to {new}."))
     }
 
     pub fn set_limits(&self, name: &str, iops: Option<u64>, bandwidth: Option<Size>) -> Result<()> {

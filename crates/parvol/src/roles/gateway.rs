@@ -1,10 +1,10 @@
 //! `parvol attach`: a gateway with the NBD front end.
 
+use std::fs;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::{env, fs};
 
 use anyhow::{Context, Result};
 use parvol_api::remote::Managers;
@@ -135,11 +135,8 @@ fn serve(
 
 /// A service has its own, since systemd removes its socket's directory at a stop. Otherwise only a port needs the user's.
 fn state_directory(endpoint: &Endpoint) -> Option<PathBuf> {
-    let named = |variable| env::split_paths(&env::var_os(variable)?).find(|it| it.is_absolute());
-    let of_user = || named("XDG_STATE_HOME").or_else(|| Some(env::home_dir()?.join(".local/state")));
     let is_port = matches!(endpoint, Endpoint::Tcp { .. });
-    named("STATE_DIRECTORY")
-        .or_else(|| is_port.then(|| of_user().unwrap_or("/var/lib".into()).join("parvol")))
+    process::service_state_directory().or_else(|| is_port.then(process::user_state_directory))
 }
 
 /// How the managers describe this process to whoever else wants its volume.

@@ -269,6 +269,30 @@ fn a_command_in_the_configuration_gives_each_volume_its_key() {
     assert_reads(&cluster, "db", &key);
 }
 
+/// Bug 2605.
+#[test]
+fn no_manager_presents_a_volume_as_plain_to_a_client_that_has_opened_it_with_its_command() {
+    let (cluster, _) = encrypted("");
+    let config = fs::read_to_string(cluster.path("client.toml")).unwrap();
+    fs::write(cluster.path("host.toml"), format!("key_command = 'cat first.key'\n{config}")).unwrap();
+    let host = format!("--config {}", cluster.path("host.toml").display());
+    with_attached(&cluster, "db", &host, READS);
+    // To that client, this is the same as managers that leave the key out of their answers.
+    cluster.run("volume delete db --force --yes");
+    cluster.run(&format!("volume create db {SHAPE}"));
+    for options in ["", "--force", "--resume", "--read-only"] {
+        assert_refused(
+            &cluster,
+            &format!("attach db {options} {host}"),
+            "was encrypted when this host last used it",
+        );
+    }
+    assert_eq!(cluster.api().volume("db").unwrap().summary.epoch.number, 0);
+    cluster.run("volume delete db --yes");
+    cluster.run(&format!("volume create db {SHAPE} {host}"));
+    with_attached(&cluster, "db", &host, WRITES);
+}
+
 #[test]
 fn a_release_without_encryption_can_neither_attach_nor_restore_an_encrypted_volume() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
