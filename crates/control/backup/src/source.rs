@@ -59,6 +59,9 @@ pub struct Description {
     /// Present if the bytes are encrypted. It is the one that the volume had when the record was written.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub wrapped_key: Option<WrappedKey>,
+    /// The snapshots of other volumes that were taken together with it, by their names then. Release 0.4.0 recorded none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub group: Vec<String>,
 }
 
 impl Description {

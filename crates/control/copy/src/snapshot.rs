@@ -133,6 +133,7 @@ impl Snapshot for OpenSnapshot {
             chunk_bytes: self.chunk_bytes,
             taken_at,
             wrapped_key: self.wrapped_key.clone(),
+            group: self.view.group.clone(),
         }
     }
 

@@ -96,6 +96,7 @@ pub enum BackupCommand {
     /// Delete a volume's old backups
     ///
     /// A backup is deleted only if enough later ones are complete, and all of their objects are there.
+    /// If it is one of a group, so must those of the group's other volumes be.
     /// Backups of another cluster's volume, or of an earlier volume of the same name, are left alone.
     Prune(Prune),
 }
@@ -231,6 +232,13 @@ impl Admin {
             ensure!(is_together, ErrorCode::Refused.because(apart));
             let wrapped_key = key_to_restore(name, backup, keys)?;
             origins.push(Origin { wrapped_key, ..Origin::of(format!("backup {name}"), backup.snapshot()) });
+        }
+        let (first, group) = (&targets[0].0, &backups[0].snapshot().group);
+        if targets.len() <= group.len() {
+            warn!(
+                "{first} was taken together with {}; a database that is on them all needs them all",
+                group.join(", ")
+            );
         }
         let (mut is_restored, mut new_bytes) = (Vec::new(), 0);
         for (((_, new), backup), origin) in targets.iter().zip(&backups).zip(&origins) {

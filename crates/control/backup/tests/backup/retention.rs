@@ -1,15 +1,28 @@
 //! Which backups expire.
 
-use parvol_backup::{Description, Error, Objects, Pruning, Repository, Retention};
+use parvol_backup::{Description, Error, Objects, Pruning, Repository, Retention, State};
 
 use crate::memory::Memory;
 use crate::volume::Image;
-use crate::{KIB, assert_sound, create, delete, start_only, with};
+use crate::{KIB, assert_sound, create, create_as, delete, start_only, with};
 
 /// For the volume of cluster 0, whose snapshots are in the order of their names' last letters.
 fn plan<'a>(objects: &'a dyn Objects, keep: usize, prefix: &str) -> Result<Pruning<'a>, Error> {
-    let position = |it: &Description| it.identity.strip_prefix("0/")?.bytes().last().map(u64::from);
-    let retention = Retention { volume: "db", position: &position, prefix, keep: keep.try_into().unwrap() };
+    plan_of(objects, ("db", 0), keep, prefix)
+}
+
+/// An image's `cluster` stands for its volume here, and snapshots of one name are one instant.
+fn plan_of<'a>(
+    objects: &'a dyn Objects,
+    (volume, id): (&str, u32),
+    keep: usize,
+    prefix: &str,
+) -> Result<Pruning<'a>, Error> {
+    let position =
+        |it: &Description| it.identity.strip_prefix(&format!("{id}/"))?.bytes().last().map(u64::from);
+    let are_one_instant = &|one: &Description, other: &Description| one.identity[1..] == other.identity[1..];
+    let retention =
+        Retention { volume, position: &position, are_one_instant, prefix, keep: keep.try_into().unwrap() };
     Repository::new(objects).plan_pruning(&retention)
 }
 
@@ -102,4 +115,65 @@ fn an_increment_does_not_count_for_its_broken_full_twin() {
     }
     assert_eq!(prune(&memory, 1, "").unwrap(), "");
     assert_sound(&memory, &a);
+}
+
+/// Bug 2607. Each night ends in one of four ways, and the volumes are pruned after it in either order.
+#[test]
+fn a_group_always_keeps_as_many_whole_nights_as_it_was_told_to_and_no_more() {
+    let (nights, volumes) = (nights("a b c d e f g"), [("db", 0), ("wal", 1)]);
+    for case in 0..128 {
+        let (memory, mut whole) = (Memory::default(), Vec::new());
+        let repository = Repository::new(&memory);
+        for (night, db) in nights.iter().enumerate() {
+            let mut wal = db.clone();
+            wal.cluster = 1;
+            let ending = if (2..5).contains(&night) { case >> (2 * night - 3) & 3 } else { 0 };
+            wal.is_unreadable = ending == 1;
+            (ending != 2).then(|| create(&memory, db).unwrap());
+            (ending != 3).then(|| create_as(&memory, "wal", &wal).ok());
+            whole.extend((ending == 0).then_some(db.name()));
+            for volume in [volumes[case % 2], volumes[1 - case % 2]] {
+                plan_of(&memory, volume, 2, "").unwrap().run().unwrap().freed_bytes.unwrap();
+            }
+            let listed = repository.list().unwrap();
+            let complete = |night| {
+                listed.iter().filter(|it| it.name.snapshot() == night && it.state == State::Complete).count()
+            };
+            assert!(whole.iter().rev().take(2).all(|&night| complete(night) == 2), "case {case}: {listed:?}");
+        }
+        assert_eq!(repository.list().unwrap().len(), 4, "case {case}");
+    }
+}
+
+#[test]
+fn a_plan_is_void_once_the_other_half_of_a_night_that_it_keeps_is_deleted() {
+    let memory = Memory::default();
+    for mut image in nights("a b") {
+        create(&memory, &image).unwrap();
+        image.cluster = 1;
+        create_as(&memory, "wal", &image).unwrap();
+    }
+    let pruning = plan(&memory, 1, "").unwrap();
+    Repository::new(&memory).delete(&"wal@b".parse().unwrap()).unwrap();
+    assert!(matches!(pruning.run(), Err(Error::Unsettled(_))));
+}
+
+/// Bug 2608.
+#[test]
+fn backups_under_an_earlier_name_count_and_expire_also_if_pruning_is_interrupted() {
+    let (before, nights) = (Memory::default(), nights("a b c"));
+    nights[..2].iter().for_each(|image| _ = create_as(&before, "old", image).unwrap());
+    nights[1..].iter().for_each(|image| _ = create(&before, image).unwrap());
+    assert_eq!(prune(&before.copy(), 3, "").unwrap(), "", "one snapshot under two names counts once");
+    assert_eq!(prune(&before.copy(), 2, "").unwrap(), "a");
+    for steps in 0.. {
+        let memory = before.copy();
+        let has_ended = prune(&memory.failing_after(steps), 1, "").is_ok();
+        prune(&memory, 1, "").unwrap();
+        assert!(memory.all().keys().all(|it| !it.starts_with("old/") || it.contains("/records/")), "{steps}");
+        assert_sound(&memory, &nights[2]);
+        if has_ended {
+            break;
+        }
+    }
 }

@@ -151,6 +151,7 @@ impl Snapshot for Image {
             chunk_bytes: 64 * MIB,
             taken_at,
             wrapped_key: self.key.clone(),
+            group: Vec::new(),
         }
     }
 

@@ -38,7 +38,13 @@ impl Admin {
         let (volume, prefix) = (&*command.volume, command.prefix.as_deref().unwrap_or_default());
         let (cluster, volume_id) = (self.managers.cluster()?, self.managers.identify(volume)?.id);
         let position = |it: &Description| parvol_copy::snapshot_id(it, cluster, volume_id).map(|id| id.0);
-        let retention = Retention { volume, position: &position, prefix, keep: command.keep };
+        let retention = Retention {
+            volume,
+            position: &position,
+            are_one_instant: &parvol_copy::are_one_instant,
+            prefix,
+            keep: command.keep,
+        };
         let bucket = command.from.open()?;
         let pruning = Repository::new(&bucket).plan_pruning(&retention)?;
         let mut snapshots =
