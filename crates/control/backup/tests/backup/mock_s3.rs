@@ -15,6 +15,7 @@ pub struct Request {
     pub method: String,
     pub url: Url,
     pub is_conditional: bool,
+    pub has_checksum: bool,
     pub body: Bytes,
 }
 
@@ -86,6 +87,11 @@ pub struct MockS3 {
 
 impl MockS3 {
     pub fn start() -> Self {
+        Self::with(&[])
+    }
+
+    /// Its client has these variables too.
+    pub fn with(more: &[(&str, &str)]) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let endpoint = format!("http://{}", listener.local_addr().unwrap());
         let handler = Arc::new(Mutex::new(Box::new(|_| refusal(403, "AccessDenied")) as Handler));
@@ -102,7 +108,8 @@ impl MockS3 {
             ("AWS_ACCESS_KEY_ID", "key"),
             ("AWS_SECRET_ACCESS_KEY", "secret"),
         ];
-        let variables = variables.map(|(name, value)| (name.into(), value.into())).into();
+        let variables =
+            variables.iter().chain(more).map(|&(name, value)| (name.into(), value.into())).collect();
         let settings = S3Settings { variables, may_use_instance_credentials: false };
         Self { handler, bucket: Bucket::open("s3://bucket", &settings, false).unwrap() }
     }
@@ -126,8 +133,13 @@ fn converse(mut stream: &TcpStream, handler: &Mutex<Handler>) -> Option<()> {
         let mut words = head.first()?.split(' ');
         let (method, url) =
             (words.next()?.into(), Url::parse(&format!("s3://mock{}", words.next()?)).unwrap());
-        let request =
-            Request { method, url, is_conditional: header("if-none-match").is_some(), body: body.into() };
+        let request = Request {
+            method,
+            url,
+            is_conditional: header("if-none-match").is_some(),
+            has_checksum: header("x-amz-checksum-sha256").is_some(),
+            body: body.into(),
+        };
         let (status, body) =
             if request.url.path() == "/page" { (200, WEB_PAGE) } else { handler.lock().unwrap()(request) };
         let head = format!(

@@ -124,3 +124,22 @@ fn a_server_that_lets_a_late_manifest_replace_the_first_loses_nothing() {
     assert_sound(&*memory, &b);
     created.unwrap();
 }
+
+/// Bug 2609.
+#[test]
+fn each_upload_has_the_checksum_that_object_lock_demands_unless_that_is_turned_off() {
+    for (variables, demanded) in
+        [(&[][..], true), (&[("AWS_REQUEST_CHECKSUM_CALCULATION", "WHEN_REQUIRED")], false)]
+    {
+        let (server, memory, [a, b, _]) = (MockS3::with(variables), Memory::default(), Image::three_small());
+        let bucket = server.answering(move |request| {
+            match request.method == "PUT" && request.has_checksum != demanded {
+                true => refusal(400, "InvalidRequest"),
+                false => request.serve(&memory),
+            }
+        });
+        [&a, &b].into_iter().for_each(|image| _ = create(bucket, image).unwrap());
+        delete(bucket, "a").unwrap();
+        assert_sound(bucket, &b);
+    }
+}

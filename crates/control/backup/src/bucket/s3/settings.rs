@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use http::Uri;
 use object_store::ClientConfigKey as Client;
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key, Checksum};
 use reqwest::{Certificate, NoProxy, Proxy};
 use url::Url;
 
@@ -52,6 +52,9 @@ impl S3Settings {
         })?;
         let bare = AmazonS3Builder::new().with_bucket_name(bucket).with_http_connector(transport);
         let mut builder = bare.clone();
+        if self.sends_checksums()? {
+            builder = builder.with_checksum_algorithm(Checksum::SHA256);
+        }
         for (&key, &(name, value)) in &variables.0 {
             // The library's errors name no variable, so it is given each by itself first.
             let alone =
@@ -60,6 +63,16 @@ impl S3Settings {
             builder = builder.with_config(key, value);
         }
         builder.build().map_err(|error| Error::Invalid(error.to_string()))
+    }
+
+    /// A bucket with Object Lock refuses an upload without one, and some servers that only resemble S3 refuse one with.
+    fn sends_checksums(&self) -> Result<bool, Error> {
+        const NAME: &str = "AWS_REQUEST_CHECKSUM_CALCULATION";
+        match self.variables.iter().find(|it| it.0 == NAME).map(|it| it.1.to_ascii_lowercase()).as_deref() {
+            None | Some("" | "when_supported") => Ok(true),
+            Some("when_required") => Ok(false),
+            Some(_) => Err(Error::Invalid(format!("{NAME} must be when_supported or when_required"))),
+        }
     }
 
     /// Those in the file that `AWS_CA_BUNDLE` names.
