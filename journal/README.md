@@ -133,6 +133,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [grades.md](grades.md): how a node finds that it is slower than its peers, and why a pause still costs 400 ms.
 - [one-active-manager.md](one-active-manager.md): one manager acts, and every change is one transaction.
 - [old-metadata.md](old-metadata.md): random identities, versions that the nodes check, and rebuilding the metadata from them.
+- [names-and-identities.md](names-and-identities.md): what ties each stored name to its volume, and why a deletion waits for silent nodes.
 - [tls.md](tls.md): mutual TLS below the seam, grants that nodes check alone, and what they cost.
 - [api-for-scripts.md](api-for-scripts.md): the manager fences an owner itself, a standby redirects, and one layer makes every error JSON.
 - [guards.md](guards.md): `ok-to-stop` believes only reports that follow the question, and used space is a running count.
@@ -830,3 +831,8 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2323](bugs/2323-holder-confirms-a-stale-read.md): The holder of a forgotten write confirmed a resumed owner's stale read.
 - [2360](bugs/2360-bad-sector-under-a-torn-append.md): One bad sector under a torn append kept a whole store shut.
 - [2361](bugs/2361-overwrites-crawl-on-nodes-that-are-all-but-full.md): Overwrites crawled on nodes that were all but full.
+- [2620](bugs/2620-standby-follows-a-renamed-volume.md): A standby ran a renamed volume with the live log.
+- [2621](bugs/2621-old-metadata-deletes-a-renamed-volume.md): Old metadata deleted a volume by its former name.
+- [2622](bugs/2622-recovery-names-the-deleted-volume.md): A recovery gave the live volume's name to a deleted one.
+- [2623](bugs/2623-clone-cannot-resume-after-a-rename.md): A clone could not resume once its source was renamed.
+- [2624](bugs/2624-driver-deletes-a-rescued-volume.md): The CSI driver deleted a volume that a bound claim used.

@@ -347,6 +347,70 @@ def copies(pg):
 
 
 @trial
+def rescue(pg):
+    """A claim that is deleted while it has a snapshot is put back to work, and its volume outlasts that snapshot."""
+    node, names = other_worker(pg.node()), lambda: [it["name"] for it in parvol("volume list")]
+    for name, is_used in [("used", True), ("claimed", False)]:
+        claim(name, "64Mi"), idle(name, name, node)
+        shell(name, "echo old > /data/file; sync /data/file /data")
+        snapshot(name, name), await_snapshot(name)
+        remnant = volume_of(name) + ".deleted"
+        remove(f"statefulset/{name}", f"pvc/{name}")
+        wait_for("it is kept", lambda: remnant in names())
+        apply("v1", "PersistentVolume", name, spec={
+            "capacity": {"storage": "64Mi"}, "accessModes": ["ReadWriteOnce"], "persistentVolumeReclaimPolicy": "Retain",
+            "csi": {"driver": "parvol.csi", "volumeHandle": remnant}})
+        claim(name, "64Mi", "", volumeName=name)
+        if is_used:
+            idle(name, name, node)
+            shell(name, "echo new >> /data/file; sync /data/file")
+            snapshot("later", name), await_snapshot("later")
+            # Only its use is then left to speak for it.
+            remove(f"statefulset/{name}", f"pvc/{name}", "volumesnapshot/later")
+            wait_for("the volume is free", lambda: not parvol(f"volume show {remnant}")["host"])
+            remove(f"pv/{name}")
+        remove(f"volumesnapshot/{name}")
+        wait_for("the driver has deleted the snapshots", lambda: not get("volumesnapshotcontents").get("items"))
+        assert remnant in names() and not parvol(f"volume show {remnant}")["snapshots"]
+        if not is_used:
+            idle(name, name, node)
+            assert shell(name, "cat /data/file") == "old"
+            remove(f"statefulset/{name}", f"pvc/{name}")
+            wait_for("the volume is free", lambda: not parvol(f"volume show {remnant}")["host"])
+            remove(f"pv/{name}")
+        parvol(f"volume delete {remnant} --yes")
+
+
+@trial
+def orphaned_restore(pg):
+    """A restore that is interrupted goes on after its source has been renamed, as the deletion of that claim does."""
+    node = other_worker(pg.node())
+    claim("old", "512Mi"), idle("old", "old", node)
+    digest = shell("old", "head -c 300000000 /dev/urandom > /data/file; sync /data/file /data; md5sum /data/file")
+    source, old = snapshot("monday", "old"), volume_of("old")
+    await_snapshot("monday")
+    remove("statefulset/old")
+    wait_for("the volume is free", lambda: not parvol(f"volume show {old}")["host"])
+    # The controller's own copy could end before a kill. This one is the same, and slow.
+    name = parvol(f"snapshot list {old}")[0]["name"]
+    kubectl(f"scale --namespace={NAMESPACE} deployment/parvol-controller --replicas=0")
+    wait_for("no controller runs", lambda: not processes(CONTROLLER, COMMANDS["controller"]))
+    claim("new", "512Mi", dataSource=source)
+    new = "pvc-" + get("pvc/new")["metadata"]["uid"]
+    copy = hosts.spawn("control", PARVOL, "volume", "clone", f"{old}@{name}", new, "--bandwidth=64K", "--config", HOME / "admin.toml")
+    wait_for("the copy has begun", lambda: new in [it["name"] for it in parvol("volume list")])
+    send("control", "parvol volume clone")
+    copy.wait()
+    parvol(f"volume rename {old} {old}.deleted")
+    kubectl(f"scale --namespace={NAMESPACE} deployment/parvol-controller --replicas=2")
+    await_driver()
+    idle("new", "new", node)
+    assert shell("new", "md5sum /data/file") == digest
+    remove("statefulset/new", "pvc/new", "pvc/old", "volumesnapshot/monday")
+    parvol(f"volume delete {old}.deleted --force --yes")
+
+
+@trial
 def growth(pg):
     """A claim reports growth only once df shows it."""
     may_grow_ext4 = int(re.search(r"CapBnd:\s*(\w+)", Path("/proc/self/status").read_text())[1], 16) & CAP_SYS_RESOURCE

@@ -1,6 +1,7 @@
 //! Metadata that is damaged, old or lost, and `parvol manager recover` (C16).
 
 mod harness;
+mod renames;
 mod returning_nodes;
 
 use std::fs;

@@ -38,6 +38,9 @@ pub struct FillProgress {
 pub struct FillView {
     /// What the volume is filled from.
     pub source: String,
+    /// What [`BeginFill::contents`] was. Unlike `source`, it stays true when the source is renamed.
+    #[serde(default)]
+    pub contents: Option<u64>,
     /// Everything before this offset is in place.
     pub filled_bytes: u64,
 }

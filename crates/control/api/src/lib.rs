@@ -542,6 +542,10 @@ pub struct VolumeSummary {
     /// The host whose credential may attach it.
     #[serde(default)]
     pub host: Option<String>,
+    /// Whether its last rename has marked it to be deleted with its last snapshot, which is up to whoever asked for that.
+    /// Any later owner, assignment, snapshot, rollback or rename ends this.
+    #[serde(default)]
+    pub is_disposable: bool,
     /// Present until the command that fills it has finished. Nothing else can attach it meanwhile.
     pub fill: Option<FillView>,
     /// Who reads it or its snapshots without owning it: read-only attachments, backups and clones.
@@ -615,4 +619,7 @@ pub struct ChunkView {
 pub struct Rename {
     /// The new one.
     pub name: String,
+    /// Marks the volume as one that is kept only for its snapshots. See [`VolumeSummary::is_disposable`]. It needs level 4.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_disposable: bool,
 }

@@ -45,6 +45,11 @@ pub enum Rejection {
     )]
     Unconfirmed,
     #[error(
+        "this manager has not heard from node {0}, so it cannot tell whether the name is still that volume's, and \
+         nothing was deleted; start that node, on an empty disk if its own is lost, or run `parvol node remove {0}`"
+    )]
+    NameUnconfirmed(NodeId),
+    #[error(
         "the change is recorded and will take effect, but two of the replicas of the volume's chunk 0 have yet to store \
          it, so a loss of the metadata would undo it; `parvol status` names the nodes that are down or full"
     )]
@@ -383,6 +388,7 @@ impl Rejection {
             | CannotRollBack(..)
             | RollbackUnderWay => ErrorCode::NotYet,
             TooFewNodes
+            | NameUnconfirmed(_)
             | MoveWithoutMajority
             | NodeDown(_)
             | SnapshotFailed(_)

@@ -253,9 +253,14 @@ impl Managers {
     }
 
     /// Gives the volume that the caller has seen another name.
-    pub fn rename(&self, name: &str, seen: VolumeIdentity, new: &str) -> Result<VolumeView, CallError> {
+    pub fn rename(
+        &self,
+        name: &str,
+        seen: VolumeIdentity,
+        request: &Rename,
+    ) -> Result<VolumeView, CallError> {
         let path = format!("{}/rename?id={}&epoch={}", volume_path(name)?, seen.id, seen.epoch);
-        self.post(&path, &Rename { name: new.into() })
+        self.post(&path, request)
     }
 
     /// Adds to the size that it has now. The request names the sum, so a repeat of it adds nothing.
@@ -300,6 +305,12 @@ impl Managers {
             &format!("{}?id={id}&force={force}", volume_path(name)?),
             None,
         )?)
+    }
+
+    /// Deletes the volume that was `seen`, unless it has snapshots or has had another epoch since.
+    pub fn delete_unused(&self, name: &str, seen: VolumeIdentity) -> Result<(), CallError> {
+        let path = format!("{}?id={}&epoch={}", volume_path(name)?, seen.id, seen.epoch);
+        from_json(&self.call(&Method::DELETE, &path, None)?)
     }
 
     /// Takes a volume's next epoch. If another attachment comes first, this one is asked for again.

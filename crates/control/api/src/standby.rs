@@ -25,6 +25,9 @@ pub struct StandbyReport {
     pub state: StandbyState,
     /// The process on its host that mounts this volume for it, if one does.
     pub mount_pid: Option<u32>,
+    /// Why it will take nothing. A manager of 0.4.0 refuses a report with this, and so misses the standby.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub obstacle: Option<String>,
 }
 
 /// What a standby is doing.

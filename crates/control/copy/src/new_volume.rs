@@ -20,7 +20,7 @@ use crate::room::Allowance;
 pub struct Origin {
     /// For people, as in "filled from backup db@monday".
     pub description: String,
-    /// Equal only for equal contents.
+    /// Equal only for equal contents. It has ids and no names, so a fill resumes after its source is renamed.
     pub contents: String,
     /// The volume's size.
     pub size_bytes: u64,
@@ -84,6 +84,9 @@ impl NewVolume {
             Err(CallError::NotFound(_)) => None,
             identity => Some(identity?.id),
         };
+        // The source may have had another name when the fill began.
+        let unfinished = resumes.map(|_| managers.volume(name)).transpose()?.and_then(|it| it.summary.fill);
+        let same = unfinished.filter(|fill| fill.contents == Some(origin.digest()));
         let (token, size_bytes) = (rand::random(), origin.size_bytes);
         let begun = managers.begin_fill(&BeginFill {
             volume: Create {
@@ -93,7 +96,7 @@ impl NewVolume {
                 token,
                 wrapped_key: origin.wrapped_key.clone(),
             },
-            source: origin.description.clone(),
+            source: same.map_or_else(|| origin.description.clone(), |fill| fill.source),
             contents: origin.digest(),
             resumes,
         })?;

@@ -284,6 +284,7 @@ fn standby(pid: u32) -> StandbyReport {
         after_millis: 5000,
         state: StandbyState::Waiting,
         mount_pid: None,
+        obstacle: None,
     }
 }
 

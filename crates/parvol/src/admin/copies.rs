@@ -83,8 +83,9 @@ impl Admin {
         };
         let (data_key, wrapped_key) = self.key_to_fill(new, &keys::read(&options.new_key_file)?.or(keys))?;
         let snapshot = self.open_snapshot(name, "clone", bandwidth, of_source)?;
-        // Another description keeps it from resuming a clone that has the source's data key.
-        let origin = Origin::of(format!("snapshot {name}, encrypted anew"), &snapshot.describe());
+        // Another description and other contents keep it from resuming a clone that has the source's data key.
+        let mut origin = Origin::of(format!("snapshot {name}, encrypted anew"), &snapshot.describe());
+        origin.contents += ", encrypted anew";
         Ok((snapshot, Origin { wrapped_key: Some(wrapped_key), data_key: Some(data_key), ..origin }))
     }
 

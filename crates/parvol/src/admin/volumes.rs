@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use parvol_api::remote::CallError;
-use parvol_api::{Create, ErrorCode, Rejection, VolumeSummary, VolumeView};
+use parvol_api::{Create, ErrorCode, Rejection, Rename, VolumeSummary, VolumeView};
 use parvol_types::control::IoLimits;
 
 use super::{Admin, report_deletion};
@@ -71,7 +71,7 @@ impl Admin {
     pub fn rename(&self, name: &str, new: &str) -> Result<()> {
         let (seen, deadline) = (self.managers.identify(name)?, Instant::now() + STORING);
         loop {
-            match self.managers.rename(name, seen, new) {
+            match self.managers.rename(name, seen, &Rename { name: new.into(), is_disposable: false }) {
                 // A reader stays listed for a few seconds.
                 Err(CallError::TooEarly(_)) if Instant::now() < deadline => {
                     thread::sleep(Duration::from_millis(200))
@@ -190,13 +190,15 @@ fn describe_fill(volume: &VolumeSummary) -> Option<String> {
     Some(format!("{} is {percent}% filled from {}, and cannot be attached yet.", volume.name, fill.source))
 }
 
-/// A sentence for its host, for each reader and standby, and for the last backup.
+/// A sentence for its host or its being disposable, for each reader and standby, and for the last backup.
 fn describe_copies(volume: &VolumeSummary) -> impl Iterator<Item = String> {
     let readers = volume.readers.iter().map(|reader| format!("{} is read by {reader}.", volume.name));
     let standbys =
         volume.standbys.iter().map(|standby| format!("{} has the standby {standby}.", volume.name));
     let host = volume.host.iter().map(|host| format!("{} is assigned to the host {host}.", volume.name));
-    host.chain(readers)
+    let disposable = volume.is_disposable.then(|| format!("{} is kept only for its snapshots.", volume.name));
+    host.chain(disposable)
+        .chain(readers)
         .chain(standbys)
         .chain(volume.last_backup.map(|taken| format!("Its latest backup is of {}.", date_of(taken))))
 }

@@ -175,8 +175,7 @@ fn replace_file(
 }
 
 fn describe(found: &Findings, old_file: Option<&str>) -> String {
-    let Findings { nodes, silent_nodes, volumes, missing_volumes, incomplete_volumes, renamed_volumes } =
-        found;
+    let Findings { nodes, silent_nodes, volumes, .. } = found;
     let mut lines =
         vec![format!("Rebuilt the metadata from {} nodes. Volumes found: {}.", nodes.len(), volumes.len())];
     if !silent_nodes.is_empty() {
@@ -185,25 +184,31 @@ fn describe(found: &Findings, old_file: Option<&str>) -> String {
             list(silent_nodes.iter())
         ));
     }
-    if !missing_volumes.is_empty() {
-        lines.push(format!(
-            "The old metadata had these volumes, of which no replica was found: {}. Unless they have been \
-             deleted, start their nodes and run this again.",
-            list(missing_volumes.iter())
-        ));
-    }
-    if !incomplete_volumes.is_empty() {
-        lines.push(format!(
-            "These volumes have a chunk of which no replica was found, and cannot be attached: {}.",
-            list(incomplete_volumes.iter())
-        ));
-    }
-    if !renamed_volumes.is_empty() {
-        lines.push(format!(
-            "These volumes were renamed, because a later volume has their name; they were probably deleted: {}.",
-            list(renamed_volumes.iter())
-        ));
-    }
+    let remarks = [
+        (
+            &found.missing_volumes,
+            "The old metadata had these volumes, of which no replica was found",
+            " Unless they have been deleted, start their nodes and run this again.",
+        ),
+        (
+            &found.incomplete_volumes,
+            "These volumes have a chunk of which no replica was found, and cannot be attached",
+            "",
+        ),
+        (
+            &found.renamed_volumes,
+            "These volumes were renamed, because another volume has their name",
+            " A node has missed a deletion or a rename, so look at both volumes before you delete either.",
+        ),
+        (
+            &found.undeleted_volumes,
+            "The old metadata had deleted these volumes, perhaps by a name that was another's, so they are kept",
+            " Delete those that are not wanted.",
+        ),
+        (&found.unassigned_volumes, "These volumes were assigned to hosts, and no longer are", ""),
+    ];
+    let remarks = remarks.into_iter().filter(|(names, ..)| !names.is_empty());
+    lines.extend(remarks.map(|(names, what, advice)| format!("{what}: {}.{advice}", list(names.iter()))));
     lines.extend(old_file.map(|path| format!("The old file is kept as {path}.")));
     lines.push("Start the managers.".into());
     lines.join("\n")

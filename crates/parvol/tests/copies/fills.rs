@@ -6,7 +6,7 @@ use parvol_api::remote::Managers;
 use parvol_backup::Sink;
 use parvol_copy::{NewVolume, Origin};
 
-use crate::harness::{Cluster, LIMIT, Signal, qemu_io};
+use crate::harness::{Cluster, LIMIT, Process, Signal, qemu_io, wait_until};
 use crate::{GIB, MIB};
 
 pub fn managers(cluster: &Cluster) -> Managers {
@@ -55,7 +55,7 @@ fn a_half_filled_volume_cannot_be_attached_and_its_fill_resumes() {
             .unwrap()
             .contains("parvol_cluster_volume_filled_ratio{volume=\"new\"} 0.25")
     );
-    assert!(open(&cluster, "something else", "one").err().unwrap().contains("not yet filled from a test"));
+    assert!(open(&cluster, "something else", "two").err().unwrap().contains("not yet filled from a test"));
 
     let second = open(&cluster, "a test", "one").unwrap();
     assert_eq!(second.filled_bytes(), GIB);
@@ -121,4 +121,29 @@ fn a_salvage_lists_what_its_source_may_not_have_been_filled_with() {
     cluster.wait_healthy();
     let report = cluster.json("volume salvage new copy --yes");
     assert_eq!(report["may_be_old"], serde_json::json!([{ "offset": GIB, "len": 3 * GIB }]));
+}
+
+/// Bug 2623.
+#[test]
+fn a_clone_resumes_after_its_source_is_renamed_unless_it_is_to_get_another_data_key() {
+    let cluster = Cluster::start("");
+    let key = cluster.path("db.key").display().to_string();
+    fs::write(&key, format!("{:032x}{:032x}", rand::random::<u128>(), rand::random::<u128>())).unwrap();
+    let with_key = &format!("--key-file {key}");
+    cluster.run(&format!("volume create db --size 64M --encrypt {with_key}"));
+    let mut owner = cluster.attach("db", with_key);
+    qemu_io(&owner.uri, &["write -P 1 0 16M"]);
+    owner.process.stop();
+    cluster.run("snapshot create db@a");
+    let slowly = &mut cluster.command("volume clone db@a new --bandwidth 64K");
+    let mut clone = Process::spawn(slowly, cluster.path("clone.log"));
+    wait_until("it has begun", || cluster.api().volume("new").is_ok());
+    clone.kill();
+
+    cluster.run("volume rename db db-old");
+    assert!(
+        cluster.fail(&format!("volume clone db-old@a new --encrypt {with_key}")).contains("not yet filled")
+    );
+    cluster.run("volume clone db-old@a new");
+    qemu_io(&cluster.attach("new", with_key).uri, &["read -P 1 0 16M"]);
 }

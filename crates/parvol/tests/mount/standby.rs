@@ -162,3 +162,41 @@ fn a_standby_ends_with_its_command_or_at_a_mistake() {
     Mount::begin(&cluster, &format!("--standby --with wal={free}")).ends(false, "the mount of wal ended");
     assert!(["db", "wal"].iter().all(|it| owner(&cluster, it).is_empty()));
 }
+
+/// Bug 2620.
+#[test]
+fn a_standby_takes_nothing_while_one_of_its_volumes_has_another_name() {
+    let cluster = cluster();
+    cluster.run("volume create wal --size 64M");
+    let points = tempfile::tempdir().unwrap();
+    let start = |host, words| {
+        start_on(host, &cluster, &format!("--with wal={}", points.path().join(host).display()), words)
+    };
+    let mut a = start("a", "ran on a .");
+    let mut b = start("b", "standing by");
+    a.stop();
+    cluster.run("volume rename db db-old");
+    cluster.run("volume create db --size 64M");
+    cluster.wait_for_status("the standby is said to be of no use", |status| {
+        let warnings = status["warnings"].to_string();
+        warnings.contains("on b, will take nothing, because its volume db has been renamed to db-old")
+            && !warnings.contains("volume move")
+            && status["standbys"] == json!({})
+    });
+    for volume in ["db-old", "wal"] {
+        assert!(cluster.fail(&format!("volume move {volume}")).contains("no standby"));
+    }
+
+    // With its log gone and its data free, it would start the old data on the new database's log.
+    start("a", "ran on a .").signal("KILL");
+    let mut c = start("c", "ran on a c .");
+    assert!(!b.process.log().contains("taking") && owner(&cluster, "db-old").is_empty());
+
+    c.stop();
+    cluster.run("volume delete db --yes");
+    cluster.run("volume rename db-old db");
+    wait_until("it waits again", || waiting_hosts(&cluster) == ["b"]);
+    cluster.run("volume move db --to b");
+    b.await_words("ran on a stop b .");
+    b.stop();
+}

@@ -79,7 +79,7 @@ pub fn identity(volume: &VolumeSummary) -> VolumeIdentity {
     VolumeIdentity { id: volume.id, epoch: volume.epoch.number }
 }
 
-/// Repeats a fence while it is under way, for up to about half a minute.
+/// Repeats a call that is too early, such as a fence that is under way, for up to about half a minute.
 pub fn await_fence<T>(call: impl Fn() -> Result<T, CallError>) -> Result<(), CallError> {
     for _ in 0..30 {
         match call() {

@@ -8,8 +8,9 @@ use parvol_api::SnapshotView;
 use super::Controller;
 use super::settings::{self, MIB, Settings};
 use super::snapshots::CLONE_PREFIX;
+use crate::attacher::identity;
 use crate::capability::Usage;
-use crate::cluster::KEY_OPTION;
+use crate::cluster::{KEY_OPTION, unless_missing};
 use crate::grpc::{Code, missing, require};
 
 /// XFS needs 300 MiB.
@@ -39,7 +40,7 @@ impl Controller {
             .as_ref()
             .is_err_and(|it| [Code::InvalidArgument, Code::ResourceExhausted].contains(&Code::of(it)))
         {
-            self.cluster.managers.delete(name, false)?;
+            self.take_back(name)?;
         }
         let content_source = request.volume_content_source.clone();
         let volume = Volume {
@@ -49,6 +50,16 @@ impl Controller {
             ..Default::default()
         };
         Ok(CreateVolumeResponse { volume: Some(volume) })
+    }
+
+    /// Deletes a volume that no claim will get, unless it has been used. It may have been there before this call.
+    fn take_back(&self, name: &str) -> Result<()> {
+        let Some(volume) = unless_missing(self.cluster.managers.volume(name))? else { return Ok(()) };
+        let summary = &volume.summary;
+        if summary.epoch.number == 0 || summary.fill.is_some() || volume.filled_with.is_some() {
+            self.cluster.managers.delete_unused(name, identity(summary))?;
+        }
+        Ok(())
     }
 
     fn progress(&self, name: &str) -> Option<anyhow::Error> {
@@ -69,11 +80,13 @@ impl Controller {
         let is_full = self.cluster.find(name)?.is_some_and(|it| it.fill.is_none());
         match source {
             Source::Snapshot(_) if is_full => Ok(()),
-            Source::Snapshot(source) => {
-                let gone =
-                    || Code::NotFound.because(format!("parvol has no snapshot {}", source.snapshot_id));
-                self.copy(&self.find_snapshot(&source.snapshot_id)?.ok_or_else(gone)?, name, settings)
-            }
+            Source::Snapshot(source) => match self.find_snapshot(&source.snapshot_id)? {
+                Some(snapshot) => self.copy(&snapshot, name, settings),
+                None => {
+                    self.take_back(name)?;
+                    Err(Code::NotFound.because(format!("parvol has no snapshot {}", source.snapshot_id)))
+                }
+            },
             Source::Volume(source) => {
                 let (volume, snapshot) = (&source.volume_id, format!("{CLONE_PREFIX}{name}"));
                 let copied = if is_full {

@@ -1,6 +1,7 @@
 //! CSI's Controller service. It keeps no state: a volume's id is its name, and every call can be repeated.
 
 mod create;
+mod remnants;
 mod settings;
 mod snapshots;
 
@@ -13,7 +14,8 @@ use crate::attacher::{await_fence, identity};
 use crate::capability::Usage;
 use crate::cluster::Cluster;
 use crate::grpc::{Call, Code, Service, missing, require};
-use crate::kubernetes::Kubernetes;
+use crate::identity::DRIVER;
+use crate::kubernetes::{Kubernetes, items};
 use crate::locks::Locks;
 
 const CAPABILITIES: [rpc::Type; 7] = [
@@ -65,14 +67,20 @@ impl Controller {
         require(&[("volume id", name)])?;
         let _lock = self.locks.take(name)?;
         match self.cluster.find(name)? {
-            Some(volume) if volume.snapshots > 0 => {
-                self.cluster.run(&["volume", "rename", name, &snapshots::remnant(name)])?
-            }
+            Some(volume) if volume.snapshots > 0 => remnants::keep(&self.cluster.managers, &volume)?,
             Some(volume) => self.cluster.managers.delete_exactly(name, volume.id, false)?,
             None => {}
         }
         self.collect_remnant(name)?;
         Ok(DeleteVolumeResponse {})
+    }
+
+    fn collect_remnant(&self, volume: &str) -> Result<()> {
+        remnants::collect(&self.cluster.managers, volume, |name| {
+            let all = self.kubernetes.get("/api/v1/persistentvolumes")?;
+            let mut sources = items(&all["items"]).iter().map(|it| &it["spec"]["csi"]);
+            Ok(sources.any(|it| it["driver"] == DRIVER && it["volumeHandle"] == name))
+        })
     }
 
     /// Under Kubernetes the [attacher](crate::attacher) does this and the next.

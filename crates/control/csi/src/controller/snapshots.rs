@@ -1,27 +1,20 @@
-//! A snapshot's id is `VOLUME@NAME`.
-//!
-//! CSI's snapshots outlive their volume, and parvol's do not. So a volume that is deleted while it has some is only renamed,
-//! and that *remnant* goes with the last of them.
+//! A snapshot's id is `VOLUME@NAME`, also once that volume has become a [remnant](super::remnants).
 
 use anyhow::Result;
 use bpfman_csi::v1::list_snapshots_response::Entry;
 use bpfman_csi::v1::*;
-use parvol_api::{SnapshotState, SnapshotView, check_name, split_snapshot_name};
+use parvol_api::{SnapshotState, SnapshotView, split_snapshot_name};
 
+use super::remnants::{descends, original};
 use super::{Controller, settings};
-use crate::cluster::unless_missing;
 use crate::grpc::{Code, require};
 
 /// Begins the name of the snapshot that a volume has while it is cloned.
 pub const CLONE_PREFIX: &str = "for.";
-const REMNANT_SUFFIX: &str = ".deleted";
 
-pub fn remnant(volume: &str) -> String {
-    format!("{volume}{REMNANT_SUFFIX}")
-}
-
-fn describe(snapshot: &SnapshotView) -> Snapshot {
-    let volume = snapshot.volume.strip_suffix(REMNANT_SUFFIX).unwrap_or(&snapshot.volume);
+/// `asked` is the volume that the caller has named, if any. That may be a remnant which is back at work.
+fn describe(snapshot: &SnapshotView, asked: &str) -> Snapshot {
+    let volume = if descends(&snapshot.volume, asked) { asked } else { original(&snapshot.volume) };
     let mut described = Snapshot {
         snapshot_id: format!("{volume}@{}", snapshot.name),
         source_volume_id: volume.into(),
@@ -39,8 +32,8 @@ impl Controller {
         require(&[("name", &request.name), ("source volume", volume)])?;
         let _lock = self.locks.take(volume)?;
         let snapshot = match self.ready_snapshots()?.into_iter().find(|it| it.name == *name) {
-            Some(taken) => describe(&taken),
-            None => describe(&self.take_snapshot(volume, name)?),
+            Some(taken) => describe(&taken, volume),
+            None => describe(&self.take_snapshot(volume, name)?, volume),
         };
         if snapshot.source_volume_id != *volume {
             return Err(Code::AlreadyExists
@@ -58,9 +51,9 @@ impl Controller {
     pub(super) fn list_snapshots(&self, request: &ListSnapshotsRequest) -> Result<ListSnapshotsResponse> {
         let ListSnapshotsRequest { snapshot_id, source_volume_id, starting_token, max_entries, .. } = request;
         let matches = |wanted: &String, value: &String| wanted.is_empty() || wanted == value;
-        let mut all = Vec::from_iter(
-            self.ready_snapshots()?.iter().filter(|it| !it.name.starts_with(CLONE_PREFIX)).map(describe),
-        );
+        let asked = split_snapshot_name(snapshot_id).map_or(source_volume_id.as_str(), |it| it.0);
+        let shown = self.ready_snapshots()?.into_iter().filter(|it| !it.name.starts_with(CLONE_PREFIX));
+        let mut all = Vec::from_iter(shown.map(|it| describe(&it, asked)));
         all.retain(|it| {
             matches(snapshot_id, &it.snapshot_id) && matches(source_volume_id, &it.source_volume_id)
         });
@@ -87,16 +80,16 @@ impl Controller {
 
     pub(super) fn find_snapshot(&self, id: &str) -> Result<Option<SnapshotView>> {
         let Some((volume, name)) = split_snapshot_name(id) else { return Ok(None) };
-        // In this order, a renaming cannot hide it.
-        for holder in [volume.into(), remnant(volume)].iter().filter(|it| check_name(it).is_ok()) {
-            let all = unless_missing(self.cluster.managers.snapshots(Some(holder)))?.unwrap_or_default();
-            match all.into_iter().find(|it| it.name == name && it.state != SnapshotState::Deleting) {
-                Some(found) if found.state == SnapshotState::Ready => return Ok(Some(found)),
-                Some(_) => return Err(Code::Aborted.because(format!("{id} is still being taken"))),
-                None => {}
+        let mut all = self.cluster.managers.snapshots(None)?;
+        all.retain(|it| {
+            it.name == name && it.state != SnapshotState::Deleting && descends(&it.volume, volume)
+        });
+        match all.into_iter().min_by_key(|it| it.volume.len()) {
+            Some(found) if found.state != SnapshotState::Ready => {
+                Err(Code::Aborted.because(format!("{id} is still being taken")))
             }
+            found => Ok(found),
         }
-        Ok(None)
     }
 
     /// Or finds it.
@@ -115,11 +108,5 @@ impl Controller {
         let _lock = self.locks.take(volume)?;
         self.find_snapshot(id)?.iter().try_for_each(|it| self.cluster.managers.delete_snapshot(it))?;
         self.collect_remnant(volume)
-    }
-
-    /// Deletes the volume's remnant, if it has one with no snapshots.
-    pub(super) fn collect_remnant(&self, volume: &str) -> Result<()> {
-        let empty = self.cluster.find(&remnant(volume))?.filter(|it| it.snapshots == 0);
-        Ok(empty.map_or(Ok(()), |it| self.cluster.managers.delete_exactly(&it.name, it.id, false))?)
     }
 }

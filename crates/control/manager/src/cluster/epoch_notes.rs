@@ -1,8 +1,10 @@
 //! What a volume's past epochs were for, and who waits for its next one.
 //!
 //! A request that outlasts a change of manager needs these notes to get the same answer. Losing them at worst makes it
-//! fail, so nodes keep no copy.
+//! fail, or keeps a volume that could have been deleted, so nodes keep no copy.
 
+use parvol_api::Rejection;
+use parvol_types::version::Level;
 use parvol_types::{Epoch, VolumeId};
 
 use super::{Change, Cluster, VolumeRecord};
@@ -17,7 +19,12 @@ pub struct EpochNotes {
     /// The token of each [takeover](super::takeovers) that has been told to wait, in the order of their coming.
     pub(super) takeovers: Vec<u64>,
     pub(super) filled_with: FilledWith,
+    pub(super) disposable_in: DisposableIn,
 }
+
+/// Since level 4: the epoch of the rename that has marked it as [disposable](parvol_api::VolumeSummary::is_disposable).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct DisposableIn(pub Option<Epoch>);
 
 /// Since level 3: the epoch in which its fill ended, and the [contents](parvol_api::BeginFill::contents) of that.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -40,6 +47,23 @@ impl Cluster {
     pub(super) fn untouched_contents(&self, id: VolumeId) -> Option<u64> {
         let (epoch, contents) = self.volumes[&id].notes.filled_with.0?;
         (self.last_owned_epoch(id) == epoch).then_some(contents)
+    }
+
+    /// Adds the mark to the changes of a rename.
+    pub fn mark_disposable(&self, renaming: &mut [Change]) -> Result<(), Rejection> {
+        if self.level < Level::FOURTH {
+            return Err(Rejection::NeedsLevel("a disposable volume", Level::FOURTH));
+        }
+        if let [Change::Volume(_, record), Change::EpochNotes(_, notes)] = renaming {
+            notes.disposable_in = DisposableIn(Some(record.epoch));
+        }
+        Ok(())
+    }
+
+    /// Every use takes an epoch, and so does the end of an assignment. So a mark that has lapsed never holds again.
+    pub(super) fn is_disposable(&self, id: VolumeId) -> bool {
+        let volume = &self.volumes[&id];
+        volume.notes.disposable_in.0 == self.latest_epoch(id) && volume.host.is_none()
     }
 
     /// Stores the record of a volume that has no owner, with its next epoch. Its last owner can still resume.

@@ -42,9 +42,8 @@ impl VolumeRecord {
     }
 
     pub(super) fn fill_view(&self) -> Option<FillView> {
-        self.fill
-            .as_ref()
-            .map(|fill| FillView { source: fill.source.clone(), filled_bytes: fill.filled_bytes })
+        let Fill { source, contents, filled_bytes, .. } = self.fill.clone()?;
+        Some(FillView { source, contents: Some(contents), filled_bytes })
     }
 
     /// Whether it differs from an earlier record only in how far its fill has come, which nodes need not store.

@@ -20,12 +20,12 @@ use parvol_types::{
     SnapshotId, Term, TimelineId, TrustId, VolumeId, layout,
 };
 
-use super::epoch_notes::FilledWith;
+use super::epoch_notes::{DisposableIn, FilledWith};
 use super::fills::Fill;
 use super::keys::Encryption;
 use super::older_disks::OlderCopy;
 use super::periods::{LastTrust, TrustRevision};
-use super::records::{ChunkCopy, Member, NodeCopy};
+use super::records::{ChunkCopy, Member, NodeCopy, RenamedAt};
 use super::snapshots::{SnapshotList, SnapshotRecord, Stage};
 use super::unproved_moves::UnprovedMove;
 use super::{
@@ -75,6 +75,7 @@ layout!([V3] {
         token: u64,
         created: u64,
     } without {
+        renamed_at: RenamedAt(None),
         grown_from_bytes: None,
         limits: IoLimits::default(),
         limits_revision: 0,
@@ -127,6 +128,7 @@ layout!([V4] {
         grown_from_bytes: Option<u64>,
         limits: IoLimits,
         limits_revision: u64,
+        renamed_at: RenamedAt,
         encryption: Encryption,
         fill: Option<Fill>,
         last_backup: Option<u64>,
@@ -213,6 +215,17 @@ impl Codec<V4> for LastTrust {
     }
 }
 
+/// What follows it never begins with 3. Without it a volume's record has the bytes of level 3.
+impl Codec<V4> for RenamedAt {
+    fn encode(&self, bytes: &mut Vec<u8>) {
+        encode_flagged_with::<V4>(3, &self.0, bytes);
+    }
+
+    fn decode(bytes: &mut &[u8]) -> Option<Self> {
+        decode_flagged_with::<V4, _>(3, bytes).map(Self)
+    }
+}
+
 /// It precedes an `Option`, which never begins with 2. Without it a volume's record has the bytes of level 1.
 impl Codec<V4> for Encryption {
     fn encode(&self, bytes: &mut Vec<u8>) {
@@ -235,15 +248,33 @@ impl<F> Codec<F> for FilledWith {
     }
 }
 
+impl<F> Codec<F> for DisposableIn {
+    fn encode(&self, bytes: &mut Vec<u8>) {
+        encode_flagged_with::<F>(3, &self.0, bytes);
+    }
+
+    fn decode(bytes: &mut &[u8]) -> Option<Self> {
+        decode_flagged_with::<F, _>(3, bytes).map(Self)
+    }
+}
+
 fn encode_flagged<F>(value: &Option<impl Codec<F>>, bytes: &mut Vec<u8>) {
+    encode_flagged_with(2, value, bytes);
+}
+
+fn encode_flagged_with<F>(flag: u8, value: &Option<impl Codec<F>>, bytes: &mut Vec<u8>) {
     if let Some(value) = value {
-        bytes.push(2);
+        bytes.push(flag);
         value.encode(bytes);
     }
 }
 
 fn decode_flagged<F, T: Codec<F>>(bytes: &mut &[u8]) -> Option<Option<T>> {
-    if take_flag(bytes, 2) { T::decode(bytes).map(Some) } else { Some(None) }
+    decode_flagged_with(2, bytes)
+}
+
+fn decode_flagged_with<F, T: Codec<F>>(flag: u8, bytes: &mut &[u8]) -> Option<Option<T>> {
+    if take_flag(bytes, flag) { T::decode(bytes).map(Some) } else { Some(None) }
 }
 
 fn take_flag(bytes: &mut &[u8], flag: u8) -> bool {
@@ -311,7 +342,7 @@ layout!([V3, V4] {
 
     struct NodeCopy { cell: u32, admin_state: AdminState };
 
-    struct EpochNotes { snapshot: Option<(Epoch, Epoch)>, filled_with: FilledWith, filled_in: Option<Epoch>, takeovers: Vec<u64> };
+    struct EpochNotes { snapshot: Option<(Epoch, Epoch)>, filled_with: FilledWith, disposable_in: DisposableIn, filled_in: Option<Epoch>, takeovers: Vec<u64> };
 
     struct WatermarkRecord { acked: BTreeMap<u32, (Epoch, IndexSet<Seq>)>, given_up: BTreeMap<u32, (Epoch, u32)> };
 

@@ -11,8 +11,8 @@
 //! | duty, reserve, trust | the node's revision |
 //! | a heartbeat that changes a record | a revision that only a running node can send back |
 
-use parvol_api::{NodeSeen, Owner, Rejection, VolumeIdentity, VolumeSeen};
-use parvol_types::{NodeId, VolumeId};
+use parvol_api::{AdminState, NodeSeen, Owner, Rejection, VolumeIdentity, VolumeSeen};
+use parvol_types::{ChunkId, NodeId, VolumeId};
 
 use super::{Change, Cluster, NodeRecord};
 
@@ -47,7 +47,30 @@ impl Cluster {
             return Ok(Vec::new());
         }
         self.check_same_volume(name, seen)?;
-        self.delete(name, force)
+        let changes = self.delete(name, force)?;
+        self.check_name_is_current(self.lookup(name)?).map(|()| changes)
+    }
+
+    /// Fails while a node that has yet to report may know the volume by another name. The sender has read the id from this
+    /// metadata too, so that proves nothing (C16).
+    ///
+    /// A majority of chunk 0 shares a node with the one that stored the last name. Without it, each node that may hold that
+    /// chunk must have reported, if only from an empty disk, or be given up.
+    fn check_name_is_current(&self, volume: VolumeId) -> Result<(), Rejection> {
+        let first = ChunkId { volume, index: 0 };
+        let record = self.chunk(first);
+        if !self.staleness.unconfirmed.contains_key(&volume)
+            || record.leaving.is_empty() && self.is_true_of_most(first, &record.target().voters, |_, _| true)
+        {
+            return Ok(());
+        } else if let Some(node) = self.disputing_nodes().next() {
+            return Err(Rejection::Disputed(node));
+        }
+        let silent = self.nodes.iter().find(|&(id, node)| {
+            let may_hold = record.unverified || record.members().any(|it| it.replica.node == *id);
+            may_hold && node.heard.is_none() && node.record.admin_state != AdminState::Leave
+        });
+        silent.map_or(Ok(()), |(&id, _)| Err(Rejection::NameUnconfirmed(id)))
     }
 
     /// Passes on the `changes` of an operator's command to a node, if nothing has happened to the node since

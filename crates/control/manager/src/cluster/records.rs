@@ -143,8 +143,9 @@ pub struct VolumeRecord {
     pub(super) owner: Option<Owner>,
     /// Of the request that made it.
     pub(super) token: u64,
-    /// The metadata's revision when it was made. Of two volumes with one name, the later one has it.
+    /// The metadata's revision when it was made.
     pub(super) created: u64,
+    pub(super) renamed_at: RenamedAt,
     /// The size that it was made with, if it has grown. A repeat of the request that made it is compared with this.
     pub(super) grown_from_bytes: Option<u64>,
     pub(super) limits: IoLimits,
@@ -157,7 +158,16 @@ pub struct VolumeRecord {
     pub(super) last_backup: Option<u64>,
 }
 
+/// Since level 4: the metadata's revision when a volume was last renamed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct RenamedAt(pub Option<u64>);
+
 impl VolumeRecord {
+    /// The metadata's revision when it got its name. Of two volumes with one name, the one that got it later has it.
+    pub(super) fn named_at(&self) -> u64 {
+        self.renamed_at.0.unwrap_or(self.created)
+    }
+
     /// The size that it was made with.
     pub(super) fn first_size_bytes(&self) -> u64 {
         self.grown_from_bytes.unwrap_or(self.size_bytes)
@@ -169,12 +179,15 @@ impl VolumeRecord {
             (it.epoch, it.owner.is_none(), it.owner.as_ref().is_some_and(|it| it.name != UNRECORDED_OWNER))
         };
         let owned = if ownership(other) > ownership(self) { other } else { self };
+        // Below level 4 only the epoch orders names. That is less exact, since a log can give an old copy a later epoch.
+        let naming = |it: &Self| (it.named_at(), ownership(it));
+        let named = if naming(other) > naming(self) { other } else { self };
         let limited = if other.limits_revision > self.limits_revision { other } else { self };
         let larger = if other.size_bytes > self.size_bytes { other } else { self };
         // Each field is named, so that a new one cannot be left out of a recovery.
         Self {
-            // A new name comes with a new epoch.
-            name: owned.name.clone(),
+            name: named.name.clone(),
+            renamed_at: named.renamed_at,
             chunk_bytes: self.chunk_bytes,
             token: self.token,
             created: self.created,

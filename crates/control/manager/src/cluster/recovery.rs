@@ -63,8 +63,12 @@ pub struct Findings {
     pub missing_volumes: Vec<String>,
     /// The volumes with a chunk of which no replica was found.
     pub incomplete_volumes: Vec<String>,
-    /// The new names of the volumes whose names a later volume has.
+    /// The new names of the volumes whose names another volume has taken since.
     pub renamed_volumes: Vec<String>,
+    /// The volumes that the old metadata has deleted, and that are kept because their nodes know more than it.
+    pub undeleted_volumes: Vec<String>,
+    /// The volumes that the old metadata has assigned to hosts. That may have been undone since, so it is not kept.
+    pub unassigned_volumes: Vec<String>,
 }
 
 /// A chunk that was made twice, with the nodes of each group.
@@ -125,8 +129,8 @@ impl Survey {
     /// A chunk whose replicas belong to two groups that began separately, unless `old` has its volume's deletion.
     /// Nothing tells which group has the wanted data, and a rebuild would take either.
     pub fn split_chunk(&self, old: Option<&Cluster>) -> Option<SplitChunk> {
-        let mut volumes = self.volumes();
-        volumes.retain(|id, _| old.is_none_or(|old| !old.deleted.contains_key(id)));
+        let (mut volumes, deleted) = (self.volumes(), self.deletions(old));
+        volumes.retain(|id, _| !deleted.contains_key(id));
         volumes.values().flatten().find_map(|(index, found)| {
             let first = &found[0].copy;
             let groups = [true, false].map(|is_first| {
@@ -137,6 +141,18 @@ impl Survey {
             (!groups[1].is_empty())
                 .then(|| SplitChunk { name: format!("{}/{index}", first.volume.name), groups })
         })
+    }
+
+    /// Those of the `old` metadata that stand. If a node still holds the volume and has seen a decision that `old` lacks,
+    /// the deletion may have been made on old metadata, by a name that was another volume's by then.
+    fn deletions(&self, old: Option<&Cluster>) -> BTreeMap<VolumeId, u64> {
+        let Some(old) = old else { return BTreeMap::new() };
+        let mut deleted = old.deleted.clone();
+        let reports = self.members().map(|(_, inventory)| &inventory.report);
+        for report in reports.filter(|it| old.timelines.end_of(it.version, old.version()).is_none()) {
+            report.replicas.iter().for_each(|replica| _ = deleted.remove(&replica.chunk.volume));
+        }
+        deleted
     }
 
     /// The highest level that a node has stored.
@@ -156,12 +172,13 @@ impl Survey {
 
     /// Gives `None` if no node belongs to a cluster. `timeline` must be random.
     ///
-    /// Of the `old` metadata only the audit log is kept, and deletions, revocations and the level, which are never undone.
+    /// Of the `old` metadata only the audit log is kept, the deletions that stand, and revocations and
+    /// the level, which are never undone.
     /// With `is_complete` the operator says that no other node has data, so replicas that were not found are made again, empty.
     pub fn rebuild(&self, timeline: TimelineId, old: Option<&Cluster>, is_complete: bool) -> Option<Rebuilt> {
         let cluster = self.cluster()?;
         let old = old.filter(|old| old.id == cluster);
-        let deleted = old.map(|old| old.deleted.clone()).unwrap_or_default();
+        let deleted = self.deletions(old);
         let mut volumes = self.volumes();
         volumes.retain(|id, _| !deleted.contains_key(id));
         let level = old.map_or(Level::FIRST, Cluster::level).max(self.level());
@@ -186,10 +203,10 @@ impl Survey {
             missing_volumes: missing.map(|(name, _)| name.clone()).collect(),
             ..Findings::default()
         };
-        // A node that missed a deletion brings back a volume whose name may have been used again.
+        // A node that missed a deletion or a rename brings back a name that may have been used again.
         let mut volumes: Vec<_> =
             volumes.into_iter().map(|(id, chunks)| (id, volume_record(&chunks), chunks)).collect();
-        volumes.sort_by_key(|(_, record, _)| Reverse(record.created));
+        volumes.sort_by_key(|(_, record, _)| Reverse(record.named_at()));
         let mut names = BTreeSet::new();
         for (volume, mut record, chunks) in volumes {
             if !names.insert(record.name.clone()) {
@@ -203,6 +220,11 @@ impl Survey {
                     !chunks.get(&index).is_some_and(|found| self.lacks_only_an_unmade_replica(record, found));
             }
             findings.volumes.push(record.name.clone());
+            if old.is_some_and(|old| old.deleted.contains_key(&volume)) {
+                findings.undeleted_volumes.push(record.name.clone());
+            } else if old.and_then(|old| old.volumes.get(&volume)).is_some_and(|it| it.host.is_some()) {
+                findings.unassigned_volumes.push(record.name.clone());
+            }
             findings
                 .incomplete_volumes
                 .extend(records.iter().any(ChunkRecord::is_unknown).then(|| record.name.clone()));

@@ -17,6 +17,7 @@ use super::{Cluster, OwnerPresence};
 
 /// For how long `status` misses a standby that has vanished.
 const MISSED_FOR: Duration = Duration::from_secs(24 * 3600);
+const MAX_OBSTACLE_BYTES: usize = 4 * MAX_NAME_BYTES;
 
 /// One volume's.
 #[derive(Debug, Default)]
@@ -52,7 +53,7 @@ impl Standby {
     }
 
     fn is_waiting(&self, now: Time) -> bool {
-        self.is_running(now) && self.report.state == StandbyState::Waiting
+        self.is_running(now) && self.report.state == StandbyState::Waiting && self.report.obstacle.is_none()
     }
 }
 
@@ -63,7 +64,8 @@ fn is_mount_of(owner: Option<&Owner>, standby: &StandbyReport) -> bool {
 
 impl Standbys {
     fn hear(&mut self, now: Time, report: StandbyReport) {
-        let report = StandbyReport { host: printable(&report.host, MAX_NAME_BYTES), ..report };
+        let obstacle = report.obstacle.as_deref().map(|it| printable(it, MAX_OBSTACLE_BYTES));
+        let report = StandbyReport { host: printable(&report.host, MAX_NAME_BYTES), obstacle, ..report };
         let before = self.known.extract_if(.., |it| it.report.process == report.process).next();
         let returned_at =
             before.as_ref().and_then(|it| if it.is_running(now) { it.returned_at } else { Some(now) });
@@ -274,6 +276,13 @@ impl Cluster {
             let silence = roughly(now - it.heard_at);
             format!("The standby for {}, {}, has not reported for {silence}.", record.name, it.name)
         });
+        let hindered = volumes().flat_map(|(_, record, standbys)| {
+            let running = standbys.known.iter().filter(move |it| it.is_running(now));
+            running.filter_map(move |it| Some((&record.name, &it.name, it.report.obstacle.as_ref()?)))
+        });
+        warnings.extend(abridge(hindered, |(volume, standby, obstacle)| {
+            format!("The standby for {volume}, {standby}, will take nothing, because {obstacle}.")
+        }));
         let idle = volumes().filter(|&(id, record, standbys)| {
             standbys.known.iter().any(|it| it.is_waiting(now))
                 && self.planned_move(now, id).is_none()

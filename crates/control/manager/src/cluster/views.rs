@@ -83,6 +83,7 @@ impl Cluster {
             epoch: record.epoch,
             owner: record.owner.as_ref().map(|owner| owner.name.clone()),
             host: self.volumes[&id].host.clone(),
+            is_disposable: self.is_disposable(id),
             readers: self.readers.of(assessment.now, id),
             standbys: self.volumes[&id].recent.standbys.waiting(assessment.now),
             last_backup: record.last_backup,

@@ -13,6 +13,7 @@ use parvol_types::{ChunkId, Epoch, Time, VolumeId};
 use super::fills::Fill;
 use super::founding::Founder;
 use super::keys::Encryption;
+use super::records::RenamedAt;
 use super::{Change, Cluster, VolumeRecord};
 
 impl Cluster {
@@ -57,6 +58,7 @@ impl Cluster {
             owner: None,
             token,
             created: self.revision,
+            renamed_at: RenamedAt(None),
             grown_from_bytes: None,
             limits: IoLimits::default(),
             limits_revision: 0,
@@ -97,8 +99,8 @@ impl Cluster {
         self.grow(now, id, record, volume.chunks.len() as u32)
     }
 
-    /// Gives a volume that nothing has attached another name. It takes an epoch, which orders the names in a recovery, and
-    /// makes a late request fail. A repeat succeeds.
+    /// Gives a volume that nothing has attached another name. It takes an epoch, which makes a late request fail. A repeat
+    /// succeeds.
     pub fn rename(
         &self,
         now: Time,
@@ -123,10 +125,9 @@ impl Cluster {
         if let Some(reader) = self.readers.of(now, id).pop() {
             return Err(Rejection::HasReader { volume: name.into(), reader });
         }
-        Ok(self
-            .take_unowned_epoch(id, VolumeRecord { name: new.into(), ..self.with_reported_owner(id) })
-            .1
-            .into())
+        let renamed_at = RenamedAt((self.level >= Level::FOURTH).then_some(self.revision));
+        let record = VolumeRecord { name: new.into(), renamed_at, ..self.with_reported_owner(id) };
+        Ok(self.take_unowned_epoch(id, record).1.into())
     }
 
     /// Changes a volume's limits. Its owner is sent them with the layout.

@@ -10,6 +10,7 @@ mod maintenance;
 mod older_disks;
 mod periods;
 mod recoveries;
+mod renames;
 mod replaced_disks;
 mod standing_trust;
 mod unproved_moves;

@@ -118,9 +118,12 @@ impl Standby<'_> {
 
     /// Fails if a key is wrong. Gives false if a manager must be asked again.
     fn unlock(&mut self, advice: &[StandbyAdvice]) -> Result<bool> {
-        for (keys, StandbyAdvice { name, .. }) in self.keys.iter_mut().zip(advice) {
+        for ((keys, StandbyAdvice { name, .. }), own) in
+            self.keys.iter_mut().zip(advice).zip(self.reports.ids())
+        {
             let wrapped_key = match self.reports.managers.wrapped_key(name) {
                 Err(CallError::Unreachable(_) | CallError::TooEarly(_)) => return Ok(false),
+                Ok((id, _)) if id != *own => return Ok(false),
                 found => found?.1,
             };
             *keys = keys.unlocked(name, wrapped_key.as_ref())?;

@@ -1,4 +1,7 @@
 //! The thread through which a standby reports to the managers, and gets their advice.
+//!
+//! A standby is for the volumes that had its names when it started, and only while they have them. Its command may mix
+//! them with others, as data with a log, so neither a renamed volume nor the next of that name can stand in.
 
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, OnceLock};
@@ -54,6 +57,7 @@ impl Reports {
             after_millis: after.as_millis().try_into()?,
             state: StandbyState::Waiting,
             mount_pid: None,
+            obstacle: None,
         };
         let (managers, ids) =
             (managers.with_retry_for(Duration::ZERO).with_timeout(ANSWER_WAIT), Arc::default());
@@ -90,17 +94,18 @@ impl Reporter {
             let asked_at = Instant::now();
             let pause = match self.ask() {
                 _ if self.report.state == StandbyState::Leaving => return,
-                Ok(advice) => {
+                Ok(mut advice) => {
                     if std::mem::take(&mut has_warned) {
                         info!("this standby reaches a manager again");
                     }
                     let is_hurried = self.report.state == StandbyState::Starting
                         || advice.iter().any(|it| matches!(it.verdict, Verdict::Pending | Verdict::Offered));
+                    let has_news = self.check_names(&mut advice);
                     // A late answer may be about a move that has been given up.
                     if asked_at.elapsed() < REQUEST_LAPSES {
                         inputs.send(Input::Advice(advice, asked_at)).ok();
                     }
-                    if is_hurried { HURRIED } else { HEARTBEAT }
+                    if is_hurried || has_news { HURRIED } else { HEARTBEAT }
                 }
                 Err(error) => {
                     if self.is_final(&error) {
@@ -135,6 +140,25 @@ impl Reporter {
         let report =
             |index| StandbyReport { mount_pid: self.mounts.get(index).copied(), ..self.report.clone() };
         ids.iter().enumerate().map(|(index, &id)| self.managers.report_standby(id, &report(index))).collect()
+    }
+
+    /// Has a renamed volume count as another's, so that the standby takes none of its volumes, and reports it as the
+    /// obstacle. Gives whether that has changed.
+    fn check_names(&mut self, advice: &mut [StandbyAdvice]) -> bool {
+        let mut obstacle = None;
+        for (name, advice) in self.names.iter().zip(advice).filter(|(name, it)| **name != it.name) {
+            let new = std::mem::replace(&mut advice.name, name.clone());
+            obstacle = Some(format!("its volume {name} has been renamed to {new}; restart it, or undo that"));
+            advice.verdict = Verdict::Owned;
+        }
+        let has_news = obstacle != self.report.obstacle;
+        match &obstacle {
+            Some(obstacle) if has_news => warn!("this standby will take nothing, because {obstacle}"),
+            None if has_news => info!("this standby's volumes have their names again"),
+            _ => {}
+        }
+        self.report.obstacle = obstacle;
+        has_news
     }
 
     /// A refusal at the start is a mistake in the command. A later one, as for lost metadata, may pass.

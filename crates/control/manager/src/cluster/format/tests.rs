@@ -24,6 +24,7 @@ fn volume() -> VolumeRecord {
         owner: Some(Owner { name: "sql".into(), token: 303, process: None }),
         token: 304,
         created: 305,
+        renamed_at: RenamedAt(None),
         grown_from_bytes: None,
         limits: IoLimits::default(),
         limits_revision: 0,
@@ -66,11 +67,18 @@ fn records_of_the_cluster() {
     assert_golden(V4, Change::Compared(NodeId(313), DiskId(314), version), "0bb902ba02b502b802");
     let notes = EpochNotes {
         filled_with: FilledWith(None),
+        disposable_in: DisposableIn(None),
         snapshot: Some((EPOCH, Epoch::default())),
         filled_in: Some(EPOCH),
         takeovers: vec![3, 4],
     };
     assert_golden(V4, Change::EpochNotes(VolumeId(2), notes.clone()), "0c0201ad02ae02000001ad02ae02020304");
+    let marked = EpochNotes { disposable_in: DisposableIn(Some(EPOCH)), ..notes.clone() };
+    assert_golden(
+        V4,
+        Change::EpochNotes(VolumeId(2), marked),
+        "0c0201ad02ae02000003ad02ae0201ad02ae02020304",
+    );
     let notes = EpochNotes { filled_with: FilledWith(Some((EPOCH, 9))), ..notes };
     assert_golden(
         V4,
@@ -170,6 +178,12 @@ fn records_of_a_volume() {
         Change::Volume(VOLUME, VolumeRecord { encryption: Encryption(Some(key)), ..volume() }),
         "0180808080808080020264628080808080408080808028cd01ad02ae02010373716caf0200b002b10200000000\
          02026162070243440000",
+    );
+    assert_golden(
+        V4,
+        Change::Volume(VOLUME, VolumeRecord { renamed_at: RenamedAt(Some(306)), ..volume() }),
+        "0180808080808080020264628080808080408080808028cd01ad02ae02010373716caf0200b002b10200000000\
+         03b2020000",
     );
     let fill = Fill { source: "db".into(), contents: 1, token: 2, epoch: EPOCH, filled_bytes: 3 };
     assert_golden(V4, Some(fill), "010264620102ad02ae0203");

@@ -188,7 +188,10 @@ async fn rename(
     Json(request): Json<Rename>,
 ) -> Answer {
     let rename = move |cluster: &Cluster, now, new: &str| {
-        let changes = cluster.rename(now, &name, seen, new)?;
+        let mut changes = cluster.rename(now, &name, seen, new)?;
+        if request.is_disposable {
+            cluster.mark_disposable(&mut changes)?;
+        }
         Ok(cluster.audited(changes, caller.did("rename", new, &format!("from {name}"))))
     };
     change(active, request.name, rename).await
