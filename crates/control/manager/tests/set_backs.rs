@@ -209,3 +209,19 @@ fn metadata_that_has_forgotten_an_attachment_allows_no_takeover_without_force() 
     assert_eq!(attach_after_report(1, Epoch::default()), Err(Rejection::Unconfirmed));
     assert!(matches!(attach_after_report(2, Epoch::new(1)), Err(Rejection::Owned { .. })));
 }
+
+/// Bug 2725. The two lives make the same decisions, for different callers.
+#[test]
+fn a_resumed_manager_repeats_neither_an_epoch_nor_a_volumes_id() {
+    let [first, second] = [1, 2].map(|stamp| {
+        let mut world = Rig::new().0.world;
+        world.cluster.set_stamp(stamp << 8);
+        let request = Attach { owner: Owner { name: "next".into(), token: 7, process: None }, force: true };
+        world.decide(|cluster, _| cluster.attach("db", &request)).unwrap();
+        let epoch = world.cluster.epoch_of(world.cluster.lookup("db").unwrap(), &request.owner).unwrap();
+        world.create("new", 1).unwrap();
+        (epoch.unwrap(), world.cluster.lookup("new").unwrap())
+    });
+    assert_eq!(first.0.number, second.0.number);
+    assert!(first.0 != second.0 && first.1 != second.1, "{first:?} and {second:?}");
+}

@@ -54,6 +54,7 @@ on_both_stores!(
     a_record_that_is_damaged_missing_or_old_stops_the_manager,
     a_backup_that_a_node_has_shown_to_be_old_stays_refused,
     an_attach_that_waits_for_confirmation_is_woken_by_it,
+    a_node_that_has_seen_another_decision_of_the_same_revision_shows_the_metadata_to_be_old,
 );
 
 fn with_embedded(test: fn(Arc<dyn MetadataStore>)) {
@@ -374,6 +375,28 @@ fn a_backup_that_a_node_has_shown_to_be_old_stays_refused(store: Arc<dyn Metadat
     drop(server);
     // The next manager needs no node to tell it.
     let (_server, managers) = start_as_the_only_one(&store);
+    assert!(matches!(managers.node_spec(NodeId(3), WatchCursor::default()), Err(CallError::Rejected(..))));
+}
+
+/// Bug 2725. Each decision has a stamp of its own, so another one in the cursor stands for the manager's earlier life.
+fn a_node_that_has_seen_another_decision_of_the_same_revision_shows_the_metadata_to_be_old(
+    store: Arc<dyn MetadataStore>,
+) {
+    let (_server, managers) = start_as_the_only_one(&store);
+    let mut beat = heartbeat(2);
+    let mut cursors = vec![WatchCursor::default()];
+    for name in ["a", "b", "c"] {
+        create(&managers, name, 1).unwrap();
+        let (cursor, node_spec) = managers.node_spec(NodeId(2), *cursors.last().unwrap()).unwrap().unwrap();
+        beat.report.version = node_spec.version;
+        cursors.push(cursor);
+    }
+    managers.heartbeat(&beat).unwrap();
+    managers.node_spec(NodeId(2), cursors[1]).unwrap().expect("an earlier cursor of this life is sound");
+
+    let foreign = WatchCursor { revision: cursors[3].revision, ..cursors[2] };
+    assert!(managers.node_spec(NodeId(2), foreign).unwrap().is_none());
+    managers.heartbeat(&beat).unwrap();
     assert!(matches!(managers.node_spec(NodeId(3), WatchCursor::default()), Err(CallError::Rejected(..))));
 }
 

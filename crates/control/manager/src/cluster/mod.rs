@@ -58,6 +58,7 @@ mod snapshot_groups;
 mod snapshots;
 mod space;
 mod staleness;
+mod stamps;
 mod standbys;
 mod standing_trust;
 mod status;
@@ -176,6 +177,7 @@ pub struct Cluster {
     /// The revision at which a node's address last changed.
     readdressed_at: u64,
     timelines: Timelines,
+    stamps: stamps::Stamps,
     staleness: Staleness,
     /// A node that has not reported is taken to have been silent since then.
     started: Time,
@@ -233,6 +235,7 @@ impl Cluster {
             revision: 0,
             readdressed_at: 0,
             timelines: Timelines::default(),
+            stamps: Default::default(),
             staleness: Staleness::default(),
             started: now,
             started_unix_seconds: 0,
@@ -271,6 +274,7 @@ impl Cluster {
     pub fn apply(&mut self, revision: u64, changes: impl IntoIterator<Item = Change>) {
         assert!(revision >= self.revision, "the metadata went back in time");
         self.revision = revision;
+        self.stamps.note_stored(revision);
         self.stirs += 1;
         for change in changes {
             match change {

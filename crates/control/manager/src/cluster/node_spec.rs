@@ -28,7 +28,8 @@ impl Cluster {
     pub fn node_spec(&self, id: NodeId, since: u64) -> Option<NodeSpec> {
         let may_know_more =
             self.staleness.outdated.is_some() || self.disputing_nodes().any(|node| node == id);
-        let node = self.nodes.get(&id).filter(|_| !may_know_more)?;
+        let node =
+            self.nodes.get(&id).filter(|it| !may_know_more && !self.stamps.is_foreign(id, it.record.disk))?;
         let version = self.version();
         let stored = node.heard.as_ref().map(|heard| heard.report.version);
         // A node that is still in an earlier timeline may have refused the last orders.

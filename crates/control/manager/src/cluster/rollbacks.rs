@@ -76,7 +76,7 @@ impl Cluster {
             if record.rollback_target() != Some(&snapshot.name) {
                 self.check_chunks(now, volume, snapshot)?;
             }
-            let epoch = Epoch { timeline: self.timelines.current(), ..record.epoch.next() };
+            let epoch = Epoch { timeline: self.stamped_timeline(), ..record.epoch.next() };
             changes.push(Change::Volume(volume, VolumeRecord { epoch, owner: Some(owner), ..record }));
             changes.extend(self.edit_snapshots(volume, |records| {
                 let later = records.iter_mut().filter(|it| it.id > snapshot.id && !it.is_deleting());

@@ -117,6 +117,7 @@ impl Cluster {
     /// Whether the node has seen a decision that the metadata lacks.
     pub(super) fn is_behind(&self, report: &NodeReport) -> bool {
         self.timelines.end_of(report.version, self.version()).is_none()
+            || self.stamps.is_foreign(report.node, report.disk)
             || report.cluster.is_some() && report.level > self.level
             || report.replicas.iter().any(|replica| self.is_behind_replica(replica))
     }

@@ -75,9 +75,9 @@ impl Cluster {
         records.filter(|record| record.token == token).max_by_key(|record| record.name == name)
     }
 
-    /// The id of the next volume. Ids are counted from the timeline's, which is random.
+    /// The id of the next volume. Ids are counted from a random number.
     pub fn next_volume_id(&self) -> VolumeId {
-        let ids = (self.timelines.current().0 + 1..).map(VolumeId);
+        let ids = (self.stamped_timeline().0 + 1..).map(VolumeId);
         let mut unused = ids.skip(self.volumes.len() + self.deleted.len()).filter(|&id| self.is_unknown(id));
         unused.next().expect("there are more ids than volumes")
     }
@@ -190,7 +190,7 @@ impl Cluster {
             }
             last => {
                 last.iter().try_for_each(|last| self.check_users_stopped(id, last, &request.owner))?;
-                let epoch = Epoch { timeline: self.timelines.current(), ..record.epoch.next() };
+                let epoch = Epoch { timeline: self.stamped_timeline(), ..record.epoch.next() };
                 let owner = Some(request.owner.clone());
                 let fill = record.fill.clone().map(|fill| Fill { epoch, ..fill });
                 Ok(vec![Change::Volume(id, VolumeRecord { epoch, owner, fill, ..record.clone() })])

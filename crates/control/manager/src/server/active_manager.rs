@@ -146,6 +146,7 @@ impl ActiveManager {
         if self.has_ended() {
             return Err(deposed());
         }
+        lock(&self.cluster).set_stamp(parvol_io::fresh_seed() as u32);
         let changes = self.read(decide)?;
         if !changes.is_empty() {
             // After a transaction in doubt, memory may differ from the store. Taking the seat anew settles it.

@@ -21,6 +21,8 @@ use crate::server::packed::Packed;
 const BULK_REPLICAS: usize = 256;
 /// An answer that has this many assignments takes no further node spec. The next poll gets those.
 const ANSWER_ASSIGNMENTS: usize = 8192;
+/// A node only hands its cursor back, so the [stamp](Cluster::stamp) of its spec travels above this bit of the edition.
+const STAMP_SHIFT: u32 = 32;
 
 pub(super) fn routes() -> Routes {
     let reports =
@@ -104,16 +106,23 @@ async fn await_node_specs(
     nodes: &[(NodeId, WatchCursor)],
     wait: Duration,
 ) -> Result<Vec<NewNodeSpec>, Denial> {
-    active.0.read(|cluster, now| match nodes.iter().find(|it| !cluster.has(Topic::NodeSpec(it.0))) {
-        Some(&(id, _)) => Err(Rejection::NoSuchNode(id)),
-        None => cluster.check_metadata(now),
-    })?;
-    let topics = Vec::from_iter(nodes.iter().map(|&(id, seen)| (Topic::NodeSpec(id), seen)));
-    let tags = active.news(&topics, wait).await?;
-    let since = |cluster: &Cluster, seen: WatchCursor| {
-        cluster
-            .revision_of(MetadataVersion { timeline: TimelineId(seen.manager_term), revision: seen.revision })
+    let version = |seen: WatchCursor| MetadataVersion {
+        timeline: TimelineId(seen.manager_term),
+        revision: seen.revision,
     };
+    let topics = active.0.update(|cluster, now| {
+        let topic = |&(id, seen): &(NodeId, WatchCursor)| {
+            if !cluster.has(Topic::NodeSpec(id)) {
+                return Err(Rejection::NoSuchNode(id));
+            }
+            cluster.check_stamp(id, version(seen), (seen.edition >> STAMP_SHIFT) as u32);
+            Ok((Topic::NodeSpec(id), WatchCursor { edition: seen.edition % (1 << STAMP_SHIFT), ..seen }))
+        };
+        let topics = nodes.iter().map(topic).collect::<Result<Vec<_>, _>>()?;
+        cluster.check_metadata(now).map(|()| topics)
+    })?;
+    let tags = active.news(&topics, wait).await?;
+    let since = |cluster: &Cluster, seen| cluster.revision_of(version(seen));
     let _turn = match active.0.read(|cluster, _| nodes.iter().any(|it| since(cluster, it.1) == 0)) {
         true => match active.bulk_turn().await {
             None => return Ok(vec![None; nodes.len()]),
@@ -124,9 +133,12 @@ async fn await_node_specs(
     let mut assignments = 0;
     let answer = |(&(id, seen), tag): (_, Option<WatchCursor>)| {
         let tag = tag.filter(|_| assignments < ANSWER_ASSIGNMENTS)?;
-        let node_spec = active.0.read(|cluster, _| cluster.node_spec(id, since(cluster, seen)))?;
+        let (node_spec, stamp) = active
+            .0
+            .read(|cluster, _| Some((cluster.node_spec(id, since(cluster, seen))?, cluster.stamp())))?;
+        let edition = tag.edition | u64::from(stamp) << STAMP_SHIFT;
         assignments += node_spec.assignments.len();
-        Some((WatchCursor { revision: node_spec.version.revision, ..tag }, node_spec))
+        Some((WatchCursor { edition, revision: node_spec.version.revision, ..tag }, node_spec))
     };
     Ok(nodes.iter().zip(tags).map(answer).collect())
 }

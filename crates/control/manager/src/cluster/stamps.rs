@@ -1,0 +1,65 @@
+//! Tells apart the decisions of a manager that was resumed from an image of its memory (C8, C16).
+//!
+//! Such a manager keeps its timeline, and so repeats revisions in it. Each decision therefore gets a random *stamp*, which
+//! no image holds. The stamp goes into the epochs and volume ids that the decision makes, and to each node with its spec.
+//! A node that shows another stamp for a revision has seen a decision that this metadata lacks.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use parvol_types::{DiskId, MetadataVersion, NodeId, TimelineId};
+
+use super::Cluster;
+
+/// A node asks again within seconds, in which no manager makes this many decisions.
+const KEPT: usize = 4096;
+
+#[derive(Debug, Default)]
+pub(super) struct Stamps {
+    /// That of the decision in progress.
+    next: u32,
+    /// Those of the latest revisions, in order.
+    recent: VecDeque<(u64, u32)>,
+    /// The disks whose nodes have shown a stamp which is not among those.
+    foreign: BTreeSet<(NodeId, DiskId)>,
+}
+
+impl Stamps {
+    /// The decision in progress has been stored with this revision.
+    pub fn note_stored(&mut self, revision: u64) {
+        if self.recent.back().is_none_or(|last| last.0 < revision) {
+            self.recent.drain(..(self.recent.len() + 1).saturating_sub(KEPT));
+            self.recent.push_back((revision, self.next));
+        }
+    }
+
+    pub fn is_foreign(&self, node: NodeId, disk: DiskId) -> bool {
+        self.foreign.contains(&(node, disk))
+    }
+}
+
+impl Cluster {
+    /// Call it before each decision, with a number that a resumed machine does not repeat.
+    pub fn set_stamp(&mut self, stamp: u32) {
+        self.stamps.next = stamp;
+    }
+
+    /// That of the present [version](Self::version).
+    pub fn stamp(&self) -> u32 {
+        self.stamps.recent.back().map_or(0, |last| last.1)
+    }
+
+    /// Takes the version and the stamp of the last spec that a node was sent. If they do not match, it gets no further
+    /// one, and its next report shows the metadata to be outdated.
+    pub fn check_stamp(&mut self, node: NodeId, seen: MetadataVersion, stamp: u32) {
+        let Stamps { recent, foreign, .. } = &mut self.stamps;
+        let is_own = seen.timeline != self.timelines.current()
+            || recent.front().is_none_or(|first| seen.revision < first.0)
+            || recent.binary_search(&(seen.revision, stamp)).is_ok();
+        foreign.extend(self.nodes.get(&node).filter(|_| !is_own).map(|it| (node, it.record.disk)));
+    }
+
+    /// A number for the decision in progress, which neither another manager nor another life of this one has.
+    pub(super) fn stamped_timeline(&self) -> TimelineId {
+        TimelineId(self.timelines.current().0 ^ u64::from(self.stamps.next))
+    }
+}
