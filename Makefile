@@ -97,6 +97,7 @@ other-versions:
 need-test-tools:
 	scripts/need-nextest
 	scripts/need-s3
+	scripts/need-cargo-deb
 	scripts/need curl etcd-server fio libnbd-bin openssl python3-libnbd qemu-utils xz-utils
 	scripts/need binutils bsdutils busybox-static dpkg-dev e2fsprogs mount qemu-system-x86
 	scripts/need btrfs-progs fdisk iproute2 util-linux xfsprogs
