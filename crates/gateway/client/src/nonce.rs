@@ -15,7 +15,12 @@ pub(crate) struct Nonces {
 
 impl Nonces {
     pub fn get(&mut self, now: Time) -> u64 {
-        now.nanos ^ *self.drawn.get_or_insert_with(|| self.source.as_ref().map_or(0, |draw| draw()))
+        now.nanos ^ self.seed()
+    }
+
+    /// The same without the time. It is 0 if there is no source.
+    pub fn seed(&mut self) -> u64 {
+        *self.drawn.get_or_insert_with(|| self.source.as_ref().map_or(0, |draw| draw()))
     }
 
     /// For use between two steps.

@@ -37,6 +37,7 @@ use crate::command_record::CommandRecord;
 use crate::issued::{Issued, Origin};
 use crate::links::{Channel, IGNORED_TAG, Links};
 use crate::manager_session::Continuity;
+use crate::nonce::Nonces;
 use crate::own_machine::OwnMachine;
 use crate::vouching::Vouching;
 
@@ -46,6 +47,7 @@ mod held_reads;
 mod relays;
 mod route;
 mod shared_reads;
+mod tags;
 mod watermarks;
 
 /// Marks the tag of a probe. The other bits are its chunk.
@@ -53,7 +55,7 @@ const PROBE_TAG: u64 = 1 << 63;
 /// The same for a request that a replica identify itself.
 const IDENTIFY_TAG: u64 = 1 << 62;
 
-/// Names a call, and is the tag of every copy of it: an answer to any of them will do.
+/// Names a call. Every copy of it has the same [tag](tags), so an answer to any of them will do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct CallId(u64);
 
@@ -378,7 +380,7 @@ impl Router {
         }
     }
 
-    pub fn advance(&mut self, now: Time, net: &mut impl Transport) {
+    pub fn advance(&mut self, now: Time, net: &mut impl Transport, nonces: &mut Nonces) {
         self.send_vouches(now, net);
         // Older calls go first, since the new ones may name them.
         if self.sweep_at.is_some_and(|due| due <= now) {
@@ -389,8 +391,8 @@ impl Router {
         }
         self.share_rounds(now);
         let mut due = None;
-        for (_, call) in self.calls.range_mut(self.first_new..) {
-            call.made = now;
+        for (id, call) in self.calls.range_mut(self.first_new..) {
+            (call.made, call.message.tag) = (now, id.tag(nonces.seed()));
             let route = &self.routes[call.chunk()];
             let again = match route.leader(now, &self.links) {
                 Some(leader) => {
@@ -424,7 +426,8 @@ impl Router {
             return self.relay_answered(now, net, (node, tag), &answer);
         }
         let (tag, watermark_version) = CarriedWatermarks::split_tag(tag);
-        let Some(call) = self.calls.get_mut(&CallId(tag)) else { return };
+        let Some(id) = self.call_tagged(tag) else { return };
+        let call = self.calls.get_mut(&id).expect("it was just found");
         let route = &mut self.routes[call.chunk()];
         route.hear(tick);
         self.vouching.note_untrusted(call.chunk(), is_untrusted);
@@ -442,7 +445,7 @@ impl Router {
         let answer = match answer {
             _ if origin == Origin::Foreign => Err(RequestError::Invalid),
             // That node has yet to learn of level 3, and may have no manager to tell it (C12).
-            Err(RequestError::Invalid) if call.is_note() => return self.cancel_write(CallId(tag)),
+            Err(RequestError::Invalid) if call.is_note() => return self.cancel_write(id),
             // That refuses another copy of the note. Its cancellation is valid at every level.
             Err(RequestError::Invalid) if call.is_cancelled_note() => return,
             Ok(ResponseBody::NewRuns(runs)) => {
@@ -479,18 +482,18 @@ impl Router {
                 route.disowned(node, leader);
                 self.sweep_by(now);
             }
-            Err(refusal @ (RequestError::Busy | RequestError::Full)) => self.refused(now, tag, refusal),
+            Err(refusal @ (RequestError::Busy | RequestError::Full)) => self.refused(now, id, refusal),
             Ok(answer) if !call.accepts(&answer, &payload) => {
                 warn!(%node, "hanging up: a node's answer does not fit the request");
                 self.links.hang_up(now, net, node);
             }
             result => {
                 route.answered(now, call.small_latency(now));
-                let call = self.calls.remove(&CallId(tag)).expect("it was just found");
+                let call = self.calls.remove(&id).expect("it was just found");
                 let (request, chunk) = (call.request, call.chunk());
                 self.vouching.answered(chunk, &call.message.ask, result.as_ref().ok());
                 if result.is_ok() && call.message.freshness.is_some() {
-                    self.machine.on_served(CallId(tag), chunk);
+                    self.machine.on_served(id, chunk);
                 }
                 // A reader knows of no acknowledged write, but never goes back to an earlier leader.
                 if self.view == View::Live && result.is_ok() {
@@ -503,9 +506,9 @@ impl Router {
                 let (ask, shows_restore) = (call.message.ask.clone(), origin == Origin::Foreign);
                 let answer = Answered { request, chunk, ask, result, shows_restore, landed_earlier, payload };
                 if is_untrusted && self.may_be_outdated(&answer) && !planted!(self, ReaderAsksNoManager) {
-                    self.held_reads.hold(CallId(tag), HeldRead { call, term, watermark_version, answer });
+                    self.held_reads.hold(id, HeldRead { call, term, watermark_version, answer });
                 } else {
-                    self.deliver(now, (CallId(tag), &call), answer);
+                    self.deliver(now, (id, &call), answer);
                 }
             }
         }
@@ -574,15 +577,15 @@ impl Router {
     }
 
     /// The leader has put a call off.
-    fn refused(&mut self, now: Time, tag: u64, refusal: RequestError) {
-        let mut latest_first = self.calls.range_mut(..=CallId(tag)).rev().map(|(_, call)| call);
+    fn refused(&mut self, now: Time, id: CallId, refusal: RequestError) {
+        let mut latest_first = self.calls.range_mut(..=id).rev().map(|(_, call)| call);
         let call = latest_first.next().expect("a refused call is unanswered");
         let resume_at = self.routes[call.chunk()].busy(now, now - call.made, call.payload.len());
         if refusal == RequestError::Full {
             call.note_full(now);
         }
         if call.refused(now, latest_first.map(|earlier| &**earlier)) {
-            self.stalled.insert(CallId(tag));
+            self.stalled.insert(id);
         }
         self.sweep_by(resume_at);
     }

@@ -334,7 +334,7 @@ impl Volume {
     }
 
     /// Gives it a source of numbers that differ each time its machine is resumed from one snapshot. Without that, only
-    /// the clock tells its commands from those that it has forgotten (C6, C8).
+    /// the clock tells its commands from those that it has forgotten, and nothing tells their answers apart (C6, C8).
     pub fn set_fresh_seeds(&mut self, fresh_seed: impl Fn() -> u64 + Send + 'static) {
         self.sessions.nonces.source = Some(Box::new(fresh_seed));
     }
@@ -638,7 +638,7 @@ impl Volume {
                 self.jobs.get_mut(&id).expect("a claim has a job").start(chunk, after, &mut self.sessions);
             }
         }
-        self.sessions.router.advance(now, net);
+        self.sessions.router.advance(now, net, &mut self.sessions.nonces);
         self.sessions.nonces.end_step();
     }
 

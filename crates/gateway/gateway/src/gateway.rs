@@ -287,6 +287,7 @@ impl Gateway {
         };
         data_key.inspect(|key| volume.set_key(key));
         volume.set_limits(config.read_limits);
+        volume.set_fresh_seeds(parvol_io::fresh_seed);
         EventLoop::new(&config, id.epoch, reserve_bytes, reactor, transport, DataPath { volume, front_end })
             .run(&messages, queries, size_queries, tell)
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use parvol_types::watermark::{Watermark, Watermarks};
 
 /// A request's tag has the version of its chunk's watermark from this bit on.
-const VERSION_SHIFT: u32 = 52;
+const VERSION_SHIFT: u32 = super::tags::TAG_BITS;
 
 #[derive(Debug, Default)]
 pub(crate) struct CarriedWatermarks {

@@ -31,6 +31,8 @@ pub enum Twist {
     Hold,
     /// Answers a command as one that is already done.
     Repeated(Applied),
+    /// Gives this answer to another request, with its tag, as TCP does if it takes the one for a repeat of the other.
+    Replayed(u64, ResponseBody, Vec<u8>),
     ResponseBody(Result<ResponseBody, RequestError>),
 }
 
@@ -184,12 +186,16 @@ impl Script {
     fn serve(&mut self, Arrival { node, conn, request, payload }: &Arrival) -> bool {
         let chunk = request.chunk.index as usize;
         let is_untrusted = self.untrusted_replicas.contains(node);
-        let mut applied = None;
+        let (mut applied, mut tag) = (None, request.tag);
         let (answer, data) = match (&request.ask, self.leaders[chunk]) {
             (RequestBody::Ping, _) => (Ok(ResponseBody::Pong), payload.bytes().to_vec()),
             (ask, leader) => match (self.rule)(*node, request) {
                 Some(Twist::Hold) => return false,
                 Some(Twist::ResponseBody(answer)) => (answer, Vec::new()),
+                Some(Twist::Replayed(other, answer, data)) => {
+                    tag = other;
+                    (Ok(answer), data)
+                }
                 Some(Twist::Repeated(done)) => {
                     applied = Some(done);
                     (Ok(ResponseBody::Outcome(Outcome::Done)), Vec::new())
@@ -221,7 +227,7 @@ impl Script {
         wire::send_with(
             net,
             *conn,
-            &Response { tag: request.tag, term: self.term, ticks: None, is_untrusted, applied, answer },
+            &Response { tag, term: self.term, ticks: None, is_untrusted, applied, answer },
             &Payload::new(data.into()),
         );
         true

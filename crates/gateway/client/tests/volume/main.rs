@@ -6,6 +6,7 @@ mod limits;
 mod many_nodes;
 mod order;
 mod ownership;
+mod resumes;
 mod rig;
 #[path = "../script/mod.rs"]
 mod script;

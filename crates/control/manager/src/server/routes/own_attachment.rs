@@ -32,6 +32,7 @@ pub(super) fn run(
     let (mut reactor, mut tls) =
         (Reactor::new()?, TlsTransport::new(credential.clone(), grant, Callers::Anyone));
     let mut volume = Volume::attach(layout, epoch, Options::default())?;
+    volume.set_fresh_seeds(parvol_io::fresh_seed);
     let (began, mut refresh_at) = (parvol_io::now(), parvol_io::now());
     while !active_manager.has_ended() {
         let now = parvol_io::now();
