@@ -336,9 +336,7 @@ fn keys_outlast_going_back_and_forth_between_the_last_release_and_this_one() {
 
 #[test]
 fn a_release_without_encryption_can_neither_attach_nor_restore_an_encrypted_volume() {
-    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    succeed(Command::new(root.join("scripts/build-version")).arg("0.3.0"));
-    let ((cluster, key), binary) = (encrypted(""), root.join("target/versions/parvol-0.3.0"));
+    let ((cluster, key), binary) = (encrypted(""), crate::harness::release("0.3.0"));
     let last = parvol_testbed::DevDir::new(&binary, cluster.path(""));
     let url = format!("file://{}", cluster.path("backups").display());
     cluster.run(&format!("backup create db@a --to {url}"));

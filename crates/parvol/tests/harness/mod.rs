@@ -34,6 +34,13 @@ pub fn wait_until(what: &str, mut condition: impl FnMut() -> bool) {
     wait_within(LIMIT, what, || Ok(condition())).unwrap();
 }
 
+/// The program of an earlier release. `make crates` builds it beforehand.
+pub fn release(version: &str) -> PathBuf {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    succeed(Command::new(root.join("scripts/build-version")).arg(version));
+    root.join(format!("target/versions/parvol-{version}"))
+}
+
 /// Runs a program that must succeed, and gives what it printed.
 #[track_caller]
 pub fn succeed(command: &mut Command) -> String {
@@ -158,17 +165,30 @@ impl Deref for Cluster {
 impl Cluster {
     /// Starts `parvol dev` with these further arguments and its stores in memory, and waits until it is ready.
     pub fn start(arguments: &str) -> Self {
-        Self::start_in(memory_dir("cluster").unwrap(), arguments)
+        Self::start_in(memory_dir("cluster").unwrap(), PARVOL.as_ref(), arguments)
+    }
+
+    /// One that the last release has made, and that is still at that release's level.
+    pub fn before_the_raise() -> Self {
+        let mut cluster = Self::start_in(memory_dir("cluster").unwrap(), &release("0.4.0"), "");
+        cluster.stop();
+        cluster.dev_dir = DevDir::new(PARVOL, cluster.dir.path());
+        cluster.start_again("");
+        cluster
     }
 
     /// The same on a real file system, for a test whose subject is the disk.
     pub fn start_on_disk(arguments: &str) -> Self {
         // Not in /tmp, which may be in memory.
-        Self::start_in(TempDir::with_prefix_in("cluster-", env!("CARGO_TARGET_TMPDIR")).unwrap(), arguments)
+        Self::start_in(
+            TempDir::with_prefix_in("cluster-", env!("CARGO_TARGET_TMPDIR")).unwrap(),
+            PARVOL.as_ref(),
+            arguments,
+        )
     }
 
-    fn start_in(dir: TempDir, arguments: &str) -> Self {
-        let (dev_dir, memory) = (DevDir::new(PARVOL, dir.path()), memory_dir("test").unwrap());
+    fn start_in(dir: TempDir, program: &Path, arguments: &str) -> Self {
+        let (dev_dir, memory) = (DevDir::new(program, dir.path()), memory_dir("test").unwrap());
         let mut cluster =
             Self { dev_dir, dev: None, restarted: Vec::new(), kept_ports: Vec::new(), dir, memory };
         cluster.start_again(arguments);

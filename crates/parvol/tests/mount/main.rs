@@ -24,6 +24,7 @@ mod stop;
 mod takeover;
 mod tools;
 mod trimming;
+mod upgrade;
 
 use std::fs::{self, File};
 use std::io::Write;

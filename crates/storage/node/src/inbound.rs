@@ -35,8 +35,8 @@ const WARN_EVERY: Duration = Duration::from_secs(60);
 enum InboundState {
     Unauthenticated,
     Peer((NodeId, DiskId, TrustId), Option<Box<Frame<PeerMessage>>>),
-    /// Also when it last checked the health of a chunk, and in which epoch.
-    Client(VolumeId, Option<Box<Frame<Request>>>, Option<(Time, Epoch)>),
+    /// Also when it last checked the health of a chunk, and in which epoch; and its levels, if those are too old.
+    Client(VolumeId, Option<Box<Frame<Request>>>, Option<(Time, Epoch)>, Option<Levels>),
     /// A peer that has had its echo. No message is lost when it hangs up.
     Echoed,
 }
@@ -115,7 +115,7 @@ impl Inbound {
         turn.context.owners.on_closed(conn);
         match self.connections.remove(&conn) {
             Some(InboundState::Peer((node, ..), _)) => turn.context.peers.on_call_ended(conn, node),
-            Some(InboundState::Client(volume, _, Some((at, epoch)))) => {
+            Some(InboundState::Client(volume, _, Some((at, epoch)), _)) => {
                 self.fading_owners.note_close(turn.context.now, (volume, epoch), at)
             }
             _ => {}
@@ -201,7 +201,7 @@ impl Inbound {
         self.next_reader_check = turn.context.now + SILENCE;
         let overfull = self.quotas.overfull_readers(|conn| {
             let held_bytes = match &self.connections[&conn] {
-                InboundState::Client(_, Some(frame), _) => frame.payload.len(),
+                InboundState::Client(_, Some(frame), ..) => frame.payload.len(),
                 _ => 0,
             };
             (held_bytes + turn.net.untaken_bytes(conn) + turn.net.unsent_bytes(conn)) as u64
@@ -223,7 +223,7 @@ impl Inbound {
     /// The attachment on each open connection, and when it last showed that it runs.
     fn owners(&self) -> impl Iterator<Item = ((VolumeId, Epoch), Time)> {
         self.connections.values().filter_map(|state| match *state {
-            InboundState::Client(volume, _, Some((at, epoch))) => Some(((volume, epoch), at)),
+            InboundState::Client(volume, _, Some((at, epoch)), _) => Some(((volume, epoch), at)),
             _ => None,
         })
     }
@@ -288,13 +288,16 @@ impl InboundState {
                         return Err(CloseReason::Impostor);
                     }
                     let own = Levels::own_from(turn.context.store.level());
-                    if !own.overlaps(hello.levels) {
+                    let too_old = (!own.overlaps(hello.levels)).then_some(hello.levels);
+                    let may_be_a_mount = matches!(hello.from, Caller::Client { .. })
+                        && (Levels::OWN.oldest..own.oldest).contains(&hello.levels.newest);
+                    if too_old.is_some() && !may_be_a_mount {
                         return Err(CloseReason::Level { caller: hello.levels, own });
                     }
                     *self = match hello.from {
                         Caller::Client { volume } | Caller::Reader { volume } => {
                             turn.context.peers.continuity.on_client_hello(conn);
-                            Self::Client(volume, None, None)
+                            Self::Client(volume, None, None, too_old)
                         }
                         Caller::Node { node, disk } => {
                             let caller = admit(turn, conn, node, &disk, None)?;
@@ -336,9 +339,16 @@ impl InboundState {
                     }
                     from_peer(turn, replicas, conn, caller, frame)?;
                 }
-                Self::Client(volume, held, checked) => {
+                Self::Client(volume, held, checked, too_old) => {
                     let Some(mut frame) = next_frame(turn, conn, held)? else { return Ok(Flow::Drained) };
                     frame.header.unpack();
+                    // A mount's own process outlives a raise, and goes on asking whether its epoch is fenced (C6, C20).
+                    if let Some(caller) = *too_old
+                        && !matches!(frame.header.ask, RequestBody::Extents { .. } | RequestBody::Ping)
+                    {
+                        let own = Levels::own_from(turn.context.store.level());
+                        return Err(CloseReason::Level { caller, own });
+                    }
                     if let Some(epoch) = frame.header.ask.epoch() {
                         *checked = Some((turn.context.now, epoch));
                     }

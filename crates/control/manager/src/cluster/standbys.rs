@@ -10,6 +10,7 @@ use parvol_api::standby::{MoveProgress, StandbyAdvice, StandbyReport, StandbySta
 use parvol_api::{GATEWAY_SILENCE, HEARTBEAT, Owner, OwnerProcess, Rejection, VolumeSeen};
 use parvol_types::limits::{MAX_NAME_BYTES, REPLICAS, STANDBY_HOSTS};
 use parvol_types::text::printable;
+use parvol_types::version::Program;
 use parvol_types::{Time, VolumeId};
 
 use super::status::{abridge, roughly};
@@ -37,6 +38,8 @@ struct Standby {
     has_successor: bool,
     /// When it last broke a silence.
     returned_at: Option<Time>,
+    /// What it runs, and so what its next mount would.
+    program: Option<Program>,
 }
 
 #[derive(Debug)]
@@ -75,7 +78,14 @@ impl Standbys {
         }
         if report.state != StandbyState::Leaving {
             let name = format!("process {} on {}", report.process.pid, report.host);
-            self.known.push(Standby { name, report, heard_at: now, has_successor: false, returned_at });
+            self.known.push(Standby {
+                name,
+                report,
+                heard_at: now,
+                has_successor: false,
+                returned_at,
+                program: None,
+            });
             self.known.drain(..self.known.len().saturating_sub(STANDBY_HOSTS));
         }
     }
@@ -91,6 +101,12 @@ impl Standbys {
             Vec::from_iter(self.known.iter().filter(|it| it.is_waiting(now)).map(|it| it.name.clone()));
         names.sort();
         names
+    }
+
+    /// The name and the program of each that runs, whether it waits or serves.
+    pub fn programs(&self, now: Time) -> impl Iterator<Item = (&str, Program)> {
+        let running = self.known.iter().filter(move |it| it.is_running(now));
+        running.filter_map(|it| Some((it.name.as_str(), it.program?)))
     }
 
     /// Those that have fallen silent and have not been replaced.
@@ -147,6 +163,12 @@ impl Cluster {
             owner,
             verdict,
         })
+    }
+
+    /// Takes the program that the call with such a report has named.
+    pub fn note_standby_program(&mut self, id: VolumeId, process: OwnerProcess, program: Option<Program>) {
+        let known = self.volumes.get_mut(&id).into_iter().flat_map(|it| &mut it.recent.standbys.known);
+        known.filter(|it| it.report.process == process).for_each(|it| it.program = program);
     }
 
     /// Fails if the volume has an owner that a standby may not replace. The sender may be repeating its request.

@@ -1,8 +1,8 @@
 //! Who runs which version, and when the cluster's level may rise (C20).
 //!
 //! A node's version is in its record, so it is known while the node is down. An owner that has not reported may be
-//! serving without the managers (C12), so it counts as too old. Managers and readers count only while they report: one
-//! that returns too old is refused, which costs no write.
+//! serving without the managers (C12), so it counts as too old. Managers, readers and standby hosts count only while they
+//! report: one that returns too old is refused, which costs no write.
 
 use std::collections::BTreeMap;
 
@@ -21,6 +21,7 @@ struct Seen<'a> {
     role: MemberRole,
     name: &'a dyn ToString,
     detail: &'a str,
+    is_standby: bool,
     program: Option<Program>,
 }
 
@@ -30,8 +31,9 @@ impl Seen<'_> {
     }
 
     fn view(&self, is_behind: bool) -> ClusterMember {
-        let Self { role, name, detail, program } = *self;
-        ClusterMember { role, name: name.to_string(), detail: detail.into(), program, is_behind }
+        let Self { role, name, detail, is_standby, program } = *self;
+        let detail = if is_standby { format!("the standby, {detail}") } else { detail.into() };
+        ClusterMember { role, name: name.to_string(), detail, program, is_behind }
     }
 }
 
@@ -144,25 +146,35 @@ impl Cluster {
                 role: MemberRole::Manager,
                 name,
                 detail,
+                is_standby: false,
                 program: Some(program),
             });
         let nodes = self.nodes.iter().filter(|(_, node)| !node.is_removed()).map(|(name, node)| {
             let (detail, program) = (&node.record.location.host, node.record.program);
-            Seen { role: MemberRole::Node, name, detail, program }
+            Seen { role: MemberRole::Node, name, detail, is_standby: false, program }
         });
         let gateways = self.volumes.iter().flat_map(move |(&id, volume)| {
             let name = &volume.record.name;
             let owner = self.owner_program(now, id).map(|program| {
                 let detail = volume.record.owner.as_ref().map_or("unknown", |owner| &owner.name);
-                Seen { role: MemberRole::Gateway, name, detail, program }
+                Seen { role: MemberRole::Gateway, name, detail, is_standby: false, program }
             });
             let readers = self.readers.running(now, id).map(move |reader| Seen {
                 role: MemberRole::Reader,
                 name,
                 detail: &reader.name,
+                is_standby: false,
                 program: Some(reader.program),
             });
-            owner.into_iter().chain(readers)
+            // Commands of 0.4.0 know no role for these.
+            let standbys = volume.recent.standbys.programs(now).map(move |(process, program)| Seen {
+                role: MemberRole::Gateway,
+                name,
+                detail: process,
+                is_standby: true,
+                program: Some(program),
+            });
+            owner.into_iter().chain(readers).chain(standbys)
         });
         managers.chain(nodes).chain(gateways)
     }

@@ -25,7 +25,11 @@ pub(super) async fn refuse_other_versions(
     next: Next,
 ) -> Response {
     let refusal = match request.headers().get(version_header::NAME).map(version_header::parse) {
-        Some(Some(caller)) if is_heartbeat(&request) && caller.levels.overlaps(Levels::OWN) => None,
+        Some(Some(caller))
+            if (is_heartbeat(&request) || is_mounts_own(&request)) && caller.levels.overlaps(Levels::OWN) =>
+        {
+            None
+        }
         Some(Some(caller)) => refusal(manager.as_deref(), caller),
         None if !is_early_change(&request) => None,
         _ => Some(no_common_level()),
@@ -42,6 +46,14 @@ pub(super) async fn refuse_other_versions(
 /// the metadata was lost, in which case the level is not the cluster's.
 fn is_heartbeat(request: &Request) -> bool {
     matches!(request.uri().path(), "/v1/heartbeats" | "/v1/batch/heartbeats")
+}
+
+/// A mount's own process is replaced only by a remount, so it outlives a raise. With these calls it hears of a takeover,
+/// and gives its volume up. None gives an epoch, so no older gateway can start.
+fn is_mounts_own(request: &Request) -> bool {
+    let path = request.uri().path();
+    let of_volume = path.strip_prefix("/v1/layouts/").map(|it| it.split_once('/').map_or("", |it| it.1));
+    path == "/v1/cluster" || matches!(of_volume, Some("" | "mount" | "grant" | "handover" | "release"))
 }
 
 fn is_early_change(request: &Request) -> bool {

@@ -1,9 +1,10 @@
 //! Standby hosts and planned moves. [`parvol_api::standby`] has the terms.
 
 use axum::extract::{Path, Query};
+use axum::http::HeaderMap;
 use axum::{Extension, Json};
-use parvol_api::VolumeSeen;
 use parvol_api::standby::{Move, MoveProgress, StandbyAdvice, StandbyReport};
+use parvol_api::{VolumeSeen, version_header};
 use parvol_types::VolumeId;
 use utoipa_axum::routes;
 
@@ -21,10 +22,17 @@ async fn report_standby(
     active: Active,
     Extension(caller): Extension<Caller>,
     Path(volume): Path<VolumeId>,
+    headers: HeaderMap,
     Json(report): Json<StandbyReport>,
 ) -> Answer {
     caller.check_volume(&active.0, volume)?;
-    json(active.0.update(|cluster, now| cluster.hear_standby_host(now, volume, report))?)
+    let (process, program) =
+        (report.process, headers.get(version_header::NAME).and_then(version_header::parse));
+    json(active.0.update(|cluster, now| {
+        let advice = cluster.hear_standby_host(now, volume, report);
+        cluster.note_standby_program(volume, process, program);
+        advice
+    })?)
 }
 
 /// Move a volume and its database to a standby host
