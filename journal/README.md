@@ -347,6 +347,8 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [264](bugs/264-long-wait-outlives-a-vouch.md): A wait for votes that had grown to minutes outlived a vouch.
 - [265](bugs/265-one-peer-hides-a-restore.md): One peer that notices nothing hid a node's restore.
 - [266](bugs/266-nodes-restored-together.md): Two nodes that are restored together proved each other.
+- [2660](bugs/2660-old-metadata-renews-a-lease.md): Old metadata thawed a database that had been taken over.
+- [2661](bugs/2661-last-cgroup-removed.md): A mount that had no cgroup left still passed for leased.
 - [270](bugs/270-fork-with-commands-on-both-sides.md): A chunk waits if each branch of a fork has a command of its own.
 - [271](bugs/271-owner-restored-with-its-leader.md): An owner that was restored with a voter was served old data.
 - [375](bugs/375-restore-shown-by-a-log.md): A gateway vouched for a leader that knew that both had been restored.

@@ -338,7 +338,7 @@ pub struct Mount {
 pub enum CgroupCommand {
     /// Give a running mount a further cgroup, as `mount --cgroup` does
     Add(AddCgroup),
-    /// Have a running mount forget a cgroup that is empty or has gone
+    /// Have a running mount forget a cgroup that is empty or has gone, unless it is its last
     Remove {
         /// Where the volume is mounted
         mountpoint: PathBuf,

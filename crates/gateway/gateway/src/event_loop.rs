@@ -64,8 +64,6 @@ pub(crate) struct EventLoop<F> {
     opening_delay: Duration,
     opens_at: Option<Time>,
     lease: Option<Lease>,
-    /// When the unanswered query to the managers was made, if its reply will renew the lease.
-    confirmation_asked_at: Option<Time>,
     began: Time,
     state: State,
     stall_log: StallLog,
@@ -102,7 +100,6 @@ impl<F: FrontEnd> EventLoop<F> {
             opening_delay: Duration::ZERO,
             opens_at: None,
             lease: config.lease.clone(),
-            confirmation_asked_at: None,
             began: now(),
             state: State::Attaching,
             stall_log: StallLog::new(now()),
@@ -173,9 +170,7 @@ impl<F: FrontEnd> EventLoop<F> {
             self.relay_if_due(now);
             let had_clients = self.data_path.front_end.clients() > 0;
             self.step(now, tell)?;
-            if let Some(mut query) = self.data_path.volume.poll_manager_query(now) {
-                query.wants_confirmation |= self.lease.as_ref().is_some_and(Lease::is_overdue);
-                self.confirmation_asked_at = query.wants_confirmation.then_some(now);
+            if let Some(query) = self.data_path.volume.poll_manager_query(now) {
                 queries.send(query).expect("the thread that carries queries outlives the event loop");
             }
             if self.data_path.front_end.poll_size_query() {
@@ -269,11 +264,6 @@ impl<F: FrontEnd> EventLoop<F> {
             }
             Message::Deleted => return Err(Error::Deleted(self.name.clone())),
             Message::ManagerReply(reply) => {
-                if let Some((lease, asked_at)) = self.lease.as_ref().zip(self.confirmation_asked_at)
-                    && reply.as_ref().is_some_and(|reply| reply.epoch == self.epoch)
-                {
-                    lease.renew(asked_at);
-                }
                 if let Some((handovers, reply)) = self.handovers.as_mut().zip(reply.as_ref()) {
                     handovers.on_reply(now, self.epoch, reply, volume);
                 }

@@ -40,7 +40,8 @@ impl Lease {
         now() - self.renewed_at() >= OVERDUE
     }
 
-    /// A chunk or a manager has confirmed the owner, in answer to a request that was made at this time.
+    /// A chunk has confirmed the owner, in answer to a request that was made at this time. A manager's word does not
+    /// count, since its metadata may be from before a takeover.
     pub(crate) fn renew(&self, asked_at: Time) {
         self.0.fetch_max(asked_at.nanos, Ordering::Relaxed);
     }

@@ -77,7 +77,7 @@ impl Freezer {
         self.0.lifeline.1.as_fd()
     }
 
-    /// Whether it has ever been given a cgroup.
+    /// Whether it has been given a cgroup. It then has one for as long as it has a lease.
     pub fn has_cgroup(&self) -> bool {
         self.state().deadline.is_some()
     }
@@ -112,13 +112,19 @@ impl Freezer {
         state.check_open()
     }
 
-    /// Forgets a cgroup that is empty or has gone. A repeat succeeds.
+    /// Forgets a cgroup that is empty or has gone, unless it is the last. A repeat succeeds.
     pub fn remove(&self, path: &Path) -> Result<()> {
         let (mut guard, mut others) = (self.guard(), self.cgroups());
         let Some(place) = others.iter().position(|it| it.path() == path) else { return Ok(()) };
         ensure!(
             others.remove(place).is_empty(),
             "{} has processes, which may have the volume's data; end them first",
+            path.display()
+        );
+        ensure!(
+            !others.is_empty() || self.0.lease.is_none(),
+            "{} is the mount's only cgroup, and other hosts rely on it to stop the database; add the database's new \
+             cgroup first, or mount the volume again",
             path.display()
         );
         let successor = Guard::killing(&others, &self.0.lifeline.0)?;

@@ -254,11 +254,10 @@ fn an_outage_freezes_only_the_cgroup_and_harms_nothing_even_at_the_limit_of_task
 }
 
 #[test]
-fn either_a_chunk_or_a_manager_keeps_the_lease() {
+fn the_chunks_keep_the_lease_without_a_manager() {
     let (cgroup, cluster) = (Cgroup::new(), cluster());
     let mount = mount_with_data(&cluster, &cgroup.option());
-    for (absent, gateway) in [(&EVERYBODY[..2], "CONT"), (&EVERYBODY[..1], "STOP"), (&EVERYBODY[1..], "CONT")]
-    {
+    for (absent, gateway) in [(&EVERYBODY[..2], "CONT"), (&EVERYBODY[..1], "STOP")] {
         absent.iter().for_each(|name| cluster.signal(name, Signal::STOP));
         signal(&mount.gateway(), gateway);
         sleep(LEASE_WAIT);
@@ -267,6 +266,20 @@ fn either_a_chunk_or_a_manager_keeps_the_lease() {
         assert!(!mount.process.log().contains("are frozen"), "without {absent:?}: {}", mount.process.log());
         cluster.wait_healthy();
     }
+}
+
+/// Bug 2660. Without the nodes, a manager cannot tell whether its metadata is from before a takeover.
+#[test]
+fn a_manager_alone_renews_no_lease() {
+    let (cgroup, cluster) = (Cgroup::new(), cluster());
+    let mut mount = mount_with_data(&cluster, &cgroup.option());
+    let server = server(&cluster, cgroup.python(), &mount, READ);
+    EVERYBODY[1..].iter().for_each(|name| cluster.signal(name, Signal::STOP));
+    mount.await_words("are frozen");
+    assert_silent(&server);
+    EVERYBODY[1..].iter().for_each(|name| cluster.signal(name, Signal::CONT));
+    await_answer(&server);
+    mount.save("later", b"").unwrap();
 }
 
 #[test]
