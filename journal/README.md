@@ -349,6 +349,10 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [266](bugs/266-nodes-restored-together.md): Two nodes that are restored together proved each other.
 - [2660](bugs/2660-old-metadata-renews-a-lease.md): Old metadata thawed a database that had been taken over.
 - [2661](bugs/2661-last-cgroup-removed.md): A mount that had no cgroup left still passed for leased.
+- [2662](bugs/2662-systemd-thaws-the-old-database.md): `systemctl stop` and `reload` thawed a database that had been taken over.
+- [2663](bugs/2663-paused-container-keeps-its-database.md): The mount of a paused container was not killed, and two databases answered.
+- [2664](bugs/2664-killed-mount-leaves-execstop-frozen.md): A killed mount could leave its database stopping for an hour.
+- [2665](bugs/2665-takeover-fails-after-the-fence.md): A takeover found that it could not pin its cgroup only after it had fenced the owner.
 - [270](bugs/270-fork-with-commands-on-both-sides.md): A chunk waits if each branch of a fork has a command of its own.
 - [271](bugs/271-owner-restored-with-its-leader.md): An owner that was restored with a voter was served old data.
 - [375](bugs/375-restore-shown-by-a-log.md): A gateway vouched for a leader that knew that both had been restored.
@@ -652,7 +656,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2021](bugs/2021-the-search-for-users-harms-the-host.md): In an outage, the search for a mount's users starved the host, and their suspension failed their calls.
 - [2022](bugs/2022-unmount-on-a-closed-nbd-connection.md): With the NBD driver, a mount that lost its volume while it unmounted never ended.
 - [2023](bugs/2023-twin-containers-share-an-identity.md): Two mounts in different containers could have one identity.
-- [2024](bugs/2024-remade-cgroup-runs-unfrozen.md): A cgroup that was made again ran unfrozen for up to 0.1 s. **Open.**
+- [2024](bugs/2024-remade-cgroup-runs-unfrozen.md): A cgroup that was made again ran unfrozen for up to 0.1 s.
 - [2025](bugs/2025-freeze-during-a-stop.md): A stop never ended if the file system was frozen after it had begun.
 - [2027](bugs/2027-detach-under-an-old-manager.md): Under a manager of 0.3.0, `volume detach` did not wait for a plain mount's users.
 - [2028](bugs/2028-command-holds-another-mount.md): The command of one mount held up the takeover or the stop of another.

@@ -55,7 +55,7 @@ Each mount starts with an empty cgroup. A plain one on a node that died between 
 | The controller deletes the pods of any silent owner | That turns a pause in the network into a restart |
 | **The plugin detaches the volume, and the controller deletes pods whose volume has no owner** | Chosen. Nodes have no right in Kubernetes at all |
 
-Under cgroup v1 the runtime kills a mount's guard together with the holder, so the plugin kills the pods' cgroups too. If the plugin is down at that moment as well, they run until it is back.
+A mount's guard [leaves the cgroups](bugs/2663-paused-container-keeps-its-database.md) by which the runtime kills the holder. The plugin kills the pods' cgroups too, since a runtime may find the guard in another way.
 
 ## Smaller choices
 

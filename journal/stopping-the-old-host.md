@@ -56,5 +56,4 @@ The mount then replaces its gateway, since only an attachment changes the owner'
 |---|---|
 | A host that is paused with its clock; a cache outside the cgroups, or in a process that has no file of a plain mount | [The two runs cannot be told apart](impossible-at-the-edges.md) |
 | A mount with `--cgroup` is killed together with its guard, outside systemd | No process is left to act, and Linux has no timer that acts on a cgroup. To the cluster that host is a dead one, which must be replaced. Only processes that the mount has started can be tied to its life |
-| A frozen cgroup is emptied by moving its processes out, and made again from another mount namespace, and the mount cannot use FUSE | The [process that cannot be moved](bugs/2024-remade-cgroup-runs-unfrozen.md#what-is-left) needs it, and holding up opens costs too much |
 | A clone has the same machine id, host name and firmware UUID, and is cut off | It looks like this host before a reboot ([resume.md](resume.md)) |

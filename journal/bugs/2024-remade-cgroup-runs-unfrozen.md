@@ -1,7 +1,5 @@
 # 2024. A cgroup that was made again ran unfrozen for up to 0.1 s
 
-**This bug is open.** What is left is a mount that cannot use FUSE, or cannot run or start a process for seconds.
-
 ## How it showed
 An independent test cut a host off, took its volume over, and restarted the old service, which removed its cgroup and made it again. In 9 of 10 restarts it read old data.
 
@@ -37,16 +35,13 @@ It waits uninterruptibly, since the freeze leaves a signal pending. That adds 1 
 | inotify, or `poll` on `cgroup.events` | Not built. Both tell of the removal afterwards, so they shorten the race and cannot end it |
 | Freezing an ancestor | The mount owns none of a service's. The same program could remake that too |
 | Holding the exit on a pipe's lock, which a blocked `splice` keeps | Not built. It needs no FUSE, but rests on a lock that Linux does not document, and stopping the holder frees it |
-| Killing the mount if its anchor is late, as for the other pins | The anchor must get a processor, so an outage of a busy host could then end a database |
 
-## What is left
-| Case | |
-|---|---|
-| The mount cannot use `/dev/fuse`, as in a container that has only the `nbd` driver | It warns when it takes the cgroup |
-| The anchor, at nice -20, gets no processor in the 2 s before a takeover can return; or none could be started since the last was used or killed | The mount keeps trying |
-| A kernel whose `rmdir` ignores exiting tasks | None was seen |
+## The third fix: no lease without an anchor
+That left a mount that cannot use `/dev/fuse`, and an anchor that is late or missing. Now such a mount refuses the cgroup, and the deadline is cleared only once an anchor's close is seen to wait.
 
-The other pins then still stop every program but one that moves the processes out from another mount namespace. What that starts can read old data for 0.1 s.
+The cost is that a cgroup other than a command's needs FUSE, and that an outage ends the mount if its anchor gets no processor for 1.5 s. The anchor and its server run at nice -20, as the freezing thread does, which has the same deadline.
+
+Deleting the pins was considered. A mount would then freeze only a child that it has made, which needs none. But a kubelet starts a pod's containers after the volume is published, and no hook puts them in such a child, so the lease has to cover a path.
 
 The same program, run while the database is still there, moves that out and so thaws it. It is then a cache outside the mount's cgroups, which C6 excepts. systemd and container runtimes kill a cgroup's processes, and do not move them.
 Both processes also end with the mount, so only the mount point guards the moment between a mount's death and its file system's shutdown.
@@ -54,4 +49,4 @@ Both processes also end with the mount, so only the mount point guards the momen
 A service that runs `parvol cgroup add --own` before its database, as the drop-ins do, has no gap: that call freezes it.
 
 ## Tests
-`a_cgroup_cannot_escape_its_freeze_by_being_made_again` and the four after it in `parvol/tests/mount/cgroups.rs`. The second of those is the expected failure.
+`a_cgroup_cannot_escape_its_freeze_by_being_made_again` and the two after it in `parvol/tests/mount/cgroups.rs`, and `a_cgroup_that_cannot_be_pinned_ends_the_mount_in_an_outage`.

@@ -72,6 +72,8 @@ impl SlowClose {
 
 impl Shared {
     fn serve(&self) {
+        // Its owner may have a deadline by which a close must be seen to wait.
+        rustix::process::setpriority_process(None, -20).ok();
         let mut buffer = vec![0; BUFFER_BYTES];
         while retry_on_intr(|| rustix::io::read(&self.device, &mut buffer[..])).is_ok() {
             let InHeader { opcode, unique, .. } = split::<InHeader>(&buffer).0;

@@ -78,14 +78,14 @@ impl Anchors {
         self.spare.is_none()
     }
 
-    /// Puts one in the first of these that takes it. Repeat this for as long as it is needed.
-    pub fn keep_in(&mut self, places: [&Cgroup; 2]) {
+    /// Puts one in the first of these that takes it. Repeat this for as long as it is needed. Gives whether one is there
+    /// and can no longer be moved.
+    pub fn keep_in(&mut self, places: [&Cgroup; 2]) -> bool {
         // Until its close waits it can be moved out again, so its place is looked at second.
-        let waiting = self.killed.last().filter(|(it, _)| it.close.is_awaited()).map(|(it, _)| it.pid());
+        let waiting = self.killed.iter().rfind(|(it, _)| it.close.is_awaited()).map(|(it, _)| it.pid());
         self.killed.retain_mut(|(it, _)| !it.has_ended() && places.iter().any(|place| place.has(it.pid())));
-        if self.killed.last().is_some_and(|(it, _)| Some(it.pid()) == waiting) {
-            self.killed.drain(..self.killed.len() - 1);
-        }
+        let held = self.killed.iter().position(|(it, _)| Some(it.pid()) == waiting);
+        self.killed.drain(..held.unwrap_or(0));
         if self.killed.last().is_none_or(|(it, at)| it.close.is_awaited() && at.elapsed() >= RENEW_AFTER)
             && !self.lacks_spare()
             && let Some(mut anchor) =
@@ -95,6 +95,7 @@ impl Anchors {
             anchor.process.kill().ok();
             self.killed.push((anchor, Instant::now()));
         }
+        held.is_some()
     }
 
     pub fn release(&mut self) {

@@ -11,14 +11,21 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use rustix::fs::{AtFlags, CWD, Mode, StatxAttributes, StatxFlags, chmod, statx};
 use rustix::io::Errno;
+use rustix::mount::{UnmountFlags, unmount};
 use rustix::process::Pid;
+
+use crate::escape;
+use crate::pin::{PIN, Pin};
 
 /// Where a host has the hierarchy: alone, or beside those of version 1.
 const HIERARCHIES: [&str; 2] = ["/sys/fs/cgroup", "/sys/fs/cgroup/unified"];
 const CGROUP2_SUPER_MAGIC: i64 = 0x6367_7270;
 /// Begins the name of a cgroup that a mount has made for its command.
 pub(crate) const COMMAND_PREFIX: &str = "parvol-command-";
+/// The file that freezes and thaws a cgroup.
+pub(crate) const FREEZE: &str = "cgroup.freeze";
 /// How long killed processes are given to end.
 const EXIT_WAIT: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(20);
@@ -66,7 +73,8 @@ impl Cgroup {
         Ok(fs::metadata(&self.0)?.ino())
     }
 
-    /// Fails unless this process could freeze and kill it. It is thawed if an earlier mount has left it frozen and empty.
+    /// Fails unless this process could freeze it in time, keep it so, and kill it. It is then taken over from any mount that
+    /// has died.
     pub fn check(&self) -> Result<()> {
         let (shown, own) = (self.0.display(), fs::read_to_string("/proc/self/cgroup").unwrap_or_default());
         ensure!(
@@ -79,19 +87,39 @@ impl Cgroup {
             "the mount itself runs in {shown}, and would freeze itself; give the database a cgroup of its own"
         );
         ensure!(self.read("cgroup.type") != "threaded", "{shown} is a cgroup of threads; name its parent");
-        let lock = self.open("cgroup.kill").map(Hold);
-        let lock =
-            lock.with_context(|| format!("cannot control {shown}, which needs Linux 5.14 or later"))?;
-        if self.read("cgroup.freeze") == "1" && lock.0.try_lock().is_ok() {
+        self.open("cgroup.kill")
+            .with_context(|| format!("cannot control {shown}, which needs Linux 5.14 or later"))?;
+        escape::check_version_1_freezer()?;
+        if !self.is_commands() {
+            Pin::check(self)?;
+        }
+        self.take_over()
+    }
+
+    /// Takes it from any mount that has died, and thaws it if that has left it frozen and empty.
+    pub(crate) fn take_over(&self) -> Result<()> {
+        let Some(lock) = unless_gone(self.open("cgroup.kill"))?.map(Hold) else { return Ok(()) };
+        let shown = self.0.display();
+        // The guard of a mount that has died goes on killing here while this bit is set.
+        let (is_frozen, mode) = (self.is_frozen(), Mode::from_raw_mode(lock.0.metadata()?.mode()));
+        if (is_frozen || mode.contains(Mode::SVTX)) && lock.0.try_lock().is_ok() {
             drop(lock);
             ensure!(
-                self.await_empty(),
+                !is_frozen || self.await_empty(),
                 "{shown} is frozen; if a mount has left it so, its processes have old data, so end them with `echo 1 \
                  >{shown}/cgroup.kill`"
             );
-            self.thaw(Hold(self.open("cgroup.kill")?));
+            self.thaw_unless_held()?;
+        }
+        if mode.contains(Mode::SVTX) {
+            chmod(self.0.join("cgroup.kill"), mode - Mode::SVTX).ok();
         }
         Ok(())
+    }
+
+    /// Undoes what a mount that has died did to it. It stays frozen while another mount needs that.
+    pub fn thaw_unless_held(&self) -> io::Result<()> {
+        unless_gone(self.open("cgroup.kill").map(|lock| self.thaw(Hold(lock)))).map(drop)
     }
 
     /// Moves this process here.
@@ -124,9 +152,11 @@ impl Cgroup {
     pub(crate) fn freeze(&self) -> io::Result<Option<Hold>> {
         let freeze = || {
             let hold = Hold(self.open("cgroup.kill")?);
-            // Another mount may be about to thaw it, so only a write under the lock counts.
+            // Another mount may be about to thaw it, so only what is seen under the lock counts.
             let locked = hold.0.try_lock_shared();
-            self.write("cgroup.freeze", "1")?;
+            if !self.is_frozen() {
+                self.set_frozen(true)?;
+            }
             locked.map(|()| hold).map_err(TryLockError::into)
         };
         unless_gone(freeze())
@@ -135,9 +165,20 @@ impl Cgroup {
     /// It stays frozen and pinned while another mount has a hold.
     pub(crate) fn thaw(&self, hold: Hold) {
         if hold.0.unlock().is_ok() && hold.0.try_lock().is_ok() {
-            crate::pin::remove_child(self);
-            self.write("cgroup.freeze", "0").ok();
+            unmount_all(&self.0.join(PIN));
+            fs::remove_dir(self.0.join(PIN)).ok();
+            self.set_frozen(false).ok();
         }
+    }
+
+    fn is_frozen(&self) -> bool {
+        self.read(FREEZE) == "1"
+    }
+
+    /// A mount that has died may have left the file write-protected.
+    fn set_frozen(&self, is_frozen: bool) -> io::Result<()> {
+        unmount_all(&self.0.join(FREEZE));
+        self.write(FREEZE, if is_frozen { "1" } else { "0" })
     }
 
     /// The first process of the caller's PID namespace survives this.
@@ -182,9 +223,19 @@ impl Drop for Hold {
 }
 
 /// The top of the hierarchy, as far as this process sees it.
-pub(crate) fn hierarchy() -> Result<&'static Path> {
+fn hierarchy() -> Result<&'static Path> {
     let top = HIERARCHIES.into_iter().map(Path::new).find(|path| is_in_hierarchy(path));
     top.context("this host has no cgroups of version 2; mount them at /sys/fs/cgroup")
+}
+
+pub(crate) fn is_mount_point(path: &Path) -> bool {
+    statx(CWD, path, AtFlags::empty(), StatxFlags::empty())
+        .is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+}
+
+/// Several mounts may have mounted there.
+fn unmount_all(path: &Path) {
+    while unmount(path, UnmountFlags::DETACH).is_ok() {}
 }
 
 fn is_in_hierarchy(path: &Path) -> bool {

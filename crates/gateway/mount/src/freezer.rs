@@ -24,7 +24,7 @@ use crate::anchor::{Anchor, Anchors};
 use crate::cgroup::{Cgroup, Hold};
 use crate::guard::Guard;
 use crate::pin::Pin;
-use crate::tasks;
+use crate::{escape, tasks};
 
 /// How late the freezing may be. A successor waits 2 s beyond the lease, and the rest of that is the guard's.
 const GRACE: Duration = Duration::from_millis(1500);
@@ -93,13 +93,16 @@ impl Freezer {
         }
         self.state().check_open()?;
         let needs_pin = is_new && self.0.lease.is_some() && !cgroup.is_commands();
-        let pin = needs_pin.then(Pin::new).transpose()?;
+        let pin = needs_pin.then(|| Pin::new(&cgroup)).transpose()?;
         if is_new {
+            // The last mount may have died since the check.
+            cgroup.take_over()?;
             guard.replace(Guard::killing(&all, &self.0.lifeline.0)?).into_iter().for_each(Guard::dismiss);
         }
         let mut state = self.state();
         if state.deadline.is_none() {
             let deadline = Deadline::new().context("cannot make a timer")?;
+            escape::die_when_paused(&deadline)?;
             let ((changes, changed), freezer, keeper) = (mpsc::channel(), self.clone(), self.clone());
             mailbox::spawn("keep guard", move || keeper.keep_guard(&changed))?;
             mailbox::spawn("freezer", move || freezer.follow_lease(&changes))?;
@@ -279,7 +282,10 @@ impl Member {
 
     /// Gives whether it is frozen, and will stay so.
     fn pin_and_freeze(&mut self) -> bool {
-        self.pin.as_mut().is_none_or(|pin| pin.insert(&self.cgroup)) & self.freeze()
+        let is_pinned = self.pin.as_mut().is_none_or(|pin| pin.insert(&self.cgroup));
+        // It may be new, and may be thawed until it is protected.
+        let is_protected = self.freeze() && self.pin.as_mut().is_none_or(|pin| pin.protection.apply());
+        is_pinned & is_protected & self.freeze()
     }
 
     fn thaw(&mut self) {

@@ -8,6 +8,7 @@ mod cgroup;
 mod copies;
 mod device;
 mod dirty;
+mod escape;
 mod eviction;
 mod fence;
 mod filesystem;
@@ -34,6 +35,7 @@ mod tasks;
 mod tool;
 mod trial;
 mod trimmer;
+mod write_protection;
 mod writers;
 
 pub use crate::cgroup::Cgroup;

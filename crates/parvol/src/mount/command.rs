@@ -206,6 +206,6 @@ fn mount_proc() -> io::Result<()> {
     Ok(mount("proc", "/proc", "proc", MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOEXEC, None)?)
 }
 
-fn exit_code(code: Option<i32>, signal: Option<i32>) -> i32 {
+pub(super) fn exit_code(code: Option<i32>, signal: Option<i32>) -> i32 {
     code.unwrap_or(SIGNALLED + signal.unwrap_or_default())
 }

@@ -7,6 +7,7 @@
 pub mod cgroups;
 pub mod command;
 mod control;
+mod first_process;
 pub mod gateway_process;
 mod gateways;
 mod launcher;
@@ -72,6 +73,7 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
     if options.standby {
         return standby::run(global, options);
     }
+    first_process::step_aside()?;
     options.assignment.iter().try_for_each(standby::Assignment::follow_parent)?;
     let keys =
         options.assignment.map_or_else(|| keys::read(&options.key.key_file), |it| it.receive_keys())?;

@@ -17,6 +17,26 @@ struct Database {
     standby_unit: &'static str,
 }
 
+fn signal_all(cluster: &Cluster, signal: Signal) {
+    ["manager", "node-1", "node-2", "node-3"].iter().for_each(|name| cluster.signal(name, signal));
+}
+
+/// Bug 2662. Restarts a unit in an outage, which must not let its processes run. `log` prints the mount's log.
+fn restart_while_frozen(cluster: &Cluster, guest: &mut Guest, unit: &str, log: &str) {
+    guest.run(&format!(
+        "group=/sys/fs/cgroup$(systemctl show --value -p ControlGroup {unit}); rm -f /run/ran"
+    ));
+    signal_all(cluster, Signal::STOP);
+    guest.await_that(&format!("{log} | grep -E 'are frozen|users go on' | tail -n 1 | grep -q frozen"));
+    guest.run(r#"(trap '' TERM; echo 0 >$group/cgroup.procs; : >/run/ran) & witness=$!"#);
+    guest.await_that("grep -qx $witness $group/cgroup.procs");
+    guest.run(&format!("systemctl restart --no-block {unit}"));
+    guest.await_that(&format!("systemctl is-active {unit} | grep -qx deactivating"));
+    guest.fail("ls /run/ran");
+    signal_all(cluster, Signal::CONT);
+    guest.run(&format!("wait $witness; systemctl start {unit}"));
+}
+
 /// Moves the database to a volume, and takes it through a slow start, an outage, a stop, a takeover, a crash and a shutdown.
 fn exercise(cluster: &Cluster, mut guest: Guest, database: &Database) {
     let Database { unit, volume, local_data, configure, client, process, standby_unit } = database;
@@ -44,17 +64,15 @@ fn exercise(cluster: &Cluster, mut guest: Guest, database: &Database) {
 
     let owner = || cluster.json(&format!("volume show {volume}"))["owner"].to_string();
     wait_until("the drop-in has given the mount its cgroup", || owner().contains("with a cgroup"));
-    let signal_all =
-        |signal| ["manager", "node-1", "node-2", "node-3"].map(|name| cluster.signal(name, signal));
     let freeze = format!("/sys/fs/cgroup$(systemctl show --value -p ControlGroup {unit})/cgroup.freeze");
-    // The second time, systemd has made the cgroup anew.
-    for start in ["start", "restart"] {
-        guest.run(&format!("systemctl {start} {unit} && {balance}"));
-        signal_all(Signal::STOP);
-        guest.await_that(&format!("grep -q 1 {freeze}"));
-        signal_all(Signal::CONT);
-        assert_eq!(guest.run(&balance), "100");
-    }
+    signal_all(cluster, Signal::STOP);
+    guest.await_that(&format!("grep -q 1 {freeze}"));
+    signal_all(cluster, Signal::CONT);
+    assert_eq!(guest.run(&balance), "100");
+    // systemd makes the cgroup anew.
+    guest.run(&format!("systemctl restart {unit} && {balance}"));
+    restart_while_frozen(cluster, &mut guest, unit, &format!("journalctl -u {mount}"));
+    assert_eq!(guest.run(&balance), "100");
 
     // The mount would wait for ever if the database were not stopped first.
     guest.run(&format!("systemctl stop {mount}"));
@@ -121,6 +139,22 @@ fn mariadb_runs_only_while_its_volume_is_mounted() {
         standby_unit: "parvol-mariadb",
     };
     exercise(&cluster, Guest::boot_systemd(&cluster), &database);
+}
+
+/// As the CSI driver's holder is. Without the host's PID namespace it could not reach systemd's mounts.
+#[test]
+fn systemd_thaws_no_unit_of_a_mount_in_a_container() {
+    let cluster = crate::cluster();
+    let mut guest = Guest::boot_systemd(&cluster);
+    guest.run("systemd-run --unit db --slice pod sleep infinity");
+    let mount = "parvol mount db /mnt --format --config /etc/parvol/db.toml --cgroup /pod.slice";
+    let refusal = guest.fail(&format!("unshare --pid --fork --mount-proc {mount}"));
+    assert!(refusal.contains("cannot keep systemd from thawing"), "{refusal}");
+    guest.run(&format!("unshare --mount {mount} >/tmp/log 2>&1 & mount=$!"));
+    guest.await_that("grep -q 'is mounted' /tmp/log");
+    restart_while_frozen(&cluster, &mut guest, "db", "cat /tmp/log");
+    guest.run("kill $mount && wait $mount");
+    guest.fail("grep pod.slice /proc/1/mounts");
 }
 
 #[test]

@@ -69,7 +69,7 @@ pub fn sentinel(mount: &Mount) -> PathBuf {
 }
 
 /// The child that kills its cgroups if it dies.
-fn guard(mount: &Mount) -> Option<PathBuf> {
+pub fn guard(mount: &Mount) -> Option<PathBuf> {
     let mut children = mount.children().into_iter().map(|child| PathBuf::from(format!("/proc/{child}")));
     children
         .find(|child| fs::read_to_string(child.join("cmdline")).is_ok_and(|it| it.contains("cgroup.kill")))

@@ -3,6 +3,7 @@
 mod cgroups;
 mod command;
 mod conformance;
+mod containers;
 mod device;
 mod encryption;
 mod eviction;

@@ -37,7 +37,7 @@ pub use direct::DirectDisk;
 pub use disk_workers::is_disk_worker;
 pub use error::OpenError;
 pub use inbox::Blocks;
-pub use namespaces::{spawn_in_pid_namespace, unshare_mounts};
+pub use namespaces::{bind_read_only, enter_mounts, spawn_in_pid_namespace, unshare_mounts};
 pub use outbox::Outbox;
 pub use polling::Polling;
 pub use reactor::{Reactor, Waker, now};

@@ -8,7 +8,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::Result;
-use parvol_mount::FileSystemId;
+use parvol_mount::{Cgroup, FileSystemId};
 use tracing::warn;
 
 use super::Node;
@@ -84,5 +84,5 @@ fn kill(publication: &Publication) -> Result<()> {
     unless_gone(fs::write(publication.cgroup.join("cgroup.kill"), "1"))?;
     FileSystemId::at(&publication.target)?.iter().for_each(|it| parvol_mount::evict(it, false));
     // A mount that died in an outage has left it frozen, and the kubelet could not restart or stop the pod.
-    Ok(unless_gone(fs::write(publication.cgroup.join("cgroup.freeze"), "0")).map(drop)?)
+    Ok(Cgroup::at(&publication.cgroup).iter().try_for_each(Cgroup::thaw_unless_held)?)
 }
