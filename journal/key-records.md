@@ -17,4 +17,4 @@ Copies of a volume share its data key and count revisions apart, so a record nam
 ## What it costs
 - Some 300 bytes for each `rekey` stay when every backup is gone.
 - A key that `rekey` once gave goes on opening the repository after the backups of its time have expired. Before, it stopped with the last of them. A stolen key called for a new data key already, since nodes' disks and etcd's history have old wrappings too.
-- A restore with a wrong key reads every record of the repository before it is refused.
+- A restore of an encrypted volume with no key, or a wrong one, reads every record of the repository. At first one with no key read only the key records and its own name's, but in a repository of 0.4.0 that gave the discarded key after a rename.

@@ -2,6 +2,10 @@
 //!
 //! Each of those has a *key record* of its own, which belongs to no backup and no volume's name, and is never removed.
 
+use std::cmp::Reverse;
+use std::iter;
+use std::sync::Mutex;
+
 use parvol_types::WrappedKey;
 use serde::{Deserialize, Serialize};
 use tracing::warn;
@@ -9,6 +13,7 @@ use tracing::warn;
 use crate::catalog::{Catalog, Entry, get_record};
 use crate::error::unless_lost;
 use crate::format::{KEY_SUFFIX, KEYS_DIRECTORY, encode_record};
+use crate::workers::for_each_segment;
 use crate::{Backup, Description, Error, Objects, Repository};
 
 /// A key that a volume has had.
@@ -80,35 +85,46 @@ fn described<'a>(
 }
 
 impl Backup<'_> {
-    /// The wrappings of its data key that are quickly found. The first is the latest that its own volume is known to have had.
+    /// Its own wrapping, and those in the key records of its data key. The first is the latest that its own volume had.
     pub fn wrapped_keys(&self) -> Result<Vec<WrappedKey>, Error> {
+        self.wrapped_keys_with(&[])
+    }
+
+    /// The same, and those in the records of all backups, also deleted ones and those under other names. It reads every
+    /// record there is, and finds more only if release 0.4.0 wrote it, or a key record is lost.
+    pub fn search_wrapped_keys(&self) -> Result<Vec<WrappedKey>, Error> {
+        let (objects, snapshots) = (self.objects, Mutex::new(Vec::new()));
+        let search = |volume: &str| {
+            let catalog = Catalog::read(objects, volume)?;
+            for_each_segment(catalog.live().chain(catalog.deleted()), |entry| {
+                let found = described(objects, iter::once(entry))?;
+                snapshots.lock().expect("no panic").extend(found);
+                Ok(())
+            })
+        };
+        for volume in Repository::new(objects).volumes()? {
+            if let Err(error) = search(&volume) {
+                warn!("cannot look for its keys among the backups of {volume}: {error}");
+            }
+        }
+        self.wrapped_keys_with(&snapshots.into_inner().expect("no panic"))
+    }
+
+    fn wrapped_keys_with(&self, snapshots: &[Description]) -> Result<Vec<WrappedKey>, Error> {
         let Some(own) = KeyRecord::of(self.snapshot()) else { return Ok(Vec::new()) };
-        let mut records = vec![own.clone()];
+        let mut records =
+            Vec::from_iter(iter::once(self.snapshot()).chain(snapshots).filter_map(KeyRecord::of));
         for read in self.key_records()? {
             match read {
                 Err(loss) if loss.is_loss() => warn!("a key may no longer open this backup: {loss}"),
                 read => records.push(read?),
             }
         }
-        let catalog = Catalog::read(self.objects, self.entry.name.volume())?;
-        records.extend(described(self.objects, catalog.live())?.iter().filter_map(KeyRecord::of));
-        records.sort_by_key(|it| (it.volume != own.volume, std::cmp::Reverse(it.wrapped_key.revision)));
-        Ok(self.distinct_wrappings(records))
-    }
-
-    /// The wrappings of its data key in the records of all backups, also deleted ones and those under other names. It reads
-    /// every record there is, and finds more than [`Self::wrapped_keys`] only if release 0.4.0 wrote it, or a key record is lost.
-    pub fn search_wrapped_keys(&self) -> Result<Vec<WrappedKey>, Error> {
-        let (objects, mut snapshots) = (self.objects, vec![self.snapshot().clone()]);
-        for volume in Repository::new(objects).volumes()? {
-            match Catalog::read(objects, &volume)
-                .and_then(|it| described(objects, it.live().chain(it.deleted())))
-            {
-                Ok(found) => snapshots.extend(found),
-                Err(error) => warn!("cannot look for the key among the backups of {volume}: {error}"),
-            }
-        }
-        Ok(self.distinct_wrappings(snapshots.iter().filter_map(KeyRecord::of)))
+        records.retain(|it| it.wrapped_key.id == own.wrapped_key.id);
+        records
+            .sort_by_cached_key(|it| (it.volume != own.volume, Reverse(it.wrapped_key.revision), it.path()));
+        records.dedup();
+        Ok(records.into_iter().map(|it| it.wrapped_key).collect())
     }
 
     /// The result of reading each key record of its data key.
@@ -119,15 +135,5 @@ impl Backup<'_> {
         let directory = format!("{KEYS_DIRECTORY}/{}", key.id);
         let files = self.objects.list(&directory)?.files.into_iter().filter(|it| it.0.ends_with(KEY_SUFFIX));
         Ok(files.map(|(file, _)| get_record(self.objects, &format!("{directory}/{file}"))).collect())
-    }
-
-    fn distinct_wrappings(&self, records: impl IntoIterator<Item = KeyRecord>) -> Vec<WrappedKey> {
-        let (id, mut keys) = (self.snapshot().wrapped_key.as_ref().map(|it| &it.id), Vec::new());
-        for KeyRecord { wrapped_key, .. } in records {
-            if id == Some(&wrapped_key.id) && !keys.contains(&wrapped_key) {
-                keys.push(wrapped_key);
-            }
-        }
-        keys
     }
 }

@@ -36,8 +36,8 @@ impl Admin {
         let volume = self.once_stored(name, |_| true)?;
         let is_kept = new.unlock(name, volume.summary.wrapped_key.as_ref()).is_ok();
         ensure!(is_kept, Rejection::KeyChanged);
-        let advice = "Keep the old key for the copies that were made before, and for the backups at each URL until a \
-                      `backup create` that you start from now on has succeeded there.";
+        let advice = "Keep the old key for other volumes that have it, such as earlier clones, and for the backups at each \
+                      URL until a `backup create` that you start from now on has succeeded there.";
         report(self.json, &volume, |_| match is_repeat {
             true => format!("{name} has that key already. {advice}"),
             false => format!("Changed the key of {name}. {advice}"),
@@ -94,7 +94,8 @@ pub(super) fn key_to_restore(name: &Name, backup: &Backup, keys: &KeySource) -> 
     let unlock = |wrappings: &[WrappedKey]| keys.unlock_any(&name, wrappings).map(|it| Some(it.1.clone()));
     match (keys, wrappings.first()) {
         (KeySource::Given { .. }, None) => Err(KeyError::NotEncrypted(name).into()),
-        (KeySource::None, latest) | (_, latest @ None) => Ok(latest.cloned()),
+        (_, None) => Ok(None),
+        (KeySource::None, Some(_)) => Ok(backup.search_wrapped_keys()?.into_iter().next()),
         (_, Some(_)) => match unlock(&wrappings) {
             Err(KeyError::Wrong { .. } | KeyError::Malformed { .. }) => {
                 Ok(unlock(&backup.search_wrapped_keys()?)?)

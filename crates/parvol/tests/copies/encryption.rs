@@ -247,7 +247,7 @@ fn the_new_key_opens_a_backup_from_before_a_rename_when_all_later_ones_are_gone(
 
     // As release 0.4.0 would have left it.
     fs::remove_dir_all(cluster.path("backups/_keys")).unwrap();
-    restore("second", &format!("--key-file {new}"));
+    restore("second", "");
     cluster.run(&format!("backup delete orders@a --from {url} --yes"));
     restore("third", &format!("--key-file {new}"));
 }

@@ -72,6 +72,10 @@ fn snapshots_that_are_taken_together_are_one_instant_and_are_restored_as_one() {
     assert_eq!(cluster.json("volume list").as_array().unwrap().len(), 2);
     cluster.run(&format!("backup restore db@4 db2 wal@4 wal2 --from {url}"));
     assert_eq!(count_in(&cluster, ["db2", "wal2"]), counts[4]);
+    let half = cluster.command(&format!("backup restore wal@5 half --from {url}")).output().unwrap();
+    assert!(
+        half.status.success() && String::from_utf8_lossy(&half.stderr).contains("taken together with db@5")
+    );
 }
 
 #[test]

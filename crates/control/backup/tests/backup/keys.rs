@@ -23,7 +23,7 @@ fn open<'a>(memory: &'a Memory, snapshot: &str) -> Backup<'a> {
     Repository::new(memory).open(&name(snapshot)).unwrap()
 }
 
-/// The revisions that a restore finds without a search. It takes the first if it is given no key.
+/// The revisions that a restore finds without a search.
 fn revisions(memory: &Memory, snapshot: &str) -> Vec<u32> {
     open(memory, snapshot).wrapped_keys().unwrap().iter().map(|it| it.revision).collect()
 }
@@ -96,9 +96,11 @@ fn a_wrapping_that_only_a_deleted_backup_of_another_name_has_is_found_and_outlas
     for steps in 0.. {
         let memory = before.copy();
         let has_ended = delete(&memory.failing_after(steps), "orders@c").is_ok();
-        let backup = open(&memory, "a");
-        let found = [backup.wrapped_keys().unwrap(), backup.search_wrapped_keys().unwrap()].concat();
-        assert!(found.contains(&key(1)) && found.contains(&key(2)), "after {steps} steps");
+        assert_eq!(
+            open(&memory, "a").search_wrapped_keys().unwrap(),
+            [2, 1, 0].map(key),
+            "after {steps} steps"
+        );
         if has_ended {
             assert!(memory.all().keys().all(|path| !path.starts_with("orders/")));
             return assert_eq!(revisions(&memory, "a"), [2, 1, 0]);
