@@ -46,7 +46,7 @@ pub fn collect(managers: &Managers, volume: &str, is_claimed: impl Fn(&str) -> R
 
 #[cfg(test)]
 mod tests {
-    use parvol_testbed::{DevDir, Process, memory_dir};
+    use parvol_testbed::{Dev, memory_dir};
 
     use super::*;
     use crate::cluster::Cluster;
@@ -63,8 +63,8 @@ mod tests {
     #[test]
     fn a_remnant_goes_with_its_last_snapshot_unless_it_is_wanted() -> Result<()> {
         let dir = memory_dir("remnants")?;
-        let dev = DevDir::new(std::env::current_exe()?.with_file_name("../parvol"), dir.path());
-        let _running = dev.start_all(Process::spawn, "", &dev.path("dev.log"))?;
+        let parvol = std::env::current_exe()?.with_file_name("../parvol");
+        let dev = Dev::start(parvol, "", dir.path().join("cluster"), dir.path())?;
         let managers = &Cluster::new(&dev.path("client.toml"))?.managers;
         let run = |line: &str| parvol_testbed::run(&mut dev.command(line));
         let assign = "volume assign NAME.deleted node1";
