@@ -137,8 +137,13 @@ impl Reporter {
                 self.ids.get_or_init(|| ids)
             }
         };
-        let report =
-            |index| StandbyReport { mount_pid: self.mounts.get(index).copied(), ..self.report.clone() };
+        // A manager of 0.4.0 refuses an obstacle, and a takeover that has begun needs its advice to come to an end.
+        let obstacle = self.report.obstacle.as_ref().filter(|_| self.report.state == StandbyState::Waiting);
+        let report = |index| StandbyReport {
+            mount_pid: self.mounts.get(index).copied(),
+            obstacle: obstacle.cloned(),
+            ..self.report.clone()
+        };
         ids.iter().enumerate().map(|(index, &id)| self.managers.report_standby(id, &report(index))).collect()
     }
 
