@@ -842,3 +842,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2622](bugs/2622-recovery-names-the-deleted-volume.md): A recovery gave the live volume's name to a deleted one.
 - [2623](bugs/2623-clone-cannot-resume-after-a-rename.md): A clone could not resume once its source was renamed.
 - [2624](bugs/2624-driver-deletes-a-rescued-volume.md): The CSI driver deleted a volume that a bound claim used.
+- [2625](bugs/2625-group-restore-after-a-recovery.md): A group's restore could not be repeated after a recovery.

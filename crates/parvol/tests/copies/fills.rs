@@ -89,16 +89,18 @@ fn a_fill_starts_again_if_its_source_has_changed_and_can_be_deleted() {
     assert!(volume.set_filled_bytes(4 * GIB).unwrap_err().to_string().contains("deleted"));
 }
 
+/// Loses the metadata, and rebuilds it.
+pub fn recover(cluster: &mut Cluster) {
+    cluster.signal("manager", Signal::KILL);
+    fs::remove_file(cluster.path("manager.redb")).unwrap();
+    cluster.run(&format!("manager recover --config {}", cluster.path("manager.toml").display()));
+    cluster.restart("manager");
+    cluster.wait_healthy();
+}
+
 #[test]
 fn metadata_that_is_rebuilt_knows_whether_a_fill_has_ended() {
     let mut cluster = Cluster::start("");
-    let recover = |cluster: &mut Cluster| {
-        cluster.signal("manager", Signal::KILL);
-        fs::remove_file(cluster.path("manager.redb")).unwrap();
-        cluster.run(&format!("manager recover --config {}", cluster.path("manager.toml").display()));
-        cluster.restart("manager");
-        cluster.wait_healthy();
-    };
     drop(half_filled(&cluster));
     recover(&mut cluster);
     assert_unusable(&cluster);

@@ -100,7 +100,17 @@ fn if_a_part_fails_there_is_no_snapshot() {
 
 #[test]
 fn a_restore_of_a_group_that_has_failed_in_its_second_volume_is_repeated_as_typed() {
-    let cluster = with_two_volumes("");
+    assert_a_restore_is_repeated(|_| {});
+}
+
+/// Bug 2625.
+#[test]
+fn a_restore_of_a_group_is_repeated_after_a_recovery_of_the_metadata() {
+    assert_a_restore_is_repeated(crate::fills::recover);
+}
+
+fn assert_a_restore_is_repeated(meanwhile: fn(&mut Cluster)) {
+    let mut cluster = with_two_volumes("");
     Counter::start(&cluster).stop(&cluster);
     cluster.run("snapshot create db@a wal@a");
     let url = format!("file://{}", cluster.path("backups").display());
@@ -113,6 +123,7 @@ fn a_restore_of_a_group_that_has_failed_in_its_second_volume_is_repeated_as_type
     std::fs::rename(&data, &away).unwrap();
     assert!(cluster.fail(&restore).contains("wal2 stays unusable"));
     std::fs::rename(away, data).unwrap();
+    meanwhile(&mut cluster);
     let restored = cluster.json(&restore);
     assert!(restored[0]["written_bytes"] == 0 && restored[1]["written_bytes"] != 0, "{restored}");
     cluster.run(&restore);

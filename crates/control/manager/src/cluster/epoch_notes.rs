@@ -26,9 +26,10 @@ pub struct EpochNotes {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct DisposableIn(pub Option<Epoch>);
 
-/// Since level 3: the epoch in which its fill ended, and the [contents](parvol_api::BeginFill::contents) of that.
+/// The epoch in which its fill ended, and the [contents](parvol_api::BeginFill::contents) of that. At level 3 it is a note.
+/// From level 4 it is in the volume's record, so that it outlasts a recovery. `FLAG` precedes it where it is stored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct FilledWith(pub Option<(Epoch, u64)>);
+pub(super) struct FilledWith<const FLAG: u8 = 2>(pub Option<(Epoch, u64)>);
 
 impl EpochNotes {
     /// The last epoch up to this one that may have had an owner.
@@ -45,7 +46,8 @@ impl Cluster {
 
     /// What the volume was filled with, if nothing can have changed it since.
     pub(super) fn untouched_contents(&self, id: VolumeId) -> Option<u64> {
-        let (epoch, contents) = self.volumes[&id].notes.filled_with.0?;
+        let volume = &self.volumes[&id];
+        let (epoch, contents) = volume.record.filled_with.0.or(volume.notes.filled_with.0)?;
         (self.last_owned_epoch(id) == epoch).then_some(contents)
     }
 

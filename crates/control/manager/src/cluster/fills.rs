@@ -88,8 +88,13 @@ impl Cluster {
             Some(fill) if is_latest && fill.token == request.token => {
                 if request.filled_bytes >= record.size_bytes {
                     let contents = (self.level >= Level::THIRD).then_some((request.epoch, fill.contents));
+                    let filled_with = FilledWith(contents.filter(|_| self.level >= Level::FOURTH));
+                    let contents = contents.filter(|_| self.level < Level::FOURTH);
                     return Ok(vec![
-                        Change::Volume(id, VolumeRecord { fill: None, owner: None, ..record.clone() }),
+                        Change::Volume(
+                            id,
+                            VolumeRecord { fill: None, filled_with, owner: None, ..record.clone() },
+                        ),
                         self.edit_epoch_notes(id, |notes| {
                             (notes.filled_in, notes.filled_with) = (Some(request.epoch), FilledWith(contents))
                         }),

@@ -76,6 +76,7 @@ layout!([V3] {
         created: u64,
     } without {
         renamed_at: RenamedAt(None),
+        filled_with: FilledWith(None),
         grown_from_bytes: None,
         limits: IoLimits::default(),
         limits_revision: 0,
@@ -129,6 +130,7 @@ layout!([V4] {
         limits: IoLimits,
         limits_revision: u64,
         renamed_at: RenamedAt,
+        filled_with: FilledWith<4>,
         encryption: Encryption,
         fill: Option<Fill>,
         last_backup: Option<u64>,
@@ -237,14 +239,14 @@ impl Codec<V4> for Encryption {
     }
 }
 
-/// The same for a volume's notes.
-impl<F> Codec<F> for FilledWith {
+/// The same for a volume's notes and its record.
+impl<F, const FLAG: u8> Codec<F> for FilledWith<FLAG> {
     fn encode(&self, bytes: &mut Vec<u8>) {
-        encode_flagged::<F>(&self.0, bytes);
+        encode_flagged_with::<F>(FLAG, &self.0, bytes);
     }
 
     fn decode(bytes: &mut &[u8]) -> Option<Self> {
-        decode_flagged::<F, _>(bytes).map(Self)
+        decode_flagged_with::<F, _>(FLAG, bytes).map(Self)
     }
 }
 

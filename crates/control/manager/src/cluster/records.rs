@@ -12,6 +12,7 @@ use parvol_types::{
     ChunkId, DiskId, Epoch, MetadataVersion, NodeId, ReplicaId, Term, TrustId, VolumeId, WrappedKey,
 };
 
+use super::epoch_notes::FilledWith;
 use super::fills::Fill;
 use super::keys::Encryption;
 use super::older_disks::OlderCopy;
@@ -154,6 +155,7 @@ pub struct VolumeRecord {
     pub(super) encryption: Encryption,
     /// Present until the command that fills it has finished.
     pub(super) fill: Option<Fill>,
+    pub(super) filled_with: FilledWith<4>,
     /// When the latest snapshot that has been backed up was taken.
     pub(super) last_backup: Option<u64>,
 }
@@ -201,6 +203,7 @@ impl VolumeRecord {
             encryption: self.encryption.merged_with(&other.encryption),
             // A fill that has ended never begins again.
             fill: owned.fill.clone().filter(|_| self.fill.is_some() && other.fill.is_some()),
+            filled_with: FilledWith(self.filled_with.0.or(other.filled_with.0)),
             last_backup: self.last_backup.max(other.last_backup),
         }
     }

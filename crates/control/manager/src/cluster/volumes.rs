@@ -59,6 +59,7 @@ impl Cluster {
             token,
             created: self.revision,
             renamed_at: RenamedAt(None),
+            filled_with: Default::default(),
             grown_from_bytes: None,
             limits: IoLimits::default(),
             limits_revision: 0,

@@ -25,6 +25,7 @@ fn volume() -> VolumeRecord {
         token: 304,
         created: 305,
         renamed_at: RenamedAt(None),
+        filled_with: FilledWith(None),
         grown_from_bytes: None,
         limits: IoLimits::default(),
         limits_revision: 0,
@@ -184,6 +185,12 @@ fn records_of_a_volume() {
         Change::Volume(VOLUME, VolumeRecord { renamed_at: RenamedAt(Some(306)), ..volume() }),
         "0180808080808080020264628080808080408080808028cd01ad02ae02010373716caf0200b002b10200000000\
          03b2020000",
+    );
+    assert_golden(
+        V4,
+        Change::Volume(VOLUME, VolumeRecord { filled_with: FilledWith(Some((EPOCH, 9))), ..volume() }),
+        "0180808080808080020264628080808080408080808028cd01ad02ae02010373716caf0200b002b10200000000\
+         04ad02ae02090000",
     );
     let fill = Fill { source: "db".into(), contents: 1, token: 2, epoch: EPOCH, filled_bytes: 3 };
     assert_golden(V4, Some(fill), "010264620102ad02ae0203");
