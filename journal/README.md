@@ -661,7 +661,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2027](bugs/2027-detach-under-an-old-manager.md): Under a manager of 0.3.0, `volume detach` did not wait for a plain mount's users.
 - [2028](bugs/2028-command-holds-another-mount.md): The command of one mount held up the takeover or the stop of another.
 - [2160](bugs/2160-thaw-before-the-shutdown.md): A killed mount's cgroups were thawed before its file system was shut down.
-- [1161](bugs/1161-needless-stops-and-waits-of-the-lease.md): A mount's lease causes needless waits. **Open.**
+- [1161](bugs/1161-needless-stops-and-waits-of-the-lease.md): A mount's lease causes needless waits.
 - [1162](bugs/1162-session-with-no-file-open.md): A session with no file open answered after a takeover.
 - [1163](bugs/1163-sentinel-suspends-the-evictor.md): The sentinel held up the shutdown of its file system.
 - [1164](bugs/1164-late-evictor-hits-another-mount.md): A slow `mount-evict` shut another mount's file system down.

@@ -100,6 +100,7 @@ fn golden_bodies_of_calls() {
         packed::<(OwnerQuery, Option<GatewayReport>, Option<u64>, Option<(SnapshotId, CutStage)>)>(
             "owner's resumable session",
         ),
+        packed::<bool>("appended to that: whether the owner has served"),
         packed::<(OwnerReply, Option<u32>, Option<u64>, Option<CutOrder>)>(
             "answer to owner's resumable session",
         ),

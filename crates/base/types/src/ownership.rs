@@ -56,6 +56,9 @@ pub struct OwnerQuery {
     /// From level 3: how far it has come with that snapshot, or with a later one. It too travels beside the query.
     #[serde(skip)]
     pub cut: Option<(SnapshotId, CutStage)>,
+    /// Whether it has begun to serve, so that every earlier owner is fenced and has no lease left. It travels likewise.
+    #[serde(skip)]
+    pub has_served: bool,
 }
 
 /// Why a snapshot was given up. A number names a chunk.

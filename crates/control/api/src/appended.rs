@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Deserializer};
 
-/// The last field of a body. It is the default if the body ends before it.
+/// One of the last fields of a body. It is the default if the body ends before it.
 #[derive(Clone, Copy, Debug)]
 pub struct Appended<T>(pub T);
 

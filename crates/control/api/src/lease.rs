@@ -65,11 +65,12 @@ pub fn has_cgroup(owner: &str) -> bool {
 }
 
 /// Whether a lease may be running while the volume has this owner. A plain mount may have replaced one that has a lease.
-pub fn may_be_leased(owner: &str) -> bool {
-    owner.ends_with(MOUNT) || owner.ends_with(AFTER_MOUNT) || owner == UNRECORDED_OWNER
+/// An owner that has served has outlasted the lease before it.
+pub fn may_be_leased(owner: &str, has_served: bool) -> bool {
+    owner.ends_with(MOUNT) || (owner.ends_with(AFTER_MOUNT) && !has_served) || owner == UNRECORDED_OWNER
 }
 
 /// The name under which to take a volume. It passes the wait on, since the successor may be replaced before that ends.
 pub fn successor_name(name: &str, is_leased: bool) -> String {
-    if is_leased && !may_be_leased(name) { format!("{name}{AFTER_MOUNT}") } else { name.into() }
+    if is_leased && !may_be_leased(name, false) { format!("{name}{AFTER_MOUNT}") } else { name.into() }
 }

@@ -587,6 +587,9 @@ pub struct VolumeView {
     /// Whether it has an owner, and the manager and all its nodes that may be running have listened for that in vain.
     #[serde(default)]
     pub is_owner_gone: bool,
+    /// Whether its owner has told this manager that it serves, and so has outlasted the lease of any mount before it.
+    #[serde(default)]
+    pub has_owner_served: bool,
     /// Its chunks.
     pub chunks: Vec<ChunkView>,
 }

@@ -553,7 +553,7 @@ impl Managers {
     ) -> Result<(OwnerReply, Option<u32>), CallError> {
         let path = format!("layouts/{volume}/resumable-session");
         let (reply, unseen_chunk, clock, Appended(cut)): (_, _, Option<u64>, _) =
-            self.post_packed(&path, &(query, report, query.nonce, query.cut))?;
+            self.post_packed(&path, &(query, report, query.nonce, query.cut, query.has_served))?;
         Ok((
             OwnerReply { clock: clock.map(|nanos| parvol_types::Time { nanos }), cut, ..reply },
             unseen_chunk,

@@ -171,6 +171,7 @@ impl<F: FrontEnd> EventLoop<F> {
             let had_clients = self.data_path.front_end.clients() > 0;
             self.step(now, tell)?;
             if let Some(query) = self.data_path.volume.poll_manager_query(now) {
+                let query = OwnerQuery { has_served: self.was_ready, ..query };
                 queries.send(query).expect("the thread that carries queries outlives the event loop");
             }
             if self.data_path.front_end.poll_size_query() {

@@ -92,7 +92,9 @@ pub(crate) fn take(
                 let is_outdated = volume.summary.epoch.number < seen.epoch;
                 let other = volume.summary.owner.filter(|owner| !is_plain_mount(owner));
                 is_leased.update(|it| {
-                    it || is_silent || is_outdated || other.as_deref().is_some_and(may_be_leased)
+                    it || is_silent
+                        || is_outdated
+                        || other.as_deref().is_some_and(|it| may_be_leased(it, volume.has_owner_served))
                 });
             }
             managers.attach_exactly(&config.name, seen, &request())

@@ -155,6 +155,16 @@ fn a_takeover_that_is_stopped_while_it_waits_passes_the_wait_on() {
 }
 
 #[test]
+fn so_does_one_that_is_replaced_while_it_waits_and_reports() {
+    assert_stopped_by("", |cluster| {
+        let first = cluster.begin_attach("db", "--force");
+        wait_until("it has fenced", || first.process.log().contains("stopped its users"));
+        wait_until("it reports", || !cluster.json("volume show db")["gateway_pid"].is_null());
+        cluster.attach("db", "--force");
+    });
+}
+
+#[test]
 fn so_does_a_plain_mount_that_is_replaced_while_it_waits() {
     assert_stopped_by("", |cluster| {
         let mut first = Mount::begin(cluster, "--force");
@@ -345,12 +355,21 @@ fn a_sentinel_that_dies_is_replaced() {
     device.await_release();
 }
 
-/// Bug 1161.
+/// Bug 1161. The manager that is told of the first successor is not the one that granted its takeover.
 #[test]
-#[should_panic(expected = "it waits for a mount that has gone")]
-fn known_issue_every_takeover_after_a_mount_waits() {
-    let (cgroup, cluster) = (Cgroup::new(), cluster());
+fn nobody_waits_for_a_lease_that_a_successor_has_outlasted() {
+    let (cgroup, mut cluster) = (Cgroup::new(), cluster());
     let _mount = mount_with_data(&cluster, &cgroup.option());
-    let [_first, second] = [(); 2].map(|()| cluster.attach("db", "--force"));
+    let await_word = |cluster: &Cluster| {
+        wait_until("the manager knows", || cluster.json("volume show db")["has_owner_served"] == true)
+    };
+    await_word(&cluster);
+    let first = cluster.attach("db", "--force");
+    assert!(first.process.log().contains("stopped its users"));
+    cluster.signal("manager", Signal::KILL);
+    cluster.restart("manager");
+    cluster.wait_healthy();
+    await_word(&cluster);
+    let second = cluster.attach("db", "--force");
     assert!(!second.process.log().contains("stopped its users"), "it waits for a mount that has gone");
 }

@@ -94,7 +94,15 @@ impl Cluster {
         }
         let recent = &mut self.volumes.get_mut(&volume).expect("it has an epoch").recent;
         reply.leaderless.extend(std::mem::take(&mut recent.chunks_to_check));
+        if query.has_served {
+            recent.served_in = Some(epoch);
+        }
         Ok(reply)
+    }
+
+    /// Whether the latest owner of a volume that exists has said that it serves.
+    pub fn has_owner_served(&self, volume: VolumeId) -> bool {
+        self.volumes[&volume].recent.served_in == Some(self.with_reported_owner(volume).epoch)
     }
 
     /// A dead leader's last report still counts for a few seconds, so an untrusted replica is reason enough to look.

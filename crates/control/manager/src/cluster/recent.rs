@@ -22,6 +22,8 @@ pub(super) struct Recent {
     pub changed_chunks: BTreeMap<u32, u64>,
     /// The chunks that, since the owner's last query, readers have read without some voter, or that want it as a witness.
     pub chunks_to_check: BTreeSet<u32>,
+    /// The last epoch whose owner has said that it serves.
+    pub served_in: Option<Epoch>,
     /// When each waiting takeover last asked this manager, by its token.
     pub takeovers: BTreeMap<u64, Time>,
     /// The last owner that a node has reported to hear, that node, and when it did.

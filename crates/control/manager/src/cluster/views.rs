@@ -58,6 +58,7 @@ impl Cluster {
             owner_process: self.with_reported_owner(id).owner.and_then(|owner| owner.process),
             owner_silent_seconds: self.owner_silence(now, id).map(|silence| silence.as_secs()),
             is_owner_gone: self.is_owner_missed(now, id),
+            has_owner_served: self.has_owner_served(id),
             chunks: chunks.collect(),
         })
     }

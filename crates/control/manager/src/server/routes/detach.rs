@@ -72,7 +72,10 @@ async fn detach(
 
 /// Gives the volume to the manager, in place of its owner if it has one. A [`Job`] then fences and releases it.
 pub(super) fn begin(cluster: &Cluster, name: &str) -> Result<Vec<Change>, Rejection> {
-    let is_leased = cluster.owner(cluster.lookup(name)?).is_some_and(|(_, owner)| may_be_leased(&owner));
+    let volume = cluster.lookup(name)?;
+    let is_leased = cluster
+        .owner(volume)
+        .is_some_and(|(_, owner)| may_be_leased(&owner, cluster.has_owner_served(volume)));
     let successor = Owner { name: successor_name(OWNER, is_leased), token: rand::random(), process: None };
     cluster.attach(name, &Attach { owner: successor, force: true })
 }
@@ -190,7 +193,7 @@ impl Job {
     /// Returns once the volume is released, or is no longer this manager's to release.
     fn fence(&self, attachment: Attachment, runtime: &Handle) -> Result<(), Box<dyn Error>> {
         let (id, epoch) = (attachment.layout.volume, attachment.epoch);
-        let is_leased = attachment.owner.as_deref().is_some_and(may_be_leased);
+        let is_leased = attachment.owner.as_deref().is_some_and(|owner| may_be_leased(owner, false));
         let mut fenced_at = None;
         let is_fenced = |volume: &mut Volume| {
             let begin_wait = || {

@@ -505,13 +505,15 @@ async fn resumable_session(
     body: Packed,
 ) -> Answer {
     caller.check_volume(&active.0, volume)?;
-    let Some((query, report, nonce, parvol_api::Appended(cut))) = body.unpack::<(_, Option<_>, _, _)>()
+    let Some((query, report, nonce, parvol_api::Appended(cut), parvol_api::Appended(has_served))) =
+        body.unpack::<(_, Option<_>, _, _, _)>()
     else {
         return Ok(garbled());
     };
     // The query may wait for the metadata, and the gateway sends later reports meanwhile.
     let unseen_chunk = report.and_then(|report| hear_report(&active, volume, report));
-    let reply = continue_session(&active, &manager, volume, OwnerQuery { nonce, cut, ..query }).await?;
+    let reply =
+        continue_session(&active, &manager, volume, OwnerQuery { nonce, cut, has_served, ..query }).await?;
     pack((&reply, unseen_chunk, reply.clock.map(|clock| clock.nanos), reply.cut))
 }
 
