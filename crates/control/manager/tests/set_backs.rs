@@ -225,3 +225,21 @@ fn a_resumed_manager_repeats_neither_an_epoch_nor_a_volumes_id() {
     assert_eq!(first.0.number, second.0.number);
     assert!(first.0 != second.0 && first.1 != second.1, "{first:?} and {second:?}");
 }
+
+/// Bug 2729. The image is from before a growth, and no node has reported since the resume.
+#[test]
+#[should_panic(expected = "a size that has gone back")]
+fn known_issue_a_resumed_manager_hands_out_an_old_size() {
+    let [mut first, mut second] = [(); 2].map(|()| Rig::new().0.world);
+    let size = |world: &World| {
+        let attachment = world.cluster.confirmed_attachment(world.now, world.cluster.lookup("db").unwrap());
+        attachment.ok().map(|it| it.layout.size_bytes)
+    };
+    first.decide(|cluster, now| cluster.resize(now, "db", 20 * GIB)).unwrap();
+    first.settle();
+    assert_eq!(size(&first), Some(20 * GIB));
+
+    let request = Attach { owner: Owner { name: "next".into(), token: 7, process: None }, force: true };
+    second.decide(|cluster, _| cluster.attach("db", &request)).unwrap();
+    assert!(size(&second).is_none_or(|it| it == 20 * GIB), "the new owner gets a size that has gone back");
+}

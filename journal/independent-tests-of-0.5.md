@@ -1,0 +1,22 @@
+# What each set of independent tests has found since 0.4.0
+
+Each test had the promises, the known bugs and the unchanged program, and about an hour. The count should fall.
+
+| Tested | Part | Finds | Losses or wrong answers among them | Held |
+|---|---|---|---|---|
+| 0.4.0 | ten parts | about 70 | about 35 | 51 million recorded requests |
+| 1238087e | the core, with a record | 5 | 4: bugs 2723, 2725 (twice) and 2729 | 3.3 million requests under 360 faults; 63 real resumes of nodes and gateways |
+| 1238087e | the `nbd` driver, and real resumes | 7 | 2: bugs 2725 and 2726 | 54,000 requests; 43 resumes of nodes |
+| 1238087e, and 06d2e305 beside 0.4.0 | backups and upgrades | 3 | 1: bug 2727 | 620 restores beside 1,300 faults of S3; 7.7 million requests in mixed clusters |
+
+Random faults again found nothing. Four of the six distinct losses and wrong answers lay where no test had been: machines that are really resumed, and a mount that outlives a raise of the level.
+The simulator never resumes a manager, and never replays bytes on a connection, which is why it missed 2725 and 2726.
+
+## Leads that nobody has followed
+- A node that was resumed without its disk ran with health ok, and could not open its store at its next start. Seen once.
+- After 13 resumes, one replica stayed out of sync for 50 s. Seen once, in a slow guest.
+- The replay of 2726 between nodes, and in the managers' answers.
+- A resumed manager's moves, renames and deletions; one beside etcd; a resumed leader; a resumed standby.
+- A gateway that is resumed while it waits in `attach --force`.
+- A manifest whose upload arrives after the last backup was deleted may leave a damaged backup that keeps space from being freed.
+- 0.4.0's pledges beside a real resume, and an upgrade of the CSI driver.
