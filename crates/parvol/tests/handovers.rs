@@ -2,9 +2,12 @@
 
 mod harness;
 
+use std::time::Instant;
+
 use harness::{Attachment, Cluster, Process, Signal, qemu_io};
+use parvol_api::GatewayReport;
 use parvol_api::remote::Managers;
-use parvol_types::watermark::{Handover, Watermark};
+use parvol_types::watermark::{HANDOVER_WAIT, Handover, Watermark};
 use parvol_types::{Epoch, IndexSet, Seq, VolumeId};
 
 /// The owner of `db` has made three writes to chunk 0, and none to chunk 1.
@@ -70,6 +73,25 @@ fn so_does_an_owner_that_is_replaced_whether_or_not_a_client_stays() {
         let _next = cluster.attach("db", "--force");
         cluster.wait_for_status("the handover", |_| has_watermarks(&managers, volume, epoch));
     }
+}
+
+/// Bug 2680. The owner has just been heard, and is slow to hand over. The wait has no upper bound here.
+#[test]
+fn a_forced_detach_gives_an_owner_that_lives_as_long_to_hand_over_as_a_takeover_does() {
+    let (cluster, managers, volume, epoch, owner) = with_three_writes();
+    owner.process.signal(Signal::STOP);
+    let before_its_last_call = Instant::now();
+    managers.report(volume, &GatewayReport { epoch, ..Default::default() }).unwrap();
+    cluster.run("volume detach db --force");
+    assert!(before_its_last_call.elapsed() >= HANDOVER_WAIT, "the volume was fenced without the handover");
+}
+
+/// Bug 2681. An accepted loss gives up only what the manager has been told of.
+#[test]
+fn an_owner_that_stays_hands_on_the_chunks_that_stall() {
+    let (cluster, managers, volume, epoch, _owner) = with_three_writes();
+    ["node-1", "node-2"].into_iter().for_each(|node| cluster.signal(node, Signal::KILL));
+    cluster.wait_for_status("the handover", |_| has_watermarks(&managers, volume, epoch));
 }
 
 #[test]

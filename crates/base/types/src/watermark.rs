@@ -19,6 +19,8 @@ use crate::{ChunkId, Epoch, IndexSet, Seq};
 pub const RELAY_AFTER: Duration = Duration::from_millis(1200);
 /// It then does so this often.
 pub const RELAY_EVERY: Duration = Duration::from_millis(400);
+/// An owner hands on a chunk that a manager has named, if that has left a call unanswered for this long.
+pub const HAND_ON_AFTER: Duration = Duration::from_millis(800);
 /// How long a takeover waits for the owner that it replaces, and the silence after which it does not. It leaves time for two relays.
 pub const HANDOVER_WAIT: Duration = Duration::from_secs(2);
 
@@ -105,8 +107,8 @@ impl Handover {
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Objection {
     watermark: Option<Box<Watermark>>,
-    /// The operator has accepted the loss of what the owners through this one were promised.
-    given_up: Epoch,
+    /// The one that stood when the operator last accepted a loss.
+    given_up: Option<Box<Watermark>>,
 }
 
 impl Objection {
@@ -121,7 +123,7 @@ impl Objection {
         let is_met = epoch < applied_epoch
             || *acked == IndexSet::default()
             || epoch == applied_epoch && done.includes(acked);
-        if is_met || epoch <= self.given_up {
+        if is_met || self.is_given_up(epoch, acked) {
             return false;
         }
         let mut acked = acked.clone();
@@ -155,10 +157,14 @@ impl Objection {
         Some(watermark)
     }
 
-    /// The operator has accepted the loss of all that the chunk's owners so far were promised.
-    pub fn give_up(&mut self, chunks_epoch: Epoch) {
-        let objector = self.watermark.take().map(|it| it.epoch).unwrap_or_default();
-        self.given_up = self.given_up.max(chunks_epoch).max(objector);
+    /// The operator has accepted the loss of what an owner has so far said that it was promised.
+    pub fn give_up(&mut self) {
+        self.given_up = self.watermark.take().or(self.given_up.take());
+    }
+
+    /// Whether that covers all these commands. It does not cover one that was answered afterwards.
+    pub fn is_given_up(&self, epoch: Epoch, acked: &IndexSet<Seq>) -> bool {
+        self.given_up.as_ref().is_some_and(|it| it.epoch == epoch && it.acked.includes(acked))
     }
 }
 
@@ -236,4 +242,23 @@ pub fn in_batches<T: Serialize>(items: Vec<T>) -> Vec<Vec<T>> {
     }
     batches.push(batch);
     batches
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 2681.
+    #[test]
+    fn an_accepted_loss_silences_no_objection_about_a_later_command() {
+        let (epoch, mut objection) = (Epoch::new(1), Objection::default());
+        let through = |last| IndexSet::through(Seq(last));
+        let objects =
+            |it: &mut Objection, last| it.note((epoch, &through(last)), (epoch, &through(3)), |_| true);
+        assert!(objects(&mut objection, 5));
+        objection.give_up();
+        assert!(!objects(&mut objection, 5) && objection.raise(None, None, |_| true).is_none());
+        assert!(objects(&mut objection, 6));
+        assert_eq!(objection.raise(None, None, |_| true).map(|it| it.acked), Some(through(6)));
+    }
 }

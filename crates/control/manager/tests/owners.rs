@@ -42,7 +42,8 @@ fn attached(nodes: u32, chunks: u64) -> (World, ChunkId, Epoch) {
 fn take_over(world: &mut World) -> Epoch {
     let volume = world.cluster.lookup("db").unwrap();
     let token = world.cluster.latest_epoch(volume).unwrap().number + 1;
-    let request = Attach { owner: Owner { name: "gateway".into(), token, process: None }, force: true };
+    let process = Some(OwnerProcess { host: 1, pid: token as u32, start: 1 });
+    let request = Attach { owner: Owner { name: "gateway".into(), token, process }, force: true };
     world.decide(|cluster, _| cluster.attach("db", &request)).unwrap();
     let epoch = world.cluster.latest_epoch(volume).unwrap();
     world.cluster.hear_gateway(world.now, volume, &GatewayReport { epoch, ..Default::default() });
@@ -157,7 +158,7 @@ fn status_names_a_leader_that_falls_short_until_its_loss_is_accepted() {
     );
 
     world.decide(|cluster, now| cluster.give_up_watermarks(now, leader)).unwrap();
-    hand_over(&mut world, chunk, epoch, 10);
+    hand_over(&mut world, chunk, epoch, 9);
     assert_eq!(world.status().health, Health::Ok);
     assert_eq!(
         [chunk, other].map(|it| world.cluster.watermark(it)),
@@ -166,6 +167,51 @@ fn status_names_a_leader_that_falls_short_until_its_loss_is_accepted() {
     let next = take_over(&mut world);
     hand_over(&mut world, chunk, next, 1);
     assert_eq!(world.cluster.watermark(chunk), through(next, 1));
+}
+
+/// The chunk has no leader, and the operator accepts its loss.
+fn accept_loss(world: &mut World, chunk: ChunkId) {
+    world.now = world.now + Duration::from_secs(10);
+    world.decide(|cluster, now| cluster.give_up_watermarks(now, NodeId(1))).unwrap();
+    assert_eq!(world.cluster.give_up_watermarks(world.now, NodeId(1)), Ok(Vec::new()));
+    assert_eq!(world.cluster.watermark(chunk), Watermark::default());
+}
+
+/// Bug 2681.
+#[test]
+fn an_accepted_loss_does_not_cover_a_takeover_that_waits_for_it() {
+    let (mut world, chunk, first) = attached(3, 1);
+    hand_over(&mut world, chunk, first, 9);
+    let second = take_over(&mut world);
+    accept_loss(&mut world, chunk);
+    hand_over(&mut world, chunk, second, 1);
+    assert_eq!(world.cluster.watermark(chunk), through(second, 1));
+}
+
+/// Bug 2681.
+#[test]
+fn nor_what_the_attached_owner_is_promised_afterwards() {
+    for is_relayed in [false, true] {
+        let (mut world, chunk, epoch) = attached(3, 1);
+        let tell = |world: &mut World, last| {
+            let acked = vec![(0, IndexSet::through(Seq(last)))];
+            let handover = Handover { epoch, acked, ..Default::default() };
+            match is_relayed {
+                true => {
+                    _ = world.cluster.hear_relay(world.now, (NodeId(1), chunk.volume), &handover).unwrap()
+                }
+                false => hand_over(world, chunk, epoch, last),
+            }
+            world.cluster.watermark(chunk)
+        };
+        tell(&mut world, 9);
+        accept_loss(&mut world, chunk);
+        world.restart_manager();
+        assert_eq!(tell(&mut world, 9), Watermark::default());
+        assert_eq!(tell(&mut world, 10), through(epoch, 10));
+        accept_loss(&mut world, chunk);
+        assert_eq!(tell(&mut world, 10), Watermark::default());
+    }
 }
 
 #[test]
@@ -234,24 +280,21 @@ fn a_takeover_waits_for_an_owner_that_is_heard_only_through_a_node() {
     let bystander = (1..=4).map(NodeId).find(|node| !holders.contains(node)).unwrap();
     let acked = vec![(0, IndexSet::through(Seq(9)))];
     let handover = Handover { epoch: first, acked, ..Default::default() };
-    let replace = |world: &mut World, epoch| {
-        world.cluster.note_replaced_owner(world.now, volume, epoch);
-        (take_over(world), world.cluster.awaits_handover(world.now, volume))
-    };
+    let replace = |world: &mut World| (take_over(world), world.cluster.awaits_handover(world.now, volume));
     report_for(&mut world, 30, &[1, 2, 3, 4], &[]);
     assert_eq!(world.cluster.hear_relay(world.now, (bystander, volume), &handover), Ok(None));
     assert_eq!(world.cluster.watermark(chunk), Watermark::default());
     assert_eq!(world.cluster.hear_relay(world.now, (holders[0], volume), &handover), Ok(Some(false)));
     assert_eq!(world.cluster.watermark(chunk), through(first, 9));
 
-    let (second, waits) = replace(&mut world, first);
+    let (second, waits) = replace(&mut world);
     assert!(waits);
     let last = Handover { is_last: true, ..handover };
     assert_eq!(world.cluster.hear_relay(world.now, (holders[0], volume), &last), Ok(Some(true)));
     world.cluster.note_handover(world.now, volume, &last);
     assert!(!world.cluster.awaits_handover(world.now, volume));
 
-    let (third, waits) = replace(&mut world, second);
+    let (third, waits) = replace(&mut world);
     assert!(waits);
     world.now = world.now + HANDOVER_WAIT;
     world.cluster.hear_gateway(world.now, volume, &GatewayReport { epoch: second, ..Default::default() });
@@ -259,7 +302,7 @@ fn a_takeover_waits_for_an_owner_that_is_heard_only_through_a_node() {
         !world.cluster.awaits_handover(world.now, volume),
         "an owner that never hands over has held it up"
     );
-    assert!(!replace(&mut world, third).1, "it has waited for a silent owner");
+    assert!(!replace(&mut world).1, "it has waited for a silent owner");
 }
 
 /// Bug 2240.

@@ -14,7 +14,7 @@ use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::request::{Command, Op, Outcome, RequestError};
 use parvol_types::resumes::{ResumeWatch, Waiver};
 use parvol_types::version::Level;
-use parvol_types::watermark::Handover;
+use parvol_types::watermark::{HAND_ON_AFTER, Handover};
 use parvol_types::{BootId, Epoch, Range, SnapshotId, Time, TrafficClass};
 use parvol_wire::{RequestBody, ResponseBody, Transport};
 use smallvec::{SmallVec, smallvec};
@@ -423,16 +423,19 @@ impl Volume {
         })
     }
 
-    /// The same for those of these chunks that have been out of reach for this long, if there are any.
-    pub fn handover_of_unreached(&self, now: Time, chunks: &[u32], timeout: Duration) -> Option<Handover> {
-        let stalled = BTreeSet::from_iter(self.stalled_chunks(now, timeout));
-        let is_unreached =
-            |&chunk: &u32| stalled.contains(&chunk) && !self.sessions.router.reaches_majority(now, chunk);
-        let unreached = Some(BTreeSet::from_iter(chunks.iter().copied().filter(is_unreached)))
-            .filter(|it| !it.is_empty())?;
+    /// The same for those of these chunks that have stalled, if there are any. It names those that have been out of reach
+    /// for as long as `timeout`.
+    pub fn handover_of_stalled(&self, now: Time, chunks: &[u32], timeout: Duration) -> Option<Handover> {
+        let stalled_for = |time| {
+            let stalled = BTreeSet::from_iter(self.stalled_chunks(now, time));
+            BTreeSet::from_iter(chunks.iter().copied().filter(|chunk| stalled.contains(chunk)))
+        };
+        let stalled = Some(stalled_for(HAND_ON_AFTER)).filter(|it| !it.is_empty())?;
+        let is_unreached = |&chunk: &u32| !self.sessions.router.reaches_majority(now, chunk);
         let mut handover = self.handover(false)?;
-        handover.acked.retain(|(chunk, _)| unreached.contains(chunk));
-        Some(Handover { unreached: Vec::from_iter(unreached), ..handover })
+        handover.acked.retain(|(chunk, _)| stalled.contains(chunk));
+        handover.unreached = stalled_for(timeout).into_iter().filter(is_unreached).collect();
+        Some(handover).filter(|it| !it.is_probe())
     }
 
     /// Asks some nodes to take a [handover](Self::handover) to the manager. They tell of any later owner in return.

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | has lost the volume | at once, and again when the requests in progress have had their answers |
 //! | is newer than the manager's metadata | with each reply that shows this |
-//! | cannot reach a chunk that waits for it | that chunk, with each reply that names it |
+//! | gets no answer from a chunk | that chunk, with each reply that names it. So the manager knows what an accepted loss gives up |
 //! | has no manager | several times a second, through the nodes |
 //! | ends | through the nodes too, since it may just have lost the managers |
 
@@ -37,7 +37,7 @@ impl Handovers {
         } else {
             self.relay_at =
                 self.relay_at.map(|at| if self.was_last.is_none() { now + RELAY_AFTER } else { at });
-            volume.handover_of_unreached(now, &reply.leaderless, GATEWAY_SILENCE)
+            volume.handover_of_stalled(now, &reply.leaderless, GATEWAY_SILENCE)
         };
         handover.map(|handover| self.direct.send(handover));
     }

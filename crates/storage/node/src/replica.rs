@@ -406,7 +406,7 @@ impl Replica {
             OperatorsWord::None => {}
             OperatorsWord::Trust(_) => self.quorum.trust(&mut self.group, false),
             OperatorsWord::AcceptLoss(_) => {
-                self.objection.give_up(self.group.chunk_state().epoch);
+                self.objection.give_up();
                 self.quorum.trust(&mut self.group, true)
             }
             OperatorsWord::DiscardLostWrites(_) => self.group.discard_lost_writes(),

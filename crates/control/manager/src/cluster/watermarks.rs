@@ -38,9 +38,40 @@ pub(super) struct Replaced {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct WatermarkRecord {
     pub(super) acked: HandedOn,
-    /// For each chunk whose loss the operator has accepted, the latest epoch and voter's serial then. No watermark
-    /// insists on those or earlier ones.
+    /// For each chunk whose loss the operator has accepted, the epoch and the voter's serial of its watermark then. While
+    /// `acked` has no later epoch, it names the commands that were given up.
     pub(super) given_up: BTreeMap<u32, (Epoch, u32)>,
+}
+
+impl WatermarkRecord {
+    /// The commands that the chunk must have once an owner has `told` of these. An accepted loss ends as soon as an owner
+    /// tells of a command that it did not give up.
+    fn owed(&self, index: u32, told: Option<(Epoch, &IndexSet<Seq>)>) -> Option<(Epoch, IndexSet<Seq>)> {
+        let mut known = self.acked.get(&index).cloned().unwrap_or_default();
+        if known.0 > self.given_up.get(&index).map_or_else(Epoch::default, |it| it.0) {
+            told.into_iter().for_each(|(epoch, acked)| merge(&mut known, epoch, acked));
+            return Some(known);
+        }
+        let (epoch, acked) = told?;
+        (epoch > known.0 || epoch == known.0 && !known.1.includes(acked)).then(|| (epoch, acked.clone()))
+    }
+
+    fn add(&mut self, index: u32, told: (Epoch, &IndexSet<Seq>)) {
+        if let Some(owed) = self.owed(index, Some(told)) {
+            self.acked.insert(index, owed);
+            self.given_up.entry(index).and_modify(|it| it.0 = Epoch::default());
+        }
+    }
+
+    /// The commands are stored without their holes, so that no bound on the record's length forgets any.
+    fn give_up(&mut self, index: u32, Watermark { epoch, acked, voter_serial }: Watermark) {
+        let given_up = self.given_up.entry(index).or_default();
+        given_up.1 = given_up.1.max(voter_serial);
+        if epoch > Epoch::default() {
+            given_up.0 = epoch;
+            self.acked.insert(index, (epoch, IndexSet::through(acked.last())));
+        }
+    }
 }
 
 /// A replica has said that it is short of its chunk's watermark.
@@ -60,12 +91,10 @@ fn merge(known: &mut (Epoch, IndexSet<Seq>), epoch: Epoch, acked: &IndexSet<Seq>
     }
 }
 
-/// Adds a handover to what is known of a volume that has this many chunks.
-fn merge_handover(known: &mut HandedOn, handover: &Handover, chunks: usize) {
-    for (index, acked) in handover.acked.iter().filter(|it| (it.0 as usize) < chunks) {
-        merge(known.entry(*index).or_default(), handover.epoch, acked);
-    }
-    bound_bitmaps(known.values_mut().map(|(_, acked)| acked));
+/// What a handover says of a volume that has this many chunks.
+fn told_by(handover: &Handover, chunks: usize) -> impl Iterator<Item = (u32, (Epoch, &IndexSet<Seq>))> {
+    let known = handover.acked.iter().filter(move |it| (it.0 as usize) < chunks);
+    known.map(|(index, acked)| (*index, (handover.epoch, acked)))
 }
 
 impl ChunkRecord {
@@ -89,10 +118,11 @@ impl Cluster {
             return Vec::new();
         }
         let mut record = volume.watermarks.clone();
-        for (index, (epoch, acked)) in &volume.recent.relayed {
-            merge(record.acked.entry(*index).or_default(), *epoch, acked);
-        }
-        merge_handover(&mut record.acked, handover, volume.chunks.len());
+        let relayed = volume.recent.relayed.iter().map(|(&index, (epoch, acked))| (index, (*epoch, acked)));
+        relayed
+            .chain(told_by(handover, volume.chunks.len()))
+            .for_each(|(index, told)| record.add(index, told));
+        bound_bitmaps(record.acked.values_mut().map(|(_, acked)| acked));
         Vec::from_iter((record != volume.watermarks).then_some(Change::Watermarks(id, record)))
     }
 
@@ -150,7 +180,10 @@ impl Cluster {
         }
         let Volume { chunks, recent, .. } = &mut self.volumes[&id];
         let before = recent.relayed.clone();
-        merge_handover(&mut recent.relayed, handover, chunks.len());
+        for (index, (epoch, acked)) in told_by(handover, chunks.len()) {
+            merge(recent.relayed.entry(index).or_default(), epoch, acked);
+        }
+        bound_bitmaps(recent.relayed.values_mut().map(|(_, acked)| acked));
         if recent.relayed != before {
             // Whoever has seen the present revision has yet to see this.
             recent.watermarks_changed = self.revision + 1;
@@ -179,11 +212,17 @@ impl Cluster {
         (is_other || record.epoch > recorded).then_some(record.epoch)
     }
 
-    /// That owner has just been replaced. Call it before the new one is [heard](Self::hear_gateway).
-    pub fn note_replaced_owner(&mut self, now: Time, id: VolumeId, epoch: Epoch) {
-        let recent = &mut self.volumes[&id].recent;
-        let awaited_until = recent.owner_called_at.unwrap_or(self.started) + HANDOVER_WAIT;
-        recent.replaced = Some(Replaced { epoch, at: now, awaited_until });
+    /// Goes before each decision is applied. It notes the owners that the decision replaces, whatever it takes their epochs for.
+    pub fn note_new_epochs(&mut self, now: Time, changes: &[Change]) {
+        for change in changes {
+            let Change::Volume(id, record) = change else { continue };
+            let replaced = self.owner_that_hands_over(*id, record.owner.as_ref().and_then(|it| it.process));
+            if let Some(epoch) = replaced.filter(|&it| it < record.epoch) {
+                let recent = &mut self.volumes[id].recent;
+                let awaited_until = recent.owner_called_at.unwrap_or(self.started) + HANDOVER_WAIT;
+                recent.replaced = Some(Replaced { epoch, at: now, awaited_until });
+            }
+        }
     }
 
     /// Whether the volume's new owner must fence nothing yet, because an earlier one may be about to hand over. That is the
@@ -210,12 +249,9 @@ impl Cluster {
     /// How far a chunk that exists is known to have got.
     pub fn watermark(&self, chunk: ChunkId) -> Watermark {
         let Volume { watermarks: record, recent, .. } = &self.volumes[&chunk.volume];
-        let (lost_epoch, lost_serial) = record.given_up.get(&chunk.index).copied().unwrap_or_default();
-        let mut known = record.acked.get(&chunk.index).cloned().unwrap_or_default();
-        if let Some((epoch, acked)) = recent.relayed.get(&chunk.index) {
-            merge(&mut known, *epoch, acked);
-        }
-        let (epoch, acked) = Some(known).filter(|it| it.0 > lost_epoch).unwrap_or_default();
+        let relayed = recent.relayed.get(&chunk.index).map(|(epoch, acked)| (*epoch, acked));
+        let (epoch, acked) = record.owed(chunk.index, relayed).unwrap_or_default();
+        let lost_serial = record.given_up.get(&chunk.index).map_or(0, |it| it.1);
         let voter_serial = Some(self.chunk(chunk).least_newest_voter()).filter(|&it| it > lost_serial);
         Watermark { epoch, acked, voter_serial: voter_serial.unwrap_or(0) }
     }
@@ -258,11 +294,9 @@ impl Cluster {
             let presence =
                 *presences.entry(chunk.volume).or_insert_with(|| self.owner_presence(now, chunk.volume));
             let is_gone = matches!(presence, OwnerPresence::None | OwnerPresence::Gone(_));
-            if id.is_some() {
-                // The node cannot call the owner, which may be idle. One that seems gone may only be paused, and must
-                // then object to what was decided without it.
-                self.volumes[&chunk.volume].recent.chunks_to_check.insert(chunk.index);
-            }
+            // The node cannot call the owner, which may be idle. One that seems gone may only be paused, and must then object
+            // to what was decided without it. One that the chunk refuses then hands on what it was promised.
+            self.volumes[&chunk.volume].recent.chunks_to_check.insert(chunk.index);
             let stands_in = is_gone || self.is_out_of_owners_reach(now, chunk);
             answers.extend(id.filter(|_| stands_in).map(|id| OwnerGone { chunk, id, watermark }));
         }
@@ -288,24 +322,19 @@ impl Cluster {
     }
 
     /// The first part of [accepting a loss](Self::accept_loss): the node's chunks that do not serve need no longer reach
-    /// their watermarks. One transaction may not hold all of them, so it is repeated until it changes nothing.
+    /// their present watermarks, which an owner that is still attached has handed on when they stalled.
+    ///
+    /// One transaction may not hold all of them, so it is repeated until it changes nothing.
     pub fn give_up_watermarks(&self, now: Time, id: NodeId) -> Result<Vec<Change>, Rejection> {
         let mut records = BTreeMap::new();
         for &chunk in self.node(id)?.chunks.keys().filter(|_| self.level >= Level::THIRD) {
-            let record = self.chunk(chunk);
-            let known = &self.volumes[&chunk.volume].watermarks;
-            // An owner that is still attached has yet to hand on what it was promised.
-            let lost = (self.latest_epoch(chunk.volume).unwrap_or_default(), record.least_newest_voter());
-            if known.given_up.get(&chunk.index) != Some(&lost)
-                && self.serving(now, chunk, record).is_none_or(|serving| {
+            let (watermark, known) = (self.watermark(chunk), &self.volumes[&chunk.volume].watermarks);
+            if watermark != Watermark::default()
+                && self.serving(now, chunk, self.chunk(chunk)).is_none_or(|serving| {
                     self.last_shortfall(now, chunk).is_some_and(|it| it.node == serving.leader)
                 })
             {
-                records
-                    .entry(chunk.volume)
-                    .or_insert_with(|| known.clone())
-                    .given_up
-                    .insert(chunk.index, lost);
+                records.entry(chunk.volume).or_insert_with(|| known.clone()).give_up(chunk.index, watermark);
             }
         }
         let mut bytes = 0;

@@ -159,6 +159,7 @@ impl ActiveManager {
             }
             self.update(|cluster, now| {
                 cluster.note_new_chunks(now, &changes);
+                cluster.note_new_epochs(now, &changes);
                 cluster.apply(revision, changes)
             });
         }

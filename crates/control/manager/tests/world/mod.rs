@@ -288,6 +288,7 @@ impl World {
             self.changed_on_stale_report.extend(dead.flat_map(|(_, (_, led))| led).filter(is_changed));
             self.serial += 1;
             self.stored.extend_from_slice(&changes);
+            self.cluster.note_new_epochs(self.now, &changes);
             self.cluster.apply(self.serial, changes);
             self.check_step();
         }

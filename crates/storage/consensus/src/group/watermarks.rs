@@ -12,6 +12,11 @@ impl Group {
         self.watermark_at(&self.chunk_state)
     }
 
+    /// The same, with the entries that it would apply if it won the election that it stands in.
+    pub fn watermark_if_elected(&self) -> Watermark {
+        self.log_to_be_witnessed().map_or_else(|| self.watermark(), |(kept, _)| kept)
+    }
+
     pub(super) fn watermark_at(&self, state: &ChunkState) -> Watermark {
         let voters = self.latest_members().voters.iter();
         let voter_serial = voters.map(|voter| voter.serial).fold(0, u32::max);

@@ -451,7 +451,7 @@ impl Group {
     }
 
     /// How far the log runs that is to be witnessed, and the latest epoch that has a fence in it.
-    fn log_to_be_witnessed(&self) -> Option<(Watermark, Epoch)> {
+    pub(super) fn log_to_be_witnessed(&self) -> Option<(Watermark, Epoch)> {
         match &self.role {
             Role::Leader(leader) if leader.serving => Some((self.watermark(), leader.epoch)),
             Role::Candidate(candidate) => {

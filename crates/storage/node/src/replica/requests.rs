@@ -298,8 +298,9 @@ impl Replica {
         let bytes = ask.data_range().map_or(0, |range| range.len.min(MAX_REQUEST_BYTES));
         let state = self.group.chunk_state();
         let acked = self.requests.acked_to_owner.as_deref();
-        let lacks_a_write =
-            acked.is_some_and(|(epoch, acked)| *epoch == state.epoch && !state.done.includes(acked));
+        let lacks_a_write = acked.is_some_and(|(epoch, acked)| {
+            *epoch == state.epoch && !state.done.includes(acked) && !self.objection.is_given_up(*epoch, acked)
+        });
         if self.requests.reads.count() + self.requests.parked.count() >= READER_REQUESTS
             || !context
                 .scheduler

@@ -59,7 +59,7 @@ impl Replica {
         (id.is_some() || falls_short).then(|| OwnerQuestion {
             chunk: self.chunk,
             id,
-            reached: self.group.watermark(),
+            reached: self.group.watermark_if_elected(),
         })
     }
 

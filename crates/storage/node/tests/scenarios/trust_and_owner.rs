@@ -110,6 +110,19 @@ fn an_accepted_loss_ends_the_wait_for_the_next_owner() {
     });
 }
 
+/// Bug 2682.
+#[test]
+fn and_for_a_reader_once_that_owner_has_left() {
+    under_seeds(|| {
+        let mut cluster = trust_during_a_read(true, never_restored);
+        assert!(!cluster.run_within(10 * SECOND, has_leader));
+        [B, C].into_iter().for_each(|at| cluster.say(at, OperatorsWord::AcceptLoss));
+        cluster.attach_reader();
+        cluster.submit(Request::Read(Range::new(0, PAGE)));
+        assert!(matches!(cluster.reply_within(20 * SECOND), Some(Reply::Data(_))), "the reader waits");
+    });
+}
+
 #[test]
 fn a_rightful_trust_does_not_wait_for_an_owner_that_agrees() {
     under_seeds(|| {

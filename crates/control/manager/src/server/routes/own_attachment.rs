@@ -1,5 +1,5 @@
-//! The manager as a volume's gateway, with no client. It does that to detach a volume, and to take a snapshot of one
-//! that has no owner.
+//! The manager as a volume's gateway, with no client. It does that to detach a volume, to roll it back, and to take a
+//! snapshot of one that has no owner.
 
 use std::error::Error;
 
@@ -20,11 +20,12 @@ use crate::server::active_manager::ActiveManager;
 pub(super) fn run(
     active: &Active,
     manager: &Manager,
-    attachment: Attachment,
+    mut attachment: Attachment,
     runtime: &Handle,
     mut is_done: impl FnMut(&mut Volume) -> bool,
 ) -> Result<bool, Box<dyn Error>> {
     let active_manager: &ActiveManager = &active.0;
+    runtime.block_on(watermarks::await_handover(active, &mut attachment));
     let Attachment { layout, epoch, .. } = attachment;
     let (id, credential) = (layout.volume, manager.credential());
     let key = VolumeKey { cluster: layout.cluster, volume: id };

@@ -282,9 +282,6 @@ async fn attach(
     if let Ok(volume) = volume {
         await_confirmation(&active.0, volume).await;
     }
-    let replaced = volume.as_ref().ok().and_then(|&volume| {
-        active.0.read(|cluster, _| cluster.owner_that_hands_over(volume, request.owner.process))
-    });
     let attach = move |active_manager: &ActiveManager| {
         let answer = active_manager.decide(
             |cluster, now| {
@@ -307,9 +304,6 @@ async fn attach(
             },
             |cluster, now| {
                 let attachment = cluster.attachment(now, cluster.lookup(&name)?)?;
-                if let Some(replaced) = replaced.filter(|&it| it < attachment.epoch) {
-                    cluster.note_replaced_owner(now, attachment.layout.volume, replaced);
-                }
                 // The request is the new owner's first sign of life.
                 let report = GatewayReport { epoch: attachment.epoch, ..GatewayReport::default() };
                 cluster.hear_gateway(now, attachment.layout.volume, &report);
@@ -333,7 +327,7 @@ async fn attach(
         Ok(attachment)
     };
     let mut attachment = active.clone().informed()?.block(attach).await?;
-    watermarks::await_handover(&active.0, &mut attachment).await;
+    watermarks::await_handover(&active, &mut attachment).await;
     json(attachment)
 }
 

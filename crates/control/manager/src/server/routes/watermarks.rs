@@ -78,14 +78,16 @@ async fn relay(active: Active, Path(id): Path<NodeId>, body: Packed) -> Answer {
     pack(latest)
 }
 
-/// Gives an earlier owner time to hear of the takeover and to hand over. One that is later still does, and its watermarks
+/// Comes between every new epoch and its first fence, whether a gateway or the manager sends that.
+///
+/// It gives an earlier owner time to hear of the takeover and to hand over. One that is later still does, and its watermarks
 /// then reach the fences that have yet to be admitted.
-pub(super) async fn await_handover(active_manager: &ActiveManager, attachment: &mut Attachment) {
-    let volume = attachment.layout.volume;
-    while active_manager.read(|cluster, now| cluster.awaits_handover(now, volume)) {
+pub(super) async fn await_handover(active: &Active, attachment: &mut Attachment) {
+    let Attachment { layout, .. } = attachment;
+    while active.0.read(|cluster, now| cluster.awaits_handover(now, layout.volume)) {
         tokio::time::sleep(POLL).await;
     }
-    attachment.layout.watermarks = active_manager.read(|cluster, _| cluster.all_watermarks(volume));
+    layout.watermarks = active.0.read(|cluster, _| cluster.all_watermarks(layout.volume));
 }
 
 /// Ask whether the owners of some chunks are gone, and what they handed on
