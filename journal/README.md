@@ -816,7 +816,11 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2542](bugs/2542-slow-leader-beside-a-recovered-peer.md): A slow leader kept its chunks while a peer that had recovered still counted as slow.
 - [2543](bugs/2543-snapshot-stalls-a-sound-neighbour.md): A snapshot stalls writes to a sound chunk beside one without a majority. **Open.**
 - [2560](bugs/2560-second-older-copy-looks-lone.md): A gateway gave up its evidence against the second of two older copies, and read old data.
-- [2562](bugs/2562-new-manager-forgets-positions.md): A new manager has forgotten how far the disks had got in the last 10 s. **Open.**
+- [2562](bugs/2562-new-manager-forgets-positions.md): A new manager has forgotten how far the disks had got in the last 10 s.
+- [2680](bugs/2680-detach-ignores-the-handover.md): A forced detach did not wait for a live owner's handover.
+- [2681](bugs/2681-accepted-loss-covers-later-writes.md): An accepted loss also gave up what the owner wrote afterwards.
+- [2682](bugs/2682-reader-waits-after-an-accepted-loss.md): After an accepted loss, readers waited.
+- [2683](bugs/2683-another-disk-erases-the-position.md): A run on another disk erased the position of the first.
 - [2580](bugs/2580-used-vouch-blocks-trust.md): A vouch that had served long ago kept a node from being trusted in advance.
 - [2570](bugs/2570-clients-from-before-the-upgrade.md): An NBD client from before `cluster upgrade` was unknown on another host, and overwrote its successor.
 - [2571](bugs/2571-note-refused-twice.md): A note that was refused twice during an upgrade broke the gateway.

@@ -78,7 +78,7 @@ fn so_does_an_owner_that_is_replaced_whether_or_not_a_client_stays() {
 /// Bug 2680. The owner has just been heard, and is slow to hand over. The wait has no upper bound here.
 #[test]
 fn a_forced_detach_gives_an_owner_that_lives_as_long_to_hand_over_as_a_takeover_does() {
-    let (cluster, managers, volume, epoch, owner) = with_three_writes();
+    let (cluster, managers, volume, epoch, mut owner) = with_three_writes();
     owner.process.signal(Signal::STOP);
     let before_its_last_call = Instant::now();
     managers.report(volume, &GatewayReport { epoch, ..Default::default() }).unwrap();

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use parvol_api::{Attach, Attachment, Create, HEARTBEAT, Heartbeat, HeartbeatReply, Owner, Rejection};
-use parvol_manager::cluster::{Change, Cluster, Policy, Survey, Topic};
+use parvol_manager::cluster::{Change, Cluster, Policy, STORE_POSITIONS_EVERY, Survey, Topic};
 use parvol_types::control::Layout;
 use parvol_types::ownership::{OwnerQuery, OwnerReply};
 use parvol_types::{
@@ -29,7 +29,8 @@ pub struct Backup {
 
 impl Backup {
     pub(crate) fn without_last_commit(mut self) -> Self {
-        self.commits.pop();
+        let last = self.commits.last().map(|it| it.0);
+        self.commits.retain(|it| Some(it.0) != last);
         self
     }
 }
@@ -48,6 +49,7 @@ pub(crate) struct Control {
     pub withholds_layouts: bool,
     tenure: u64,
     balanced_at: Option<u64>,
+    positions_due: Time,
     /// The time of the last round.
     now: Time,
     attachments: u64,
@@ -75,6 +77,7 @@ impl Control {
             withholds_layouts: false,
             tenure: 1,
             balanced_at: None,
+            positions_due: Time::default(),
             now: Time::default(),
             attachments: 0,
             sizes: BTreeMap::new(),
@@ -158,11 +161,18 @@ impl Control {
         if !changes.is_empty() {
             act_as("manager", 1);
             tracing::trace!(?changes, "decided");
-            let revision = cluster.version().revision + 1;
+            let revision = cluster.version().revision + u64::from(changes.iter().any(Change::is_decision));
             self.stored.commits.push((revision, changes.clone()));
             cluster.apply(revision, changes);
         }
         cluster
+    }
+
+    /// Stores the positions of a volume's disks, or of all, if the manager is up.
+    pub fn store_positions(&mut self, under: Option<VolumeId>) {
+        for changes in self.cluster.as_ref().map(|it| it.store_positions(under)).unwrap_or_default() {
+            self.decide(|_| Ok(changes));
+        }
     }
 
     /// Notes what a gateway is about to be told.
@@ -207,6 +217,7 @@ impl Control {
 
     pub fn attach(&mut self, now: Time, volume: VolumeId) -> Option<Attachment> {
         self.attachments += 1;
+        self.store_positions(Some(volume));
         let request = Attach {
             owner: Owner { name: "gateway".into(), token: self.attachments, process: None },
             force: true,
@@ -235,6 +246,10 @@ impl Control {
             let mut replicas = running.iter().flat_map(|running| running.node.report().replicas);
             assert!(replicas.all(|it| !it.marks.has_lost_writes), "node {node} reports lost writes");
             self.decide(|cluster| cluster.discard_lost_writes(now, node));
+        }
+        if self.positions_due <= now {
+            self.positions_due = now + STORE_POSITIONS_EVERY;
+            self.store_positions(None);
         }
         self.plan(now);
         for topic in self.cluster.as_mut().map(Cluster::take_news).unwrap_or_default() {

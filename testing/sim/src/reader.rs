@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use parvol_api::Attachment;
 use parvol_client::{Options, Reply, Request, RequestId, Volume};
 use parvol_io::virt::{Host, VirtNet};
-use parvol_manager::cluster::Cluster;
 use parvol_types::control::Layout;
 use parvol_types::ownership::OwnerReply;
 use parvol_types::{Time, VolumeId};
 use rand::seq::IndexedMutRandom;
 use rand::{Rng as _, SeedableRng};
 
+use crate::control::Control;
 use crate::history::LiveRead;
 use crate::process::Process;
 use crate::recorder::{act_as, count};
@@ -86,7 +86,7 @@ impl Reader {
         &mut self,
         now: Time,
         history: &mut History,
-        manager: Option<&mut Cluster>,
+        manager: Option<&mut Control>,
     ) -> Result<(), Violation> {
         act_as("reader", 0);
         let clock = self.process.clock(now);
@@ -116,10 +116,12 @@ impl Reader {
 }
 
 /// Carries a reader's query to the manager, if one is due. `clock` is the reader's.
-pub(crate) fn ask_manager(volume: &mut Volume, (now, clock): (Time, Time), manager: Option<&mut Cluster>) {
+pub(crate) fn ask_manager(volume: &mut Volume, (now, clock): (Time, Time), manager: Option<&mut Control>) {
     let Some(query) = volume.poll_manager_query(clock) else { return };
     let id = volume.layout().volume;
-    let reply = manager.and_then(|manager| {
+    let reply = manager.and_then(|control| {
+        control.store_positions(Some(id));
+        let manager = control.cluster.as_mut()?;
         let floors = manager.floors(now, id, &query.chunks).ok()?;
         Some(OwnerReply { floors, positions: manager.positions_under(id), ..Default::default() })
     });

@@ -161,11 +161,11 @@ impl Simulation {
                 gateway.step(now, self.histories.get_mut(&gateway.id).expect("a volume has a history"))?;
             }
         }
-        self.snapshots.step_readers(now, &mut self.histories, self.control.cluster.as_mut())?;
+        self.snapshots.step_readers(now, &mut self.histories, Some(&mut self.control))?;
         for reader in &mut self.readers {
             if reader.next_step().is_some_and(|due| due <= now) {
                 let history = self.histories.get_mut(&reader.id).expect("a volume has a history");
-                reader.step(now, history, self.control.cluster.as_mut())?;
+                reader.step(now, history, Some(&mut self.control))?;
             }
         }
         self.verification.as_mut().map_or(Ok(()), |verification| verification.step_if_due(now))

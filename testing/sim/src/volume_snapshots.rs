@@ -14,6 +14,7 @@ use parvol_wire::{RequestBody, SnapshotQuery};
 use rand::Rng as _;
 use rand::seq::IteratorRandom;
 
+use crate::control::Control;
 use crate::probe::Probe;
 use crate::process::Process;
 use crate::reader::ask_manager;
@@ -56,7 +57,7 @@ impl Reader {
         &mut self,
         now: Time,
         history: &mut History,
-        mut manager: Option<&mut Cluster>,
+        mut manager: Option<&mut Control>,
         may_be_gone: bool,
     ) -> Result<(), Violation> {
         act_as("reader", self.of.0.0);
@@ -122,7 +123,7 @@ impl Snapshots {
         &mut self,
         now: Time,
         histories: &mut BTreeMap<VolumeId, History>,
-        mut manager: Option<&mut Cluster>,
+        mut manager: Option<&mut Control>,
     ) -> Result<(), Violation> {
         self.readers.retain(|reader| histories.contains_key(&reader.of.0));
         for reader in &mut self.readers {

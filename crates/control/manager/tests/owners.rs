@@ -294,7 +294,7 @@ fn a_takeover_waits_for_an_owner_that_is_heard_only_through_a_node() {
     world.cluster.note_handover(world.now, volume, &last);
     assert!(!world.cluster.awaits_handover(world.now, volume));
 
-    let (third, waits) = replace(&mut world);
+    let (_, waits) = replace(&mut world);
     assert!(waits);
     world.now = world.now + HANDOVER_WAIT;
     world.cluster.hear_gateway(world.now, volume, &GatewayReport { epoch: second, ..Default::default() });

@@ -4,6 +4,7 @@ mod audit_log;
 mod etcd_members;
 mod late_requests;
 mod other_managers;
+mod positions;
 mod silent_managers;
 mod strict_requests;
 mod traffic;

@@ -306,6 +306,7 @@ layout!([V3, V4] {
         12 => EpochNotes(id: VolumeId, notes: EpochNotes),
         13 => Watermarks(id: VolumeId, record: WatermarkRecord),
         14 => Position(node: NodeId, disk: DiskId, position: DiskPosition),
+        15 => Positions(number: u32, positions: Vec<(NodeId, (DiskId, DiskPosition))>),
         20 => Maintenance(node: NodeId, until: Option<u64>),
         21 => Managers(addresses: Vec<String>),
         22 => Clients(id: VolumeId, clients: ClientLists),

@@ -93,6 +93,7 @@ use self::audit_log::AuditLog;
 use self::cells::Cells;
 use self::chunk_index::ChunkIndex;
 pub use self::cluster_summary::{Backlog, ClusterSummary, VolumeSummary};
+pub use self::disk_positions::STORE_POSITIONS_EVERY;
 pub use self::epoch_notes::EpochNotes;
 use self::gateways::Gateways;
 use self::handovers::Handovers;
@@ -210,8 +211,8 @@ pub struct Cluster {
     moved: usize,
     /// The floors that leaders have reported and that are yet to be stored.
     new_periods: BTreeMap<ChunkId, Term>,
-    /// About when positions of disks were last stored.
-    positions_stored_at: Time,
+    /// Whether the last attempt to store positions of disks has failed.
+    cannot_store_positions: bool,
     /// The volumes with a snapshot that is being taken or deleted.
     unsettled_snapshots: BTreeSet<VolumeId>,
     snapshot_groups: snapshot_groups::SnapshotGroups,
@@ -261,7 +262,7 @@ impl Cluster {
             deleted: BTreeMap::new(),
             moved: 0,
             new_periods: BTreeMap::new(),
-            positions_stored_at: now,
+            cannot_store_positions: false,
             unsettled_snapshots: BTreeSet::new(),
             snapshot_groups: Default::default(),
             unstored_snapshots: BTreeMap::new(),
@@ -273,9 +274,11 @@ impl Cluster {
     /// Takes in a decision that was stored at `revision`.
     pub fn apply(&mut self, revision: u64, changes: impl IntoIterator<Item = Change>) {
         assert!(revision >= self.revision, "the metadata went back in time");
-        self.revision = revision;
-        self.stamps.note_stored(revision);
-        self.stirs += 1;
+        let is_decision = mem::replace(&mut self.revision, revision) < revision;
+        if is_decision {
+            self.stamps.note_stored(revision);
+            self.stirs += 1;
+        }
         for change in changes {
             match change {
                 Change::Node(id, record) => self.put_node(id, record),
@@ -295,13 +298,14 @@ impl Cluster {
                 Change::Compared(node, disk, version) => {
                     _ = self.staleness.compared.insert(node, (disk, version))
                 }
-                Change::Position(id, disk, position) => self.put_position(id, disk, position),
+                Change::Position(id, disk, position) => self.put_only_position(id, disk, position),
+                Change::Positions(_, positions) => self.put_positions(positions),
                 Change::Audited(ordinal, event) => self.audit_log.insert(ordinal, event),
                 Change::Revoked(list) => self.put_revocations(list),
                 Change::Level(level) => self.put_level(level),
             }
         }
-        if self.timelines.starts_at(revision) {
+        if is_decision && self.timelines.starts_at(revision) {
             self.volumes.values_mut().for_each(|volume| volume.recent = Recent::default());
             self.owner_sessions = Sessions::new(self.timelines.current(), self.machine, self.started);
             self.staleness.unconfirmed = self.volumes.keys().map(|&volume| (volume, revision)).collect();

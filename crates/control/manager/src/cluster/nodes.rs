@@ -64,7 +64,7 @@ pub(super) struct Node {
     pub waiting_move: Option<WaitingMove>,
     /// Of each disk that its record names.
     pub positions: BTreeMap<DiskId, LastPosition>,
-    pub kept_position: Option<KeptPosition>,
+    pub kept_positions: Vec<KeptPosition>,
     pub stuck: StuckMembers,
     /// When its [maintenance](super::maintenance) ends.
     pub maintenance_until: Option<u64>,
@@ -169,7 +169,7 @@ impl Node {
             claims,
             waiting_move: None,
             positions: BTreeMap::new(),
-            kept_position: None,
+            kept_positions: Vec::new(),
             misfits,
             registrations: Vec::new(),
         }
@@ -338,7 +338,7 @@ impl Cluster {
             return HeartbeatReply::Resend;
         };
         node.note_position(now, &beat);
-        node.keep_position(now, &beat);
+        node.keep_position(&beat);
         let mut stirred = node.live(now).is_none();
         let has_started = node.live(now).is_none_or(|heard| heard.edition.0 != beat.incarnation);
         if has_started {

@@ -57,14 +57,24 @@ pub enum Change {
     Outdated(NodeId),
     /// A node's disk had this version from before the recovery, and nothing that the metadata lacks.
     Compared(NodeId, DiskId, MetadataVersion),
-    /// Since level 3: a node's disk has got this far.
+    /// At level 3: a node's present disk has got this far.
     Position(NodeId, DiskId, DiskPosition),
+    /// Since level 4: the same for every disk of the nodes that share the record of this number.
+    Positions(u32, Vec<(NodeId, (DiskId, DiskPosition))>),
     /// Who asked for this decision, and how many events of that kind came before.
     Audited(u64, AuditEvent),
     /// These credentials are revoked.
     Revoked(RevocationList),
     /// The operator has raised the cluster's level to this.
     Level(Level),
+}
+
+impl Change {
+    /// Whether it raises the metadata's revision, which every node then stores. Positions change all the time, and are only
+    /// what the nodes have said.
+    pub fn is_decision(&self) -> bool {
+        !matches!(self, Self::Position(..) | Self::Positions(..))
+    }
 }
 
 /// A node.

@@ -52,10 +52,6 @@ impl Cluster {
         if !ended.is_empty() {
             return ended;
         }
-        let positions = self.store_positions(now);
-        if !positions.is_empty() {
-            return positions;
-        }
         let found = self.correct_guessed_disks(now);
         if !found.is_empty() {
             return found;

@@ -5,7 +5,8 @@
 //! challenge                         a standby's doubt that the active manager lives
 //! head                              the revision, and a checksum of all under state/
 //! state/compared/NODE               the version that its disk had before a recovery
-//! state/position/NODE               how far its disk has got
+//! state/position/NODE               how far its disk has got, at level 3
+//! state/positions/NUMBER            the same for every disk of 64 nodes
 //! state/deleted/VOLUME
 //! state/event/KIND/SLOT             the audit log, a ring for each kind
 //! state/level                       the cluster's level; the lowest, if this is absent
@@ -137,6 +138,7 @@ pub fn ops(changes: &[Change]) -> Vec<Op> {
             Change::Timeline(timeline) => format!("{STATE}timeline/{:020}", timeline.first_revision),
             Change::Compared(id, ..) => format!("{STATE}compared/{:010}", id.0),
             Change::Position(id, ..) => format!("{STATE}position/{:010}", id.0),
+            Change::Positions(number, _) => format!("{STATE}positions/{number:010}"),
             Change::Outdated(_) => format!("{STATE}outdated"),
             Change::Revoked(_) => REVOKED.into(),
             Change::Level(_) => LEVEL.into(),

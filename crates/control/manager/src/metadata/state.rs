@@ -63,7 +63,7 @@ impl Stored {
     ) -> Result<Option<u64>, StoreError> {
         let (mut ops, head) = (schema::ops(changes), self.head.clone());
         let replaced = self.apply(&ops);
-        self.head.revision += 1;
+        self.head.revision += u64::from(changes.is_empty() || changes.iter().any(Change::is_decision));
         ops.push(schema::put(HEAD.into(), &self.head));
         let guards = vec![manager_lock, (HEAD.into(), self.guard)];
         let committed = store.commit(&Transaction { guards, ops });

@@ -9,15 +9,15 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use parvol_api::{HEARTBEAT, Heartbeat, HeartbeatReply, NodeSeen, Rejection};
-use parvol_types::Time;
 use parvol_types::control::Inventory;
+use parvol_types::{Time, VolumeId};
 use tokio::sync::watch;
 
 use super::access::Caller;
-use super::manager_lock::ManagerLock;
+use super::manager_lock::{ManagerLock, VIGIL};
 use super::routes::{Detaches, Rollbacks};
 use super::watch::Watch;
-use crate::cluster::{Change, Cluster, Planner, Policy, Topic};
+use crate::cluster::{Change, Cluster, Planner, Policy, STORE_POSITIONS_EVERY, Topic};
 use crate::metadata::state::{Scan, Stored};
 use crate::metadata::{MetadataStore, StoreError};
 
@@ -149,21 +149,61 @@ impl ActiveManager {
         lock(&self.cluster).set_stamp(parvol_io::fresh_seed() as u32);
         let changes = self.read(decide)?;
         if !changes.is_empty() {
-            // After a transaction in doubt, memory may differ from the store. Taking the seat anew settles it.
-            let start = Instant::now();
-            let committed = stored.commit(&*self.store, self.manager_lock.guard(), &changes);
-            lock(&self.watch.decisions).record(start.elapsed());
-            let revision = self.or_end(committed)?;
-            if let [Change::Outdated(node)] = changes[..] {
-                tracing::error!("{}", Rejection::Outdated(node));
-            }
-            self.update(|cluster, now| {
-                cluster.note_new_chunks(now, &changes);
-                cluster.note_new_epochs(now, &changes);
-                cluster.apply(revision, changes)
-            });
+            self.commit(&mut stored, changes)?;
         }
         Ok(self.update(outcome)?)
+    }
+
+    fn commit(&self, stored: &mut Stored, changes: Vec<Change>) -> Result<(), Denial> {
+        // After a transaction in doubt, memory may differ from the store. Taking the seat anew settles it.
+        let start = Instant::now();
+        let committed = stored.commit(&*self.store, self.manager_lock.guard(), &changes);
+        if changes.iter().any(Change::is_decision) {
+            lock(&self.watch.decisions).record(start.elapsed());
+        }
+        let revision = self.or_end(committed)?;
+        if let [Change::Outdated(node)] = changes[..] {
+            tracing::error!("{}", Rejection::Outdated(node));
+        }
+        self.update(|cluster, now| {
+            cluster.note_new_chunks(now, &changes);
+            cluster.note_new_epochs(now, &changes);
+            cluster.apply(revision, changes)
+        });
+        Ok(())
+    }
+
+    /// Carries out [`Cluster::store_positions`]. Blocks.
+    pub(super) fn store_positions(&self, under: Option<VolumeId>) {
+        let due =
+            |cluster: &Cluster, now| cluster.check_metadata(now).map(|()| cluster.store_positions(under));
+        let store = || {
+            if self.read(due)?.is_empty() {
+                return Ok(());
+            }
+            // A transaction that fails ends the tenure, and a manager that is cut off must go on describing the cluster.
+            self.confirm()?;
+            let mut stored = lock(&self.deciding);
+            if self.has_ended() {
+                return Err(deposed());
+            }
+            self.read(due)?.into_iter().try_for_each(|changes| self.commit(&mut stored, changes))
+        };
+        if store().is_err() {
+            self.update(|cluster, _| cluster.note_unstorable_positions());
+        }
+    }
+
+    /// Does that for all nodes, at intervals, until the tenure ends.
+    pub(super) fn keep_positions_stored(&self) {
+        let mut due = Instant::now();
+        while !self.has_ended() {
+            if due <= Instant::now() {
+                due = Instant::now() + STORE_POSITIONS_EVERY;
+                self.store_positions(None);
+            }
+            thread::sleep(due.saturating_duration_since(Instant::now()).min(VIGIL));
+        }
     }
 
     /// Takes in each heartbeat that needs no decision and no echo, and gives the others back for [`Self::admit`]. Whoever waits for

@@ -245,6 +245,7 @@ impl Manager {
                 let planner = &active_manager;
                 scope.spawn(move || planner.plan(&nudged));
                 scope.spawn(|| watch::keep(&active_manager));
+                scope.spawn(|| active_manager.keep_positions_stored());
                 scope.spawn(|| self.watch_control_plane(&active_manager));
                 // With the store out of reach it goes on describing the cluster, which needs no store.
                 while !self.stopping.load(Ordering::SeqCst)
@@ -258,6 +259,9 @@ impl Manager {
                         active_manager.update(|cluster, _| cluster.announce_layouts());
                     }
                     thread::sleep(VIGIL);
+                }
+                if self.stopping.load(Ordering::SeqCst) {
+                    active_manager.store_positions(None);
                 }
                 active_manager.end();
             });

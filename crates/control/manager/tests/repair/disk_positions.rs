@@ -6,7 +6,8 @@ use parvol_api::{Heartbeat, Rejection};
 use parvol_manager::cluster::Change;
 use parvol_types::control::JournalSpan;
 use parvol_types::lineage::{DiskPosition, Lineage};
-use parvol_types::{NodeId, TrustId};
+use parvol_types::version::Level;
+use parvol_types::{NodeId, TrustId, VolumeId};
 
 use crate::world::World;
 use crate::{ask, assert_says, with_volume};
@@ -34,60 +35,87 @@ fn report(world: &mut World, lineage: Lineage, position: Option<DiskPosition>, d
     (0..2).for_each(|_| _ = ask(world, &beat));
 }
 
-/// Lets a second pass, and plans.
-fn tick(world: &mut World) {
-    world.now = world.now + Duration::from_secs(1);
-    [1, 3].into_iter().for_each(|id| _ = ask(world, &world.heartbeat(NodeId(id))));
-    while !world.cluster.repair(world.now).is_empty() {
-        world.decide(|cluster, now| Ok(cluster.repair(now))).unwrap();
-    }
+/// Gives how many records that has written.
+fn store_positions(world: &mut World) -> usize {
+    let changes = world.cluster.store_positions(None).concat();
+    world.decide(|_, _| Ok(changes.clone())).unwrap();
+    changes.len()
 }
 
-fn stored_positions(world: &World) -> usize {
-    world.stored.iter().filter(|it| matches!(it, Change::Position(..))).count()
+/// It has a volume on three nodes.
+fn at_level(level: Level) -> World {
+    let mut world = with_volume(3, 1);
+    world.decide(|_, _| Ok(vec![Change::Level(level)])).unwrap();
+    world
 }
 
 #[test]
-fn a_new_manager_knows_how_far_a_disk_had_got_when_its_node_fell_silent() {
-    for (end, refusal) in [(500, None), (499, Some(Rejection::OlderCopy(B)))] {
-        let mut world = with_volume(3, 1);
-        let position = report_position(&mut world, 500);
-        (0..4).for_each(|_| tick(&mut world));
+fn a_new_manager_knows_how_far_a_disk_had_got() {
+    for level in [Level::THIRD, Level::FOURTH] {
+        for (end, refusal) in [(500, None), (499, Some(Rejection::OlderCopy(B)))] {
+            let mut world = at_level(level);
+            let position = report_position(&mut world, 500);
+            store_positions(&mut world);
+            world.restart_manager();
+            assert_eq!(
+                world.cluster.positions_under(VolumeId(1)),
+                [(B, world.heartbeat(B).report.disk, position)]
+            );
+            start_from(&mut world, end);
+            assert_eq!(world.cluster.trust(world.now, B).err(), refusal);
+            assert_eq!(world.cluster.node_spec(B, 0).unwrap().trusted.reached, Some(position));
+        }
+    }
+}
+
+#[test]
+fn a_position_is_stored_only_if_it_has_moved() {
+    for level in [Level::THIRD, Level::FOURTH] {
+        let mut world = at_level(level);
+        let stored = (1..=60).map(|second| {
+            report_position(&mut world, 100 * second.min(25));
+            store_positions(&mut world)
+        });
+        assert_eq!(stored.sum::<usize>(), 25);
         world.restart_manager();
-        let layout = world.cluster.attachment(world.now, parvol_types::VolumeId(1)).unwrap().layout;
-        assert_eq!(layout.positions, [(B, world.heartbeat(B).report.disk, position)]);
-        start_from(&mut world, end);
-        assert_eq!(world.cluster.trust(world.now, B).err(), refusal);
+        assert_eq!(store_positions(&mut world), 0);
+        start_from(&mut world, 2499);
+        assert_eq!(world.cluster.trust(world.now, B), Err(Rejection::OlderCopy(B)));
+    }
+}
+
+/// Bug 2463.
+#[test]
+fn a_gateway_is_told_only_of_stored_positions_unless_none_can_be_stored() {
+    let mut world = with_volume(3, 1);
+    let told =
+        |world: &World| world.cluster.attachment(world.now, VolumeId(1)).unwrap().layout.positions[0].2;
+    let stored = report_position(&mut world, 500);
+    store_positions(&mut world);
+    let latest = report_position(&mut world, 600);
+    assert_eq!(told(&world), stored);
+    world.cluster.note_unstorable_positions();
+    assert_eq!(told(&world), latest);
+}
+
+/// Bug 2683.
+#[test]
+fn a_disk_is_not_forgotten_when_its_node_has_run_on_another() {
+    for (level, has_new_manager) in [(Level::THIRD, false), (Level::FOURTH, true)] {
+        let mut world = at_level(level);
+        let position = report_position(&mut world, 500);
+        store_positions(&mut world);
+        let first = world.wipe(B.0);
+        report_position(&mut world, 7);
+        store_positions(&mut world);
+        if has_new_manager {
+            world.restart_manager();
+        }
+        world.node(B.0).disk = first;
+        start_from(&mut world, 499);
+        assert_eq!(world.cluster.trust(world.now, B), Err(Rejection::OlderCopy(B)));
         assert_eq!(world.cluster.node_spec(B, 0).unwrap().trusted.reached, Some(position));
     }
-}
-
-/// Bug 2562.
-#[test]
-#[should_panic(expected = "the older copy passes for current")]
-fn known_issue_a_new_manager_has_forgotten_the_last_seconds() {
-    let mut world = with_volume(3, 1);
-    for second in 1..=6 {
-        report_position(&mut world, 100 * second);
-        tick(&mut world);
-    }
-    world.restart_manager();
-    start_from(&mut world, 100);
-    let refusal = world.cluster.trust(world.now, B).err();
-    assert_eq!(refusal, Some(Rejection::OlderCopy(B)), "the older copy passes for current");
-}
-
-#[test]
-fn the_position_of_a_node_that_runs_is_stored_now_and_then_and_only_if_it_has_moved() {
-    let mut world = with_volume(3, 1);
-    for second in 1..=60 {
-        report_position(&mut world, 100 * second.min(25));
-        tick(&mut world);
-    }
-    assert_eq!(stored_positions(&world), 3);
-    world.restart_manager();
-    start_from(&mut world, 2499);
-    assert_eq!(world.cluster.trust(world.now, B), Err(Rejection::OlderCopy(B)));
 }
 
 #[test]

@@ -286,7 +286,7 @@ impl World {
                 changes.iter().any(|change| matches!(*change, Change::Chunk(it, _) if it == chunk))
             };
             self.changed_on_stale_report.extend(dead.flat_map(|(_, (_, led))| led).filter(is_changed));
-            self.serial += 1;
+            self.serial += u64::from(changes.iter().any(Change::is_decision));
             self.stored.extend_from_slice(&changes);
             self.cluster.note_new_epochs(self.now, &changes);
             self.cluster.apply(self.serial, changes);

@@ -117,6 +117,7 @@ fn and_for_a_reader_once_that_owner_has_left() {
         let mut cluster = trust_during_a_read(true, never_restored);
         assert!(!cluster.run_within(10 * SECOND, has_leader));
         [B, C].into_iter().for_each(|at| cluster.say(at, OperatorsWord::AcceptLoss));
+        cluster.gateway_has_manager = true;
         cluster.attach_reader();
         cluster.submit(Request::Read(Range::new(0, PAGE)));
         assert!(matches!(cluster.reply_within(20 * SECOND), Some(Reply::Data(_))), "the reader waits");

@@ -89,6 +89,9 @@ fn records_of_the_cluster() {
     let acked = [(1, (Epoch::new(3), IndexSet::through(Seq(66))))].into();
     let record = WatermarkRecord { acked, given_up: [(4, (Epoch::new(5), 6))].into() };
     assert_golden(V4, Change::Watermarks(VolumeId(2), record), "0d02010103000101030104050006");
+    let position = DiskPosition { generation: 4, run: TrustId(5), journal: 6 };
+    assert_golden(V4, Change::Position(NodeId(2), DiskId(3), position), "0e0203040506");
+    assert_golden(V4, Change::Positions(7, vec![(NodeId(2), (DiskId(3), position))]), "0f07010203040506");
 }
 
 #[test]

@@ -405,6 +405,9 @@ async fn layout(
             })
         })
     };
+    if seen == WatchCursor::default() {
+        watermarks::store_positions(&active, volume).await;
+    }
     let exists = active.0.read(|cluster, _| cluster.has(topic));
     let tag = if exists { active.news(&[(topic, seen)], LONG_POLL).await?[0] } else { Some(seen) };
     let Some(tag) = tag else { return json(()) };
@@ -477,6 +480,7 @@ async fn floors(
 ) -> Answer {
     caller.check_volume(&active.0, volume)?;
     let Some(chunks) = body.unpack::<Vec<u32>>() else { return Ok(garbled()) };
+    watermarks::store_positions(&active, volume).await;
     active.block(ActiveManager::confirm).await?;
     pack(active.0.update(|cluster, now| {
         let floors = cluster.floors(now, volume, &chunks)?;

@@ -87,7 +87,19 @@ pub(super) async fn await_handover(active: &Active, attachment: &mut Attachment)
     while active.0.read(|cluster, now| cluster.awaits_handover(now, layout.volume)) {
         tokio::time::sleep(POLL).await;
     }
-    layout.watermarks = active.0.read(|cluster, _| cluster.all_watermarks(layout.volume));
+    let volume = layout.volume;
+    store_positions(active, volume).await;
+    (layout.watermarks, layout.positions) =
+        active.0.read(|cluster, _| (cluster.all_watermarks(volume), cluster.positions_under(volume)));
+}
+
+/// Comes before a gateway is given the positions of a volume's disks for the first time, or because it has asked again.
+pub(super) async fn store_positions(active: &Active, volume: VolumeId) {
+    let store = move |active_manager: &ActiveManager| {
+        active_manager.store_positions(Some(volume));
+        Ok(())
+    };
+    active.block(store).await.ok();
 }
 
 /// Ask whether the owners of some chunks are gone, and what they handed on
