@@ -821,6 +821,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2681](bugs/2681-accepted-loss-covers-later-writes.md): An accepted loss also gave up what the owner wrote afterwards.
 - [2682](bugs/2682-reader-waits-after-an-accepted-loss.md): After an accepted loss, readers waited.
 - [2683](bugs/2683-another-disk-erases-the-position.md): A run on another disk erased the position of the first.
+- [2684](bugs/2684-last-period-of-an-era.md): A trust in an era's last period passed for a vouch.
 - [2580](bugs/2580-used-vouch-blocks-trust.md): A vouch that had served long ago kept a node from being trusted in advance.
 - [2570](bugs/2570-clients-from-before-the-upgrade.md): An NBD client from before `cluster upgrade` was unknown on another host, and overwrote its successor.
 - [2571](bugs/2571-note-refused-twice.md): A note that was refused twice during an upgrade broke the gateway.

@@ -9,7 +9,6 @@ Each has a test that shows it, and none has a full proof that it cannot be fixed
 | Bug | What is left, and why |
 |---|---|
 | 1462 | A wholly replaced block. Its page has three attempts that failed. One idea is untried: batch headers in a fixed ring, whose earlier bytes are then known |
-| 2562 | Two restored disks, and a manager that restarts within seconds. Its page has two options, and neither was built |
 | 2387 | Below level 3, and beside an owner that is paused, which looks dead |
 | 2162 | Below level 3 and just after it is raised. After a loss of the metadata, a client that was replaced over 8 replacements ago. The whole list in a chunk would close that, and was not built |
 | 2024 | A mount that has no FUSE, or cannot start a process |
@@ -41,8 +40,6 @@ Each has a test that shows it, and none has a full proof that it cannot be fixed
 | 300 attachments at once take about 40 s, each gateway of a large fleet holds about 700 connections, and a saturated cluster stalls single chunks for seconds | [where-the-time-goes.md](where-the-time-goes.md) |
 | `pages_go_on_when_a_log_alone_outruns_a_slower_follower` failed under three of four other seeds | Not tried since pledges were removed |
 | Recovery refuses a store whose journal's next page lies on bad sectors in both places, in 1 of about 600 further seeds of the store's model | [Bug 2360](bugs/2360-bad-sector-under-a-torn-append.md) |
-| **After `--accept-loss` for two restored disks, they may elect without the third's writes** if it misses the first messages for 4 s | A first fix of [bug 2561](bugs/2561-older-copies-found-in-turn.md) lost a write so. It was not tried on today's code |
-| After `--accept-loss`, a reader can still wait if the old owner outlived the restore | Seen in a draft of a scenario. The command may have to clear `acked_to_owner` |
 | A node that has joined no cluster takes its level from any cluster's hello that carries its id | Read, and not run |
 | `nor_does_a_third_disk…` does not reach its state under seeds 9 and 17 | The test's set-up |
 | `a_mount_that_is_refused_or_stopped_leaves_its_cgroup_alone` fails if a warning of a stall is the log's last line | Once, at a load of 160 |

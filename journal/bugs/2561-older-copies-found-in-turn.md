@@ -25,6 +25,7 @@ To the protocol this is a partition, so the model is unchanged. Nothing new is s
 ## What remains
 - The mark is the disk's, as it is for the manager. So a second restore before the first disk has wholly caught up stops all chunks of the two, also those that had caught up. `--accept-loss` then loses nothing.
 - If the manager has forgotten the second disk's position, and no peer has it, that disk [passes for current](../../docs/guarantees.md#c9-an-empty-or-old-disk-catches-up-before-it-votes-or-answers). The same check got old data that way, by killing the manager 6 s after the writes. After 17 s it was refused. That is [bug 2562](2562-new-manager-forgets-positions.md).
+- After `--accept-loss` for both, they elect with the third's writes if they reach it. If it is cut off just then, for as little as 2 s, they go on as if it were down. It then keeps the lost writes, and `status` says so (`nor_do_they_elect_without_the_writes_of_a_third_in_reach_once_their_loss_is_accepted`).
 - Until the second disk is found, only the positions that a gateway brings protect it, and only while that disk answers the leader.
 
 ## Test

@@ -17,6 +17,7 @@ The word gives up just the present watermark, and the present objection. Each co
 The record keeps its bytes: while `acked` is of the epoch in `given_up`, it is what was given up. A word that 0.4.0 stored ends with the next handover that adds anything.
 
 A candidate's question now says how far its merged log runs. It had said what it had applied, so a sound one could have seemed short of the owner's handover.
+It asks nothing between its attempts, and `status` at first lost the cause for 3 s in every 8. So its question counts for 15 s while the chunk has no leader.
 
 | Option | Result |
 |---|---|

@@ -86,11 +86,13 @@ fn a_forced_detach_gives_an_owner_that_lives_as_long_to_hand_over_as_a_takeover_
     assert!(before_its_last_call.elapsed() >= HANDOVER_WAIT, "the volume was fenced without the handover");
 }
 
-/// Bug 2681. An accepted loss gives up only what the manager has been told of.
+/// Bug 2681. An accepted loss gives up only what the manager has been told of. The owner reaches most of the nodes.
 #[test]
 fn an_owner_that_stays_hands_on_the_chunks_that_stall() {
-    let (cluster, managers, volume, epoch, _owner) = with_three_writes();
+    let (mut cluster, managers, volume, epoch, _owner) = with_three_writes();
     ["node-1", "node-2"].into_iter().for_each(|node| cluster.signal(node, Signal::KILL));
+    std::fs::remove_file(cluster.path("node-2/store")).unwrap();
+    cluster.restart("node-2");
     cluster.wait_for_status("the handover", |_| has_watermarks(&managers, volume, epoch));
 }
 

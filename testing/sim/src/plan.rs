@@ -81,6 +81,8 @@ pub struct Plan {
     pub has_shared_machines: bool,
     /// How the cluster guards against a machine that is resumed from an image.
     pub mode: Mode,
+    /// Set by a test: before each storm, every chunk's terms are taken to the end of their era.
+    pub uses_up_eras: bool,
     /// Planted by a test.
     pub metadata_mistake: Option<MetadataMistake>,
     /// Planted by a test, in every gateway.
@@ -185,6 +187,7 @@ impl Plan {
                 _ if seed % 17 < 4 => Mode::Mixed,
                 _ => Mode::Waived,
             },
+            uses_up_eras: false,
             metadata_mistake: None,
             #[cfg(feature = "planted-faults")]
             owner_mistake: None,
@@ -307,6 +310,7 @@ impl Plan {
             sets_metadata_back: false,
             takes_snapshots: false,
             chain_length: 0,
+            uses_up_eras: false,
             metadata_mistake: None,
             #[cfg(feature = "planted-faults")]
             owner_mistake: None,

@@ -42,6 +42,7 @@ struct Storm {
 impl Simulation {
     /// Plays every round of the plan.
     pub fn play(&mut self) -> Result<(), Violation> {
+        self.use_up_eras()?;
         if let Some(failure) = self.plan.partial_failure {
             self.endure(failure)?;
         }
@@ -59,6 +60,7 @@ impl Simulation {
         for _ in 0..self.plan.rounds {
             self.create_a_volume_if_none()?;
             self.lengthen_chain()?;
+            self.use_up_eras()?;
             // Damage may lie unnoticed, so until it is searched for, no other disk may lose data.
             let damaged = self.machines.iter().find(|machine| machine.is_damaged).map(|machine| machine.id);
             let victim = damaged.unwrap_or_else(|| self.any_node());

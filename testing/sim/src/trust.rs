@@ -11,7 +11,10 @@ use parvol_api::Rejection;
 use parvol_consensus::Group;
 use parvol_manager::cluster::Cluster;
 use parvol_types::control::ReplicaReport;
-use parvol_types::{ChunkId, NodeId, ReplicaId};
+use parvol_types::ownership::OwnerQuery;
+use parvol_types::vouch::{era, period, period_after, terms_of};
+use parvol_types::{ChunkId, NodeId, ReplicaId, Term};
+use rand::Rng as _;
 
 use crate::audit::TIMEOUT;
 use crate::recorder::count;
@@ -30,6 +33,30 @@ impl Simulation {
         self.gateways
             .iter_mut()
             .for_each(|gateway| gateway.vouches_for_chunks = gateway.layout().chunks.len());
+    }
+
+    /// Takes each chunk to the last period of its era, or to the last terms of that, as some sixty trusts would.
+    pub(crate) fn use_up_eras(&mut self) -> Result<(), Violation> {
+        if !self.plan.uses_up_eras {
+            return Ok(());
+        }
+        self.settle()?;
+        for (chunk, replicas) in self.groups() {
+            let Some(epoch) = self.control.cluster.as_ref().and_then(|it| it.latest_epoch(chunk.volume))
+            else {
+                continue;
+            };
+            let term = replicas.iter().map(|it| it.term).fold(terms_of(epoch).start, Term::max);
+            let mut periods = std::iter::successors(Some(term), |&it| Some(period_after(it)));
+            let beyond = periods.find(|&it| era(it) > era(term)).expect("eras end");
+            let last_term = Term(period(Term(beyond.0 - 1)).0 - self.rng.random_range(1..=3));
+            let floor = if self.rng.random() { period(last_term) } else { last_term };
+            let query = OwnerQuery { epoch, floors: vec![(chunk.index, floor)], ..OwnerQuery::default() };
+            let is_stored = self.control.trust(|cluster| Ok(cluster.raise_floors(chunk.volume, &query)));
+            count("eras used up", is_stored.into());
+        }
+        self.run_for(Duration::from_secs(2))?;
+        self.settle()
     }
 
     /// Gives the cluster time to become whole without the replicas that `victim` has lost for good.

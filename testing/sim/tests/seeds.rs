@@ -6,6 +6,7 @@ use std::thread::available_parallelism;
 use parvol_sim::{Fault, PartialFailure, Plan, demand_promises, run, soak};
 
 const SEEDS: u64 = 400;
+const EDGE_SEEDS: u64 = 12;
 
 const MUST_REACH: &[&str] = &[
     "changes acknowledged",
@@ -79,6 +80,19 @@ fn threads() -> usize {
 fn the_fixed_seeds_keep_every_promise() {
     let soak = demand_promises("fixed", (0..SEEDS).map(Plan::draw), threads());
     for &what in MUST_REACH {
+        assert!(soak.reached.get(what).is_some_and(|&times| times > 0), "never reached: {what}");
+    }
+}
+
+/// A term's number says what began its period, so the end of an era must be like any other place.
+#[test]
+fn so_do_seeds_whose_terms_are_at_the_end_of_an_era() {
+    let seeds = (0..EDGE_SEEDS).chain((0..EDGE_SEEDS).map(|it| Plan::FIRST_WAIVED + it));
+    let plans = seeds.map(Plan::draw).filter(|it| !it.is_short_of_space());
+    let soak = demand_promises("eras", plans.map(|it| Plan { uses_up_eras: true, ..it }), threads());
+    for what in
+        ["eras used up", "disks that the operator trusted", "logged: vouching for the replicas that answer"]
+    {
         assert!(soak.reached.get(what).is_some_and(|&times| times > 0), "never reached: {what}");
     }
 }

@@ -10,6 +10,8 @@ use crate::{DiskId, NodeId, TrustId, layout};
 
 /// How many ended runs a [`Lineage`] lists.
 pub const LISTED_RUNS: usize = 8;
+/// Of how many disks of one node its peers and the managers keep a position, the present one among them.
+pub const DISKS_PER_NODE: usize = 8;
 
 /// A place in the history of a disk, at or after the last entry or vote that a trusted replica had stored on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -44,8 +44,17 @@ pub fn is_operators_period(term: Term) -> bool {
 
 /// The first term of an operator's period that is later than any election which a replica in this term may have forgotten.
 pub fn period_after(term: Term) -> Term {
-    let next = period(Term(term.0.saturating_add(PERIOD_TERMS + PERIOD_TERMS / 2)));
-    if is_operators_period(next) { next } else { Term(next.0 + PERIOD_TERMS) }
+    skip_start_of_era(period(Term(term.0.saturating_add(PERIOD_TERMS + PERIOD_TERMS / 2))))
+}
+
+/// The term of the election that follows one in this term.
+pub fn next_term(term: Term) -> Term {
+    skip_start_of_era(term.next())
+}
+
+/// Nothing but a vouch enters an era's first period, so a term's number tells what began its period.
+fn skip_start_of_era(term: Term) -> Term {
+    if term.0.is_multiple_of(ERA_TERMS) { Term(term.0 + PERIOD_TERMS) } else { term }
 }
 
 /// Whether a vouch may have started an era between a replica's term and a later one. A vouch leaps, so an era that

@@ -169,6 +169,24 @@ fn status_names_a_leader_that_falls_short_until_its_loss_is_accepted() {
     assert_eq!(world.cluster.watermark(chunk), through(next, 1));
 }
 
+/// Bug 2681.
+#[test]
+fn it_names_a_candidate_that_does_so_also_between_its_attempts() {
+    let (mut world, chunk, epoch) = attached(3, 1);
+    hand_over(&mut world, chunk, epoch, 9);
+    [2, 3].into_iter().for_each(|id| world.node(id).up = false);
+    world.pass(Duration::from_secs(5));
+    for seconds in [1, 7] {
+        ask(&mut world, NodeId(1), chunk, through(epoch, 8));
+        world.pass(Duration::from_secs(seconds));
+    }
+    assert!(
+        world.status().problems[0].contains("`parvol node trust 1 --accept-loss`"),
+        "{:?}",
+        world.status()
+    );
+}
+
 /// The chunk has no leader, and the operator accepts its loss.
 fn accept_loss(world: &mut World, chunk: ChunkId) {
     world.now = world.now + Duration::from_secs(10);

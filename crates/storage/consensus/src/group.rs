@@ -231,7 +231,7 @@ impl Group {
                 self.send(from, Body::Stale);
             }
             _ if term < self.term => {}
-            Body::Stale if term == self.term.next() && self.awaits_successor(from) => {}
+            Body::Stale if term == crate::vouch::next_term(self.term) && self.awaits_successor(from) => {}
             body => {
                 if term > self.term {
                     self.enter_term(term);

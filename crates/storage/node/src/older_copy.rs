@@ -14,7 +14,7 @@ use std::time::Duration;
 use parvol_consensus::{Group, planted};
 use parvol_io::Conn;
 use parvol_types::limits::{MAX_COUNTER, REPLICAS};
-use parvol_types::lineage::{DiskPosition, KnownDisk, Lineage, RunningDisk};
+use parvol_types::lineage::{DISKS_PER_NODE, DiskPosition, KnownDisk, Lineage, RunningDisk};
 use parvol_types::trust::OperatorsWord;
 use parvol_types::version::Level;
 use parvol_types::{DiskId, NodeId, Time, TrustId};
@@ -46,7 +46,32 @@ pub enum Doubt {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Positions {
     pub own: Lineage,
-    pub peers: BTreeMap<NodeId, (DiskId, DiskPosition)>,
+    /// Of one peer's disks, the latest comes last.
+    pub peers: Vec<(NodeId, (DiskId, DiskPosition))>,
+}
+
+impl Positions {
+    fn of(&self, node: NodeId, disk: DiskId) -> Option<DiskPosition> {
+        self.peers.iter().find(|it| (it.0, it.1.0) == (node, disk)).map(|it| it.1.1)
+    }
+
+    fn set(&mut self, node: NodeId, disk: DiskId, position: DiskPosition) {
+        self.peers.retain(|it| (it.0, it.1.0) != (node, disk));
+        let earlier = Vec::from_iter((0..self.peers.len()).filter(|&at| self.peers[at].0 == node));
+        if earlier.len() >= DISKS_PER_NODE {
+            self.peers.remove(earlier[0]);
+        }
+        self.peers.push((node, (disk, position)));
+    }
+
+    /// Below level 4 a store has only each peer's latest disk.
+    fn to_store(&self, level: Level) -> Self {
+        let mut stored = self.clone();
+        if level < Level::FOURTH {
+            stored.peers = BTreeMap::from_iter(stored.peers).into_iter().collect();
+        }
+        stored
+    }
 }
 
 pub(crate) struct PositionKeeper {
@@ -199,14 +224,14 @@ impl PositionKeeper {
 
     /// A peer sends its position only once it has checked the one that is kept here.
     pub fn keep(&mut self, node: NodeId, disk: DiskId, position: DiskPosition, now: Time) {
-        if self.kept(node, disk).is_none_or(|kept| position.follows(kept)) {
-            self.positions.peers.insert(node, (disk, position));
+        if self.positions.of(node, disk).is_none_or(|kept| position.follows(kept)) {
+            self.positions.set(node, disk, position);
             self.save_by.get_or_insert(now + STORE_AFTER);
         }
     }
 
     fn kept(&self, node: NodeId, disk: DiskId) -> Option<DiskPosition> {
-        self.positions.peers.get(&node).filter(|kept| kept.0 == disk).map(|kept| kept.1)
+        self.positions.of(node, disk)
     }
 
     /// A peer has fallen silent, so its position is its last. Or this node is about to stop.
@@ -227,9 +252,9 @@ impl PositionKeeper {
             self.save_by = Some(now + STORE_AFTER);
             return None;
         }
-        self.positions.peers.retain(|&node, _| is_peer(node));
+        self.positions.peers.retain(|it| is_peer(it.0));
         self.lineage_saved_at.get_or_insert(store.journal_issued() + 1);
-        Some(self.positions.clone())
+        Some(self.positions.to_store(store.level()))
     }
 
     pub fn deadline(&self, store: &Store, now: Time) -> Option<Time> {
@@ -335,5 +360,26 @@ impl NodeContext {
         self.positions.doubt() == Doubt::Older && self.has_two_older_copies(group)
             || self.is_known_to_be_old(group)
                 && voters().any(|voter| self.peers.table.may_be_older_copy(voter.node))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 2683.
+    #[test]
+    fn a_peers_disk_is_not_forgotten_when_it_has_run_on_another() {
+        let (peer, mut positions) = (NodeId(2), Positions::default());
+        let at = |journal| DiskPosition { generation: 0, run: TrustId(1), journal };
+        for (disk, journal) in [(1, 500), (2, 7), (2, 8)] {
+            positions.set(peer, DiskId(disk), at(journal));
+        }
+        let stored_at = |level| [1, 2].map(|disk| positions.to_store(level).of(peer, DiskId(disk)));
+        assert_eq!(stored_at(Level::FOURTH), [Some(at(500)), Some(at(8))]);
+        assert_eq!(stored_at(Level::THIRD), [None, Some(at(8))]);
+
+        (3..100).for_each(|disk| positions.set(peer, DiskId(disk), at(1)));
+        assert_eq!(positions.peers.len(), DISKS_PER_NODE);
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parvol_api::Heartbeat;
 use parvol_types::limits::TRANSACTION_OPS;
-use parvol_types::lineage::DiskPosition;
+use parvol_types::lineage::{DISKS_PER_NODE, DiskPosition};
 use parvol_types::version::Level;
 use parvol_types::{DiskId, NodeId, VolumeId};
 
@@ -19,8 +19,6 @@ use super::{Change, Cluster};
 
 /// With a heartbeat's wait and the transaction, this makes the 2 s within which a write's position is stored.
 pub const STORE_POSITIONS_EVERY: Duration = Duration::from_millis(750);
-/// How many of a node's disks are remembered, the present one among them.
-const DISKS_PER_NODE: usize = 8;
 /// From level 4 on, one record has the positions of the nodes whose ids have the same quotient by this.
 const NODES_PER_RECORD: u32 = 64;
 /// So many of the longest such records fit in a transaction.

@@ -16,7 +16,8 @@ use super::{Change, ChunkRecord, Cluster, Topic, Volume, format};
 
 /// A replica that falls short asks with each heartbeat.
 const SHORTFALL_COUNTS: Duration = HEARTBEAT.saturating_mul(3);
-
+/// But a candidate asks nothing between two of its attempts.
+const UNLED_SHORTFALL_COUNTS: Duration = HEARTBEAT.saturating_mul(15);
 const SHORTFALL_LASTS: Duration = HEARTBEAT;
 /// An owner that cannot reach a chunk says so after each query.
 const UNREACHED_COUNTS: Duration = HEARTBEAT.saturating_mul(2);
@@ -286,7 +287,7 @@ impl Cluster {
             if !reached.reaches(&watermark) {
                 let first_at = self.last_shortfall(now, chunk).map_or(now, |it| it.first_at);
                 let shortfalls = &mut self.volumes[&chunk.volume].recent.shortfalls;
-                shortfalls.retain(|_, it| now - it.last_at < SHORTFALL_COUNTS);
+                shortfalls.retain(|_, it| now - it.last_at < UNLED_SHORTFALL_COUNTS);
                 shortfalls.insert(chunk.index, Shortfall { node, first_at, last_at: now });
             } else if self.last_shortfall(now, chunk).is_some_and(|it| it.node == node) {
                 self.volumes[&chunk.volume].recent.shortfalls.remove(&chunk.index);
@@ -304,8 +305,9 @@ impl Cluster {
     }
 
     fn last_shortfall(&self, now: Time, chunk: ChunkId) -> Option<Shortfall> {
-        let last = self.volumes[&chunk.volume].recent.shortfalls.get(&chunk.index);
-        last.copied().filter(|it| now - it.last_at < SHORTFALL_COUNTS)
+        let last = *self.volumes[&chunk.volume].recent.shortfalls.get(&chunk.index)?;
+        let is_led = self.serving(now, chunk, self.chunk(chunk)).is_some();
+        (now - last.last_at < if is_led { SHORTFALL_COUNTS } else { UNLED_SHORTFALL_COUNTS }).then_some(last)
     }
 
     /// The node whose replica keeps the chunk waiting, because it has not reached the watermark. One question does not show

@@ -167,7 +167,7 @@ impl Group {
         } && self.term.0 < MAX_COUNTER
             && !planted!(self.settings, TakeRivalOfEcho);
         if is_rival {
-            self.enter_term(self.term.next());
+            self.enter_term(crate::vouch::next_term(self.term));
             self.send(from, Body::Stale);
         }
         is_rival

@@ -3,7 +3,7 @@
 use parvol_types::{Index, NodeId, ReplicaId, Term};
 
 use super::{Group, Role, send};
-use crate::vouch::era;
+use crate::vouch::{era, next_term};
 use crate::{Action, Body, Links, LogPosition, Members, RequestVote, Vote, Voter};
 
 /// Timeouts enough for another replica to stand and withdraw, and for a third to stand.
@@ -164,7 +164,7 @@ impl Group {
         poll.pre_voters.push((from, voter));
         poll.pre_voters.sort_unstable_by_key(|&(id, _)| id);
         poll.highest_term = poll.highest_term.max(term);
-        let (term, pre_voters) = (poll.highest_term.next(), poll.pre_voters.clone());
+        let (term, pre_voters) = (next_term(poll.highest_term), poll.pre_voters.clone());
         if let Some((vouched, _)) = self.vouched_quorum(&members, &pre_voters) {
             // A voter that the manager has just told of the vouch has entered its term, and cannot vote in it.
             self.campaign(term.max(vouched.next()));

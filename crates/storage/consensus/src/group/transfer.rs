@@ -143,7 +143,7 @@ impl Group {
     pub(super) fn on_take_over(&mut self, from: ReplicaId) {
         if self.hear_leader(from).is_some() {
             self.send(from, Body::TimeoutNowReply);
-            self.campaign(self.term.next());
+            self.campaign(crate::vouch::next_term(self.term));
         }
     }
 

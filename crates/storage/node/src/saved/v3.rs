@@ -60,7 +60,7 @@ layout!([V5] {
         positions: Positions,
         marks: LossMarks,
     };
-    struct Positions { own: Lineage, peers: BTreeMap<NodeId, (DiskId, DiskPosition)> };
+    struct Positions { own: Lineage, peers: Vec<(NodeId, (DiskId, DiskPosition))> };
 });
 
 layout!([V4, V5] {

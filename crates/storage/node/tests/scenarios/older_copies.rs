@@ -107,6 +107,36 @@ fn two_older_copies_do_not_readmit_each_other() {
     cluster.run_until(serves);
 }
 
+/// C has every write. If it is cut off when they get the word, it is as absent as if it were down, and keeps what they lose.
+#[test]
+fn nor_do_they_elect_without_the_writes_of_a_third_in_reach_once_their_loss_is_accepted() {
+    under_seeds(|| {
+        for (has_restarted, cut_off_for) in [(false, 0), (true, 0), (false, 6)] {
+            let (mut cluster, backups) = backed_up();
+            (cluster.gateway_has_manager, cluster.is_owner_gone) = (false, true);
+            cluster.gateway().isolate(true);
+            [A, B].into_iter().for_each(|at| restore(&mut cluster, at, &backups));
+            if has_restarted {
+                cluster.cut_power(C);
+                cluster.boot(C);
+            }
+            [A, B].into_iter().for_each(|at| cluster.boot(at));
+            idle(&mut cluster, 10);
+            cluster.machines[C].host.isolate(cut_off_for > 0);
+            [A, B].into_iter().for_each(|at| cluster.say(at, OperatorsWord::AcceptLoss));
+            idle(&mut cluster, cut_off_for);
+            cluster.machines[C].host.isolate(false);
+            cluster.gateway_has_manager = true;
+            cluster.take_over();
+            cluster.submit(Request::Read(Range::new(8 * PAGE, PAGE)));
+            let is_kept = cluster.reply_within(20 * SECOND) == Some(Reply::Data(cluster.page(8)));
+            idle(&mut cluster, 5);
+            let is_marked = cluster.report(C).replicas[0].marks.has_lost_writes;
+            assert_eq!((is_kept, is_marked), (cut_off_for == 0, cut_off_for > 0));
+        }
+    });
+}
+
 /// Every peer is as old as they are.
 #[test]
 fn older_copies_of_all_three_disks_stop_on_the_managers_position() {

@@ -5,7 +5,7 @@ use parvol_node::Config;
 use parvol_types::resumes::Waiver;
 use parvol_types::trust::OperatorsWord;
 use parvol_types::version::Level;
-use parvol_types::vouch::{era, period_after};
+use parvol_types::vouch::{era, is_operators_period, period, period_after};
 use parvol_types::{Range, Term};
 
 use crate::SECOND;
@@ -202,6 +202,18 @@ fn a_trust_that_ends_an_era_leaves_the_other_voter_trusted() {
         cluster.trust(B);
         cluster.read_back();
         assert_eq!(era(group(&cluster, C, 0).term()), 1);
+    });
+}
+
+/// Bug 2684. A trust's first leader may come many elections after the word, and must not pass for a vouch's.
+#[test]
+fn elections_that_use_up_an_era_do_not_enter_the_period_of_a_vouch() {
+    under_seeds(|| {
+        let mut cluster = at_the_end_of_an_era();
+        let next_era = period(Term(period_after(group(&cluster, A, 0).term()).0 - 1));
+        cluster.store_floors(&[(0, Term(next_era.0 - 1))]);
+        cluster.reach("a leader in the next era", |it| group(it, A, 0).term() >= next_era && it.is_whole());
+        assert!(is_operators_period(group(&cluster, A, 0).term()));
     });
 }
 
