@@ -365,6 +365,9 @@ pub struct MountInit {
     /// The command's cgroup
     #[arg(long)]
     pub cgroup: PathBuf,
+    /// Each volume that it needs
+    #[arg(long, num_args = 2, value_names = ["DEVICE", "MOUNTPOINT"])]
+    pub volume: Vec<PathBuf>,
     /// Its umask
     #[arg(long)]
     pub umask: u32,

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail};
 use crate::identity::{FileSystemId, Mounts};
 use crate::processes::Process;
 use crate::table::Entry;
-use crate::tool::{self, BLKID, DD, FSFREEZE, MOUNT, SH, SYNC, UMOUNT, UNSHARE, run};
+use crate::tool::{self, BLKID, DD, FSFREEZE, MOUNT, SH, SYNC, Tool, UMOUNT, UNSHARE, run};
 use crate::{Device, DeviceNode, table};
 
 /// The type of the device's file system. Anything else that is recognised, such as a partition table,
@@ -110,17 +110,27 @@ impl Mount {
         matches!(self.kind.as_str(), "ext4" | "xfs")
     }
 
-    /// Undoes `fsfreeze`. Linux unmounts a frozen file system, but that keeps its device, so one that has no mount point any
-    /// more is mounted again out of sight. It fails if it was not frozen.
+    /// Undoes `fsfreeze`. Linux unmounts a frozen file system, but that keeps its device. It fails if it was not frozen.
     pub(crate) fn thaw(&self, device: &dyn Device) -> Result<()> {
-        const SCRIPT: &str =
-            r#"umount=$1; shift; "$@" && { "$0" --unfreeze /run; "$umount" --no-mtab /run; }"#;
+        self.run_on(device, FSFREEZE, "--unfreeze")
+    }
+
+    /// Writes everything out, for as long as that takes.
+    pub(crate) fn sync(&self, device: &dyn Device) -> Result<()> {
+        self.run_on(device, SYNC, "-f")
+    }
+
+    /// Gives a tool the mount point. A file system that has none any more is mounted again out of sight.
+    fn run_on(&self, device: &dyn Device, tool: Tool, option: &str) -> Result<()> {
+        const SCRIPT: &str = r#"option=$1 umount=$2; shift 2; "$@" || exit
+            "$0" "$option" /run; code=$?; "$umount" --no-mtab /run && exit $code"#;
         if let Some(point) = self.present_point() {
-            return run(FSFREEZE.command()?.arg("--unfreeze").arg(point)).map(drop);
+            return run(tool.command()?.arg(option).arg(point)).map(drop);
         }
         let mount = mount_command(device, &self.kind, Path::new("/run"), self.options.as_deref())?;
         let mut unshare = UNSHARE.command()?;
-        unshare.arg("--mount").arg(SH.find()?).args(["-c", SCRIPT]).args([FSFREEZE.find()?, UMOUNT.find()?]);
+        unshare.arg("--mount").arg(SH.find()?).args(["-c", SCRIPT]);
+        unshare.arg(tool.find()?).arg(option).arg(UMOUNT.find()?);
         device.node().run(unshare.arg(mount.get_program()).arg("--no-mtab").args(mount.get_args())).map(drop)
     }
 

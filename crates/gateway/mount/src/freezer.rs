@@ -24,7 +24,7 @@ use crate::anchor::{Anchor, Anchors};
 use crate::cgroup::{Cgroup, Hold};
 use crate::guard::Guard;
 use crate::pin::Pin;
-use crate::{escape, tasks};
+use crate::{escape, strays, tasks};
 
 /// How late the freezing may be. A successor waits 2 s beyond the lease, and the rest of that is the guard's.
 const GRACE: Duration = Duration::from_millis(1500);
@@ -218,6 +218,7 @@ impl Freezer {
         if has_expired {
             are_stopped = cgroups.iter_mut().fold(true, |all, it| it.pin_and_freeze() & all);
         }
+        are_stopped = cgroups.iter().fold(are_stopped, |all, it| strays::put_back(&it.cgroup) & all);
         if *is_lost {
             cgroups.iter().for_each(|it| _ = it.cgroup.kill());
         }

@@ -15,6 +15,8 @@ const POLL: Duration = Duration::from_millis(200);
 /// Looking at a busy mount may search all processes. The pause after that is this many times as long, up to a limit.
 const REST_RATIO: u32 = 50;
 const LONGEST_POLL: Duration = Duration::from_secs(5);
+/// How long others may keep a file system busy that is to be [vacated](Message::Vacate).
+const VACATE_WAIT: Duration = Duration::from_secs(5);
 /// Signals closer together than this are one request: some service managers send each of theirs twice.
 pub const SIGNAL_ECHO: Duration = Duration::from_secs(1);
 
@@ -22,6 +24,9 @@ pub const SIGNAL_ECHO: Duration = Duration::from_secs(1);
 pub enum Message {
     /// Unmount as soon as nothing uses the file system.
     Stop,
+    /// The same, but the database has ended and another host may be waiting. So whatever else uses the file system for long
+    /// is cut off, once everything has been written.
+    Vacate,
     /// The mount's command has been told to stop.
     CommandStopping,
     /// It has ended, so unmount as for [`Message::Stop`].
@@ -66,7 +71,7 @@ impl Supervisor<'_> {
         let (point, mut eviction) =
             (self.point.path().display(), Eviction::new(self.mount.id(), self.kills_writers));
         let (mut stopping, mut loss, mut busy_since, mut advised) = (false, None, None, false);
-        let mut poll = POLL;
+        let (mut poll, mut vacates) = (POLL, false);
         loop {
             let trouble = match messages.recv_timeout(poll) {
                 Ok(Message::Lost(reason)) => Some(reason),
@@ -76,8 +81,14 @@ impl Supervisor<'_> {
                 )),
                 Ok(Message::CutOff) => return Err(self.cut_off(&mut eviction)),
                 Ok(Message::Stop) if loss.is_some() => break,
-                Ok(message @ (Message::Stop | Message::CommandEnded | Message::CommandStopping)) => {
+                Ok(
+                    message @ (Message::Stop
+                    | Message::Vacate
+                    | Message::CommandEnded
+                    | Message::CommandStopping),
+                ) => {
                     stopping |= !matches!(message, Message::CommandStopping);
+                    vacates |= matches!(message, Message::Vacate);
                     // Its users could not stop while their writes wait.
                     if loss.is_none() && self.mount.present_point().is_some() {
                         self.mount.thaw(self.device).ok();
@@ -115,11 +126,18 @@ impl Supervisor<'_> {
                 ensure!(!is_cut_off, self.cut_off(&mut eviction));
                 break;
             }
+            let busy_for = busy_since.get_or_insert_with(Instant::now).elapsed();
+            if vacates && busy_for >= VACATE_WAIT && !self.growth.is_running() {
+                if loss.is_none() {
+                    self.vacate(&mut eviction)?;
+                }
+                break;
+            }
             if advised {
                 poll = (REST_RATIO * began.elapsed()).clamp(POLL, LONGEST_POLL);
             }
             // The advice comes only when another signal would count.
-            if busy_since.get_or_insert_with(Instant::now).elapsed() < SIGNAL_ECHO {
+            if busy_for < SIGNAL_ECHO {
                 continue;
             }
             // Whoever keeps it busy may freeze it at any time.
@@ -129,7 +147,7 @@ impl Supervisor<'_> {
                     continue;
                 }
             }
-            if !std::mem::replace(&mut advised, true) {
+            if !vacates && !std::mem::replace(&mut advised, true) {
                 warn!(
                     "{point} is busy and will be unmounted once it is free: stop what uses it (`fuser -vm {}` \
                      lists that; a container may hold it too), or send another signal to cut it off as a crash would",
@@ -152,6 +170,17 @@ impl Supervisor<'_> {
             self.point.remove().ok();
         }
         self.device.is_unused()
+    }
+
+    /// A stall holds it up, so that nothing is lost that was written before it.
+    fn vacate(&mut self, eviction: &mut Eviction) -> Result<()> {
+        let point = self.point.path().display();
+        let synced = self.mount.sync(self.device).and_then(|()| check_readable(self.device));
+        let reason = anyhow!("{point} is still busy, although the command has ended");
+        warn!("{reason}; cutting off whatever uses it");
+        (self.on_loss)(&reason);
+        self.evict(eviction);
+        synced.with_context(|| format!("{point} was cut off, and kept only what had been synced"))
     }
 
     fn evict(&mut self, eviction: &mut Eviction) {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use parvol_io::mailbox;
 use parvol_mount::json_line::{receive, send};
-use parvol_mount::{Cgroup, FileSystemId, Freezer, socket_path};
+use parvol_mount::{Cgroup, FileSystemId, Freezer, Placement, socket_path};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -38,6 +38,7 @@ pub fn add(global: &Global, options: &AddCgroup) -> Result<()> {
     let point = options.mountpoint.display();
     let cgroup = options.cgroup.as_deref().map_or_else(Cgroup::own, Cgroup::at)?;
     ask(&options.mountpoint, &Request::AddCgroup { path: cgroup.path().into(), id: cgroup.id()? })?;
+    FileSystemId::at(&options.mountpoint)?.iter().for_each(|it| Placement::from(it).mark(&cgroup));
     let (path, point) = (cgroup.path().to_string_lossy(), point.to_string());
     report(global.json, &json!({ "mountpoint": point, "cgroup": path }), |_| {
         format!("{path} runs only while the mount at {point} owns its volume.")

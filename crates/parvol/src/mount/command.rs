@@ -1,13 +1,13 @@
 //! Runs the command of `parvol mount -- COMMAND` in a cgroup and a PID namespace of its own.
 //!
 //! The cgroup is what the lease freezes. The namespace makes the kernel kill all of the command's processes when the mount
-//! dies, whatever else has died with it. Its first process is `parvol mount-init`.
+//! dies, whatever else has died with it. Its first process is `parvol mount-init`, which [holds](Held) the command's volumes.
 
 use std::ffi::OsString;
 use std::os::fd::OwnedFd;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{self, ExitCode};
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -15,7 +15,7 @@ use std::{env, fmt, fs, io, path};
 
 use anyhow::{Context, Result, bail, ensure};
 use parvol_io::mailbox;
-use parvol_mount::{Cgroup, Message};
+use parvol_mount::{Cgroup, Held, Placement};
 use rustix::fs::Mode;
 use rustix::mount::{MountFlags, MountPropagationFlags, mount, mount_change};
 use rustix::process::{
@@ -81,6 +81,11 @@ impl Command {
             None => is_program(program),
         };
         ensure!(is_found, "there is no program {}; give its whole path", program.display());
+        working_directory()?;
+        ensure!(
+            Path::new("/proc/thread-self/children").exists(),
+            "this kernel lacks CONFIG_PROC_CHILDREN, so a command could leave its cgroup unseen; use --cgroup instead"
+        );
         let cgroup = parent.map_or_else(|| Cgroup::own()?.make_child(), Cgroup::make_child)?;
         let command = Self { words: words.to_vec(), cgroup, handle: Handle::default() };
         command.cgroup.check().map(|()| Some(command))
@@ -90,16 +95,17 @@ impl Command {
         self.handle.clone()
     }
 
-    /// Does nothing if a stop has been asked for. The supervisor is told when it ends.
-    pub fn start(&self, supervisor: Sender<Message>) -> Result<()> {
+    /// Does nothing if a stop has been asked for. It fails at once unless all these volumes are mounted.
+    pub fn start(&self, volumes: &[Placement], on_end: impl FnOnce() + Send + 'static) -> Result<()> {
         let (umask, files) = crate::process::inherited();
         let mut init = process::Command::new("/proc/self/exe");
         init.arg0("parvol").args(["mount-init", "--cgroup"]).arg(self.cgroup.path());
+        volumes.iter().for_each(|it| _ = init.arg("--volume").args([&it.device, &it.point]));
         init.arg(format!("--umask={}", umask.bits())).args(files.map(|files| format!("--files={files}")));
         init.arg("--").args(&self.words).env_remove("NOTIFY_SOCKET");
         parvol_io::block_stop_signals(&mut init);
         let ((started, outcome), handle) = (mpsc::channel(), self.handle());
-        mailbox::spawn("command", move || _ = started.send(handle.run(&mut init, &started, &supervisor)))?;
+        mailbox::spawn("command", move || _ = started.send(handle.run(&mut init, &started, on_end)))?;
         outcome.recv()?.context("cannot start the command in a PID namespace")
     }
 
@@ -147,7 +153,7 @@ impl Handle {
         &self,
         init: &mut process::Command,
         started: &Sender<io::Result<()>>,
-        supervisor: &Sender<Message>,
+        on_end: impl FnOnce(),
     ) -> io::Result<()> {
         let mut state = self.state();
         if state.signal.is_some() {
@@ -160,7 +166,7 @@ impl Handle {
         let status = child.wait()?;
         let mut state = self.state();
         (state.process, state.exit_code) = (None, Some(exit_code(status.code(), status.signal())));
-        supervisor.send(Message::CommandEnded).ok();
+        on_end();
         Ok(())
     }
 
@@ -173,8 +179,9 @@ impl Handle {
 pub fn init(options: &MountInit) -> Result<()> {
     ensure!(process::id() == 1, "only `parvol mount` runs this command");
     rustix::thread::set_name(parvol_mount::COMMAND_INIT)?;
-    Cgroup::at(&options.cgroup)?.enter().context("cannot enter the command's cgroup")?;
-    mount_proc().context("cannot mount /proc for the command")?;
+    let cgroup = Cgroup::at(&options.cgroup)?;
+    cgroup.enter().context("cannot enter the command's cgroup")?;
+    let volumes = enter_volumes(&options.volume, &cgroup).context("the command was not started")?;
     // A terminal's signals come through the mount alone.
     rustix::process::setsid()?;
     rustix::process::configure_io_flusher_behavior(false).ok();
@@ -182,6 +189,17 @@ pub fn init(options: &MountInit) -> Result<()> {
     setrlimit(Resource::Nofile, Rlimit { current: options.files, ..getrlimit(Resource::Nofile) }).ok();
 
     let signals = parvol_io::take_signals(&[SIGCHLD, SIGINT, SIGTERM]);
+    mailbox::spawn("volumes", move || {
+        if let Ok(point) = Held::await_removal(&volumes) {
+            eprintln!(
+                "parvol: the mount point {} has been removed, so the command is killed",
+                point.display()
+            );
+            process::exit(1);
+        }
+        // They stay held, although they can no longer be watched.
+        std::mem::forget(volumes);
+    })?;
     let mut command = process::Command::new(&options.command[0]);
     parvol_io::unblock_signals(command.args(&options.command[1..]));
     let child = command.spawn().with_context(|| format!("cannot run {}", options.command[0].display()))?;
@@ -197,6 +215,31 @@ pub fn init(options: &MountInit) -> Result<()> {
         }
     }
     bail!("cannot wait for signals")
+}
+
+/// Gives this process a mount namespace in which it holds the `named` volumes, and those of other mounts that have its cgroup.
+fn enter_volumes(named: &[PathBuf], cgroup: &Cgroup) -> Result<Vec<Held>> {
+    let mut all = Placement::marked_on(cgroup)?;
+    all.extend(named.chunks(2).map(|it| Placement { device: it[0].clone(), point: it[1].clone() }));
+    // A volume that is mounted inside another comes after it.
+    all.sort();
+    all.dedup();
+    let mut volumes = Result::<Vec<_>>::from_iter(all.into_iter().map(Placement::hold))?;
+    mount_proc().context("cannot mount /proc for the command")?;
+    volumes.iter_mut().try_for_each(Held::stack)?;
+    // The one that it has inherited may lie beneath a volume now, on the host's own disk.
+    working_directory()?.iter().try_for_each(env::set_current_dir)?;
+    Ok(volumes)
+}
+
+/// The path by which this process could enter it again. One that has been removed has none, and can take no file.
+fn working_directory() -> Result<Option<PathBuf>> {
+    match env::current_dir().and_then(|path| fs::metadata(path.join(".")).map(|_| path)) {
+        Err(_) if fs::metadata(".").is_ok_and(|it| it.nlink() == 0) => Ok(None),
+        path => path
+            .map(Some)
+            .context("the working directory cannot be entered again; start in another, such as /"),
+    }
 }
 
 /// So that the command finds its own processes there. The host's later mounts and unmounts still reach it.

@@ -110,6 +110,7 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
         move || _ = give_up.send(None),
         handle.clone(),
         command.as_ref().map(Command::handle),
+        options.assignment,
     )?;
     let mounting = Mounting {
         global,

@@ -6,8 +6,8 @@ use std::sync::mpsc::{Receiver, Sender};
 use anyhow::{Context, Error, Result, ensure};
 use parvol_gateway::kernel::Overlay;
 use parvol_mount::{
-    Cgroup, Device, DirtyLimit, Driver, Fence, Growth, Message, Mount, MountPoint, PrivateDirectory,
-    Supervisor, Trimmer,
+    Cgroup, Device, DirtyLimit, Driver, Fence, Growth, Message, Mount, MountPoint, Placement,
+    PrivateDirectory, Supervisor, Trimmer,
 };
 use serde_json::json;
 use tracing::info;
@@ -15,6 +15,7 @@ use tracing::info;
 use super::command::Command;
 use super::control::Ready;
 use super::sentinel::Sentinel;
+use super::standby::Notice;
 use super::{cgroups, gateways, snapshot};
 use crate::cli::{self, Global, OnFence};
 use crate::{output, systemd};
@@ -45,6 +46,7 @@ impl Mounting<'_> {
         // A database that did not wait for the mount may have started in the directory meanwhile.
         point.check()?;
         self.cgroups.iter().try_for_each(|cgroup| fence.freezer().add(cgroup.clone()))?;
+        self.cgroups.iter().for_each(|cgroup| self.placement(device).mark(cgroup));
         let of_snapshot = overlay.map(|_| snapshot::mount_options(options.options.as_deref()));
         let mount =
             Mount::new(device, &kind, point.path(), of_snapshot.as_deref().or(options.options.as_deref()))?;
@@ -74,13 +76,31 @@ impl Mounting<'_> {
         let may_grow = !options.no_grow && !self.is_read_only;
         let growth = Growth::begin(self.driver, device, point.path(), may_grow.then_some(kind));
         announce(self.global, options, device, point.path());
-        self.command.iter().try_for_each(|command| command.start(self.supervisor.clone()))?;
+        self.start_command(self.placement(device))?;
         let on_loss = &|reason: &Error| {
+            // It may be too new to be in its cgroup.
+            self.command.iter().for_each(|command| command.handle().kill());
+            options.assignment.iter().for_each(|standby| standby.tell(&Notice::Lost));
             self.gateways.abort();
             systemd::stopping(reason);
         };
         Supervisor { mount, device, point, limit, growth, trimmer, fence, kills_writers, on_loss }
             .run(&self.messages)
+    }
+
+    fn placement(&self, device: &dyn Device) -> Placement {
+        Placement { device: device.path().into(), point: self.point.path().into() }
+    }
+
+    /// A standby starts its own, once it has heard from all its mounts.
+    fn start_command(&self, placement: Placement) -> Result<()> {
+        if let Some(standby) = self.options.assignment {
+            standby.tell(&Notice::Mounted { device: placement.device.into(), point: placement.point.into() });
+        } else if let Some(command) = self.command {
+            let supervisor = self.supervisor.clone();
+            command.start(&[placement], move || _ = supervisor.send(Message::CommandEnded))?;
+        }
+        Ok(())
     }
 }
 

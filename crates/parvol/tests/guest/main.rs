@@ -99,6 +99,27 @@ fn a_dead_mount_on_the_nbd_driver_is_resumed_once_it_is_free_and_a_command_ends_
     assert_nothing_is_left(&mut guest);
 }
 
+/// Bugs 2641, 2642 and 2644, on Debian's kernel. The shell that has its directory in /wal is no part of the command.
+#[test]
+fn a_standbys_command_lives_within_its_mounts_on_the_nbd_driver() {
+    let cluster = cluster();
+    cluster.run("volume create wal --size 64M");
+    let mut guest = Guest::boot(&cluster, None);
+    guest.run("mount -t cgroup2 none /sys/fs/cgroup && mount --make-rshared / && mkdir /wal");
+    let command = r#"trap "echo late >note; exit" TERM; echo ready; sleep 1000 & wait"#;
+    guest.run(&format!(
+        "cd /mnt; parvol mount db /mnt --with wal=/wal --standby --format -- sh -c '{command}' >/tmp/log 2>&1 & mount=$!"
+    ));
+    guest.await_that("grep -qx ready /tmp/log");
+    assert!(guest.fail("cd /wal; umount /mnt").contains("busy"));
+    guest.run("umount -l /mnt && echo unsynced >note && kill $mount && wait $mount");
+    assert_eq!(guest.run("cd /; grep -c 'is still busy' /tmp/log; ls /mnt"), "1");
+    for (volume, note) in [("db", "late"), ("wal", "unsynced")] {
+        guest.run(&format!("parvol mount {volume} /mnt -- grep -x {note} /mnt/note"));
+    }
+    assert_nothing_is_left(&mut guest);
+}
+
 #[test]
 fn a_mount_notices_the_loss_of_its_nbd_device() {
     let cluster = cluster();

@@ -107,6 +107,45 @@ fn a_command_is_silent_when_a_takeover_returns_although_its_mount_is_frozen() {
     of_mount.shell("echo 0 >$0/cgroup.freeze; while grep -q . $0/cgroup.procs; do sleep 0.1; done");
 }
 
+/// As [`DATABASE`], in that cgroup. With `with_init`, the first process of its namespace goes there too.
+fn straying(to: &Cgroup, with_init: bool) -> String {
+    let init = if with_init { "1" } else { "" };
+    format!("for it in $$ {init}; do echo $it >{}/cgroup.procs; done; {DATABASE}", to.0.display())
+}
+
+/// Bug 2643. The command does what pam_systemd has done for `su`.
+#[test]
+fn a_command_that_leaves_its_cgroup_is_silent_when_a_takeover_returns() {
+    let (session, cluster) = (Cgroup::new(), cluster_with("--tls"));
+    let (mount, cut_off) = mount_to_cut_off(&cluster, &format!(" -- {}", straying(&session, false)));
+    cgroup_of(&mount);
+    cut_off();
+    let _successor = cluster.attach("db", "--force");
+    let answers = || mount.process.log().matches("100\n").count();
+    let before = answers();
+    // Nothing is meant to happen in this time, so there is no condition to wait for.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    assert_eq!(answers(), before, "the old host still answers");
+    assert!(mount.child("parvol-init").is_some(), "it was killed, where a freeze would have done");
+}
+
+/// Bug 2643. The outage is that of another mount, which has the cgroup above the command's.
+#[test]
+fn a_command_that_has_left_its_cgroup_is_frozen_through_an_outage_and_goes_on() {
+    let (shared, session, clusters) = (Cgroup::new(), Cgroup::new(), [cluster(), cluster()]);
+    let wal = Mount::start(&clusters[0], &format!("--format {}", shared.option()));
+    let mut data =
+        Mount::begin(&clusters[1], &format!("--format {} -- {}", shared.option(), straying(&session, true)));
+    data.await_words("100\n");
+    EVERYBODY.iter().for_each(|name| clusters[0].signal(name, Signal::STOP));
+    wait_until("the lease has expired", || wal.process.log().contains("are frozen"));
+    assert_silent(&data.process);
+    EVERYBODY.iter().for_each(|name| clusters[0].signal(name, Signal::CONT));
+    await_answer(&data.process);
+    data.signal("TERM");
+    assert!(data.process.wait().success(), "{}", data.process.log());
+}
+
 #[test]
 fn a_command_that_cannot_run_is_refused_before_the_owner_is_harmed() {
     let cluster = cluster();

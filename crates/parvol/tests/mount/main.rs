@@ -16,6 +16,7 @@ mod lease;
 mod limits;
 mod loss;
 mod memory;
+mod nesting;
 mod plain;
 mod restart;
 mod snapshots;

@@ -15,7 +15,7 @@ use crate::{Mount, cluster, cluster_with, issue};
 const DATABASE: &str = r#"printf '%s ' $(hostname) >>"$0/hosts"; sync "$0/hosts"; echo "ran on $(cat "$0/hosts")."
     trap 'printf "stop " >>"$0/hosts"; exit' TERM; sleep 600 & wait"#;
 
-fn begin_on(host: &str, cluster: &Cluster, arguments: &str) -> Mount {
+pub fn begin_on(host: &str, cluster: &Cluster, arguments: &str) -> Mount {
     let mut command = as_root("unshare");
     command.args(["--uts", "sh", "-c", &format!(r#"hostname {host}; exec "$0" "$@""#), PARVOL]);
     Mount::begin_with(command, cluster, &format!("--standby --format {arguments}"))
@@ -36,7 +36,7 @@ fn waiting_hosts(cluster: &Cluster) -> Vec<String> {
     hosts
 }
 
-fn owner(cluster: &Cluster, volume: &str) -> String {
+pub fn owner(cluster: &Cluster, volume: &str) -> String {
     cluster.json(&format!("volume show {volume}"))["owner"].as_str().unwrap_or_default().into()
 }
 

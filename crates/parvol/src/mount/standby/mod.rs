@@ -2,7 +2,9 @@
 //!
 //! This process owns nothing. For each [tenure](tenure) it starts an ordinary mount for each volume, and then the command.
 
+mod child;
 mod decision;
+mod link;
 mod reports;
 mod tenure;
 
@@ -14,17 +16,16 @@ use anyhow::{Context, Result, bail, ensure};
 use parvol_api::remote::CallError;
 use parvol_api::standby::{StandbyAdvice, StandbyState, Verdict};
 use parvol_encryption::KeySource;
-use parvol_io::mailbox;
 use parvol_mount::{MountPoint, PrivateDirectory};
 use serde_json::json;
-use signal_hook::consts::SIGUSR1;
 use tracing::{info, warn};
 
 use self::decision::Decider;
+pub use self::link::{Assignment, Notice, Order};
 use self::reports::Reports;
-pub use self::tenure::Assignment;
 use self::tenure::{End, Tenure};
-use super::{Checked, signals};
+use super::Checked;
+use super::signals::{self, Request};
 use crate::admin::Admin;
 use crate::cli::{self, Global};
 use crate::output;
@@ -33,13 +34,13 @@ use crate::process::PidFile;
 const DEFAULT_AFTER: Duration = Duration::from_secs(5);
 
 enum Input {
-    Signal(i32),
+    Request(Request),
     /// For each volume, and when it was asked for.
     Advice(Vec<StandbyAdvice>, Instant),
     /// The managers will never advise this standby.
     Refused(anyhow::Error),
-    /// The process with this id has mounted its volume.
-    Mounted(u32),
+    /// From the mount with this process id.
+    Notice(u32, Notice),
 }
 
 struct Standby<'a> {
@@ -57,7 +58,7 @@ struct Standby<'a> {
 }
 
 pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
-    let mut signals = signals::catch()?;
+    let signals = signals::catch()?;
     let mut volumes = options.with.clone();
     volumes.push((options.name.clone(), options.mountpoint.clone()));
     volumes.sort();
@@ -69,9 +70,7 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
     let keys = vec![admin.keys(&options.key.key_file)?; names.len()];
     let reports = Reports::start(admin.managers, names, after, sender.clone())?;
     let of_signals = sender.clone();
-    mailbox::spawn("signals", move || {
-        signals.forever().for_each(|it| _ = of_signals.send(Input::Signal(it)))
-    })?;
+    signals::listen(signals, move |request| _ = of_signals.send(Input::Request(request)))?;
     let mut standby =
         Standby { global, options, points, keys, is_unlocked: false, after, reports, inputs, sender };
     let outcome = standby.run();
@@ -138,8 +137,8 @@ impl Standby<'_> {
         loop {
             let advice = match self.inputs.recv()? {
                 Input::Advice(advice, asked_at) if asked_at >= began => advice,
-                Input::Signal(SIGUSR1) | Input::Mounted(_) | Input::Advice(..) => continue,
-                Input::Signal(_) => return Ok(None),
+                Input::Request(Request::Reload) | Input::Notice(..) | Input::Advice(..) => continue,
+                Input::Request(_) => return Ok(None),
                 Input::Refused(error) => bail!(error),
             };
             if !self.is_unlocked {
