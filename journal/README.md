@@ -68,7 +68,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [mounting-a-volume.md](mounting-a-volume.md): from an NBD export to a file system, and databases on it.
 - [stopping-the-old-host.md](stopping-the-old-host.md): a mount freezes the cgroups that it was given, and one that has none is asked to release its volume.
 - [kubernetes.md](kubernetes.md): the CSI driver, credentials for hosts, and a format that can be killed.
-- [command-within-its-mounts.md](command-within-its-mounts.md): a command's first process holds its volumes open, and a standby's tenure has four phases.
+- [command-within-its-mounts.md](command-within-its-mounts.md): a command's first process holds its volumes open, and a standby's tenure has five phases.
 - [standby-hosts.md](standby-hosts.md): a standby attaches on a condition that the manager checks, and starts ordinary mounts.
 - [maintenance.md](maintenance.md): maintenance ends by the wall clock, and the managers' addresses are stored so that a dead one is missed.
 - [trimming-mounts.md](trimming-mounts.md): a mount trims by itself, in short steps; why a loop device's trims cannot be kept from in front of the log.
@@ -667,6 +667,9 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2643](bugs/2643-command-leaves-its-cgroup.md): A command that used `su` was never frozen.
 - [2644](bugs/2644-busy-mount-keeps-the-database-down.md): One open file kept a standby's database down for good.
 - [2645](bugs/2645-standby-on-a-frozen-file-system.md): A standby never stopped on a frozen file system.
+- [2646](bugs/2646-move-to-a-host-that-cannot-start.md): A move to a host whose database could not start was never undone.
+- [2647](bugs/2647-nobody-serves-and-health-is-ok.md): Health was ok while no standby ran the database.
+- [2648](bugs/2648-standby-without-its-database.md): With the shipped units, a host that lacked the database stood by.
 - [2160](bugs/2160-thaw-before-the-shutdown.md): A killed mount's cgroups were thawed before its file system was shut down.
 - [1161](bugs/1161-needless-stops-and-waits-of-the-lease.md): A mount's lease causes needless waits.
 - [1162](bugs/1162-session-with-no-file-open.md): A session with no file open answered after a takeover.

@@ -25,7 +25,8 @@ A mount that has ended before the command starts has left no trace, and nor has 
 
 ## A standby's tenure
 Its mounts used to hear signals and answer with a line of text. Now both sides send typed messages on one socket, and the mounts pass signals on. Each process counts only its own signals, since a forwarded one that came a second late would pass for the request to cut the disk off.
-The tenure has four phases, which change in one function: mounting, serving, stopping the command and unmounting. [2644](bugs/2644-busy-mount-keeps-the-database-down.md) and [2645](bugs/2645-standby-on-a-frozen-file-system.md) were waits of the last two.
+The tenure has five phases, which change in one function: mounting, [settling](bugs/2646-move-to-a-host-that-cannot-start.md), serving, stopping the command and unmounting. [2644](bugs/2644-busy-mount-keeps-the-database-down.md) and [2645](bugs/2645-standby-on-a-frozen-file-system.md) were waits of the last two.
+A wait that C6 or C7 demands, or a database that is slow to stop, is not cut short. It [ends in a report](bugs/2647-nobody-serves-and-health-is-ok.md).
 
 ## The cost
 `umount` no longer stops a mount whose command has nothing open. With a database's directory on the volume it never did.

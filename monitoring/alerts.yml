@@ -24,6 +24,13 @@ groups:
         annotations:
           summary: "The owner of {{ $labels.volume }} is dead or cut off; take the volume over, or detach it."
 
+      - alert: ParvolDatabaseDown
+        expr: max by (volume) (parvol_cluster_volume_unserved) == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.volume }} has standby hosts, and no host runs its database; `parvol status` says why."
+
       - alert: ParvolChunksUnknown
         expr: max(parvol_cluster_chunks_unknown) > 0
         for: 1m

@@ -113,6 +113,18 @@ tests:
             exp_annotations:
               summary: "A repair cannot finish; `parvol status` says why."
 
+  - interval: 1m
+    input_series:
+      - { series: 'parvol_cluster_volume_unserved{volume="db"}', values: 0x5 1x5 }
+    alert_rule_test:
+      - { alertname: ParvolDatabaseDown, eval_time: 5m }
+      - alertname: ParvolDatabaseDown
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: { severity: critical, volume: db }
+            exp_annotations:
+              summary: "db has standby hosts, and no host runs its database; `parvol status` says why."
+
   # A planned move takes a standby away only for a moment.
   - interval: 1m
     input_series:

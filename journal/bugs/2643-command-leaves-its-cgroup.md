@@ -19,4 +19,4 @@ After each freeze, and before it clears its deadline, the mount moves all descen
 While the cgroup is frozen, the search is repeated every 0.1 s. So a process that root moves out *after* the freeze runs for up to that long. A `su` whose request logind answers seconds late is such a one, and has not started its program yet.
 
 ## Test
-`a_command_that_leaves_its_cgroup_is_silent_when_a_takeover_returns` and `a_command_that_has_left_its_cgroup_is_frozen_through_an_outage_and_goes_on` in `parvol/tests/mount/command.rs`.
+`a_command_that_leaves_its_cgroup_is_silent_when_a_takeover_returns`, `a_command_that_has_left_its_cgroup_is_frozen_through_an_outage_and_goes_on` and `a_command_that_cannot_be_put_back_is_killed_in_an_outage` in `parvol/tests/mount/command.rs`.

@@ -553,6 +553,9 @@ pub struct VolumeSummary {
     /// The standby hosts that wait to take it over.
     #[serde(default)]
     pub standbys: Vec<String>,
+    /// Whether it has standby hosts, and no host has run its database for half a minute.
+    #[serde(default)]
+    pub is_unserved: bool,
     /// When the latest snapshot that has been backed up was taken, in seconds since 1970.
     pub last_backup: Option<u64>,
     /// What its owner says of its I/O, if it is attached.

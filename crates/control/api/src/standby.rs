@@ -36,9 +36,9 @@ pub struct StandbyReport {
 pub enum StandbyState {
     /// It could take over.
     Waiting,
-    /// It is taking over.
+    /// It is taking over, or has its volumes and no command that runs well.
     Starting,
-    /// It has mounted its volumes, and started its command.
+    /// It has mounted its volumes, and its command has run for a few seconds.
     Serving,
     /// It has been stopped, and is not to be missed.
     Leaving,

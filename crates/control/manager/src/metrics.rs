@@ -186,6 +186,7 @@ const VOLUME: &[Metric<VolumeSummary>] = &[
     ("cluster_volume_used_bytes", "About how much space one copy of its data takes", Gauge(|v| v.used_bytes as f64)),
     ("cluster_volume_readers", "Read-only attachments, backups and clones that read it", Gauge(|v| v.readers.len() as f64)),
     ("cluster_volume_standbys", "Standby hosts that wait to take it over", Gauge(|v| v.standbys.len() as f64)),
+    ("cluster_volume_unserved", "Whether it has standby hosts and no host runs its database", Gauge(|v| v.is_unserved.into())),
     ("cluster_volume_last_backup_timestamp_seconds", "When the latest snapshot that has been backed up was taken",
         Gauge(|v| known(v.last_backup))),
     ("cluster_volume_filled_ratio", "How much of it is in place, while a command has yet to finish filling it",

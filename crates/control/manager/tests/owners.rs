@@ -394,6 +394,47 @@ fn advise(world: &mut World) -> Verdict {
         .verdict
 }
 
+/// Bug 2647.
+#[test]
+fn a_database_that_no_standby_runs_for_long_is_a_problem() {
+    let (mut world, chunk, epoch) = attached(3, 2);
+    let hear_for = |world: &mut World, seconds, report: Option<StandbyReport>| {
+        for _ in 0..seconds {
+            world.pass(HEARTBEAT);
+            let epoch = world.cluster.latest_epoch(chunk.volume).unwrap();
+            world.cluster.hear_gateway(
+                world.now,
+                chunk.volume,
+                &GatewayReport { epoch, ..Default::default() },
+            );
+            report
+                .iter()
+                .for_each(|it| _ = world.cluster.hear_standby_host(world.now, chunk.volume, it.clone()));
+        }
+        let status = world.cluster.status(world.now, String::new());
+        assert_eq!(status.health == Health::Ok, status.problems.is_empty(), "{:?}", status.problems);
+        status.problems.concat()
+    };
+    assert_eq!(hear_for(&mut world, 40, Some(standby(1))), "");
+    world.decide(|cluster, _| Ok(cluster.release(chunk.volume, epoch))).unwrap();
+    assert_eq!(hear_for(&mut world, 25, Some(standby(1))), "");
+    assert!(hear_for(&mut world, 10, Some(standby(1))).contains("run `parvol volume move db`"));
+    let leaving = StandbyReport { state: StandbyState::Leaving, ..standby(1) };
+    hear_for(&mut world, 1, Some(leaving));
+    assert_ne!(hear_for(&mut world, 2, None), "", "it may be restarting");
+    assert_eq!(hear_for(&mut world, 10, None), "");
+    let hindered = StandbyReport { obstacle: Some("it has been renamed".into()), ..standby(1) };
+    assert_eq!(hear_for(&mut world, 40, Some(hindered)), "");
+
+    let process = Some(OwnerProcess { pid: 3, ..standby(2).process });
+    let owner = Owner { name: mount_name("b", true), token: 70, process };
+    world.decide(|cluster, _| cluster.attach("db", &Attach { owner, force: false })).unwrap();
+    let holding = |state| Some(StandbyReport { state, mount_pid: Some(3), ..standby(2) });
+    assert_eq!(hear_for(&mut world, 25, holding(StandbyState::Starting)), "");
+    assert!(hear_for(&mut world, 10, holding(StandbyState::Starting)).contains("the log of process 2 on b"));
+    assert_eq!(hear_for(&mut world, 1, holding(StandbyState::Serving)), "");
+}
+
 /// Its attachment is logged as a takeover only while the move stands.
 #[test]
 fn a_planned_move_stands_while_its_target_starts_slowly() {

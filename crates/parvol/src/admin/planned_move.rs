@@ -4,6 +4,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use parvol_api::ErrorCode;
 use parvol_api::remote::CallError;
 use parvol_api::standby::{Move, StandbyState};
 use serde_json::json;
@@ -28,6 +29,13 @@ impl Admin {
                     "{name} has been attached since, and {to} does not serve it; see that standby's log, and `parvol \
                      volume show {name}`"
                 ),
+                Err(CallError::Rejected(_, ErrorCode::Refused))
+                    if progress.state == StandbyState::Starting =>
+                {
+                    bail!(
+                        "{to} has ended without serving {name}; see that standby's log, and `parvol volume show {name}`"
+                    )
+                }
                 progress => progress?,
             };
         }

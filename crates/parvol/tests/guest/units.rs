@@ -79,6 +79,13 @@ fn exercise(cluster: &Cluster, mut guest: Guest, database: &Database) {
     assert_eq!(guest.fail(&format!("systemctl is-active {unit} {mount}")), "inactive\ninactive");
     assert!(is_released());
 
+    // Bug 2648.
+    guest.run(&format!(
+        "program=$(ls /usr/sbin/{process} /usr/lib/*/*/bin/{process} 2>/dev/null); mv $program /away"
+    ));
+    guest.fail(&format!("systemctl start {standby_unit}@{volume}"));
+    guest.run(&format!("systemctl stop {standby_unit}@{volume} && mv /away $program"));
+
     // The unit for standby hosts runs the same data.
     guest.run(&format!("systemctl start {standby_unit}@{volume}"));
     guest.await_that(&format!("{balance} | grep -qx 100"));

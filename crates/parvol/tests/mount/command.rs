@@ -146,6 +146,19 @@ fn a_command_that_has_left_its_cgroup_is_frozen_through_an_outage_and_goes_on() 
     assert!(data.process.wait().success(), "{}", data.process.log());
 }
 
+/// Bug 2643.
+#[test]
+fn a_command_that_cannot_be_put_back_is_killed_in_an_outage() {
+    let (session, cluster) = (Cgroup::new(), cluster());
+    let mut mount = Mount::begin(&cluster, &format!("--format -- {}", straying(&session, false)));
+    let members = cgroup_of(&mount).join("cgroup.procs");
+    succeed(as_root("mount").args(["-o", "bind,ro"]).args([&members, &members]));
+    EVERYBODY.iter().for_each(|name| cluster.signal(name, Signal::STOP));
+    wait_until("it has been killed", || mount.child("parvol-init").is_none());
+    EVERYBODY.iter().for_each(|name| cluster.signal(name, Signal::CONT));
+    mount.ends(false, "exit code 137");
+}
+
 #[test]
 fn a_command_that_cannot_run_is_refused_before_the_owner_is_harmed() {
     let cluster = cluster();

@@ -122,6 +122,21 @@ fn a_planned_move_stops_the_database_in_good_order_and_a_clean_stop_wakes_nobody
     a.stop();
 }
 
+/// Bug 2646.
+#[test]
+fn a_move_to_a_host_whose_command_cannot_start_is_undone_and_says_so() {
+    let cluster = cluster();
+    let mut a = start_on("a", &cluster, "", "ran on a .");
+    let mut b = begin_on("b", &cluster, " -- sleep 2; exit 7");
+    b.await_words("standing by");
+    let moved = cluster.command("volume move db --to b").output().unwrap();
+    let complaint = String::from_utf8_lossy(&moved.stderr);
+    assert!(!moved.status.success() && complaint.contains("has ended without serving db"), "{complaint}");
+    assert_eq!(b.process.wait().code(), Some(7));
+    a.await_words("ran on a stop a .");
+    a.stop();
+}
+
 #[test]
 fn a_host_that_loses_its_volume_stands_by_and_says_whom_it_will_not_replace() {
     let cluster = cluster();

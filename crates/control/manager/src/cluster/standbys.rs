@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parvol_api::lease::{REQUEST_LAPSES, has_cgroup};
 use parvol_api::standby::{MoveProgress, StandbyAdvice, StandbyReport, StandbyState, Verdict};
-use parvol_api::{GATEWAY_SILENCE, HEARTBEAT, Owner, OwnerProcess, Rejection, VolumeSeen};
+use parvol_api::{GATEWAY_SILENCE, HEARTBEAT, Health, Owner, OwnerProcess, Rejection, Status, VolumeSeen};
 use parvol_types::limits::{MAX_NAME_BYTES, REPLICAS, STANDBY_HOSTS};
 use parvol_types::text::printable;
 use parvol_types::version::Program;
@@ -19,6 +19,10 @@ use super::{Cluster, OwnerPresence};
 /// For how long `status` misses a standby that has vanished.
 const MISSED_FOR: Duration = Duration::from_secs(24 * 3600);
 const MAX_OBSTACLE_BYTES: usize = 4 * MAX_NAME_BYTES;
+/// No database may run for this long before that is a problem. A takeover or a move needs less.
+const UNSERVED_WAIT: Duration = Duration::from_secs(30);
+/// A standby that is silent for no longer than this may be restarting, as after each failure of its command.
+const RESTART_WAIT: Duration = Duration::from_secs(10);
 
 /// One volume's.
 #[derive(Debug, Default)]
@@ -27,6 +31,8 @@ pub(super) struct Standbys {
     planned_move: Option<PlannedMove>,
     /// When the owner was last found to be silent while too few of the volume's nodes reported.
     unobserved_at: Option<Time>,
+    /// The first and the last report of a standby since a host was last found to serve.
+    unserved: Option<(Time, Time)>,
 }
 
 #[derive(Debug)]
@@ -96,6 +102,15 @@ impl Standbys {
         own.and_then(|it| it.returned_at).is_some_and(|at| now - at < GATEWAY_SILENCE)
     }
 
+    /// The one whose mount is this owner.
+    fn holder(&self, now: Time, owner: Option<&Owner>) -> Option<&Standby> {
+        self.known.iter().find(|it| it.is_running(now) && is_mount_of(owner, &it.report))
+    }
+
+    fn unserved_since(&self, now: Time) -> Option<Time> {
+        self.unserved.filter(|&(_, last)| now - last < RESTART_WAIT).map(|(first, _)| first)
+    }
+
     pub fn waiting(&self, now: Time) -> Vec<String> {
         let mut names =
             Vec::from_iter(self.known.iter().filter(|it| it.is_waiting(now)).map(|it| it.name.clone()));
@@ -140,6 +155,10 @@ impl Cluster {
             self.volumes[&id].recent.standbys.unobserved_at = Some(now);
         }
         let record = self.with_reported_owner(id);
+        // One that will take nothing may be of a volume that has been retired.
+        if report.obstacle.is_none() {
+            self.note_service(now, id, record.owner.as_ref());
+        }
         let move_to = self.planned_move(now, id).map(|it| it.to);
         let has_just_returned = self.volumes[&id].recent.standbys.has_just_returned(now, report.process);
         let is_target = move_to == Some(report.process);
@@ -169,6 +188,38 @@ impl Cluster {
     pub fn note_standby_program(&mut self, id: VolumeId, process: OwnerProcess, program: Option<Program>) {
         let known = self.volumes.get_mut(&id).into_iter().flat_map(|it| &mut it.recent.standbys.known);
         known.filter(|it| it.report.process == process).for_each(|it| it.program = program);
+    }
+
+    /// An owner that is no standby's mount is taken to run the database, unless it is silent.
+    fn note_service(&mut self, now: Time, id: VolumeId, owner: Option<&Owner>) {
+        let standbys = &self.volumes[&id].recent.standbys;
+        let is_served = match standbys.holder(now, owner) {
+            Some(holder) => holder.report.state == StandbyState::Serving,
+            None => owner.is_some() && self.owner_silence(now, id).is_none(),
+        };
+        let unserved = (!is_served).then(|| (standbys.unserved_since(now).unwrap_or(now), now));
+        self.volumes[&id].recent.standbys.unserved = unserved;
+    }
+
+    /// A sentence, if the volume has standbys and its database has not run for long.
+    pub(super) fn explain_unserved(&self, now: Time, id: VolumeId) -> Option<String> {
+        let standbys = &self.volumes[&id].recent.standbys;
+        let lasted = Some(now - standbys.unserved_since(now)?).filter(|&it| it >= UNSERVED_WAIT)?;
+        let record = self.with_reported_owner(id);
+        let advice = match (standbys.holder(now, record.owner.as_ref()), &record.owner) {
+            (Some(holder), _) => format!("see the log of {}, which is starting or stopping it", holder.name),
+            (None, Some(_)) => "its owner is silent".into(),
+            (None, None) => format!("run `parvol volume move {}`, or stop its standbys", record.name),
+        };
+        Some(format!("No host has run the database of {} for {}: {advice}.", record.name, roughly(lasted)))
+    }
+
+    pub(super) fn add_unserved_problems(&self, now: Time, status: &mut Status) {
+        let problems = abridge(self.volumes.keys().filter_map(|&id| self.explain_unserved(now, id)), |it| it);
+        if !problems.is_empty() {
+            status.health = status.health.max(Health::Degraded);
+        }
+        status.problems.extend(problems);
     }
 
     /// Fails if the volume has an owner that a standby may not replace. The sender may be repeating its request.
@@ -228,7 +279,7 @@ impl Cluster {
         let (record, standbys) = (self.with_reported_owner(id), &self.volumes[&id].recent.standbys);
         let running = || standbys.known.iter().filter(|it| it.is_running(now));
         let is_named = |it: &&Standby| to.is_none_or(|to| to == it.name || to == it.report.host);
-        let holder = running().find(|it| is_mount_of(record.owner.as_ref(), &it.report));
+        let holder = standbys.holder(now, record.owner.as_ref());
         let chosen = running().filter(is_named).filter(|it| it.is_waiting(now)).min_by_key(|it| &it.name);
         // It no longer waits once it has begun, which may be before it has the volume.
         let begun = running().filter(is_named).find(|it| {

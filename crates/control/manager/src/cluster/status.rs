@@ -81,6 +81,7 @@ impl Cluster {
         };
         status.warnings.extend(abridge(self.explain_fills(now, false), |sentence| sentence));
         status.warnings.extend(abridge(self.explain_rollbacks(), |sentence| sentence));
+        self.add_unserved_problems(now, &mut status);
         self.add_metadata_problem(now, &mut status);
         status
     }

@@ -66,7 +66,12 @@ impl Cluster {
     fn volume_summary(&self, assessment: &Assessment, id: VolumeId) -> VolumeSummary {
         let record = self.with_reported_owner(id);
         let findings = assessment.findings([id]);
+        let unserved = self.explain_unserved(assessment.now, id);
         let (health, problems) = match self.check_metadata(assessment.now) {
+            Ok(()) if unserved.is_some() => (
+                findings.health().max(Health::Degraded),
+                self.explain(assessment.now, &findings).into_iter().chain(unserved.clone()).collect(),
+            ),
             Ok(()) => (findings.health(), self.explain(assessment.now, &findings)),
             Err(rejection) => (Health::Unknown, vec![format!("This manager refuses to act: {rejection}.")]),
         };
@@ -87,6 +92,7 @@ impl Cluster {
             is_disposable: self.is_disposable(id),
             readers: self.readers.of(assessment.now, id),
             standbys: self.volumes[&id].recent.standbys.waiting(assessment.now),
+            is_unserved: unserved.is_some(),
             last_backup: record.last_backup,
             fill: record.fill_view(),
             gateway: self.gateway(assessment.now, id).map(|(state, _)| state),

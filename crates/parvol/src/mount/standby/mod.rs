@@ -5,6 +5,7 @@
 mod child;
 mod decision;
 mod link;
+mod offer;
 mod reports;
 mod tenure;
 
@@ -13,6 +14,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use parvol_api::VolumeIdentity;
 use parvol_api::remote::CallError;
 use parvol_api::standby::{StandbyAdvice, StandbyState, Verdict};
 use parvol_encryption::KeySource;
@@ -107,6 +109,11 @@ impl Standby<'_> {
             let (end, epochs) = Tenure::run(self, &advice)?;
             decider = match end {
                 End::Stopped(outcome) => return outcome,
+                End::NotStarted(error) => {
+                    let own = VolumeIdentity { id: self.reports.ids()[0], epoch: epochs[0] };
+                    offer::to_another_host(&self.reports.managers, &advice[0].name, own);
+                    return Err(error);
+                }
                 End::GaveWay => Decider::after_move(Instant::now(), epochs),
                 End::Failed(error) => Decider::after_failure(Instant::now(), epochs, error),
             };

@@ -6,9 +6,12 @@
 //! | [`Phase`] | It waits for | The wait ends |
 //! |---|---|---|
 //! | Mounting | Each mount's word that it has mounted | With the old lease and a majority of each chunk, which C6 and C7 demand |
+//! | Settling | The command to show that it can run | After [`SETTLE`] |
 //! | Serving | A signal, a move, or the end of the command or of a mount | |
 //! | Stopping | The command's end | The file systems are kept thawed for it, and the loss of one kills it |
 //! | Unmounting | The mounts' end | Each cuts off whatever else keeps it busy, once all is written (C7) |
+//!
+//! The managers are told that it serves only in Serving. So any other wait that lasts shows in `parvol status`.
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -29,20 +32,25 @@ use crate::systemd;
 
 /// How often the child processes are looked at.
 const POLL: Duration = Duration::from_millis(100);
+/// A command that fails sooner than this has not started, as for a mistake in this host's settings.
+const SETTLE: Duration = Duration::from_secs(5);
 /// How often the file systems of a command that is stopping are thawed. A backup's hook may freeze them at any time.
 const THAW_EVERY: Duration = Duration::from_secs(2);
 
 pub enum End {
     /// On request, or because the command has ended by itself.
     Stopped(Result<()>),
+    /// The command has failed at once.
+    NotStarted(Error),
     GaveWay,
     Failed(Error),
 }
 
-/// They come in this order. A tenure that ends early has no command to stop, and passes over Serving.
+/// They come in this order. A tenure may go to Stopping from any of those before it.
 #[derive(Clone, Copy)]
 enum Phase {
     Mounting,
+    Settling { until: Instant },
     Serving,
     Stopping { thaw_at: Instant },
     Unmounting,
@@ -58,6 +66,7 @@ pub struct Tenure<'a> {
     /// The number of the last epoch that each mount may have had.
     epochs: Vec<u64>,
     phase: Phase,
+    has_served: bool,
     is_giving_way: bool,
     /// Whether the standby or one of its mounts has been told to stop.
     is_signalled: bool,
@@ -78,6 +87,7 @@ impl<'a> Tenure<'a> {
             mounts: Vec::new(),
             epochs: advice.iter().map(|it| it.epoch + 1).collect(),
             phase: Phase::Mounting,
+            has_served: false,
             is_giving_way: false,
             is_signalled: false,
             is_cut_off: false,
@@ -149,8 +159,9 @@ impl<'a> Tenure<'a> {
     fn advance(&mut self) -> Result<()> {
         self.mounts.iter_mut().for_each(ChildMount::poll);
         let now = Instant::now();
-        if matches!(self.phase, Phase::Mounting | Phase::Serving) && self.must_end() {
+        if !matches!(self.phase, Phase::Stopping { .. } | Phase::Unmounting) && self.must_end() {
             self.phase = Phase::Stopping { thaw_at: now };
+            self.report(StandbyState::Starting);
         }
         match (self.phase, self.running_command()) {
             (Phase::Mounting, _) => {
@@ -158,9 +169,14 @@ impl<'a> Tenure<'a> {
                 if placements.len() == self.advice.len() {
                     // This polls for the command's end.
                     self.command.iter().try_for_each(|command| command.start(&placements, || ()))?;
-                    self.phase = Phase::Serving;
-                    self.report(StandbyState::Serving);
+                    self.phase = Phase::Settling { until: now + SETTLE };
                     systemd::ready(&format!("serving {}", self.standby.options.name));
+                }
+            }
+            (Phase::Settling { until }, _) => {
+                if now >= until || self.command.is_none() {
+                    (self.phase, self.has_served) = (Phase::Serving, true);
+                    self.report(StandbyState::Serving);
                 }
             }
             (Phase::Stopping { thaw_at }, Some(command)) => {
@@ -214,7 +230,10 @@ impl<'a> Tenure<'a> {
             Some(error) if self.is_signalled => End::Stopped(Err(error)),
             Some(error) => End::Failed(error),
             None if self.is_giving_way && !self.is_signalled => End::GaveWay,
-            None => End::Stopped(self.command.iter().try_for_each(Command::outcome)),
+            None => match self.command.iter().try_for_each(Command::outcome) {
+                Err(error) if !self.has_served && !self.is_signalled => End::NotStarted(error),
+                outcome => End::Stopped(outcome),
+            },
         }
     }
 
