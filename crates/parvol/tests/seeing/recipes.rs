@@ -27,7 +27,12 @@ fn the_recipes_for_volumes_work_as_written() {
 
 #[test]
 fn the_recipes_for_snapshots_work_as_written() {
-    run_page("snapshots");
+    run_with_postgresql("snapshots", "");
+}
+
+#[test]
+fn the_recipes_for_snapshots_work_with_the_log_on_a_second_volume() {
+    run_with_postgresql("snapshots", "orders-wal");
 }
 
 #[test]
@@ -36,7 +41,32 @@ fn the_recipes_for_upgrading_work_as_written() {
 }
 
 #[test]
+fn the_recipes_for_a_first_postgresql_work_as_written() {
+    run_with_postgresql("postgresql", "");
+}
+
+#[test]
+fn the_recipe_for_debians_unit_works_as_written() {
+    run_with_postgresql("databases", "");
+}
+
+#[test]
 fn the_recipes_for_backups_work_as_written() {
+    run_with_postgresql("backups", "");
+}
+
+#[test]
+fn the_recipes_for_backups_work_with_the_log_on_a_second_volume() {
+    run_with_postgresql("backups", "orders-wal");
+}
+
+#[test]
+fn a_second_paste_keeps_a_key_and_a_member_of_etcd() {
+    run_page("second-paste");
+}
+
+/// Runs as root, as the blocks for a database's host do. An empty `log_volume` keeps the log with the data.
+fn run_with_postgresql(page: &str, log_volume: &str) {
     // The database's user must reach its programs and its data, and may not be able to enter this tree.
     let dir = tempfile::Builder::new()
         .prefix("parvol-recipes-")
@@ -48,32 +78,31 @@ fn the_recipes_for_backups_work_as_written() {
     let version = packages.join("usr/lib/postgresql").read_dir().unwrap().next().unwrap().unwrap().path();
     let libraries = packages.join(format!("usr/lib/{}-linux-gnu", std::env::consts::ARCH));
     fs::create_dir(&bin).unwrap();
-    for name in ["initdb", "pg_ctl", "pgbench", "psql"] {
+    for name in ["initdb", "pg_ctl", "pg_isready", "pgbench", "postgres", "psql"] {
         let (libraries, version) = (libraries.display(), version.display());
         let script =
             format!("#!/bin/sh\nLC_ALL=C LD_LIBRARY_PATH={libraries} exec {version}/bin/{name} \"$@\"\n");
         fs::write(bin.join(name), script).unwrap();
         fs::set_permissions(bin.join(name), Permissions::from_mode(0o755)).unwrap();
     }
-    run_page_in("backups", &dir);
+    let outcome = run_page_in(page, &dir, as_root("env").arg(format!("LOG_VOLUME={log_volume}")));
+    as_root("rm").args(["-rf", "--one-file-system"]).arg(dir.path()).output().unwrap();
+    outcome.unwrap_or_else(|log| panic!("{log}"));
 }
 
 fn run_page(page: &str) {
-    run_page_in(
-        page,
-        &tempfile::Builder::new().prefix("recipes-").tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(),
-    );
+    let dir = tempfile::Builder::new().prefix("recipes-").tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    run_page_in(page, &dir, &mut Command::new("env")).unwrap_or_else(|log| panic!("{log}"));
 }
 
-/// The directory's `bin` is on the `PATH`.
-fn run_page_in(page: &str, dir: &TempDir) {
+/// Has `env` run the script, with the directory's `bin` on the `PATH`. A failure gives the script's log.
+fn run_page_in(page: &str, dir: &TempDir, env: &mut Command) -> Result<(), String> {
     let script = in_tree(&format!("crates/parvol/tests/seeing/recipes/{page}.sh"));
     let (programs, bin) = (Path::new(PARVOL).parent().unwrap(), dir.path().join("bin"));
-    let path = format!("{}:{}:{}", programs.display(), bin.display(), std::env::var("PATH").unwrap());
-    let mut bash = Command::new("bash");
-    bash.arg(script).current_dir(dir).process_group(0);
-    let mut bash =
-        Process::spawn(bash.env("PATH", path).env("PORT", free_port().to_string()), dir.path().join("log"));
+    let path = std::env::var("PATH").unwrap();
+    env.arg(format!("PATH={}:{}:{path}:/usr/sbin:/sbin", programs.display(), bin.display()));
+    env.arg(format!("PORT={}", free_port())).arg("bash").arg(script).current_dir(dir).process_group(0);
+    let mut bash = Process::spawn(env, dir.path().join("log"));
     let (mut step, mut start) = (0, Instant::now());
     while bash.is_running() && start.elapsed() < LIMIT {
         if dir.path().join(format!("step-{step}")).exists() {
@@ -90,7 +119,7 @@ fn run_page_in(page: &str, dir: &TempDir) {
     // A recipe that fails may leave its file system mounted.
     let mounts = dir.path().join("srv").read_dir().unwrap().map(|entry| entry.unwrap().path());
     as_root("umount").arg("--lazy").args(mounts).output().unwrap();
-    assert!(passed, "{}", bash.log());
+    if passed { Ok(()) } else { Err(bash.log()) }
 }
 
 /// Kills every parvol that was started in this directory. A mount runs as root, out of reach of an ordinary user's

@@ -1,51 +1,72 @@
-# Runs docs/backups.md beside a PostgreSQL under load, and starts the database from each copy.
-source "$(dirname "$0")/common.sh"
-
-pg() { root setpriv --reuid=nobody --regid=nogroup --clear-groups env PGHOST="$PWD/run" PGUSER=postgres "$@"; }
-# These take a volume and a port.
-start_database() { pg pg_ctl start -D "srv/$1/data" -l "srv/$1/data/log" -o "-p $2 -k $PWD/run -c listen_addresses="; }
-start_copy() {
-    start_unit "parvol-mount@$1"
-    root rm "srv/$1/data/postmaster.pid"
-    start_database "$@"
-}
+# Runs docs/backups.md beside a PostgreSQL under load, and starts the database from each copy, on the same host.
+source "$(dirname "$0")/database-host.sh"
 
 dev c
-VOLUME=db URL=file://$PWD/backups
-parvol volume create db --size 2G
-start_unit parvol-mount@db
-root install -d -o nobody -m 700 srv/db/data
-pg initdb -D srv/db/data -U postgres --data-checksums
-start_database db 5432
-pg pgbench -i -s 2
-pg pgbench -c 4 -R 200 -T 3600 > load.log 2>&1 &
+URL=file://$PWD/backups
+set_up_orders
+pgbench -i -s 1
+pgbench -c 4 -R 100 -T 3600 > load.log 2>&1 &
+load=$!
+is_balanced() { gives t 'select (select sum(abalance) from pgbench_accounts) = (select coalesce(sum(delta), 0) from pgbench_history)' "$@"; }
 
 step
 recipe 'Back up a running database every night'
-pg psql -c "create table note as select 'before the second backup' as text"
+pay 1 10
 sleep 1                         # names differ by the second
 recipe 'Back up a running database every night'
-recipe 'Back up a running database every night' 2
-[ "$(parvol snapshot list db | awk '/ ready/ { print $1 }')" = "$SNAPSHOT" ]
-[ "$(parvol backup list --from "$URL" | grep -c ' complete')" = 2 ]
+twice 'Back up a running database every night' 2
+for volume in $VOLUME $LOG_VOLUME; do
+    [ "$(parvol snapshot list $volume | awk '/ ready/ { print $1 }')" = "$volume@${SNAPSHOT#*@}" ]
+    [ "$(parvol backup list --from "$URL" | grep -c "^$volume@.* complete")" = 2 ]
+done
+kill $load
 
 step
-recipe 'Clone it for staging'
-start_copy staging 5433
-pg psql -p 5433 -c 'delete from note'
+COPY=staging
+twice 'Clone it for staging'
+systemctl start parvol-mount@staging
+refused 'Start a copy' 2
+twice 'Start a copy'
+ln -s "$PWD/srv/orders/tablespace" srv/staging/data/pg_tblspc/16400
+refused 'Start a copy' 2
+rm srv/staging/data/pg_tblspc/16400
+recipe 'Start a copy' 2
+has_payments 10 5433
+
+step
+pay 11 40
+sql 'delete from payments where id > 1' 5433
+paste_again 'Clone it for staging'
+paste_again 'Start a copy'
+refused 'Start a copy' 2
+has_payments 1 5433
+gives off 'show archive_mode' 5433
+[[ $(realpath srv/staging/data/pg_wal) = $PWD/srv/staging* ]]
+stop_copy staging
+
+# The live database now has to replay its log.
+step
+await_archive
+pay 41 50
+sql "copy (select) to program 'kill -QUIT \$(head -n 1 postmaster.pid)'" || true
+await eval '! is_active parvol-postgresql@orders'
+start_database
+has_payments 50
+is_balanced
+stop_database
 
 step
 dev elsewhere
-recipe 'Restore it elsewhere'
-start_copy restored 5434
-pg psql -p 5434 -c 'table note' | grep 'before the second backup'
-pg psql -p 5434 -Atc 'select (select sum(abalance) from pgbench_accounts) = (select sum(delta) from pgbench_history)' | grep t
+COPY=restored
+twice 'Restore it elsewhere'
+recipe 'Start a copy'
+recipe 'Start a copy' 2
+paste_again 'Restore it elsewhere'
+has_payments 10 5433
+is_balanced 5433
 
 step
-for volume in db staging restored; do
-    pg pg_ctl stop -D "srv/$volume/data"
-    root umount "srv/$volume"
-done
+stop_copy restored
 kill $(jobs -p) 2> /dev/null || true
 wait
 finish

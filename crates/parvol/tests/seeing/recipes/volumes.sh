@@ -26,13 +26,17 @@ until error=$(root env LC_ALL=C umount srv/db 2>&1); do [[ $error == *'target is
 root rmdir srv/db               # so that the next mount makes it, and can free the copies in other tests' mount namespaces
 await says 'parvol volume detach db'
 NEW=one recipe 'Move a database to another host' 2
+NEW=two refused 'Move a database to another host' 2
 grep precious srv/db/file
 
 step
 IMAGE=db.qcow2
 recipe_in_background 'Export an image'
 await test -S export.sock
-recipe 'Export an image' 2
+echo earlier > earlier.qcow2
+IMAGE=earlier.qcow2 refused 'Export an image' 2
+grep -x earlier earlier.qcow2
+twice 'Export an image' 2
 wait $! || true
 stop_unit parvol-mount@db
 
@@ -43,6 +47,8 @@ await test -S import.sock
 recipe 'Import an image' 2
 [ "$(nbdinfo --map --totals 'nbd+unix:///?socket=import.sock' | awk '/data/ { print $1 }')" -lt $((32 << 20)) ]
 kill $!; wait $!
+refused 'Import an image'
+refused 'Import an image' 2
 start_unit parvol-mount@copy
 grep precious srv/copy/file
 stop_unit parvol-mount@copy
