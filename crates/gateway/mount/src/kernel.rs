@@ -6,6 +6,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use parvol_nbd::kernel::TRANSMISSION_FLAGS;
+use rustix::net::sockopt::set_socket_send_buffer_size_force;
 use tracing::warn;
 
 use crate::guard::Reservation;
@@ -14,6 +15,9 @@ use crate::tool::{MODPROBE, NBD_CLIENT, run};
 use crate::{Device, DeviceNode};
 
 const PATH_PREFIX: &str = "/dev/nbd";
+/// The most that Linux allows, so that the driver's sends never wait. It may send in a writer's own context, where a signal
+/// would interrupt it within a request. Only the 128 requests in flight take memory.
+const SEND_BUFFER_BYTES: usize = i32::MAX as usize / 2;
 
 // From `linux/nbd-netlink.h`.
 const FAMILY: &str = "nbd";
@@ -64,6 +68,7 @@ pub struct Nbd {
 
 impl Nbd {
     pub fn connect(socket: OwnedFd, size_bytes: u64, label: u64) -> Result<Self> {
+        let never_blocks = set_socket_send_buffer_size_force(&socket, SEND_BUFFER_BYTES);
         // Only with one connection and no timeout does the driver wait for a late answer. With a second
         // connection it gives up after 30 s, whatever timeout was asked for.
         let item = Attributes::default().with(SOCK_FD, socket.as_raw_fd().to_ne_bytes());
@@ -78,6 +83,13 @@ impl Nbd {
         let index =
             index.context("the NBD driver gave no device (`dmesg` may say why; --driver fuse needs none)")?;
         let path = PathBuf::from(format!("{PATH_PREFIX}{}", u32::from_ne_bytes(index)));
+        if let Err(error) = never_blocks {
+            warn!(
+                "cannot enlarge the send buffer of {}: {error}; grant CAP_NET_ADMIN, or make sure that the device's I/O \
+                 scheduler is and stays `none`, since on Linux 6.12 a signal to a writer can otherwise break the device",
+                path.display()
+            );
+        }
         let disconnect = disconnect_command(&path)?;
         Ok(Self { reservation: Reservation::new(path, disconnect)?, is_connected: true })
     }

@@ -5,7 +5,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// Each file under `queue/`, and its value.
-const SETTINGS: [(&str, &str); 5] = [
+const SETTINGS: [(&str, &str); 6] = [
+    // The nodes order requests. A scheduler also gives a request a new tag when a signal interrupts its sending, and the
+    // NBD driver of some kernels then refuses the reply.
+    ("scheduler", "none"),
     // A write is durable when it is answered (C1), so the kernel need not send flushes.
     ("write_cache", "write through"),
     // The longest request through FUSE, and the longest write that can be urgent.
@@ -32,12 +35,16 @@ impl Setting {
     pub fn all(device: &Path) -> Vec<Self> {
         let read = |(name, wanted)| {
             let file = sysfs(device).join("queue").join(name);
-            Some(Self { before: fs::read_to_string(&file).ok()?.trim().to_owned(), file, wanted })
+            let text = fs::read_to_string(&file).ok()?;
+            // A list of choices has the present one in brackets.
+            let before = text.split(['[', ']']).nth(1).unwrap_or(text.trim()).to_owned();
+            Some(Self { file, before, wanted })
         };
         SETTINGS.into_iter().filter_map(read).filter(|it| it.before != it.wanted).collect()
     }
 
-    /// A refusal, as in a container whose `/sys` is read-only, costs only speed.
+    /// A refusal, as in a container whose `/sys` is read-only, costs only speed. The NBD driver has another
+    /// defence against a scheduler.
     pub fn apply(&self) {
         fs::write(&self.file, self.wanted).ok();
     }

@@ -4,6 +4,7 @@
 
 #[path = "../harness/mod.rs"]
 mod harness;
+mod driver;
 mod machine;
 mod package;
 mod postgresql;
