@@ -19,7 +19,7 @@ pub const COMMAND_INIT: &CStr = c"parvol-init";
 pub(crate) fn unmount_from_commands(target: &FileSystemId) {
     for process in Process::all().flatten().filter(|it| is_command(it.directory())) {
         let copy = table::of(process.directory()).into_iter().rfind(|it| it.point == target.point);
-        if copy.is_some_and(|it| it.file_system == target.number && it.source == target.device) {
+        if copy.is_some_and(|it| it.file_system == target.number && it.source == target.device()) {
             unmount(process.directory(), &target.point).ok();
         }
     }

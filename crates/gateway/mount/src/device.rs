@@ -93,7 +93,7 @@ pub trait Device {
 
     /// Whether the file system has let go. It can outlive its mount, in a container for example.
     fn is_unused(&self) -> bool {
-        !is_claimed(self.path())
+        !is_claimed(self.path()) || self.node().is_reassigned()
     }
 
     /// Fails unless its number is still reserved. It is until it is dropped, unless somebody kills the process that

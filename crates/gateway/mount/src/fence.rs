@@ -72,8 +72,8 @@ impl Fence {
         let mut state = self.state();
         if let Some(target) = state.target.take() {
             self.freezer.kill();
-            match run_child(&target, kills_writers) {
-                Ok(child) => state.child = Some(child),
+            match (!target.device.is_reassigned()).then(|| run_child(&target, kills_writers)).transpose() {
+                Ok(child) => state.child = child,
                 Err(error) => warn!("{} fails before it has been shut down: {error}", target.point.display()),
             }
         }
@@ -104,7 +104,7 @@ impl Drop for State {
 fn run_child(target: &FileSystemId, kills_writers: bool) -> io::Result<Child> {
     let mut command = Command::new("/proc/self/exe");
     command.arg0("parvol").args(["mount-evict", "--on-fence", if kills_writers { "stop" } else { "wait" }]);
-    command.arg(format!("--number={}", target.number)).arg("--device").args([&target.device, &target.point]);
+    command.arg(format!("--number={}", target.number)).arg("--device").args([target.device(), &target.point]);
     parvol_io::block_stop_signals(&mut command);
     let mut child = command.stdin(Stdio::null()).stdout(Stdio::piped()).spawn()?;
     let output = child.stdout.as_mut().expect("it is piped");
@@ -120,7 +120,7 @@ fn run_child(target: &FileSystemId, kills_writers: bool) -> io::Result<Child> {
 /// Shuts the file system down, kills its writers if asked to, and then ends a line of output.
 pub fn evict(target: &FileSystemId, kills_writers: bool) {
     // This may outlast the mount, and the device's number must not go to another file system meanwhile.
-    let _reserved = crate::node::reserve(target.device.clone());
+    let _reserved = crate::node::reserve(target.device().to_owned());
     let (mut eviction, printed_at) = (Eviction::new(target, kills_writers), Cell::new(Instant::now()));
     crate::tasks::raise_priority();
     // The mount may have stopped waiting, and ended.

@@ -100,9 +100,9 @@ impl Mount {
     /// Where it is now. Somebody else may have unmounted it, or renamed a directory above it.
     pub(crate) fn present_point(&self) -> Option<PathBuf> {
         // A table that cannot be read does not show that the mount has gone.
-        let Ok(table) = table::own() else { return Some(self.entry.point.clone()) };
+        let table = table::own().unwrap_or_else(|_| vec![self.entry.clone()]);
         let is_this = |it: &Entry| *it == Entry { point: it.point.clone(), ..self.entry.clone() };
-        table.into_iter().find(is_this).map(|mount| mount.point)
+        table.into_iter().find(is_this).filter(|_| !self.id.device.is_reassigned()).map(|mount| mount.point)
     }
 
     /// Whether a shutdown makes it refuse even what the page cache could serve.

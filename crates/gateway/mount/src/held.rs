@@ -94,7 +94,7 @@ impl Placement {
 
 impl From<&FileSystemId> for Placement {
     fn from(mounted: &FileSystemId) -> Self {
-        Self { device: mounted.device.clone(), point: mounted.point.clone() }
+        Self { device: mounted.device().into(), point: mounted.point.clone() }
     }
 }
 

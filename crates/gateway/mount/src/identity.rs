@@ -14,6 +14,7 @@ use parvol_gateway::is_claimed;
 use rustix::fs::{AtFlags, CWD, Dev, FileType, Mode, OFlags, StatxFlags, inotify, makedev};
 use rustix::io::Errno;
 
+use crate::DeviceNode;
 use crate::processes::{Descriptor, Mapping, Process};
 use crate::table::{self, Entry};
 
@@ -25,7 +26,7 @@ const WAYS_IN: usize = 4;
 pub struct FileSystemId {
     /// Where it was mounted, for messages.
     pub point: PathBuf,
-    pub(crate) device: PathBuf,
+    pub(crate) device: DeviceNode,
     block_device: Dev,
     /// Its device number in the table of mounts.
     pub number: Dev,
@@ -35,7 +36,7 @@ impl FileSystemId {
     /// `number` is the device number that the table of mounts gave it.
     pub fn new(point: &Path, device: &Path, number: Dev) -> Result<Self> {
         let node = fs::metadata(device).with_context(|| format!("cannot find {}", device.display()))?;
-        Ok(Self { point: point.to_owned(), device: device.to_owned(), block_device: node.rdev(), number })
+        Ok(Self { point: point.to_owned(), device: DeviceNode::new(device), block_device: node.rdev(), number })
     }
 
     /// The one that is mounted here, if it is on a device of either driver.
@@ -56,7 +57,7 @@ impl FileSystemId {
 
     /// Such as `/dev/loop0`.
     pub fn device(&self) -> &Path {
-        &self.device
+        self.device.path()
     }
 
     pub(crate) fn of(mount: &Entry) -> Result<Self> {
@@ -82,7 +83,7 @@ impl Mounts {
             }
             for Entry { id, file_system, point, source } in table::of(&process) {
                 // A number that is not the block device's may go to any other file system as soon as this one has gone.
-                let has_source = file_system == target.block_device || source == target.device;
+                let has_source = file_system == target.block_device || source == target.device();
                 if file_system == target.number && has_source {
                     let path = process.join("root").join(point.strip_prefix("/").unwrap_or(&point));
                     of_target.entry(id).or_insert(path);
@@ -160,7 +161,7 @@ impl Mounts {
 
     /// A number that is not the block device's is the target's only for as long as that has the device.
     fn is_target(&self, number: Dev) -> bool {
-        number == self.target.block_device || number == self.target.number && is_claimed(&self.target.device)
+        number == self.target.block_device || number == self.target.number && is_claimed(self.target.device())
     }
 }
 

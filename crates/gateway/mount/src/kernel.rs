@@ -117,7 +117,9 @@ impl Device for Nbd {
 
 /// The driver keeps the requests of a closed connection waiting until this.
 pub fn disconnect(device: &DeviceNode) {
-    if let Err(error) = disconnect_command(device.path()).and_then(|mut command| device.run(&mut command)) {
+    if let Err(error) = disconnect_command(device.path()).and_then(|mut command| device.run(&mut command))
+        && !device.is_reassigned()
+    {
         warn!("{error}; free the device with `nbd-client -d {}`", device.path().display());
     }
 }

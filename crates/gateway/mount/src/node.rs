@@ -15,14 +15,15 @@ use crate::{queue, tool};
 #[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub struct DeviceNode {
     path: PathBuf,
-    /// Changes when the name goes to another disk.
+    /// Changes when a loop device's name goes to another disk. The NBD driver keeps it.
     disk_sequence: Option<String>,
+    label: Option<String>,
 }
 
 impl DeviceNode {
     /// The disk that has this name now.
     pub(crate) fn new(path: &Path) -> Self {
-        Self { path: path.to_owned(), disk_sequence: disk_sequence(path) }
+        Self { path: path.to_owned(), disk_sequence: disk_sequence(path), label: label(path) }
     }
 
     /// Such as `/dev/loop0`.
@@ -51,8 +52,14 @@ impl DeviceNode {
         !self.size_bytes().is_ok_and(|bytes| bytes == 0)
     }
 
+    /// Whether another disk has the name now, and with it the device's number. Its mount may even have the same id.
+    pub(crate) fn is_reassigned(&self) -> bool {
+        label(&self.path).is_some_and(|label| Some(label) != self.label)
+    }
+
     fn check(&self) -> Result<()> {
-        ensure!(disk_sequence(&self.path) == self.disk_sequence, "{} has been detached", self.path.display());
+        let is_same = disk_sequence(&self.path) == self.disk_sequence && !self.is_reassigned();
+        ensure!(is_same, "{} has been detached", self.path.display());
         Ok(())
     }
 
@@ -77,6 +84,13 @@ impl DeviceNode {
 /// Keeps the device open until the result is dropped. A thread opens it, since that waits while `sync` waits for its I/O.
 pub(crate) fn reserve(device: PathBuf) -> impl Sized {
     std::thread::Builder::new().name("reserve".into()).spawn(|| File::open(device))
+}
+
+/// What a device that is in use was set up with. A mount's is its [own](parvol_gateway::device_label).
+fn label(device: &Path) -> Option<String> {
+    let read = |file| fs::read_to_string(queue::sysfs(device).join(file)).ok();
+    // An NBD device that was connected without netlink has only the last.
+    ["loop/sizelimit", "backend", "pid"].into_iter().find_map(read)
 }
 
 fn disk_sequence(device: &Path) -> Option<String> {

@@ -186,8 +186,9 @@ impl Supervisor<'_> {
     fn evict(&mut self, eviction: &mut Eviction) {
         self.fence.shut_down(self.kills_writers);
         self.device.disconnect();
-        // Otherwise the device's number may be another file system's by now.
-        if self.device.check().is_ok() || self.mount.present_point().is_some() {
+        // Without its guard, the device's number may be another file system's by now, or become so during the round.
+        let stand_in = self.device.check().is_err().then(|| self.device.node().open());
+        if stand_in.is_none() || self.mount.present_point().is_some() {
             eviction.run_round(&|| ());
         }
         if self.mount.can_shut_down() {

@@ -35,3 +35,35 @@ fn signals_to_writers_do_not_break_the_device_under_any_scheduler() {
     guest.run("/usr/bin/setpriv --bounding-set=-net_admin parvol mount db /mnt >/tmp/log 2>&1 & true");
     guest.await_that("grep -q 'grant CAP_NET_ADMIN' /tmp/log");
 }
+
+/// Bug 2741. The mount is held up before it has noticed anything, or while it waits for its file system to be free.
+#[test]
+fn a_mount_spares_another_volume_that_has_got_its_device() {
+    let cluster = cluster();
+    cluster.run("volume create other --size 64M --chunk-size 64M");
+    let mut guest = Guest::boot(&cluster, None);
+    guest.run("mkdir /mnt2");
+    for has_noticed in [true, false] {
+        mount(&mut guest, "--format");
+        if has_noticed {
+            guest.run("cd /mnt; nbd-client -d /dev/nbd0");
+            guest.await_that("grep -q 'is busy' /tmp/log");
+        }
+        // It may have been stopped with the device open, or while one of its tools runs.
+        guest.await_that(
+            "kill -CONT $mount; sleep 0.1; kill -STOP $mount; sleep 0.1; ! ls -l /proc/$mount/fd | grep -q nbd0",
+        );
+        guest.run("cd /; for it in /proc/[0-9]*; do ls -l $it/fd | grep -q nbd0 && kill -KILL ${it#/proc/}; done; true");
+        guest.unmount_once_idle("/mnt");
+        guest.run("nbd-client -d /dev/nbd0");
+        guest.await_that("! ls /sys/block/nbd0/pid");
+        guest.run("parvol mount other /mnt2 --format >/tmp/other 2>&1 & other=$!");
+        guest.await_that("grep -q 'is mounted at /mnt2 from /dev/nbd0' /tmp/other");
+        guest.run("exec 3>/mnt2/file; sleep 1000 & writer=$!; exec 3>&-");
+
+        guest.fail("kill -CONT $mount; wait $mount");
+        guest.run("grep ' /mnt2 ' /proc/mounts && echo 100 >/mnt2/file && sync /mnt2/file");
+        guest.run("kill $writer; wait $writer; [ $? = 143 ] && kill $other && wait $other && : >/tmp/other");
+        assert_nothing_is_left(&mut guest);
+    }
+}
