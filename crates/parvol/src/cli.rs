@@ -116,6 +116,14 @@ pub enum Command {
     /// Wait for the death of a mount, and then do the same
     #[command(hide = true)]
     MountSentinel,
+    /// Give a mount's NBD device a new size
+    #[command(hide = true)]
+    MountResize {
+        /// The device
+        device: PathBuf,
+        /// Its new size
+        bytes: u64,
+    },
     /// Run and operate storage nodes
     #[command(subcommand)]
     Node(NodeCommand),

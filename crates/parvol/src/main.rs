@@ -62,6 +62,7 @@ fn run(cli: &Cli) -> Result<()> {
         Command::Cgroup(cli::CgroupCommand::Remove { mountpoint, cgroup }) => {
             mount::cgroups::remove(global, mountpoint, cgroup)
         }
+        Command::MountResize { device, bytes } => parvol_mount::resize_nbd(device, *bytes),
         Command::MountSentinel => mount::sentinel::run(),
         Command::MountGateway(options) => mount::gateway_process::run(global, options),
         Command::Status { check: true, .. } => admin::check_health(admin()),

@@ -16,7 +16,7 @@ use rustix::fs::MemfdFlags;
 use rustix::io::Errno;
 
 pub use self::overlay::Overlay;
-pub use self::scratch::serve_scratch_disk;
+pub use self::scratch::{fail_requests, serve_scratch_disk};
 pub use self::server::Server;
 
 /// The kernel's requests wait while any process has a copy of `device`.
@@ -36,6 +36,11 @@ impl Connection {
         let requests = rustix::fs::memfd_create("parvol-requests", MemfdFlags::CLOEXEC)?;
         rustix::fs::ftruncate(&requests, memory_bytes as u64)?;
         Ok(Self { device, requests })
+    }
+
+    /// Another handle to the same connection.
+    pub fn try_clone(&self) -> io::Result<Self> {
+        Ok(Self { device: self.device.try_clone()?, requests: self.requests.try_clone()? })
     }
 }
 

@@ -1,5 +1,7 @@
 //! A block device that is backed by a gateway.
 
+use std::fs::File;
+use std::ops::Range;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::path::{Path, PathBuf};
 
@@ -8,6 +10,7 @@ use parvol_gateway::kernel::Connection;
 use parvol_gateway::{device_label, is_claimed, this_process};
 use serde::{Deserialize, Serialize};
 
+use crate::kernel::Disconnector;
 use crate::tool::{BLKID, DD, MOUNT, SH, UMOUNT};
 use crate::{DeviceNode, fuse, kernel};
 
@@ -40,17 +43,17 @@ impl Driver {
     pub fn open(self, path: &Path) -> Result<(Connection, Export)> {
         Ok(match self {
             Self::Nbd => {
-                parvol_nbd::kernel::socket_pair().map(|(ours, theirs)| (ours, Export::Nbd(theirs)))?
+                let (ours, theirs) = parvol_nbd::kernel::socket_pair()?;
+                let requests = ours.requests.try_clone()?.into();
+                (ours, Export::Nbd(theirs, requests))
             }
             Self::Fuse => (fuse::mount_fuse_file(path)?, Export::Fuse(path.to_owned())),
         })
     }
 
-    /// Like [`Device::disconnect`], for another thread than the one that has the device.
-    pub fn disconnect(self, device: &DeviceNode) {
-        if self == Self::Nbd {
-            kernel::disconnect(device);
-        }
+    /// For whoever is left with the connection when its last gateway has gone. FUSE needs only that it be closed.
+    pub fn disconnector(self, connection: &Connection) -> Result<Option<Disconnector>> {
+        Ok((self == Self::Nbd).then(|| connection.try_clone().map(Disconnector)).transpose()?)
     }
 
     /// Whoever keeps the connection calls this before it sends [`Message::Grown`](crate::Message::Grown). It never waits.
@@ -64,8 +67,8 @@ impl Driver {
 
 /// The kernel's end of a connection, before it is a device.
 pub enum Export {
-    /// A socket.
-    Nbd(OwnedFd),
+    /// A socket, and the connection's [requests](Connection::requests).
+    Nbd(OwnedFd, File),
     /// A mounted file.
     Fuse(PathBuf),
 }
@@ -75,7 +78,7 @@ impl Export {
     pub fn connect(self, size_bytes: u64) -> Result<Box<dyn Device>> {
         let label = device_label(this_process().context("a mount needs /proc")?);
         Ok(match self {
-            Self::Nbd(socket) => Box::new(kernel::Nbd::connect(socket, size_bytes, label)?),
+            Self::Nbd(socket, requests) => Box::new(kernel::Nbd::connect(socket, requests, size_bytes, label)?),
             Self::Fuse(file) => Box::new(fuse::Loop::connect(&file, label)?),
         })
     }
@@ -102,6 +105,11 @@ pub trait Device {
 
     /// While another process has this open, the device is not given back, even if this process dies.
     fn lifeline(&self) -> Option<BorrowedFd<'_>>;
+
+    /// The [requests](parvol_nbd::kernel::backlog) that a change of its size would wait for while it blocks the driver.
+    fn backlog(&self) -> Range<u64> {
+        0..0
+    }
 
     /// Fails all its requests, also those in progress, once the gateway has closed its connection.
     fn disconnect(&mut self);

@@ -1,7 +1,9 @@
 //! Grows a device and its mounted file system after their volume.
 
 use std::path::{Path, PathBuf};
+use std::sync::Once;
 use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use tracing::{info, warn};
@@ -9,11 +11,17 @@ use tracing::{info, warn};
 use crate::tool::{BTRFS, RESIZE2FS, XFS_GROWFS, run};
 use crate::{Device, DeviceNode, Driver, FileSystemId, fuse, kernel};
 
+/// Requests that took longer than this have met a stall, which later ones may still be in.
+const STALL: Duration = Duration::from_secs(5);
+
 /// The work waits for I/O, so it has a thread of its own. Dropping this waits for that, which must happen before
 /// the device is given back.
 pub struct Growth {
     target: Target,
     wanted_bytes: Option<u64>,
+    /// Where the device's backlog ended at some time since that was wanted.
+    backlog_end: Option<(u64, Instant)>,
+    stall_notice: Once,
     worker: Option<JoinHandle<()>>,
 }
 
@@ -33,24 +41,37 @@ impl Growth {
         if let Err(error) = target.grow_file_system() {
             warn!("{} may be smaller than its volume: {error:#}", point.display());
         }
-        Self { target, wanted_bytes: None, worker: None }
+        Self { target, wanted_bytes: None, backlog_end: None, stall_notice: Once::new(), worker: None }
     }
 
     pub(crate) fn request(&mut self, size_bytes: u64) {
         self.wanted_bytes = Some(size_bytes);
     }
 
-    /// Starts what has been requested, once the last growth has ended. `point` is where the mount is now.
-    pub(crate) fn advance(&mut self, point: PathBuf) {
-        if !self.is_running()
-            && let Some(size_bytes) = self.wanted_bytes.take()
+    /// Starts what has been requested, once the last growth has ended and no I/O is stalled. `point` is where the mount is now.
+    pub(crate) fn advance(&mut self, point: PathBuf, device: &dyn Device) {
+        if let Some(size_bytes) = self.wanted_bytes
+            && !self.is_running()
+            && self.is_io_flowing(device)
         {
+            (self.wanted_bytes, self.stall_notice) = (None, Once::new());
             let target = Target { point, ..self.target.clone() };
             match thread::Builder::new().name("growth".into()).spawn(move || target.grow(size_bytes)) {
                 Ok(worker) => self.worker = Some(worker),
                 Err(_) => self.request(size_bytes),
             }
         }
+    }
+
+    /// Whether the requests of a recent moment have all been answered. A busy device may never be without any.
+    fn is_io_flowing(&mut self, device: &dyn Device) -> bool {
+        let backlog = device.backlog();
+        self.backlog_end.get_or_insert((backlog.end, Instant::now()));
+        let answered = self.backlog_end.take_if(|(end, _)| backlog.start >= *end);
+        if self.backlog_end.is_some_and(|(_, since)| since.elapsed() >= STALL) {
+            self.stall_notice.call_once(|| warn!("{} will grow once its I/O goes on", device.path().display()));
+        }
+        answered.is_some_and(|(_, since)| since.elapsed() < STALL)
     }
 
     pub(crate) fn is_running(&self) -> bool {
@@ -86,7 +107,7 @@ impl Target {
 
     fn grow_device(&self, size_bytes: u64) -> Result<()> {
         match self.driver {
-            Driver::Nbd => kernel::resize(self.device.path(), size_bytes)?,
+            Driver::Nbd => kernel::resize(&self.device, size_bytes)?,
             Driver::Fuse => fuse::resize(&self.device)?,
         }
         ensure!(

@@ -1,11 +1,16 @@
 //! The kernel's NBD driver, set up through netlink. nbd-client disconnects it, also after this process has gone.
 
+use std::fs::File;
+use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use parvol_nbd::kernel::TRANSMISSION_FLAGS;
+use parvol_gateway::kernel::{Connection, fail_requests};
+use parvol_io::mailbox;
+use parvol_nbd::kernel::{Session, TRANSMISSION_FLAGS};
 use rustix::net::sockopt::set_socket_send_buffer_size_force;
 use tracing::warn;
 
@@ -48,7 +53,15 @@ pub fn check() -> Result<()> {
     NBD_CLIENT.find().map(drop)
 }
 
-pub fn resize(device: &Path, size_bytes: u64) -> Result<()> {
+/// From Linux 6.9 on this waits for the requests in flight, so a child process does it.
+pub fn resize(device: &DeviceNode, size_bytes: u64) -> Result<()> {
+    let mut child = Command::new("/proc/self/exe");
+    parvol_io::block_stop_signals(&mut child);
+    device.run(child.arg0("parvol").arg("mount-resize").arg(device.path()).arg(size_bytes.to_string())).map(drop)
+}
+
+/// `parvol mount-resize`.
+pub fn resize_nbd(device: &Path, size_bytes: u64) -> Result<()> {
     let index: u32 = device.to_string_lossy().trim_start_matches(PATH_PREFIX).parse()?;
     // The driver demands the label that the device was connected with.
     let label = std::fs::read_to_string(crate::queue::sysfs(device).join("backend")).unwrap_or_default();
@@ -56,18 +69,21 @@ pub fn resize(device: &Path, size_bytes: u64) -> Result<()> {
         .with(ATTR_BACKEND_IDENTIFIER, format!("{}\0", label.trim()))
         .with(ATTR_INDEX, index.to_ne_bytes())
         .with(ATTR_SIZE_BYTES, size_bytes.to_ne_bytes());
-    netlink::call(FAMILY, CMD_RECONFIGURE, request).map(drop).context("the NBD driver refused the new size")
+    netlink::call(FAMILY, CMD_RECONFIGURE, request).context("the NBD driver refused the new size")?;
+    // The next to open it waits while the kernel looks for partitions.
+    Ok(File::open(device).map(drop)?)
 }
 
 pub struct Nbd {
     /// It also disconnects the device if this process is killed, since the requests in progress would otherwise wait
     /// for ever.
     reservation: Reservation,
+    requests: File,
     is_connected: bool,
 }
 
 impl Nbd {
-    pub fn connect(socket: OwnedFd, size_bytes: u64, label: u64) -> Result<Self> {
+    pub fn connect(socket: OwnedFd, requests: File, size_bytes: u64, label: u64) -> Result<Self> {
         let never_blocks = set_socket_send_buffer_size_force(&socket, SEND_BUFFER_BYTES);
         // Only with one connection and no timeout does the driver wait for a late answer. With a second
         // connection it gives up after 30 s, whatever timeout was asked for.
@@ -91,7 +107,7 @@ impl Nbd {
             );
         }
         let disconnect = disconnect_command(&path)?;
-        Ok(Self { reservation: Reservation::new(path, disconnect)?, is_connected: true })
+        Ok(Self { reservation: Reservation::new(path, disconnect)?, requests, is_connected: true })
     }
 }
 
@@ -108,6 +124,10 @@ impl Device for Nbd {
         self.reservation.lifeline()
     }
 
+    fn backlog(&self) -> Range<u64> {
+        parvol_nbd::kernel::backlog(&self.requests).unwrap_or_default()
+    }
+
     fn disconnect(&mut self) {
         if std::mem::take(&mut self.is_connected) {
             disconnect(self.node());
@@ -115,8 +135,26 @@ impl Device for Nbd {
     }
 }
 
+/// Keeps the connection of an NBD device open, in order to end it.
+pub struct Disconnector(pub Connection);
+
+impl Disconnector {
+    /// Like [`Device::disconnect`], from any thread or process. The connection's last gateway must have ended.
+    ///
+    /// A resize that waits for requests holds the driver's locks, so then only answers to those let the disconnect in.
+    pub fn disconnect(self, device: &DeviceNode) {
+        let socket = self.0.device.try_clone();
+        if let Err(error) = mailbox::spawn("fail requests", move || _ = fail_requests::<Session>(self.0)) {
+            warn!("cannot fail the requests of {}: {error}", device.path().display());
+        }
+        disconnect(device);
+        // This ends the thread, whatever became of the device.
+        socket.map(|socket| rustix::net::shutdown(socket, rustix::net::Shutdown::Both)).ok();
+    }
+}
+
 /// The driver keeps the requests of a closed connection waiting until this.
-pub fn disconnect(device: &DeviceNode) {
+fn disconnect(device: &DeviceNode) {
     if let Err(error) = disconnect_command(device.path()).and_then(|mut command| device.run(&mut command))
         && !device.is_reassigned()
     {

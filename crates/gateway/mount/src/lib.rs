@@ -52,6 +52,7 @@ pub use crate::growth::{Growth, grow_mounted};
 pub use crate::guard::{PrivateDirectory, socket_path};
 pub use crate::held::{Held, Placement};
 pub use crate::identity::FileSystemId;
+pub use crate::kernel::resize_nbd;
 pub use crate::node::DeviceNode;
 pub use crate::point::{MountPoint, clear_dead_mount};
 pub use crate::reclaim::become_io_flusher;

@@ -116,7 +116,7 @@ impl Supervisor<'_> {
             } else if !stopping && let Some(point) = self.mount.present_point() {
                 self.limit.inspect(|limit| limit.renew());
                 self.trimmer.iter_mut().for_each(|trimmer| trimmer.advance(&point));
-                self.growth.advance(point);
+                self.growth.advance(point, self.device);
                 continue;
             }
             if !self.growth.is_running() && self.try_unmount() {

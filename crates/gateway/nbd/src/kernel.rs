@@ -15,6 +15,7 @@ use parvol_types::Range;
 use parvol_types::limits::NBD_REPLY_BYTES;
 use rustix::io::Errno;
 
+pub use self::slots::backlog;
 use self::slots::{Slot, Slots};
 use crate::handshake::{HAS_FLAGS, SEND_TRIM, SEND_WRITE_ZEROES};
 use crate::parse::Verb;

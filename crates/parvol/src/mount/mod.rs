@@ -95,7 +95,8 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
     // A snapshot never changes.
     let freezer = Freezer::new(overlay.is_none().then(|| lease.clone()))?;
     let fence = &Fence::new(freezer.clone());
-    let sentinel = Sentinel::start(&connection, fence)?;
+    let sentinel = Sentinel::start(driver, &connection, fence)?;
+    let disconnector = driver.disconnector(&connection)?;
     let mut gateways = Gateways::new(global, options, driver, connection, overlay.as_ref(), fence, lease)?;
     gateways.set_keys(keys);
     let handle = gateways.handle();
@@ -136,7 +137,7 @@ pub fn run(global: &Global, options: &cli::Mount) -> Result<()> {
             let (served, unreleased) = gateways.run(&|ready| _ = readiness.send(Some(ready)), &supervisor);
             fence.shut_down(kills_writers);
             // The other thread may be waiting for a tool, such as `umount`, that waits for the device.
-            connected().iter().for_each(|device| driver.disconnect(device));
+            disconnector.zip(connected().as_ref()).into_iter().for_each(|(it, device)| it.disconnect(device));
             readiness.send(None).ok();
             supervisor.send(Message::Lost(anyhow!("the gateway has stopped"))).ok();
             (

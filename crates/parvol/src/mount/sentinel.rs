@@ -15,7 +15,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use parvol_gateway::kernel::Connection;
 use parvol_io::mailbox;
-use parvol_mount::{Device, DeviceNode, Fence, FileSystemId, Freezer};
+use parvol_mount::{Device, DeviceNode, Driver, Fence, FileSystemId, Freezer};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
@@ -29,7 +29,7 @@ const POLL: Duration = Duration::from_millis(100);
 #[derive(Serialize, Deserialize)]
 enum Message {
     /// The kernel's connection and the freezer's lifeline, to keep open.
-    Connection,
+    Connection(Driver),
     /// With the device's lifeline, to keep open.
     Mounted(Target),
 }
@@ -55,13 +55,13 @@ struct Running {
 }
 
 impl Sentinel {
-    pub fn start(connection: &Connection, fence: &Fence) -> Result<Self> {
+    pub fn start(driver: Driver, connection: &Connection, fence: &Fence) -> Result<Self> {
         let (child, socket) = spawn().context("cannot start the mount's sentinel")?;
         let sentinel = Self(Arc::new(Mutex::new(Some(Running { child, socket, sent: Vec::new() }))));
         let (ended, kept) = (sentinel.clone(), sentinel.clone());
         fence.set_sentinel(move || *ended.running() = None);
         let held = [connection.device.as_fd(), connection.requests.as_fd(), fence.freezer().lifeline()];
-        sentinel.send(Message::Connection, &held)?;
+        sentinel.send(Message::Connection(driver), &held)?;
         mailbox::spawn("keep sentinel", move || {
             while kept.running().as_mut().map(Running::revive).is_some() {
                 thread::sleep(POLL);
@@ -124,10 +124,15 @@ fn spawn() -> io::Result<(Child, OwnedFd)> {
 
 pub fn run() -> Result<()> {
     rustix::thread::set_name(c"parvol-sentinel")?;
-    let (mut target, mut held) = (None, Vec::new());
+    let (mut target, mut disconnector, mut held) = (None, None, Vec::new());
     while let Some((message, descriptors)) = control::receive(stdin()) {
-        if let Message::Mounted(mounted) = message {
-            target = Some(mounted);
+        match (message, &descriptors[..]) {
+            (Message::Connection(driver), [device, requests, ..]) => {
+                let (device, requests) = (device.try_clone()?, requests.try_clone()?);
+                disconnector = driver.disconnector(&Connection { device, requests })?;
+            }
+            (Message::Connection(_), _) => {}
+            (Message::Mounted(mounted), _) => target = Some(mounted),
         }
         held.extend(descriptors);
     }
@@ -139,6 +144,8 @@ pub fn run() -> Result<()> {
         (Fence::new(Freezer::new(None)?), FileSystemId::new(point.as_ref(), device.path(), number)?);
     fence.set_target(Some(&target));
     fence.shut_down(kills_writers);
+    // The kernel has killed the gateway together with the mount.
+    disconnector.into_iter().for_each(|it| it.disconnect(&device));
     // The device's last close waits for I/O, which only this fails.
     drop(held);
     Ok(())

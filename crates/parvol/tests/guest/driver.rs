@@ -1,5 +1,6 @@
 //! Traps in the kernel's NBD driver.
 
+use crate::harness::Signal;
 use crate::machine::Guest;
 use crate::{assert_nothing_is_left, cluster, mount};
 
@@ -66,4 +67,44 @@ fn a_mount_spares_another_volume_that_has_got_its_device() {
         guest.run("kill $writer; wait $writer; [ $? = 143 ] && kill $other && wait $other && : >/tmp/other");
         assert_nothing_is_left(&mut guest);
     }
+}
+
+/// Shows that a resize waits in the driver for the requests in flight.
+const RESIZE_WAITS: &str = "cat /proc/[0-9]*/task/*/stack 2>/dev/null | grep -q nbd_genl_reconfigure";
+const READ: &str = "dd if=/dev/nbd0 of=/dev/null bs=4k count=1 iflag=direct status=none";
+
+/// Bug 2742.
+#[test]
+fn a_resize_waits_out_a_stall_and_does_not_keep_a_lost_or_killed_mount_from_ending() {
+    let cluster = cluster();
+    let mut guest = Guest::boot_newer_kernel(&cluster);
+    let majority = |signal| ["node-1", "node-2"].map(|node| cluster.signal(node, signal));
+    mount(&mut guest, "--format");
+    guest.run("sync");
+    majority(Signal::STOP);
+    guest.run(&format!("{READ} & reader=$!"));
+    guest.await_that("grep -q 'I/O is stalled' /tmp/log");
+    cluster.run("volume resize db --size 320M");
+    guest.await_that("grep -q 'once its I/O goes on' /tmp/log");
+    guest.fail(RESIZE_WAITS);
+    majority(Signal::CONT);
+    guest.await_that("grep -q 'has grown with its volume' /tmp/log");
+
+    // A stall may also begin just before the resize.
+    let resize_in_a_stall = |guest: &mut Guest| {
+        guest.run(&format!("sync; kill -STOP $(pidof parvol-gateway); {READ} 2>/dev/null & reader=$!"));
+        guest.await_that("grep -q '[1-9]' /sys/block/nbd0/inflight");
+        guest.run("parvol mount-resize /dev/nbd0 1000000000000 2>/dev/null & true");
+        guest.await_that(RESIZE_WAITS);
+    };
+    resize_in_a_stall(&mut guest);
+    guest.fail("kill -KILL $mount; wait $reader");
+    guest.unmount_once_idle("/mnt");
+    assert_nothing_is_left(&mut guest);
+
+    mount(&mut guest, "--resume");
+    resize_in_a_stall(&mut guest);
+    let _successor = cluster.attach("db", "--force");
+    guest.fail("wait $reader || wait $mount");
+    assert_nothing_is_left(&mut guest);
 }

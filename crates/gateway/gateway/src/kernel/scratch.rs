@@ -1,4 +1,4 @@
-//! A local file behind a connection, one request at a time.
+//! A local file behind a connection, or nothing, one request at a time.
 
 use std::fs::File;
 use std::io;
@@ -13,18 +13,35 @@ use super::{Connection, Session};
 
 /// Serves `disk`, and syncs nothing. It returns, with an error, when the connection ends.
 pub fn serve_scratch_disk<S: Session>(connection: Connection, disk: &File) -> io::Result<()> {
-    let ((mut session, _), size_bytes) = (S::open(connection)?, disk.metadata()?.len());
+    serve::<S>(connection, disk.metadata()?.len(), |request| carry_out(request, disk))
+}
+
+/// The same, but it fails every request, also those that the last server left unanswered.
+pub fn fail_requests<S: Session>(connection: Connection) -> io::Result<()> {
+    serve::<S>(connection, u64::MAX, |_| Err(Errno::IO.into()))
+}
+
+fn serve<S: Session>(
+    connection: Connection,
+    size_bytes: u64,
+    carry_out: impl Fn(Request) -> io::Result<Reply>,
+) -> io::Result<()> {
+    let (mut session, inherited) = S::open(connection)?;
+    let answer = |session: &mut S, slot| {
+        if let Some((slot, kind, range)) = session.decode(slot, size_bytes) {
+            let request = session.request(&slot, kind, range);
+            session.answer(slot, carry_out(request).map_err(|_| Errno::IO));
+        }
+    };
+    inherited.into_iter().for_each(|slot| answer(&mut session, slot));
     loop {
         session.flush();
         let awaited = if session.has_unsent_replies() { PollFlags::OUT } else { PollFlags::IN };
         retry_on_intr(|| poll(&mut [PollFd::new(&session.device(), awaited)], None))?;
-        let slot = match session.receive() {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => continue,
-            received => received?,
-        };
-        if let Some((slot, kind, range)) = session.decode(slot, size_bytes) {
-            let request = session.request(&slot, kind, range);
-            session.answer(slot, carry_out(request, disk).map_err(|_| Errno::IO));
+        match session.has_room().then(|| session.receive()) {
+            Some(Ok(slot)) => answer(&mut session, slot),
+            Some(Err(error)) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
+            _ => {}
         }
     }
 }

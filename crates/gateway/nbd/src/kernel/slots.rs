@@ -6,9 +6,11 @@
 //! A newer program takes over an older one's slots, so changing this needs a new version of the mount's protocol.
 
 use std::collections::VecDeque;
+use std::fs::File;
 use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::FileExt;
 use std::sync::atomic::{Ordering, compiler_fence};
 
 use parvol_io::{ByteCount, SharedMemory};
@@ -199,6 +201,21 @@ impl Slots {
     fn set_position(&mut self, slot: &Slot, field: usize, position: u64) {
         self.memory[slot.0 + field..][..size_of::<u64>()].copy_from_slice(&position.to_ne_bytes());
     }
+}
+
+/// The part of the stream from the oldest unanswered request to the one that the server waits for. Any process may ask at
+/// any time.
+pub fn backlog(requests: &File) -> io::Result<Range<u64>> {
+    let (mut oldest, mut newest, mut head) = (u64::MAX, 0, [0; REPLY_START]);
+    for index in 0..SLOTS {
+        requests.read_exact_at(&mut head, (FIRST_SLOT + index * SLOT_BYTES) as u64)?;
+        let start = read_u64(&head[REQUEST_START..]);
+        newest = newest.max(start);
+        if head[STATE] == HAS_REQUEST {
+            oldest = oldest.min(start);
+        }
+    }
+    Ok(oldest.min(newest)..newest)
 }
 
 fn read_u64(bytes: &[u8]) -> u64 {
