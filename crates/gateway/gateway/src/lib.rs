@@ -57,6 +57,6 @@ pub use gateway::{Config, Event, Gateway, Handle};
 pub use identity::this_process;
 pub use lease::Lease;
 pub use ownership::{AttachmentId, release_abandoned};
-pub use plain_owner::{await_plain_owner, device_label, is_claimed, is_unguarded};
+pub use plain_owner::{await_plain_owner, device_label, disconnect_if_abandoned, is_claimed, is_unguarded};
 pub use resume::ResumeError;
 pub use takeover_watch::{Observation, TakeoverWatch};

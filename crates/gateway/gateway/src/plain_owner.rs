@@ -14,6 +14,9 @@ use rustix::io::Errno;
 
 use crate::identity;
 
+/// The least [label](device_label).
+const LABEL_BASE: u64 = 1 << 62;
+
 /// Succeeds once no plain mount stands in the way of replacing the attachment that was `seen`, and gives whether a silent
 /// one still owns the volume. Repeat it within a second while it is too early.
 pub fn await_plain_owner(
@@ -76,7 +79,7 @@ pub fn is_unguarded(managers: &Managers, volume: &VolumeView) -> Result<bool, Ca
 /// A loop device has it as its limit of size, so it is a multiple of the sector and larger than any volume.
 pub fn device_label(mount: OwnerProcess) -> u64 {
     let bits = mount.start.wrapping_add(mount.pid.into()) % (1 << 53);
-    (1 << 62) | (bits << 9)
+    LABEL_BASE | (bits << 9)
 }
 
 /// Whether a mount of this host has ended, and its file system with it. One that is left and idle is unmounted.
@@ -85,8 +88,8 @@ fn has_gone(mount: OwnerProcess) -> Result<bool, CallError> {
         return Ok(false);
     }
     let Some(device) = device_of(mount) else { return Ok(true) };
-    // The lock is that of a mount that runs in another PID namespace.
-    if !File::open(&device).is_ok_and(|device| device.try_lock().is_ok()) {
+    // Or else the mount runs in another PID namespace.
+    if !disconnect_if_abandoned(&device) {
         return Ok(device_of(mount).is_none());
     }
     let is_in_use = || device_of(mount).is_some() && is_claimed(&device);
@@ -103,13 +106,28 @@ fn has_gone(mount: OwnerProcess) -> Result<bool, CallError> {
     Ok(true)
 }
 
+/// Gives whether this is the device of a mount that was killed together with the guard that locks it. The NBD driver
+/// keeps the requests of such a device, and so their processes, until it is disconnected.
+pub fn disconnect_if_abandoned(device: &Path) -> bool {
+    // While it is open, it goes to no other mount.
+    let Some(held) = File::open(device).ok().filter(|held| held.try_lock().is_ok()) else { return false };
+    let is_a_mounts = label_of(device).is_some_and(|label| label >= LABEL_BASE);
+    if is_a_mounts && device.to_string_lossy().starts_with("/dev/nbd") {
+        let path = format!("{}:/usr/sbin:/sbin", std::env::var("PATH").unwrap_or_default());
+        Command::new("nbd-client").env("PATH", path).arg("-d").arg(device).stdin(held).output().ok();
+    }
+    is_a_mounts
+}
+
 fn device_of(mount: OwnerProcess) -> Option<PathBuf> {
-    let has_label =
-        |file: PathBuf| fs::read_to_string(file).is_ok_and(|it| it.trim().parse() == Ok(device_label(mount)));
-    let mut devices = fs::read_dir("/sys/block").ok()?.flatten();
-    let found =
-        devices.find(|it| ["loop/sizelimit", "backend"].iter().any(|file| has_label(it.path().join(file))));
-    Some(Path::new("/dev").join(found?.file_name()))
+    let names = fs::read_dir("/sys/block").ok()?.flatten().map(|entry| entry.file_name());
+    names.map(|name| Path::new("/dev").join(name)).find(|device| label_of(device) == Some(device_label(mount)))
+}
+
+fn label_of(device: &Path) -> Option<u64> {
+    let sysfs = Path::new("/sys/block").join(device.file_name()?);
+    let read = |file| fs::read_to_string(sysfs.join(file)).ok()?.trim().parse().ok();
+    ["loop/sizelimit", "backend"].into_iter().find_map(read)
 }
 
 /// Whether a file system, or anything else, has the block device to itself.

@@ -136,6 +136,10 @@ pub fn evict(target: &FileSystemId, kills_writers: bool) {
         eviction.run_round(&on_progress);
     }
     print(&DONE);
+    // If the whole mount was killed, nobody else is left to fail it. A loop device has failed, and opening it might wait.
+    if target.device().to_string_lossy().starts_with(crate::kernel::PATH_PREFIX) {
+        parvol_gateway::disconnect_if_abandoned(target.device());
+    }
     // The shutdown may be waiting for the device, which fails next, before it can thaw a frozen file system.
     eviction.finish();
 }

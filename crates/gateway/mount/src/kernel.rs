@@ -19,7 +19,7 @@ use crate::netlink::{self, Attributes};
 use crate::tool::{MODPROBE, NBD_CLIENT, run};
 use crate::{Device, DeviceNode};
 
-const PATH_PREFIX: &str = "/dev/nbd";
+pub const PATH_PREFIX: &str = "/dev/nbd";
 /// The most that Linux allows, so that the driver's sends never wait. It may send in a writer's own context, where a signal
 /// would interrupt it within a request. Only the 128 requests in flight take memory.
 const SEND_BUFFER_BYTES: usize = i32::MAX as usize / 2;

@@ -90,6 +90,7 @@ pub fn clear_dead_mount(point: &Path) -> Result<()> {
         if device.has_sectors() && device.run(&mut read_command(&device)?).is_ok() {
             break;
         }
+        parvol_gateway::disconnect_if_abandoned(device.path());
         if let Err(error) = run(UMOUNT.command()?.arg("--no-canonicalize").arg(&left.point)) {
             ensure!(Instant::now() < deadline, "cannot unmount what a dead mount has left: {error:#}");
             thread::sleep(POLL);

@@ -108,3 +108,26 @@ fn a_resize_waits_out_a_stall_and_does_not_keep_a_lost_or_killed_mount_from_endi
     guest.fail("wait $reader || wait $mount");
     assert_nothing_is_left(&mut guest);
 }
+
+/// Bug 2743.
+#[test]
+fn writers_end_after_a_mount_was_killed_with_all_its_processes() {
+    let cluster = cluster();
+    let mut guest = Guest::boot(&cluster, None);
+    guest.run("mount -t cgroup2 none /sys/fs/cgroup; mkdir /sys/fs/cgroup/unit");
+    for remedy in ["parvol mount-evict /mnt", "parvol mount db /second --resume -- true"] {
+        guest.run("echo $$ >/sys/fs/cgroup/unit/cgroup.procs");
+        mount(&mut guest, "--format --resume");
+        guest.run("echo $$ >/sys/fs/cgroup/cgroup.procs; head -c 4096 /dev/zero >/mnt/file; sync");
+        guest.run("kill -STOP $(pidof parvol-gateway)");
+        guest.run("dd if=/dev/zero of=/mnt/file bs=4k count=1 oflag=direct conv=notrunc 2>/tmp/dd & writer=$!");
+        guest.await_that("grep -q '[1-9]' /sys/block/nbd*/inflight && grep -q '(dd) D' /proc/$writer/stat");
+        guest.fail("echo 1 >/sys/fs/cgroup/unit/cgroup.kill; wait $mount");
+        guest.await_that("grep -q 'populated 0' /sys/fs/cgroup/unit/cgroup.events");
+
+        guest.run(remedy);
+        guest.fail("wait $writer");
+        guest.unmount_once_idle("/mnt");
+        guest.await_that("! ls /sys/block/nbd*/pid");
+    }
+}
