@@ -822,6 +822,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2741](bugs/2741-mount-evicts-the-next-volume.md): A mount shut down another volume that had got its device.
 - [2742](bugs/2742-resize-in-a-stall-hangs-the-driver.md): A resize during a stall, and then the volume's loss, hung the host's NBD driver.
 - [2743](bugs/2743-writers-outlive-a-killed-mount.md): Writers could not be killed after a mount was killed with all its processes.
+- [2744](bugs/2744-resumed-node-stays-down.md): A node that was stopped and then resumed from an image was listed as down for good.
 - [2461](bugs/2461-snapshot-during-a-move.md): A snapshot during a planned move left no host running the database.
 - [2462](bugs/2462-format-after-a-kill.md): A format after a killed one erased what had been written in between.
 - [2463](bugs/2463-readers-wait-after-healing.md): A reader waits for good on a disk position that the manager has forgotten. **Open.**

@@ -236,6 +236,18 @@ fn a_growth_that_waits_for_confirmation_does_not_make_a_volume_unavailable() {
     assert!(status.problems[0].contains("keeps its old size"), "{:?}", status.problems);
 }
 
+/// Bug 2744.
+#[test]
+fn a_run_that_goes_on_reporting_after_its_shutdown_is_up_again() {
+    let mut world = with_volume(3, 3);
+    let last = Heartbeat { is_last: true, ..world.heartbeat(NodeId(1)) };
+    world.cluster.hear(world.now, last);
+    world.report(NodeId(1));
+    assert_eq!(world.status().nodes.up, 2, "the last report may have overtaken this one");
+    world.pass(5 * SECOND);
+    assert_eq!((world.status().nodes.up, world.status().health), (3, Health::Ok));
+}
+
 #[test]
 fn a_node_that_shut_down_and_runs_again_without_a_manager_is_unknown() {
     let mut world = with_volume(3, 3);

@@ -344,8 +344,11 @@ impl Cluster {
         if has_started {
             node.misfits.clear();
         }
-        let stopped = beat.is_last
-            || node.heard.as_ref().is_some_and(|heard| heard.stopped && heard.run() == beat.incarnation);
+        // A report may be overtaken by the run's last. One that comes much later is from a resumed image of that run.
+        let stopped_at = node.heard.as_ref().filter(|it| it.stopped && it.run() == beat.incarnation);
+        let stopped_at =
+            stopped_at.map(|heard| heard.at).filter(|&at| !beat.is_last && now < at + DOWN_AFTER);
+        let (stopped, at) = (beat.is_last || stopped_at.is_some(), stopped_at.unwrap_or(now));
         let mut synced_at = node.heard.as_ref().map_or(now, |heard| heard.synced_at);
         // Every node is sent every version before long, so that any one of them can expose old metadata.
         if report.version == present || report.cluster.is_none() {
@@ -393,7 +396,7 @@ impl Cluster {
         }
         let (replicas, doomed) = last.map(|last| (last.replicas, last.doomed)).unwrap_or_default();
         let mut heard =
-            Hearing { at: now, first_at, edition, synced_at, stopped, noted_space, report, replicas, doomed };
+            Hearing { at, first_at, edition, synced_at, stopped, noted_space, report, replicas, doomed };
         self.note_epochs(id, &changed);
         self.note_running_owners(now, &heard.report);
         self.note_periods(&changed);
