@@ -121,7 +121,9 @@ pub fn disconnect_if_abandoned(device: &Path) -> bool {
 
 fn device_of(mount: OwnerProcess) -> Option<PathBuf> {
     let names = fs::read_dir("/sys/block").ok()?.flatten().map(|entry| entry.file_name());
-    names.map(|name| Path::new("/dev").join(name)).find(|device| label_of(device) == Some(device_label(mount)))
+    names
+        .map(|name| Path::new("/dev").join(name))
+        .find(|device| label_of(device) == Some(device_label(mount)))
 }
 
 fn label_of(device: &Path) -> Option<u64> {

@@ -78,7 +78,9 @@ impl Export {
     pub fn connect(self, size_bytes: u64) -> Result<Box<dyn Device>> {
         let label = device_label(this_process().context("a mount needs /proc")?);
         Ok(match self {
-            Self::Nbd(socket, requests) => Box::new(kernel::Nbd::connect(socket, requests, size_bytes, label)?),
+            Self::Nbd(socket, requests) => {
+                Box::new(kernel::Nbd::connect(socket, requests, size_bytes, label)?)
+            }
             Self::Fuse(file) => Box::new(fuse::Loop::connect(&file, label)?),
         })
     }

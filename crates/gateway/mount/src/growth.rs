@@ -69,7 +69,8 @@ impl Growth {
         self.backlog_end.get_or_insert((backlog.end, Instant::now()));
         let answered = self.backlog_end.take_if(|(end, _)| backlog.start >= *end);
         if self.backlog_end.is_some_and(|(_, since)| since.elapsed() >= STALL) {
-            self.stall_notice.call_once(|| warn!("{} will grow once its I/O goes on", device.path().display()));
+            self.stall_notice
+                .call_once(|| warn!("{} will grow once its I/O goes on", device.path().display()));
         }
         answered.is_some_and(|(_, since)| since.elapsed() < STALL)
     }

@@ -36,7 +36,12 @@ impl FileSystemId {
     /// `number` is the device number that the table of mounts gave it.
     pub fn new(point: &Path, device: &Path, number: Dev) -> Result<Self> {
         let node = fs::metadata(device).with_context(|| format!("cannot find {}", device.display()))?;
-        Ok(Self { point: point.to_owned(), device: DeviceNode::new(device), block_device: node.rdev(), number })
+        Ok(Self {
+            point: point.to_owned(),
+            device: DeviceNode::new(device),
+            block_device: node.rdev(),
+            number,
+        })
     }
 
     /// The one that is mounted here, if it is on a device of either driver.

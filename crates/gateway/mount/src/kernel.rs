@@ -57,7 +57,9 @@ pub fn check() -> Result<()> {
 pub fn resize(device: &DeviceNode, size_bytes: u64) -> Result<()> {
     let mut child = Command::new("/proc/self/exe");
     parvol_io::block_stop_signals(&mut child);
-    device.run(child.arg0("parvol").arg("mount-resize").arg(device.path()).arg(size_bytes.to_string())).map(drop)
+    device
+        .run(child.arg0("parvol").arg("mount-resize").arg(device.path()).arg(size_bytes.to_string()))
+        .map(drop)
 }
 
 /// `parvol mount-resize`.

@@ -1,6 +1,6 @@
 //! Traps in the kernel's NBD driver.
 
-use crate::harness::Signal;
+use crate::harness::{Cluster, Signal};
 use crate::machine::Guest;
 use crate::{assert_nothing_is_left, cluster, mount};
 
@@ -50,7 +50,7 @@ fn a_mount_spares_another_volume_that_has_got_its_device() {
             guest.run("cd /mnt; nbd-client -d /dev/nbd0");
             guest.await_that("grep -q 'is busy' /tmp/log");
         }
-        // It may have been stopped with the device open, or while one of its tools runs.
+        // It may have been stopped with the device open.
         guest.await_that(
             "kill -CONT $mount; sleep 0.1; kill -STOP $mount; sleep 0.1; ! ls -l /proc/$mount/fd | grep -q nbd0",
         );
@@ -71,42 +71,58 @@ fn a_mount_spares_another_volume_that_has_got_its_device() {
 
 /// Shows that a resize waits in the driver for the requests in flight.
 const RESIZE_WAITS: &str = "cat /proc/[0-9]*/task/*/stack 2>/dev/null | grep -q nbd_genl_reconfigure";
-const READ: &str = "dd if=/dev/nbd0 of=/dev/null bs=4k count=1 iflag=direct status=none";
 
 /// Bug 2742.
 #[test]
 fn a_resize_waits_out_a_stall_and_does_not_keep_a_lost_or_killed_mount_from_ending() {
-    let cluster = cluster();
+    let cluster = Cluster::start("--nodes 5");
+    cluster.run("volume create db --size 640M --chunk-size 64M");
     let mut guest = Guest::boot_newer_kernel(&cluster);
-    let majority = |signal| ["node-1", "node-2"].map(|node| cluster.signal(node, signal));
+    let volume = cluster.json("volume show db");
+    let replicas = |chunk: usize| volume["chunks"][chunk]["replicas"].as_array().unwrap();
+    // A resize needs the first chunk and the last.
+    let stalls = |chunk, nodes: &[&serde_json::Value; 2]| nodes.iter().all(|it| replicas(chunk).contains(it));
+    let pairs = (1..9).flat_map(|chunk| [[0, 1], [0, 2], [1, 2]].map(|pair| (chunk, pair)));
+    let mut pairs = pairs.map(|(chunk, pair)| (chunk, pair.map(|at| &replicas(chunk)[at])));
+    let (stalled, nodes) = pairs.find(|(_, nodes)| !stalls(0, nodes) && !stalls(9, nodes)).unwrap();
+    let majority = |signal| nodes.map(|node| cluster.signal(&format!("node-{node}"), signal));
+    let read =
+        |chunk| format!("dd if=/dev/nbd0 of=/dev/null bs=4k count=1 iflag=direct skip={}", chunk * 16384);
+    let stall = |guest: &mut Guest| {
+        guest.run("sync; : >/tmp/log");
+        majority(Signal::STOP);
+        guest.run(&format!("{} 2>/tmp/dd & reader=$!", read(stalled)));
+        guest.await_that("grep -q 'I/O is stalled' /tmp/log");
+    };
     mount(&mut guest, "--format");
-    guest.run("sync");
-    majority(Signal::STOP);
-    guest.run(&format!("{READ} & reader=$!"));
-    guest.await_that("grep -q 'I/O is stalled' /tmp/log");
-    cluster.run("volume resize db --size 320M");
-    guest.await_that("grep -q 'once its I/O goes on' /tmp/log");
+    stall(&mut guest);
+    cluster.run("volume resize db --size 704M");
+    guest.await_that(&format!("{{ grep -q 'once its I/O goes on' /tmp/log || {RESIZE_WAITS}; }}"));
     guest.fail(RESIZE_WAITS);
+    guest.run(&read(0));
     majority(Signal::CONT);
     guest.await_that("grep -q 'has grown with its volume' /tmp/log");
 
-    // A stall may also begin just before the resize.
-    let resize_in_a_stall = |guest: &mut Guest| {
-        guest.run(&format!("sync; kill -STOP $(pidof parvol-gateway); {READ} 2>/dev/null & reader=$!"));
-        guest.await_that("grep -q '[1-9]' /sys/block/nbd0/inflight");
-        guest.run("parvol mount-resize /dev/nbd0 1000000000000 2>/dev/null & true");
+    // A stall may also begin just before the resize. This one's request is still in the socket.
+    let resize = |guest: &mut Guest| {
+        guest.run("parvol mount-resize /dev/nbd0 1073741824 2>/tmp/resize & true");
         guest.await_that(RESIZE_WAITS);
     };
-    resize_in_a_stall(&mut guest);
+    guest.run(&format!("sync; kill -STOP $(pidof parvol-gateway); {} 2>/tmp/dd & reader=$!", read(0)));
+    guest.await_that("grep -q '[1-9]' /sys/block/nbd0/inflight");
+    resize(&mut guest);
     guest.fail("kill -KILL $mount; wait $reader");
     guest.unmount_once_idle("/mnt");
     assert_nothing_is_left(&mut guest);
 
     mount(&mut guest, "--resume");
-    resize_in_a_stall(&mut guest);
-    let _successor = cluster.attach("db", "--force");
+    stall(&mut guest);
+    resize(&mut guest);
+    let mut successor = cluster.begin_attach("db", "--force");
     guest.fail("wait $reader || wait $mount");
     assert_nothing_is_left(&mut guest);
+    majority(Signal::CONT);
+    successor.wait_ready();
 }
 
 /// Bug 2743.
@@ -120,7 +136,9 @@ fn writers_end_after_a_mount_was_killed_with_all_its_processes() {
         mount(&mut guest, "--format --resume");
         guest.run("echo $$ >/sys/fs/cgroup/cgroup.procs; head -c 4096 /dev/zero >/mnt/file; sync");
         guest.run("kill -STOP $(pidof parvol-gateway)");
-        guest.run("dd if=/dev/zero of=/mnt/file bs=4k count=1 oflag=direct conv=notrunc 2>/tmp/dd & writer=$!");
+        guest.run(
+            "dd if=/dev/zero of=/mnt/file bs=4k count=1 oflag=direct conv=notrunc 2>/tmp/dd & writer=$!",
+        );
         guest.await_that("grep -q '[1-9]' /sys/block/nbd*/inflight && grep -q '(dd) D' /proc/$writer/stat");
         guest.fail("echo 1 >/sys/fs/cgroup/unit/cgroup.kill; wait $mount");
         guest.await_that("grep -q 'populated 0' /sys/fs/cgroup/unit/cgroup.events");

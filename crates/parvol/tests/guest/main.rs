@@ -2,9 +2,9 @@
 
 #![cfg(target_arch = "x86_64")]
 
+mod driver;
 #[path = "../harness/mod.rs"]
 mod harness;
-mod driver;
 mod machine;
 mod package;
 mod postgresql;
