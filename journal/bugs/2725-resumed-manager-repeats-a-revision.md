@@ -17,6 +17,11 @@ Old metadata is told by its timeline, which a manager draws when it loads. A res
 Each decision has a fresh stamp (`cluster/stamps.rs`). It goes into the epoch or the id, so neither repeats, whatever is noticed when. It also goes to each node in the cursor of its spec, which the node hands back unread.
 A foreign stamp then takes the path of any old metadata: no spec, a dispute, and `manager recover`. No message or record changed, so it works at once, also with nodes of 0.4.0.
 
+An independent check then lost data twice more, since reports come seconds before the first poll, and have only a revision:
+- `volume rekey` took the first life's revision for proof that nodes had stored the new key. Now a report that shows the manager a foreign cookie proves nothing until that node has shown its stamp.
+- `volume delete` of a volume that was attached after the image was withheld from the nodes, and `manager recover` then carried it out. Now outdated metadata has no say about a volume whose first chunk a majority still holds.
+  That can bring back a volume that was deleted just before the metadata was found to be old.
+
 | A design that lost | Why |
 |---|---|
 | A timeline for each decision | A timeline is a stored record, and a new one ends sessions and confirmations |
@@ -28,4 +33,4 @@ A foreign stamp then takes the path of any old metadata: no spec, a dispute, and
 What is left: stamps are in memory at both ends. The fork goes unnoticed if the manager restarts before any such node has asked it again, or if all those nodes restart. No epoch or id repeats even then, but the first life's last decisions are missing from the metadata.
 
 ## Tests
-`a_resumed_manager_repeats_neither_an_epoch_nor_a_volumes_id` and `a_node_that_has_seen_another_decision_of_the_same_revision_shows_the_metadata_to_be_old`.
+`a_resumed_manager_repeats_neither_an_epoch_nor_a_volumes_id` and `a_node_that_has_seen_another_decision_of_the_same_revision_shows_the_metadata_to_be_old`; the two tests of `set_backs.rs` that follow the first.

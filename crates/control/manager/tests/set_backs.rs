@@ -5,6 +5,7 @@ mod world;
 use std::time::Duration;
 
 use parvol_api::{Attach, HeartbeatReply, Owner, Rejection};
+use parvol_manager::cluster::{Change, Survey};
 use parvol_types::control::{Newest, Newness};
 use parvol_types::limits::GIB;
 use parvol_types::ownership::{OwnerQuery, SessionToken};
@@ -242,4 +243,50 @@ fn known_issue_a_resumed_manager_hands_out_an_old_size() {
     let request = Attach { owner: Owner { name: "next".into(), token: 7, process: None }, force: true };
     second.decide(|cluster, _| cluster.attach("db", &request)).unwrap();
     assert!(size(&second).is_none_or(|it| it == 20 * GIB), "the new owner gets a size that has gone back");
+}
+
+/// Bug 2725. The report has the revision of the change, from the first life, and a cookie of that life.
+#[test]
+fn a_resumed_manager_takes_no_report_for_proof_before_it_has_seen_the_nodes_stamp() {
+    let ((mut first, mut holder), (mut second, _)) = (Rig::new(), Rig::new());
+    let volume = second.world.cluster.lookup("db").unwrap();
+    let show_stamp = |world: &mut World| {
+        world.cluster.check_stamp(NODE, world.cluster.version(), world.cluster.stamp());
+    };
+    let is_stored = |world: &World| {
+        world.cluster.check_stored(world.now, volume, world.cluster.revision_to_store(volume)).is_ok()
+    };
+    second.world.node(2).up = false;
+    let mut behind = second.world.heartbeat(NodeId(2));
+    behind.report.version.revision = 1;
+    second.world.cluster.hear(second.world.now, behind);
+    [1, 3].into_iter().for_each(|id| second.world.reconcile(NodeId(id)));
+    [1, 3].into_iter().for_each(|id| second.world.report(NodeId(id)));
+    show_stamp(&mut second.world);
+    assert!(is_stored(&second.world));
+
+    (0..3).for_each(|_| first.report(&mut holder, None));
+    second.report(&mut holder, None);
+    assert!(!is_stored(&second.world));
+    show_stamp(&mut second.world);
+    assert!(is_stored(&second.world));
+}
+
+/// Bug 2725. No node has been sent the deletion, and their versions are within the metadata's.
+#[test]
+fn a_recovery_keeps_a_volume_that_only_outdated_metadata_has_deleted() {
+    let mut world = Rig::new().0.world;
+    world.settle();
+    let mut survey = Survey::default();
+    for id in [1, 2, 3].map(NodeId) {
+        survey.insert(world.nodes[&id].location.clone(), world.inventory(id));
+    }
+    world.decide(|cluster, _| cluster.delete_seen("db", Default::default(), true)).unwrap();
+    let is_kept = |world: &World| {
+        let changes = survey.rebuild(TimelineId(10), Some(&world.cluster), false).unwrap().changes;
+        !changes.iter().any(|it| matches!(it, Change::Deleted(..)))
+    };
+    assert!(!is_kept(&world));
+    world.decide(|_, _| Ok(vec![Change::Outdated(NODE)])).unwrap();
+    assert!(is_kept(&world));
 }

@@ -2,7 +2,7 @@
 //!
 //! It is text. The first line names the volume, and each other line is `writer` or `replaced` and then a client:
 //! `name NAME`, percent-encoded, `process BOOT PID INSTANCE`, `credential ID`, `unknown` or `hashed` and the four words of a filter.
-//! At a port, the last line is `version` and a [`Version`]. The file exists only while it lists somebody.
+//! The last line is `version` and a [`Version`]. The file exists only while it lists somebody.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -55,8 +55,9 @@ pub(crate) struct ClientFile {
     is_behind: bool,
     /// Whether it exists and could not be read. It is then left as it is.
     is_unread: bool,
-    /// Set once the gateway has left its endpoint: the file as it last knew it, if there was one.
-    left: Option<Option<File>>,
+    /// The file that this gateway last read or wrote, if there was one.
+    known: Option<File>,
+    has_left: bool,
 }
 
 impl ClientFile {
@@ -68,6 +69,7 @@ impl ClientFile {
         copy: Option<(ClusterCopy, u16)>,
         note: Option<(Epoch, ClientNote)>,
     ) -> (Self, Recalled) {
+        let known = File::open(&path).ok();
         let (text, is_unread) = match fs::read(&path) {
             Err(error) if error.kind() != ErrorKind::NotFound => {
                 warn!(
@@ -95,7 +97,8 @@ impl ClientFile {
             note: None,
             is_behind: false,
             is_unread,
-            left: None,
+            known,
+            has_left: false,
         };
         // Either may be the later one: the file if no manager could store it, and the copy if the address has been elsewhere.
         // Whoever wrote the file had read the copy, but not the other way round.
@@ -146,20 +149,28 @@ impl ClientFile {
         !self.is_behind && !self.is_unread
     }
 
-    /// The next gateway may take the file from now on, while this one still has clients. So this one goes on saving it
-    /// only until somebody else has.
+    /// The next gateway may take the file from now on, while this one still has clients.
     pub fn leave_endpoint(&mut self) {
-        self.left.get_or_insert_with(|| File::open(&self.path).ok());
+        self.has_left = true;
     }
 
-    /// Each save replaces or removes the file, and so unlinks the one that was there.
+    /// Fails if a later gateway has saved the file. Each save replaces or removes it, and so unlinks the one that was there.
+    /// A gateway that has hung may not know yet that it has a successor, so the file's epoch counts too.
     fn check_still_own(&self) -> io::Result<()> {
-        let is_taken = match &self.left {
-            None => false,
-            Some(None) => self.path.try_exists()?,
-            Some(Some(known)) => known.metadata()?.nlink() == 0,
+        let is_changed = match &self.known {
+            None => self.path.try_exists()?,
+            Some(known) => known.metadata()?.nlink() == 0,
         };
-        if is_taken { Err(io::Error::other("a later gateway has taken it")) } else { Ok(()) }
+        let has_later_epoch = || {
+            let text = fs::read_to_string(&self.path).unwrap_or_default();
+            text.strip_prefix(&self.first_line)
+                .and_then(parse_version)
+                .is_some_and(|it| it.0 > self.version.0)
+        };
+        match is_changed && (self.has_left || has_later_epoch()) {
+            true => Err(io::Error::other("a later gateway has taken it")),
+            false => Ok(()),
+        }
     }
 
     /// Of its copy in the cluster.
@@ -181,8 +192,7 @@ impl ClientFile {
         }
         self.version.1 += 1;
         let (Epoch { number, timeline }, serial) = self.version;
-        let last_line = self.copy.as_ref().map(|_| format!("version {number} {} {serial}\n", timeline.0));
-        let versioned = format!("{lines}{}", last_line.unwrap_or_default());
+        let versioned = format!("{lines}version {number} {} {serial}\n", timeline.0);
         let stored = self.store(if lines.is_empty() { "" } else { &versioned });
         if let (Ok(()), Some((copy, port))) = (&stored, &self.copy) {
             copy.store(*port, &versioned);
@@ -217,26 +227,24 @@ impl ClientFile {
     fn store(&mut self, lines: &str) -> io::Result<()> {
         self.check_still_own()?;
         if lines.is_empty() {
-            self.left.iter_mut().for_each(|known| *known = None);
+            self.known = None;
             return fs::remove_file(&self.path)
                 .or_else(|it| if it.kind() == ErrorKind::NotFound { Ok(()) } else { Err(it) });
         }
         let directory = self.path.parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new("."));
         fs::create_dir_all(directory)?;
         // The directory of a socket may be one that others can write, so no link there is followed.
-        let draft = with_suffix(&self.path, if self.left.is_some() { ".last" } else { ".new" });
+        let draft = with_suffix(&self.path, if self.has_left { ".last" } else { ".new" });
         fs::remove_file(&draft).ok();
         let mut file = File::create_new(&draft)?;
         file.write_all(format!("{}{}", self.first_line, lines).as_bytes())?;
         // No process outlives a power cut, but any other client may be on another machine.
-        let are_local = lines.lines().all(|line| line.split(' ').nth(1) == Some("process"));
+        let are_local = lines.lines().rev().skip(1).all(|line| line.split(' ').nth(1) == Some("process"));
         let sync = |file: &File| if are_local { Ok(()) } else { file.sync_all() };
         sync(&file)?;
         self.check_still_own()?;
         fs::rename(draft, &self.path)?;
-        if let Some(known) = &mut self.left {
-            *known = Some(file);
-        }
+        self.known = Some(file);
         sync(&File::open(directory)?)
     }
 
@@ -330,6 +338,25 @@ mod tests {
         };
         let _next = open(&path, 2, ClusterCopy::scripted("", store), None);
         assert_eq!(stored.recv_timeout(Duration::from_secs(60)).unwrap().lines, stored_lines(&path));
+    }
+
+    /// Bug 2723. The first gateway has hung, and wakes to a goodbye before or after it has learnt of its fence.
+    #[test]
+    fn a_gateway_that_has_hung_leaves_its_successors_file_alone() {
+        for has_left in [false, true] {
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path().join("a");
+            let open =
+                |epoch| ClientFile::open(path.clone(), (VolumeId(1), Epoch::new(epoch)), None, None, None);
+            let mut hung = open(1).0;
+            hung.save(Some(&name(1)), [].into_iter());
+            open(2).0.save(Some(&name(3)), [name(2)].iter());
+            if has_left {
+                hung.leave_endpoint();
+            }
+            hung.save(None, [].into_iter());
+            assert_eq!(open(3).1, Recalled { writer: Some(name(3)), replaced: vec![name(2)] });
+        }
     }
 
     /// The address has been on a host that still ran 0.4.0, whose lists have no version.

@@ -4,7 +4,7 @@
 //! no image holds. The stamp goes into the epochs and volume ids that the decision makes, and to each node with its spec.
 //! A node that shows another stamp for a revision has seen a decision that this metadata lacks.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use parvol_types::{DiskId, MetadataVersion, NodeId, TimelineId};
 
@@ -21,6 +21,8 @@ pub(super) struct Stamps {
     recent: VecDeque<(u64, u32)>,
     /// The disks whose nodes have shown a stamp which is not among those.
     foreign: BTreeSet<(NodeId, DiskId)>,
+    /// For each node that has shown a stamp, whether it has not done so since it showed this manager to be set back.
+    is_due: BTreeMap<NodeId, bool>,
 }
 
 impl Stamps {
@@ -30,6 +32,16 @@ impl Stamps {
             self.recent.drain(..(self.recent.len() + 1).saturating_sub(KEPT));
             self.recent.push_back((revision, self.next));
         }
+    }
+
+    /// A node's report has shown a set-back. Reports come sooner than stamps, and have only the revision.
+    pub fn note_set_back(&mut self, node: NodeId) {
+        self.is_due.entry(node).and_modify(|it| *it = true);
+    }
+
+    /// Whether the revision in the node's report may be that of another decision.
+    pub fn doubts(&self, node: NodeId, disk: DiskId) -> bool {
+        self.is_due.get(&node) == Some(&true) || self.is_foreign(node, disk)
     }
 
     pub fn is_foreign(&self, node: NodeId, disk: DiskId) -> bool {
@@ -51,7 +63,8 @@ impl Cluster {
     /// Takes the version and the stamp of the last spec that a node was sent. If they do not match, it gets no further
     /// one, and its next report shows the metadata to be outdated.
     pub fn check_stamp(&mut self, node: NodeId, seen: MetadataVersion, stamp: u32) {
-        let Stamps { recent, foreign, .. } = &mut self.stamps;
+        let Stamps { recent, foreign, is_due, .. } = &mut self.stamps;
+        is_due.insert(node, false);
         let is_own = seen.timeline != self.timelines.current()
             || recent.front().is_none_or(|first| seen.revision < first.0)
             || recent.binary_search(&(seen.revision, stamp)).is_ok();

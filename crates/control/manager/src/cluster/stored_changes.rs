@@ -61,7 +61,11 @@ impl Cluster {
     ) -> bool {
         let passes = |member: &&Member| {
             let Some(heard) = &self.nodes[&member.replica.node].heard else { return false };
-            heard.replicas.get(&(chunk, member.replica)).is_some_and(|it| has_stored(&heard.report, it))
+            !self.stamps.doubts(member.replica.node, heard.report.disk)
+                && heard
+                    .replicas
+                    .get(&(chunk, member.replica))
+                    .is_some_and(|it| has_stored(&heard.report, it))
         };
         let members =
             self.chunk(chunk).members().filter(|it| replicas.contains(&it.replica) && !self.is_lost(it));
