@@ -26,3 +26,8 @@ Two changes in a row were refused because one test of 2,300 failed once. So the 
 | `a_stop_releases_the_volume_although_its_gateway_is_not_ready` hung, in 1 of 160 runs | A request was in flight on the unmounted device when the test paused the nodes, and freeing the device waits for that. Who sent it is not known: ext4's read-ahead, or another program on the machine | It first waits until no request is left. It then passed 1,515 runs, but at a far lower load, and none of them had to wait. So this is not shown to be the cure |
 
 The simulations now run at the lowest priority, and the scenarios' waived mode beside the other tests and no longer after them.
+
+## A set-up that raced
+`with_a_log_only_follower` needs a new leader to cut a copy short. Under about one seed in sixteen the copy, which has only trims, ends whole first: the leader's mark of the follower as full is off for the millisecond that the copy takes.
+Two bytes more in an echo moved that to seed 3. A slower drive, a later one and a stalled one were tried, and each lost as often or more. Both outcomes are right, so the set-up now checks that nothing is lost in the other, and goes on to a further seed.
+Each of the tests still runs four times from its state.

@@ -33,6 +33,18 @@ pub fn under_seeds(mut scenario: impl FnMut()) {
     OFFSET.set(0);
 }
 
+/// For a set-up with a race that may rightly go either way. It is played under further seeds until it gives its state.
+#[track_caller]
+pub fn first_that_reaches<T>(state: &str, mut set_up: impl FnMut() -> Option<T>) -> T {
+    let offset = OFFSET.get();
+    let reached = (0..SEEDS).find_map(|attempt| {
+        OFFSET.set(offset + attempt * SEEDS);
+        set_up()
+    });
+    OFFSET.set(offset);
+    reached.unwrap_or_else(|| panic!("the scenario did not reach its state: {state}"))
+}
+
 /// Plays the scenario of an open bug under several seeds. Under each it must fail, with this in its message.
 #[track_caller]
 pub fn fails_under_seeds(expected: &str, scenario: impl Fn()) {

@@ -8,7 +8,7 @@ use parvol_types::limits::MIB;
 use crate::SECOND;
 use crate::cluster::{Cluster, PAGE};
 use crate::full_and_failed::{answers, group, idle, write};
-use crate::seeds::{fails_under_seeds, under_seeds};
+use crate::seeds::{fails_under_seeds, first_that_reaches, under_seeds};
 use crate::space::pages;
 
 const UNTRUSTED: usize = 0;
@@ -119,7 +119,13 @@ fn trusting_the_untrusted_replica_ends_the_stall() {
 
 /// Bug 127. The full follower misses a trim of the first chunk, and the leader dies after an undecided write.
 /// Its successor cuts the copy short before that has carried the trim.
+///
+/// A copy that has only trims to send can also end whole before that, which is as right, and leaves nothing to test.
 fn with_a_log_only_follower(trimmed_mib: std::ops::Range<u64>) -> Cluster {
+    first_that_reaches("the full follower is log-only", || after_a_missed_trim(trimmed_mib.clone()))
+}
+
+fn after_a_missed_trim(trimmed_mib: std::ops::Range<u64>) -> Option<Cluster> {
     let mut cluster = Cluster::with_capacities(2, [256, 256, 32]);
     cluster.write(pages(64..80));
     cluster.settle();
@@ -132,10 +138,16 @@ fn with_a_log_only_follower(trimmed_mib: std::ops::Range<u64>) -> Cluster {
     cluster.boot(FULL);
     // The leader must hear that it is full before its drive has freed what was trimmed.
     cluster.machines[FULL].drive.set_latency(Latency::micros(20_000, 30_000));
-    cluster.reach("the full follower is log-only", |cluster| group(cluster, FULL, 0).is_log_only());
+    cluster.reach("the copy has ended", |cluster| {
+        group(cluster, FULL, 0).is_log_only() || group(cluster, 1, 0).is_serving()
+    });
     cluster.machines[FULL].drive.set_latency(DriveConfig::default().latency);
+    if !group(&cluster, FULL, 0).is_log_only() {
+        assert_nothing_is_lost(&mut cluster);
+        return None;
+    }
     assert!(!group(&cluster, 1, 0).is_serving());
-    cluster
+    Some(cluster)
 }
 
 fn assert_nothing_is_lost(cluster: &mut Cluster) {
