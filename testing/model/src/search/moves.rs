@@ -399,7 +399,8 @@ impl Turn<'_> {
             }
             Prod::StandVouched(n, at) => {
                 let next = world.group(at).map_or(Term(1), |group| group.term().next());
-                let term = next.max(world.vouches()[n].1.term);
+                // As a replica does, which never stands in the vouch's own term.
+                let term = next.max(world.vouches()[n].1.term.next());
                 // A learner answers whatever its log only if it has the vouch too.
                 let named = world.vouches()[n].1.replicas.iter().map(|it| it.0);
                 let is_learner = |id: &ReplicaId| {
