@@ -88,6 +88,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [impossible-at-the-edges.md](impossible-at-the-edges.md): the wrong answers that no mount or NBD gateway can prevent, with proofs.
 
 ## Copies of a volume
+- [key-records.md](key-records.md): where a repository keeps wrapped keys.
 - [backup-format.md](backup-format.md): packs and an index for each GiB, and how deleting is safe beside a running backup without locks or clocks.
 - [readers.md](readers.md): a reader beside the owner repeats a read until its halves fit, and waits for nobody.
 - [filling-a-volume.md](filling-a-volume.md): one resumable way to fill a new volume, and how a salvage reads a replica that has no majority.
@@ -162,6 +163,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [second-review-of-tests.md](second-review-of-tests.md): a second independent review of changed tests, and which of them were made strict again.
 - [checks-with-stricter-limits.md](checks-with-stricter-limits.md): what the fault runner and the audit found once they failed on waits of seconds.
 - [final-check-of-0.3.md](final-check-of-0.3.md): the first result of each long check on 0.3.0, and what its fixes cost.
+- [independent-tests-of-0.5.md](independent-tests-of-0.5.md): what each set of independent tests has found, and the leads that are left.
 - [final-check-of-0.4.md](final-check-of-0.4.md): the first result of each long check on 0.4.0, and what the independent tests found.
 - [final-record-of-0.4.md](final-record-of-0.4.md): an independent record of 0.4.0 under faults, through NBD, mounts and an upgrade, and its rig.
 - [checks-with-standby-room.md](checks-with-standby-room.md): the scripts of the bugs of 0.2.0, wider rounds of faults, and what standby room cost.
@@ -863,3 +865,28 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2623](bugs/2623-clone-cannot-resume-after-a-rename.md): A clone could not resume once its source was renamed.
 - [2624](bugs/2624-driver-deletes-a-rescued-volume.md): The CSI driver deleted a volume that a bound claim used.
 - [2625](bugs/2625-group-restore-after-a-recovery.md): A group's restore could not be repeated after a recovery.
+- [2600](bugs/2600-resumed-copy-undoes-rekey.md): A resumed clone took back a `rekey`.
+- [2601](bugs/2601-deleting-a-backup-locks-the-others.md): Deleting one backup locked the others.
+- [2602](bugs/2602-rename-strands-backups-on-the-old-key.md): Backups from before a rename never took a new key.
+- [2603](bugs/2603-resumed-backup-keeps-the-old-key.md): A backup that was resumed after a `rekey` had only the old key.
+- [2604](bugs/2604-text-passes-for-a-raw-key.md): Text passed for a raw key.
+- [2605](bugs/2605-manager-presents-a-volume-as-plain.md): A manager could make a client write plain text.
+- [2606](bugs/2606-key-command-has-signals-blocked.md): A mount ran `key_command` with signals blocked.
+- [2607](bugs/2607-prune-breaks-groups.md): Pruning kept halves of a group's nights, and deleted the whole ones.
+- [2608](bugs/2608-prune-misses-an-earlier-name.md): After a rename, pruning reached the old backups under neither name.
+- [2609](bugs/2609-uploads-have-no-checksum.md): Uploads had no checksum.
+- [2700](bugs/2700-a-clone-writes-the-live-log.md): A staging clone writes into the live database's log.
+- [2701](bugs/2701-a-rollback-spoils-the-archive.md): A rollback spoils the archive of the log.
+- [2702](bugs/2702-the-old-copy-still-starts.md): The copy from before the move still starts.
+- [2703](bugs/2703-a-second-paste-destroys-a-key.md): A second paste destroys a key, or a member of etcd.
+- [2704](bugs/2704-an-interrupted-copy-is-started.md): An interrupted copy of a data directory is started.
+- [2705](bugs/2705-a-frozen-host-holds-its-clients.md): A frozen host holds its clients.
+- [2720](bugs/2720-level-3-changed-after-its-release.md): Messages of level 3 changed after 0.4.0 was released.
+- [2722](bugs/2722-named-client-behind-a-proxy.md): A name did not protect a client behind a proxy to a Unix socket.
+- [2723](bugs/2723-fenced-gateway-erases-clients.md): A fenced gateway erased its successor's file of clients.
+- [2724](bugs/2724-no-writer-after-an-outage-in-the-attach.md): An outage of the managers during `attach --listen` barred every writer for good.
+- [2725](bugs/2725-resumed-manager-repeats-a-revision.md): A resumed manager gave out an epoch, or a volume's id, a second time.
+- [2726](bugs/2726-answer-to-a-forgotten-request.md): A resumed gateway took the answer to a forgotten request for its own.
+- [2727](bugs/2727-raise-cuts-off-mounts.md): A raise of the level cut off every running mount's own process.
+- [2728](bugs/2728-raise-locks-out-standbys.md): A raise of the level locked out every standby.
+- [2729](bugs/2729-resumed-manager-hands-out-an-old-size.md): A resumed manager hands out a volume at its old size. **Open.**

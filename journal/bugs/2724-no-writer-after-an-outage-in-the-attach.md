@@ -10,7 +10,7 @@ The manager died just after it had given the epoch, and stayed away for over 5 s
 The managers' list of replaced clients was asked for once. Without it nobody may write.
 
 ## The fix
-The gateway asks until a manager answers, or it is stopped. It has fenced nothing by then, so the earlier owner goes on meanwhile.
+The gateway asks until a manager answers, or it is stopped. It has fenced nothing by then.
 
 ## Test
 `a_gateway_whose_manager_fails_during_the_attachment_takes_writes_afterwards`.
