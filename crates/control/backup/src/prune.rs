@@ -1,5 +1,6 @@
 //! Retention. A backup expires only when enough later backups of the very same volume are seen to be stored whole, each
-//! beside those of all the volumes that it has beside it. So half of a group's backup never displaces a whole one.
+//! beside those of all the volumes that it has beside it. Their own groups must be whole too, so half of a group's backup
+//! never displaces a whole one.
 //!
 //! That one rule also covers a backup that is unfinished, and may be running: if it finished now, it would have expired.
 //! Volumes are told apart by their identity, so a backup may be under any name that its volume has had.
@@ -51,6 +52,10 @@ struct Kept {
     taken_at: u64,
     /// The backups of its instant that are stored whole, by their volume's identity. It is one of them.
     group: BTreeMap<String, Entry>,
+    /// Another volume's backup of its instant has begun there, and does not count.
+    has_failed_member: bool,
+    /// See [`Found::has_absent_member`].
+    has_absent_member: bool,
 }
 
 impl<'a> Repository<'a> {
@@ -72,7 +77,14 @@ impl<'a> Repository<'a> {
             let together =
                 all.iter().filter(|it| (retention.are_one_instant)(&it.snapshot, &candidate.snapshot));
             let together = Vec::from_iter(together);
-            let replaces_it = |later: &&Kept| together.iter().all(|it| later.group.contains_key(it.volume()));
+            let members = BTreeSet::from_iter(together.iter().map(|it| it.volume()));
+            let has_absent_member = candidate.has_absent_member(&members);
+            // Members that go to different URLs are absent on every night.
+            let replaces_it = |later: &&Kept| {
+                members.iter().all(|&it| later.group.contains_key(it))
+                    && !later.has_failed_member
+                    && (has_absent_member || !later.has_absent_member)
+            };
             if pruning.later(position, taken_at).filter(replaces_it).count() >= keep {
                 pruning.expired.insert(0, candidate.entry.clone());
             } else if pruning.kept.iter().all(|it| (it.position, it.taken_at) != (position, taken_at))
@@ -80,7 +92,7 @@ impl<'a> Repository<'a> {
             {
                 if pruning.kept_after(position, taken_at) >= keep {
                     warn!(
-                        "the backup {name} stays, since too many later ones lack a volume that it was taken with"
+                        "the backup {name} stays, since too many later ones lack a volume of its group or of their own"
                     );
                 }
                 let mut group = BTreeMap::from([(candidate.volume().to_owned(), candidate.entry.clone())]);
@@ -89,7 +101,15 @@ impl<'a> Repository<'a> {
                         group.insert(other.volume().into(), other.entry.clone());
                     }
                 }
-                pruning.kept.push(Kept { name: name.clone(), position, taken_at, group });
+                let (name, has_failed_member) = (name.clone(), group.len() < members.len());
+                pruning.kept.push(Kept {
+                    name,
+                    position,
+                    taken_at,
+                    group,
+                    has_failed_member,
+                    has_absent_member,
+                });
             }
         }
         Ok(pruning)
@@ -126,6 +146,11 @@ fn survey<'a>(
 impl Found<'_> {
     fn volume(&self) -> &str {
         self.snapshot.volume_identity()
+    }
+
+    /// Whether it was taken with more volumes than these, which have a backup of its instant there, finished or not.
+    fn has_absent_member(&self, members: &BTreeSet<&str>) -> bool {
+        members.len() <= self.snapshot.group.len()
     }
 
     /// Whether a restore of its name reads it, and not its twin, and it is stored whole.

@@ -32,6 +32,31 @@ fn old_metadata_does_not_delete_a_volume_by_its_former_name() {
     with_attached(&cluster, "db", "read -P 0x22 0 8k");
 }
 
+/// Bug 2760.
+#[test]
+fn old_metadata_does_not_prune_a_volume_by_its_former_name() {
+    let mut cluster = Cluster::start("");
+    let url = format!("file://{}", cluster.path("backups").display());
+    cluster.run(&format!("volume create staging {SMALL}"));
+    let backup = cluster.back_up_metadata();
+    cluster.run("volume rename staging db");
+    for night in ["db@a", "db@b"] {
+        cluster.run(&format!("snapshot create {night}"));
+        cluster.run(&format!("backup create {night} --to {url}"));
+    }
+    NODES.iter().for_each(|node| cluster.signal(node, Signal::KILL));
+    cluster.restore_metadata(&backup);
+    wait_until("the manager no longer waits for the nodes", || cluster.api().identify("staging").is_ok());
+    let refusal = cluster.fail(&format!("backup prune staging --keep 1 --from {url} --yes"));
+    assert!(refusal.contains("nothing was deleted") && refusal.contains("not yet heard"), "{refusal}");
+
+    NODES.iter().for_each(|node| cluster.restart(node));
+    cluster.wait_for_problem("the metadata is older");
+    cluster.recover("");
+    let pruned = cluster.json(&format!("backup prune db --keep 1 --from {url} --yes"));
+    assert_eq!(pruned["deleted"], serde_json::json!(["db@a"]));
+}
+
 /// Bug 2622.
 #[test]
 fn a_deleted_volume_does_not_get_the_name_of_an_older_one() {

@@ -145,6 +145,39 @@ fn a_group_always_keeps_as_many_whole_nights_as_it_was_told_to_and_no_more() {
     }
 }
 
+/// Bug 2761. Release 0.4.0 recorded no group, and a backup may fail before it has any record.
+#[test]
+fn whole_nights_stay_while_the_backups_of_a_volume_that_has_joined_fail() {
+    for (is_recorded, has_begun) in [(true, true), (true, false), (false, true)] {
+        let memory = Memory::default();
+        let mut pruned = Vec::new();
+        for (night, mut db) in nights("a b c d e f").into_iter().enumerate() {
+            let (has_joined, fails) = (night >= 2, night < 4);
+            db.group = Vec::from_iter((has_joined && is_recorded).then(|| format!("wal@{}", db.name())));
+            create(&memory, &db).unwrap();
+            if has_joined && (has_begun || !fails) {
+                let mut wal = db.clone();
+                (wal.cluster, wal.is_unreadable) = (1, fails);
+                assert_eq!(create_as(&memory, "wal", &wal).is_err(), fails);
+            }
+            pruned.push(prune(&memory, 2, "").unwrap());
+        }
+        // The two latest whole nights stay: a and b, then b and e, then e and f.
+        let expected = if has_begun { ["", "", "", "", "a", "bcd"] } else { ["", "", "", "", "ac", "bd"] };
+        assert_eq!(pruned, expected, "{is_recorded} {has_begun}");
+    }
+}
+
+#[test]
+fn a_volume_whose_group_is_always_backed_up_elsewhere_is_pruned() {
+    let memory = Memory::default();
+    for mut db in nights("a b c") {
+        db.group = vec![format!("wal@{}", db.name())];
+        create(&memory, &db).unwrap();
+    }
+    assert_eq!(prune(&memory, 1, "").unwrap(), "ab");
+}
+
 #[test]
 fn a_plan_is_void_once_the_other_half_of_a_night_that_it_keeps_is_deleted() {
     let memory = Memory::default();

@@ -26,6 +26,8 @@ pub struct Image {
     pub deleted: Vec<String>,
     pub cluster: u32,
     pub is_unreadable: bool,
+    /// The snapshots that are recorded as taken with it.
+    pub group: Vec<String>,
     /// Its volume's when a backup begins.
     pub key: Option<WrappedKey>,
     /// What that is changed to during the backup.
@@ -151,7 +153,7 @@ impl Snapshot for Image {
             chunk_bytes: 64 * MIB,
             taken_at,
             wrapped_key: self.key.clone(),
-            group: Vec::new(),
+            group: self.group.clone(),
         }
     }
 

@@ -2,10 +2,11 @@
 
 use std::num::NonZeroUsize;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
-use parvol_api::SnapshotState;
+use parvol_api::{Rejection, SnapshotState, WatchCursor};
 use parvol_backup::{Description, Repository, Retention};
+use parvol_types::VolumeId;
 use serde_json::json;
 
 use super::Location;
@@ -34,6 +35,16 @@ pub struct Prune {
 }
 
 impl Admin {
+    /// Fails unless the volume's nodes bear out that it has this name, since old metadata may give one that has been
+    /// renamed (C16). A manager gives a layout only once they have accepted its metadata.
+    fn confirm_name(&self, name: &str, id: VolumeId) -> Result<()> {
+        let is_confirmed = self.managers.layout(id, WatchCursor::default())?.is_some();
+        ensure!(is_confirmed, Rejection::Unconfirmed);
+        // The metadata may have been recovered since the id was read.
+        ensure!(self.managers.identify(name)?.id == id, Rejection::VolumeGone);
+        Ok(())
+    }
+
     pub(super) fn prune(&self, command: &Prune) -> Result<()> {
         let (volume, prefix) = (&*command.volume, command.prefix.as_deref().unwrap_or_default());
         let (cluster, volume_id) = (self.managers.cluster()?, self.managers.identify(volume)?.id);
@@ -58,8 +69,11 @@ impl Admin {
         let snapshot_names = Vec::from_iter(snapshots.iter().map(|it| format!("{volume}@{}", it.name)));
         let mut victims = Vec::from_iter(expired.iter().map(|name| format!("the backup {name}")));
         victims.extend(snapshot_names.iter().map(|name| format!("the snapshot {name}")));
-        if !command.yes && !victims.is_empty() {
-            confirm("nothing was deleted", &format!("delete {}", victims.join(", ")))?;
+        if !victims.is_empty() {
+            self.confirm_name(volume, volume_id).context("nothing was deleted")?;
+            if !command.yes {
+                confirm("nothing was deleted", &format!("delete {}", victims.join(", ")))?;
+            }
         }
 
         let freed = pruning.run()?.freed_bytes;
