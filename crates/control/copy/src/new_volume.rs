@@ -40,10 +40,10 @@ impl Origin {
         Self { description, contents, size_bytes, chunk_bytes, wrapped_key, data_key: None }
     }
 
-    /// Whether the volume is a finished copy of it, and has not been attached since.
+    /// Whether the volume is a finished copy of it, and has not been attached since. Either may have had a `rekey`.
     pub fn has_filled(&self, volume: &VolumeView) -> bool {
         let [own, found] =
-            [&self.wrapped_key, &volume.summary.wrapped_key].map(|it| it.as_ref().map(|it| &it.sealed));
+            [&self.wrapped_key, &volume.summary.wrapped_key].map(|it| it.as_ref().map(|it| &it.id));
         volume.filled_with == Some(self.digest()) && own == found
     }
 

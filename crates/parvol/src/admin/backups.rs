@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Args, Subcommand};
 use parvol_api::{ErrorCode, Rejection, SnapshotView};
-use parvol_backup::{Backup, Bucket, Name, Repository, S3Settings, Source, Summary};
+use parvol_backup::{Backup, Bucket, Name, Repository, S3Settings, Snapshot, Source, Summary};
 use parvol_copy::{OpenSnapshot, Origin, Unconfirmed};
 use parvol_encryption::KeySource;
 use serde_json::json;
@@ -141,7 +141,9 @@ pub fn run(global: &Global, command: &BackupCommand) -> Result<()> {
             let admin = Admin::connect(global)?;
             let back_up = |snapshot| admin.back_up(snapshot, || access.open(to, true), *full);
             let (given, group) = (keys::read(&key.key_file)?, admin.open_group(name, *alone, *bandwidth)?);
-            group.iter().try_for_each(|(name, _)| admin.check_key(name.volume(), &given))?;
+            for (name, snapshot) in &group {
+                admin.check_source(name.volume(), snapshot.describe().wrapped_key.as_ref(), &given)?;
+            }
             let done = group.into_iter().map(back_up);
             report_each(global.json, &done.collect::<Result<Vec<_>>>()?, |it| it.sentence.clone())
         }
@@ -249,6 +251,17 @@ impl Admin {
             // An interrupted restore of a group has finished some of its volumes.
             let is_own = finished.as_ref().is_none_or(|it| targets.len() > 1 && origin.has_filled(it));
             ensure!(is_own, Rejection::NameTaken((*new).into()));
+            let kept_key = finished.as_ref().and_then(|it| it.summary.wrapped_key.as_ref());
+            if kept_key
+                .is_some_and(|kept| origin.wrapped_key.as_ref().is_some_and(|it| it.sealed != kept.sealed))
+            {
+                match keys {
+                    KeySource::Given { .. } => _ = keys.unlock(new, kept_key)?,
+                    _ => warn!(
+                        "{new} is restored already, and keeps its key, which is not the one that it would get now"
+                    ),
+                }
+            }
             is_restored.push(finished.is_some());
         }
         parvol_copy::check_room(&self.managers.nodes()?, new_bytes)?;

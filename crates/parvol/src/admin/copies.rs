@@ -71,15 +71,15 @@ impl Admin {
     ) -> Result<(OpenSnapshot, Origin)> {
         let given = keys::read(&options.key_file)?;
         if !options.encrypt {
-            self.check_key(name.volume(), &given)?;
             let snapshot = self.open_snapshot(name, "clone", bandwidth, KeySource::AsStored)?;
             let origin = Origin::of(format!("snapshot {name}"), &snapshot.describe());
+            self.check_source(name.volume(), origin.wrapped_key.as_ref(), &given)?;
             return Ok((snapshot, origin));
         }
         let keys = given.or(self.key_command.clone());
         let of_source = match self.managers.volume(name.volume())?.summary.wrapped_key {
             Some(wrapped) => keys.unlocked(name.volume(), Some(&wrapped))?,
-            None => KeySource::None,
+            None => self.check_source(name.volume(), None, &KeySource::None).map(|()| KeySource::None)?,
         };
         let (data_key, wrapped_key) = self.key_to_fill(new, &keys::read(&options.new_key_file)?.or(keys))?;
         let snapshot = self.open_snapshot(name, "clone", bandwidth, of_source)?;
@@ -95,8 +95,8 @@ impl Admin {
             "nodes let only an admin read single replicas; use an admin's credential"
         );
         parvol_api::check_name(new)?;
-        self.check_key(name, &keys::read(&key.key_file)?)?;
-        let volume = self.managers.volume(name)?;
+        let (given, volume) = (keys::read(&key.key_file)?, self.managers.volume(name)?);
+        self.check_source(name, volume.summary.wrapped_key.as_ref(), &given)?;
         if !yes {
             let action = format!("copy {name} to {new}, although the copy may lack acknowledged writes");
             confirm("nothing was copied", &action)?;

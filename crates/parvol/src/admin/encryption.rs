@@ -44,10 +44,18 @@ impl Admin {
         })
     }
 
-    /// For a command that needs no key, and may have been given one.
-    pub(super) fn check_key(&self, name: &str, given: &KeySource) -> Result<()> {
+    /// For every source of a copy, with the very wrapped key that the copy goes by. That needs no key, but one that is
+    /// given must fit, and a volume that this host knows as encrypted must not pass for plain.
+    pub(super) fn check_source(
+        &self,
+        name: &str,
+        wrapped: Option<&WrappedKey>,
+        given: &KeySource,
+    ) -> Result<()> {
         if *given != KeySource::None {
-            given.unlock(name, self.managers.volume(name)?.summary.wrapped_key.as_ref())?;
+            given.unlock(name, wrapped)?;
+        } else if wrapped.is_none() {
+            self.key_command.unlock(name, None)?;
         }
         Ok(())
     }

@@ -247,9 +247,37 @@ fn the_new_key_opens_a_backup_from_before_a_rename_when_all_later_ones_are_gone(
 
     // As release 0.4.0 would have left it.
     fs::remove_dir_all(cluster.path("backups/_keys")).unwrap();
-    restore("second", "");
+    restore("second", &format!("--key-file {new}"));
+    restore("second-by-default", "");
     cluster.run(&format!("backup delete orders@a --from {url} --yes"));
     restore("third", &format!("--key-file {new}"));
+}
+
+/// Bug 2764.
+#[test]
+fn a_restore_of_a_group_is_repeated_after_its_source_has_got_a_new_key() {
+    let (cluster, old) = encrypted("");
+    let (url, new) = (format!("file://{}", cluster.path("backups").display()), key(&cluster, "new"));
+    cluster.run(&format!("volume create wal {SHAPE} --encrypt --key-file {old}"));
+    with_attached(&cluster, "wal", &format!("--key-file {old}"), WRITES);
+    cluster.run("snapshot create db@b wal@b");
+    cluster.run(&format!("backup create db@b --to {url}"));
+    let restore = format!("backup restore db@b db2 wal@b wal2 --from {url}");
+    let (data, away) = (cluster.path("backups/wal/segments"), cluster.path("away"));
+    fs::rename(&data, &away).unwrap();
+    assert!(cluster.fail(&format!("{restore} --log error")).contains("wal2 stays unusable"));
+    fs::rename(away, data).unwrap();
+
+    for name in ["db", "wal"] {
+        cluster.run(&format!("volume rekey {name} --key-file {old} --new-key-file {new}"));
+    }
+    cluster.run(&format!("backup create db@b --to {url}"));
+    assert_refused(&cluster, &format!("{restore} --key-file {new}"), "is not the key of db2");
+    let output = cluster.command(&restore).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && said.contains("db2 is restored already, and keeps"), "{said}");
+    assert_reads(&cluster, "db2", &old);
+    assert_reads(&cluster, "wal2", &new);
 }
 
 #[test]
@@ -293,7 +321,17 @@ fn no_manager_presents_a_volume_as_plain_to_a_client_that_has_opened_it_with_its
         );
     }
     assert_eq!(cluster.api().volume("db").unwrap().summary.epoch.number, 0);
-    cluster.run("volume delete db --yes");
+
+    // Bug 2762. A copy would be noted as plain, and could then be given the name.
+    cluster.run("snapshot create db@b");
+    let backup = format!("backup create db@b --to file://{}", cluster.path("backups").display());
+    for copy in
+        ["volume clone db@b new", "volume clone db@b new --encrypt", "volume salvage db new --yes", &backup]
+    {
+        assert_refused(&cluster, &format!("{copy} {host}"), "was encrypted when this host last used it");
+    }
+    assert!(cluster.api().volume("new").is_err() && !cluster.path("backups").exists());
+    cluster.run("volume delete db --force --yes");
     cluster.run(&format!("volume create db {SHAPE} {host}"));
     with_attached(&cluster, "db", &host, WRITES);
 }
