@@ -170,7 +170,7 @@ impl Cluster {
 
     /// One that the last release has made, and that is still at that release's level.
     pub fn before_the_raise() -> Self {
-        let mut cluster = Self::start_in(memory_dir("cluster").unwrap(), &release("0.4.0"), "");
+        let mut cluster = Self::of_the_last_release();
         cluster.stop();
         cluster.dev_dir = DevDir::new(PARVOL, cluster.dir.path());
         cluster.start_again("");
@@ -185,6 +185,11 @@ impl Cluster {
             PARVOL.as_ref(),
             arguments,
         )
+    }
+
+    /// One whose servers and commands are all those of the last release.
+    pub fn of_the_last_release() -> Self {
+        Self::start_in(memory_dir("cluster").unwrap(), &release("0.4.0"), "")
     }
 
     fn start_in(dir: TempDir, program: &Path, arguments: &str) -> Self {

@@ -73,3 +73,21 @@ fn an_older_standby_holds_up_the_raise() {
     standby.process.wait();
     raise(&cluster);
 }
+
+/// Bug 2763.
+#[test]
+fn a_standby_waits_again_under_an_older_manager_once_a_rename_is_undone() {
+    let cluster = Cluster::of_the_last_release();
+    cluster.run("volume create db --size 128M --chunk-size 64M");
+    let mut owner = cluster.attach("db", "");
+    let mut standby = Mount::begin_with(as_root(PARVOL), &cluster, "--standby -- sleep 1000");
+    standby.await_words("standing by");
+    owner.process.stop();
+    cluster.run("volume rename db db-old");
+    standby.await_words("unknown field `obstacle`");
+    cluster.run("volume rename db-old db");
+    standby.await_words("reaches a manager again");
+    assert!(standby.process.log().contains("have their names again"));
+    standby.signal("TERM");
+    standby.process.wait();
+}

@@ -108,6 +108,13 @@ impl Reporter {
                     if is_hurried || has_news { HURRIED } else { HEARTBEAT }
                 }
                 Err(error) => {
+                    // A manager of 0.4.0 refuses an obstacle, and so gives no advice that could end it.
+                    if matches!(error, CallError::Rejected(..))
+                        && self.report.obstacle.is_some()
+                        && self.has_names()
+                    {
+                        self.set_obstacle(None);
+                    }
                     if self.is_final(&error) {
                         inputs.send(Input::Refused(error.into())).ok();
                     } else if !std::mem::replace(&mut has_warned, true) {
@@ -156,6 +163,18 @@ impl Reporter {
             obstacle = Some(format!("its volume {name} has been renamed to {new}; restart it, or undo that"));
             advice.verdict = Verdict::Owned;
         }
+        self.set_obstacle(obstacle)
+    }
+
+    /// Whether a manager says that each name is its volume's.
+    fn has_names(&self) -> bool {
+        let is_named =
+            |(name, &id): (&String, &VolumeId)| self.managers.identify(name).is_ok_and(|it| it.id == id);
+        self.ids.get().is_some_and(|ids| self.names.iter().zip(ids).all(is_named))
+    }
+
+    /// Gives whether it has changed.
+    fn set_obstacle(&mut self, obstacle: Option<String>) -> bool {
         let has_news = obstacle != self.report.obstacle;
         match &obstacle {
             Some(obstacle) if has_news => warn!("this standby will take nothing, because {obstacle}"),
