@@ -8,6 +8,12 @@ Each test had the promises, the known bugs and the unchanged program, and about 
 | 1238087e | the core, with a record | 5 | 4: bugs 2723, 2725 (twice) and 2729 | 3.3 million requests under 360 faults; 63 real resumes of nodes and gateways |
 | 1238087e | the `nbd` driver, and real resumes | 7 | 2: bugs 2725 and 2726 | 54,000 requests; 43 resumes of nodes |
 | 1238087e, and 06d2e305 beside 0.4.0 | backups and upgrades | 3 | 1: bug 2727 | 620 restores beside 1,300 faults of S3; 7.7 million requests in mixed clusters |
+| the fixes of those three | NBD clients, resumes, the raise | 4 | 4, each a gap in a fix | 6,500 commands with no false alarm; 253,000 writes in mixed clusters |
+| the fixes of keys and names | | 5 | 3, of which a fix had brought one | 207 restores across 404 random steps |
+| the fixes of leases and commands | | 6 | 3 gaps in fixes; and one regression beside 0.4.0 | no old answer after a takeover |
+| the fixes of trust and of a resumed manager | | 1 | 1, which a fix had brought | 765,000 writes through 44 changes of version |
+
+The fixes of the manual's recipes and of the `nbd` driver, and the second fixes that these checks led to, have had no independent check.
 
 Random faults again found nothing. Four of the six distinct losses and wrong answers lay where no test had been: machines that are really resumed, and a mount that outlives a raise of the level.
 The simulator never resumes a manager, and never replays bytes on a connection, which is why it missed 2725 and 2726.
@@ -19,4 +25,9 @@ The simulator never resumes a manager, and never replays bytes on a connection, 
 - A resumed manager's moves, renames and deletions; one beside etcd; a resumed leader; a resumed standby.
 - A gateway that is resumed while it waits in `attach --force`.
 - A manifest whose upload arrives after the last backup was deleted may leave a damaged backup that keeps space from being freed.
+- An accepted loss fills holes, so a write with a lower number that is answered later may be given up too.
+- A reader's question for its floors now waits for a write of the metadata, which a slow etcd may hold past its second.
+- The manager's own epoch for a snapshot has no stamp.
+- A log's mount in a PID namespace of its own probably cannot put back the stray processes of another mount's command.
+- Killing a whole container during writes through FUSE left its gateway unkillable, until the connection was aborted. Seen twice.
 - 0.4.0's pledges beside a real resume, and an upgrade of the CSI driver.

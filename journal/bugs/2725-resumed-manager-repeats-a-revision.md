@@ -19,8 +19,9 @@ A foreign stamp then takes the path of any old metadata: no spec, a dispute, and
 
 An independent check then lost data twice more, since reports come seconds before the first poll, and have only a revision:
 - `volume rekey` took the first life's revision for proof that nodes had stored the new key. Now a report that shows the manager a foreign cookie proves nothing until that node has shown its stamp.
-- `volume delete` of a volume that was attached after the image was withheld from the nodes, and `manager recover` then carried it out. Now outdated metadata has no say about a volume whose first chunk a majority still holds.
-  That can bring back a volume that was deleted just before the metadata was found to be old.
+- `volume delete` of a volume that was attached after the image was withheld from the nodes, and `manager recover` then carried it out. Now no deletion of a volume that some node holds stands, if the metadata is outdated although it has every node's version.
+  The first rule, that outdated metadata has no say about what a majority holds, also undid sound deletions after a restore from a backup, as a further check showed.
+  The present one misses a first life that went further than the second, on other nodes than the volume's. That is a part of [2729](2729-resumed-manager-hands-out-an-old-size.md).
 
 | A design that lost | Why |
 |---|---|

@@ -282,11 +282,17 @@ fn a_recovery_keeps_a_volume_that_only_outdated_metadata_has_deleted() {
         survey.insert(world.nodes[&id].location.clone(), world.inventory(id));
     }
     world.decide(|cluster, _| cluster.delete_seen("db", Default::default(), true)).unwrap();
-    let is_kept = |world: &World| {
+    let is_kept = |world: &World, survey: &Survey| {
         let changes = survey.rebuild(TimelineId(10), Some(&world.cluster), false).unwrap().changes;
         !changes.iter().any(|it| matches!(it, Change::Deleted(..)))
     };
-    assert!(!is_kept(&world));
+    assert!(!is_kept(&world, &survey));
     world.decide(|_, _| Ok(vec![Change::Outdated(NODE)])).unwrap();
-    assert!(is_kept(&world));
+    assert!(is_kept(&world, &survey));
+
+    // Here the metadata is from a backup, and the holders have only missed the deletion.
+    let mut later = world.inventory(NODE);
+    (later.report.version.revision, later.report.replicas) = (u32::MAX.into(), Vec::new());
+    survey.insert(world.nodes[&NODE].location.clone(), later);
+    assert!(!is_kept(&world, &survey));
 }

@@ -88,6 +88,14 @@ impl Sessions {
         is_set_back
     }
 
+    /// Whether that node holds a cookie of another life of this manager. Ask before its report is [heard](Self::hear).
+    pub fn has_foreign_cookie(&self, now: Time, node: NodeId, testimonies: &[Testimony]) -> bool {
+        let mut own = testimonies.iter().filter(|it| it.node == node);
+        own.any(|it| {
+            self.cookies.judge(now, node, it.manager) == Some(crate::set_back::Evidence::ForeignCookie)
+        })
+    }
+
     /// The cookie for the reply to that report.
     pub fn cookie(&mut self, now: Time, node: NodeId) -> Option<Cookie> {
         // No two lives get a report in the same nanosecond.

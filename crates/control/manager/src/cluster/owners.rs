@@ -26,8 +26,10 @@ impl Cluster {
 
     /// Takes what a node knows of set-backs, even if it runs on an old copy of its disk.
     pub(super) fn hear_testimonies(&mut self, now: Time, report: &NodeReport) {
-        if self.owner_sessions.hear(now, report.node, &report.testimonies) {
+        if self.owner_sessions.has_foreign_cookie(now, report.node, &report.testimonies) {
             self.stamps.note_set_back(report.node);
+        }
+        if self.owner_sessions.hear(now, report.node, &report.testimonies) {
             // It may have forgotten that a new node was confirmed.
             self.nodes.values_mut().for_each(|node| node.unused_at = None);
         }

@@ -144,24 +144,17 @@ impl Survey {
     }
 
     /// Those of the `old` metadata that stand. If a node still holds the volume and has seen a decision that `old` lacks,
-    /// the deletion may have been made on old metadata, by a name that was another volume's by then. A resumed manager's
-    /// versions can pass for the nodes', so outdated metadata also has no say about a volume that a majority still holds.
+    /// the deletion may have been made on old metadata, by a name that was another volume's by then.
     fn deletions(&self, old: Option<&Cluster>) -> BTreeMap<VolumeId, u64> {
         let Some(old) = old else { return BTreeMap::new() };
         let mut deleted = old.deleted.clone();
-        let reports = self.members().map(|(_, inventory)| &inventory.report);
-        for report in reports.filter(|it| old.timelines.end_of(it.version, old.version()).is_none()) {
+        let reports = || self.members().map(|(_, inventory)| &inventory.report);
+        let knows_more = |version| old.timelines.end_of(version, old.version()).is_none();
+        // Only a resumed manager's metadata is outdated although it has every node's version. Any node may then know more.
+        let was_resumed = old.staleness.outdated.is_some() && !reports().any(|it| knows_more(it.version));
+        for report in reports().filter(|it| was_resumed || knows_more(it.version)) {
             report.replicas.iter().for_each(|replica| _ = deleted.remove(&replica.chunk.volume));
         }
-        let mut holders = BTreeMap::<ChunkId, usize>::new();
-        let replicas = self.members().flat_map(|(_, inventory)| &inventory.report.replicas);
-        for replica in replicas.filter(|it| it.chunk.index == 0 && old.staleness.outdated.is_some()) {
-            *holders.entry(replica.chunk).or_default() += 1;
-        }
-        holders
-            .iter()
-            .filter(|it| *it.1 > REPLICAS / 2)
-            .for_each(|(chunk, _)| _ = deleted.remove(&chunk.volume));
         deleted
     }
 
