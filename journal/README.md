@@ -895,3 +895,6 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2762](bugs/2762-clone-forgets-encryption.md): A clone and a rename erased a host's knowledge that a volume is encrypted.
 - [2763](bugs/2763-standby-stays-out-under-an-old-manager.md): Under a manager of 0.4.0, a standby stayed out after a rename was undone.
 - [2764](bugs/2764-group-restore-after-a-rekey.md): A group's restore could not be repeated once its source had a new key.
+- [2770](bugs/2770-remade-cgroup-forgets-its-mounts.md): A command did not hold a mount whose cgroup had been made again.
+- [2771](bugs/2771-renamed-mount-point.md): A command went on after its mount point was renamed.
+- [2772](bugs/2772-outage-kills-an-older-mount.md): An outage killed a mount of 0.4.0 that shared a cgroup with a newer one.

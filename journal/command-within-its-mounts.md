@@ -20,7 +20,7 @@ Removing the mount point unmounts it in every namespace. The first process watch
 
 ## Finding the other mounts of a cgroup
 Two mounts that share a cgroup do not know of each other. The first process could ask every mount through its socket, but an unrelated one that is paused would hold the command up, and silence proves nothing.
-So a mount leaves an extended attribute on each of its cgroups, with its device and mount point, before it mounts. A mark counts only while that device is mounted there, so nobody has to remove it.
+So a mount leaves an extended attribute on each of its cgroups, with its device and mount point, before it mounts. A mark counts only while that device is mounted there, so nobody has to remove it. A record in `/run` [outlasts the cgroup](bugs/2770-remade-cgroup-forgets-its-mounts.md).
 A mount that has ended before the command starts has left no trace, and nor has one of 0.4.0. So the recipe checks for the second volume inside the command, where the answer stays true.
 
 ## A standby's tenure

@@ -192,7 +192,7 @@ pub fn init(options: &MountInit) -> Result<()> {
     mailbox::spawn("volumes", move || {
         if let Ok(point) = Held::await_removal(&volumes) {
             eprintln!(
-                "parvol: the mount point {} has been removed, so the command is killed",
+                "parvol: the mount point {} has been removed or renamed, so the command is killed",
                 point.display()
             );
             process::exit(1);

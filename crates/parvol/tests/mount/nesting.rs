@@ -149,6 +149,59 @@ fn no_unmount_takes_a_volume_from_under_its_command() {
     assert!(mount.process.log().contains("has been removed"), "{}", mount.process.log());
 }
 
+/// Bug 2770.
+#[test]
+fn a_command_holds_the_mounts_of_a_cgroup_that_has_been_made_again() {
+    let cluster = cluster();
+    cluster.run("volume create wal --size 64M");
+    for is_added in [false, true] {
+        let cgroup = Cgroup::new();
+        let option = if is_added { String::new() } else { cgroup.option() };
+        let mut wal = Mount::begin_named(as_root(PARVOL), &cluster, "wal", &format!("--format {option}"));
+        wal.await_mount();
+        if is_added {
+            succeed(as_root(PARVOL).args(["cgroup", "add"]).args([&wal.point, &cgroup.0]));
+        }
+        // It is pinned until the mount has its first lease.
+        wait_until("it is made again", || {
+            as_root("sh")
+                .args(["-ec", "rmdir $0; mkdir $0"])
+                .arg(&cgroup.0)
+                .output()
+                .unwrap()
+                .status
+                .success()
+        });
+        let command = late_writer(&cluster, &wal.point);
+        let mut data = Mount::begin(&cluster, &format!("--format {} -- {command}", cgroup.option()));
+        data.await_words("ready");
+        wal.signal("TERM");
+        wal.await_words("is busy");
+        assert_late_write_arrives(&cluster, "wal", &mut [&mut data, &mut wal]);
+    }
+}
+
+/// Bug 2771.
+#[test]
+fn a_command_is_killed_when_its_mount_point_is_renamed() {
+    let cluster = cluster();
+    let host = SharedMounts::new(&cluster);
+    for (name, rename) in [("point", "umount --lazy a/b/db; mv a/b/db a/b/old"), ("above", "mv a old")] {
+        let top = cluster.path(name);
+        fs::create_dir_all(top.join("a/b/db")).unwrap();
+        let mut mount = host.command(PARVOL);
+        mount.args(["mount", "db", "--format", "--driver=fuse"]).arg(top.join("a/b/db"));
+        mount.arg("--config").arg(cluster.path("client.toml"));
+        mount.args(["--", "sh", "-c", r#"echo ready; while [ -e "$0" ]; do sleep 0.1; done"#]).arg(&top);
+        let mut mount = Process::spawn(&mut mount, cluster.path(&format!("{name}.log")));
+        wait_until("the command runs", || mount.log().lines().any(|line| line == "ready"));
+        succeed(host.command("sh").args(["-ec", &format!(r#"cd "$0"; {rename}"#)]).arg(&top));
+        wait_until("the command is killed", || mount.log().contains("has been removed or renamed"));
+        assert!(!mount.wait().success(), "{}", mount.log());
+        assert_eq!(owner(&cluster, "db"), "");
+    }
+}
+
 /// Bug 2642.
 #[test]
 fn a_command_that_is_started_in_a_mount_point_runs_on_the_volume() {
