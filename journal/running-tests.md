@@ -24,6 +24,7 @@ Two changes in a row were refused because one test of 2,300 failed once. So the 
 | `a_second_signal_ends_a_mount_that_is_busy_and_stalled` | With a `sync` under way, the mount's thaw waits for the file system's lock, and it says "still stopping" where the test awaited "is busy". A planted `sync -f` showed this | It awaits the advice to send another signal, which both messages give. What it checks after that is the same |
 | The package in a guest "fell silent" | Emulated, `dpkg -i` and the first mount take 40 s beside busy cores, and a line was allowed 90 s | That test, which has no fault, and the boot of systemd get five times as long. All other steps keep their limit |
 | `a_stop_releases_the_volume_although_its_gateway_is_not_ready` hung, in 1 of 160 runs | A request was in flight on the unmounted device when the test paused the nodes, and freeing the device waits for that. Who sent it is not known: ext4's read-ahead, or another program on the machine | It first waits until no request is left. It then passed 1,515 runs, but at a far lower load, and none of them had to wait. So this is not shown to be the cure |
+| `trim-refused-beside-a-resync` saw "no end of the processes" as it cleaned up | The harness awaited the end of every process number that it had ever recorded. That of a node killed earlier had probably gone to another process: the cluster's own were all gone | It awaits only those that it has just killed |
 
 The simulations now run at the lowest priority, and the scenarios' waived mode beside the other tests and no longer after them.
 
