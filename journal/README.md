@@ -898,3 +898,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2770](bugs/2770-remade-cgroup-forgets-its-mounts.md): A command did not hold a mount whose cgroup had been made again.
 - [2771](bugs/2771-renamed-mount-point.md): A command went on after its mount point was renamed.
 - [2772](bugs/2772-outage-kills-an-older-mount.md): An outage killed a mount of 0.4.0 that shared a cgroup with a newer one.
+- [2773](bugs/2773-versions-in-random-order.md): `cluster versions` listed gateways in a random order.

@@ -79,6 +79,17 @@ fn an_owner_counts_as_too_old_until_it_has_said_otherwise_however_long_it_is_sil
 }
 
 #[test]
+fn gateways_are_listed_by_the_names_of_their_volumes() {
+    let (mut world, _) = upgraded();
+    for (token, name) in (1..).zip(["wal", "logs", "raw", "archive", "data"]) {
+        world.create(name, 1).unwrap();
+        let request = Attach { owner: Owner { name: name.into(), token, process: None }, force: true };
+        world.decide(|cluster, _| cluster.attach(name, &request)).unwrap();
+    }
+    assert_eq!(behind(&world), ["archive", "data", "logs", "raw", "wal"]);
+}
+
+#[test]
 fn standbys_and_readers_count_while_they_report_also_beyond_the_readers_that_are_shown() {
     let (mut world, volume) = upgraded();
     for token in 0..=SHOWN_READERS as u64 + 1 {

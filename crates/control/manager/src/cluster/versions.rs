@@ -59,7 +59,11 @@ impl Cluster {
     pub fn versions(&self, now: Time) -> Versions {
         let (level, next_level) = (self.level, next_level(&self.programs(now)));
         let members = self.members(now).map(|it| it.view(next_level > level && !it.works_at(next_level)));
-        Versions { level, next_level, members: members.collect(), pending_nodes: self.nodes_without_level() }
+        let mut members = Vec::from_iter(members);
+        // Volumes are kept in the order of their ids, which are random.
+        let servers = members.partition_point(|it| matches!(it.role, MemberRole::Manager | MemberRole::Node));
+        members[servers..].sort_by(|a, b| a.name.cmp(&b.name));
+        Versions { level, next_level, members, pending_nodes: self.nodes_without_level() }
     }
 
     /// The nodes that are not known to have stored the cluster's level.
