@@ -899,3 +899,9 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2771](bugs/2771-renamed-mount-point.md): A command went on after its mount point was renamed.
 - [2772](bugs/2772-outage-kills-an-older-mount.md): An outage killed a mount of 0.4.0 that shared a cgroup with a newer one.
 - [2773](bugs/2773-versions-in-random-order.md): `cluster versions` listed gateways in a random order.
+- [2820](bugs/2820-growth-passes-a-groups-cut.md): A growth passed a group's cut.
+- [2821](bugs/2821-rollback-mixes-two-instants.md): A rollback mixed two instants.
+- [2822](bugs/2822-rollback-changes-a-readers-bytes.md): A rollback changed the bytes under a reader.
+- [2823](bugs/2823-the-list-of-readers-has-gaps.md): A rollback or a rename overlooked a reader that was reporting.
+- [2824](bugs/2824-salvage-undoes-a-rollback.md): A salvage had what a rollback undid.
+- [2825](bugs/2825-new-manager-skips-the-first-relays.md): A new manager did not wait for the first relays.

@@ -7,7 +7,7 @@
 The list had the order of the volumes' ids. One manager used to count those up. Each id now has the random stamp of its decision, so that a resumed manager does not give one out twice.
 
 ## Fix
-Gateways and readers are listed by the name of their volume, as in `volume list`. The warnings of `status` still have the order of the ids, so no test may rely on theirs.
+One walk by name, `volumes_by_name`, serves this list, the refusal of `cluster upgrade`, and what `status` says of fills, rollbacks and standbys. Its findings about chunks and gateways still have the order of the ids, so no test may rely on theirs.
 
 ## Test
 `gateways_are_listed_by_the_names_of_their_volumes`.

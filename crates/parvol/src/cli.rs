@@ -564,6 +564,9 @@ pub enum VolumeCommand {
         /// Delete the snapshots that were taken after those; otherwise a volume that has one is refused
         #[arg(long)]
         delete_later_snapshots: bool,
+        /// Accept snapshots that were not taken together, which would damage a database that is on several of the volumes
+        #[arg(long)]
+        different_instants: bool,
         /// Do not ask first; without a terminal, nothing is changed unless this is given
         #[arg(long, short)]
         yes: bool,

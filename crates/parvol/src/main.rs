@@ -134,8 +134,8 @@ fn run_volume_command(global: &cli::Global, command: &VolumeCommand) -> Result<(
         VolumeCommand::Clone { name, new, bandwidth, encryption } => {
             admin()?.clone_snapshot(name, new, *bandwidth, encryption)
         }
-        VolumeCommand::Rollback { snapshots, delete_later_snapshots, yes } => {
-            admin()?.roll_back(snapshots, *delete_later_snapshots, *yes)
+        VolumeCommand::Rollback { snapshots, delete_later_snapshots, different_instants, yes } => {
+            admin()?.roll_back(snapshots, *delete_later_snapshots, *different_instants, *yes)
         }
         VolumeCommand::Rename { name, new } => admin()?.rename(name, new),
         VolumeCommand::Salvage { name, new, key, yes } => admin()?.salvage(name, new, key, *yes),

@@ -121,7 +121,8 @@ impl<'a> Trial<'a> {
             bring_back(&mut self.cluster)?;
         }
         let began = Instant::now();
-        self.cluster.run(&format!("volume rollback {snapshots} --yes"))?;
+        let flag = if apart { " --different-instants" } else { "" };
+        self.cluster.run(&format!("volume rollback {snapshots} --yes{flag}"))?;
         let took = began.elapsed();
         if misses_rollback {
             bring_back(&mut self.cluster)?;

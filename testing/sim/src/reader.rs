@@ -35,13 +35,14 @@ pub(crate) struct Reader {
 
 impl Reader {
     fn open(
-        Attachment { layout, wrapped_key, .. }: Attachment,
+        Attachment { epoch, layout, wrapped_key, .. }: Attachment,
         host: &Host,
         plan: &Plan,
         rng: &mut Rng,
     ) -> Self {
         let id = layout.volume;
-        let volume = Volume::open_read_only(layout, Options::default()).expect("the layout is sound");
+        let mut volume = Volume::open_read_only(layout, Options::default()).expect("the layout is sound");
+        volume.set_opened_in(epoch);
         #[allow(unused_mut, reason = "only a planted fault changes it")]
         let mut volume = crate::encryption::unlock(volume, &wrapped_key);
         #[cfg(feature = "planted-faults")]

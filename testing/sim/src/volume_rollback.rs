@@ -81,7 +81,10 @@ impl Simulation {
             let begun = simulation.control.decide(|cluster| {
                 let epoch = cluster.identify(&target.volume)?.epoch;
                 let targets = vec![RollbackTarget { snapshot: target.clone(), snapshot_id: None, epoch }];
-                cluster.begin_rollback(now, &Rollback { targets, delete_later_snapshots: true, token })
+                cluster.begin_rollback(
+                    now,
+                    &Rollback { targets, delete_later_snapshots: true, different_instants: false, token },
+                )
             });
             begun.is_some()
         })?;

@@ -77,6 +77,8 @@ pub enum Op {
     Rollback(Option<SnapshotId>),
     /// From level 4: changes no block, and is kept for later owners, who get it with the answer to their fences.
     Note(ClientNote),
+    /// From level 4: changes no block, and shuts out the readers of the live volume that attached before this epoch (C26).
+    FenceReaders,
 }
 
 impl Op {
@@ -86,6 +88,7 @@ impl Op {
             Self::Write(range) | Self::Prepare(_, range) | Self::Decide(_, range) => range.len,
             Self::Zero(_) | Self::Abort(_) | Self::Resolve(..) | Self::Cancel(_) | Self::Freeze(_) => 0,
             Self::PrepareZero(..) | Self::DecideZero(..) | Self::Rollback(_) | Self::Note(_) => 0,
+            Self::FenceReaders => 0,
         }
     }
 
@@ -109,6 +112,7 @@ impl Op {
             Self::Prepare(_, range) | Self::Decide(_, range) => Some(range),
             Self::PrepareZero(_, range, _) | Self::DecideZero(_, range) => Some(range),
             Self::Abort(_) | Self::Resolve(..) | Self::Freeze(_) | Self::Rollback(_) | Self::Note(_) => None,
+            Self::FenceReaders => None,
         }
     }
 
@@ -122,7 +126,7 @@ impl Op {
             Self::Decide(border, _) => Some(Self::Abort(border)),
             Self::Note(_) => Some(Self::Cancel(Range::new(0, SECTOR_BYTES))),
             Self::Zero(_) | Self::Abort(_) | Self::Resolve(..) | Self::Cancel(_) | Self::Freeze(_) => None,
-            Self::PrepareZero(..) | Self::DecideZero(..) | Self::Rollback(_) => None,
+            Self::PrepareZero(..) | Self::DecideZero(..) | Self::Rollback(_) | Self::FenceReaders => None,
         }
     }
 }
@@ -153,7 +157,7 @@ pub enum Decision {
 /// A command or a fence has taken effect, durably.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Outcome {
-    /// Answers `Write`, `Zero`, `Prepare`, `Resolve`, `Cancel`, `Freeze`, `Rollback` and `Note`.
+    /// Answers `Write`, `Zero`, `Prepare`, `Resolve`, `Cancel`, `Freeze`, `Rollback`, `Note` and `FenceReaders`.
     Done,
     /// Answers `Decide` and `Abort`: the first decision, whichever command made it.
     Decided(Decision),

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::request::{CrossChunkId, Decision};
-use crate::{EntryId, Epoch, Fingerprint, Index, Range, Term};
+use crate::{EntryId, Epoch, Fingerprint, Index, Range, SnapshotId, Term};
 
 /// The most patches in one answer. They fit a header whatever their values.
 pub const MAX_PATCHES: usize = 4096;
@@ -23,6 +23,17 @@ pub enum SalvageRequest {
     Blocks(Etag, Range),
     /// The payload of a patch.
     Payload(Etag, Patch),
+}
+
+/// Which of a replica's data a request is about. The volume of an unfinished rollback is taken as that would leave it (C26).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SalvageView {
+    /// What its log leads to.
+    Latest,
+    /// This snapshot, unless the replica is too far behind to have it.
+    Snapshot(SnapshotId),
+    /// Zeroes, since the chunk was added after the snapshot.
+    Empty,
 }
 
 /// Names a replica's data, and which of it is in patches. A node's replica may be replaced, emptied or set back between

@@ -8,7 +8,7 @@ use parvol_types::limits::{DISPLACED_TRUST_IDS, HELLO_TRUST_IDS};
 use parvol_types::lineage::KnownDisk;
 use parvol_types::reader::{Borders, LiveQuery};
 use parvol_types::request::{Applied, Command, Outcome, RequestError};
-use parvol_types::salvage::{Holdings, Patch, SalvageRequest};
+use parvol_types::salvage::{Holdings, Patch, SalvageRequest, SalvageView};
 use parvol_types::set_back::Testimony;
 use parvol_types::version::{Levels, Unused};
 use parvol_types::vouch::{ChunkStatus, Expected, Identity, Vouch};
@@ -201,6 +201,8 @@ pub enum RequestBody {
     UnconfirmedRead(Epoch, Range),
     /// Only on the wire: a [`Self::Command`] from an owner of 0.4.0, with a pledge that it gave to a leader of 0.4.0.
     Pledged(Box<(Command, Unused<(Term, Edge)>)>),
+    /// From level 4: a [`Self::Salvage`] of another view than the latest.
+    SalvageOf(SalvageView, SalvageRequest),
 }
 
 /// The requests that carry a watermark.
@@ -263,6 +265,7 @@ impl RequestBody {
             Self::Digest { .. }
             | Self::Snapshot(..)
             | Self::Salvage(_)
+            | Self::SalvageOf(..)
             | Self::Live(_)
             | Self::WithWatermark(..)
             | Self::UnconfirmedRead(..)
@@ -287,7 +290,8 @@ pub struct Response {
     /// says that some voter was not heard, so a later leader may have been vouched for.
     pub is_untrusted: bool,
     /// Comes with the answer to a read, and to a command whose number the leader already knew. With the answer to a
-    /// fence, it is about the previous owner.
+    /// fence, it is about the previous owner. From level 4, with the answer to a [`RequestBody::Live`], it names the last owner
+    /// that has [fenced readers](parvol_types::request::Op::FenceReaders). One that attached earlier must not use the answer.
     pub applied: Option<Applied>,
     /// What became of it.
     pub answer: Result<ResponseBody, RequestError>,

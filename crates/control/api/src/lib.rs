@@ -55,8 +55,8 @@ pub use self::overview::{
 pub use self::preconditions::{NodeSeen, Purpose, VolumeIdentity, VolumeSeen};
 pub use self::rejection::Rejection;
 pub use self::snapshots::{
-    CreateSnapshot, CreateSnapshots, Rollback, RollbackTarget, SnapshotName, SnapshotSeen, SnapshotState,
-    SnapshotView, check_snapshot_name, split_snapshot_name,
+    CreateSnapshot, CreateSnapshots, ROLLBACK_OWNER, Rollback, RollbackTarget, SnapshotName, SnapshotSeen,
+    SnapshotState, SnapshotView, check_snapshot_name, rollback_target, split_snapshot_name,
 };
 pub use self::stop_check::{ControlMember, ForgetManager, LONGEST_MAINTENANCE, Maintenance, StopCheck};
 pub use self::versions::{

@@ -248,6 +248,13 @@ pub enum Rejection {
     Attached { volume: String, user: String },
     #[error("{volume} is still listed as read by {reader}; stop that first")]
     HasReader { volume: String, reader: String },
+    #[error("this manager has just started, and has yet to hear who reads the volume; try again shortly")]
+    ReadersNotYetHeard,
+    #[error(
+        "{0} and {1} were not taken together, so a database on both would be damaged; add --different-instants if \
+         the volumes are unrelated"
+    )]
+    DifferentInstants(String, String),
     #[error(
         "{snapshot} is followed by {later}, which a rollback would destroy; add --delete-later-snapshots"
     )]
@@ -385,6 +392,7 @@ impl Rejection {
             | SnapshotUnderWay(_)
             | StillFencing(_)
             | HasReader { .. }
+            | ReadersNotYetHeard
             | CannotRollBack(..)
             | RollbackUnderWay => ErrorCode::NotYet,
             TooFewNodes

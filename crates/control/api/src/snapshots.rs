@@ -12,6 +12,14 @@ pub fn split_snapshot_name(name: &str) -> Option<(&str, &str)> {
     name.split_once('@')
 }
 
+/// The name of a volume's owner while that is being rolled back. The snapshot's name follows.
+pub const ROLLBACK_OWNER: &str = "a rollback to @";
+
+/// The snapshot that this owner rolls its volume back to, if it does.
+pub fn rollback_target(owner: &str) -> Option<&str> {
+    owner.strip_prefix(ROLLBACK_OWNER)
+}
+
 /// Checks the part after the `@`.
 pub fn check_snapshot_name(name: &str) -> Result<(), Rejection> {
     let is_valid = name.len() <= MAX_SNAPSHOT_NAME_BYTES && check_name(name).is_ok();
@@ -47,6 +55,9 @@ pub struct Rollback {
     /// Without this, a volume that has a later snapshot is refused.
     #[serde(default)]
     pub delete_later_snapshots: bool,
+    /// Without this, snapshots that were not taken together are refused.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub different_instants: bool,
     /// A random number, which tells a repeat of this request from a new one.
     pub token: u64,
 }

@@ -41,6 +41,8 @@ pub struct Salvage {
     chunks: Vec<Chunk>,
     /// The end of the volume, if that was itself being filled and may not have come so far.
     unfilled: Option<Range>,
+    /// Whether it is being rolled back, and the nodes cannot be asked for the snapshot, as below level 4.
+    may_be_mixed: bool,
     /// What the copy has found damaged or absent on the best replica.
     damage: Mutex<Doubts>,
 }
@@ -66,7 +68,16 @@ impl Salvage {
             positions: Vec::new(),
             nodes: addresses,
         };
-        let nodes = Nodes::connect(&layout, managers.credential().cloned())?;
+        let target = volume.summary.owner.as_deref().and_then(parvol_api::rollback_target);
+        let snapshot = match target {
+            Some(target) if managers.status()?.level >= Level::FOURTH => {
+                Some(managers.snapshot(&volume.summary.name, target)?)
+            }
+            _ => None,
+        };
+        let may_be_mixed = target.is_some() && snapshot.is_none();
+        let snapshot = snapshot.map(|it| (it.id, it.size.div_ceil(layout.chunk_bytes)));
+        let nodes = Nodes::connect(&layout, snapshot, managers.credential().cloned())?;
         let (name, chunks) = (volume.summary.name.clone(), survey::survey(&nodes, &layout)?);
         if chunks.iter().all(|chunk| chunk.replicas.is_empty()) {
             return Err(format!("no replica of {name} answers; start the nodes that are left").into());
@@ -74,14 +85,24 @@ impl Salvage {
         let filled = volume.summary.fill.as_ref().map(|it| it.filled_bytes);
         let unfilled = filled.map(|filled| Range::new(filled, layout.size_bytes.saturating_sub(filled)));
         let wrapped_key = volume.summary.wrapped_key.clone();
-        Ok(Self { name, layout, wrapped_key, nodes, chunks, unfilled, damage: Mutex::default() })
+        Ok(Self {
+            name,
+            layout,
+            wrapped_key,
+            nodes,
+            chunks,
+            unfilled,
+            may_be_mixed,
+            damage: Mutex::default(),
+        })
     }
 
     /// For the new volume.
     fn origin(&self) -> Origin {
         let Layout { cluster, volume, size_bytes, chunk_bytes, .. } = self.layout;
         let versions = Vec::from_iter(self.chunks.iter().map(|it| it.replicas.first().map(Replica::version)));
-        let contents = format!("{cluster} {volume} {versions:?}");
+        let snapshot = self.nodes.snapshot.map(|(id, _)| format!(" {}", id.0)).unwrap_or_default();
+        let contents = format!("{cluster} {volume} {versions:?}{snapshot}");
         let (description, wrapped_key) = (format!("the replicas of {}", self.name), self.wrapped_key.clone());
         Origin { description, contents, size_bytes, chunk_bytes, wrapped_key, data_key: None }
     }
@@ -164,6 +185,8 @@ impl Salvage {
             let extent = self.extent_of(index);
             if chunk.replicas.is_empty() {
                 doubts.lost.push(extent);
+            } else if self.may_be_mixed {
+                doubts.outdated.push(extent);
             } else if !chunk.is_current {
                 doubts.may_be_old.push(extent);
             }

@@ -551,3 +551,16 @@ fn an_owner_that_has_just_attached_is_not_missed() {
     }
     assert!(world.cluster.is_owner_missed(world.now, chunk.volume));
 }
+
+/// Bug 2825.
+#[test]
+fn a_new_manager_waits_for_the_first_relays_before_any_owner_fences() {
+    let mut world = World::new(3);
+    world.create("db", 1).unwrap();
+    let volume = world.cluster.lookup("db").unwrap();
+    assert!(!world.cluster.awaits_handover(world.now, volume));
+    world.restart_manager();
+    world.decide(|cluster, _| Ok(cluster.begin_timeline(TimelineId(7)))).unwrap();
+    assert!(world.cluster.awaits_handover(world.now, volume));
+    assert!(!world.cluster.awaits_handover(world.now + Duration::from_secs(1), volume));
+}

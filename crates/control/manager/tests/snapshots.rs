@@ -4,9 +4,12 @@ mod world;
 
 use std::time::Duration;
 
-use parvol_api::{Attach, CreateSnapshot, GATEWAY_SILENCE, GatewayReport, Owner, Rejection, SnapshotState};
-use parvol_types::limits::{MAX_SNAPSHOTS, TRANSACTION_BYTES};
+use parvol_api::{
+    Attach, CreateSnapshot, GATEWAY_SILENCE, GatewayReport, Owner, ReaderReport, Rejection, SnapshotState,
+};
+use parvol_types::limits::{MAX_SNAPSHOTS, SHOWN_READERS, TRANSACTION_BYTES};
 use parvol_types::ownership::{OwnerQuery, SnapshotFailure};
+use parvol_types::version::Program;
 use parvol_types::{Epoch, NodeId, TimelineId};
 use world::World;
 
@@ -176,4 +179,39 @@ fn a_new_manager_knows_that_the_epoch_of_a_snapshot_had_no_owner() {
     world.restart_manager();
     world.decide(|cluster, _| Ok(cluster.begin_timeline(TimelineId(9)))).unwrap();
     assert_eq!(last_owned(&world), Some(Epoch::default()), "the epoch passes for another owner's");
+}
+
+/// A rename is refused wherever a rollback is, and these nodes need no snapshots for it.
+fn rename(world: &World) -> Result<(), Rejection> {
+    world.cluster.rename(world.now, "db", Default::default(), "other").map(drop)
+}
+
+/// Bug 2823.
+#[test]
+fn a_new_manager_gives_readers_time_to_report() {
+    let mut world = World::new(3);
+    world.create("db", 1).unwrap();
+    world.settle();
+    assert_eq!(rename(&world), Ok(()), "no reader is older than the manager that made the volume");
+    world.restart_manager();
+    world.decide(|cluster, _| Ok(cluster.begin_timeline(TimelineId(7)))).unwrap();
+    world.settle();
+    assert_eq!(rename(&world), Err(Rejection::ReadersNotYetHeard));
+    world.pass_slowly(GATEWAY_SILENCE);
+    assert_eq!(rename(&world), Ok(()));
+}
+
+/// Bug 2823.
+#[test]
+fn a_reader_of_the_volume_counts_although_readers_of_snapshots_fill_the_list() {
+    let mut world = World::new(3);
+    world.create("db", 1).unwrap();
+    world.settle();
+    let volume = world.cluster.lookup("db").unwrap();
+    for token in 0..=SHOWN_READERS as u64 {
+        let name = if token < SHOWN_READERS as u64 { "host (@monday)" } else { "export" };
+        let report = ReaderReport { name: name.into(), token, program: Program::OWN };
+        world.cluster.hear_reader(world.now, volume, &report);
+    }
+    assert_eq!(rename(&world), Err(Rejection::HasReader { volume: "db".into(), reader: "export".into() }));
 }

@@ -87,6 +87,10 @@ fn gateways_are_listed_by_the_names_of_their_volumes() {
         world.decide(|cluster, _| cluster.attach(name, &request)).unwrap();
     }
     assert_eq!(behind(&world), ["archive", "data", "logs", "raw", "wal"]);
+    world.pass(GATEWAY_SILENCE);
+    let refusal = world.cluster.upgrade(world.now, NEXT).unwrap_err().to_string();
+    let places = ["archive", "data", "logs"].map(|name| refusal.find(name));
+    assert!(places[0].is_some() && places.is_sorted(), "{refusal}");
 }
 
 #[test]

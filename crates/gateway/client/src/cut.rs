@@ -166,6 +166,17 @@ impl Cuts {
         self.current = Some(Cut { snapshot, id, size_bytes, unclaimed, claimed, expires: None });
     }
 
+    /// The volume has grown. Until the cut is admitted, the other cuts of its group may be still to come, so it must hold
+    /// back the changes to the new chunks too.
+    pub fn extend(&mut self, added: std::ops::Range<usize>, size_bytes: u64) {
+        if self.awaited().is_some()
+            && let Some(cut) = &mut self.current
+        {
+            cut.unclaimed.extend(added);
+            cut.size_bytes = size_bytes;
+        }
+    }
+
     /// Must come before a later request claims any of these chunks.
     pub fn claim(&mut self, chunks: impl Iterator<Item = usize>, sessions: &mut Sessions) {
         if let Some(cut) = &mut self.current {

@@ -236,8 +236,12 @@ impl Job {
         sessions: &mut Sessions,
     ) {
         if let Some(read) = &mut self.live {
-            let Ok(ResponseBody::LiveData(borders)) = result else {
-                return self.end_live(Err(Failure::Refused), sessions);
+            let borders = match result {
+                Ok(ResponseBody::LiveData(borders)) => borders,
+                Err(RequestError::Fenced { .. }) => {
+                    return self.end_live(Err(Failure::Fenced { certain: true }), sessions);
+                }
+                _ => return self.end_live(Err(Failure::Refused), sessions),
             };
             if let Some(data) = read.answered(chunk, *borders, payload.into_bytes(), &mut sessions.router) {
                 self.end_live(Ok(Reply::Data(data)), sessions);

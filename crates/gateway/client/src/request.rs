@@ -86,7 +86,7 @@ pub enum Failure {
     /// The snapshot no longer exists.
     #[error("the snapshot has been deleted")]
     SnapshotDeleted,
-    /// The volume has a later owner (C6).
+    /// The volume has a later owner (C6), or has been rolled back under a reader (C26).
     #[error("another gateway has taken over the volume")]
     Fenced {
         /// Whether it certainly changed nothing.

@@ -1,10 +1,12 @@
 //! Sets every chunk of a volume back to a snapshot (C26).
 //!
 //! It takes two rounds. The first marks each chunk, which then serves no reader. So once the second has changed any chunk,
-//! nobody reads another as it was. Either may be repeated by a later owner.
+//! nobody reads another as it was. From level 4 the first also fences the readers so far, whose bytes would change.
+//! Either round may be repeated by a later owner.
 
 use parvol_types::SnapshotId;
 use parvol_types::request::Op;
+use parvol_types::version::Level;
 use parvol_wire::Payload;
 
 use crate::overlap::Predecessors;
@@ -16,7 +18,7 @@ pub enum RollbackStage {
     /// It has not begun one.
     #[default]
     Idle,
-    /// So many chunks have yet to be marked.
+    /// So many commands of the first round are unanswered.
     Marking(usize),
     /// All are marked, and none has changed.
     Marked,
@@ -29,9 +31,10 @@ pub enum RollbackStage {
 }
 
 impl RollbackStage {
-    pub(crate) fn mark(&mut self, sessions: &mut Sessions) {
+    pub(crate) fn mark(&mut self, level: Level, sessions: &mut Sessions) {
         assert_eq!(*self, Self::Idle, "an attachment makes one rollback");
-        *self = Self::Marking(send_to_all(sessions, |_| Op::Freeze(SnapshotId::ROLLBACK)));
+        let fences = if level >= Level::FOURTH { send_to_all(sessions, |_| Op::FenceReaders) } else { 0 };
+        *self = Self::Marking(fences + send_to_all(sessions, |_| Op::Freeze(SnapshotId::ROLLBACK)));
     }
 
     /// The snapshot has only the first `chunks`. Those that were added since become empty.

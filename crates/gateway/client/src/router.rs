@@ -93,6 +93,8 @@ pub(crate) struct Router {
     pub machine: OwnMachine,
     /// What came with the answers to the fences.
     pub found_notes: ClientNotes,
+    /// For a reader: the volume's epoch when it attached.
+    pub opened_in: Epoch,
     /// When the latest call that has succeeded was made.
     pub confirmed_at: Time,
     #[cfg(feature = "planted-faults")]
@@ -130,6 +132,7 @@ impl Router {
             record: None,
             machine: OwnMachine::default(),
             found_notes: ClientNotes::default(),
+            opened_in: Epoch::default(),
             confirmed_at: Time::default(),
             #[cfg(feature = "planted-faults")]
             planted: None,
@@ -444,6 +447,10 @@ impl Router {
         };
         let answer = match answer {
             _ if origin == Origin::Foreign => Err(RequestError::Invalid),
+            // The volume has been rolled back since this reader attached (C26).
+            Ok(_) if self.view == View::Live && applied_epoch > Some(self.opened_in) => {
+                Err(RequestError::Fenced { by: applied_epoch.unwrap_or_default(), certain: true })
+            }
             // That node has yet to learn of level 3, and may have no manager to tell it (C12).
             Err(RequestError::Invalid) if call.is_note() => return self.cancel_write(id),
             // That refuses another copy of the note. Its cancellation is valid at every level.

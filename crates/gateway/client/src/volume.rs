@@ -56,7 +56,7 @@ pub enum State {
     Attaching,
     /// Every earlier owner is shut out, and what they left undecided is decided.
     Ready,
-    /// The volume has a later owner. Requests in flight get their true answers, and new ones fail.
+    /// The volume has a later owner, or has been rolled back under a reader. Requests in flight get their true answers, and new ones fail.
     Fenced {
         /// That owner's epoch.
         by: Epoch,
@@ -191,6 +191,12 @@ impl Volume {
         }
     }
 
+    /// Tells a reader of the volume itself which epoch that had at a time when it was not being rolled back. Any later
+    /// rollback leaves it [fenced](State::Fenced), and without this call every rollback does (C26).
+    pub fn set_opened_in(&mut self, epoch: Epoch) {
+        self.sessions.router.opened_in = epoch;
+    }
+
     /// Encrypts what is written, and decrypts what is read. Call this before the first request.
     pub fn set_key(&mut self, key: &DataKey) {
         self.cipher = Some(SectorCipher::new(key));
@@ -264,7 +270,7 @@ impl Volume {
         let chunks = size_bytes.div_ceil(self.layout.chunk_bytes) as usize;
         match self.rollback {
             _ if self.state() != State::Ready || self.is_read_only() => {}
-            RollbackStage::Idle => self.rollback.mark(&mut self.sessions),
+            RollbackStage::Idle => self.rollback.mark(self.layout.level, &mut self.sessions),
             RollbackStage::Marked if may_revert => self.rollback.revert(snapshot, chunks, &mut self.sessions),
             _ => {}
         }
@@ -393,6 +399,7 @@ impl Volume {
             self.sessions.router.set_layout(&layout);
             if self.stopped.is_none() {
                 self.takeover.extend_to(layout.chunks.len(), &mut self.sessions);
+                self.cuts.extend(self.layout.chunks.len()..layout.chunks.len(), layout.size_bytes);
             }
             self.layout = layout;
         }
@@ -720,7 +727,7 @@ impl Volume {
             job.record_success(now, &mut self.meters);
             self.retire_if_ended(id);
         } else if let RequestBody::Command(Command {
-            op: Op::Freeze(SnapshotId::ROLLBACK) | Op::Rollback(_),
+            op: Op::Freeze(SnapshotId::ROLLBACK) | Op::FenceReaders | Op::Rollback(_),
             ..
         }) = answered.ask
         {

@@ -85,6 +85,12 @@ pub enum Loss {
         /// The chunk that the request was for.
         chunk: u32,
     },
+    /// It was reading the volume itself, whose bytes would change under it.
+    #[error("{name} has been rolled back since this reader attached; attach again")]
+    RolledBack {
+        /// The volume's name.
+        name: String,
+    },
     /// It was reading a snapshot.
     #[error("snapshot {name} has been deleted")]
     SnapshotDeleted {

@@ -347,6 +347,9 @@ impl<F: FrontEnd> EventLoop<F> {
         match self.state {
             State::Attaching | State::Ready => None,
             State::SnapshotDeleted => Some(Loss::SnapshotDeleted { name: self.name.clone() }),
+            State::Fenced { .. } if self.data_path.volume.is_read_only() => {
+                Some(Loss::RolledBack { name: self.name.clone() })
+            }
             State::Fenced { by } => Some(Loss::Fenced { name: self.name.clone(), by }),
             State::Restored { chunk } => Some(Loss::Restored { name: self.name.clone(), chunk }),
             State::Broken { chunk } => Some(Loss::Broken { name: self.name.clone(), chunk }),

@@ -255,7 +255,7 @@ impl Gateway {
             return Ok(());
         };
         let id = reader::id_of(found.as_ref(), &attachment);
-        let Attachment { layout, grant, reserve_bytes, revoked, wrapped_key, .. } = attachment;
+        let Attachment { epoch, layout, grant, reserve_bytes, revoked, wrapped_key, .. } = attachment;
         let data_key = unlock(&config.keys, &config.name, wrapped_key, tell)?;
         tell(Event::Attached(id));
         let key = VolumeKey { cluster: id.cluster, volume: id.volume };
@@ -286,6 +286,7 @@ impl Gateway {
             None => Volume::open_read_only(layout, options)?,
         };
         data_key.inspect(|key| volume.set_key(key));
+        volume.set_opened_in(epoch);
         volume.set_limits(config.read_limits);
         volume.set_fresh_seeds(parvol_io::fresh_seed);
         EventLoop::new(&config, id.epoch, reserve_bytes, reactor, transport, DataPath { volume, front_end })

@@ -13,7 +13,8 @@ use tracing::warn;
 use crate::event_loop::Message;
 use crate::{AttachmentId, Config, Error, Loss};
 
-/// Waits for a manager. The attachment has a reader's grant. Gives `None` if told to stop first.
+/// Waits for a manager. The attachment has a reader's grant, and an epoch from before any rollback that had yet to end.
+/// Gives `None` if told to stop first.
 pub(crate) fn find(
     managers: &Managers,
     config: &Config,
@@ -52,17 +53,18 @@ pub(crate) fn name(config: &Config, snapshot: Option<&SnapshotView>) -> String {
 fn try_to_find(managers: &Managers, name: &str) -> Result<(Option<SnapshotView>, Attachment), CallError> {
     let snapshot =
         split_snapshot_name(name).map(|(volume, name)| managers.snapshot(volume, name)).transpose()?;
-    let volume = match &snapshot {
+    let (volume, epoch) = match &snapshot {
         Some(snapshot) if snapshot.state != SnapshotState::Ready => {
             return Err(CallError::TooEarly(Rejection::SnapshotUnderWay(name.into()).to_string()));
         }
-        Some(snapshot) => snapshot.volume_id,
-        None => managers.volume(name)?.summary.id,
+        Some(snapshot) => (snapshot.volume_id, Default::default()),
+        None => managers.volume(name).map(|it| (it.summary.id, it.summary.epoch))?,
     };
+    // This is refused during a rollback. One may begin just after it, so the layout's epoch would not do.
     let grant = managers.read_grant(volume)?;
     let edition = managers.layout(volume, WatchCursor::default())?;
     let (_, attachment) = edition.ok_or_else(|| CallError::TooEarly("the manager sent no layout".into()))?;
-    Ok((snapshot, Attachment { grant, ..attachment }))
+    Ok((snapshot, Attachment { grant, epoch, ..attachment }))
 }
 
 /// Answers a reader's queries for floors, until the event loop has gone.

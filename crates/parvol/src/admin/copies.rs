@@ -104,7 +104,12 @@ impl Admin {
         if let Some(fill) = &volume.summary.fill {
             warn!("{name} may be only partly filled from {}, and so may its copy be", fill.source);
         }
-        if volume.summary.gateway.is_some_and(|state| state != GatewayState::Silent) {
+        if let Some(snapshot) = volume.summary.owner.as_deref().and_then(parvol_api::rollback_target) {
+            warn!(
+                "the rollback to {name}@{snapshot} has not ended; the copy has that snapshot's data, but what is listed \
+                 as old may have what the rollback undoes"
+            );
+        } else if volume.summary.gateway.is_some_and(|state| state != GatewayState::Silent) {
             warn!("{name} is attached, and the copy will fail if it is written meanwhile");
         }
         let salvage = Salvage::survey(&self.managers, &volume).map_err(|error| anyhow!(error))?;

@@ -16,7 +16,13 @@ use crate::output::{confirm, date_of, report};
 const PATIENCE: Duration = Duration::from_secs(10);
 
 impl Admin {
-    pub fn roll_back(&self, names: &[String], delete_later_snapshots: bool, yes: bool) -> Result<()> {
+    pub fn roll_back(
+        &self,
+        names: &[String],
+        delete_later_snapshots: bool,
+        different_instants: bool,
+        yes: bool,
+    ) -> Result<()> {
         let (mut targets, mut described) = (Vec::new(), Vec::new());
         for name in names {
             let (volume, snapshot) = split(name)?;
@@ -35,7 +41,7 @@ impl Admin {
             let action = format!("destroy all writes{later} since {}", described.join(", and since "));
             confirm("nothing was rolled back", &action)?;
         }
-        let request = Rollback { targets, delete_later_snapshots, token: rand::random() };
+        let request = Rollback { targets, delete_later_snapshots, different_instants, token: rand::random() };
         self.carry_out(&request)?;
         for target in &request.targets {
             self.once_stored(&target.snapshot.volume, |_| true)?;

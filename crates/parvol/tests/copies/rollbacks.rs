@@ -1,7 +1,13 @@
 //! `parvol volume rollback` (C26) and `rename`.
 
+use std::process::Command;
+
+use serde_json::{Value, json};
+
+use crate::MIB;
 use crate::groups::{Counter, count_in, with_two_volumes};
 use crate::harness::{Cluster, Process, Signal, qemu_io, wait_until};
+use crate::salvage::{replace_disks, wait_until_up};
 
 const ROLL_BACK: &str = "volume rollback db@a wal@a --yes";
 
@@ -54,26 +60,32 @@ fn a_group_goes_back_in_place_and_the_next_backup_is_an_increment() {
     io(&cluster, "copy", &[&checks[..], &["read -P 3 120M 64k"]].concat());
 }
 
+/// Pauses nodes 1 and 2 between the beginning of a rollback and its end. `write` makes what it is to undo.
+fn interrupt_rollback(cluster: &Cluster, write: impl Fn()) {
+    let managers = cluster.api();
+    let has_owner = || managers.volume("db").unwrap().summary.owner.is_some();
+    for _ in 0..20 {
+        write();
+        cluster.wait_healthy();
+        let mut command = Process::spawn(&mut cluster.command(ROLL_BACK), cluster.path("rollback.log"));
+        while !has_owner() && command.is_running() {}
+        ["node-1", "node-2"].iter().for_each(|node| cluster.signal(node, Signal::STOP));
+        wait_until_up(cluster, 1);
+        if has_owner() {
+            return;
+        }
+        ["node-1", "node-2"].iter().for_each(|node| cluster.signal(node, Signal::CONT));
+        command.wait();
+    }
+    panic!("no rollback was caught before its end");
+}
+
 #[test]
 fn one_that_is_cut_short_keeps_everyone_out_until_it_is_repeated() {
     let mut cluster = with_two_volumes("");
     io(&cluster, "db", &["write -P 1 63M 2M"]);
     cluster.run("snapshot create db@a wal@a");
-    io(&cluster, "db", &["write -P 2 63M 2M"]);
-    cluster.wait_healthy();
-    let owner = |cluster: &Cluster| cluster.json("volume show db")["owner"].clone();
-    // It can begin only while the last reports of these nodes count, and cannot end without them.
-    let command = loop {
-        ["node-1", "node-2"].iter().for_each(|node| cluster.signal(node, Signal::STOP));
-        let mut command = Process::spawn(&mut cluster.command(ROLL_BACK), cluster.path("rollback.log"));
-        wait_until("it has begun or been refused", || !owner(&cluster).is_null() || !command.is_running());
-        if !owner(&cluster).is_null() {
-            break command;
-        }
-        ["node-1", "node-2"].iter().for_each(|node| cluster.signal(node, Signal::CONT));
-        cluster.wait_healthy();
-    };
-    drop(command);
+    interrupt_rollback(&cluster, || io(&cluster, "db", &["write -P 2 63M 2M"]));
     cluster.signal("manager", Signal::KILL);
     ["node-1", "node-2"].iter().for_each(|node| cluster.signal(node, Signal::CONT));
     cluster.restart("manager");
@@ -97,6 +109,95 @@ fn one_that_is_cut_short_keeps_everyone_out_until_it_is_repeated() {
     }
     cluster.run(ROLL_BACK);
     io(&cluster, "db", &["read -P 1 63M 2M"]);
+}
+
+/// Bug 2821.
+#[test]
+fn snapshots_of_different_instants_are_taken_only_if_they_are_meant() {
+    let cluster = with_two_volumes("");
+    for name in ["db", "wal"] {
+        cluster.run(&format!("snapshot create {name}@a"));
+        io(&cluster, name, &["write -P 1 0 4k"]);
+    }
+    assert!(cluster.fail(ROLL_BACK).contains("add --different-instants"));
+    io(&cluster, "db", &["read -P 1 0 4k"]);
+    cluster.run(&format!("{ROLL_BACK} --different-instants"));
+    ["db", "wal"].iter().for_each(|name| io(&cluster, name, &["read -P 0 0 4k"]));
+}
+
+/// Bug 2822.
+#[test]
+fn a_reader_that_the_manager_has_not_heard_ends_and_a_later_one_is_served() {
+    let cluster = with_two_volumes("--tls");
+    cluster.run("snapshot create db@a wal@a");
+    io(&cluster, "db", &["write -P 1 0 4k"]);
+    let reads = |uri: &str, command| {
+        let mut qemu_io = Command::new("qemu-io");
+        qemu_io.args(["-r", "-f", "raw", "-c", command, uri]).output().unwrap().status.success()
+    };
+    let mut reader = cluster.attach("db", "--read-only");
+    assert!(reads(&reader.uri, "read -P 1 0 4k"));
+    reader.process.signal(Signal::STOP);
+    wait_until("it is not listed", || cluster.json("volume show db")["readers"] == json!([]));
+    cluster.run(ROLL_BACK);
+    reader.process.signal(Signal::CONT);
+    assert!(!reads(&reader.uri, "read 0 4k"), "its bytes have changed");
+    assert!(!reader.process.wait().success());
+    assert!(reader.process.log().contains("db has been rolled back"), "{}", reader.process.log());
+    assert!(reads(&cluster.attach("db", "--read-only").uri, "read -P 0 0 4k"));
+}
+
+/// Each of three chunks has a write to undo, and the snapshot lacks the last.
+fn with_writes_to_undo(cluster: &Cluster) {
+    cluster.run("volume create db --size 128M --chunk-size 64M");
+    cluster.run("volume create wal --size 64M");
+    io(cluster, "db", &["write -P 1 63M 2M"]);
+    cluster.run("snapshot create db@a wal@a");
+    cluster.run("volume resize db --size 192M");
+    io(cluster, "db", &TO_UNDO);
+}
+
+const TO_UNDO: [&str; 2] = ["write -P 2 62M 4M", "write -P 2 130M 1M"];
+const UNDONE: [&str; 4] = ["read -P 0 62M 1M", "read -P 1 63M 2M", "read -P 0 65M 1M", "read -P 0 130M 1M"];
+
+fn salvage_without(cluster: &mut Cluster, nodes: [&str; 2]) -> Value {
+    replace_disks(cluster, &nodes);
+    wait_until_up(cluster, 3);
+    cluster.json("volume salvage db copy --yes")
+}
+
+/// Bug 2824.
+#[test]
+fn a_salvage_has_a_rollback_that_is_only_in_the_log() {
+    let mut cluster = Cluster::start("");
+    with_writes_to_undo(&cluster);
+    cluster.wait_healthy();
+    // So node 1 has every entry.
+    cluster.signal("node-3", Signal::KILL);
+    cluster.run(ROLL_BACK);
+    ["node-1", "node-2"].iter().for_each(|node| cluster.signal(node, Signal::KILL));
+    cluster.restart("node-1");
+    salvage_without(&mut cluster, ["node-2", "node-3"]);
+    io(&cluster, "copy", &UNDONE);
+}
+
+/// Bug 2824.
+#[test]
+fn a_salvage_beside_an_unfinished_one_has_the_snapshot_or_below_level_4_vouches_for_nothing() {
+    for is_raised in [true, false] {
+        let mut cluster = if is_raised { Cluster::start("") } else { Cluster::before_the_raise() };
+        with_writes_to_undo(&cluster);
+        cluster.run("volume verify db");
+        interrupt_rollback(&cluster, || io(&cluster, "db", &TO_UNDO));
+        ["node-1", "node-2"].iter().for_each(|node| cluster.signal(node, Signal::KILL));
+        let report = salvage_without(&mut cluster, ["node-1", "node-2"]);
+        if is_raised {
+            assert_eq!(report["outdated"], json!([]));
+            io(&cluster, "copy", &UNDONE);
+        } else {
+            assert_eq!(report["outdated"], json!([{ "offset": 0, "len": 192 * MIB }]));
+        }
+    }
 }
 
 #[test]

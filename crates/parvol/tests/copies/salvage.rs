@@ -19,14 +19,14 @@ fn ranges(ranges: impl IntoIterator<Item = (u64, u64)>) -> Value {
 }
 
 /// Each is stopped already.
-fn replace_disks(cluster: &mut Cluster, nodes: &[&str]) {
+pub fn replace_disks(cluster: &mut Cluster, nodes: &[&str]) {
     for node in nodes {
         fs::remove_dir_all(cluster.path(node)).unwrap();
         cluster.restart(node);
     }
 }
 
-fn wait_until_up(cluster: &Cluster, nodes: u64) {
+pub fn wait_until_up(cluster: &Cluster, nodes: u64) {
     cluster.wait_for_status("the nodes are up", |status| status["nodes"]["up"] == nodes);
 }
 

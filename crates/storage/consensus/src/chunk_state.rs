@@ -75,6 +75,8 @@ pub struct ChunkState {
     pub ahead: AppliedAhead,
     /// What owners have noted of their NBD clients.
     pub notes: ClientNotes,
+    /// The last owner that has [shut earlier readers out](Op::FenceReaders), as a rollback does.
+    pub readers_fenced_by: Option<Epoch>,
 }
 
 impl ChunkState {
@@ -97,6 +99,7 @@ impl ChunkState {
             snapshots: Snapshots::default(),
             ahead: AppliedAhead::default(),
             notes: ClientNotes::default(),
+            readers_fenced_by: None,
         }
     }
 
@@ -137,6 +140,10 @@ impl ChunkState {
             Op::Cancel(_) => None,
             Op::Note(note) => {
                 self.notes.add(self.epoch, note);
+                None
+            }
+            Op::FenceReaders => {
+                self.readers_fenced_by = Some(self.epoch);
                 None
             }
             // The other half of a write that is still an intent here may be in the next chunk's snapshot.
@@ -220,6 +227,12 @@ impl ChunkState {
     /// What the present owner is told with the answer to its fence: the same for the last one before it that did anything.
     pub fn applied_before(&self, epoch: Epoch) -> Option<Applied> {
         self.applied(self.previous.as_ref().filter(|_| epoch == self.epoch)?.0, None)
+    }
+
+    /// What a reader of the live volume is told with each answer. It names no command.
+    pub fn readers_fence(&self) -> Option<Applied> {
+        let (epoch, done, sum) = (self.readers_fenced_by?, IndexSet::default(), Fingerprint::default());
+        Some(Applied { epoch, done, sum, is_cancelled: false })
     }
 
     /// The answer to a command whose fate is already final.

@@ -1,4 +1,4 @@
-//! How a chunk state is sent. One that has no notes of clients has the bytes that it had in 0.3.0.
+//! How a chunk state is sent. One that has nothing of level 4 has the bytes that it had in 0.3.0.
 
 use parvol_types::client_note::ClientNotes;
 use parvol_types::request::{CrossChunkId, Decision};
@@ -25,28 +25,32 @@ pub(crate) struct EncodedState {
 
 type LastDecision = Option<(CrossChunkId, Decision)>;
 
-/// How the last decision and the notes are stored and sent. The first two variants are those of an `Option`.
+/// How the last decision, the notes and the readers' fence are stored and sent. The first two variants are those of an `Option`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum EncodedDecision {
     Absent,
     Alone((CrossChunkId, Decision)),
     WithNotes(LastDecision, ClientNotes),
+    WithReadersFence(LastDecision, ClientNotes, Epoch),
 }
 
 impl EncodedDecision {
-    pub fn new(decision: LastDecision, notes: ClientNotes) -> Self {
-        if notes.0.is_empty() {
+    pub fn new(decision: LastDecision, notes: ClientNotes, readers_fenced_by: Option<Epoch>) -> Self {
+        if let Some(epoch) = readers_fenced_by {
+            Self::WithReadersFence(decision, notes, epoch)
+        } else if notes.0.is_empty() {
             decision.map_or(Self::Absent, Self::Alone)
         } else {
             Self::WithNotes(decision, notes)
         }
     }
 
-    pub fn split(self) -> (LastDecision, ClientNotes) {
+    pub fn split(self) -> (LastDecision, ClientNotes, Option<Epoch>) {
         match self {
             Self::Absent => Default::default(),
-            Self::Alone(decision) => (Some(decision), ClientNotes::default()),
-            Self::WithNotes(decision, notes) => (decision, notes),
+            Self::Alone(decision) => (Some(decision), ClientNotes::default(), None),
+            Self::WithNotes(decision, notes) => (decision, notes, None),
+            Self::WithReadersFence(decision, notes, epoch) => (decision, notes, Some(epoch)),
         }
     }
 }
@@ -66,8 +70,9 @@ impl From<ChunkState> for EncodedState {
             snapshots,
             ahead,
             notes,
+            readers_fenced_by,
         } = state;
-        let decision = EncodedDecision::new(decision, notes);
+        let decision = EncodedDecision::new(decision, notes, readers_fenced_by);
         Self {
             epoch,
             done,
@@ -99,7 +104,7 @@ impl From<EncodedState> for ChunkState {
             snapshots,
             ahead,
         } = state;
-        let (decision, notes) = decision.split();
+        let (decision, notes, readers_fenced_by) = decision.split();
         Self {
             epoch,
             done,
@@ -113,6 +118,7 @@ impl From<EncodedState> for ChunkState {
             snapshots,
             ahead,
             notes,
+            readers_fenced_by,
         }
     }
 }

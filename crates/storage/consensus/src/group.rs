@@ -57,6 +57,7 @@ use self::following::Follower;
 use self::leadership::Leader;
 use self::merge::Candidate;
 use self::roll_call::Roll;
+pub use self::salvage::Overlay;
 use self::stalled_peers::FailedCandidacy;
 pub use self::steady::SteadyState;
 use self::succession::Waiver;

@@ -40,7 +40,7 @@ pub use chunk_state::{Checkpoint, ChunkState};
 pub use command_digest::CommandDigest;
 pub use effect::{Admission, Asked, Demand, Effect, HardState, Links, Occasion, RollCall, Room, Timer};
 pub use entry::{Action, Entry};
-pub use group::{Group, Recovered, SteadyState};
+pub use group::{Group, Overlay, Recovered, SteadyState};
 pub use intent::{Intent, IntentKind};
 pub use log_summary::{Commands, LogSummary, SharedEntries};
 pub use look_behind::LookBehind;

@@ -30,6 +30,7 @@ layout!([V3, V4, V5] {
         9 => DecideZero(id: CrossChunkId, range: Range),
         10 => Rollback(id: Option<SnapshotId>),
         11 => Note(note: ClientNote),
+        12 => FenceReaders,
     };
     struct ClientNote { port: u16, serial: u32, writer: u64, replaced: ClientFilter };
     struct ClientFilter { 0: [u64; 4] };
@@ -79,6 +80,7 @@ layout!([V3] {
         previous_digest: Default::default(),
         snapshots: Default::default(),
         notes: Default::default(),
+        readers_fenced_by: None,
         // It can show only entries of this version. They have no preconditions, so no merge takes them for repeats.
         ahead: Default::default()
     };

@@ -55,6 +55,7 @@ layout!([V4, V5] {
         0 => Absent,
         1 => Alone(decision: (CrossChunkId, Decision)),
         2 => WithNotes(decision: Option<(CrossChunkId, Decision)>, notes: ClientNotes),
+        3 => WithReadersFence(decision: Option<(CrossChunkId, Decision)>, notes: ClientNotes, epoch: Epoch),
     };
     struct ClientNotes { 0: Vec<(Epoch, ClientNote)> };
     struct Snapshots { held: Vec<(SnapshotId, Index)>, last_deleted: SnapshotId };
@@ -76,13 +77,14 @@ impl Codec<V4> for ChunkState {
             snapshots,
             ahead,
             notes,
+            readers_fenced_by,
         } = self;
         Codec::<V4>::encode(epoch, bytes);
         stored_commands::encode(done, digest, bytes);
         Codec::<V4>::encode(&previous.as_ref().map(|&(epoch, _)| epoch), bytes);
         previous.iter().for_each(|(_, done)| stored_commands::encode(done, previous_digest, bytes));
         Codec::<V4>::encode(&EncodedIntent::new(*intent), bytes);
-        Codec::<V4>::encode(&EncodedDecision::new(*decision, notes.clone()), bytes);
+        Codec::<V4>::encode(&EncodedDecision::new(*decision, notes.clone(), *readers_fenced_by), bytes);
         Codec::<V4>::encode(last_write, bytes);
         Codec::<V4>::encode(members, bytes);
         Codec::<V4>::encode(snapshots, bytes);
@@ -96,7 +98,7 @@ impl Codec<V4> for ChunkState {
         let (previous_done, previous_digest) =
             if previous_epoch.is_some() { stored_commands::decode(bytes)? } else { Default::default() };
         let intent = Codec::<V4>::decode(bytes).map(EncodedIntent::intent)?;
-        let (decision, notes) = Codec::<V4>::decode(bytes).map(EncodedDecision::split)?;
+        let (decision, notes, readers_fenced_by) = Codec::<V4>::decode(bytes).map(EncodedDecision::split)?;
         Some(Self {
             epoch,
             done,
@@ -106,6 +108,7 @@ impl Codec<V4> for ChunkState {
             intent,
             decision,
             notes,
+            readers_fenced_by,
             last_write: Codec::<V4>::decode(bytes)?,
             members: Codec::<V4>::decode(bytes)?,
             snapshots: Codec::<V4>::decode(bytes)?,

@@ -65,7 +65,15 @@ mod tests {
         let note = ClientNote { port: 300, serial: 2, writer: 3, replaced: ClientFilter([4, 5, 6, 7]) };
         assert_golden(V5, parvol_types::request::Op::Note(note), "0bac02020304050607");
         let notes = ClientNotes(vec![(parvol_types::Epoch::new(9), note)]);
-        assert_golden(V5, EncodedDecision::new(None, notes), "0200010900ac02020304050607");
+        assert_golden(V5, EncodedDecision::new(None, notes, None), "0200010900ac02020304050607");
+    }
+
+    /// Nor must these, of level 4 too.
+    #[test]
+    fn a_fence_for_readers() {
+        assert_golden(V5, parvol_types::request::Op::FenceReaders, "0c");
+        let fenced = EncodedDecision::new(None, ClientNotes::default(), Some(parvol_types::Epoch::new(9)));
+        assert_golden(V5, fenced, "0300000900");
     }
 
     /// Nor must these.

@@ -30,7 +30,7 @@ pub(crate) fn may_ask(principal: Principal, ask: &RequestBody) -> bool {
             Principal::Admin,
             RequestBody::Digest { .. } | RequestBody::Snapshot(_, SnapshotQuery::Digest(_)),
         )
-        | (Principal::Admin, RequestBody::Salvage(_) | RequestBody::Check(_))
+        | (Principal::Admin, RequestBody::Salvage(_) | RequestBody::SalvageOf(..) | RequestBody::Check(_))
         | (Principal::Owner(..), RequestBody::Lead | RequestBody::Identify) => true,
         (Principal::Reader(_), ask) => ask.is_readers(),
         (Principal::Owner(_, granted), ask) => ask.epoch() == Some(granted),

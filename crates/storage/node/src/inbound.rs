@@ -9,6 +9,7 @@ use parvol_io::Conn;
 use parvol_types::control::FadingOwner;
 use parvol_types::limits::{NODE_CONNECTIONS, SMALL_WRITE_BYTES, UNAUTHENTICATED_CALLERS};
 use parvol_types::request::RequestError;
+use parvol_types::salvage::SalvageView;
 use parvol_types::timing::SILENCE;
 use parvol_types::version::Levels;
 use parvol_types::{ChunkId, ClusterId, DiskId, Epoch, NodeId, ReplicaId, Term, Time, TrustId, VolumeId};
@@ -581,7 +582,9 @@ fn from_client(
     } else if chunk.volume != volume || !access::may_ask(turn.net.principal(conn), &ask) {
         client.answer(turn, Err(RequestError::Invalid));
     } else if let RequestBody::Salvage(ask) = ask {
-        crate::salvage::on_request(turn, replicas.get(chunk), client, ask);
+        crate::salvage::on_request(turn, replicas.get(chunk), client, SalvageView::Latest, ask);
+    } else if let RequestBody::SalvageOf(view, ask) = ask {
+        crate::salvage::on_request(turn, replicas.get(chunk), client, view, ask);
     } else if let (RequestBody::Handover(handover), Some(_)) = (&ask, replicas.get(chunk)) {
         crate::relays::on_handover(turn, volume, client, handover);
     } else if !turn.context.peers.continuity.is_isolated()

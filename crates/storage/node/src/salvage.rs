@@ -1,11 +1,12 @@
 //! Answers `volume salvage` from one replica's own data. It never touches the replica, which may be stopped.
 
 use bytes::Bytes;
+use parvol_consensus::Overlay;
 use parvol_store::Damage;
 use parvol_types::Range;
 use parvol_types::limits::{CLIENT_UNSENT_BYTES, MAX_EXTENTS, MAX_REQUEST_BYTES, NODE_HELD_BYTES};
 use parvol_types::request::RequestError;
-use parvol_types::salvage::{MAX_PATCHES, Patch, SalvageRequest};
+use parvol_types::salvage::{MAX_PATCHES, Patch, SalvageRequest, SalvageView};
 use parvol_wire::{Payload, ResponseBody};
 
 use crate::context::{NodeContext, Turn};
@@ -13,8 +14,15 @@ use crate::replica::{Client, Replica, extents_answer};
 use crate::schedule::ReadPurpose;
 
 /// A node that has no such replica, or has it with another etag, calls the request invalid.
-pub(crate) fn on_request(turn: &mut Turn, replica: Option<&Replica>, client: Client, ask: SalvageRequest) {
-    let started = replica.ok_or(RequestError::Invalid).and_then(|it| start(turn.context, it, client, ask));
+pub(crate) fn on_request(
+    turn: &mut Turn,
+    replica: Option<&Replica>,
+    client: Client,
+    view: SalvageView,
+    ask: SalvageRequest,
+) {
+    let started =
+        replica.ok_or(RequestError::Invalid).and_then(|it| start(turn.context, it, client, view, ask));
     if let Some(answer) = started.transpose() {
         client.answer(turn, answer);
     }
@@ -25,6 +33,7 @@ fn start(
     context: &mut NodeContext,
     replica: &Replica,
     client: Client,
+    view: SalvageView,
     ask: SalvageRequest,
 ) -> Result<Option<ResponseBody>, RequestError> {
     let (info, continuity) = (replica.info(), &context.peers.continuity);
@@ -34,7 +43,8 @@ fn start(
     {
         return Err(RequestError::Busy);
     }
-    let (holdings, patches) = replica.group().holdings();
+    let (holdings, Overlay { layer, patches }) = replica.group().holdings(view);
+    let layer = layer.unwrap_or(crate::layers::TOP);
     match ask {
         SalvageRequest::Holdings => return Ok(Some(ResponseBody::Holdings(Box::new(holdings)))),
         SalvageRequest::Patches(etag, _)
@@ -50,12 +60,13 @@ fn start(
             return Ok(Some(ResponseBody::Patches(later.take(MAX_PATCHES).collect())));
         }
         SalvageRequest::Extents(_, range) if range.is_sectors_within(info.chunk_bytes) => {
-            return extents_answer(range, context.store.extents(info.chunk, range)).map(Some);
+            let view = info.view(&context.store, layer);
+            return extents_answer(range, context.store.extents(view, range)).map(Some);
         }
         SalvageRequest::Blocks(_, range)
             if range.len <= MAX_REQUEST_BYTES && range.is_sectors_within(info.chunk_bytes) =>
         {
-            info.read_blocks(context, crate::layers::TOP, range, ReadPurpose::Salvage(client));
+            info.read_blocks(context, layer, range, ReadPurpose::Salvage(client));
         }
         SalvageRequest::Payload(_, Patch { payload: Some(entry), range, .. }) => {
             let held =

@@ -10,8 +10,8 @@ use parvol_io::mailbox::{self, Mailbox};
 use parvol_io::{Reactor, now};
 use parvol_tls::{Callers, Credential, TlsTransport};
 use parvol_types::control::Layout;
-use parvol_types::salvage::SalvageRequest;
-use parvol_types::{ChunkId, NodeId, VolumeId};
+use parvol_types::salvage::{SalvageRequest, SalvageView};
+use parvol_types::{ChunkId, NodeId, SnapshotId, VolumeId};
 use parvol_wire::{Request, RequestBody, ResponseBody};
 
 /// For a node that answers pings and not the request, as with a hung disk.
@@ -40,11 +40,17 @@ struct Batch {
 
 pub(super) struct Nodes {
     volume: VolumeId,
+    /// The snapshot to read in place of the latest data, and how many chunks it has.
+    pub snapshot: Option<(SnapshotId, u64)>,
     batches: Mailbox<Batch>,
 }
 
 impl Nodes {
-    pub fn connect(layout: &Layout, credential: Option<Credential>) -> Result<Self, VolumeError> {
+    pub fn connect(
+        layout: &Layout,
+        snapshot: Option<(SnapshotId, u64)>,
+        credential: Option<Credential>,
+    ) -> Result<Self, VolumeError> {
         let (calls, (started, starting)) = (ReplicaCalls::new(layout), mpsc::channel());
         mailbox::spawn("salvage", move || match Reactor::new() {
             Ok(reactor) => {
@@ -54,7 +60,7 @@ impl Nodes {
             }
             Err(error) => _ = started.send(Err(error)),
         })?;
-        Ok(Self { volume: layout.volume, batches: starting.recv()?? })
+        Ok(Self { volume: layout.volume, snapshot, batches: starting.recv()?? })
     }
 
     pub fn request(&self, chunk: u32, ask: RequestBody) -> Request {
@@ -75,9 +81,15 @@ impl Nodes {
         &self,
         asks: impl Iterator<Item = (NodeId, u32, SalvageRequest)>,
     ) -> Vec<Result<Answer, Unserved>> {
-        let requests = Vec::from_iter(
-            asks.map(|(node, chunk, ask)| (node, self.request(chunk, RequestBody::Salvage(ask)))),
-        );
+        let body = |chunk, ask| match self.snapshot {
+            None => RequestBody::Salvage(ask),
+            Some((_, chunks)) if u64::from(chunk) >= chunks => {
+                RequestBody::SalvageOf(SalvageView::Empty, ask)
+            }
+            Some((id, _)) => RequestBody::SalvageOf(SalvageView::Snapshot(id), ask),
+        };
+        let requests =
+            Vec::from_iter(asks.map(|(node, chunk, ask)| (node, self.request(chunk, body(chunk, ask)))));
         let nodes = Vec::from_iter(requests.iter().map(|(node, _)| *node));
         let answer = |(node, result): (NodeId, CallResult)| {
             let (response, payload) = result.ok_or(Unserved(node))?;

@@ -110,7 +110,7 @@ impl Cluster {
 
     /// A sentence for each fill that is running, or for each that is not.
     pub(super) fn explain_fills(&self, now: Time, running: bool) -> impl Iterator<Item = String> {
-        self.volumes.iter().filter_map(move |(&id, volume)| {
+        self.volumes_by_name().filter_map(move |(id, volume)| {
             let VolumeRecord { name, size_bytes, fill, .. } = &volume.record;
             let Fill { source, filled_bytes, .. } = fill.as_ref()?;
             if let Err(unknown @ Rejection::FillUnknown(_)) = self.with_reported_owner(id).check_filled(None) {

@@ -38,7 +38,6 @@ impl Cluster {
         for (volume, records) in volumes {
             let indexes = 0..records.len() as u32;
             self.volumes[&volume].chunks = records;
-            self.volumes[&volume].recent.was_loaded = true;
             indexes.for_each(|index| self.reindex(ChunkId { volume, index }));
         }
     }

@@ -306,7 +306,9 @@ impl Cluster {
             }
         }
         if is_decision && self.timelines.starts_at(revision) {
-            self.volumes.values_mut().for_each(|volume| volume.recent = Recent::default());
+            self.volumes
+                .values_mut()
+                .for_each(|volume| volume.recent = Recent { was_loaded: true, ..Recent::default() });
             self.owner_sessions = Sessions::new(self.timelines.current(), self.machine, self.started);
             self.staleness.unconfirmed = self.volumes.keys().map(|&volume| (volume, revision)).collect();
             let is_growing = |&id: &VolumeId| self.confirming_chunks(id).count() > 1;

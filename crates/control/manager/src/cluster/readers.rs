@@ -1,5 +1,6 @@
-//! Who reads each volume without owning it, and when it was last backed up. Both are only shown.
-//! A reader may also ask for floors.
+//! Who reads each volume without owning it, and when it was last backed up. A reader may also ask for floors.
+//!
+//! The list spares readers a rollback or a rename. From level 4, no reader's safety depends on it (C26).
 
 use std::collections::BTreeMap;
 
@@ -35,11 +36,6 @@ impl Readers {
         names
     }
 
-    /// One that reads the volume itself. Those of snapshots end their names with "(@SNAPSHOT)".
-    pub fn live(&self, now: Time, volume: VolumeId) -> Option<String> {
-        self.of(now, volume).into_iter().find(|name| !name.contains(" (@"))
-    }
-
     pub fn forget(&mut self, volume: VolumeId) {
         self.0.remove(&volume);
     }
@@ -48,7 +44,12 @@ impl Readers {
 impl Cluster {
     /// Takes a reader's sign of life.
     pub fn hear_reader(&mut self, now: Time, volume: VolumeId, report: &ReaderReport) {
-        if self.volumes.contains_key(&volume) {
+        if let Some(known) = self.volumes.get_mut(&volume) {
+            let name = printable(&report.name, 3 * MAX_NAME_BYTES);
+            // The readers of snapshots end their names with "(@SNAPSHOT)".
+            if !report.name.contains(" (@") {
+                known.recent.last_live_reader = Some((name.clone(), now));
+            }
             let readers = self.readers.0.entry(volume).or_default();
             readers.retain(|&token, it| now - it.reported_at < GATEWAY_SILENCE && token != report.token);
             // A full list must still show the reader that an upgrade would shut out first.
@@ -57,9 +58,22 @@ impl Cluster {
                 readers.pop_last();
             }
             if readers.len() < SHOWN_READERS {
-                let name = printable(&report.name, 3 * MAX_NAME_BYTES);
                 readers.insert(report.token, KnownReader { name, program: report.program, reported_at: now });
             }
+        }
+    }
+
+    /// Fails if something reads the volume itself, or if such a reader has had no time to report to this manager.
+    pub(super) fn check_no_live_reader(&self, now: Time, id: VolumeId) -> Result<(), Rejection> {
+        let volume = &self.volumes[&id];
+        match &volume.recent.last_live_reader {
+            Some((reader, at)) if now - *at < GATEWAY_SILENCE => {
+                Err(Rejection::HasReader { volume: volume.record.name.clone(), reader: reader.clone() })
+            }
+            _ if volume.recent.was_loaded && now - self.started < GATEWAY_SILENCE => {
+                Err(Rejection::ReadersNotYetHeard)
+            }
+            _ => Ok(()),
         }
     }
 

@@ -46,6 +46,8 @@ pub(super) struct Recent {
     pub shortfalls: BTreeMap<u32, Shortfall>,
     /// When the last node will stop listing an owner that has fallen silent. The silence may be older than this manager's clock.
     pub owner_faded: Option<(Epoch, Time)>,
+    /// The last to report of those that read the volume itself, and when it did. The list of readers may be full.
+    pub last_live_reader: Option<(String, Time)>,
     pub standbys: super::standbys::Standbys,
     pub plain_mount: Option<super::plain_mounts::PlainMount>,
 }

@@ -4,15 +4,14 @@
 //! fact, and a recovery finds it. Nothing takes the volume from that owner but another rollback. All the volumes of a request
 //! are taken in one transaction, and released in another.
 
-use parvol_api::{Owner, Rejection, Rollback, RollbackTarget, SnapshotState};
+use parvol_api::{
+    Owner, ROLLBACK_OWNER, Rejection, Rollback, RollbackTarget, SnapshotState, rollback_target,
+};
 use parvol_types::version::Level;
 use parvol_types::{Epoch, SnapshotId, Time, VolumeId};
 
 use super::snapshots::{SnapshotRecord, Stage, no_such_snapshot};
 use super::{Change, Cluster, VolumeRecord};
-
-/// The snapshot's name follows.
-pub(super) const OWNER: &str = "a rollback to @";
 
 /// What the owner of a volume that is being rolled back must do.
 #[derive(Clone, Copy, Debug)]
@@ -30,7 +29,7 @@ pub struct PendingRollback {
 
 impl VolumeRecord {
     pub(super) fn rollback_target(&self) -> Option<&str> {
-        self.owner.as_ref()?.name.strip_prefix(OWNER)
+        rollback_target(&self.owner.as_ref()?.name)
     }
 
     pub(super) fn check_no_rollback(&self) -> Result<(), Rejection> {
@@ -52,11 +51,25 @@ impl Cluster {
         if found.iter().all(|&(volume, snapshot)| self.has_just_gone_back_to(volume, snapshot.id)) {
             return Ok(Vec::new());
         }
+        // What has begun must be able to end.
+        let has_begun = |&(volume, snapshot): &(VolumeId, &SnapshotRecord)| {
+            self.with_reported_owner(volume).rollback_target() == Some(&snapshot.name)
+        };
+        if let Some(other) = found.iter().position(|it| it.1.id != found[0].1.id)
+            && !request.different_instants
+            && !found.iter().all(has_begun)
+        {
+            let name = |at: usize| request.targets[at].snapshot.to_string();
+            return Err(Rejection::DifferentInstants(name(0), name(other)));
+        }
         let mut changes = Vec::new();
         for (target, (volume, snapshot)) in request.targets.iter().zip(found) {
             let record = self.with_reported_owner(volume);
-            let owner =
-                Owner { name: format!("{OWNER}{}", snapshot.name), token: request.token, process: None };
+            let owner = Owner {
+                name: format!("{ROLLBACK_OWNER}{}", snapshot.name),
+                token: request.token,
+                process: None,
+            };
             self.check_confirmed(volume)?;
             self.check_not_rolled_back(volume)?;
             if record.rollback_target().is_none() {
@@ -121,17 +134,15 @@ impl Cluster {
     pub(super) fn check_unused(&self, now: Time, id: VolumeId) -> Result<(), Rejection> {
         let record = self.with_reported_owner(id);
         record.check_filled(None)?;
-        match (record.owner, self.readers.live(now, id)) {
-            (Some(owner), _) => Err(Rejection::Attached { volume: record.name, user: owner.name }),
-            (None, Some(reader)) => Err(Rejection::HasReader { volume: record.name, reader }),
-            (None, None) => Ok(()),
+        match record.owner {
+            Some(owner) => Err(Rejection::Attached { volume: record.name, user: owner.name }),
+            None => self.check_no_live_reader(now, id),
         }
     }
 
     pub(super) fn explain_rollbacks(&self) -> impl Iterator<Item = String> {
-        self.volumes
-            .values()
-            .filter_map(|it| Some(format!("Volume {}.", it.record.check_no_rollback().err()?)))
+        self.volumes_by_name()
+            .filter_map(|(_, it)| Some(format!("Volume {}.", it.record.check_no_rollback().err()?)))
     }
 
     fn check_still_owned(&self, rollback: &PendingRollback) -> Result<(), Rejection> {

@@ -215,7 +215,8 @@ impl Cluster {
     }
 
     pub(super) fn add_unserved_problems(&self, now: Time, status: &mut Status) {
-        let problems = abridge(self.volumes.keys().filter_map(|&id| self.explain_unserved(now, id)), |it| it);
+        let problems =
+            abridge(self.volumes_by_name().filter_map(|(id, _)| self.explain_unserved(now, id)), |it| it);
         if !problems.is_empty() {
             status.health = status.health.max(Health::Degraded);
         }
@@ -342,7 +343,7 @@ impl Cluster {
     }
 
     pub(super) fn standby_warnings(&self, now: Time) -> Vec<String> {
-        let volumes = || self.volumes.iter().map(|(&id, it)| (id, &it.record, &it.recent.standbys));
+        let volumes = || self.volumes_by_name().map(|(id, it)| (id, &it.record, &it.recent.standbys));
         let missed =
             volumes().flat_map(|(_, record, standbys)| standbys.missed(now).map(move |it| (record, it)));
         let mut warnings = abridge(missed, |(record, it)| {

@@ -59,11 +59,7 @@ impl Cluster {
     pub fn versions(&self, now: Time) -> Versions {
         let (level, next_level) = (self.level, next_level(&self.programs(now)));
         let members = self.members(now).map(|it| it.view(next_level > level && !it.works_at(next_level)));
-        let mut members = Vec::from_iter(members);
-        // Volumes are kept in the order of their ids, which are random.
-        let servers = members.partition_point(|it| matches!(it.role, MemberRole::Manager | MemberRole::Node));
-        members[servers..].sort_by(|a, b| a.name.cmp(&b.name));
-        Versions { level, next_level, members, pending_nodes: self.nodes_without_level() }
+        Versions { level, next_level, members: members.collect(), pending_nodes: self.nodes_without_level() }
     }
 
     /// The nodes that are not known to have stored the cluster's level.
@@ -157,7 +153,7 @@ impl Cluster {
             let (detail, program) = (&node.record.location.host, node.record.program);
             Seen { role: MemberRole::Node, name, detail, is_standby: false, program }
         });
-        let gateways = self.volumes.iter().flat_map(move |(&id, volume)| {
+        let gateways = self.volumes_by_name().flat_map(move |(id, volume)| {
             let name = &volume.record.name;
             let owner = self.owner_program(now, id).map(|program| {
                 let detail = volume.record.owner.as_ref().map_or("unknown", |owner| &owner.name);

@@ -14,12 +14,17 @@ use super::fills::Fill;
 use super::founding::Founder;
 use super::keys::Encryption;
 use super::records::RenamedAt;
-use super::{Change, Cluster, VolumeRecord};
+use super::{Change, Cluster, Volume, VolumeRecord};
 
 impl Cluster {
     /// The volume with this name.
     pub fn lookup(&self, name: &str) -> Result<VolumeId, Rejection> {
         self.names.get(name).copied().ok_or_else(|| Rejection::NoSuchVolume(printable(name, MAX_NAME_BYTES)))
+    }
+
+    /// For whatever people read. Volumes are kept in the order of their ids, which are random.
+    pub(super) fn volumes_by_name(&self) -> impl Iterator<Item = (VolumeId, &Volume)> {
+        self.names.values().map(|&id| (id, &self.volumes[&id]))
     }
 
     /// Makes a volume.
@@ -176,7 +181,7 @@ impl Cluster {
         let id = self.lookup(name)?;
         let record = &self.with_reported_owner(id);
         if request.owner.name.len() > 2 * MAX_NAME_BYTES
-            || request.owner.name.starts_with(super::rollbacks::OWNER)
+            || request.owner.name.starts_with(parvol_api::ROLLBACK_OWNER)
         {
             return Err(Rejection::BadOwner);
         }

@@ -90,6 +90,7 @@ impl Chunk {
             },
             RequestBody::Digest { .. }
             | RequestBody::Salvage(_)
+            | RequestBody::SalvageOf(..)
             | RequestBody::WithWatermark(..)
             | RequestBody::Handover(_)
             | RequestBody::UnconfirmedRead(..)
@@ -138,7 +139,7 @@ impl Chunk {
         match op {
             Op::Write(range) | Op::Zero(range) => self.store(range, data),
             Op::Cancel(_) => self.has_cancelled = true,
-            Op::Rollback(_) | Op::Note(_) => unreachable!("no script has one"),
+            Op::Rollback(_) | Op::Note(_) | Op::FenceReaders => unreachable!("no script has one"),
             Op::Freeze(id) => {
                 assert!(self.intent.is_none(), "a freeze within a cross-chunk write");
                 let copy = Self { sectors: self.sectors.clone(), ..Self::default() };

@@ -1,5 +1,6 @@
 //! The volume library against scripted nodes, in virtual time.
 
+mod cuts;
 mod failover;
 mod full;
 mod limits;

@@ -76,7 +76,7 @@ impl Group {
             Op::Abort(border) | Op::Resolve(border, _) => border.epoch <= epoch,
             Op::Write(_) | Op::Zero(_) | Op::Cancel(_) | Op::Freeze(_) => true,
             Op::Rollback(_) => self.settings.level >= Level::THIRD,
-            Op::Note(_) => self.settings.level >= Level::FOURTH,
+            Op::Note(_) | Op::FenceReaders => self.settings.level >= Level::FOURTH,
         };
         seq.0 > 0 && is_ordered && is_own_cross_chunk_write && is_well_formed(&op, self.settings.chunk_bytes)
     }

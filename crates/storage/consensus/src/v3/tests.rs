@@ -53,6 +53,7 @@ fn a_state() {
     done.insert(Seq(200));
     let chunk_state = ChunkState {
         notes: Default::default(),
+        readers_fenced_by: None,
         epoch: EPOCH.next(),
         done,
         previous: Some((EPOCH, IndexSet::through(Seq(5)))),

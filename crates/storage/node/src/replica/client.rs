@@ -3,7 +3,7 @@
 use parvol_consensus::{Asked, ChunkState, Expected, Round};
 use parvol_io::Conn;
 use parvol_types::freshness::Freshness;
-use parvol_types::request::{Outcome, RequestError};
+use parvol_types::request::{Applied, Outcome, RequestError};
 use parvol_types::{Epoch, Range, Term, Time};
 use parvol_wire::{Payload, RequestBody, Response, ResponseBody};
 
@@ -84,6 +84,14 @@ impl Request {
             return None;
         };
         self.freshness.as_ref().map(|_| (epoch, range))
+    }
+
+    /// What goes with the answer to a read: the owner's commands, or the fence for readers.
+    pub fn applied(&self, chunk_state: &ChunkState) -> Option<Applied> {
+        match self.ask {
+            RequestBody::Live(_) => chunk_state.readers_fence(),
+            _ => chunk_state.applied(self.ask.epoch()?, None),
+        }
     }
 
     /// The memory that it takes while it waits.

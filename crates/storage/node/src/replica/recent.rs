@@ -148,8 +148,12 @@ fn access_of(command: &Command) -> Option<(Range, Kind)> {
         | Op::PrepareZero(_, range, _)
         | Op::DecideZero(_, range) => Some((range, Kind::Write(command.fingerprint))),
         Op::Zero(range) => Some((range, Kind::Trim(command.fingerprint))),
-        Op::Cancel(_) | Op::Abort(_) | Op::Resolve(..) | Op::Freeze(_) | Op::Rollback(_) | Op::Note(_) => {
-            None
-        }
+        Op::Cancel(_)
+        | Op::Abort(_)
+        | Op::Resolve(..)
+        | Op::Freeze(_)
+        | Op::Rollback(_)
+        | Op::Note(_)
+        | Op::FenceReaders => None,
     }
 }

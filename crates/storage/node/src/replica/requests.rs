@@ -155,6 +155,7 @@ impl Replica {
                 Ok(Some(started))
             }
             RequestBody::Salvage(_)
+            | RequestBody::SalvageOf(..)
             | RequestBody::WithWatermark(..)
             | RequestBody::UnconfirmedRead(..)
             | RequestBody::Pledged(_)
@@ -179,8 +180,7 @@ impl Replica {
                     request.client.ticks =
                         Some(self.requests.recent.note_read(turn.context.now, range).count);
                 }
-                let applied =
-                    request.ask.epoch().and_then(|epoch| self.group.chunk_state().applied(epoch, None));
+                let applied = request.applied(self.group.chunk_state());
                 self.requests.reads.push(turn, request, started, applied, overlay);
             }
             Err(refusal) => self.park_or_refuse(turn, request, refusal),

@@ -113,6 +113,7 @@ pub(super) fn cost_bytes(op: Op) -> u64 {
         }
         Op::Zero(_) | Op::PrepareZero(..) | Op::DecideZero(..) => BLOCK_BYTES,
         Op::Abort(_) | Op::Resolve(..) | Op::Cancel(_) | Op::Freeze(_) | Op::Rollback(_) | Op::Note(_) => 0,
+        Op::FenceReaders => 0,
     }
 }
 
@@ -283,6 +284,7 @@ impl WriteThrottle {
                     | Op::Freeze(_)
                     | Op::Rollback(_)
                     | Op::Note(_)
+                    | Op::FenceReaders
             )
         {
             return false;

@@ -1,7 +1,8 @@
 //! A volume goes back to a snapshot on every replica, however that replica learns of it (C26).
 
 use bytes::Bytes;
-use parvol_client::{Reply, Request, RollbackStage, Volume};
+use parvol_client::{Failure, Reply, Request, RollbackStage, Volume};
+use parvol_io::virt::VirtNet;
 use parvol_types::Range;
 use parvol_types::limits::MIN_CHUNK_BYTES;
 
@@ -130,16 +131,21 @@ fn it_destroys_no_snapshot_that_a_manager_has_not_deleted() {
     check_on_the_third(&mut cluster, &[first]);
 }
 
+/// Bug 2822.
 #[test]
-fn a_reader_that_no_manager_knows_of_gets_nothing_until_it_has_ended() {
+fn a_reader_that_no_manager_knows_of_waits_until_it_has_ended_and_is_then_refused() {
     let (mut cluster, snapshots) = with_changes_to_undo();
-    let mut reader = Volume::open_read_only(cluster.layout(), Default::default()).unwrap();
-    let mut net = cluster.world.host([10, 0, 1, 3]).start();
-    assert_eq!(drive(&mut cluster, &snapshots[1], false), RollbackStage::Marked);
-    reader.submit(cluster.world.now(), Request::Read(Range::new(0, PAGE))).unwrap();
-    let mut read = |cluster: &mut Cluster| {
-        (0..300).find_map(|_| {
-            reader.step(cluster.world.now(), &mut net);
+    let open = |cluster: &Cluster, host| {
+        let mut reader = Volume::open_read_only(cluster.layout(), Default::default()).unwrap();
+        reader.set_opened_in(cluster.volume.epoch());
+        (reader, cluster.world.host([10, 0, 2, host]).start())
+    };
+    let ask = |cluster: &Cluster, reader: &mut Volume| {
+        reader.submit(cluster.world.now(), Request::Read(Range::new(0, PAGE))).unwrap();
+    };
+    let answer = |cluster: &mut Cluster, (reader, net): &mut (Volume, VirtNet)| {
+        (0..1000).find_map(|_| {
+            reader.step(cluster.world.now(), net);
             if let Some(query) = reader.poll_manager_query(cluster.world.now()) {
                 reader.handle_manager_reply(cluster.world.now(), Some(cluster.answer_reader(&query)));
             }
@@ -147,9 +153,27 @@ fn a_reader_that_no_manager_knows_of_gets_nothing_until_it_has_ended() {
             reader.poll().map(|it| it.result)
         })
     };
-    assert_eq!(read(&mut cluster), None);
+    let (mut waiting, mut idle) = (open(&cluster, 1), open(&cluster, 2));
+    assert_eq!(drive(&mut cluster, &snapshots[1], false), RollbackStage::Marked);
+    ask(&cluster, &mut waiting.0);
+    assert_eq!(answer(&mut cluster, &mut waiting), None);
     roll_back(&mut cluster, &snapshots[1]);
-    assert_eq!(read(&mut cluster), Some(Ok(Reply::Data(cluster.page(0)))));
+    let refusal = Some(Err(Failure::Fenced { certain: true }));
+    assert_eq!(answer(&mut cluster, &mut waiting), refusal);
+
+    // The chunk remembers it under later owners, without the snapshot, and after a restart.
+    let mut later = open(&cluster, 3);
+    delete(&mut cluster, snapshots[1].id);
+    cluster.take_over();
+    cluster.write(300..350);
+    cluster.settle();
+    (0..3).for_each(|at| cluster.cut_power(at));
+    (0..3).for_each(|at| cluster.boot(at));
+    cluster.read_back();
+    ask(&cluster, &mut idle.0);
+    assert_eq!(answer(&mut cluster, &mut idle), refusal);
+    ask(&cluster, &mut later.0);
+    assert_eq!(answer(&mut cluster, &mut later), Some(Ok(Reply::Data(cluster.page(0)))));
 }
 
 #[test]
