@@ -81,7 +81,8 @@ impl Cluster {
     fn is_behind_copy(&self, volume: VolumeId, copy: &[u8]) -> bool {
         self.volumes.get(&volume).zip(ChunkCopy::decode(copy)).is_some_and(|(volume, copy)| {
             copy.snapshots.revision > volume.snapshots.revision
-                || volume.record.merged_with(&copy.volume) != volume.record
+                || volume.record.merged_with(&copy.volume.without_rival_of(volume.record.epoch))
+                    != volume.record
         })
     }
 }

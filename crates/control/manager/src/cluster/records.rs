@@ -218,6 +218,13 @@ impl VolumeRecord {
         }
     }
 
+    /// Forgets its owner if that has the number of this epoch, and another timeline. Two managers have then each issued
+    /// one without knowing of the other, and the order of their timelines says nothing about which was later (C16).
+    pub(super) fn without_rival_of(self, epoch: Epoch) -> Self {
+        let is_rival = self.epoch.number == epoch.number && self.epoch != epoch;
+        if is_rival { Self { epoch: Epoch::default(), owner: None, ..self } } else { self }
+    }
+
     /// Takes on the latest of these epochs that replicas have seen, if it is later than the record's.
     pub(super) fn with_epochs(self, epochs: impl Iterator<Item = Epoch>) -> Self {
         let Some(epoch) = epochs.filter(|it| *it > self.epoch && it.number <= MAX_COUNTER).max() else {

@@ -386,12 +386,15 @@ pub(super) fn lacks_only_an_unmade_replica(
 /// The latest that any replica knows of the volume.
 fn volume_record(chunks: &Chunks) -> VolumeRecord {
     let found = || chunks.values().flatten();
-    let copies = found().map(|found| found.copy.volume.clone());
+    let logged = || found().map(|found| found.report.newest.epoch);
+    // A rival that is in no log has fenced nothing. To name it would stop the owner that has.
+    let last_fence = logged().max().unwrap_or_default();
+    let copies = found().map(|found| found.copy.volume.clone().without_rival_of(last_fence));
     let mut record = copies.reduce(|merged, copy| merged.merged_with(&copy)).expect("a volume has a replica");
     record.size_bytes = record.size_bytes.min(MAX_VOLUME_CHUNKS * record.chunk_bytes);
     // A fill that has not ended starts over, since the copies lack its progress.
     record.fill = record.fill.map(|fill| Fill { filled_bytes: 0, ..fill });
-    record.with_epochs(found().map(|found| found.report.newest.epoch))
+    record.with_epochs(logged())
 }
 
 fn chunk_records(

@@ -80,6 +80,38 @@ fn attach(world: &mut World) {
     world.settle();
 }
 
+/// Bug 2844. Only node 3 hears of an attachment that fences nothing. Restored metadata then gives its number to another owner.
+#[test]
+fn a_recovery_keeps_the_owner_that_has_fenced_and_not_a_forgotten_one_of_the_same_number() {
+    for (forgotten, live) in [(5, 6), (6, 5)] {
+        let attached_in = |timeline| {
+            let mut world = with_volume(3, 1);
+            world.decide(|cluster, _| Ok(cluster.begin_timeline(TimelineId(timeline)))).unwrap();
+            world.pass(A_WHILE);
+            attach(&mut world);
+            world
+        };
+        let (mut world, stale) = (attached_in(live), attached_in(forgotten).inventory(NodeId(3)));
+        let id = world.cluster.lookup("db").unwrap();
+        let epoch = world.cluster.latest_epoch(id).unwrap();
+        let mut survey = Survey::default();
+        for node in [1, 2].map(NodeId) {
+            let mut inventory = world.inventory(node);
+            inventory.report.replicas[0].newest.epoch = epoch;
+            survey.insert(world.nodes[&node].location.clone(), inventory);
+        }
+        survey.insert(world.nodes[&NodeId(3)].location.clone(), stale.clone());
+        world.node(3).up = false;
+        world.recover(&survey);
+        assert_eq!(world.cluster.latest_epoch(id), Some(epoch));
+        let changes = world.cluster.admit_inventory(world.now, &stale).unwrap();
+        assert!(
+            !changes.contains(&Change::Outdated(NodeId(3))),
+            "the recovery would be asked for again and again"
+        );
+    }
+}
+
 fn begin_snapshot(world: &mut World) {
     let request = CreateSnapshot { name: "monday".into(), token: 2 };
     world.decide(|cluster, now| cluster.create_snapshot(now, "db", &request, 0)).unwrap();
