@@ -42,6 +42,18 @@ So an election on a vouch costs one more round trip in the waived mode, to an ow
 Below level 3 there are no witnesses, and an owner that [cannot vouch](982-no-vouch-after-a-pause-or-a-new-manager.md) is overruled. An owner that nobody hears counts as [gone](../impossible.md#8-an-owner-that-is-silent) at any level: on real processes, a reader got 12 old pages of 12 beside a paused one.
 The same independent check timed rightful trusts in advance, once each: I/O was served 1.8 s after the restart beside an idle owner, and within 7.6 s beside a dead, paused or cut-off one, or none. It takes a word that is wrong, or [damage that leaves no mark](1462-damage-that-passes-for-torn.md).
 
+### An attempt for a stopped process
+A stopped process keeps its connections, so a candidate could refuse a manager's stand-in while the owner has one to it ([2387-connected-owner.patch](2387-connected-owner.patch)). Four seeds of each case, with a reader and with a takeover:
+
+| The owner | Without the patch | With it |
+|---|---|---|
+| has asked the two since the restart, and is then paused | The write is kept, since its objection stands. | The same. |
+| was paused before that | The write is lost. | The same. Its only connection was to the leader, which is the absent node. |
+| has lost its host, and the trust is right | The chunk serves. | It had no leader after 120 s, since nothing closes that connection. |
+
+So it gained nothing, and was not kept. To gain something, every owner would have to keep a connection to every node or to the manager, and they would have to ask its kernel for signs of life.
+That would still miss a paused machine and a cut link, and a standby's takeover would lose the write all the same.
+
 ### Why no more can be done
 
 | Case | What holds | Why not more |
@@ -55,4 +67,4 @@ The same independent check timed rightful trusts in advance, once each: I/O was 
 `node/tests/scenarios/trust_and_owner.rs`, and `the_first_election_of_a_period_needs_its_witnesses_even_if_they_are_waived` in the model, each of which loses the write with the fault `TrustOverrulesOwner`.
 The end of an era has two scenarios there, and `a_vouch_leaps_and_a_trust_does_not` in `types/src/vouch.rs`.
 The owner that wakes has one, and `an_owner_that_was_taken_for_gone_checks_the_chunks_that_went_on_without_it` in `manager/tests/owners.rs`.
-What is left is `known_issue_it_does_below_level_3`.
+What is left is `known_issue_one_that_was_paused_before_that_is` and `known_issue_it_does_below_level_3`.

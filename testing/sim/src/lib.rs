@@ -42,6 +42,7 @@ mod soak;
 mod storm;
 mod trust;
 mod trusted_damage;
+mod two_restores;
 mod unnoticed_restore;
 mod verification;
 mod violation;

@@ -39,7 +39,7 @@ enum Command {
         /// Play seeds whose volumes are encrypted.
         #[arg(long)]
         encrypted: bool,
-        /// Play only the seeds that begin with a rollback.
+        /// Play only the seeds that begin or end with a rollback.
         #[arg(long, conflicts_with_all = ["short_of_space", "partial_failures"])]
         rollbacks: bool,
         /// Play every seed in this mode. New seeds take turns otherwise.
@@ -86,7 +86,10 @@ fn main() -> ExitCode {
             let is_wanted = |plan: &Plan| {
                 (!short_of_space || plan.is_short_of_space())
                     && (!partial_failures || plan.partial_failure.is_some())
-                    && (!rollbacks || plan.rollback.is_some() || plan.has_unnoticed_restore)
+                    && (!rollbacks
+                        || plan.rollback.is_some()
+                        || plan.has_unnoticed_restore
+                        || plan.restores_two_disks)
             };
             let from = from + if snapshots { Plan::FIRST_WITH_SNAPSHOTS } else { 0 };
             let base = if encrypted { Plan::FIRST_ENCRYPTED } else { 0 };

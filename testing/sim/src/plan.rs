@@ -75,6 +75,8 @@ pub struct Plan {
     pub is_encrypted: bool,
     /// Whether the run ends with a damaged disk that `status` tells the operator to trust.
     pub trusts_damage: bool,
+    /// Whether it ends with two disks of one chunk that are restored at once.
+    pub restores_two_disks: bool,
     /// Whether another disk may fail once a damaged one has been repaired.
     pub damages_several_disks: bool,
     /// Whether most gateways run on storage servers.
@@ -180,6 +182,7 @@ impl Plan {
             has_readers: seed >= Self::FIRST_WITH_READERS && seed.is_multiple_of(3),
             is_encrypted: seed >= Self::FIRST_ENCRYPTED,
             trusts_damage: seed % 7 == 1,
+            restores_two_disks: is_crowded && seed % 7 == 2,
             damages_several_disks: seed % 13 < 9,
             has_shared_machines: seed % 5 == 2,
             mode: match seed % Self::FIRST_ENCRYPTED {
@@ -304,6 +307,7 @@ impl Plan {
             has_readers: false,
             is_encrypted: false,
             trusts_damage: false,
+            restores_two_disks: false,
             damages_several_disks: false,
             has_shared_machines: false,
             mode: Mode::Safe,

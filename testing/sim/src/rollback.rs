@@ -20,7 +20,7 @@ use crate::{Fault, Simulation, Violation};
 pub(crate) const ABSENCES: [Fault; 5] =
     [Fault::Kill, Fault::PowerLoss, Fault::Shutdown, Fault::Pause, Fault::Isolate];
 /// What the restored node may have forgotten beside writes: owners, terms and members.
-const EVENTS: [Fault; 8] = [
+pub(crate) const EVENTS: [Fault; 8] = [
     Fault::HoldUp,
     Fault::Reset,
     Fault::Pause,
@@ -31,7 +31,7 @@ const EVENTS: [Fault; 8] = [
     Fault::Drain,
 ];
 /// Long enough for an election, or for the manager's orders to arrive.
-const A_WHILE: Duration = Duration::from_secs(4);
+pub(crate) const A_WHILE: Duration = Duration::from_secs(4);
 
 /// What is set back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -125,7 +125,7 @@ impl Simulation {
     }
 
     /// Starts a fault in a burst of requests, and lets a moment or some seconds pass.
-    fn inflict_under_load(&mut self, fault: Fault, node: NodeId) -> Result<(), Violation> {
+    pub(crate) fn inflict_under_load(&mut self, fault: Fault, node: NodeId) -> Result<(), Violation> {
         self.inflict(fault, node);
         self.burst(20);
         let most = one_of(&mut self.rng, [Duration::from_millis(5), A_WHILE / 4, A_WHILE]);

@@ -109,6 +109,10 @@ impl Simulation {
         if self.plan.trusts_damage && !self.plan.is_short_of_space() {
             self.trust_a_damaged_disk()?;
         }
+        let is_sound = !self.plan.is_short_of_space() && self.machines.iter().all(|it| !it.is_damaged);
+        if self.plan.restores_two_disks && is_sound && !self.restore_two_disks()? {
+            return Ok(());
+        }
         self.demand_space_back()
     }
 

@@ -97,6 +97,41 @@ fn so_do_seeds_whose_terms_are_at_the_end_of_an_era() {
     }
 }
 
+/// Both modes, with and without readers. Each seed plays nothing else.
+fn with_two_restores() -> impl Iterator<Item = Plan> + Send {
+    let seeds = (Plan::FIRST_WITH_READERS..).take(EDGE_SEEDS as usize);
+    let seeds = seeds.flat_map(|seed| [seed, Plan::FIRST_WAIVED + seed]);
+    seeds.map(Plan::draw).filter(|it| !it.is_short_of_space()).map(|plan| Plan {
+        restores_two_disks: true,
+        rounds: 0,
+        partial_failure: None,
+        rollback: None,
+        has_unnoticed_restore: false,
+        fails_over: false,
+        trusts_damage: false,
+        ..plan
+    })
+}
+
+#[test]
+fn two_disks_that_are_restored_at_once_cause_no_wrong_answer() {
+    let soak = demand_promises("restores", with_two_restores(), threads());
+    for what in ["two restored disks that waited for the operator", "two restored disks that caught up"] {
+        assert!(soak.reached.get(what).is_some_and(|&times| times > 0), "never reached: {what}");
+    }
+}
+
+#[cfg(feature = "planted-faults")]
+#[test]
+fn they_do_if_nodes_ignore_how_far_a_disk_had_got() {
+    let plans = with_two_restores().map(|mut plan| {
+        plan.node.group.planted = Some(parvol_consensus::Fault::IgnorePositions);
+        plan
+    });
+    let is_caught = |soak: &parvol_sim::Soak| soak.failed.iter().any(|it| it.1.is_wrong_answer());
+    assert!(is_caught(&soak(plans, threads(), |soak| !is_caught(soak))));
+}
+
 #[test]
 fn a_seed_replays_exactly_on_any_thread() {
     let play = || (0..8).map(|seed| run(Plan::draw(seed), false)).collect::<Vec<_>>();

@@ -217,7 +217,37 @@ fn elections_that_use_up_an_era_do_not_enter_the_period_of_a_vouch() {
     });
 }
 
+const SUCCESSORS: [fn(&mut Cluster); 2] = [Cluster::attach_reader, Cluster::take_over];
+
+/// The owner's process is stopped, and keeps its connections. The manager says that it is gone.
+fn trust_beside_a_paused_owner(has_asked: bool, attach_successor: fn(&mut Cluster)) {
+    let mut cluster = restart_b(true, Cluster::start(1, never_restored));
+    if has_asked {
+        cluster.submit(Request::Read(Range::new(0, PAGE)));
+        idle(&mut cluster, 2);
+    }
+    let _connections = std::mem::replace(&mut cluster.net, cluster.world.host([10, 0, 1, 9]).start());
+    attach_successor(&mut cluster);
+    cluster.is_owner_gone = true;
+    trust_both(&mut cluster);
+    cluster.submit(Request::Read(Range::new(0, PAGE)));
+    read_once_a_is_back(cluster);
+}
+
+#[test]
+fn an_owner_that_has_asked_the_two_is_not_overruled_while_it_is_paused() {
+    SUCCESSORS.into_iter().for_each(|successor| under_seeds(|| trust_beside_a_paused_owner(true, successor)));
+}
+
 /// What is left of bug 2387.
+#[test]
+fn known_issue_one_that_was_paused_before_that_is() {
+    for successor in SUCCESSORS {
+        fails_under_seeds("the write is lost", || trust_beside_a_paused_owner(false, successor));
+    }
+}
+
+/// So is this.
 #[test]
 fn known_issue_it_does_below_level_3() {
     fails_under_seeds("the write is lost", || {
