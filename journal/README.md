@@ -24,6 +24,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [verify-digests.md](verify-digests.md): `volume verify` off the event loop, at the cost of what is written.
 - [ending-a-fork.md](ending-a-fork.md): why the branches of a fork are joined, and not [prevented](two-echoes.patch).
 - [deleting-the-fork-repair.md](deleting-the-fork-repair.md): a fork that remains is kept and named, and not joined.
+- [two-restored-disks.md](two-restored-disks.md): the simulator lets two disks of a chunk forget at once, and the model does not.
 - [full-rounds.md](full-rounds.md): why a gateway on a voter's machine waits for all three replicas, and what that costs.
 - [waiver.md](waiver.md): which machines need no witness against a resume, and where their signals are read.
 - [trust-in-advance.md](trust-in-advance.md): `never_restored` stands for `node trust`, and how often a power cut still needs a person.
@@ -905,3 +906,8 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2823](bugs/2823-the-list-of-readers-has-gaps.md): A rollback or a rename overlooked a reader that was reporting.
 - [2824](bugs/2824-salvage-undoes-a-rollback.md): A salvage had what a rollback undid.
 - [2825](bugs/2825-new-manager-skips-the-first-relays.md): A new manager did not wait for the first relays.
+- [2840](bugs/2840-balance-beside-a-mute-voter.md): A leader handed over for balance into an election that waited for a voter.
+- [2841](bugs/2841-resync-erases-a-branch.md): A resync erased the odd branch of a fork, unseen.
+- [2842](bugs/2842-answer-to-an-earlier-life.md): An answer to a leader's earlier life confirmed a read.
+- [2843](bugs/2843-leader-keeps-an-unwitnessed-write.md): A leader that lost one follower and the gateway kept the lead.
+- [2844](bugs/2844-recovery-fences-the-live-owner.md): A recovery fenced the live owner.

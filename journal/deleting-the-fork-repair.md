@@ -21,5 +21,5 @@ In 8,000 walks that make a fork without witnesses, 2,230 now end with a replica 
 - A replica stands aside even if the others have all its commands, in other slots. To tell that safely was most of the repair.
 - It does not vote, so a resumed leader that is untrusted may also need the operator's trust.
 - If all three logs differ, all three may stand aside, and only a salvage helps. With one voter gone for good, the same holds for the other two.
-- A forked follower that returns after the leader has released its entries cannot be compared. If its slots have the same terms, a resync replaces its branch unseen, as it did before.
+- A forked follower that returns after the leader has released its entries cannot be compared. If its slots have the same terms, a resync replaces its branch unseen, as it did before. That became [bug 2841](bugs/2841-resync-erases-a-branch.md).
 - A candidate still joins branches that share no slot and do not conflict. That drops nothing.

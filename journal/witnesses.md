@@ -39,4 +39,4 @@ Each step of a chunk that makes entries costs three announcements and three echo
 
 ## What remains
 The runs in [C8](../docs/guarantees.md#c8-time-never-decides-safety). Also, a witness's answer to a reader's round names only the chain and the round. An answer to the first life that reached the second, from both witnesses, would count.
-That takes two connections that carry nothing else in between, and no walk has done it. Only a number drawn after the read arrived would exclude it.
+That takes two connections that carry nothing else in between, and no walk has done it. Only a number drawn after the read arrived would exclude it. That became [bug 2842](bugs/2842-answer-to-an-earlier-life.md).

@@ -23,8 +23,7 @@ The other two are [bug 2463](2463-readers-wait-after-healing.md).
 Fixed seed 266 stalled while [pledges](../pledges.md) moved its timing, as on 8b827557. One node's disk hangs, and the operator trusts the two others. The first connects but answers no roll call, so the elections wait 4 s until it is lost,
 and a takeover then waits 5 s more. That is just over the bound of 10 s. It passes without them, which only hides that kind.
 
-Fixed seed 224 stalls in that way since [positions raise no revision](2562-new-manager-forgets-positions.md), which moved the timing of every seed. After the trust, the election takes 4.4 s, and the other chunks answer 5 s later.
-This one's leader applies the fence but loses the lead, probably to the preferred leader, whose roll call waits for the hung node again. Why three further terms elect nobody in the last 5 s was not traced.
+Fixed seed 224 met those two waits and then a third, which was [bug 2840](2840-balance-beside-a-mute-voter.md).
 
 ## Fix
 The dead connections of the fourth row are [fixed](2386-dead-connections-in-turn.md), and so is [seed 2692861002651](2385-vouch-waits-for-a-broken-leader.md).

@@ -73,6 +73,8 @@ pub struct Beliefs {
     pub is_unconfirmed: bool,
     /// How many timeouts it has had. Absent where every peer notices a restore.
     pub clock: Option<u64>,
+    /// How often it has been resumed without a peer noticing.
+    pub lives: u64,
     /// One bit for each node that is gone for good. A probe finds that out, whatever else the host believes.
     pub gone: u64,
     pub loses_the_silent: bool,
@@ -93,7 +95,12 @@ pub fn payloads_in(bytes: u64) -> usize {
 
 impl Beliefs {
     pub fn reset(&mut self) {
-        *self = Self { clock: self.clock, has_witnesses: self.has_witnesses, ..Self::default() };
+        *self = Self {
+            clock: self.clock,
+            lives: self.lives,
+            has_witnesses: self.has_witnesses,
+            ..Self::default()
+        };
     }
 
     pub fn set(&mut self, node: NodeId, link: Link) {
@@ -115,6 +122,10 @@ impl Links for Beliefs {
 
     fn clock(&self) -> Option<u64> {
         self.clock
+    }
+
+    fn nonce(&self) -> u64 {
+        self.lives
     }
 
     fn is_lost(&mut self, node: NodeId, call: RollCall) -> bool {

@@ -461,9 +461,11 @@ impl World {
         if self.owners_host == Some(at) {
             self.resume_owners();
         }
+        let is_new_life = !is_noticed && !planted!(self.setup, RepeatRoundTags);
         self.on_host(at, |host, out| {
             host.crash(out);
             host.resume(out);
+            host.process.iter_mut().for_each(|process| process.links.lives += u64::from(is_new_life));
             host.is_unproved &= is_noticed;
             host.made_before_setback.take_if(|_| !is_noticed || writes_at_once);
         })

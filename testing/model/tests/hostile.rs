@@ -186,8 +186,10 @@ impl Bedlam {
     fn copy(&mut self, at: usize) -> Option<()> {
         let source = self.groups.choose(&mut self.random)?;
         let (from, term, checkpoint) = (source.id(), source.term(), source.checkpoint());
-        let (term, since, checkpoint) =
-            self.tamper((term, self.groups[at].applied().prefix(), checkpoint))?;
+        let hashes = source.hashes_for_resync(self.groups[at].id());
+        let (term, since, checkpoint, hashes) =
+            self.tamper((term, self.groups[at].applied().prefix(), checkpoint, hashes))?;
+        self.groups[at].compare_before_resync(term, &hashes);
         self.groups[at].begin_resync(from, term, since, checkpoint.index);
         let stamp = self.tamper(checkpoint.chunk_state.last_write)?;
         self.groups[at].note_copied(stamp, None);

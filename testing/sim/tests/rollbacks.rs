@@ -675,7 +675,8 @@ fn resync_a_fork(planted: Option<NodeFault>) -> Outcome {
     let mut plan = Plan { faults: vec![Fault::RestoreMemory], ..Plan::plain(0) };
     (plan.node.group.retain_entries, plan.node.group.planted) = (2, planted);
     (plan.node.group.checkpoint_entries, plan.policy.repair_wait) = (1, 100 * LONG);
-    plan.node.group.also_planted = NO_WITNESSES;
+    // Otherwise C is set aside, as it is not at level 3.
+    plan.node.group.also_planted = [NO_WITNESSES, &[NodeFault::ResyncUnseen]].concat().leak();
     // The audit must not overwrite the difference.
     plan.workload.kinds = [0, 100, 0, 0];
     let (mut cluster, [a, b, c, _]) = start(plan)?;

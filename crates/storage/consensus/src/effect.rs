@@ -156,8 +156,8 @@ pub struct HardState {
     pub peer_copies: PeerCopies,
     /// Present while its blocks or its chunk state may show entries that only another replica has applied.
     pub foreign: Option<Foreign>,
-    /// Present if it has released entries that some voter may lack: every voter has had those through this slot.
-    pub unforked_through: Option<Index>,
+    /// Which of the entries that it has released every voter has had.
+    pub unforked: crate::Unforked,
     /// What it knows of lost writes.
     pub marks: LossMarks,
 }
@@ -177,7 +177,7 @@ impl HardState {
             log_only_after: None,
             peer_copies: PeerCopies::default(),
             foreign: None,
-            unforked_through: None,
+            unforked: Default::default(),
             marks: LossMarks::default(),
         }
     }
@@ -285,6 +285,12 @@ pub trait Links {
     /// notices, and replicas there compare no logs.
     fn clock(&self) -> Option<u64> {
         None
+    }
+
+    /// A number that depends on the requests so far and on when they came, so that it differs between the lives of a host
+    /// that is resumed from an image of its memory.
+    fn nonce(&self) -> u64 {
+        0
     }
 
     /// Whether a roll call may end without a node, because a fresh attempt to reach it has failed. That must become

@@ -63,8 +63,8 @@ pub use self::steady::SteadyState;
 use self::succession::Waiver;
 use crate::log::Log;
 use crate::{
-    Body, ChunkState, Effect, Entry, Foreign, HardState, Holding, Links, Message, PeerCopies, Settings,
-    Timer, Vouch,
+    Body, ChunkState, Effect, Entry, EntryHashes, Foreign, HardState, Holding, Links, Message, PeerCopies,
+    Settings, Timer, Vouch,
 };
 
 /// An entry that a replica found on its disk.
@@ -126,6 +126,8 @@ pub struct Group {
     readmitted_as_learner: Option<u64>,
     /// Every voter has had the same entries through this slot.
     unforked_through: Index,
+    /// Those of the first entries that it has released after that slot.
+    released_hashes: EntryHashes,
     /// The checkpoint of the last resync that it finished, and the term of that leader.
     last_resync: EntryId,
     /// Urgent saves in flight. No vote, request for one, or ack leaves until they are done.
@@ -155,6 +157,7 @@ impl Group {
                 *is_applied = Some(true);
             }
         }
+        let (unforked_through, released_hashes) = state.unforked.split(state.base);
         let mut group = Self {
             settings,
             me,
@@ -181,7 +184,8 @@ impl Group {
             roll: Roll::default(),
             rivals: Vec::new(),
             readmitted_as_learner: None,
-            unforked_through: state.unforked_through.unwrap_or(state.base),
+            unforked_through,
+            released_hashes,
             last_resync: EntryId::default(),
             unsaved: 0,
             saved_index: state.checkpoint.index,

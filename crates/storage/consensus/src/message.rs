@@ -348,7 +348,7 @@ pub enum Stage {
     Joined,
 }
 
-/// Numbers a leader's requests for confirmation within its term.
+/// Numbers a leader's requests for confirmation within its term. In a message it has a tag too, which only that leader reads.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Round(pub u64);
 

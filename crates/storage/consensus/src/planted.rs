@@ -149,6 +149,8 @@ pub enum Fault {
     MergeAnyBranches,
     /// A resync leaves the blocks of applied entries as they are, although some voter never had those.
     ResyncAfterApplied,
+    /// A follower takes a resync although its entries differ from those that the leader has released.
+    ResyncUnseen,
     /// A resync sends only the blocks that have changed on the leader.
     ResyncOnlyLeadersChanges,
     /// A follower does not notice that it lacks entries which it has acknowledged.
@@ -199,6 +201,8 @@ pub enum Fault {
     KeepAcksOfJoining,
     /// A voter that holds an entry of the leader's earlier life confirms an owner's read.
     ReadPastHeldEntries,
+    /// In the model, a resumed leader gives its rounds the tags that its earlier life did.
+    RepeatRoundTags,
 }
 
 /// Whether the settings have this [`Fault`] switched on.
@@ -226,6 +230,7 @@ impl Fault {
     /// Together these remove every way to notice or end a fork.
     pub const NO_FORK_REPAIR: &[Self] = &[
         Self::IgnoreForks,
+        Self::ResyncUnseen,
         Self::ResyncAfterApplied,
         Self::ResyncOnlyLeadersChanges,
         Self::TrustOrdinaryElections,

@@ -66,7 +66,7 @@ layout!([V3] {
         checkpoint: Checkpoint,
         log_only_after: Option<Index>,
         peer_copies: PeerCopies,
-    } without { foreign: None, unforked_through: None, marks: Default::default() };
+    } without { foreign: None, unforked: Default::default(), marks: Default::default() };
     struct ChunkState {
         epoch: Epoch,
         done: IndexSet<Seq>,

@@ -41,7 +41,7 @@ layout!([V4] {
         log_only_after: Option<Index>,
         peer_copies: PeerCopies,
         foreign: Option<Foreign>,
-        unforked_through: Option<Index>,
+        unforked: crate::Unforked,
     } without { marks: Default::default() };
     struct Foreign { provenance: Provenance } without { slots: None };
 });
@@ -173,7 +173,7 @@ mod tests {
             Snapshots { held: vec![(SnapshotId(304), Index(11))], last_deleted: SnapshotId(305) };
         chunk_state.ahead.insert(Index(3), Seq(5));
         chunk_state.ahead.insert(Index(4), Seq(2));
-        state.unforked_through = Some(Index(9));
+        state.unforked = crate::Unforked::Through(Index(9));
         state.foreign = Some(
             Provenance { last: EntryId { index: Index(6), term: Term(7) }, term_history: Term(8) }.into(),
         );

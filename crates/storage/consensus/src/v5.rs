@@ -22,7 +22,7 @@ layout!([V5] {
         log_only_after: Option<Index>,
         peer_copies: PeerCopies,
         foreign: Option<Foreign>,
-        unforked_through: Option<Index>,
+        unforked: crate::Unforked,
     } without { marks: Default::default() };
     struct TermHistory { terms: Vec<(Term, Index)>, skipped: Vec<Index>, trusts: Trusts };
     struct Trusts { 0: Vec<Trust> };

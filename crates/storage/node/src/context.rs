@@ -32,6 +32,8 @@ pub(crate) struct NodeContext {
     pub config: Config,
     pub now: Time,
     pub rng: ChaCha8Rng,
+    /// The sum of the tags of all requests so far.
+    pub request_tags: u64,
     pub store: Store,
     pub disk: DiskId,
     pub trust: TrustId,

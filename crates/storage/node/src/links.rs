@@ -55,6 +55,11 @@ impl Links for GroupLinks<'_> {
         Some(self.context.now.nanos)
     }
 
+    fn nonce(&self) -> u64 {
+        // The product's upper bits depend on all of the factor's.
+        (self.context.request_tags ^ self.context.now.nanos).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48
+    }
+
     fn is_lost(&mut self, node: NodeId, call: RollCall) -> bool {
         let is_lost = self.context.peers.is_lost(node, call, self.context.now);
         if !is_lost {

@@ -308,6 +308,8 @@ pub enum GroupMessage {
     Assignment(AssignmentMessage),
     /// From level 3 on: like `Resync`, for a `Trim` or a `Piece`. The leader's blocks show just these slots.
     ResyncShowing(u64, ResyncMessage, IndexSet<Index>),
+    /// From level 4 on: like `Resync`, for a `Begin`. The follower first compares its entries with these.
+    ResyncComparing(u64, ResyncMessage, parvol_consensus::EntryHashes),
 }
 
 /// What a replica that may have missed orders asks of another member, and the answers.

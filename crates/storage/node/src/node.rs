@@ -131,6 +131,7 @@ impl Node {
                 config,
                 now,
                 rng,
+                request_tags: 0,
                 store,
                 disk: found.disk,
                 trust: found.trust,

@@ -195,6 +195,12 @@ impl Peers {
         is_lost
     }
 
+    /// Whether an election might now wait seconds for this peer, which does not work and yet is not lost.
+    pub fn may_hold_up_election(&mut self, node: NodeId, now: Time) -> bool {
+        (!self.table.is_up(node) || self.probes.is_mute(node))
+            && !self.is_lost(node, RollCall { began: now.nanos, occasion: Occasion::Election }, now)
+    }
+
     pub fn configure(&mut self, hello: Hello, addresses: &[NodeAddress], now: Time) {
         self.dialer.set_hello(hello);
         self.former = self.table.ids().collect();

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use parvol_consensus::{Checkpoint, IndexSet};
+use parvol_consensus::{Checkpoint, EntryHashes, IndexSet};
 use parvol_types::limits::{SECTOR_BYTES, space_for_entry};
 use parvol_types::{Index, ReplicaId, Term};
 
@@ -23,7 +23,7 @@ pub struct Stream {
 /// through the sectors twice, the first time for the trimmed ones only. A place counts both rounds.
 #[derive(Clone, Debug, Hash)]
 pub enum Piece {
-    Begin,
+    Begin(EntryHashes),
     /// The flag says that it may use the headroom. The set is of the slots that the leader shows.
     Block(usize, Block, bool, Option<IndexSet<Index>>),
     End(Box<Checkpoint>, WriteId),
@@ -114,7 +114,8 @@ impl Process {
         }
         let stream = Stream { term: self.group.term(), since, through: checkpoint.index };
         self.outgoing.push(Outgoing { to, stream, checkpoint, intent_payload, stage: Stage::Sending });
-        out.events.push(Event::Send(to, Packet::Piece(stream, 0, Piece::Begin)));
+        out.events
+            .push(Event::Send(to, Packet::Piece(stream, 0, Piece::Begin(self.group.hashes_for_resync(to)))));
     }
 
     pub(super) fn on_next(
@@ -168,8 +169,9 @@ impl Process {
     ) {
         let expected = self.incoming == Some(Incoming { stream, next: n });
         let next = match piece {
-            Piece::Begin if self.group.begin_resync(from, stream.term, stream.since, stream.through) => {
-                Some(1)
+            Piece::Begin(hashes) => {
+                self.group.compare_before_resync(stream.term, &hashes);
+                self.group.begin_resync(from, stream.term, stream.since, stream.through).then_some(1)
             }
             Piece::Block(..) | Piece::End(..) if !expected => return,
             // The copy waits until it is cut short or broken off.
@@ -206,7 +208,7 @@ impl Process {
                 out.sights.note(Sight::CopiedIntent, taken && intent.is_some());
                 None
             }
-            Piece::Begin | Piece::Block(..) => None,
+            Piece::Block(..) => None,
         };
         if expected || next.is_some() {
             self.incoming = next.map(|next| Incoming { stream, next });

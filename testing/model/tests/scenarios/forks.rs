@@ -2,8 +2,9 @@
 
 use parvol_consensus::Body;
 use parvol_model::{Envelope, Job, Link, Promise, Step, Violation, World};
+use parvol_types::version::Level;
 
-use super::restores::{FIRST, Run, SECOND, attached, guards, read, restart, take_over, then, write};
+use super::restores::{FIRST, Run, SECOND, attached, guards, read, restart, settle, take_over, then, write};
 use super::roll_calls::{ALL, assert_kept_aside, fork, holds, snapshot};
 use super::{A, B, C, P, Q, carries};
 
@@ -60,12 +61,32 @@ fn release_both_branches(world: &mut World) -> Run {
     then(world, &[Step::ResumeUnnoticed(A), Step::Submit(0, A)], &[A, C])
 }
 
-guards!(ResyncAfterApplied, Final, fn a_resync_mends_a_fork_that_the_follower_released_before_a_restart(world) {
+guards!(ResyncAfterApplied, Final, at Level::THIRD, fn a_resync_mends_a_fork_that_the_follower_released_before_a_restart(world) {
     release_both_branches(&mut world)?;
     restart(&mut world, B)?;
     then(&mut world, &[Step::Submit(1, A)], &[A, C])?;
     then(&mut world, &[Step::Compact(A), Step::Announce(B)], &ALL)?;
 });
+
+/// Bug 2841. Neither side has the entries any more, nor has run since it had them.
+#[test]
+fn from_level_4_on_that_follower_keeps_its_branch() -> Run {
+    for leader in [A, C] {
+        let mut world = attached(|setup| setup.black_box = true)?;
+        release_both_branches(&mut world)?;
+        then(&mut world, &[Step::Submit(1, A)], &[A, C])?;
+        settle(&mut world, &[A, C])?;
+        for at in [A, C] {
+            then(&mut world, &[Step::Compact(at)], &[A, C])?;
+            world.flush(at)?;
+        }
+        ALL.into_iter().try_for_each(|at| restart(&mut world, at))?;
+        world.elect(leader, 2, &ALL)?;
+        assert_eq!(world.blocks(B), [0, 2]);
+        assert_kept_aside(&mut world, B)?;
+    }
+    Ok(())
+}
 
 #[test]
 fn a_branch_is_not_given_up_for_other_commands_of_the_same_numbers() -> Run {
@@ -132,7 +153,7 @@ guards!(MergeAnyBranches, Ordered, fn an_election_does_not_join_branches_that_sh
 });
 
 // B is lost at a takeover, and returns once the log is released.
-guards!(ResyncOnlyLeadersChanges, Final, fn a_resync_removes_a_write_that_only_the_followers_branch_has(world) {
+guards!(ResyncOnlyLeadersChanges, Final, at Level::THIRD, fn a_resync_removes_a_write_that_only_the_followers_branch_has(world) {
     release_both_branches(&mut world)?;
     then(&mut world, &[Step::Link(A, B, Link::Down)], &[A, C])?;
     take_over(&mut world, 2, &[A, C])?;

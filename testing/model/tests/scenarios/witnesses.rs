@@ -304,3 +304,30 @@ guards!(ReadPastHeldEntries, Fresh, fn the_holder_does_not_confirm_their_read(wo
     then(&mut world, &[Step::Read(FIRST, Q, A)], &[A, B])?;
     take_over(&mut world, 1, &ALL)?;
 });
+
+/// B answers A's round for a read. Those answers are late, and reach A's second life, which asks with the same numbers.
+fn answer_a_round_of_the_first_life(world: &mut World, read: Step, meanwhile: fn(&mut World) -> Run) -> Run {
+    take_image(world, A)?;
+    world.step(read)?;
+    let late = world.run_if(|it| (it.from, it.to) != (B, A))?;
+    assert!(!late.is_empty());
+    meanwhile(world)?;
+    [Step::ResumeUnnoticed(A), read].into_iter().try_for_each(|step| world.step(step))?;
+    late.into_iter().for_each(|envelope| world.post(envelope));
+    world.run_if(|it| it.to != B && !is_owners(it))?;
+    world.step(Step::Announce(B))
+}
+
+// Bug 2842.
+guards!(RepeatRoundTags, Fresh, fn an_echo_to_an_earlier_life_is_no_witness_to_a_readers_read(world) {
+    answer_a_round_of_the_first_life(&mut world, Step::ReadLive(P, A), |world| {
+        then(world, &[Step::Submit(0, A)], &[A, B])
+    })?;
+});
+
+guards!(RepeatRoundTags, OneWriter, fn nor_does_a_reply_to_it_confirm_a_fenced_owners_read(world) {
+    answer_a_round_of_the_first_life(&mut world, Step::Read(FIRST, P, A), |world| {
+        take_over(world, 2, &ALL)?;
+        then(world, &[Step::Submit(2, A)], &ALL)
+    })?;
+});

@@ -4,7 +4,7 @@ use parvol_types::{EntryId, Index, Range, ReplicaId};
 
 use super::leadership::Progress;
 use super::{Group, Role};
-use crate::{Body, Checkpoint, Demand, Effect, Entry, HardState, Links, Stage};
+use crate::{Body, Checkpoint, Demand, Effect, Entry, HardState, Links, Stage, Unforked};
 
 impl Group {
     /// The state at the applied prefix. Blocks that are read after this call go with it.
@@ -160,6 +160,7 @@ impl Group {
             leader.followers.iter_mut().for_each(|peer| peer.keep_room_for_sent(&self.log, through));
             leader.chain.iter_mut().for_each(|chain| chain.release(through));
         }
+        self.keep_hashes_through(through);
         self.log.base = self.log.base.max(through);
         self.forget_old_terms();
         self.save(false);
@@ -194,7 +195,7 @@ impl Group {
             peer_copies: self.peer_copies.clone(),
             foreign: self.foreign.clone(),
             marks: self.marks,
-            unforked_through: Some(self.unforked_through).filter(|&slot| slot < self.log.base),
+            unforked: Unforked::new(self.unforked_through, self.log.base, &self.released_hashes),
         }
     }
 

@@ -182,6 +182,7 @@ impl Group {
         );
         (self.chunk_state, self.foreign) = (reset.checkpoint.chunk_state, Some(reset.source.into()));
         (self.incarnation, self.peer_copies) = (successor(self.incarnation), PeerCopies::default());
+        self.released_hashes = Default::default();
         self.save(true);
         old.discard(&mut self.effects);
     }

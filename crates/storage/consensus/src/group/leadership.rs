@@ -58,6 +58,8 @@ pub(super) struct Progress {
     pub stage: Stage,
     pub untrusted: bool,
     pub stored: IndexSet<Index>,
+    /// The last slot that it has acknowledged, even if that does not count.
+    pub last_acked: Index,
     pub applied: Index,
     pub synced: Index,
     pub base: Index,
@@ -224,6 +226,9 @@ impl Group {
         self.reserve_room(links);
         self.announce_commits_that_end_a_debt(links);
         self.advance_readmission(links);
+        if let Role::Leader(leader) = &mut self.role {
+            leader.rounds.draw_tag(links);
+        }
         self.advance_witnesses(links);
         self.release_readers();
         self.replicate(links);

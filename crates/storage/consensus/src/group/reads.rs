@@ -1,5 +1,7 @@
 //! Reads without a lease: after a read arrives, a majority confirms that the term has not ended.
 
+use std::collections::VecDeque;
+
 use parvol_types::reader::Borders;
 use parvol_types::request::{CrossChunkId, Decision, RequestError};
 use parvol_types::{Epoch, Index, Range, ReplicaId};
@@ -20,7 +22,17 @@ pub(super) struct Rounds {
     pub watched: Round,
     pub agreed: Round,
     pub repeat: bool,
+    /// No read waits for this one or an earlier one.
+    over: Round,
+    /// The tags of the latest ones, through `tagged`.
+    tags: VecDeque<u16>,
+    tagged: Round,
 }
+
+/// A round's number has this many bits, and its tag is sent above them.
+const NUMBER_BITS: u32 = 48;
+/// A read that has waited for so many later rounds needs a new one, which its repeat brings.
+const MOST_TAGS: usize = 4096;
 
 impl Rounds {
     pub fn check_invariants(&self) {
@@ -38,6 +50,39 @@ impl Rounds {
     pub fn next(&mut self) -> Round {
         self.wanted = Round(self.sent.0 + 1);
         self.wanted
+    }
+
+    /// Draws the tag of a new round, after its reads have arrived. A resumed leader uses its numbers again, and must not take
+    /// an answer to its earlier life for one that was given since (C8).
+    pub fn draw_tag(&mut self, links: &impl Links) {
+        if self.tagged == self.wanted {
+            return;
+        }
+        self.over = if self.agreed < self.watched {
+            self.over.max(self.agreed.min(self.confirmed))
+        } else {
+            self.confirmed
+        };
+        self.tags.push_back(links.nonce() as u16);
+        self.tagged = self.wanted;
+        let kept = ((self.tagged.0 - self.over.0) as usize).min(MOST_TAGS);
+        self.tags.drain(..self.tags.len().saturating_sub(kept));
+    }
+
+    /// What a round is called in messages.
+    pub fn name(&self, round: Round) -> Round {
+        Round(round.0 | u64::from(self.tag(round).unwrap_or(0)) << NUMBER_BITS)
+    }
+
+    /// The round that an answer with this name is for, unless this life has not asked for it.
+    pub fn named(&self, name: Round) -> Option<Round> {
+        let (round, tag) = (Round(name.0 % (1 << NUMBER_BITS)), (name.0 >> NUMBER_BITS) as u16);
+        (round <= self.over || self.tag(round) == Some(tag)).then_some(round)
+    }
+
+    fn tag(&self, round: Round) -> Option<u16> {
+        let age = usize::try_from(self.tagged.0.checked_sub(round.0)?).ok()?;
+        self.tags.iter().nth_back(age).copied()
     }
 }
 
@@ -176,7 +221,7 @@ impl Group {
             if leader.progress(from).is_some() && !self.roll.awaits(from) {
                 self.roll.open(from, true);
             }
-        } else if round <= leader.rounds.sent
+        } else if let Some(round) = leader.rounds.named(round)
             && let Some(peer) = leader.follower(from)
         {
             peer.confirmed = peer.confirmed.max(round);
@@ -204,7 +249,8 @@ impl Group {
                 .followers
                 .iter()
                 .filter(|peer| links.is_up(peer.id.node) && leader.awaits_confirmation(peer));
-            self.effects.extend(asked.map(|peer| send(self.term, peer.id, Body::ReadIndex(round))));
+            let name = leader.rounds.name(round);
+            self.effects.extend(asked.map(|peer| send(self.term, peer.id, Body::ReadIndex(name))));
         }
         if leader.rounds.confirmed == round {
             return;

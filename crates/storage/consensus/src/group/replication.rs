@@ -217,6 +217,7 @@ impl Group {
             // The rest counts once it knows how much is committed, and no entry may be coming to tell it.
             peer.asked &= !can_tell || peer.stored.includes(&ack.stored);
         }
+        peer.last_acked = peer.last_acked.max(ack.stored.last());
         peer.in_transit.remove_stored(&peer.stored);
         // Becoming log-only raises the applied prefix, so no overtaken ack can hide that.
         if ack.applied >= peer.applied {

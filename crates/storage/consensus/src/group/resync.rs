@@ -3,14 +3,18 @@
 //! The host moves the blocks. They show only entries that are applied on the leader, and so final.
 //! A half-received copy therefore leaves the follower's old checkpoint valid, and it stays a voter.
 
+use parvol_types::limits::MAX_COUNTER;
+use parvol_types::version::Level;
 use parvol_types::{EntryId, Index, ReplicaId, Term};
 
+use super::echoes::chain_after;
 use super::{Group, Role};
-use crate::{Checkpoint, CommitInfo, IndexSet, Reset, Stage};
+use crate::entry_hashes::HASHED_WINDOWS;
+use crate::{Checkpoint, CommitInfo, Entry, EntryHashes, IndexSet, Reset, Stage};
 
 impl Group {
     /// The slot after which a resync must bring this replica every change. Entries that some voter lacks may be on
-    /// a branch of a fork, and a leader that has released its own cannot compare them.
+    /// a branch of a fork that no [comparison](Self::compare_before_resync) has shown.
     pub fn resync_since(&self) -> Index {
         if planted!(self.settings, ResyncAfterApplied) {
             return self.blocks_through();
@@ -36,6 +40,46 @@ impl Group {
         if self.log.accepted.known.prefix() >= commit_info.base {
             self.has_unsaved_copies |= self.unforked_through < self.log.base.min(commit_info.stored_by_all);
             self.unforked_through = self.unforked_through.max(commit_info.stored_by_all);
+        }
+    }
+
+    /// Call this before it releases the entries through a slot.
+    pub(super) fn keep_hashes_through(&mut self, slot: Index) {
+        let kept = std::mem::take(&mut self.released_hashes);
+        self.released_hashes = self.add_hashes(kept, slot);
+    }
+
+    /// Adds those of the first entries that some voter may lack, as far as the log has them, and no further than `last`.
+    fn add_hashes(&self, mut hashes: EntryHashes, last: Index) -> EntryHashes {
+        // A leader can name any slot.
+        let after = self.unforked_through.min(Index(MAX_COUNTER));
+        let last = last.min(Index(after.0 + HASHED_WINDOWS * self.settings.window));
+        let is_covered = |entry: &&Entry| entry.id.index <= last && self.settings.level >= Level::FOURTH;
+        let entries = self.log.after(self.log.base.max(after)).take_while(is_covered);
+        hashes.advance(after, entries.map(|entry| (entry.id.index, chain_after(0, entry))));
+        hashes
+    }
+
+    /// What a leader shows a follower at the start of a resync. It has applied those entries, so a majority has held them.
+    /// It leaves out the slots that the follower has not reached, which are nearly all, and would clog a slow link.
+    pub fn hashes_for_resync(&self, to: ReplicaId) -> EntryHashes {
+        let peer = if let Role::Leader(leader) = &self.role { leader.progress(to) } else { None };
+        // Until a follower has answered again, nothing is known of what it holds.
+        let last = peer.filter(|it| it.heard).map_or(Index(u64::MAX), |it| it.last_acked);
+        self.add_hashes(self.released_hashes.clone(), self.log.applied.prefix()).through(last)
+    }
+
+    /// Takes those hashes, just before [`begin_resync`](Self::begin_resync). If this replica has another entry under one of
+    /// their names, its branch is the odd one. It is then set aside, and refuses the resync.
+    pub fn compare_before_resync(&mut self, term: Term, theirs: &EntryHashes) {
+        if term != self.term || self.stage() == Stage::Unaware || self.is_leader() || self.is_set_aside() {
+            return;
+        }
+        let mine = self.add_hashes(self.released_hashes.clone(), Index(u64::MAX));
+        let own_name = |slot| self.log.accepted.term_history.entry_at(slot);
+        let is_rival = |slot| own_name(slot).is_some_and(|id| self.leaders_term_history().keeps(id));
+        if mine.differences(theirs).any(is_rival) && !planted!(self.settings, ResyncUnseen) {
+            self.set_aside();
         }
     }
 
@@ -123,6 +167,8 @@ impl Group {
         (self.chunk_state, self.log_only_after) = (checkpoint.chunk_state, log_only_after);
         (self.log.applied, self.log.base) = (IndexSet::through(checkpoint.index), checkpoint.index);
         self.log.review();
+        // They may be of a branch that the resync has replaced.
+        self.released_hashes = EntryHashes::default();
         if log_only_after.is_none() {
             self.last_resync = EntryId { index: checkpoint.index, term: self.term };
         }

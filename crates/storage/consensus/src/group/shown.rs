@@ -124,7 +124,7 @@ impl Group {
         self.note_copied(slots.last(), Some(&slots));
     }
 
-    fn leaders_term_history(&self) -> &TermHistory {
+    pub(super) fn leaders_term_history(&self) -> &TermHistory {
         &self.log.offered.as_deref().unwrap_or(&self.log.accepted).term_history
     }
 

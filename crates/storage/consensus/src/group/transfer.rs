@@ -7,9 +7,10 @@
 //! A transfer that fails is followed by a pause, in which the leader admits entries and starts no other. A needed one has
 //! also failed if the same replica is the next to lead, as it is if only it hears some voter.
 
-use parvol_types::{NodeId, ReplicaId};
+use parvol_types::{Index, NodeId, ReplicaId};
 
 use super::leadership::Leader;
+use super::witnesses::Witnesses;
 use super::{Group, Role, send};
 use crate::Body;
 
@@ -49,6 +50,16 @@ impl Leader {
     /// Whether a transfer, or the pause after one, waits for a timeout.
     pub(super) fn is_timing_transfer(&self) -> bool {
         self.transfer.is_some() || self.failed_transfers.pause_timeouts > 0
+    }
+
+    /// The last slot that a successor must have. Entries for which this leader finds no witnesses have not left it, and are
+    /// dropped when it steps down. The successor may hear the witnesses that it does not (C7).
+    fn last_to_hand_over(&self) -> Index {
+        if self.witnesses.as_ref().is_some_and(Witnesses::is_overdue) {
+            self.last_witnessed()
+        } else {
+            self.last
+        }
     }
 
     pub(super) fn awaits_successor(&self) -> bool {
@@ -126,12 +137,11 @@ impl Group {
 
     pub(super) fn advance_transfer(&mut self) {
         if let Role::Leader(leader) = &mut self.role
+            && leader.transfer.is_some()
+            && let last = leader.last_to_hand_over()
             && let Some(transfer) = leader.transfer.as_mut().filter(|transfer| !transfer.told)
-            && self.log.applied.prefix() == leader.last
-            && leader
-                .followers
-                .iter()
-                .any(|peer| peer.id == transfer.to && peer.stored.prefix() == leader.last)
+            && self.log.applied.prefix() == last
+            && leader.followers.iter().any(|peer| peer.id == transfer.to && peer.stored.prefix() == last)
         {
             transfer.told = true;
             self.told_successor = transfer.is_needed.then_some(transfer.to);

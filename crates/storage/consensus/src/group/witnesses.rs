@@ -128,6 +128,11 @@ impl Witnesses {
         self.is_waived || self.word(voter).agreed.round >= round
     }
 
+    /// Whether a decision has long lacked both the owner and a voter that is lost.
+    pub fn is_overdue(&self) -> bool {
+        self.question.is_some_and(|it| it.timeouts >= TIMEOUTS_BEFORE_ASKING)
+    }
+
     /// Whether something that was announced still lacks witnesses.
     pub fn is_waiting(&self) -> bool {
         !self.agreed.covers(self.announced_to_owner)
@@ -344,7 +349,8 @@ impl Group {
         }
         let members = earlier_members.as_ref().unwrap_or(&leader.members);
         witnesses.seat(self.me, members);
-        let name = [self.term.0, wanted.round.0].into_iter().fold(witnesses.last_value(), mix);
+        let name =
+            [self.term.0, leader.rounds.name(wanted.round).0].into_iter().fold(witnesses.last_value(), mix);
         witnesses.count((self.me, members), (name, wanted), |node, word| {
             let call = RollCall { began: *word.owed_since.get_or_insert(now), occasion: Occasion::Request };
             (word.is_late || !links.is_up(node)) && links.is_lost(node, call)
@@ -361,13 +367,14 @@ impl Group {
         if !witnesses.announced.covers(for_voters) {
             witnesses.announced = for_voters;
             for &(to, _) in witnesses.voters.iter().filter(|it| !it.1.trusted.covers(for_voters)) {
-                let body = Body::Announce(chain.clone(), for_voters.round);
+                let body = Body::Announce(chain.clone(), leader.rounds.name(for_voters.round));
                 self.effects.push(send(self.term, to, body));
             }
         }
         if !witnesses.announced_to_owner.covers(for_owner) {
             witnesses.announced_to_owner = for_owner;
-            let announcement = Announcement::Entries(chain.clone(), wanted.round.0, Default::default());
+            let announcement =
+                Announcement::Entries(chain.clone(), leader.rounds.name(wanted.round).0, Default::default());
             self.effects.push(Effect::AskOwner(self.term, announcement));
         }
     }
@@ -402,7 +409,10 @@ impl Group {
                 let is_foreign = leader.witnesses.as_ref().is_some_and(is_rival);
                 match is_foreign && !planted!(self.settings, CountAnyEcho) {
                     true => Err(AnotherLife),
-                    false => Ok(Reach { slot: edge.0, round: Round(round).min(leader.rounds.sent) }),
+                    false => Ok(Reach {
+                        slot: edge.0,
+                        round: leader.rounds.named(Round(round)).unwrap_or_default(),
+                    }),
                 }
             }
             Role::Follower(_) => Ok(Reach::default()),

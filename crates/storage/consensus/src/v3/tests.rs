@@ -74,7 +74,7 @@ fn a_state() {
     };
     let state = HardState {
         foreign: None,
-        unforked_through: None,
+        unforked: Default::default(),
         marks: Default::default(),
         term: Term(309),
         untrusted: true,

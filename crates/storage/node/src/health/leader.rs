@@ -141,6 +141,14 @@ impl LeaderChoice {
                 group.transfer(successor);
                 self.choose_at = now + HICCUP;
             }
+            // Balance is not worth that wait. The next look finds the outcome of the probe that this one has asked for.
+            Choice::HandTo(_)
+                if group.counted_voters().iter().any(|&voter| {
+                    voter != group.id() && context.peers.may_hold_up_election(voter.node, now)
+                }) =>
+            {
+                self.choose_at = now + OVERDUE / 2;
+            }
             Choice::HandTo(successor)
                 if !context.peers.table.health(successor.node).path_check.has_passed(now) =>
             {

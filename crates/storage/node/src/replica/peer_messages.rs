@@ -31,6 +31,12 @@ impl Replica {
             GroupMessage::ResyncShowing(id, message, shown) => {
                 self.on_resync_message(turn, from, id, message, Some(&shown), &payload)
             }
+            GroupMessage::ResyncComparing(id, message, hashes) => {
+                if let ResyncMessage::Begin { term, .. } = message {
+                    self.group.compare_before_resync(term, &hashes);
+                    self.on_resync_message(turn, from, id, message, None, &payload)
+                }
+            }
             GroupMessage::Repair(id, message) => {
                 let data = match message {
                     BlockRepairMessage::Ask(range, through, after) => {

@@ -59,6 +59,7 @@ impl Replica {
         freshness: Option<Freshness>,
         payload: Payload,
     ) {
+        turn.context.request_tags = turn.context.request_tags.wrapping_add(client.tag);
         self.note_objection(turn.context, &ask, &expected);
         match &ask {
             RequestBody::Echo(echo) => return self.on_owner_echo(turn, echo, &expected, freshness.as_ref()),

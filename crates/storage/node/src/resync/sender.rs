@@ -368,13 +368,11 @@ impl Resync {
             resumes: shared.interrupted.resume_point(self.to),
             snapshots,
         };
-        replica.send(
-            turn,
-            self.to,
-            Channel::Control,
-            GroupMessage::Resync(pass.id(), begin),
-            &Payload::EMPTY,
-        );
+        let message = match group.hashes_for_resync(self.to) {
+            hashes if hashes.is_empty() => GroupMessage::Resync(pass.id(), begin),
+            hashes => GroupMessage::ResyncComparing(pass.id(), begin, hashes),
+        };
+        replica.send(turn, self.to, Channel::Control, message, &Payload::EMPTY);
         (self.stage, self.due) = (Stage::Passing(Box::new(pass)), turn.context.now + STALLED_AFTER);
     }
 }

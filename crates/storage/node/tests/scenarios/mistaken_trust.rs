@@ -210,7 +210,11 @@ mod without_an_id_for_each_trust {
     #[test]
     #[should_panic(expected = "the loss goes unreported")]
     fn nothing_is_reported_after_one_period_was_begun_twice() {
-        use_one_period_twice(0, 1, 200, plant);
+        use_one_period_twice(0, 1, 200, |config| {
+            plant(config);
+            // That check stands behind the ids.
+            config.group.also_planted = &[parvol_consensus::Fault::ResyncUnseen];
+        });
     }
 }
 

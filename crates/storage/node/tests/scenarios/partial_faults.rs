@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use parvol_client::Request;
+use parvol_client::{Reply, Request};
 use parvol_io::virt::{Failure, Host, Latency, NetConfig};
 use parvol_types::Range;
 use parvol_types::limits::{ECHO_BYTES, KIB, MIB, MIN_CHUNK_BYTES};
@@ -92,6 +92,26 @@ fn a_leader_that_only_the_gateways_large_packets_miss_is_replaced() {
     is_replaced_until_healed(readers_and_writers(), |cluster, leader| {
         cluster.gateway().cut_large_packets_to(leader)
     });
+}
+
+/// Bug 2843. The cut falls at each moment of a write, so that its entry may be left with one witness.
+#[test]
+fn a_leader_that_loses_one_follower_and_the_gateway_is_replaced() {
+    for (lost, micros) in [1, 2].into_iter().flat_map(|lost| (0..400).step_by(10).map(move |it| (lost, it))) {
+        let mut cluster = Cluster::start(1, crate::mode::safe);
+        cluster.write([0]);
+        let write = |page| Request::Write { offset: page * PAGE, data: vec![7; PAGE as usize].into() };
+        cluster.submit(write(1));
+        cluster.run_within(Duration::from_micros(micros), |_| false);
+        for other in [cluster.machines[lost].host.clone(), cluster.gateway()] {
+            other.cut_to(&cluster.machines[0].host);
+            cluster.machines[0].host.cut_to(&other);
+        }
+        cluster.submit(write(2));
+        for _ in 0..2 {
+            assert_eq!(cluster.reply_within(LONGEST_STALL), Some(Reply::Done), "after a cut at {micros} µs");
+        }
+    }
 }
 
 /// A real kernel gives up on a connection whose packets are lost, so no call waits long on any one.

@@ -3,6 +3,7 @@
 use parvol_client::{Reply, Request};
 use parvol_node::{Config, HostId};
 use parvol_types::limits::MIB;
+use parvol_types::version::Level;
 use parvol_types::{Range, SnapshotId};
 
 use crate::SECOND;
@@ -240,9 +241,9 @@ fn a_silent_node_holds_a_takeover_up_once_and_not_for_each_chunk() {
 
 /// B applies a write of A's first life, misses a takeover, and returns once the log is released. The write replaces
 /// nothing, or an earlier one, which may be in a snapshot of the volume.
-fn resync_a_lost_branch(tune: Tune, is_written: bool, is_frozen: bool, is_restarted: bool) {
+fn lose_a_branch(level: Level, tune: Tune, is_written: bool, is_frozen: bool, is_restarted: bool) -> Cluster {
     const FAR: u64 = 2000;
-    let mut cluster = Cluster::with_snapshots(|config| {
+    let mut cluster = Cluster::with_snapshots_at(level, |config| {
         config.group.retain_entries = 16;
         tune(config);
     });
@@ -274,7 +275,25 @@ fn resync_a_lost_branch(tune: Tune, is_written: bool, is_frozen: bool, is_restar
         cluster.boot(B);
     }
     cluster.world.heal_net();
+    cluster
+}
+
+/// At level 3 nothing shows that fork.
+fn resync_a_lost_branch(tune: Tune, is_written: bool, is_frozen: bool, is_restarted: bool) {
+    let mut cluster = lose_a_branch(Level::THIRD, tune, is_written, is_frozen, is_restarted);
     cluster.check();
+}
+
+/// Bug 2841. B cannot tell that its write was never answered.
+#[test]
+fn from_level_4_on_the_follower_keeps_that_write_until_the_operator_discards_it() {
+    for is_restarted in [false, true] {
+        let mut cluster = lose_a_branch(Level::FOURTH, |_| {}, true, true, is_restarted);
+        cluster.reach("B keeps its branch", |cluster| group(cluster, B, 0).marks().has_lost_writes);
+        cluster.read_back();
+        cluster.say(B, parvol_types::trust::OperatorsWord::DiscardLostWrites);
+        cluster.check();
+    }
 }
 
 /// Bug 383.

@@ -7,6 +7,7 @@ use parvol_io::virt::VirtNet;
 use parvol_node::{Config, HostId};
 use parvol_types::limits::MIN_CHUNK_BYTES;
 use parvol_types::resumes::Waiver;
+use parvol_types::trust::OperatorsWord;
 use parvol_types::version::Level;
 use parvol_types::{BootId, Index, Range};
 
@@ -180,9 +181,9 @@ fn an_owner_that_is_restored_with_a_voter_on_another_machine_reads_old_data() {
 
 /// The gateway has a machine of its own, and is resumed together with the leader. Only B holds the write that they forget.
 /// B's connections to A are dead, so A hears it only once it has replaced them.
-fn restored_with_the_leader_elsewhere() -> Cluster {
+fn restored_with_the_leader_elsewhere(tune: Tune) -> Cluster {
     let [mut cluster, twin] = [(); 2].map(|()| {
-        let mut cluster = Cluster::with_snapshots(|_| {});
+        let mut cluster = Cluster::with_snapshots(tune);
         (0..4).for_each(|_| cluster.write([0]));
         cluster.run_within(SECOND / 10, |_| false);
         cluster
@@ -199,7 +200,7 @@ fn restored_with_the_leader_elsewhere() -> Cluster {
 #[test]
 fn its_write_is_stored_nowhere_if_the_holder_is_heard_before_the_third() {
     under_seeds(|| {
-        let mut cluster = restored_with_the_leader_elsewhere();
+        let mut cluster = restored_with_the_leader_elsewhere(|_| {});
         let slot = group(&cluster, B, 0).held_slots().end.0 - 1;
         cluster.machines[C].host.cut_to(&cluster.machines[A].host);
         cluster.submit(Request::Write { offset: 0, data: vec![7; PAGE as usize].into() });
@@ -208,6 +209,54 @@ fn its_write_is_stored_nowhere_if_the_holder_is_heard_before_the_third() {
         assert!(!group(&cluster, C, 0).holds(Index(slot)), "C has stored a rival");
         assert_it_stops(cluster);
     });
+}
+
+/// The owner writes so much before B is heard that A and C release the rival of B's write.
+fn release_the_rival_of_the_holders_write(tune: Tune, meanwhile: fn(&mut Cluster)) {
+    let mut cluster = restored_with_the_leader_elsewhere(tune);
+    let slot = Index(group(&cluster, B, 0).held_slots().end.0 - 1);
+    cluster.machines[B].host.isolate(true);
+    cluster.write(1..200);
+    cluster
+        .reach("the release", |it| [A, C].into_iter().all(|at| group(it, at, 0).held_slots().start > slot));
+    meanwhile(&mut cluster);
+    cluster.machines[B].host.isolate(false);
+    idle(&mut cluster, 20);
+    assert!(cluster.report(B).replicas[0].marks.has_lost_writes, "a resync has erased an answered write");
+    assert!(cluster.report(B).replicas[0].data_bytes < 10 * PAGE, "B has been sent the other branch");
+    cluster.say(B, OperatorsWord::DiscardLostWrites);
+    idle(&mut cluster, 20);
+    cluster.compare_replicas();
+}
+
+/// Bug 2841.
+#[test]
+fn the_holder_keeps_its_write_although_the_others_have_released_the_rival() {
+    let events: [fn(&mut Cluster); 3] = [
+        |_| {},
+        |cluster| {
+            cluster.prefer_leader(0, C);
+            cluster.reach("another leader", |it| group(it, C, 0).is_serving());
+        },
+        |cluster| {
+            idle(cluster, 2);
+            [A, B, C].into_iter().for_each(|at| cluster.cut_power(at));
+            [A, B, C].into_iter().for_each(|at| cluster.boot(at));
+        },
+    ];
+    for meanwhile in events {
+        under_seeds(|| release_the_rival_of_the_holders_write(|it| it.group.retain_entries = 8, meanwhile));
+    }
+}
+
+#[test]
+#[cfg(feature = "planted-faults")]
+#[should_panic(expected = "a resync has erased an answered write")]
+fn without_the_hashes_of_released_entries_it_does_not() {
+    let tune = |config: &mut Config| {
+        (config.group.retain_entries, config.group.planted) = (8, Some(parvol_consensus::Fault::ResyncUnseen))
+    };
+    release_the_rival_of_the_holders_write(tune, |_| {});
 }
 
 /// The only holder of a write is dead, and the owner, which was not restored, has read or has been idle since.
