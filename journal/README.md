@@ -110,6 +110,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [payloads-off-the-loop.md](payloads-off-the-loop.md): workers hash, copy and check bulk, and poll only for one connection.
 - [cost-of-peers.md](cost-of-peers.md): what a write costs among 30 nodes; fewer challenges and pings, and why messages cannot share a send.
 - [urgent-first.md](urgent-first.md): letting an append pass the pages in a node's step gained nothing; mimalloc under 100 volumes.
+- [kernel-threads.md](kernel-threads.md): an overloaded gateway reads and answers the kernel on other threads, for a fifth more pages; neither they, nor three loops for a disk, nor pinning shorten the log's tail.
 - [throughput-of-many-chunks.md](throughput-of-many-chunks.md): the nodes' loops limit a mount, not the disks; workers, pacing, mimalloc and compiler settings gained too little.
 - [short-path.md](short-path.md): a write's instructions, change by change; 100 volumes on three disks; the profile-guided build.
 - [work-per-page.md](work-per-page.md): rings in place of trees; what allocators, shared challenges and thirty peers cost.

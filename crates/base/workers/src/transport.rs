@@ -29,6 +29,8 @@ pub struct ThreadedTransport {
     reviewed_at: Time,
     /// How long the loop was busy in each of the last periods, and how long that was.
     periods: [(Duration, Duration); OVERLOAD_PERIODS],
+    /// From when the loop is [overloaded](Policy::overloaded_percent) until it takes its light connections back.
+    has_been_overloaded: bool,
     /// When the loop last considered taking its light connections back, and how long it has been busy since.
     light_reviewed_at: Time,
     busy: Duration,
@@ -49,6 +51,7 @@ impl ThreadedTransport {
             policy,
             reviewed_at,
             periods: [(Duration::ZERO, policy.period); OVERLOAD_PERIODS],
+            has_been_overloaded: false,
             light_reviewed_at,
             busy,
         }
@@ -68,6 +71,12 @@ impl ThreadedTransport {
     /// How many workers it has now.
     pub fn threads(&self) -> usize {
         self.pool.threads()
+    }
+
+    /// Whether the loop should give other work to threads too. That is so while it is overloaded, if there are cores for
+    /// all its workers of pages.
+    pub fn needs_more_threads(&self) -> bool {
+        self.has_been_overloaded && self.policy.process_threads >= self.policy.page_threads
     }
 
     /// See [`TlsTransport::renew`].
@@ -149,6 +158,7 @@ impl ThreadedTransport {
         };
         let is_half_busy = is_busy(&self.periods[..1], self.policy.busy_percent);
         let is_overloaded = is_busy(&self.periods, self.policy.overloaded_percent);
+        self.has_been_overloaded |= is_overloaded;
         let heavy_bytes = self.policy.streamed_bytes_in(elapsed);
         let streaming =
             reactor.net().take_streaming(if is_overloaded { heavy_bytes.min(1) } else { heavy_bytes });
@@ -181,6 +191,7 @@ impl ThreadedTransport {
         }
         self.light_reviewed_at = now;
         if std::mem::take(&mut self.busy) * 300 < elapsed * self.policy.overloaded_percent {
+            self.has_been_overloaded = false;
             self.offloaded.values_mut().filter(|it| it.is_light).for_each(|it| it.recall(&self.pool));
         }
     }

@@ -2,10 +2,10 @@
 
 use std::io::{self, IoSlice};
 use std::os::fd::OwnedFd;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use parvol_client::Reply;
-use parvol_gateway::kernel::{self, Connection, Kind};
+use parvol_gateway::kernel::{self, Connection, FreeSlots, Kind};
 use parvol_types::Range;
 use parvol_types::limits::{FUSE_REQUEST_BYTES, FUSE_REQUESTS};
 use rustix::fs::{FallocateFlags, FileType};
@@ -14,7 +14,7 @@ use tracing::warn;
 use zerocopy::IntoBytes;
 
 use crate::abi::{self, AttrOut, FallocateIn, InitOut, OpenOut, OutHeader, StatfsOut, TransferIn, WriteOut};
-use crate::slots::{Slot, Slots, split};
+use crate::slots::{Intake, Slot, split};
 
 /// The inode number of every served file, by which a loop device on one can be recognised.
 pub const INODE: u64 = u64::from_be_bytes(*b"\0\0parvol");
@@ -23,37 +23,31 @@ const BLOCK_BYTES: u32 = 4096;
 const REQUEST_PAGES: u16 = 256;
 
 /// Serves a volume as the file that [`mount`](crate::mount) made.
+#[derive(Clone)]
 pub struct Session {
-    device: Rc<OwnedFd>,
-    slots: Slots,
+    device: Arc<OwnedFd>,
+    free: FreeSlots<Slot>,
 }
 
 impl kernel::Session for Session {
     type Slot = Slot;
+    type Intake = Intake;
 
-    fn open(connection: Connection) -> io::Result<(Self, Vec<Slot>)> {
-        let (slots, left) = Slots::open(&connection.requests)?;
-        let mut session = Self { device: Rc::new(connection.device), slots };
+    fn open(connection: Connection) -> io::Result<(Self, Intake, Vec<Slot>)> {
+        let device = Arc::new(connection.device);
+        let (intake, left) = Intake::open(device.clone(), &connection.requests)?;
+        let session = Self { device, free: intake.free.clone() };
         let (awaited, ended): (Vec<_>, Vec<_>) = left.into_iter().partition(|slot| session.is_awaited(slot));
-        ended.into_iter().for_each(|slot| session.slots.release(slot));
-        Ok((session, awaited))
+        ended.into_iter().for_each(|slot| slot.release(&session.free));
+        Ok((session, intake, awaited))
     }
 
-    fn device(&self) -> Rc<OwnedFd> {
+    fn device(&self) -> Arc<OwnedFd> {
         self.device.clone()
     }
 
-    fn has_room(&self) -> bool {
-        self.slots.has_room()
-    }
-
-    fn receive(&mut self) -> io::Result<Slot> {
-        self.slots
-            .fill(|buffer| Ok(rustix::io::retry_on_intr(|| rustix::io::read(&*self.device, &mut *buffer))?))
-    }
-
     fn decode(&mut self, slot: Slot, size_bytes: u64) -> Option<(Slot, Kind, Range)> {
-        let (header, body) = self.slots.request(&slot);
+        let (header, body) = slot.message();
         let (transfer, allocation) = (split::<TransferIn>(body).0, split::<FallocateIn>(body).0);
         let zeroing = FallocateFlags::PUNCH_HOLE | FallocateFlags::ZERO_RANGE;
         let (kind, range) = match header.opcode {
@@ -64,25 +58,20 @@ impl kernel::Session for Session {
             }
             opcode => {
                 answer_about_file(&self.device, opcode, header.unique, size_bytes);
-                self.slots.release(slot);
+                slot.release(&self.free);
                 return None;
             }
         };
         Some((slot, kind, range))
     }
 
-    fn data(&self, slot: &Slot) -> &[u8] {
-        let (transfer, data) = split::<TransferIn>(self.slots.request(slot).1);
-        &data[..transfer.size as usize]
-    }
-
-    fn answer(&mut self, slot: Slot, result: Result<Reply, Errno>) {
-        let (header, body) = self.slots.request(&slot);
+    fn answer(&mut self, mut slot: Slot, result: Result<Reply, Errno>) {
+        let (header, body) = slot.message();
         let written = WriteOut { size: split::<TransferIn>(body).0.size, padding: 0 };
         let body = result.map(|reply| match reply {
             // Memory that only ever held zeroes would cause a page fault.
             Reply::Data(data) => {
-                let resident = &mut self.slots.reply_buffer(&slot)[..data.len()];
+                let resident = &mut slot.reply_buffer()[..data.len()];
                 resident.copy_from_slice(&data);
                 &*resident
             }
@@ -90,7 +79,11 @@ impl kernel::Session for Session {
             _ => &[],
         });
         reply(&self.device, header.unique, body);
-        self.slots.release(slot);
+        slot.release(&self.free);
+    }
+
+    fn for_another_thread(&self) -> Option<Self> {
+        Some(self.clone())
     }
 }
 
@@ -98,8 +91,7 @@ impl Session {
     /// The last server may have died between a reply and the release of its slot, or in the middle of a read that
     /// then failed. An empty reply to the request's interruption does nothing, and fails if the request has ended.
     fn is_awaited(&self, slot: &Slot) -> bool {
-        send(&self.device, self.slots.request(slot).0.unique | abi::INTERRUPT_BIT, Ok(&[]))
-            != Err(Errno::NOENT)
+        send(&self.device, slot.message().0.unique | abi::INTERRUPT_BIT, Ok(&[])) != Err(Errno::NOENT)
     }
 }
 

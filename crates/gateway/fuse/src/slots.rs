@@ -17,88 +17,102 @@
 use std::io;
 use std::mem::offset_of;
 use std::os::fd::OwnedFd;
+use std::sync::Arc;
 
+use parvol_gateway::kernel::{self, FreeSlots};
 use parvol_io::SharedMemory;
 use parvol_types::limits::{FUSE_REQUEST_BYTES, FUSE_REQUESTS};
 use zerocopy::FromBytes;
 
-use crate::abi::InHeader;
+use crate::abi::{self, InHeader, TransferIn};
 
 const REQUEST_AT: usize = size_of::<u64>();
 const REPLY_AT: usize = 128;
 const SLOT_BYTES: usize = FUSE_REQUEST_BYTES + 4096;
 pub const MEMORY_BYTES: usize = FUSE_REQUESTS * SLOT_BYTES;
 
-/// The right to use one slot.
+/// The memory of one request.
 #[derive(Debug)]
 pub struct Slot {
-    start: usize,
+    memory: SharedMemory,
     is_locked: bool,
 }
 
-pub struct Slots {
-    memory: SharedMemory,
-    /// The last to be freed is the next to be used, so that slots which are never needed take no memory.
-    free: Vec<Slot>,
-    next_place: u64,
+impl kernel::Slot for Slot {
+    fn data(&self) -> &[u8] {
+        let (header, body) = self.message();
+        let (transfer, data) = split::<TransferIn>(body);
+        if header.opcode == abi::WRITE { &data[..transfer.size as usize] } else { &[] }
+    }
 }
 
-impl Slots {
-    /// Also gives the slots that the last process left in use, oldest first.
-    pub fn open(file: &OwnedFd) -> io::Result<(Self, Vec<Slot>)> {
-        let mut slots =
-            Self { memory: SharedMemory::map(file, MEMORY_BYTES)?, free: Vec::new(), next_place: 0 };
-        let all = (0..FUSE_REQUESTS).rev().map(|index| Slot { start: index * SLOT_BYTES, is_locked: false });
-        let (free, mut used): (Vec<_>, Vec<_>) = all.partition(|slot| slots.request(slot).0.opcode == 0);
-        used.sort_by_key(|slot| slots.place(slot));
-        used.iter_mut().for_each(|slot| slots.lock(slot));
-        slots.next_place = used.last().map_or(0, |last| slots.place(last) + 1);
-        slots.free = free;
-        Ok((slots, used))
-    }
-
-    pub fn has_room(&self) -> bool {
-        !self.free.is_empty()
-    }
-
-    /// Has `read` put the next request in a slot. There must be [room](Self::has_room).
-    pub fn fill(&mut self, read: impl FnOnce(&mut [u8]) -> io::Result<usize>) -> io::Result<Slot> {
-        let mut slot = self.free.pop().expect("the caller has checked for room");
-        self.lock(&mut slot);
-        let (place, request) = self.memory[slot.start..][..SLOT_BYTES].split_at_mut(REQUEST_AT);
-        place.copy_from_slice(&self.next_place.to_ne_bytes());
-        if let Err(error) = read(request) {
-            self.release(slot);
-            return Err(error);
-        }
-        self.next_place += 1;
-        Ok(slot)
-    }
-
+impl Slot {
     /// A request's header, and all of the slot that follows it.
-    pub fn request(&self, slot: &Slot) -> (InHeader, &[u8]) {
-        split(&self.memory[slot.start..][REQUEST_AT..SLOT_BYTES])
+    pub(crate) fn message(&self) -> (InHeader, &[u8]) {
+        split(&self.memory[REQUEST_AT..])
     }
 
     /// Where a read's reply can be put together.
-    pub fn reply_buffer(&mut self, slot: &Slot) -> &mut [u8] {
-        &mut self.memory[slot.start..][REPLY_AT..SLOT_BYTES]
+    pub(crate) fn reply_buffer(&mut self) -> &mut [u8] {
+        &mut self.memory[REPLY_AT..]
     }
 
     /// Forgets a request, after it has been answered.
-    pub fn release(&mut self, slot: Slot) {
-        self.memory[slot.start + REQUEST_AT + offset_of!(InHeader, opcode)..][..size_of::<u32>()].fill(0);
-        self.free.push(slot);
+    pub(crate) fn release(mut self, free: &FreeSlots<Self>) {
+        self.memory[REQUEST_AT + offset_of!(InHeader, opcode)..][..size_of::<u32>()].fill(0);
+        free.lock().push(self);
     }
 
-    fn place(&self, slot: &Slot) -> u64 {
-        split(&self.memory[slot.start..]).0
+    fn place(&self) -> u64 {
+        split(&self.memory).0
     }
 
-    fn lock(&mut self, slot: &mut Slot) {
-        if !std::mem::replace(&mut slot.is_locked, true) {
-            self.memory.make_resident(slot.start..slot.start + SLOT_BYTES);
+    fn lock(&mut self) {
+        if !std::mem::replace(&mut self.is_locked, true) {
+            self.memory.make_resident(0..SLOT_BYTES);
         }
+    }
+}
+
+/// Reads requests into free slots.
+pub struct Intake {
+    device: Arc<OwnedFd>,
+    pub(crate) free: FreeSlots<Slot>,
+    next_place: u64,
+}
+
+impl Intake {
+    /// Also gives the slots that the last process left in use, oldest first.
+    pub(crate) fn open(device: Arc<OwnedFd>, file: &OwnedFd) -> io::Result<(Self, Vec<Slot>)> {
+        let mut memory = SharedMemory::map(file, MEMORY_BYTES)?;
+        let all = (0..FUSE_REQUESTS).map(|_| Slot { memory: memory.split_to(SLOT_BYTES), is_locked: false });
+        let (mut free, mut used): (Vec<_>, Vec<_>) = all.partition(|slot| slot.message().0.opcode == 0);
+        free.reverse();
+        used.sort_by_key(Slot::place);
+        used.iter_mut().for_each(Slot::lock);
+        let next_place = used.last().map_or(0, |last| last.place() + 1);
+        Ok((Self { device, free: FreeSlots::new(free), next_place }, used))
+    }
+}
+
+impl kernel::Intake for Intake {
+    type Slot = Slot;
+
+    fn has_room(&self) -> bool {
+        !self.free.lock().is_empty()
+    }
+
+    fn receive(&mut self) -> io::Result<Slot> {
+        let mut slot = self.free.lock().pop().expect("the caller has checked for room");
+        slot.lock();
+        let (place, request) = slot.memory.split_at_mut(REQUEST_AT);
+        place.copy_from_slice(&self.next_place.to_ne_bytes());
+        if let Err(error) = rustix::io::retry_on_intr(|| rustix::io::read(&*self.device, &mut *request)) {
+            slot.release(&self.free);
+            return Err(error.into());
+        }
+        self.next_place += 1;
+        Ok(slot)
     }
 }
 

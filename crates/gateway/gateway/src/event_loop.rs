@@ -168,6 +168,7 @@ impl<F: FrontEnd> EventLoop<F> {
             }
             self.check_next_chunk_if_due(now, tell);
             self.relay_if_due(now);
+            self.data_path.front_end.set_threaded(self.transport.needs_more_threads());
             let had_clients = self.data_path.front_end.clients() > 0;
             self.step(now, tell)?;
             if let Some(query) = self.data_path.volume.poll_manager_query(now) {

@@ -46,6 +46,9 @@ pub trait FrontEnd {
     /// The gateway is about to close those listeners, and another may then open the same endpoint.
     fn leave_endpoint(&mut self) {}
 
+    /// Says whether it should move work to threads of its own, because the loop is overloaded and there are cores for them.
+    fn set_threaded(&mut self, _is_threaded: bool) {}
+
     /// Returns whether the event was about one of its connections. The others go to the volume.
     fn handle(&mut self, _now: Time, _net: &mut impl Net, _volume: &mut Volume, _event: NetEvent) -> bool {
         false

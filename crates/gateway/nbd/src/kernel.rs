@@ -7,7 +7,7 @@ mod slots;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use parvol_client::Reply;
 use parvol_gateway::kernel::{self, Connection, Kind};
@@ -16,7 +16,7 @@ use parvol_types::limits::NBD_REPLY_BYTES;
 use rustix::io::Errno;
 
 pub use self::slots::backlog;
-use self::slots::{Slot, Slots};
+use self::slots::{Intake, Replies, Slot};
 use crate::handshake::{HAS_FLAGS, SEND_TRIM, SEND_WRITE_ZEROES};
 use crate::parse::Verb;
 use crate::reply;
@@ -34,32 +34,26 @@ pub fn socket_pair() -> io::Result<(Connection, OwnedFd)> {
 
 /// The transmission phase, with simple replies.
 pub struct Session {
-    socket: Rc<OwnedFd>,
-    slots: Slots,
+    socket: Arc<OwnedFd>,
+    replies: Replies,
 }
 
 impl kernel::Session for Session {
     type Slot = Slot;
+    type Intake = Intake;
 
-    fn open(connection: Connection) -> io::Result<(Self, Vec<Slot>)> {
-        let (slots, unanswered) = Slots::open(&connection.requests)?;
-        Ok((Self { socket: Rc::new(connection.device), slots }, unanswered))
+    fn open(connection: Connection) -> io::Result<(Self, Intake, Vec<Slot>)> {
+        let socket = Arc::new(connection.device);
+        let (intake, replies, unanswered) = slots::open(socket.clone(), &connection.requests)?;
+        Ok((Self { socket, replies }, intake, unanswered))
     }
 
-    fn device(&self) -> Rc<OwnedFd> {
+    fn device(&self) -> Arc<OwnedFd> {
         self.socket.clone()
     }
 
-    fn has_room(&self) -> bool {
-        self.slots.has_room()
-    }
-
-    fn receive(&mut self) -> io::Result<Slot> {
-        self.slots.receive(&self.socket)
-    }
-
     fn decode(&mut self, slot: Slot, _: u64) -> Option<(Slot, Kind, Range)> {
-        let command = self.slots.request(&slot).0;
+        let command = slot.checked_command();
         let kind = match command.verb {
             Some(Verb::Read) => Kind::Read,
             Some(Verb::Write) => Kind::Write,
@@ -75,21 +69,17 @@ impl kernel::Session for Session {
         Some((slot, kind, command.range()))
     }
 
-    fn data(&self, slot: &Slot) -> &[u8] {
-        self.slots.request(slot).1
-    }
-
     fn answer(&mut self, slot: Slot, result: Result<Reply, Errno>) {
         let error = result.as_ref().err().map_or(0, |error| error.raw_os_error() as u32);
-        let head = reply::simple_head(&self.slots.request(&slot).0, error);
-        self.slots.queue_reply(slot, head, if let Ok(Reply::Data(data)) = &result { data } else { &[] });
+        let head = reply::simple_head(&slot.checked_command(), error);
+        self.replies.queue(slot, head, if let Ok(Reply::Data(data)) = &result { data } else { &[] });
     }
 
     fn flush(&mut self) {
-        self.slots.send_replies(&self.socket);
+        self.replies.send(&self.socket);
     }
 
     fn has_unsent_replies(&self) -> bool {
-        self.slots.has_unsent_replies()
+        self.replies.has_unsent()
     }
 }

@@ -5,6 +5,7 @@ use std::io;
 use std::ops::{Deref, DerefMut, Range};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::ptr::{self, NonNull};
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
@@ -12,9 +13,24 @@ use rustix::mm::{MapFlags, ProtFlags, mlock, mmap, munmap};
 
 const SMALLEST_PAGE_BYTES: usize = 4096;
 
-/// A mapped file, such as one from `memfd_create`, which processes use in turn and never at once.
+/// A mapped file, such as one from `memfd_create`, or a part of one. Processes use it in turn and never at once.
 #[derive(Debug)]
-pub struct SharedMemory(NonNull<[u8]>);
+pub struct SharedMemory {
+    part: NonNull<[u8]>,
+    mapping: Arc<Mapping>,
+}
+
+#[derive(Debug)]
+struct Mapping(NonNull<[u8]>);
+
+// SAFETY: a mapping belongs to no thread, and its bytes are reached only through its parts.
+unsafe impl Send for Mapping {}
+// SAFETY: as above.
+unsafe impl Sync for Mapping {}
+// SAFETY: no two parts overlap, so each is like a `Box<[u8]>`.
+unsafe impl Send for SharedMemory {}
+// SAFETY: as above.
+unsafe impl Sync for SharedMemory {}
 
 impl SharedMemory {
     /// Maps all of a file, which must have this length.
@@ -27,7 +43,16 @@ impl SharedMemory {
             mmap(ptr::null_mut(), len, ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED, file, 0)
         }?;
         let start = NonNull::new(start.cast()).expect("the kernel maps nothing at address zero");
-        Ok(Self(NonNull::slice_from_raw_parts(start, len)))
+        let part = NonNull::slice_from_raw_parts(start, len);
+        Ok(Self { part, mapping: Arc::new(Mapping(part)) })
+    }
+
+    /// Gives up its first bytes as a part of their own, which another thread can use.
+    pub fn split_to(&mut self, len: usize) -> Self {
+        let (first, rest) = self.split_at_mut(len);
+        let (first, rest) = (first.into(), rest.into());
+        self.part = rest;
+        Self { part: first, mapping: self.mapping.clone() }
     }
 
     /// Maps the pages of a range for writing now, and keeps them out of swap if this process may.
@@ -48,18 +73,18 @@ impl Deref for SharedMemory {
 
     fn deref(&self) -> &[u8] {
         // SAFETY: it is mapped until it is dropped, and no other process uses it meanwhile.
-        unsafe { self.0.as_ref() }
+        unsafe { self.part.as_ref() }
     }
 }
 
 impl DerefMut for SharedMemory {
     fn deref_mut(&mut self) -> &mut [u8] {
         // SAFETY: as above.
-        unsafe { self.0.as_mut() }
+        unsafe { self.part.as_mut() }
     }
 }
 
-impl Drop for SharedMemory {
+impl Drop for Mapping {
     fn drop(&mut self) {
         // SAFETY: no reference to it is left.
         let _ = unsafe { munmap(self.0.as_ptr().cast(), self.0.len()) };
@@ -72,11 +97,6 @@ pub struct SharedWord {
     file: OwnedFd,
     memory: SharedMemory,
 }
-
-// SAFETY: the mapping belongs to no thread, and is used only as an atomic.
-unsafe impl Send for SharedWord {}
-// SAFETY: as above.
-unsafe impl Sync for SharedWord {}
 
 impl SharedWord {
     /// It begins as zero.
@@ -97,7 +117,7 @@ impl Deref for SharedWord {
 
     fn deref(&self) -> &AtomicU64 {
         // SAFETY: a mapping is aligned to a page, this one has the size of the number, and it lasts as long as `self`.
-        unsafe { self.memory.0.cast().as_ref() }
+        unsafe { self.memory.part.cast().as_ref() }
     }
 }
 

@@ -5,7 +5,7 @@ use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::rc::{Rc, Weak};
 
-use rustix::event::epoll::{self, EventData};
+use rustix::event::epoll::{self, EventData, EventFlags};
 
 use super::connection::READABLE;
 
@@ -16,17 +16,24 @@ const FIRST_TOKEN: u64 = 2;
 ///
 /// The reactor's wait ends when new input arrives, and not for input that was left unread. So an owner that has no
 /// room simply stops reading, and must try again by itself once it has.
-#[derive(Debug)]
 pub struct Watched<T: AsFd> {
     source: T,
     is_readable: Rc<Cell<bool>>,
     epoll: Rc<OwnedFd>,
+    token: EventData,
 }
 
 impl<T: AsFd> Watched<T> {
     /// The descriptor, for anything but reading.
     pub fn get_ref(&self) -> &T {
         &self.source
+    }
+
+    /// Whether to ignore new input, as while another thread reads it.
+    pub fn set_paused(&mut self, is_paused: bool) {
+        let events = if is_paused { EventFlags::ET } else { READABLE };
+        epoll::modify(&*self.epoll, &self.source, self.token, events).expect("it is being watched");
+        self.is_readable.set(true);
     }
 
     /// Calls `read`, which must not block, and gives `None` if there is no input. After that it makes no system
@@ -62,10 +69,11 @@ impl Watches {
             self.is_readable.push(Weak::new());
             self.is_readable.len() - 1
         });
-        epoll::add(&**epoll, &source, EventData::new_u64(FIRST_TOKEN + slot as u64), READABLE)?;
+        let token = EventData::new_u64(FIRST_TOKEN + slot as u64);
+        epoll::add(&**epoll, &source, token, READABLE)?;
         let is_readable = Rc::new(Cell::new(true));
         self.is_readable[slot] = Rc::downgrade(&is_readable);
-        Ok(Watched { source, is_readable, epoll: epoll.clone() })
+        Ok(Watched { source, is_readable, epoll: epoll.clone(), token })
     }
 
     /// Takes a report of epoll's. One about anything but a watched descriptor is ignored.

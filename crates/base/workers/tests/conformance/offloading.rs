@@ -100,6 +100,17 @@ fn an_overloaded_loop_offloads_connections_with_few_pages_until_they_have_none()
 }
 
 #[test]
+fn only_an_overloaded_loop_with_cores_to_spare_needs_more_threads() {
+    for (cores, overloaded_percent, is_needed) in [(10, 0, true), (9, 0, false), (10, 101, false)] {
+        let policy =
+            Policy { overloaded_percent, period: Duration::from_nanos(1), ..Policy::for_cores(cores) };
+        let rig = &mut Rig::new(Mode::Threaded, false, policy);
+        rig.connect();
+        assert_eq!(rig.caller.transport.needs_more_threads(), is_needed, "{cores} cores");
+    }
+}
+
+#[test]
 fn an_urgent_connection_stays_on_the_loop() {
     let rig = &mut Rig::new(Mode::Threaded, false, eager(usize::MAX));
     let (dialled, accepted) = rig.connect();

@@ -9,7 +9,7 @@ use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::{Errno, retry_on_intr};
 use std::os::unix::fs::FileExt;
 
-use super::{Connection, Session};
+use super::{Connection, Intake, Session, Slot};
 
 /// Serves `disk`, and syncs nothing. It returns, with an error, when the connection ends.
 pub fn serve_scratch_disk<S: Session>(connection: Connection, disk: &File) -> io::Result<()> {
@@ -26,10 +26,10 @@ fn serve<S: Session>(
     size_bytes: u64,
     carry_out: impl Fn(Request) -> io::Result<Reply>,
 ) -> io::Result<()> {
-    let (mut session, inherited) = S::open(connection)?;
+    let (mut session, mut intake, inherited) = S::open(connection)?;
     let answer = |session: &mut S, slot| {
         if let Some((slot, kind, range)) = session.decode(slot, size_bytes) {
-            let request = session.request(&slot, kind, range);
+            let request = slot.request(kind, range);
             session.answer(slot, carry_out(request).map_err(|_| Errno::IO));
         }
     };
@@ -38,7 +38,7 @@ fn serve<S: Session>(
         session.flush();
         let awaited = if session.has_unsent_replies() { PollFlags::OUT } else { PollFlags::IN };
         retry_on_intr(|| poll(&mut [PollFd::new(&session.device(), awaited)], None))?;
-        match session.has_room().then(|| session.receive()) {
+        match intake.has_room().then(|| intake.receive()) {
             Some(Ok(slot)) => answer(&mut session, slot),
             Some(Err(error)) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
             _ => {}

@@ -10,29 +10,37 @@
 //!
 //! The kernel's queue is in order of arrival, so it is read well ahead of the work on pages. A write that is no append to a log
 //! stays in its slot until a turn has time for it. Appends and reads pass those that they do not conflict with.
+//!
+//! While the loop is overloaded, other threads [read](super::input) the requests and [answer](super::answers) the pages. They
+//! decide nothing: the order is kept here.
 
 use std::collections::VecDeque;
 use std::io;
-use std::os::fd::OwnedFd;
-use std::rc::Rc;
 use std::time::Duration;
 
-use parvol_client::{Completion, Failure, Reply, RequestId, Volume};
-use parvol_io::{Net, Reactor, Watched};
+use bytes::Bytes;
+use parvol_client::{Completion, Failure, Reply, Request, RequestId, Volume};
+use parvol_io::{Digest, Net, Reactor, Waker};
 use parvol_types::limits::BULK_TURN_BYTES;
 use parvol_types::{Range, Time};
 use rustix::io::Errno;
 use tracing::{debug, info, trace};
 
-use super::{Connection, Kind, Overlay, Session};
+use super::answers::{Answers, Ticket};
+use super::input::{Input, Received};
+use super::{Connection, Kind, Overlay, Session, Slot};
 use crate::FrontEnd;
 
 /// How soon it tries again to send replies that the kernel had no room for.
 const FLUSH_RETRY: Duration = Duration::from_millis(1);
 /// How much data it takes from the kernel in a turn. That costs a fraction of what sending it does.
 const READ_TURN_BYTES: u64 = 4 * BULK_TURN_BYTES as u64;
+/// The same for requests that have no data, or that another thread has read: all that a block device has in flight.
+const READ_TURN_REQUESTS: usize = 128;
 /// An answer costs about 10 µs, and a batch of pages ends all at once.
 const BULK_ANSWERS_PER_TURN: usize = 4;
+/// With this many reads in progress, a client is taken to scan, and not to wait for any one of them.
+const MANY_READS: usize = 8;
 
 /// Serves a volume through a [`Connection`].
 pub struct Server<S: Session> {
@@ -42,10 +50,14 @@ pub struct Server<S: Session> {
     withholds_refusals: bool,
     /// What the last server left unanswered.
     inherited: Vec<S::Slot>,
-    /// `None` before the volume is ready, after a shutdown, and once the connection has ended.
-    input: Option<Watched<Rc<OwnedFd>>>,
-    /// Whether reading stopped before the kernel had run out of requests.
-    has_unread_input: bool,
+    /// Until the volume is ready.
+    intake: Option<S::Intake>,
+    /// From then until a shutdown, or until the connection has ended.
+    input: Option<Input<S::Intake>>,
+    event_loop: Option<Waker>,
+    is_threaded: bool,
+    /// From when the loop was first overloaded, if the session allows it.
+    answers: Option<Answers<S>>,
     /// In the order of arrival.
     pending: Vec<Pending<S::Slot>>,
     /// Bulk writes that have ended. They are answered a few at a time, so that other requests can pass.
@@ -59,7 +71,9 @@ pub struct Server<S: Session> {
 }
 
 struct Pending<Slot> {
-    slot: Slot,
+    /// Until it goes to the thread that answers. It is still pending then, since a successor may yet repeat it.
+    slot: Result<Slot, Ticket>,
+    prepared: Option<(Bytes, Digest)>,
     kind: Kind,
     range: Range,
     arrived: Time,
@@ -89,15 +103,30 @@ impl<S: Session> FrontEnd for Server<S> {
     }
 
     fn open(&mut self, reactor: &mut Reactor) -> io::Result<String> {
-        self.input = Some(reactor.watch(self.session.device())?);
-        self.has_unread_input = true;
+        if let Some(intake) = self.intake.take() {
+            self.input = Some(Input::new(intake, self.session.device(), reactor)?);
+            self.event_loop = Some(reactor.waker());
+        }
         if !self.inherited.is_empty() {
             info!("repeating {} requests that the last gateway left unanswered", self.inherited.len());
         }
         Ok("the kernel".into())
     }
 
+    fn set_threaded(&mut self, is_threaded: bool) {
+        let Some((input, event_loop)) = self.input.as_mut().zip(self.event_loop.as_ref()) else { return };
+        if std::mem::replace(&mut self.is_threaded, is_threaded) == is_threaded {
+            return;
+        }
+        input.set_threaded(is_threaded);
+        if is_threaded && self.answers.is_none() {
+            let start = |session| Answers::start(session, event_loop.clone()).ok();
+            self.answers = self.session.for_another_thread().and_then(start);
+        }
+    }
+
     fn advance(&mut self, now: Time, net: &mut impl Net, volume: &mut Volume) {
+        self.forget_answered();
         // An append that has ended is answered before any page is copied.
         while let Some(completion) = volume.poll() {
             self.complete(net, completion);
@@ -127,17 +156,20 @@ impl<S: Session> FrontEnd for Server<S> {
     }
 
     fn resume(&mut self, now: Time, _: &mut impl Net, volume: &mut Volume) -> bool {
-        for _ in 0..BULK_ANSWERS_PER_TURN {
+        let is_offloaded = self.is_threaded && self.answers.is_some();
+        for _ in 0..if is_offloaded { usize::MAX } else { BULK_ANSWERS_PER_TURN } {
             let Some(Completion { id, result }) = self.ended_bulk.pop_front() else { break };
             self.finish(self.position(id), result);
         }
         self.session.flush();
+        self.answers.iter_mut().for_each(Answers::flush);
+        self.input.iter().for_each(Input::note_room);
         self.next_flush = self.session.has_unsent_replies().then(|| now + FLUSH_RETRY);
         std::mem::take(&mut self.must_retry_held) && self.submit_from(0, now, volume)
     }
 
     fn deadline(&self) -> Option<Time> {
-        let can_read = self.input.is_some() && self.has_unread_input && self.session.has_room();
+        let can_read = self.input.as_ref().is_some_and(Input::is_due);
         (can_read || self.has_deferred || !self.ended_bulk.is_empty()).then(Time::default).or(self.next_flush)
     }
 
@@ -150,21 +182,27 @@ impl<S: Session> FrontEnd for Server<S> {
     }
 
     fn has_unsent_replies(&self, _: &impl Net) -> bool {
-        self.session.has_unsent_replies() || self.has_deferred || !self.ended_bulk.is_empty()
+        self.session.has_unsent_replies()
+            || self.has_deferred
+            || !self.ended_bulk.is_empty()
+            || self.pending.iter().any(|it| it.slot.is_err())
     }
 }
 
 impl<S: Session> Server<S> {
     /// The process of the connection's last server must have ended.
     pub fn new(connection: Connection, overlay: Option<Overlay>) -> io::Result<Self> {
-        let (session, inherited) = S::open(connection)?;
+        let (session, intake, inherited) = S::open(connection)?;
         Ok(Self {
             session,
             overlay,
             withholds_refusals: false,
             inherited,
+            intake: Some(intake),
             input: None,
-            has_unread_input: false,
+            event_loop: None,
+            is_threaded: false,
+            answers: None,
             pending: Vec::new(),
             ended_bulk: VecDeque::new(),
             must_retry_held: false,
@@ -194,19 +232,20 @@ impl<S: Session> Server<S> {
             return false;
         }
         for slot in std::mem::take(&mut self.inherited) {
-            self.take(now, volume, slot);
+            self.take(now, volume, Received { slot, prepared: None });
         }
         let mut read_bytes = 0;
-        self.has_unread_input = true;
-        while read_bytes < READ_TURN_BYTES
-            && self.session.has_room()
-            && let Some(slot) = self.receive()
-        {
-            let data_bytes = self.take(now, volume, slot);
+        for _ in 0..READ_TURN_REQUESTS {
+            let Some(received) = self.receive() else { break };
+            let was_read_here = received.prepared.is_none();
+            let data_bytes = self.take(now, volume, received);
             if data_bytes > 0 && self.is_newest_the_only_urgent_write() {
                 return true;
             }
-            read_bytes += data_bytes;
+            read_bytes += if was_read_here { data_bytes } else { 0 };
+            if read_bytes >= READ_TURN_BYTES {
+                break;
+            }
         }
         false
     }
@@ -219,18 +258,21 @@ impl<S: Session> Server<S> {
             .is_some_and(|(newest, rest)| is_urgent(newest) && !rest.iter().any(is_urgent))
     }
 
-    fn receive(&mut self) -> Option<S::Slot> {
-        let slot = self.input.as_mut()?.try_read(|_| self.session.receive()).unwrap_or_else(|error| {
+    fn receive(&mut self) -> Option<Received<S::Slot>> {
+        self.input.as_mut()?.receive().unwrap_or_else(|error| {
             debug!("the kernel's connection has ended: {error}");
             self.input = None;
             None
-        });
-        self.has_unread_input = slot.is_some();
-        slot
+        })
     }
 
     /// Gives how much data came with the request.
-    fn take(&mut self, now: Time, volume: &mut Volume, slot: S::Slot) -> u64 {
+    fn take(
+        &mut self,
+        now: Time,
+        volume: &mut Volume,
+        Received { slot, prepared }: Received<S::Slot>,
+    ) -> u64 {
         let Some((slot, kind, range)) = self.session.decode(slot, volume.layout().size_bytes) else {
             return 0;
         };
@@ -239,7 +281,8 @@ impl<S: Session> Server<S> {
             trace!(offset = range.offset, bytes = range.len, "write");
         }
         self.pending.push(Pending {
-            slot,
+            slot: Ok(slot),
+            prepared,
             kind,
             range,
             arrived: now,
@@ -270,15 +313,18 @@ impl<S: Session> Server<S> {
             }
             (any, pending.is_held) = (true, false);
             self.turn_bytes = self.turn_bytes.saturating_sub(data_bytes);
+            let Ok(slot) = &pending.slot else { unreachable!("a held request has not been answered") };
             let outcome = match (kind, &self.overlay) {
-                (Kind::Write, Some(overlay)) => Some(
-                    overlay
-                        .write(range.offset, self.session.data(&pending.slot))
-                        .map_err(|_| Failure::ReadOnly),
-                ),
+                (Kind::Write, Some(overlay)) => {
+                    Some(overlay.write(range.offset, slot.data()).map_err(|_| Failure::ReadOnly))
+                }
                 (Kind::Trim, Some(overlay)) => Some(overlay.zero(range).map_err(|_| Failure::ReadOnly)),
                 _ => {
-                    let submitted = volume.submit(now, self.session.request(&pending.slot, kind, range));
+                    let (request, digest) = match pending.prepared.take() {
+                        Some((data, digest)) => (Request::Write { offset: range.offset, data }, digest),
+                        None => (slot.request(kind, range), Digest::new()),
+                    };
+                    let submitted = volume.submit_digested(now, request, digest);
                     submitted
                         .map(|id| (pending.id, pending.is_bulk) = (Some(id), volume.is_bulk(id)))
                         .err()
@@ -294,12 +340,27 @@ impl<S: Session> Server<S> {
     }
 
     /// Notes a request's result. It is answered if its turn has come, and so are those whose answers waited for it.
-    fn finish(&mut self, mut at: usize, result: Result<Reply, Failure>) {
+    fn finish(&mut self, at: usize, result: Result<Reply, Failure>) {
         let is_refused = matches!(result, Err(Failure::Fenced { .. } | Failure::Refused));
         if is_refused && self.withholds_refusals && self.pending[at].kind != Kind::Read {
             return;
         }
         self.pending[at].result = Some(result);
+        self.answer_from(at);
+    }
+
+    /// Forgets the requests that the thread has answered, which lets those go on that waited for them.
+    fn forget_answered(&mut self) {
+        let Some(is_sent) = self.answers.as_ref().map(Answers::sent) else { return };
+        let before = self.pending.len();
+        self.pending.retain(|it| !matches!(it.slot, Err(ticket) if is_sent(ticket)));
+        if self.pending.len() < before {
+            self.must_retry_held = true;
+            self.answer_from(0);
+        }
+    }
+
+    fn answer_from(&mut self, mut at: usize) {
         while let (earlier, [pending, ..]) = self.pending.split_at_mut(at) {
             let is_due =
                 pending.result.is_some() && !earlier.iter().any(|other| other.conflicts_with(pending));
@@ -311,14 +372,25 @@ impl<S: Session> Server<S> {
     }
 
     fn answer(&mut self, at: usize, result: Result<Reply, Failure>) {
-        let Pending { slot, kind, range, arrived, .. } = self.pending.remove(at);
+        let mut pending = self.pending.remove(at);
+        let Pending { kind, range, arrived, is_bulk, .. } = pending;
+        let Ok(slot) = pending.slot else { unreachable!("a request has one result") };
         let result = result.map_err(|failure| match failure {
             Failure::Malformed | Failure::BeyondEnd => Errno::INVAL,
             Failure::Blocked { certain: true } => Errno::NOSPC,
             _ => Errno::IO,
         });
-        self.session.answer(slot, result);
-        self.must_retry_held = true;
+        let is_scan = || self.pending.iter().filter(|it| it.kind == Kind::Read).count() >= MANY_READS;
+        match &mut self.answers {
+            Some(answers) if self.is_threaded && (is_bulk || kind == Kind::Read && is_scan()) => {
+                pending.slot = Err(answers.give(slot, result));
+                self.pending.insert(at, pending);
+            }
+            _ => {
+                self.session.answer(slot, result);
+                self.must_retry_held = true;
+            }
+        }
         trace!(
             ?kind,
             offset = range.offset,

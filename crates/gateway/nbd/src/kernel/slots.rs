@@ -11,8 +11,10 @@ use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 use std::sync::atomic::{Ordering, compiler_fence};
 
+use parvol_gateway::kernel::{self, FreeSlots};
 use parvol_io::{ByteCount, SharedMemory};
 use parvol_types::limits::MAX_REQUEST_BYTES;
 
@@ -24,8 +26,7 @@ const SLOTS: usize = 128 + 1;
 const SLOT_BYTES: usize = DATA + MAX_REQUEST_BYTES as usize;
 pub const MEMORY_BYTES: usize = FIRST_SLOT + SLOTS * SLOT_BYTES;
 
-// Offsets in the memory.
-const RECEIVED: usize = 0;
+// Offsets in the memory, which begins with the count of received bytes.
 const SENT: usize = 128;
 const FIRST_SLOT: usize = 4096;
 
@@ -43,101 +44,102 @@ const FREE: u8 = 0;
 const HAS_REQUEST: u8 = 1;
 const HAS_REPLY: u8 = 2;
 
-/// The right to use the slot at this offset.
-#[derive(Debug)]
-pub struct Slot(usize);
-
-pub struct Slots {
-    memory: SharedMemory,
-    /// The last to be freed is the next to be used, so that slots which are never needed take no memory.
-    free: Vec<Slot>,
-    /// The one whose request has not all arrived.
-    arriving: Option<Slot>,
-    /// Those whose replies have not all been sent, in the stream's order.
-    leaving: VecDeque<Slot>,
+/// Also gives the whole requests that have no reply, oldest first.
+pub fn open(socket: Arc<OwnedFd>, file: &OwnedFd) -> io::Result<(Intake, Replies, Vec<Slot>)> {
+    let mut memory = SharedMemory::map(file, MEMORY_BYTES)?;
+    memory.make_resident(0..FIRST_SLOT);
+    let (received, sent) = (memory.split_to(SENT), memory.split_to(FIRST_SLOT - SENT));
+    let mut all = Vec::from_iter((0..SLOTS).map(|_| Slot(memory.split_to(SLOT_BYTES))));
+    let mut in_state = |state, order| {
+        let mut found = Vec::from_iter(all.extract_if(.., |slot| slot.0[STATE] == state));
+        found.sort_by_key(|slot| slot.position(order));
+        found
+    };
+    let free = FreeSlots::new(in_state(FREE, REQUEST_START));
+    let mut replies = Replies { sent, free: free.clone(), leaving: in_state(HAS_REPLY, REPLY_START).into() };
+    replies.release_sent();
+    let mut unanswered = in_state(HAS_REQUEST, REQUEST_START);
+    let mut intake = Intake { socket, received, free, arriving: None };
+    intake.arriving = unanswered.pop_if(|last| !matches!(intake.missing(last), Ok(None)));
+    Ok((intake, replies, unanswered))
 }
 
-impl Slots {
-    /// Also gives the whole requests that have no reply, oldest first.
-    pub fn open(file: &OwnedFd) -> io::Result<(Self, Vec<Slot>)> {
-        let mut memory = SharedMemory::map(file, MEMORY_BYTES)?;
-        memory.make_resident(0..FIRST_SLOT);
-        let mut slots = Self { memory, free: Vec::new(), arriving: None, leaving: VecDeque::new() };
-        slots.free = slots.in_state(FREE, REQUEST_START);
-        slots.leaving = slots.in_state(HAS_REPLY, REPLY_START).into();
-        slots.release_sent();
-        let mut unanswered = slots.in_state(HAS_REQUEST, REQUEST_START);
-        slots.arriving = unanswered.pop_if(|last| !matches!(slots.missing(last), Ok(None)));
-        Ok((slots, unanswered))
+/// The memory of one request and its reply.
+#[derive(Debug)]
+pub struct Slot(SharedMemory);
+
+impl kernel::Slot for Slot {
+    fn data(&self) -> &[u8] {
+        &self.0[DATA..][..self.checked_command().data_bytes as usize]
+    }
+}
+
+impl Slot {
+    /// That of a request which has been received.
+    pub(super) fn checked_command(&self) -> Command {
+        self.command().expect("it was checked when it arrived")
     }
 
-    pub fn has_room(&self) -> bool {
-        self.arriving.is_some() || !self.free.is_empty()
+    /// Fails for one that ends the connection.
+    fn command(&self) -> io::Result<Command> {
+        let command = parse::command(&self.0[COMMAND..]).ok().flatten();
+        command
+            .filter(|it| it.verb != Some(Verb::Disconnect) && u64::from(it.data_bytes) <= MAX_REQUEST_BYTES)
+            .ok_or_else(|| io::ErrorKind::ConnectionAborted.into())
     }
 
-    /// Reads until a request is whole. There must be [room](Self::has_room).
-    pub fn receive(&mut self, socket: &OwnedFd) -> io::Result<Slot> {
-        let slot = self.arriving.take().unwrap_or_else(|| {
-            let (slot, start) =
-                (self.free.pop().expect("the caller has checked for room"), self.count(RECEIVED));
-            self.set_position(&slot, REQUEST_START, start);
-            self.set_state(&slot, HAS_REQUEST);
+    /// The process can be killed at any instruction, so no other store may move past this one.
+    fn set_state(&mut self, state: u8) {
+        compiler_fence(Ordering::SeqCst);
+        self.0[STATE] = state;
+        compiler_fence(Ordering::SeqCst);
+    }
+
+    fn position(&self, field: usize) -> u64 {
+        read_u64(&self.0[field..])
+    }
+
+    fn set_position(&mut self, field: usize, position: u64) {
+        self.0[field..][..size_of::<u64>()].copy_from_slice(&position.to_ne_bytes());
+    }
+}
+
+/// Reads the stream of requests into free slots.
+pub struct Intake {
+    socket: Arc<OwnedFd>,
+    received: SharedMemory,
+    free: FreeSlots<Slot>,
+    /// The slot whose request has not all arrived.
+    arriving: Option<Slot>,
+}
+
+impl kernel::Intake for Intake {
+    type Slot = Slot;
+
+    fn has_room(&self) -> bool {
+        self.arriving.is_some() || !self.free.lock().is_empty()
+    }
+
+    /// Reads until a request is whole.
+    fn receive(&mut self) -> io::Result<Slot> {
+        let mut slot = self.arriving.take().unwrap_or_else(|| {
+            let mut slot = self.free.lock().pop().expect("the caller has checked for room");
+            slot.set_position(REQUEST_START, ByteCount::at(&mut self.received).get());
+            slot.set_state(HAS_REQUEST);
             slot
         });
-        if let Err(error) = self.fill(&slot, socket) {
+        if let Err(error) = self.fill(&mut slot) {
             self.arriving = Some(slot);
             return Err(error);
         }
         Ok(slot)
     }
+}
 
-    /// A request that has been received, and its data.
-    pub fn request(&self, slot: &Slot) -> (Command, &[u8]) {
-        let command = self.command(slot).expect("it was checked when it arrived");
-        (command, &self.memory[slot.0 + DATA..][..command.data_bytes as usize])
-    }
-
-    /// Only a request that has no data may be answered with some.
-    pub fn queue_reply(&mut self, slot: Slot, head: [u8; SIMPLE_HEAD_BYTES], data: &[u8]) {
-        let queued = self.leaving.back().map(|last| self.position(last, REPLY_END));
-        let start = queued.unwrap_or_else(|| self.count(SENT));
-        let bytes = &mut self.memory[slot.0..][..SLOT_BYTES];
-        bytes[REPLY..DATA].copy_from_slice(&head);
-        bytes[DATA..][..data.len()].copy_from_slice(data);
-        self.set_position(&slot, REPLY_START, start);
-        self.set_position(&slot, REPLY_END, start + (head.len() + data.len()) as u64);
-        self.set_state(&slot, HAS_REPLY);
-        self.leaving.push_back(slot);
-    }
-
-    pub fn has_unsent_replies(&self) -> bool {
-        !self.leaving.is_empty()
-    }
-
-    /// Sends what the socket takes.
-    pub fn send_replies(&mut self, socket: &OwnedFd) {
-        if self.leaving.is_empty() {
-            return;
-        }
-        let sent = self.count(SENT);
-        let (counts, slots) = self.memory.split_at_mut(FIRST_SLOT);
-        let unsent = |slot: &Slot| {
-            let bytes = &slots[slot.0 - FIRST_SLOT..];
-            let (start, end) = (read_u64(&bytes[REPLY_START..]), read_u64(&bytes[REPLY_END..]));
-            IoSlice::new(&bytes[REPLY..][sent.saturating_sub(start) as usize..(end - start) as usize])
-        };
-        let parts: Vec<_> = self.leaving.iter().map(unsent).collect();
-        match ByteCount::at(&mut counts[SENT..]).send(socket, &parts) {
-            // The connection has ended, which the next read shows.
-            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => self.release_through(u64::MAX),
-            _ => self.release_sent(),
-        }
-    }
-
-    fn fill(&mut self, slot: &Slot, socket: &OwnedFd) -> io::Result<()> {
+impl Intake {
+    fn fill(&mut self, slot: &mut Slot) -> io::Result<()> {
         while let Some(missing) = self.missing(slot)? {
-            let (counts, bytes) = self.memory.split_at_mut(slot.0);
-            if ByteCount::at(&mut counts[RECEIVED..]).receive(socket, &mut bytes[missing])? == 0 {
+            if ByteCount::at(&mut self.received).receive(&self.socket, &mut slot.0[missing])? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
         }
@@ -146,60 +148,73 @@ impl Slots {
 
     /// Where in the slot the next bytes of its request belong, unless all have arrived.
     fn missing(&mut self, slot: &Slot) -> io::Result<Option<Range<usize>>> {
-        let arrived = (self.count(RECEIVED) - self.position(slot, REQUEST_START)) as usize;
+        let arrived = (ByteCount::at(&mut self.received).get() - slot.position(REQUEST_START)) as usize;
         let missing = match arrived.checked_sub(COMMAND_BYTES) {
             None => COMMAND + arrived..COMMAND + COMMAND_BYTES,
-            Some(data) => DATA + data..DATA + self.command(slot)?.data_bytes as usize,
+            Some(data) => DATA + data..DATA + slot.command()?.data_bytes as usize,
         };
         Ok(Some(missing).filter(|missing| !missing.is_empty()))
     }
+}
 
-    /// Fails for one that ends the connection.
-    fn command(&self, slot: &Slot) -> io::Result<Command> {
-        let command = parse::command(&self.memory[slot.0 + COMMAND..]).ok().flatten();
-        command
-            .filter(|it| it.verb != Some(Verb::Disconnect) && u64::from(it.data_bytes) <= MAX_REQUEST_BYTES)
-            .ok_or_else(|| io::ErrorKind::ConnectionAborted.into())
+/// The stream of replies.
+pub struct Replies {
+    sent: SharedMemory,
+    free: FreeSlots<Slot>,
+    /// The slots whose replies have not all been sent, in the stream's order.
+    leaving: VecDeque<Slot>,
+}
+
+impl Replies {
+    /// Only a request that has no data may be answered with some.
+    pub fn queue(&mut self, mut slot: Slot, head: [u8; SIMPLE_HEAD_BYTES], data: &[u8]) {
+        let queued = self.leaving.back().map(|last| last.position(REPLY_END));
+        let start = queued.unwrap_or_else(|| self.sent_bytes());
+        slot.0[REPLY..DATA].copy_from_slice(&head);
+        slot.0[DATA..][..data.len()].copy_from_slice(data);
+        slot.set_position(REPLY_START, start);
+        slot.set_position(REPLY_END, start + (head.len() + data.len()) as u64);
+        slot.set_state(HAS_REPLY);
+        self.leaving.push_back(slot);
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        !self.leaving.is_empty()
+    }
+
+    /// Sends what the socket takes.
+    pub fn send(&mut self, socket: &OwnedFd) {
+        if self.leaving.is_empty() {
+            return;
+        }
+        let sent = self.sent_bytes();
+        let parts = Vec::from_iter(self.leaving.iter().map(|slot| {
+            let (start, end) = (slot.position(REPLY_START), slot.position(REPLY_END));
+            IoSlice::new(&slot.0[REPLY..][sent.saturating_sub(start) as usize..(end - start) as usize])
+        }));
+        match ByteCount::at(&mut self.sent).send(socket, &parts) {
+            // The connection has ended, which the next read shows.
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => self.release_through(u64::MAX),
+            _ => self.release_sent(),
+        }
     }
 
     fn release_sent(&mut self) {
-        let sent = self.count(SENT);
+        let sent = self.sent_bytes();
         self.release_through(sent);
     }
 
     fn release_through(&mut self, position: u64) {
-        while self.leaving.front().is_some_and(|first| self.position(first, REPLY_END) <= position)
-            && let Some(slot) = self.leaving.pop_front()
+        while self.leaving.front().is_some_and(|first| first.position(REPLY_END) <= position)
+            && let Some(mut slot) = self.leaving.pop_front()
         {
-            self.set_state(&slot, FREE);
-            self.free.push(slot);
+            slot.set_state(FREE);
+            self.free.lock().push(slot);
         }
     }
 
-    fn in_state(&self, state: u8, order: usize) -> Vec<Slot> {
-        let all = (0..SLOTS).map(|index| Slot(FIRST_SLOT + index * SLOT_BYTES));
-        let mut found: Vec<_> = all.filter(|slot| self.memory[slot.0 + STATE] == state).collect();
-        found.sort_by_key(|slot| self.position(slot, order));
-        found
-    }
-
-    /// The process can be killed at any instruction, so no other store may move past this one.
-    fn set_state(&mut self, slot: &Slot, state: u8) {
-        compiler_fence(Ordering::SeqCst);
-        self.memory[slot.0 + STATE] = state;
-        compiler_fence(Ordering::SeqCst);
-    }
-
-    fn count(&mut self, direction: usize) -> u64 {
-        ByteCount::at(&mut self.memory[direction..]).get()
-    }
-
-    fn position(&self, slot: &Slot, field: usize) -> u64 {
-        read_u64(&self.memory[slot.0 + field..])
-    }
-
-    fn set_position(&mut self, slot: &Slot, field: usize, position: u64) {
-        self.memory[slot.0 + field..][..size_of::<u64>()].copy_from_slice(&position.to_ne_bytes());
+    fn sent_bytes(&mut self) -> u64 {
+        ByteCount::at(&mut self.sent).get()
     }
 }
 

@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 use std::{env, io};
 
 use parvol_client::{Reply, Request};
-use parvol_gateway::kernel::{self, Connection, Session as _};
+use parvol_gateway::kernel::{self, Connection, Intake as _, Session as _, Slot as _};
 use parvol_nbd::kernel::{Session, socket_pair};
 
 use crate::rig::{DISCONNECT, READ, TRIM, WRITE, command, write};
@@ -26,7 +26,7 @@ fn copy(Connection { device, requests }: &Connection) -> Connection {
 
 fn decode<S: kernel::Session>(session: &mut S, slot: S::Slot) -> (S::Slot, Request) {
     let (slot, kind, range) = session.decode(slot, 0).unwrap();
-    let request = session.request(&slot, kind, range);
+    let request = slot.request(kind, range);
     (slot, request)
 }
 
@@ -35,10 +35,10 @@ fn requests_stay_whole_and_in_order_if_each_byte_goes_to_another_session() {
     let (connection, mut driver) = connect();
     for byte in [write(1, 1024, 512, 7), command(0, TRIM, 2, 512, 512), write(3, 0, 512, 9)].concat() {
         driver.write_all(&[byte]).unwrap();
-        let (mut session, _) = Session::open(copy(&connection)).unwrap();
-        while session.receive().is_ok() {}
+        let (_, mut intake, _) = Session::open(copy(&connection)).unwrap();
+        while intake.receive().is_ok() {}
     }
-    let (mut session, unanswered) = Session::open(copy(&connection)).unwrap();
+    let (mut session, _, unanswered) = Session::open(copy(&connection)).unwrap();
     let requests = unanswered.into_iter().map(|slot| match decode(&mut session, slot).1 {
         Request::Write { offset, data } => (offset, data.to_vec()),
         other => (other.range().offset, Vec::new()),
@@ -47,7 +47,7 @@ fn requests_stay_whole_and_in_order_if_each_byte_goes_to_another_session() {
 
     driver.write_all(&command(0, DISCONNECT, 4, 0, 0)).unwrap();
     for _ in 0..2 {
-        let error = Session::open(copy(&connection)).unwrap().0.receive().unwrap_err();
+        let error = Session::open(copy(&connection)).unwrap().1.receive().unwrap_err();
         assert_eq!(error.kind(), io::ErrorKind::ConnectionAborted);
     }
 }
@@ -56,10 +56,10 @@ fn requests_stay_whole_and_in_order_if_each_byte_goes_to_another_session() {
 fn each_byte_of_a_reply_is_sent_once() {
     let (connection, mut driver) = connect();
     rustix::net::sockopt::set_socket_send_buffer_size(&connection.device, 4096).unwrap();
-    let (mut session, _) = Session::open(copy(&connection)).unwrap();
+    let (mut session, mut intake, _) = Session::open(copy(&connection)).unwrap();
     let slots = [1, 2, 3].map(|cookie: u64| {
         driver.write_all(&command(0, READ, cookie, 0, 65536)).unwrap();
-        (cookie, session.receive().unwrap())
+        (cookie, intake.receive().unwrap())
     });
     let mut expected = Vec::new();
     for (cookie, slot) in slots.into_iter().rev() {
@@ -70,13 +70,13 @@ fn each_byte_of_a_reply_is_sent_once() {
     let (mut received, mut sessions) = (Vec::new(), 0);
     while session.has_unsent_replies() {
         let unanswered;
-        (session, unanswered) = Session::open(copy(&connection)).unwrap();
+        (session, intake, unanswered) = Session::open(copy(&connection)).unwrap();
         assert!(unanswered.is_empty());
         session.flush();
         sessions += 1;
         (&driver).take(1000).read_to_end(&mut received).unwrap();
     }
-    drop((session, connection));
+    drop((session, intake, connection));
     driver.read_to_end(&mut received).unwrap();
     assert!(received == expected && sessions > 10);
 }
@@ -90,7 +90,7 @@ fn pattern(offset: u64, len: usize) -> Vec<u8> {
 fn serve_pattern(requests: &str) {
     let device = io::stdin().as_fd().try_clone_to_owned().unwrap();
     let requests = File::options().read(true).write(true).open(requests).unwrap().into();
-    let (mut session, mut slots) = Session::open(Connection { device, requests }).unwrap();
+    let (mut session, mut intake, mut slots) = Session::open(Connection { device, requests }).unwrap();
     loop {
         for slot in slots.drain(..) {
             let (slot, request) = decode(&mut session, slot);
@@ -103,7 +103,7 @@ fn serve_pattern(requests: &str) {
             session.answer(slot, result);
         }
         session.flush();
-        match session.receive() {
+        match intake.receive() {
             Ok(slot) => slots.push(slot),
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
             Err(_) => return,

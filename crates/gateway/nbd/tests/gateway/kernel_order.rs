@@ -1,90 +1,15 @@
 //! Which of the kernel's overlapping requests are in progress together, and the order of their replies.
 
 use std::collections::BTreeSet;
-use std::io::{Read, Write};
-use std::os::unix::net::UnixStream;
+use std::io::Read;
 use std::time::Duration;
 
-use parvol_client::{Options, State, Volume};
-use parvol_gateway::kernel::Server;
-use parvol_gateway::{DataPath, FrontEnd};
-use parvol_io::Reactor;
-use parvol_io::virt::VirtNet;
-use parvol_nbd::kernel::{Session, socket_pair};
-use parvol_types::ownership::OwnerReply;
-use parvol_types::{Epoch, Range};
+use parvol_types::Range;
 use parvol_wire::RequestBody;
 
 use crate::rig::{READ, command, write};
-use crate::script::Script;
 
-struct Rig {
-    script: Script,
-    gateway: DataPath<Server<Session>>,
-    net: VirtNet,
-    driver: UnixStream,
-}
-
-impl Rig {
-    /// A gateway that has taken these requests, none of which the nodes serve yet.
-    fn holding(seed: u64, requests: &[Vec<u8>]) -> Self {
-        let script = Script::new(seed, 1);
-        let volume = Volume::attach(script.layout(1), Epoch::new(1), Options::default()).unwrap();
-        let (connection, driver) = socket_pair().unwrap();
-        let gateway = DataPath { volume, front_end: Server::new(connection, None).unwrap() };
-        let net = script.world.host([10, 0, 1, 1]).start();
-        let mut rig = Self { script, gateway, net, driver: driver.into() };
-        rig.run();
-        assert_eq!(rig.gateway.volume.state(), State::Ready);
-        rig.script.log.clear();
-        rig.script.hold(|request| matches!(request.ask, RequestBody::Command(_) | RequestBody::Read { .. }));
-        rig.driver.set_nonblocking(true).unwrap();
-        rig.send(requests);
-        rig
-    }
-
-    fn send(&mut self, requests: &[Vec<u8>]) {
-        self.driver.write_all(&requests.concat()).unwrap();
-        // No reactor tells it of new input.
-        self.gateway.front_end.open(&mut Reactor::new().unwrap()).unwrap();
-        self.run();
-    }
-
-    fn run(&mut self) {
-        let end = self.script.world.now() + Duration::from_millis(300);
-        while let Some(now) = Some(self.script.world.now()).filter(|&now| now < end) {
-            self.script.step();
-            self.gateway.step(now, &mut self.net);
-            while let Some(query) = self.gateway.volume.poll_manager_query(now) {
-                self.gateway.volume.handle_manager_reply(now, Some(OwnerReply::confirming(&query)));
-                self.gateway.step(now, &mut self.net);
-            }
-            self.script.world.wait(Some(self.gateway.deadline().map_or(end, |deadline| deadline.min(end))));
-        }
-    }
-
-    /// How many different writes have reached the nodes.
-    fn writes_sent(&self) -> usize {
-        let seqs = self.script.log.iter().filter_map(|arrival| match &arrival.request.ask {
-            RequestBody::Command(command) => Some(command.seq),
-            _ => None,
-        });
-        seqs.collect::<BTreeSet<_>>().len()
-    }
-
-    fn release(&mut self) {
-        self.script.hold(|_| false);
-        self.run();
-    }
-
-    /// The cookie of the next reply, which must be a success.
-    fn reply(&mut self) -> u64 {
-        let mut reply = [0; 16];
-        self.driver.read_exact(&mut reply).unwrap();
-        assert_eq!(reply[4..8], [0; 4]);
-        u64::from_be_bytes(*reply.last_chunk().unwrap())
-    }
-}
+type Rig = crate::kernel_rig::Rig<parvol_nbd::kernel::Session>;
 
 #[test]
 fn rewrites_of_a_page_are_sent_together_and_answered_in_order() {

@@ -6,6 +6,8 @@ mod fuzz;
 mod half_close;
 mod kernel;
 mod kernel_order;
+mod kernel_rig;
+mod kernel_threads;
 mod misbehaviour;
 mod order;
 mod rig;
