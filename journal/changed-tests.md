@@ -1106,3 +1106,8 @@ The test of bug 1614 in `older_disks.rs` now gives each run the revision that it
 ## `runuser_goes_on_with_a_writer_of_two_mounts`
 
 It stops a sentinel so that it can see `runuser` stopped. But a mount continues its sentinel within 0.1 s, so the test could look too late, and failed once. It now pauses that mount too. Its assertions are unchanged.
+
+## `a_store_of_version_5_is_raised_before_anything_is_written_and_survives_power_loss_at_each_step`
+
+It demands to have seen a store with one raised superblock. The write that a power cut interrupts may land all the same, so its one seed saw that by luck, and the further reads of [bug 2800](bugs/2800-cut-journal-passes-for-its-end.md) ended the luck.
+It now runs that seed and seven more. Its assertions are unchanged.

@@ -20,6 +20,9 @@ Now only the first copy counts for that, which is exactly the old rule.
 A fault that replaces the header's whole block, or both mirrors of the journal's last page, within about 20 ms of a crash. The disk is then byte for byte one on which that write was torn or never began.
 More copies only raise the number of blocks that must be hit: a disk that loses the whole write looks the same under any format with one sync for each append.
 
+A commit of several pages is torn in any of them, so "last page" means any page of the last commit. An earlier commit is [bug 2800](2800-cut-journal-passes-for-its-end.md), and what is left of that is damage which also takes all the later pages that a recovery looks for.
+An independent test of the store showed the loss on real processes with `never_restored` and no operator. The other holder now [names the write](2803-left-out-write-dropped-in-silence.md) when it returns.
+
 ## The first attempt at whole blocks
 [The patch](1462-twin-headers-and-end-marks.patch) writes each header to two blocks, and has each commit write an end mark where the next will begin. That is 4 KiB more for a batch and 8 KiB for a commit, with no further round trip. 0.2.0 should ignore both.
 Damage to both copies of a header would still go unnoticed.
@@ -62,4 +65,4 @@ A recovery must tell a disk that lost an acknowledged write from one that lost p
 | anything | Nothing: every start after a crash is taken for such a loss. | Each power cut then needs `--accept-loss`, which would no longer mean anything. |
 
 ## Tests
-`an_append_outlives_any_flipped_bit_or_destroyed_sector_of_its_header`, and the two `known_issue_` tests in `store/tests/store/damage.rs`.
+`an_append_outlives_any_flipped_bit_or_destroyed_sector_of_its_header`, and the two `known_issue_` tests in `store/tests/store/damage.rs`. The one in `cuts.rs` has a wide cut.

@@ -16,6 +16,8 @@ use crate::{OpenError, ReadId};
 
 /// How often a block must fail again before recovery takes it for a bad sector.
 const BAD_SECTOR_RETRIES: usize = 4;
+/// How many of recovery's writes run together.
+const GROUP_OPS: usize = 64;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Purpose {
@@ -100,7 +102,7 @@ fn runs_of(parts: &[(u32, Bytes)]) -> impl Iterator<Item = Run> {
 }
 
 /// Copies the parts into aligned memory.
-fn write_ops(parts: &[(u32, Bytes)], sync: bool) -> impl Iterator<Item = DiskOp> {
+pub fn write_ops(parts: &[(u32, Bytes)], sync: bool) -> impl Iterator<Item = DiskOp> {
     let buffer = Buffer::padded(parts.iter().map(|(_, bytes)| &bytes[..]), BLOCK_BYTES as usize);
     let mut rest = Bytes::from_owner(buffer);
     runs_of(parts).map(move |run| DiskOp::Write {
@@ -208,7 +210,16 @@ impl<D: Disk> Device<D> {
     }
 
     pub fn run(&mut self, op: DiskOp) -> io::Result<()> {
-        self.run_all([op]).into_iter().try_for_each(|outcome| outcome.map(drop))
+        self.run_in_groups([op])
+    }
+
+    /// Blocks for any number of `ops`, a few of which run together.
+    pub fn run_in_groups(&mut self, ops: impl IntoIterator<Item = DiskOp>) -> io::Result<()> {
+        let mut ops = ops.into_iter().peekable();
+        while ops.peek().is_some() {
+            self.run_all(ops.by_ref().take(GROUP_OPS)).into_iter().try_for_each(|it| it.map(drop))?;
+        }
+        Ok(())
     }
 
     /// Blocks to read `runs`.

@@ -32,6 +32,7 @@ mod checksum;
 mod compaction;
 mod completion;
 mod copies;
+mod cuts;
 mod device;
 mod digest;
 mod format;

@@ -4,7 +4,8 @@ use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::checksum::{Checksum, Key, Role};
-use crate::layout::BLOCK_BYTES;
+use crate::layout::{BLOCK_BYTES, UNUSED_BLOCK};
+use crate::superblock::MAX_COUNT;
 
 pub const BODY_BYTES: usize = BLOCK_BYTES as usize - size_of::<Header>();
 const MAGIC: [u8; 8] = *b"parvoljp";
@@ -71,6 +72,14 @@ pub fn decode<'a>(key: &Key, link: Link, block: &'a [u8]) -> Option<Page<'a>> {
     }
     let next = Link { number: link.number + 1, blocks: header.next.map(U32::get), previous: header.checksum };
     Some(Page { body: body.get(..header.len.get().into())?, ends_commit: header.ends_commit != 0, next })
+}
+
+/// Any sound page of this store whose number is at least `least`, and the link that leads to it, less its blocks.
+pub fn decode_from<'a>(key: &Key, least: u64, block: &'a [u8]) -> Option<(Link, Page<'a>)> {
+    let (header, _) = Header::ref_from_prefix(block).ok()?;
+    let link = Link { number: header.number.get(), blocks: [UNUSED_BLOCK; 2], previous: header.previous };
+    let link = Some(link).filter(|link| (least..MAX_COUNT).contains(&link.number))?;
+    Some((link, decode(key, link, block)?))
 }
 
 /// Whether `block` claims to be the first page of some store's journal. Without its key, no more is known.

@@ -11,6 +11,8 @@ pub enum Fault {
     ReuseBeforeDurable,
     /// Opening trusts writes that a crashed process left unsynced.
     NoSyncAtOpen,
+    /// Opening syncs the writes that it finds, and does not repeat them.
+    RecoveryTrustsCache,
     /// A record is committed before the payloads that were issued ahead of it are durable.
     JournalPassesPayloads,
     /// A batch of several unsynced writes counts as durable without the sync that should follow them.

@@ -11,7 +11,8 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::checkpoint::Checkpoints;
 use crate::checksum::Key;
-use crate::device::Device;
+use crate::cuts;
+use crate::device::{Device, write_ops};
 use crate::format::{FIRST_PAGE, erase, is_blank};
 use crate::journal::Journal;
 use crate::layout::{BLOCK_BYTES, LEAST_BLOCKS, Piece, Run, SEGMENT_BLOCKS, UNUSED_BLOCK};
@@ -26,6 +27,9 @@ use crate::state::State;
 use crate::superblock::{Copies, Superblock, VERSION};
 use crate::write_queues::WriteQueues;
 use crate::{OpenError, Options, Recovered, RecoveredChunk, RecoveredEntry, Store};
+
+/// Keeps each of recovery's writes within a MiB.
+const PARTS_PER_WRITE: usize = 64;
 
 /// What was on the disk.
 struct Found {
@@ -78,7 +82,7 @@ impl<D: Disk> Store<D> {
             Some(superblock) => {
                 let found = recover(superblock, &options, &mut device)?;
                 // Only now is it certain that the disk still holds a store, and not just one of its blocks.
-                copies.repair(superblock, &mut device)?;
+                copies.rewrite(superblock, &mut device)?;
                 found
             }
             None if overwrite || is_blank(&mut device)? => {
@@ -87,11 +91,17 @@ impl<D: Disk> Store<D> {
             None => return Err(OpenError::NotAStore),
         };
 
-        let Found { superblock, mut replayed, salvage, checkpoints } = found;
+        let Found { superblock, mut replayed, mut salvage, checkpoints } = found;
         let mut random = random(&options, replayed.last.session ^ superblock.disk.0);
         let key = Key::new(superblock.secret);
         let (session, trust) = (random.random(), TrustId(random.random()));
         let mut space = free_space(&mut replayed, &salvage, capacity, &device.disk);
+        let cut =
+            if replayed.pages.is_empty() { None } else { cuts::find(&key, &replayed, &space, &mut device)? };
+        salvage.journal_cut |= cut.is_some();
+        let cut = cut.unwrap_or_default();
+        cuts::erase(&cut.others, &mut device)?;
+        cut.proof.iter().for_each(|&block| space.pin_written(block));
         let journal =
             Journal::resume(key.clone(), replayed.pages, replayed.tail, replayed.last.position, &mut space);
         let mut store = Self {
@@ -117,6 +127,9 @@ impl<D: Disk> Store<D> {
             set_aside_blocks: [0; 4],
         };
         store.begin_session(salvage, options.loss_mark)?;
+        // Or the next start would mark the store again.
+        cuts::erase(&cut.proof, &mut store.device)?;
+        cut.proof.iter().for_each(|&block| store.space.unpin(Run::block(block)));
         store.recall_hidden_leaves()?;
         let chunks = store.recovered_chunks(&key)?;
         let node_state = store.state.node.clone();
@@ -125,6 +138,12 @@ impl<D: Disk> Store<D> {
 
     /// Moves the salvaged entries into the journal, in the one commit that also names the new session.
     fn begin_session(&mut self, salvage: Salvage, loss_mark: &[u8]) -> std::io::Result<()> {
+        if salvage.journal_cut {
+            tracing::warn!(
+                "damage has cut the store's journal short, so it has forgotten writes; let the node catch up, and do \
+                 not run `parvol node trust` for it"
+            );
+        }
         // First, since what it releases would otherwise wait for the records below to be durable.
         self.settle_after_replay();
         for entry in salvage.entries {
@@ -240,6 +259,8 @@ fn format(
             last,
             pages: VecDeque::new(),
             tail: FIRST_PAGE,
+            missing: FIRST_PAGE.blocks,
+            last_pages: Vec::new(),
             progress: None,
         },
         salvage: Salvage::default(),
@@ -255,17 +276,29 @@ fn recover(
     let key = Key::new(superblock.secret);
     device.filler = random(options, superblock.disk.0).random();
     device.skips_bad_sectors = options.skips_bad_sectors;
-    let replayed = replay(&superblock, &key, device)?;
-    let last = &replayed.last;
-    let salvage = salvage(&key, last, margins::blocks_between(&device.disk), device)?;
-    if salvage.journal_cut {
-        tracing::warn!(
-            "damage has cut the store's journal short, so it has forgotten writes; let the node catch up, and do \
-             not run `parvol node trust` for it"
-        );
+    let mut replayed = replay(&superblock, &key, device)?;
+    let mut salvage = salvage(&key, &replayed.last, margins::blocks_between(&device.disk), device)?;
+    if !planted!(NoSyncAtOpen) && !planted!(RecoveryTrustsCache) {
+        write_again(&mut replayed, &mut salvage, device)?;
     }
     let checkpoints = Checkpoints::resume(superblock, replayed.progress);
     Ok(Found { superblock, replayed, salvage, checkpoints })
+}
+
+/// Writes again what was found and may have been in flight when the last session ended. If such a write failed, a cache
+/// below the disk may have it for now, and no later sync makes it durable.
+fn write_again(
+    replayed: &mut Replayed,
+    salvage: &mut Salvage,
+    device: &mut Device<impl Disk>,
+) -> std::io::Result<()> {
+    let (pages, payloads) = (std::mem::take(&mut replayed.last_pages), std::mem::take(&mut salvage.payloads));
+    let mirror = |at: usize| Vec::from_iter(pages.iter().map(|(blocks, bytes)| (blocks[at], bytes.clone())));
+    // In turn, so that power loss can harm only one copy of a page.
+    [[payloads, mirror(0)].concat(), mirror(1)].iter().try_for_each(|parts| {
+        device.run_in_groups(parts.chunks(PARTS_PER_WRITE).flat_map(|parts| write_ops(parts, false)))?;
+        device.run(DiskOp::Sync)
+    })
 }
 
 /// Counts all that is in use. A file may be longer than the journal says, but its end is not known to

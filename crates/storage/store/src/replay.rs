@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use parvol_io::{Buffer, Disk};
 
 use crate::OpenError;
@@ -23,6 +24,10 @@ pub struct Replayed {
     pub last: Summary,
     pub pages: VecDeque<[u32; 2]>,
     pub tail: Link,
+    /// The blocks of the first page that has no sound copy. It is the tail, or a later page of the tail's commit.
+    pub missing: [u32; 2],
+    /// The places and the bytes of the last commit's pages.
+    pub last_pages: Vec<([u32; 2], Bytes)>,
     /// A sweep that was under way.
     pub progress: Option<Progress>,
 }
@@ -77,6 +82,8 @@ pub fn replay(
         last: Summary::default(),
         pages: VecDeque::new(),
         tail: superblock.start,
+        missing: superblock.start.blocks,
+        last_pages: Vec::new(),
         progress: None,
     };
     let held = [(); 2].map(|()| Window { blocks: Blocks::new(Run::default(), Buffer::zeroed(0)), used: 0 });
@@ -100,14 +107,15 @@ pub fn replay(
             repairs.extend((other != copy).then(|| write_op(block, [copy].into_iter(), true)));
         }
         commit.extend_from_slice(page.body);
-        pages.push(link.blocks);
+        pages.push((link.blocks, Bytes::copy_from_slice(copy)));
         link = page.next;
         if page.ends_commit {
             // Before the commit is applied, since the state takes memory in proportion to its blocks.
             let summary: Summary = decode(&mut &commit[..]).ok_or(NONSENSE)?;
             margins::check_fit(summary.blocks, &device.disk)?;
             commits.push(std::mem::take(&mut commit));
-            replayed.pages.extend(pages.drain(..));
+            replayed.pages.extend(pages.iter().map(|&(blocks, _)| blocks));
+            replayed.last_pages = std::mem::take(&mut pages);
             replayed.tail = link;
             if !repairs.is_empty() {
                 replayed.take_all(&mut commits, superblock.start)?;
@@ -115,6 +123,7 @@ pub fn replay(
             }
         }
     }
+    replayed.missing = link.blocks;
     // A commit is reported only once both copies are written. So one that was read can speak for a bad sector.
     let reads = [0, 1].map(|mirror| windows.held[mirror].blocks.check_read(Run::block(link.blocks[mirror])));
     let has_read_one = reads.iter().any(Result::is_ok);

@@ -1,7 +1,8 @@
 //! Finds the appends that were in batches and not yet in the journal when the last session ended.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use parvol_io::Disk;
 use parvol_types::ChunkId;
 use parvol_types::limits::RESERVED_SPACE_SEGMENTS;
@@ -22,7 +23,9 @@ pub struct Salvage {
     /// In the order in which they were appended.
     pub entries: Vec<Entry>,
     pub header_blocks: Vec<u32>,
-    /// A batch shows that the journal once went further than it does now.
+    /// The pieces of those entries as they were read, each at its block, in the disk's order.
+    pub payloads: Vec<(u32, Bytes)>,
+    /// A batch or a page shows that the journal once went further than it does now.
     pub journal_cut: bool,
     /// A bad sector may have held a header or a payload, of any chunk.
     pub has_skipped: bool,
@@ -36,20 +39,10 @@ pub fn salvage(
     file_blocks: u32,
     device: &mut Device<impl Disk>,
 ) -> Result<Salvage, OpenError> {
-    let segments = last
-        .reserved_space
-        .iter()
-        .take(RESERVED_SPACE_SEGMENTS)
-        .filter_map(|segment| segment.checked_mul(SEGMENT_BLOCKS));
-    let starts = segments
-        .filter(|&start| start < file_blocks)
-        .flat_map(|start| (start..file_blocks.min(start + SEGMENT_BLOCKS)).step_by(WINDOW_BLOCKS as usize));
-    let windows: Vec<Run> =
-        starts.map(|start| Run { start, len: WINDOW_BLOCKS.min(file_blocks - start) }).collect();
-
+    let segments = last.reserved_space.iter().copied().take(RESERVED_SPACE_SEGMENTS);
     let mut salvage = Salvage::default();
     let mut found = Vec::new();
-    read_windows(&windows, device, |window| {
+    read_segments(segments, file_blocks, device, |window| {
         salvage.has_skipped |= is_on_bad_sector(window, window.run)?;
         for (block, bytes) in (window.run.start..).zip(window.bytes.chunks(BLOCK_BYTES as usize)) {
             let Some(Found { header, entries, is_first_copy }) =
@@ -77,7 +70,10 @@ pub fn salvage(
     // Here damage cannot be told from a torn write. Dropping both is safe, because a replica that has just
     // started does not vote on the strength of what it lacks (C9).
     let pieces = found.iter().flat_map(|(_, entry, _)| entry.pieces.iter().copied()).collect();
+    let mut read = BTreeMap::new();
     let bad = bad_pieces(key, pieces, device, |window, run| {
+        let bytes = &window.bytes[window.run.place_of(run.start)..][..run.len_bytes()];
+        read.insert(run, Bytes::copy_from_slice(bytes));
         is_on_bad_sector(window, run).map(|is_so| salvage.has_skipped |= is_so)
     })?;
     let dropped = found.extract_if(.., |(_, entry, _)| entry.pieces.iter().any(|piece| bad.contains(piece)));
@@ -86,15 +82,17 @@ pub fn salvage(
         dropped.filter_map(|(_, entry, is_first_copy)| is_first_copy.then_some(entry.chunk)).collect();
     found.sort_by_key(|&(position, ..)| position);
     salvage.entries = found.into_iter().map(|(_, entry, _)| entry).collect();
+    let kept = BTreeSet::from_iter(salvage.entries.iter().flat_map(|it| &it.pieces).map(|piece| piece.run()));
+    salvage.payloads = kept.into_iter().map(|run| (run.start, read[&run].clone())).collect();
     Ok(salvage)
 }
 
 /// Fails on any other error. A bad sector is freed as soon as its data has been repaired, and stays bad until a write
 /// reaches it. So one may lie anywhere in the reserved space, also under a payload that power loss has cut short.
-fn is_on_bad_sector(window: &Blocks, part: Run) -> Result<bool, OpenError> {
+pub fn is_on_bad_sector(window: &Blocks, part: Run) -> Result<bool, OpenError> {
     match window.check_read(part) {
         Err(OpenError::Unreadable { offset, .. }) if window.are_errors_damage => {
-            tracing::warn!(offset, "the search for the last appends has passed over a bad sector");
+            tracing::warn!(offset, "the search for the last writes has passed over a bad sector");
             Ok(true)
         }
         checked => checked.map(|()| false),
@@ -129,6 +127,22 @@ pub fn bad_pieces(
         Ok(())
     })?;
     Ok(bad)
+}
+
+/// Reads as much of `segments` as the file has.
+pub fn read_segments(
+    segments: impl IntoIterator<Item = u32>,
+    file_blocks: u32,
+    device: &mut Device<impl Disk>,
+    take: impl FnMut(&Blocks) -> Result<(), OpenError>,
+) -> Result<(), OpenError> {
+    let starts = segments
+        .into_iter()
+        .filter_map(|segment| segment.checked_mul(SEGMENT_BLOCKS))
+        .filter(|&start| start < file_blocks)
+        .flat_map(|start| (start..file_blocks.min(start + SEGMENT_BLOCKS)).step_by(WINDOW_BLOCKS as usize));
+    let windows = starts.map(|start| Run { start, len: WINDOW_BLOCKS.min(file_blocks - start) });
+    read_windows(&Vec::from_iter(windows), device, take)
 }
 
 fn read_windows(

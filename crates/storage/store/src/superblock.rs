@@ -103,11 +103,12 @@ impl Copies {
         Some(Label { disk, node, is_damaged: self.0.contains(&None) })
     }
 
-    /// Makes both equal to `wanted`. The worse copy goes first, so a torn write never hits the only good one.
-    pub fn repair(&self, wanted: Superblock, device: &mut Device<impl Disk>) -> io::Result<()> {
-        let mut stale: Vec<_> = (0..COPIES.len()).filter(|&copy| self.0[copy] != Some(wanted)).collect();
-        stale.sort_by_key(|&copy| self.0[copy].map(|found| found.start.number));
-        stale.into_iter().try_for_each(|copy| device.run(wanted.write_op(copy)))
+    /// Writes `wanted` to both, since one that reads right may be only in a cache. The worse copy goes first, so a torn
+    /// write never hits the only good one.
+    pub fn rewrite(&self, wanted: Superblock, device: &mut Device<impl Disk>) -> io::Result<()> {
+        let mut copies = [0, 1];
+        copies.sort_by_key(|&copy| (self.0[copy] == Some(wanted), self.0[copy].map(|it| it.start.number)));
+        copies.into_iter().try_for_each(|copy| device.run(wanted.write_op(copy)))
     }
 }
 

@@ -43,6 +43,8 @@ pub enum Failure {
     Writes,
     /// Every sync and synced write. What was not durable may be lost.
     Syncs,
+    /// Every write, below a cache that keeps it. Reads see it until power is lost, and no sync makes it durable.
+    Writeback,
     /// Reads that touch these bytes, until they are written again.
     BadSectors(Range<u64>),
 }
@@ -366,6 +368,10 @@ impl State {
         let span = offset..offset + bytes.len() as u64;
         if !self.has_room(span.end) {
             return Err(io::Error::from_raw_os_error(ENOSPC));
+        }
+        if self.failures.contains(&Failure::Writeback) {
+            self.medium.write_to_cache_only(offset, bytes);
+            return Err(eio());
         }
         if self.failures.contains(&Failure::Writes) || (sync && self.failures.contains(&Failure::Syncs)) {
             self.write_some(offset, &bytes);

@@ -16,6 +16,8 @@ struct Cached {
     bytes: Bytes,
     /// A durable write waits here while an earlier one that it overlaps is not, to stay on top of it.
     durable: bool,
+    /// It never reaches the durable image.
+    has_failed: bool,
 }
 
 impl Cached {
@@ -47,7 +49,14 @@ impl Medium {
     }
 
     pub fn write(&mut self, offset: u64, bytes: Bytes, durable: bool) {
-        let write = Cached { number: self.writes, offset, bytes, durable };
+        self.land(Cached { number: self.writes, offset, bytes, durable, has_failed: false });
+    }
+
+    pub fn write_to_cache_only(&mut self, offset: u64, bytes: Bytes) {
+        self.land(Cached { number: self.writes, offset, bytes, durable: false, has_failed: true });
+    }
+
+    fn land(&mut self, write: Cached) {
         self.writes += 1;
         self.size_bytes = self.size_bytes.max(write.span().end);
         self.place(write);
@@ -64,7 +73,10 @@ impl Medium {
     /// Makes the first `writes` writes durable.
     pub fn sync(&mut self, writes: u64) {
         for write in std::mem::take(&mut self.cache) {
-            self.place(Cached { durable: write.durable || write.number < writes, ..write });
+            self.place(Cached {
+                durable: write.durable || write.number < writes && !write.has_failed,
+                ..write
+            });
         }
     }
 
@@ -86,6 +98,10 @@ impl Medium {
     pub fn lose_cache(&mut self, sector_bytes: usize, rng: &mut ChaCha8Rng) -> bool {
         let mut lost = false;
         for write in std::mem::take(&mut self.cache) {
+            if write.has_failed {
+                lost = true;
+                continue;
+            }
             let len = write.bytes.len();
             let kept = if write.durable { whole(len) } else { tear(len, sector_bytes, rng) };
             lost |= kept != whole(len);

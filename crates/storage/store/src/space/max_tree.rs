@@ -13,9 +13,14 @@ impl MaxTree {
         self.0[LEVELS - 1].first().copied().unwrap_or(0)
     }
 
-    /// Gives the old value. Elements that were never set are zero.
+    /// An element that was never set is zero.
+    pub fn get(&self, place: usize) -> u16 {
+        self.0[0].get(place).copied().unwrap_or(0)
+    }
+
+    /// Gives the old value.
     pub fn set(&mut self, mut place: usize, mut value: u16) -> u16 {
-        let old = self.0[0].get(place).copied().unwrap_or(0);
+        let old = self.get(place);
         for level in &mut self.0 {
             level.resize(level.len().max((place + 1).next_multiple_of(FAN_OUT)), 0);
             if std::mem::replace(&mut level[place], value) == value {

@@ -102,6 +102,14 @@ impl Space {
         }
     }
 
+    /// Pins a block that may lie beyond what the journal knows to be written, or allocated.
+    pub fn pin_written(&mut self, block: u32) {
+        self.stale.extend(self.written / SEGMENT_BLOCKS..=block / SEGMENT_BLOCKS);
+        self.written = self.written.max(block + 1);
+        self.total = self.total.max(self.written);
+        self.pin(Run::block(block));
+    }
+
     pub fn unpin(&mut self, run: Run) {
         if self.pins.subtract(run) > 0 {
             self.note_change(run);
@@ -180,6 +188,14 @@ impl Space {
         }
         runs.iter().for_each(|&run| self.pin(run));
         runs
+    }
+
+    /// The segments from which claims of `most` blocks would come, in that order, if the file grew to `file_blocks`.
+    pub fn next_segments(&self, most: u32, file_blocks: u32) -> impl Iterator<Item = u32> {
+        let wanted = self.longest.max().clamp(1, most as u16);
+        (0..file_blocks.div_ceil(SEGMENT_BLOCKS)).filter(move |&segment| {
+            segment >= self.written / SEGMENT_BLOCKS || self.longest.get(segment as usize) >= wanted
+        })
     }
 
     /// Pins the first fresh blocks, of which there must be some, up to the end of their segment.

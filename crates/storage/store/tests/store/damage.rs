@@ -230,7 +230,7 @@ fn a_store_opens_past_a_long_run_of_bad_sectors_and_records_that_it_may_have_los
 /// Bug 2360. It is also what power loss leaves if only the header lands, and the payload's place was bad before.
 #[test]
 fn a_bad_sector_under_one_of_the_last_appends_costs_only_that_and_is_recorded() {
-    let mut rig = marking_rig();
+    let mut rig = Rig::marking(1, 4 * MIB);
     let [(_, lost), (kept, _)] = [(); 2].map(|()| rig.append(PAGE));
     rig.until_appended(kept);
     let place = rig.place_of(&lost);
@@ -244,7 +244,7 @@ fn a_bad_sector_under_one_of_the_last_appends_costs_only_that_and_is_recorded() 
 #[test]
 #[should_panic(expected = "lost without a mark")]
 fn known_issue_the_loss_of_a_headers_whole_block_goes_unnoticed() {
-    let mut rig = marking_rig();
+    let mut rig = Rig::marking(1, 4 * MIB);
     let (id, bytes) = rig.append(PAGE);
     rig.until_appended(id);
     rig.drive.damage(rig.place_of(&bytes) - BLOCK, &[0; BLOCK as usize]);
@@ -256,19 +256,10 @@ fn known_issue_the_loss_of_a_headers_whole_block_goes_unnoticed() {
 #[test]
 #[should_panic(expected = "lost without a mark")]
 fn known_issue_damage_to_both_copies_of_the_last_page_goes_unnoticed() {
-    let mut rig = marking_rig();
+    let mut rig = Rig::marking(1, 4 * MIB);
     rig.store().save(CHUNK, "last".into(), true);
     rig.settle();
     rig.lose_power();
     rig.find(b"last").into_iter().for_each(|copy| rig.drive.damage(copy, &[0; BLOCK as usize]));
     assert_eq!(rig.reopen().chunks[0].state, "state!", "a save is lost without a mark");
-}
-
-/// A store that appends "!" to the state of a chunk that may have lost something.
-fn marking_rig() -> Rig {
-    let (mut rig, _) = Rig::new(4 * MIB);
-    rig.store().save(CHUNK, "state".into(), true);
-    rig.settle();
-    rig.options.loss_mark = b"!";
-    rig
 }

@@ -158,33 +158,37 @@ fn a_store_of_version_5_is_raised_before_anything_is_written_and_survives_power_
     const SUPERBLOCKS: [u64; 2] = [0, 4 * MIB - BLOCK];
     let versions = |image: &Image| SUPERBLOCKS.map(|offset| block_at(image, offset)[12]);
     let mut seen = std::collections::BTreeSet::new();
-    for operations in 0.. {
-        let (mut rig, first) = Rig::new(4 * MIB);
-        let written = rig.write(0, 3 * PAGE);
-        rig.store().save(CHUNK, Bytes::new(), true);
-        rig.settle();
-        rig.crash();
-        let mut old = rig.drive.snapshot();
-        for offset in SUPERBLOCKS {
-            let mut superblock = block_at(&old, offset);
-            superblock[12] = 5;
-            Kind::Superblock.seal(&rig, offset, &mut superblock);
-            old.write(offset, &superblock);
-        }
-        rig.drive.restore(&old);
-        rig.drive.lose_power_after(Some(operations));
-        let is_finished = rig.try_open().is_ok();
-        rig.drive.lose_power_after(None);
+    // The write that the power cuts may land all the same, so one seed can miss a step.
+    for seed in 1..=8 {
+        for operations in 0.. {
+            let (mut rig, first) = Rig::seeded(seed, 4 * MIB);
+            let written = rig.write(0, 3 * PAGE);
+            rig.store().save(CHUNK, Bytes::new(), true);
+            rig.settle();
+            rig.crash();
+            let mut old = rig.drive.snapshot();
+            for offset in SUPERBLOCKS {
+                let mut superblock = block_at(&old, offset);
+                superblock[12] = 5;
+                Kind::Superblock.seal(&rig, offset, &mut superblock);
+                old.write(offset, &superblock);
+            }
+            rig.drive.restore(&old);
+            rig.drive.lose_power_after(Some(operations));
+            let is_finished = rig.try_open().is_ok();
+            rig.drive.lose_power_after(None);
 
-        let left = rig.drive.snapshot();
-        let is_unchanged = |at: u64| SUPERBLOCKS.contains(&at) || block_at(&left, at) == block_at(&old, at);
-        assert!(versions(&left) == [6, 6] || left.written().all(|block| is_unchanged(block.start)));
-        seen.insert(versions(&left));
-        assert_eq!(rig.reopen().disk, first.disk);
-        assert!(rig.read(CHUNK, 0, 3 * PAGE) == Ok(written));
-        assert_eq!(versions(&rig.drive.snapshot()), [6, 6]);
-        if is_finished {
-            break;
+            let left = rig.drive.snapshot();
+            let is_unchanged =
+                |at: u64| SUPERBLOCKS.contains(&at) || block_at(&left, at) == block_at(&old, at);
+            assert!(versions(&left) == [6, 6] || left.written().all(|block| is_unchanged(block.start)));
+            seen.insert(versions(&left));
+            assert_eq!(rig.reopen().disk, first.disk);
+            assert!(rig.read(CHUNK, 0, 3 * PAGE) == Ok(written));
+            assert_eq!(versions(&rig.drive.snapshot()), [6, 6]);
+            if is_finished {
+                break;
+            }
         }
     }
     assert!([[5, 5], [6, 5], [6, 6]].iter().all(|step| seen.contains(step)), "{seen:?}");

@@ -2,7 +2,9 @@
 
 mod background;
 mod checksums;
+mod cuts;
 mod damage;
+mod failed_writes;
 mod format;
 mod full_layers;
 mod garbage;

@@ -3,7 +3,7 @@
 use parvol_store::{Fault, PLANTED};
 
 use crate::model::{LAYERS, LOST_PAGES, PLAIN, run};
-use crate::{index, layers, writes};
+use crate::{failed_writes, index, layers, writes};
 
 macro_rules! caught {
     ($($name:ident: $fault:ident by $test:expr;)*) => {$(
@@ -19,6 +19,8 @@ macro_rules! caught {
 caught! {
     reuse_before_durable: ReuseBeforeDurable by run(PLAIN);
     no_sync_at_open: NoSyncAtOpen by run(PLAIN);
+    recovery_trusts_cached_append: RecoveryTrustsCache by failed_writes::an_append_that_is_only_in_a_cache_is_made_durable_before_it_is_reported();
+    recovery_trusts_cached_commit: RecoveryTrustsCache by failed_writes::so_is_a_commit();
     journal_passes_payloads: JournalPassesPayloads by run(PLAIN);
     scattered_batch_unsynced: ScatteredBatchUnsynced by run(PLAIN);
     batch_for_unknown_chunk: BatchForUnknownChunk by run(PLAIN);

@@ -65,11 +65,24 @@ impl Rig {
 
     /// A new store in which [`CHUNK`] exists.
     pub fn new(capacity_bytes: u64) -> (Self, Recovered) {
-        let mut rig = Self::closed(1, capacity_bytes, DriveConfig::default());
+        Self::seeded(1, capacity_bytes)
+    }
+
+    pub fn seeded(seed: u64, capacity_bytes: u64) -> (Self, Recovered) {
+        let mut rig = Self::closed(seed, capacity_bytes, DriveConfig::default());
         let recovered = rig.reopen();
         rig.store().save(CHUNK, Bytes::from_static(b"first"), true);
         rig.settle();
         (rig, recovered)
+    }
+
+    /// The same, and a recovery appends "!" to the chunk's "state" if that may have lost something.
+    pub fn marking(seed: u64, capacity_bytes: u64) -> Self {
+        let (mut rig, _) = Self::seeded(seed, capacity_bytes);
+        rig.options.loss_mark = b"!";
+        rig.store().save(CHUNK, "state".into(), true);
+        rig.settle();
+        rig
     }
 
     pub fn store(&mut self) -> &mut Store<VirtDisk> {
