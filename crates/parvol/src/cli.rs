@@ -666,7 +666,7 @@ pub enum NodeCommand {
     ///
     /// SIGHUP makes it read the file again, start the disks that are not running, and stop those that are left out.
     Run {
-        /// A directory on another disk, in which a failure of the node's disk is noted; the node then refuses that disk
+        /// Where to note that a disk has failed, so that it is refused from then on; by default beside the configuration
         #[arg(long, value_name = "DIR")]
         retired_dir: Option<PathBuf>,
         /// Start on a disk that was refused as a duplicate of the node, now that the other process has stopped for good

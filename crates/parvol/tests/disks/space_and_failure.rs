@@ -191,6 +191,51 @@ fn a_disk_that_has_failed_is_refused_until_it_is_formatted_again() {
     wait_until("it serves again", || cluster.log("node-3").matches("listens on").count() == 3);
 }
 
+/// Bug 2802.
+#[test]
+fn it_is_refused_without_any_option_until_the_note_is_deleted() {
+    let cluster = without_node_3();
+    let device = Device::attach(&cluster, "node-3", "image");
+    format(&cluster, "node-3", "");
+    device.run("blockdev --setro $0");
+    let complaint = cluster.refuses("run", "node-3");
+    device.run("blockdev --setrw $0");
+    assert!(complaint.contains("the disk failed"), "{complaint}");
+
+    let start = || {
+        let arguments = format!("node run --config {}", cluster.path("node-3.toml").display());
+        Process::spawn(&mut cluster.command(&arguments), cluster.path("again.log"))
+    };
+    let mut node = start();
+    wait_until("it ends or serves", || !node.is_running() || node.log().contains("listens on"));
+    let log = node.log();
+    let (_, note) = log.rsplit_once("delete ").filter(|_| log.contains("it was retired")).expect(&log);
+    fs::remove_file(note.trim()).unwrap();
+    let node = start();
+    wait_until("it serves", || node.log().contains("listens on"));
+}
+
+/// Bug 2804.
+#[test]
+fn no_store_is_made_beneath_a_file_system_that_is_not_mounted() {
+    let cluster = without_node_3();
+    let (point, table) = (cluster.path("small"), cluster.path("fstab"));
+    fs::write(&table, format!("LABEL=small {} ext4 nofail 0 0\n", point.display())).unwrap();
+    cluster.reconfigure("node-3", "node-3", &[("data", "small/parvol".into())]);
+    let start = |verb: &str| {
+        let arguments = format!("node {verb} --config {}", cluster.path("node-3.toml").display());
+        Process::spawn(cluster.command(&arguments).env("LIBMOUNT_FSTAB", &table), cluster.path(verb))
+    };
+    for verb in ["run", "format"] {
+        let mut node = start(verb);
+        wait_until("it ends or serves", || !node.is_running() || node.log().contains("listens on"));
+        assert!(node.log().contains("which is not mounted") && !point.exists(), "{}", node.log());
+    }
+    let _small = FileSystem::mount(&cluster);
+    let node = start("run");
+    wait_until("it serves", || node.log().contains("listens on"));
+}
+
 /// Bug 722.
 #[test]
 fn a_write_that_fails_while_a_node_starts_retires_the_disk() {

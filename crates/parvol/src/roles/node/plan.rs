@@ -28,11 +28,11 @@ pub struct Shared {
 }
 
 impl Shared {
-    pub fn new(config: &ServerConfig, retired_dir: Option<&Path>) -> Arc<Self> {
+    pub fn new(config: &ServerConfig, retired: RetiredDisks) -> Arc<Self> {
         Arc::new(Self {
             id: ServerId(rand::random()),
             config: config.fixed_keys(),
-            retired: RetiredDisks::new(retired_dir),
+            retired,
             checks: Checks::default(),
             revocations: Revocations::default(),
             link: ServerLink::new(),

@@ -21,6 +21,7 @@ use super::control::Request;
 use super::handle::{self, NodeHandle, STOP_TIMEOUT};
 use super::plan::{NodePlan, Shared};
 use super::preflight::{self, CheckGuard};
+use super::retirement::RetiredDisks;
 use crate::cli::Global;
 use crate::config::ServerConfig;
 use crate::process::{self, PidFile};
@@ -51,7 +52,7 @@ pub fn run(global: &Global, replace: bool, retired_dir: Option<&Path>) -> Result
     let mut signals = process::stop_signals(global.supervised)?;
     signals.add_signal(SIGHUP)?;
     let (config, base) = global.load::<ServerConfig>()?;
-    let shared = Shared::new(&config, retired_dir);
+    let shared = Shared::new(&config, RetiredDisks::new(retired_dir, base));
     let mut plans = NodePlan::all(global, &shared, &config, base)?;
     plans.iter_mut().for_each(|plan| plan.replace = replace);
     let _pid_file = config.pid_file.as_ref().map(|path| PidFile::claim(&base.join(path))).transpose()?;

@@ -20,7 +20,15 @@ fn server_of(ids: &[u32]) -> Server {
         }
         Ok(())
     });
-    server.reconcile(NodePlan::all(&global, &Shared::new(&config, None), &config, Path::new("")).unwrap());
+    server.reconcile(
+        NodePlan::all(
+            &global,
+            &Shared::new(&config, RetiredDisks::new(None, Path::new(""))),
+            &config,
+            Path::new(""),
+        )
+        .unwrap(),
+    );
     server
 }
 
