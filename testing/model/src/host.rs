@@ -639,7 +639,7 @@ impl Process {
                     (self.waiting, self.reads, self.outgoing, self.unwitnessed_reads, self.agreed) =
                         Default::default()
                 }
-                Effect::SetBack => {}
+                Effect::SetBack | Effect::DroppedWrites(_) => {}
                 Effect::MarkApplied(..) if !self.keeps_marks() => {}
                 effect => match self.change_for(disk, effect, serving, out) {
                     Ok(Change::Append(record))

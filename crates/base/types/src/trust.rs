@@ -106,6 +106,10 @@ pub struct LossMarks {
     /// period kept. It is only reported, from level 3 on, and not as a part of these marks.
     #[serde(skip)]
     pub has_older_history: bool,
+    /// Since its node started, it has dropped writes that a trust had left out and that it had not applied. It cannot
+    /// tell whether they were acknowledged. This is reported like the last, from level 4 on.
+    #[serde(skip)]
+    pub has_dropped_writes: bool,
 }
 
 impl LossMarks {

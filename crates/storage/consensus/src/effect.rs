@@ -108,6 +108,8 @@ pub enum Effect {
     Deposed,
     /// A peer has shown that this replica was restored with its memory, and so was whatever else runs on its machine.
     SetBack,
+    /// A trust has left out writes to these ranges that this replica had stored. The operator must be told.
+    DroppedWrites(Vec<Range>),
 }
 
 /// A request that is answered when its entry is applied.

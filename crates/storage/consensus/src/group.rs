@@ -100,6 +100,8 @@ pub struct Group {
     marks: LossMarks,
     /// Whether the operator has let it give up the writes that its chunk has lost.
     may_discard: bool,
+    /// The last write that it has named in an [`Effect::DroppedWrites`].
+    last_dropped: Option<EntryId>,
     log_only_after: Option<Index>,
     foreign: Option<Foreign>,
     /// Present if it must be mended before it accepts the offered term history: the highest stamp sent so far.
@@ -166,6 +168,7 @@ impl Group {
             untrusted: state.untrusted && !planted!(settings, UntrustedVotes),
             marks: state.marks,
             may_discard: false,
+            last_dropped: None,
             log_only_after: state.log_only_after,
             foreign: state.foreign,
             mended_through: None,

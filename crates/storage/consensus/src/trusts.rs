@@ -4,7 +4,7 @@
 //! replica has used too, or lower ones, and numbers no longer tell which of two term histories continues the other.
 //! So the first leader after a trust adds a random id to its term history, and every successor inherits it.
 
-use parvol_types::{Index, Term};
+use parvol_types::{EntryId, Index, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::vouch::{is_operators_period, period};
@@ -50,6 +50,11 @@ impl Trusts {
         let mut trusts = Vec::from_iter(self.0.iter().map(inherit).chain(new));
         trusts.drain(..trusts.len().saturating_sub(RECALLED));
         Self(trusts)
+    }
+
+    /// Whether a trust of a later period than the entry's began before its slot, which leaves that entry out.
+    pub(crate) fn has_ended_before(&self, id: EntryId) -> bool {
+        self.0.iter().any(|trust| period(trust.term) > period(id.term) && trust.before < id.index)
     }
 
     pub(crate) fn is_well_formed(&self) -> bool {

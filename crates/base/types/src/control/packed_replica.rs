@@ -16,12 +16,16 @@ enum Standing {
     Untrusted,
     Marked { untrusted: bool, marks: LossMarks },
     WithOlderHistory { untrusted: bool, marks: LossMarks },
+    WithDroppedWrites { untrusted: bool, marks: LossMarks, has_older_history: bool },
 }
 
 impl From<ReplicaReport> for PackedReplica {
     fn from(report: ReplicaReport) -> Self {
         let ReplicaReport { chunk, replica, term, untrusted, marks, data_bytes, leading, newest } = report;
         let standing = match untrusted {
+            _ if marks.has_dropped_writes => {
+                Standing::WithDroppedWrites { untrusted, marks, has_older_history: marks.has_older_history }
+            }
             _ if marks.has_older_history => Standing::WithOlderHistory { untrusted, marks },
             _ if marks != LossMarks::default() => Standing::Marked { untrusted, marks },
             true => Standing::Untrusted,
@@ -41,6 +45,9 @@ impl From<PackedReplica> for ReplicaReport {
             Standing::Marked { untrusted, marks } => (untrusted, marks),
             Standing::WithOlderHistory { untrusted, marks } => {
                 (untrusted, LossMarks { has_older_history: true, ..marks })
+            }
+            Standing::WithDroppedWrites { untrusted, marks, has_older_history } => {
+                (untrusted, LossMarks { has_dropped_writes: true, has_older_history, ..marks })
             }
         };
         Self { chunk, replica, term, untrusted, marks, data_bytes, leading, newest }

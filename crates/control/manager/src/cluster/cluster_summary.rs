@@ -19,6 +19,8 @@ pub struct ClusterSummary {
     pub nodes: BTreeMap<NodeId, (NodeState, Option<NodeReport>)>,
     /// The nodes that keep writes which their chunks have lost, and the words that name those chunks.
     pub lost_writes: BTreeMap<NodeId, String>,
+    /// The same for those that have dropped writes which a trust had left out.
+    pub dropped_writes: BTreeMap<NodeId, String>,
     /// Every volume.
     pub volumes: BTreeMap<VolumeId, VolumeSummary>,
     /// What repair and balancing have before them.
@@ -71,6 +73,7 @@ impl Cluster {
         ClusterSummary {
             nodes: self.nodes.iter().map(|(&id, each)| (id, node(id, each))).collect(),
             lost_writes: self.holders_of_lost_writes(now).collect(),
+            dropped_writes: self.droppers_of_writes(now).collect(),
             volumes: volumes.collect(),
             backlog: self.backlog(now),
         }

@@ -36,6 +36,14 @@ impl Cluster {
             .filter_map(|(&id, node)| Some((id, self.name_lost_writes(node)?)))
     }
 
+    /// The same for the nodes that have dropped writes which a trust had left out.
+    pub(super) fn droppers_of_writes(&self, now: Time) -> impl Iterator<Item = (NodeId, String)> {
+        self.nodes.iter().filter(move |(_, node)| !node.is_gone(now)).filter_map(|(&id, node)| {
+            let keys = node.heard.as_ref()?.replicas.with_dropped_writes();
+            Some((id, self.name_chunks(keys.iter().map(|it| it.0))?))
+        })
+    }
+
     /// A node that is down cannot discard them, and may be gone for good. So it can be removed.
     pub(super) fn check_no_lost_writes(&self, now: Time, id: NodeId) -> Result<(), Rejection> {
         let node = self.node(id)?;
@@ -114,6 +122,14 @@ pub(super) fn explain((id, chunks): (NodeId, String)) -> String {
          resumed from an image of its memory. Node {id} still has them, and does not take part in those chunks. After a \
          resume, takeovers and elections there may wait. Check or restore the database, and then run `parvol node \
          discard-lost-writes {id}`, which destroys their last copy."
+    )
+}
+
+pub(super) fn explain_dropped((id, chunks): (NodeId, String)) -> String {
+    format!(
+        "Node {id} returned with writes to {chunks} that a trust had left out, and has dropped them; its log has their \
+         places. A crash leaves such writes unanswered, and then nothing is lost. If a trusted disk was damaged or \
+         restored, they may have been acknowledged, so check the database. This is shown until node {id} restarts."
     )
 }
 

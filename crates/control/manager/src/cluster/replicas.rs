@@ -52,6 +52,7 @@ pub(super) struct ReportedReplicas {
     leaderships: FxHashMap<ReplicaKey, Box<Leadership>>,
     untrusted: usize,
     with_lost_writes: BTreeSet<ReplicaKey>,
+    with_dropped_writes: BTreeSet<ReplicaKey>,
     forked_from: BTreeMap<ReplicaKey, NodeId>,
 }
 
@@ -72,8 +73,10 @@ impl ReportedReplicas {
         let leaderships = leaderships.filter(|(key, _)| all[key].is_leading).collect();
         let untrusted = all.values().filter(|it| it.untrusted).count();
         let with_lost_writes = all.iter().filter(|it| it.1.marks.has_lost_writes).map(|it| *it.0).collect();
+        let with_dropped_writes =
+            all.iter().filter(|it| it.1.marks.has_dropped_writes).map(|it| *it.0).collect();
         let forked_from = all.iter().filter_map(|(&key, it)| Some((key, it.marks.forked_from?))).collect();
-        Self { all, leaderships, untrusted, forked_from, with_lost_writes }
+        Self { all, leaderships, untrusted, forked_from, with_lost_writes, with_dropped_writes }
     }
 
     /// Gives the chunk if more than the replica's size has changed.
@@ -85,6 +88,8 @@ impl ReportedReplicas {
         self.untrusted -= usize::from(old.is_some_and(|old| old.untrusted));
         self.with_lost_writes.remove(&key);
         self.with_lost_writes.extend(new.marks.has_lost_writes.then_some(key));
+        self.with_dropped_writes.remove(&key);
+        self.with_dropped_writes.extend(new.marks.has_dropped_writes.then_some(key));
         self.forked_from.remove(&key);
         self.forked_from.extend(new.marks.forked_from.map(|node| (key, node)));
         let resized = old.map(|old| ReportedReplica { data_bytes: new.data_bytes, ..old });
@@ -94,6 +99,7 @@ impl ReportedReplicas {
     pub fn remove(&mut self, key: &ReplicaKey) {
         self.leaderships.remove(key);
         self.with_lost_writes.remove(key);
+        self.with_dropped_writes.remove(key);
         self.forked_from.remove(key);
         self.untrusted -= usize::from(self.all.remove(key).is_some_and(|old| old.untrusted));
     }
@@ -124,6 +130,10 @@ impl ReportedReplicas {
 
     pub fn with_lost_writes(&self) -> &BTreeSet<ReplicaKey> {
         &self.with_lost_writes
+    }
+
+    pub fn with_dropped_writes(&self) -> &BTreeSet<ReplicaKey> {
+        &self.with_dropped_writes
     }
 
     pub fn untrusted(&self) -> usize {

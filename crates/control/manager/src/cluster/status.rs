@@ -80,6 +80,7 @@ impl Cluster {
             etcd: self.etcd_views(),
         };
         status.warnings.extend(abridge(self.explain_fills(now, false), |sentence| sentence));
+        status.warnings.extend(abridge(self.droppers_of_writes(now), lost_writes::explain_dropped));
         status.warnings.extend(abridge(self.explain_rollbacks(), |sentence| sentence));
         self.add_unserved_problems(now, &mut status);
         self.add_metadata_problem(now, &mut status);

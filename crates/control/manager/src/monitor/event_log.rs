@@ -125,6 +125,11 @@ impl EventLog {
             {
                 say(Tone::Bad, &format!("returned with lost writes to {chunks}"));
             }
+            if let Some(chunks) = cluster_summary.dropped_writes.get(&id)
+                && before.dropped_writes.get(&id) != Some(chunks)
+            {
+                say(Tone::Bad, &format!("dropped writes to {chunks} that a trust had left out"));
+            }
             let Some(report) = report else { continue };
             let Some(old) = self.reports.insert(id, report.clone()) else { continue };
             let restarted = report.meters.uptime < old.meters.uptime;

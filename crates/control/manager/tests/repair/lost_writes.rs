@@ -35,6 +35,25 @@ fn a_replica_with_lost_writes_is_named_and_not_destroyed_although_it_was_replace
     assert_eq!(world.cluster.node_spec(id, 0).unwrap().removals.len(), 1);
 }
 
+/// Bug 2803.
+#[test]
+fn a_replica_that_has_dropped_writes_which_a_trust_left_out_is_named() {
+    let mut world = with_volume(3, 1);
+    let mut beat = world.heartbeat(NodeId(2));
+    for has_dropped_writes in [true, false] {
+        beat.report.replicas[0].marks.has_dropped_writes = has_dropped_writes;
+        ask(&mut world, &postcard::from_bytes(&postcard::to_stdvec(&beat).unwrap()).unwrap());
+        let warnings = world.status().warnings.concat();
+        assert_eq!(
+            warnings.contains("Node 2 returned with writes to chunk db/0"),
+            has_dropped_writes,
+            "{warnings}"
+        );
+        let summary = world.cluster.cluster_summary(world.now);
+        assert_eq!(summary.dropped_writes.contains_key(&NodeId(2)), has_dropped_writes);
+    }
+}
+
 /// Bug 1126. No leader offers it a term history any more, so it cannot find out whether it has lost writes.
 #[test]
 fn a_replica_that_was_replaced_after_a_trust_is_kept_until_the_operator_discards_it() {

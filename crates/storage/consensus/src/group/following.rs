@@ -60,6 +60,9 @@ impl Group {
         }
         let refuses =
             is_news && has_diverged && (self.marks.has_lost_writes || !self.can_be_mended(&term_history));
+        if is_news && !refuses {
+            self.name_dropped_writes(&term_history);
+        }
         let Some(follower) = self.hear_leader(from) else { return };
         (follower.owes_ack, follower.has_diverged, follower.supplied) = (!refuses, has_diverged, None);
         if refuses {

@@ -3,7 +3,11 @@
 //! An applied entry was on a majority. An election on an owner's vouch drops one only if it was never answered. One on
 //! the operator's trust drops one only if that trust was a mistake, and this replica may then have the last copy of
 //! acknowledged writes. So it is neither mended nor reset, and does not join.
+//!
+//! A write that it has only stored was on a majority only if a trusted disk has lost it unnoticed. Nearly always it was
+//! in flight at a crash. So the replica drops that and joins, but names it.
 
+use parvol_types::request::Op;
 use parvol_types::trust::LossMarks;
 use parvol_types::version::Level;
 use parvol_types::{EntryId, Index, Term};
@@ -11,7 +15,7 @@ use parvol_types::{EntryId, Index, Term};
 use super::Group;
 use crate::log::Certainty;
 use crate::vouch::{is_operators_period, period};
-use crate::{IndexSet, TermHistory};
+use crate::{Action, Effect, IndexSet, TermHistory};
 
 impl Group {
     /// What it knows of lost writes.
@@ -19,7 +23,13 @@ impl Group {
         let rival = self.rivals().min();
         let has_older_history = self.settings.level >= Level::THIRD
             && (Term(1)..period(self.term)).contains(&self.log.accepted.term_history.term());
-        LossMarks { forked_from: rival.map(|rival| rival.node), has_older_history, ..self.marks }
+        let has_dropped_writes = self.settings.level >= Level::FOURTH && self.last_dropped.is_some();
+        LossMarks {
+            forked_from: rival.map(|rival| rival.node),
+            has_older_history,
+            has_dropped_writes,
+            ..self.marks
+        }
     }
 
     /// The operator gives up the writes that it keeps, if any.
@@ -32,14 +42,36 @@ impl Group {
 
     /// Follows the offer of a term history from which it has diverged.
     pub(super) fn look_for_lost_writes(&mut self, offered: &TermHistory) {
-        let is_by_mistake =
-            |term: Term| offered.first_term_after(period(term)).is_some_and(is_operators_period);
         if !self.marks.has_lost_writes
             && !self.may_discard
-            && self.applied_and_dropped(offered).any(|id| is_by_mistake(id.term))
+            && self.applied_and_dropped(offered).any(|id| is_ended_by_trust(id.term, offered))
         {
             self.marks.has_lost_writes = true;
             self.save(true);
+        }
+    }
+
+    /// Follows the offer of a term history that it does not refuse.
+    pub(super) fn name_dropped_writes(&mut self, offered: &TermHistory) {
+        let is_left_out = |id: EntryId| match id.index > offered.base() {
+            true => !offered.keeps(id) && is_ended_by_trust(id.term, offered),
+            // The trusts are recalled for longer than the terms.
+            false => offered.trusts.has_ended_before(id),
+        };
+        let is_new =
+            |id: EntryId| self.last_dropped.is_none_or(|it| (it.term, it.index) < (id.term, id.index));
+        let (ids, ranges): (Vec<_>, Vec<_>) = self
+            .log
+            .after(self.log.applied.prefix())
+            .filter(|entry| !self.may_discard && is_new(entry.id) && is_left_out(entry.id))
+            .filter_map(|entry| match entry.action {
+                Action::Command(_, op, _) if !matches!(op, Op::Cancel(_)) => Some((entry.id, op.range()?)),
+                _ => None,
+            })
+            .unzip();
+        if let Some(&last) = ids.last() {
+            self.last_dropped = Some(last);
+            self.effects.push(Effect::DroppedWrites(ranges));
         }
     }
 
@@ -80,4 +112,9 @@ impl Group {
             .chain(copied.filter(|id| offered.term_at(id.index) != Some(id.term)))
             .filter(|id| id.index > offered.base())
     }
+}
+
+/// Whether the next period after this term's is an operator's.
+fn is_ended_by_trust(term: Term, offered: &TermHistory) -> bool {
+    offered.first_term_after(period(term)).is_some_and(is_operators_period)
 }

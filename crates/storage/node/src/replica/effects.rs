@@ -135,6 +135,10 @@ impl Replica {
                 turn.context.peers.table.on_elected();
             }
             Effect::SetBack => turn.context.peers.cookies.note_set_back(turn.context.now.nanos),
+            Effect::DroppedWrites(ranges) => {
+                let bytes = Vec::from_iter(ranges.iter().map(|range| range.offset..range.end()));
+                tracing::warn!(%chunk, ?bytes, "dropping writes that a trust left out; see `parvol status`");
+            }
             Effect::Deposed => {
                 self.requests.on_deposed(turn, self.group.leader().map(|leader| leader.node));
                 self.resync_sender.on_deposed(turn.context, &self.group);

@@ -298,6 +298,41 @@ fn plain_trust_does_not_cover_a_replica_that_dropped_a_damaged_write() {
     }
 }
 
+/// Bugs 1462 and 2803. The damage takes a whole block of B, the header of its last write, and leaves no mark.
+#[test]
+fn a_replica_that_returns_with_a_write_which_it_had_only_stored_names_that() {
+    for (is_damaged, later_writes) in [(false, 0), (true, 0), (true, 200)] {
+        let mut cluster = Cluster::start(1, |config| config.group.retain_entries = 64);
+        cluster.gateway_has_manager = false;
+        cluster.write(0..8);
+        cluster.kill(C);
+        idle(&mut cluster, 5);
+        let data = bytes::Bytes::from(vec![0xa7; PAGE as usize]);
+        answers(&mut cluster, Request::Write { offset: 8 * PAGE, data: data.clone() }, "the last write");
+        [A, B].into_iter().for_each(|at| cluster.cut_power(at));
+        cluster.gateway().lose_power();
+        if is_damaged {
+            let image = cluster.machines[B].drive.snapshot();
+            let place = image.written().map(|block| block.start).find(|&offset| {
+                let mut start = [0; 64];
+                image.read(offset, &mut start);
+                data.starts_with(&start)
+            });
+            cluster.machines[B].drive.damage(place.unwrap() - 4096, &[0; 4096]);
+        }
+        [B, C].into_iter().for_each(|at| cluster.boot_trusted(at));
+        cluster.take_over();
+        cluster.submit(Request::Read(Range::new(8 * PAGE, PAGE)));
+        assert_eq!(cluster.reply_within(5 * SECOND).unwrap() != Reply::Data(data), is_damaged);
+        cluster.write((0..later_writes).map(|n| n % 4));
+
+        cluster.boot(A);
+        cluster.check();
+        let has_named = [A, B, C].map(|at| cluster.report(at).replicas[0].marks.has_dropped_writes);
+        assert_eq!(has_named, [is_damaged, false, false]);
+    }
+}
+
 /// Bug 1125. The damage takes all that B wrote while it made its replica of chunk 1.
 #[test]
 fn nor_does_it_cover_a_replica_that_is_made_again_because_the_journal_has_lost_it() {

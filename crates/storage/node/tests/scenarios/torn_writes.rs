@@ -43,12 +43,12 @@ fn write_for(cluster: &mut Cluster, time: Duration, load: &Load) -> Vec<u64> {
     acknowledged
 }
 
-/// Gives whether the chunk waited for `--accept-loss`.
-fn cut_power(load: &Load, nth: u32) -> bool {
+/// Gives whether the chunk waited for `--accept-loss`, and whether the third node then returned with writes to drop.
+fn cut_power(load: &Load, nth: u32, end: fn(&mut Cluster, usize)) -> [bool; 2] {
     let mut cluster = Cluster::start(1, |_| {});
     let time = Duration::from_micros(5000 + u64::from(nth) * 7919 % 20_000);
     let acknowledged = write_for(&mut cluster, time, load);
-    (0..3).for_each(|at| cluster.cut_power(at));
+    (0..3).for_each(|at| end(&mut cluster, at));
     cluster.gateway().lose_power();
     let survivors = [1, 2].map(|it| (nth as usize + it) % 3);
     survivors.into_iter().for_each(|at| cluster.boot_trusted(at));
@@ -69,18 +69,33 @@ fn cut_power(load: &Load, nth: u32) -> bool {
             "cut {nth} lost the write at {offset}"
         );
     }
-    waits
+    let third = nth as usize % 3;
+    cluster.boot(third);
+    cluster.run_until(|cluster| !cluster.report(third).replicas[0].untrusted);
+    [waits, cluster.report(third).replicas[0].marks.has_dropped_writes]
 }
 
 #[test]
 fn a_power_cut_loses_nothing_and_needs_a_person_only_where_a_write_was_torn() {
+    count(Cluster::cut_power);
+}
+
+/// A virtual drive tears a killed process's writes too, which a kernel does not.
+#[test]
+fn so_it_is_when_every_process_is_killed() {
+    count(Cluster::kill);
+}
+
+fn count(end: fn(&mut Cluster, usize)) {
     let cuts = std::env::var("POWER_CUTS").map_or(12, |it| it.parse().unwrap());
     let loads = [(4, 1, 10), (4, 1, 1), (4, 1, 0), (16, 32, 0)];
     let waits = loads.map(|(kib, in_flight, millis)| {
         let load = Load { bytes: kib * KIB, in_flight, pause: Duration::from_millis(millis) };
-        let waits = (0..cuts).filter(|&nth| cut_power(&load, nth)).count();
+        let outcomes = Vec::from_iter((0..cuts).map(|nth| cut_power(&load, nth, end)));
+        let [waits, drops] = [0, 1].map(|at| outcomes.iter().filter(|it| it[at]).count());
         println!(
-            "{kib} KiB, {in_flight} in flight, pauses of {millis} ms: {waits} of {cuts} cuts need a person"
+            "{kib} KiB, {in_flight} in flight, pauses of {millis} ms: {waits} of {cuts} cuts need a person, and \
+             after {drops} the third node drops writes"
         );
         waits
     });
