@@ -901,6 +901,12 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2771](bugs/2771-renamed-mount-point.md): A command went on after its mount point was renamed.
 - [2772](bugs/2772-outage-kills-an-older-mount.md): An outage killed a mount of 0.4.0 that shared a cgroup with a newer one.
 - [2773](bugs/2773-versions-in-random-order.md): `cluster versions` listed gateways in a random order.
+- [2800](bugs/2800-cut-journal-passes-for-its-end.md): Damage in the middle of a journal passed for its end.
+- [2801](bugs/2801-recovery-trusts-a-cache.md): A recovery took a failed write for durable, because a cache still had it.
+- [2802](bugs/2802-failed-disk-comes-back.md): Without an option, a failed disk was used again at the next start.
+- [2803](bugs/2803-left-out-write-dropped-in-silence.md): A replica that returned with a write which a trust had left out dropped it in silence.
+- [2804](bugs/2804-store-beneath-its-mount-point.md): A node whose disk was not mounted made a new store on the root file system.
+- [2805](bugs/2805-loop-device-stays-write-through.md): A killed mount's loop device stays write-through if it is detached by hand. **Open.**
 - [2820](bugs/2820-growth-passes-a-groups-cut.md): A growth passed a group's cut.
 - [2821](bugs/2821-rollback-mixes-two-instants.md): A rollback mixed two instants.
 - [2822](bugs/2822-rollback-changes-a-readers-bytes.md): A rollback changed the bytes under a reader.

@@ -135,6 +135,36 @@ fn only_a_reload_starts_the_installed_program_and_only_if_that_works() {
     assert!(program(&mount).ends_with("/upgrade\n"));
 }
 
+/// Keeps other tests from being given a device.
+fn hold(cluster: &crate::harness::Cluster, device: &std::path::Path, log: &str) -> crate::harness::Process {
+    let (mut holder, log) = (as_root("sh"), cluster.path(log));
+    holder.args(["-c", r#"exec 3<"$0"; echo ready; while [ -e "$1" ]; do sleep 0.02; done"#]).arg(device);
+    let holder = crate::harness::Process::spawn(holder.arg(&log), log.clone());
+    wait_until("the device is held", || holder.log().contains("ready"));
+    holder
+}
+
+/// Bug 2805. The detach takes effect at the last close. It comes first, so that no other test's mount frees the device.
+#[test]
+#[should_panic(expected = "its next user would lose its flushes")]
+fn known_issue_a_device_that_is_detached_by_hand_stays_write_through() {
+    let cluster = cluster();
+    let mut killed = Mount::start(&cluster, "--format");
+    let (device, guard) = (killed.device(), killed.child("sh").unwrap());
+    let _holder = hold(&cluster, &device.path, "holder.log");
+    crate::harness::succeed(as_root("losetup").arg("--detach").arg(&device.path));
+    killed.signal("STOP");
+    kill(&guard);
+    await_end(&guard);
+    killed.signal("KILL");
+    killed.process.wait();
+    drop(killed);
+    let setting = device.read("queue/write_cache");
+    let undo = r#"echo write back > "/sys/block/${0#/dev/}/queue/write_cache""#;
+    crate::harness::succeed(as_root("sh").args(["-c", undo]).arg(&device.path));
+    assert_eq!(setting, "write back", "its next user would lose its flushes");
+}
+
 /// The device's next user would lose its flushes.
 #[test]
 fn the_device_is_write_through_only_until_the_mount_ends_however_it_does() {
@@ -144,14 +174,7 @@ fn the_device_is_write_through_only_until_the_mount_ends_however_it_does() {
         let device = mount.device();
         assert_eq!(device.read("queue/write_cache"), "write through");
         assert_eq!(device.read("queue/wbt_lat_usec"), "0");
-        // So that no other test is given the device meanwhile.
-        let mut holder = as_root("sh");
-        holder
-            .args(["-c", r#"exec 3<"$0"; echo ready; while [ -e "$1" ]; do sleep 0.02; done"#])
-            .arg(&device.path);
-        let log = cluster.path(&format!("holder-{victim}-{signal}.log"));
-        let holder = crate::harness::Process::spawn(holder.arg(&log), log.clone());
-        wait_until("the device is held", || holder.log().contains("ready"));
+        let _holder = hold(&cluster, &device.path, &format!("holder-{victim}-{signal}.log"));
         match victim {
             "guard" => kill(&mount.child("sh").unwrap()),
             _ => mount.signal(signal),
