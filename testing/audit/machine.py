@@ -137,6 +137,9 @@ class Machine:
             time.sleep(0.05)
         subprocess.run(["chattr", "-i", self.store], check=True)
         assert not self.alive("node"), "C10: the node runs on with a failed disk"
+        # The disk works again, so the operator does what its refusal would say.
+        [note] = self.logs.glob("node-*.retired")
+        note.unlink()
 
     def names_chunks(self, owner):
         assert "chunks 0" in (self.logs / f"gateway-{owner}.log").read_text(), "C6: the takeover names no chunks"

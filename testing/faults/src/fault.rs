@@ -9,7 +9,7 @@ use rustix::process::Signal;
 use crate::crowding;
 use crate::history::{Request, Verb};
 use crate::lab::network::{Host, Loss, Share};
-use crate::lab::process::start_on;
+use crate::lab::process::{shell, start_on};
 use crate::lab::{admin, pass, wait_for};
 use crate::rig::{Rig, VOLUME};
 
@@ -238,7 +238,8 @@ fn fill_disk(rig: &mut Rig, node: u32) -> Result<Cure> {
     })
 }
 
-/// The node may stop or stay, but must not be counted on. The disk works again after a remount.
+/// The node may stop or stay, but must not be counted on. The disk works again after a remount, and the operator
+/// deletes the note that retires it.
 fn fail_disk(rig: &mut Rig, node: u32) -> Result<Cure> {
     let process = rig.cluster.disown(node)?;
     rig.cluster.disk(node).fail()?;
@@ -246,6 +247,7 @@ fn fail_disk(rig: &mut Rig, node: u32) -> Result<Cure> {
         ensure!(!process.output().contains("panicked"), "C10: node {node} panicked over a failed disk");
         drop(process);
         rig.cluster.disk(node).revive()?;
+        shell(&format!("rm -f node-{node}-*.retired"))?;
         rig.cluster.start_node(node)
     })
 }
