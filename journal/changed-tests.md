@@ -1111,3 +1111,14 @@ It stops a sentinel so that it can see `runuser` stopped. But a mount continues 
 
 It demands to have seen a store with one raised superblock. The write that a power cut interrupts may land all the same, so its one seed saw that by luck, and the further reads of [bug 2800](bugs/2800-cut-journal-passes-for-its-end.md) ended the luck.
 It now runs that seed and seven more. Its assertions are unchanged.
+
+## The fault runner's failed disk
+
+It starts the node again on the same disk. That is now [refused](bugs/2802-failed-disk-comes-back.md), so it first deletes the note, as the refusal says. Its checks are unchanged.
+
+The audit's failed disk does the same, and now also demands that note.
+
+## `mistakes_planted_in_the_protocol_are_caught`
+
+None of its 1,500 seeds caught `RetryOverSuccessor` in a tree in which fixed seed 224 no longer stalled. Any failure counts there, so it had probably been passing on that unrelated stall: two later checks hide the mistake's harm.
+For that mistake it now switches those two off, as the model's test does. Seed 86 then loses an acknowledged write.

@@ -161,6 +161,10 @@ fn mistakes_planted_in_the_protocol_are_caught() {
         let is_wanted = |it: &Plan| it.is_short_of_space() == needs_full_disks;
         let plans = (0..1500).map(Plan::draw).filter(is_wanted).map(|mut plan| {
             plan.node.group.planted = Some(mistake);
+            // As in the model: two later checks stand behind this rule, and would hide its harm.
+            if mistake == RetryOverSuccessor {
+                plan.node.group.also_planted = &[MergeAnyBranches, TrustOrdinaryElections];
+            }
             plan
         });
         let soak = soak(plans, threads(), |soak| soak.failed.is_empty());
