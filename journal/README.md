@@ -918,3 +918,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2842](bugs/2842-answer-to-an-earlier-life.md): An answer to a leader's earlier life confirmed a read.
 - [2843](bugs/2843-leader-keeps-an-unwitnessed-write.md): A leader that lost one follower and the gateway kept the lead.
 - [2844](bugs/2844-recovery-fences-the-live-owner.md): A recovery fenced the live owner.
+- [2845](bugs/2845-one-long-write-hides-a-slow-disk.md): One long write hid a slow disk.

@@ -79,9 +79,11 @@ impl DiskEstimate {
         let together =
             |DiskStats { reads, writes }| IoStats { busy: reads.busy.max(writes.busy), ..reads + writes };
         let speed = periods.clone().map(together).map(DiskSpeed::of).reduce(DiskSpeed::best)?;
+        // One long write can lift a single period over the bound.
+        let overall = DiskSpeed::of(periods.clone().map(together).reduce(|sum, it| sum + it)?);
         let (read, written) =
             periods.fold((0, 0), |sum, it| (sum.0 + it.reads.bytes, sum.1 + it.writes.bytes));
-        (speed.latency >= SLOW && speed.bytes_per_second < SLOW_BYTES_PER_SECOND)
+        (speed.latency >= SLOW && overall.bytes_per_second < SLOW_BYTES_PER_SECOND)
             .then_some(SuspectDisk { speed, mostly_reads: read > written })
     }
 
