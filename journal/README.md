@@ -891,7 +891,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2726](bugs/2726-answer-to-a-forgotten-request.md): A resumed gateway took the answer to a forgotten request for its own.
 - [2727](bugs/2727-raise-cuts-off-mounts.md): A raise of the level cut off every running mount's own process.
 - [2728](bugs/2728-raise-locks-out-standbys.md): A raise of the level locked out every standby.
-- [2729](bugs/2729-resumed-manager-hands-out-an-old-size.md): A resumed manager hands out a volume at its old size. **Open.**
+- [2729](bugs/2729-resumed-manager-hands-out-an-old-size.md): A resumed manager hands out a volume at its old size.
 - [2760](bugs/2760-old-metadata-prunes-a-renamed-volume.md): Old metadata pruned a volume's backups by its former name.
 - [2761](bugs/2761-prune-when-a-volume-joins-a-group.md): When a volume joined a group, pruning deleted every whole night.
 - [2762](bugs/2762-clone-forgets-encryption.md): A clone and a rename erased a host's knowledge that a volume is encrypted.

@@ -21,7 +21,7 @@ An independent check then lost data twice more, since reports come seconds befor
 - `volume rekey` took the first life's revision for proof that nodes had stored the new key. Now a report that shows the manager a foreign cookie proves nothing until that node has shown its stamp.
 - `volume delete` of a volume that was attached after the image was withheld from the nodes, and `manager recover` then carried it out. Now no deletion of a volume that some node holds stands, if the metadata is outdated although it has every node's version.
   The first rule, that outdated metadata has no say about what a majority holds, also undid sound deletions after a restore from a backup, as a further check showed.
-  The present one misses a first life that went further than the second, on other nodes than the volume's. That is a part of [2729](2729-resumed-manager-hands-out-an-old-size.md).
+  The present one misses a first life that went further than the second, on other nodes than the volume's. Such a deletion is now refused: see [2729](2729-resumed-manager-hands-out-an-old-size.md).
 
 | A design that lost | Why |
 |---|---|

@@ -72,7 +72,7 @@ fn a_takeover_names_the_chunks_that_it_waits_for() {
     cluster.wait_healthy();
     cluster.signal("node-1", Signal::KILL);
     cluster.signal("node-2", Signal::KILL);
-    let mut attachment = cluster.begin_attach("db", "");
+    let mut attachment = cluster.begin_attach("db", "--force");
     wait_until("it says so", || attachment.process.log().contains("waits for chunks 0,1"));
     assert!(!attachment.is_ready());
     cluster.wait_for_status("it says why", |status| {

@@ -167,7 +167,7 @@ fn with_an_owner_that_only_the_logs_remember() -> (Cluster, Attachment) {
     let elsewhere = "managers = [\"127.0.0.1:1\"] # [";
     restart_nodes(&mut cluster, "managers = [", elsewhere);
     let backup = fs::read(cluster.path("manager.redb")).unwrap();
-    let owner = cluster.attach("db", "");
+    let owner = cluster.attach("db", "--force");
     qemu_io(&owner.uri, &["write -P 0x11 0 4k", "write -P 0x11 4k 4k"]);
     cluster.restore_metadata(&backup);
     restart_nodes(&mut cluster, elsewhere, "managers = [");
@@ -625,4 +625,35 @@ fn metadata_of_another_version_is_refused_and_not_recovered_over() {
     let run = format!("manager run --config {}", cluster.path("manager.toml").display());
     assert!(cluster.fail(&run).contains("another version of parvol"));
     assert_eq!(contents(), before);
+}
+
+/// Bug 2729. Only they could tell the manager that it was resumed from an image of its memory.
+#[test]
+fn a_detached_volume_is_neither_taken_nor_deleted_until_its_nodes_have_answered() {
+    let cluster = Cluster::start("");
+    cluster.run("volume create db --size 64M");
+    cluster.run("volume create empty --size 64M");
+    cluster.wait_healthy();
+    cluster.signal("node-1", Signal::STOP);
+    cluster.run("volume rename empty blank");
+    cluster.run("volume rename blank empty");
+    let before = ["db", "empty"].map(|name| cluster.json(&format!("volume show {name}"))["epoch"].clone());
+    cluster.signal("node-2", Signal::STOP);
+    cluster.wait_for_status("their last requests have arrived", |status| status["nodes"]["up"] == 1);
+    let mut disk = cluster.begin_attach("db", "");
+    let (managers, id) =
+        (cluster.api().with_retry_for(Duration::ZERO), cluster.api().identify("empty").unwrap().id);
+    let snapshot =
+        managers.create_snapshot("empty", id, &parvol_api::CreateSnapshot { name: "a".into(), token: 1 });
+    let [deletion, rename] =
+        ["volume delete empty --yes", "volume rename empty new"].map(|it| cluster.fail(it));
+    for refusal in [snapshot.unwrap_err().to_string(), deletion, rename] {
+        assert!(refusal.contains("has not yet heard from two"), "{refusal}");
+    }
+    assert_eq!(
+        ["db", "empty"].map(|name| cluster.json(&format!("volume show {name}"))["epoch"].clone()),
+        before
+    );
+    ["node-1", "node-2"].iter().for_each(|node| cluster.signal(node, Signal::CONT));
+    disk.wait_ready();
 }

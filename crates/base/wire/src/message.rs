@@ -353,6 +353,6 @@ pub enum ResponseBody {
     /// Since level 3: these voters have started, perhaps on older copies of their disks, since the reader last asked a
     /// manager. It must ask again, and then repeat the request with these [runs](KnownDisk::run).
     NewRuns(Vec<(NodeId, TrustId)>),
-    /// Since level 4: the answer to a fence, from a chunk that has notes.
-    WithNotes(Outcome, ClientNotes),
+    /// Since level 4: the answer to a fence, with the chunk's notes and the volume's size as far as the leader knows.
+    Owned(Outcome, ClientNotes, u64),
 }

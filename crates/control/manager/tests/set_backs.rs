@@ -227,22 +227,36 @@ fn a_resumed_manager_repeats_neither_an_epoch_nor_a_volumes_id() {
     assert!(first.0 != second.0 && first.1 != second.1, "{first:?} and {second:?}");
 }
 
-/// Bug 2729. The image is from before a growth, and no node has reported since the resume.
+/// Bug 2729. The image is from before an attachment.
 #[test]
-#[should_panic(expected = "a size that has gone back")]
-fn known_issue_a_resumed_manager_hands_out_an_old_size() {
+fn a_resumed_manager_takes_no_volume_for_unowned_until_its_nodes_have_shown_their_stamps() {
     let [mut first, mut second] = [(); 2].map(|()| Rig::new().0.world);
-    let size = |world: &World| {
-        let attachment = world.cluster.confirmed_attachment(world.now, world.cluster.lookup("db").unwrap());
-        attachment.ok().map(|it| it.layout.size_bytes)
+    let show = |world: &mut World, node, (version, stamp)| {
+        world.cluster.check_stamp(world.now, NodeId(node), version, stamp);
     };
-    first.decide(|cluster, now| cluster.resize(now, "db", 20 * GIB)).unwrap();
-    first.settle();
-    assert_eq!(size(&first), Some(20 * GIB));
+    let last_spec = |world: &World| (world.cluster.version(), world.cluster.stamp());
+    let mut asked = Vec::new();
+    for world in [&mut first, &mut second] {
+        assert_eq!(world.cluster.ask_for_stamps("db"), None, "it has an owner");
+        let id = world.cluster.lookup("db").unwrap();
+        world.decide(|cluster, _| Ok(cluster.release(id, cluster.latest_epoch(id).unwrap()))).unwrap();
+        let spec = last_spec(world);
+        (1..=3).for_each(|node| show(world, node, spec));
+        world.now = world.now + MOMENT;
+        asked.push((world.now, world.cluster.ask_for_stamps("db").unwrap()));
+    }
+    let check = |world: &World| world.cluster.check_stamps_since(world.now, asked[0].0, asked[0].1);
+    let spec = last_spec(&first);
+    for node in [1, 2] {
+        assert_eq!(check(&first), Err(Rejection::Unconfirmed));
+        show(&mut first, node, spec);
+    }
+    assert_eq!(check(&first), Ok(()));
 
-    let request = Attach { owner: Owner { name: "next".into(), token: 7, process: None }, force: true };
-    second.decide(|cluster, _| cluster.attach("db", &request)).unwrap();
-    assert!(size(&second).is_none_or(|it| it == 20 * GIB), "the new owner gets a size that has gone back");
+    let request = Attach { owner: Owner { name: "next".into(), token: 7, process: None }, force: false };
+    first.decide(|cluster, _| cluster.attach("db", &request)).unwrap();
+    (1..=3).for_each(|node| show(&mut second, node, last_spec(&first)));
+    assert_eq!(check(&second), Err(Rejection::Unconfirmed));
 }
 
 /// Bug 2725. The report has the revision of the change, from the first life, and a cookie of that life.
@@ -251,7 +265,7 @@ fn a_resumed_manager_takes_no_report_for_proof_before_it_has_seen_the_nodes_stam
     let ((mut first, mut holder), (mut second, _)) = (Rig::new(), Rig::new());
     let volume = second.world.cluster.lookup("db").unwrap();
     let show_stamp = |world: &mut World| {
-        world.cluster.check_stamp(NODE, world.cluster.version(), world.cluster.stamp());
+        world.cluster.check_stamp(world.now, NODE, world.cluster.version(), world.cluster.stamp());
     };
     let is_stored = |world: &World| {
         world.cluster.check_stored(world.now, volume, world.cluster.revision_to_store(volume)).is_ok()

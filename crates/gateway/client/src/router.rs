@@ -93,6 +93,8 @@ pub(crate) struct Router {
     pub machine: OwnMachine,
     /// What came with the answers to the fences.
     pub found_notes: ClientNotes,
+    /// The greatest size of the volume that has come with the answer to a fence.
+    pub found_bytes: u64,
     /// For a reader: the volume's epoch when it attached.
     pub opened_in: Epoch,
     /// When the latest call that has succeeded was made.
@@ -132,6 +134,7 @@ impl Router {
             record: None,
             machine: OwnMachine::default(),
             found_notes: ClientNotes::default(),
+            found_bytes: 0,
             opened_in: Epoch::default(),
             confirmed_at: Time::default(),
             #[cfg(feature = "planted-faults")]
@@ -363,7 +366,8 @@ impl Router {
             }
             NetEvent::Received(conn) => {
                 while let Some((node, mut frame)) = self.links.receive(now, net, conn) {
-                    if let Ok(ResponseBody::WithNotes(outcome, notes)) = &frame.header.answer {
+                    if let Ok(ResponseBody::Owned(outcome, notes, volume_bytes)) = &frame.header.answer {
+                        self.found_bytes = self.found_bytes.max(*volume_bytes);
                         notes.0.iter().for_each(|&(epoch, note)| self.found_notes.add(epoch, note));
                         frame.header.answer = Ok(ResponseBody::Outcome(*outcome));
                     }

@@ -679,9 +679,13 @@ impl Volume {
             || !held_reads.is_empty()
     }
 
-    /// The chunks are armed first, so that a volume can vouch from the moment that it is ready.
+    /// The chunks are armed first, so that a volume can vouch from the moment that it is ready. And the layout must have the
+    /// size that the nodes know, since one from old metadata may lack chunks that an earlier owner still has (C16).
     fn takeover_awaits_manager(&self) -> bool {
-        self.takeover.awaits_confirmation() && self.sessions.router.vouching.is_all_armed()
+        let Router { vouching, found_bytes, .. } = &self.sessions.router;
+        self.takeover.awaits_confirmation()
+            && vouching.is_all_armed()
+            && *found_bytes <= self.layout.size_bytes
     }
 
     /// Why [`submit`](Self::submit) would refuse the request, if it would.

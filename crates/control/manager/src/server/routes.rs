@@ -56,6 +56,8 @@ use crate::metrics::{self, Page};
 
 /// How long bulk work waits for its turn. Callers wait 3 s for an answer.
 const BULK_WAIT: Duration = Duration::from_millis(1500);
+/// How long a request waits for its volumes' nodes to show their stamps, before it is answered with 425.
+const STAMP_WAIT: Duration = Duration::from_secs(1);
 
 pub(super) type Answer = Result<Response, Denial>;
 type Routes = OpenApiRouter<Arc<Manager>>;
@@ -207,6 +209,25 @@ impl Active {
         decide: impl FnOnce(&Cluster, Time) -> Result<Vec<Change>, Rejection> + Send + 'static,
     ) -> Answer {
         json(self.block(|active_manager| active_manager.decide(decide, |_, _| Ok(()))).await?)
+    }
+
+    /// Comes before a decision that takes or deletes those of these volumes that have no owner. A manager that was resumed from
+    /// an image of its memory may have forgotten one (C8).
+    async fn confirm_unowned(&self, names: impl IntoIterator<Item = &str>) -> Result<(), Denial> {
+        let (asked, volumes) = self.0.update(|cluster, now| {
+            (now, Vec::from_iter(names.into_iter().filter_map(|name| cluster.ask_for_stamps(name))))
+        });
+        loop {
+            let (outcome, waited) = self.0.read(|cluster, now| {
+                (volumes.iter().try_for_each(|&it| cluster.check_stamps_since(now, asked, it)), now - asked)
+            });
+            match outcome {
+                Err(Rejection::Unconfirmed) if waited < STAMP_WAIT => {
+                    tokio::time::sleep(waited / 4 + Duration::from_millis(1)).await
+                }
+                outcome => return Ok(outcome?),
+            }
+        }
     }
 
     /// A turn to take in or send all of some nodes' replicas, unless too many wait for one. A new manager is asked for

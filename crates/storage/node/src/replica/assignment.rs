@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use parvol_consensus::{Body, Group, Message, VoterEcho};
 use parvol_types::request::{Command, RequestError};
+use parvol_types::version::Level;
 use parvol_types::{NodeId, ReplicaId, Time};
 use parvol_wire::Payload;
 
@@ -58,6 +59,14 @@ impl AssignmentCheck {
             self.ask(turn, members(spec, group), AssignmentMessage::AskSize);
         }
         Err(RequestError::Busy)
+    }
+
+    /// The answer to a fence has the volume's size, which only a majority of chunk 0 is sure to know. The followers tell it
+    /// while they store the fence.
+    pub fn refresh_size(&self, turn: &mut Turn, spec: &ReplicaSpec, group: &Group) {
+        if self.replica.chunk.index == 0 && turn.context.store.level() >= Level::FOURTH {
+            self.ask(turn, members(spec, group), AssignmentMessage::AskSize);
+        }
     }
 
     /// Whether a message is from a node that holds this chunk. No other is heard, since even one that changes
@@ -117,7 +126,7 @@ impl AssignmentCheck {
         }
     }
 
-    fn volume_bytes(&self, spec: &ReplicaSpec) -> u64 {
+    pub fn volume_bytes(&self, spec: &ReplicaSpec) -> u64 {
         spec.metadata().volume_bytes.max(self.volume_bytes)
     }
 

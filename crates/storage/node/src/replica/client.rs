@@ -4,6 +4,7 @@ use parvol_consensus::{Asked, ChunkState, Expected, Round};
 use parvol_io::Conn;
 use parvol_types::freshness::Freshness;
 use parvol_types::request::{Applied, Outcome, RequestError};
+use parvol_types::version::Level;
 use parvol_types::{Epoch, Range, Term, Time};
 use parvol_wire::{Payload, RequestBody, Response, ResponseBody};
 
@@ -45,7 +46,7 @@ impl Client {
     pub(super) fn acknowledge(
         self,
         turn: &mut Turn,
-        chunk_state: &ChunkState,
+        (chunk_state, volume_bytes): (&ChunkState, u64),
         asked: Asked,
         outcome: Outcome,
         is_repeat: bool,
@@ -53,8 +54,8 @@ impl Client {
         let mut response = self.response(Ok(ResponseBody::Outcome(outcome)));
         if let Asked::Fence(epoch) = asked {
             response.applied = chunk_state.applied_before(epoch);
-            if !chunk_state.notes.0.is_empty() {
-                response.answer = Ok(ResponseBody::WithNotes(outcome, chunk_state.notes.clone()));
+            if turn.context.store.level() >= Level::FOURTH || !chunk_state.notes.0.is_empty() {
+                response.answer = Ok(ResponseBody::Owned(outcome, chunk_state.notes.clone(), volume_bytes));
             }
         } else if let (Asked::Command(epoch, seq), true) = (asked, is_repeat) {
             response.applied = chunk_state.applied(epoch, Some(seq));

@@ -122,7 +122,8 @@ impl Replica {
                 }
             }
             Effect::Answer { asked, outcome } => {
-                self.requests.on_answer(turn, self.group.chunk_state(), asked, outcome)
+                let known = (self.group.chunk_state(), self.assignment.volume_bytes(&self.spec));
+                self.requests.on_answer(turn, known, asked, outcome)
             }
             Effect::AskOwner(term, announcement) => self.ask_owner(turn, self.id().node, term, announcement),
             Effect::Confirmed(round) => self.requests.on_confirmed(turn, round),

@@ -456,6 +456,7 @@ impl Replica {
         let admission = self.group.fence(epoch, &mut turn.links(self.chunk))?;
         if let Admission::Appended(_) = admission {
             self.requests.recent.note_fence();
+            self.assignment.refresh_size(turn, &self.spec, &self.group);
         }
         self.admit(turn, client, Asked::Fence(epoch), admission, &Payload::EMPTY);
         Ok(())
@@ -485,7 +486,8 @@ impl Replica {
     ) {
         match admission {
             Admission::Answered(outcome) => {
-                return client.acknowledge(turn, self.group.chunk_state(), asked, outcome, true);
+                let known = (self.group.chunk_state(), self.assignment.volume_bytes(&self.spec));
+                return client.acknowledge(turn, known, asked, outcome, true);
             }
             Admission::Pending => {}
             Admission::Appended(id) => {
@@ -508,10 +510,10 @@ fn is_room_coming(context: &NodeContext, request: &Request) -> bool {
 }
 
 impl Requests {
-    pub fn on_answer(&mut self, turn: &mut Turn, chunk_state: &ChunkState, asked: Asked, outcome: Outcome) {
+    pub fn on_answer(&mut self, turn: &mut Turn, known: (&ChunkState, u64), asked: Asked, outcome: Outcome) {
         if let Some((client, is_repeat)) = self.admitted.remove(&asked) {
             turn.context.meters.record_write(turn.context.now - client.asked_at);
-            client.acknowledge(turn, chunk_state, asked, outcome, is_repeat);
+            client.acknowledge(turn, known, asked, outcome, is_repeat);
         }
     }
 

@@ -18,6 +18,7 @@ mod mistaken_trust;
 mod mode;
 mod mute_voter;
 mod old_copies;
+mod old_layouts;
 mod older_copies;
 mod outrun_copies;
 mod partial_faults;

@@ -8,7 +8,7 @@ use parvol_types::trust::OperatorsWord;
 use crate::SECOND;
 use crate::cluster::{Cluster, PAGE};
 use crate::full_and_failed::{group, idle};
-use crate::seeds::under_seeds;
+use crate::seeds::{first_that_reaches, under_seeds};
 
 const A: usize = 0;
 const B: usize = 1;
@@ -249,28 +249,33 @@ fn nor_does_a_third_disk_that_is_current_but_behind_serve_beside_two() {
             (Cluster::attach_reader, false),
             (Cluster::attach_reader, true),
         ] {
-            let mut cluster = Cluster::start(1, |_| {});
-            cluster.write(0..8);
-            idle(&mut cluster, 5);
-            let backups = [A, B, C].map(|at| cluster.machines[at].drive.snapshot());
-            cluster.machines[C].host.isolate(true);
-            cluster.write(8..12);
-            idle(&mut cluster, 5);
-            if is_before {
-                attach(&mut cluster);
-            }
-            note_positions(&mut cluster);
-            cluster.prefer_leader(0, C);
-            (cluster.has_manager, cluster.is_manager_beside_gateway) = (false, true);
-            [A, B].into_iter().for_each(|at| restore(&mut cluster, at, &backups));
-            let owner = std::mem::replace(&mut cluster.net, cluster.world.host([10, 0, 1, 9]).start());
-            drop(owner);
-            cluster.world.heal_net();
-            [A, B].into_iter().for_each(|at| cluster.boot(at));
-            if !is_before {
-                attach(&mut cluster);
-            }
-            cluster.reach("C leads", |cluster| group(cluster, C, 0).is_serving());
+            // A has forgotten that C is preferred, and may rightly win the election.
+            let mut cluster = first_that_reaches("C leads", || {
+                let mut cluster = Cluster::start(1, |_| {});
+                cluster.write(0..8);
+                idle(&mut cluster, 5);
+                let backups = [A, B, C].map(|at| cluster.machines[at].drive.snapshot());
+                cluster.machines[C].host.isolate(true);
+                cluster.write(8..12);
+                idle(&mut cluster, 5);
+                if is_before {
+                    attach(&mut cluster);
+                }
+                note_positions(&mut cluster);
+                cluster.prefer_leader(0, C);
+                (cluster.has_manager, cluster.is_manager_beside_gateway) = (false, true);
+                [A, B].into_iter().for_each(|at| restore(&mut cluster, at, &backups));
+                let owner = std::mem::replace(&mut cluster.net, cluster.world.host([10, 0, 1, 9]).start());
+                drop(owner);
+                cluster.world.heal_net();
+                [A, B].into_iter().for_each(|at| cluster.boot(at));
+                if !is_before {
+                    attach(&mut cluster);
+                }
+                cluster
+                    .run_within(10 * SECOND, |cluster| group(cluster, C, 0).is_serving())
+                    .then_some(cluster)
+            });
             cluster.submit(Request::Read(Range::new(8 * PAGE, PAGE)));
             assert_eq!(cluster.reply_within(20 * SECOND), None, "a stale page was read");
         }

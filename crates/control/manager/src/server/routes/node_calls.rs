@@ -115,7 +115,7 @@ async fn await_node_specs(
             if !cluster.has(Topic::NodeSpec(id)) {
                 return Err(Rejection::NoSuchNode(id));
             }
-            cluster.check_stamp(id, version(seen), (seen.edition >> STAMP_SHIFT) as u32);
+            cluster.check_stamp(now, id, version(seen), (seen.edition >> STAMP_SHIFT) as u32);
             Ok((Topic::NodeSpec(id), WatchCursor { edition: seen.edition % (1 << STAMP_SHIFT), ..seen }))
         };
         let topics = nodes.iter().map(topic).collect::<Result<Vec<_>, _>>()?;

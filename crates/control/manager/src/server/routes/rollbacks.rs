@@ -46,6 +46,7 @@ async fn roll_back(
     Json(request): Json<Rollback>,
 ) -> Answer {
     let (active, deadline) = (active.informed()?, wait.deadline());
+    active.confirm_unowned(request.targets.iter().map(|it| it.snapshot.volume.as_str())).await?;
     let job = Arc::new(Job { active: Active(active.0.clone(), None), manager, caller, request });
     loop {
         let outcome = match job.progress() {

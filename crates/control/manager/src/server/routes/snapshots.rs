@@ -134,6 +134,10 @@ async fn create(
     deadline: Instant,
 ) -> Result<Vec<SnapshotView>, Denial> {
     let active = active.current()?;
+    let is_new = active.0.read(|it, _| it.created_snapshots(&request)) == Err(Rejection::SnapshotWithdrawn);
+    if is_new {
+        active.confirm_unowned(request.snapshots.iter().map(|it| it.volume.as_str())).await?;
+    }
     let job = Arc::new(Job { active: Active(active.0.clone(), None), manager, caller, epoch, request });
     let mut has_begun = false;
     loop {

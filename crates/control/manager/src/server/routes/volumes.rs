@@ -187,6 +187,7 @@ async fn rename(
     Query(seen): Query<VolumeSeen>,
     Json(request): Json<Rename>,
 ) -> Answer {
+    active.confirm_unowned([name.as_str()]).await?;
     let rename = move |cluster: &Cluster, now, new: &str| {
         let mut changes = cluster.rename(now, &name, seen, new)?;
         if request.is_disposable {
@@ -254,6 +255,9 @@ async fn delete(
     Query(request): Query<Delete>,
     Query(seen): Query<VolumeSeen>,
 ) -> Answer {
+    if !request.force {
+        active.confirm_unowned([name.as_str()]).await?;
+    }
     let delete = move |cluster: &Cluster, _| {
         let owner = cluster.lookup(&name).ok().and_then(|volume| cluster.owner(volume));
         let detail = owner.map(|(_, owner)| format!("while attached by {owner}")).unwrap_or_default();
@@ -281,6 +285,9 @@ async fn attach(
         active.0.read(|cluster, _| caller.check_name(cluster, &name).and_then(|()| cluster.lookup(&name)));
     if let Ok(volume) = volume {
         await_confirmation(&active.0, volume).await;
+        if !request.force {
+            active.confirm_unowned([name.as_str()]).await?;
+        }
     }
     let attach = move |active_manager: &ActiveManager| {
         let answer = active_manager.decide(
