@@ -18,7 +18,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [roll-calls.md](roll-calls.md): why elections and fences ask all three replicas, and how forked logs are repaired.
 - [witnesses.md](witnesses.md): how two of three witnesses prevent a fork, without waiting for the slower follower.
 - [pledges.md](pledges.md): the owner agreed to a slot in its request. That saved the witnesses' round trip but weakened C8, so it is only a patch.
-- [wait-for-witnesses.md](wait-for-witnesses.md): why an append waits 400 µs for its witnesses under load; putting it first in a step took a sixth off the p99, but is only a patch.
+- [wait-for-witnesses.md](wait-for-witnesses.md): why an append waited 400 µs for its witnesses under load; it now passes the pages on each loop, and the owner is not asked about those.
 - [round-trip.md](round-trip.md): three ways to save the witnesses' round trip; two lose a write, and one is safe in a model.
 - [shared-reads.md](shared-reads.md): one round confirms all the reads that an owner sends together.
 - [verify-digests.md](verify-digests.md): `volume verify` off the event loop, at the cost of what is written.
@@ -818,7 +818,7 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [1806](bugs/1806-stores-outgrow-the-scale-test.md): A store takes more disk space than `make scale` allows, so that check fails.
 - [1900](bugs/1900-displaced-ids-hide-a-peers-own.md): A peer did not name a clone's latest run if it was first told of two others.
 - [1901](bugs/1901-released-reserve-frees-no-write.md): Stores that filled without standby room gain no write from their reserve. **Open.**
-- [2040](bugs/2040-urgent-writes-gain-when-waived.md): In the waived mode, a flood of urgent writes gets more than its share. **Open.**
+- [2040](bugs/2040-urgent-writes-gain-when-waived.md): In the waived mode, a flood of urgent writes got more than its share.
 - [2280](bugs/2280-rebuild-searches-every-layer-again.md): A rebuild searched all the layers below each layer again.
 - [2300](bugs/2300-late-gateway-keeps-itself-late.md): A gateway on a busy host kept itself late.
 - [2460](bugs/2460-size-stays-off-after-writes-end.md): A volume's reported space stayed up to 3% off after writes had ended.
@@ -919,3 +919,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2843](bugs/2843-leader-keeps-an-unwitnessed-write.md): A leader that lost one follower and the gateway kept the lead.
 - [2844](bugs/2844-recovery-fences-the-live-owner.md): A recovery fenced the live owner.
 - [2845](bugs/2845-one-long-write-hides-a-slow-disk.md): One long write hid a slow disk.
+- [2880](bugs/2880-resync-refused-after-a-resume.md): A resumed follower refused every resync.

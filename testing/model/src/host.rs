@@ -80,6 +80,9 @@ pub struct Beliefs {
     pub loses_the_silent: bool,
     pub has_witnesses: bool,
     pub is_owner_beside_a_voter: bool,
+    /// Whether it takes writes for pages, and whether one has come since its last timeout. Its echoes are then not late.
+    pub has_pages: bool,
+    pub awaits_echoes: bool,
     /// Whether the owners are connected, so that an objection stands.
     pub keeps_objections: bool,
     /// Each peer that the present poll has told of the old copies of a third node's disk, and that node.
@@ -118,6 +121,10 @@ impl Links for Beliefs {
 
     fn is_wait_waived(&self, _peers: impl Iterator<Item = NodeId>) -> bool {
         !self.has_witnesses && self.clock.is_some()
+    }
+
+    fn can_await_echo(&mut self, node: NodeId) -> bool {
+        self.awaits_echoes && self.is_up(node)
     }
 
     fn clock(&self) -> Option<u64> {
@@ -430,6 +437,9 @@ impl Host {
                 process.arrived.extend(id.map(|id| (id, payload)));
                 let was_untrusted = process.group.is_untrusted();
                 let (is_reset, before) = (matches!(message.body, Body::Reset(_)), process.group.identity());
+                if process.links.has_pages && matches!(message.body, Body::Announce(..) | Body::Echo(_)) {
+                    out.sights.note(Sight::PollSaved, process.saves_a_poll(from, message.clone()));
+                }
                 process.group.handle_message(from, message, &process.links);
                 out.sights.note(Sight::Readmitted, was_untrusted && !process.group.is_untrusted());
                 if is_reset && process.group.identity().incarnation != before.incarnation {
@@ -492,6 +502,7 @@ impl Host {
         );
         if let Ok(Admission::Appended(id)) = admission {
             process.arrived.push((id, request.write));
+            process.links.awaits_echoes = process.links.has_pages && request.command.is_some();
         }
         match admission {
             _ if !heard => {}
@@ -562,6 +573,27 @@ impl Process {
         }
     }
 
+    /// Whether a node would not poll its group for this announcement or echo. A poll must then have nothing to do.
+    fn saves_a_poll(&self, from: ReplicaId, message: Message) -> bool {
+        let (mut group, mut links, mut effects) = (self.group.clone(), self.links.clone(), Vec::new());
+        // The first may find the witnesses to a change of members, whose write brings a second.
+        (0..2).for_each(|_| group.poll(&mut links, &mut effects));
+        let mut unaware = group.clone();
+        group.handle_message(from, message, &links);
+        if (group.term(), group.leader()) != (unaware.term(), unaware.leader()) || group.has_echoes_to_count()
+        {
+            return false;
+        }
+        group.take_effects(&mut effects);
+        let [with, without] = [&mut group, &mut unaware].map(|group| {
+            let (timer, mut effects) = (group.timer(&links), Vec::new());
+            group.poll(&mut links.clone(), &mut effects);
+            (effects, timer)
+        });
+        assert_eq!(with, without, "a poll that a node saves has something to conclude");
+        true
+    }
+
     /// The `carried` watermark, with the objection of any owner but the `sender`.
     fn watermark_for(&self, sender: Option<Epoch>, carried: Option<&Watermark>) -> Option<Watermark> {
         self.objection.raise(sender, carried, |_| self.links.keeps_objections).or_else(|| carried.cloned())
@@ -584,6 +616,7 @@ impl Process {
         out.sights.note(Sight::UntrustedElected, untrusted && !self.group.is_untrusted());
 
         out.sights.note(Sight::SetAside, self.group.is_set_aside());
+        out.sights.note(Sight::OwnerSpared, self.group.spares_owner());
         self.carry_out(effects, disk, serving, out);
         let question = self.group.owner_question();
         if std::mem::replace(&mut self.question, question) != question {

@@ -72,6 +72,8 @@ sights! {
     SetAside: "the odd replica of a fork is set aside",
     OwnerEchoed: "an owner answers as a witness",
     OwnerGone: "a manager stands in for an owner that is gone",
+    OwnerSpared: "a leader puts off asking the owner",
+    PollSaved: "an announcement or an echo needs no poll",
     Unwitnessed: "a leader drops an entry that lacks witnesses",
     OutlastedTwoFaults: "a group serves with one host dead and another restarted",
 }

@@ -49,6 +49,8 @@ pub const FORKS_OF_SHORT_LOGS: u64 = 8_000_000_000;
 pub const RESUMES: u64 = 9_000_000_000;
 /// From this seed on, those walks also keep owners' objections.
 pub const OBJECTIONS: u64 = RESUMES + 500_000;
+/// From this seed on, their writes are also pages, about which the owner is asked late.
+pub const PAGES: u64 = OBJECTIONS + 250_000;
 /// Such a walk tries the death of one host and the restart of others after this many turns.
 const TURNS_BETWEEN_TWO_FAULTS: u32 = 2_000;
 /// While a replica is log-only, such a walk tries the loss of each disk after this many turns.
@@ -245,6 +247,9 @@ impl Walk {
         }
         if seed >= OBJECTIONS {
             world.keep_objections();
+        }
+        if seed >= PAGES {
+            world.take_writes_for_pages();
         }
         world.may_fork = seed >= FORKS;
         Self {

@@ -204,6 +204,7 @@ pub struct World {
     calls_rolls: bool,
     pub(crate) has_witnesses: bool,
     keeps_objections: bool,
+    has_pages: bool,
     is_owner_gone: bool,
     /// The host on whose machine the owners run.
     owners_host: Option<HostId>,
@@ -252,6 +253,7 @@ impl World {
             calls_rolls: false,
             has_witnesses: false,
             keeps_objections: false,
+            has_pages: false,
             is_owner_gone: false,
             owners_host: None,
             may_fork: false,
@@ -493,7 +495,7 @@ impl World {
         match step {
             Step::Poll(at) => self.poll(at, Outbox::default()),
             Step::Timeout(at) => self.on_process(at, |Process { group, links, question, .. }| {
-                *question = None;
+                (*question, links.awaits_echoes) = (None, false);
                 links.clock = links.clock.map(|clock| clock + 1);
                 if group.timer(links).is_some() {
                     group.handle_timeout(links);
@@ -579,7 +581,7 @@ impl World {
         if let Some(process) = &mut self.hosts[at].process {
             process.links.clock.get_or_insert(0);
             (process.links.gone, process.links.loses_the_silent) = (gone, !self.may_fork);
-            process.links.has_witnesses = self.has_witnesses;
+            (process.links.has_witnesses, process.links.has_pages) = (self.has_witnesses, self.has_pages);
             process.links.keeps_objections = self.keeps_objections && !self.is_owner_gone;
             process.links.is_owner_beside_a_voter = self.owners_host.is_some();
         }

@@ -2,8 +2,8 @@
 
 use parvol_model::search::quick;
 use parvol_model::walk::{
-    FORKS, FORKS_OF_SHORT_LOGS, MENDING, OLDEST_LEVEL, ONE_SMALL_DISK, ROLL_CALLS, SHORT_OF_SPACE, VOUCHING,
-    WITNESSES, Walk, walk_all,
+    FORKS, FORKS_OF_SHORT_LOGS, MENDING, OLDEST_LEVEL, ONE_SMALL_DISK, PAGES, ROLL_CALLS, SHORT_OF_SPACE,
+    VOUCHING, WITNESSES, Walk, walk_all,
 };
 use parvol_model::{Setup, Sight, threads};
 use parvol_types::version::Level;
@@ -27,6 +27,7 @@ fn no_random_walk_breaks_a_promise() {
         VOUCHING..VOUCHING + 1_000,
         ROLL_CALLS..ROLL_CALLS + 1_000,
         WITNESSES..WITNESSES + 200,
+        PAGES..PAGES + 20,
     ];
     let mut walks = seeds.map(walk).concat();
     let forks = walk_all(FORKS..FORKS + 10_000, threads(), |_| {}, |_| false);

@@ -3,7 +3,7 @@
 //! `scenarios/witnesses.rs` has the conditions that these walks seldom need.
 
 use parvol_consensus::Fault;
-use parvol_model::walk::{OBJECTIONS, RESUMES, WITNESSES, Walked, walk_all};
+use parvol_model::walk::{OBJECTIONS, PAGES, RESUMES, WITNESSES, Walked, walk_all};
 use parvol_model::{Promise, Sight, threads};
 
 const WALKS: u64 = 10_000;
@@ -26,6 +26,18 @@ fn no_walk_with_witnesses_forks_or_breaks_a_promise() {
 fn nor_does_one_in_which_owners_object() {
     for walk in walk_all(OBJECTIONS..OBJECTIONS + WALKS / 4, threads(), |_| {}, |it| it.violation.is_some()) {
         assert_eq!(walk.violation, None, "seed {}", walk.seed);
+    }
+}
+
+#[test]
+fn nor_does_one_in_which_the_owner_is_asked_late() {
+    let walks = walk_all(PAGES..PAGES + WALKS / 4, threads(), |_| {}, |it| it.violation.is_some());
+    for walk in &walks {
+        assert_eq!(walk.violation, None, "seed {}", walk.seed);
+        assert!(!walk.sights.contains(Sight::Fork), "seed {} finds a fork", walk.seed);
+    }
+    for sight in [Sight::Forgot, Sight::OwnerSpared, Sight::OwnerEchoed, Sight::PollSaved] {
+        assert!(walks.iter().any(|walk| walk.sights.contains(sight)), "never reached: {}", sight.text());
     }
 }
 

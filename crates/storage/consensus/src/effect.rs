@@ -283,6 +283,12 @@ pub trait Links {
         false
     }
 
+    /// Whether the entries that lack witnesses can wait a little longer for this voter's echo, before the owner is asked
+    /// for its own. That must end soon, and the host then polls the group.
+    fn can_await_echo(&mut self, _node: NodeId) -> bool {
+        false
+    }
+
     /// The time, in any unit, for [`is_lost`](Self::is_lost). It is absent on a host whose restores every peer
     /// notices, and replicas there compare no logs.
     fn clock(&self) -> Option<u64> {

@@ -21,7 +21,7 @@ use crate::peers::Peers;
 use crate::relays::Relays;
 use crate::replica::OwnerConnections;
 use crate::resync::ResyncSlots;
-use crate::schedule::Scheduler;
+use crate::schedule::{Precedence, Scheduler};
 use crate::space::{Reservations, Space};
 use crate::{Condition, Config};
 
@@ -47,6 +47,7 @@ pub(crate) struct NodeContext {
     pub resumes: ResumeWatch,
     pub health: NodeHealth,
     pub scheduler: Scheduler,
+    pub precedence: Precedence,
     pub space: Space,
     pub reservations: Reservations,
     pub resync_slots: ResyncSlots,
@@ -65,7 +66,14 @@ pub(crate) struct Turn<'a> {
 
 impl Turn<'_> {
     pub fn links(&mut self, chunk: ChunkId) -> GroupLinks<'_> {
-        GroupLinks { context: self.context, net: self.net, chunk, catch_up: None, fresh_bytes: 0 }
+        GroupLinks {
+            context: self.context,
+            net: self.net,
+            chunk,
+            catch_up: None,
+            fresh_bytes: 0,
+            echoes_due: None,
+        }
     }
 }
 

@@ -20,6 +20,7 @@ use parvol_types::{ChunkId, DiskId, NodeId, ReplicaId, TrustId};
 use parvol_wire::{DiskIdentity, Payload};
 
 use crate::context::Turn;
+use crate::replica::Replica;
 use crate::replicas::Replicas;
 use crate::{GroupMessage, OldCopies, Recognition, ViewOfCopies};
 
@@ -227,8 +228,12 @@ pub(crate) fn deliver(
     group_message: GroupMessage,
     payload: Payload,
 ) {
-    let Some(replica) = replicas.touch(chunk).filter(|replica| replica.id() == to) else { return };
-    match group_message {
+    let is_witnessing = matches!(
+        group_message,
+        GroupMessage::Consensus(Message { body: Body::Announce(..) | Body::Echo(_), .. })
+    );
+    let hear = |replica: &mut Replica| match group_message {
+        _ if replica.id() != to => {}
         GroupMessage::Consensus(Message { ref body, .. })
             if !matches!(body, Body::Compare(..))
                 && turn.context.is_one_of_two_older_copies(replica.group()) => {}
@@ -238,7 +243,8 @@ pub(crate) fn deliver(
             turn.context.stale_disk_detector.delayed.insert(chunk, (from, to, message));
         }
         group_message => replica.on_group_message(turn, from, group_message, payload),
-    }
+    };
+    if is_witnessing { replicas.witness(chunk, hear) } else { replicas.touch(chunk).map_or((), hear) }
 }
 
 /// Takes what a chunk's leader says of a member's disk. There is no answer until that is durable.

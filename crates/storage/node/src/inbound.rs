@@ -12,7 +12,9 @@ use parvol_types::request::RequestError;
 use parvol_types::salvage::SalvageView;
 use parvol_types::timing::SILENCE;
 use parvol_types::version::Levels;
-use parvol_types::{ChunkId, ClusterId, DiskId, Epoch, NodeId, ReplicaId, Term, Time, TrustId, VolumeId};
+use parvol_types::{
+    ChunkId, ClusterId, DiskId, Epoch, NodeId, ReplicaId, Term, Time, TrafficClass, TrustId, VolumeId,
+};
 use parvol_wire::{Caller, DiskIdentity, Frame, FrameError, Request, RequestBody, ResponseBody, Transport};
 
 use crate::access::{self, Quotas};
@@ -76,6 +78,10 @@ pub(crate) struct Inbound {
     unauthenticated_callers: BTreeMap<Conn, Time>,
     quotas: Quotas,
     held: BTreeMap<Conn, Held>,
+    /// The class of the last payload on each.
+    classes: BTreeMap<Conn, Option<TrafficClass>>,
+    /// Those with pages that an urgent write has [passed](crate::schedule::Precedence).
+    deferred: Vec<Conn>,
     fading_owners: FadingOwners,
     next_warning: Time,
     next_keep_alive: Time,
@@ -110,6 +116,7 @@ impl Inbound {
 
     pub fn on_closed(&mut self, turn: &mut Turn, conn: Conn) {
         self.held.remove(&conn);
+        self.classes.remove(&conn);
         self.unauthenticated_callers.remove(&conn);
         self.quotas.leave(conn);
         turn.context.peers.continuity.on_closed(conn);
@@ -132,7 +139,18 @@ impl Inbound {
     ) {
         let Some(inbound_state) = self.connections.get_mut(&conn) else { return };
         turn.context.peers.supplies.on_bytes(conn, turn.context.now);
-        match inbound_state.listen(turn, replicas, cluster, conn, &self.held) {
+        let class = self.classes.entry(conn).or_default();
+        // One that is held must not miss its turn for room.
+        if class.is_some_and(|it| it != TrafficClass::Urgent)
+            && !self.held.contains_key(&conn)
+            && turn.context.precedence.defer()
+        {
+            if !self.deferred.contains(&conn) {
+                self.deferred.push(conn);
+            }
+            return;
+        }
+        match inbound_state.listen(turn, replicas, cluster, (conn, class), &self.held) {
             Ok(Flow::Drained) => drop(self.held.remove(&conn)),
             Ok(Flow::Held { had_turn: false }) if self.held.contains_key(&conn) => {}
             Ok(Flow::Held { .. }) => {
@@ -167,6 +185,13 @@ impl Inbound {
                 tracing::debug!(%close_reason, "closing a connection");
                 self.close(turn, conn);
             }
+        }
+    }
+
+    /// Call it after the step's events, which may defer them again.
+    pub fn read_deferred(&mut self, turn: &mut Turn, replicas: &mut Replicas, cluster: Option<ClusterId>) {
+        for conn in std::mem::take(&mut self.deferred) {
+            self.on_received(turn, replicas, cluster, conn);
         }
     }
 
@@ -269,7 +294,7 @@ impl InboundState {
         turn: &mut Turn,
         replicas: &mut Replicas,
         cluster: Option<ClusterId>,
-        conn: Conn,
+        (conn, class): (Conn, &mut Option<TrafficClass>),
         all_held: &BTreeMap<Conn, Held>,
     ) -> Result<Flow, CloseReason> {
         let mut had_turn = false;
@@ -315,7 +340,7 @@ impl InboundState {
                     return Ok(Flow::Held { had_turn });
                 }
                 Self::Peer(caller, held) => {
-                    let Some(frame) = next_frame(turn, conn, held)? else { return Ok(Flow::Drained) };
+                    let Some(frame) = next_frame(turn, conn, held, class)? else { return Ok(Flow::Drained) };
                     if frame.header == PeerMessage::Echo {
                         parvol_wire::send_with(turn.net, conn, &frame.header, &frame.payload);
                         turn.context.peers.continuity.end_lease(conn, caller.0);
@@ -338,10 +363,17 @@ impl InboundState {
                             turn.context.now,
                         );
                     }
+                    if let (Some(chunk), Some(TrafficClass::Urgent)) =
+                        (frame.header.announced_chunk(), *class)
+                    {
+                        turn.context.precedence.note_news(chunk);
+                    }
                     from_peer(turn, replicas, conn, caller, frame)?;
                 }
                 Self::Client(volume, held, checked, too_old) => {
-                    let Some(mut frame) = next_frame(turn, conn, held)? else { return Ok(Flow::Drained) };
+                    let Some(mut frame) = next_frame(turn, conn, held, class)? else {
+                        return Ok(Flow::Drained);
+                    };
                     frame.header.unpack();
                     // A mount's own process outlives a raise, and goes on asking whether its epoch is fenced (C6, C20).
                     if let Some(caller) = *too_old
@@ -397,13 +429,14 @@ fn next_frame<H: serde::de::DeserializeOwned>(
     turn: &mut Turn,
     conn: Conn,
     held: &mut Option<Box<Frame<H>>>,
+    class: &mut Option<TrafficClass>,
 ) -> Result<Option<Frame<H>>, FrameError> {
     if let Some(frame) = held.take() {
         return Ok(Some(*frame));
     }
     let frame = parvol_wire::receive(turn.net, conn)?;
     if let Some(Frame { payload, .. }) = frame.as_ref().filter(|frame| !frame.payload.is_empty()) {
-        turn.net.set_class(conn, payload.class());
+        turn.net.set_class(conn, *class.insert(payload.class()));
     }
     Ok(frame)
 }

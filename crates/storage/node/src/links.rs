@@ -2,7 +2,7 @@
 
 use parvol_consensus::{Demand, Links, RollCall, Room};
 use parvol_types::limits::{EXTENT_BYTES, QUEUE_SHARE_BYTES, space_for_entry};
-use parvol_types::{ChunkId, NodeId};
+use parvol_types::{ChunkId, NodeId, Time};
 use parvol_wire::Transport;
 
 use crate::context::NodeContext;
@@ -23,6 +23,8 @@ pub(crate) struct GroupLinks<'a> {
     pub catch_up: Option<&'a mut CatchUp>,
     /// The payload of the group's newest entries, which can be sent without a read.
     pub fresh_bytes: u64,
+    /// Present if only pages wait for witnesses. The followers' echoes are late from then on.
+    pub echoes_due: Option<Time>,
 }
 
 impl GroupLinks<'_> {
@@ -49,6 +51,14 @@ impl Links for GroupLinks<'_> {
 
     fn is_wait_waived(&self, peers: impl Iterator<Item = NodeId>) -> bool {
         resumes::waives_wait(self.context, peers)
+    }
+
+    fn can_await_echo(&mut self, node: NodeId) -> bool {
+        let Some(due) = self.echoes_due else { return false };
+        if due <= self.context.now {
+            self.context.peers.table.note_echo(node, true);
+        }
+        self.context.peers.table.echoes_in_time(node) && self.is_up(node)
     }
 
     fn clock(&self) -> Option<u64> {

@@ -192,6 +192,18 @@ impl PeerMessage {
         )
     }
 
+    /// The chunk whose entries it announces, if it does.
+    pub(crate) fn announced_chunk(&self) -> Option<ChunkId> {
+        match self {
+            Self::Group {
+                chunk,
+                group_message: GroupMessage::Consensus(Message { body: Body::Announce(..), .. }),
+                ..
+            } => Some(*chunk),
+            _ => None,
+        }
+    }
+
     /// A comparison of logs or a confirmation does not, so a roll call need not wait for a journal.
     pub(crate) fn may_change_a_replica(&self) -> bool {
         let Self::Group { group_message, .. } = self else { return false };

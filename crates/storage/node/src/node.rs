@@ -144,6 +144,7 @@ impl Node {
                 resumes: ResumeWatch::default(),
                 health: NodeHealth::new(config.disk_timeout),
                 scheduler: Scheduler::new(config.id, config.copy_bytes_per_second, now),
+                precedence: Default::default(),
                 space: Space::new(config.standby_bytes),
                 reservations: Default::default(),
                 resync_slots: Default::default(),
@@ -247,6 +248,7 @@ impl Node {
         fresh_seed: impl Fn() -> u64,
     ) -> io::Result<()> {
         self.context.now = now;
+        self.context.precedence.begin_step(now);
         let cluster = self.cluster();
         let net = &mut Gate::begin_step(&mut self.context, net, &mut self.inbound, &fresh_seed);
         let turn = &mut Turn { context: &mut self.context, net };
@@ -276,6 +278,7 @@ impl Node {
         while let Some(event) = turn.net.poll() {
             on_net_event(turn, &mut self.replicas, &mut self.inbound, cluster, event);
         }
+        self.inbound.read_deferred(turn, &mut self.replicas, cluster);
         if let Some(ticket) = self.saved.as_mut().and_then(|saved| save_disk_history(turn.context, saved)) {
             self.saving = Some(ticket);
             self.inbound.advance(turn, &mut self.replicas, cluster);
@@ -359,6 +362,7 @@ impl Node {
             replicas
                 .deadline()
                 .filter(|_| self.activity.is_running() && !context.store.journal_backlog().is_full()),
+            context.precedence.deadline(),
             context.resumes.has_resumed().then_some(context.now),
             context.store.deadline(),
             context.peers.deadline(),

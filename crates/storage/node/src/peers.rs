@@ -20,7 +20,7 @@ use std::time::Duration;
 use parvol_consensus::{Body, Message, Occasion, RollCall};
 use parvol_io::Conn;
 use parvol_types::control::{Newness, NodeAddress};
-use parvol_types::limits::PEER_BACKLOG_BYTES;
+use parvol_types::limits::{PEER_BACKLOG_BYTES, SMALL_WRITE_BYTES};
 use parvol_types::lineage::DiskPosition;
 use parvol_types::timing::{HICCUP, IDLE_PING, OVERDUE};
 use parvol_types::{ChunkId, NodeId, Time, TrustId};
@@ -312,6 +312,12 @@ impl Peers {
     pub fn channel_for_entry(&self, net: &dyn Transport, to: NodeId, payload: &Payload) -> Channel {
         let Some(peer) = self.table.get(to) else { return Channel::for_payload(payload) };
         peer.channels.channel_for_entry(payload, |conn| self.continuity.unsent_bytes(net, conn))
+    }
+
+    /// Whether a channel is open, and has next to nothing queued.
+    pub fn is_clear(&self, net: &dyn Transport, to: NodeId, channel: Channel) -> bool {
+        let conn = self.table.get(to).and_then(|peer| peer.channels.conn(channel));
+        conn.is_some() && self.continuity.unsent_bytes(net, conn) <= SMALL_WRITE_BYTES
     }
 
     /// An urgent entry may be waiting for a lost packet. Those that follow take the other connection.

@@ -250,6 +250,7 @@ impl Replica {
         let (context, requests) = (&*turn.context, &self.requests);
         Time::earliest([
             due,
+            self.unconfirmed.echoes_due().filter(|_| self.group.spares_owner()),
             requests.deadline(context.now),
             self.resync_sender.deadline(context, self.repair.is_active()),
             self.resync_receiver.deadline(),

@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use parvol_types::request::RequestError;
+use parvol_types::timing::TICK;
 use parvol_types::{ChunkId, Time};
 use rustc_hash::FxHashMap;
 
@@ -23,7 +24,7 @@ struct Slot {
     advanced_in: u64,
     /// As of then.
     retained_bytes: u64,
-    /// Its place in `wakeups`. It may be earlier than need be, which saves moving it at every step.
+    /// Its place in `wakeups`. Unless it is near it may be earlier than need be, which saves moving it at every step.
     wakeup: Option<Time>,
 }
 
@@ -115,6 +116,17 @@ impl Replicas {
         Some(&mut slot.replica)
     }
 
+    /// Has a replica `hear` an announcement or an echo. It is touched only if it may then have something to conclude.
+    pub fn witness(&mut self, chunk: ChunkId, hear: impl FnOnce(&mut Replica)) {
+        let Some(Slot { replica, .. }) = self.slots.get_mut(&chunk).map(Box::as_mut) else { return };
+        let role = |replica: &Replica| (replica.group().term(), replica.group().leader());
+        let before = role(replica);
+        hear(replica);
+        if role(replica) != before || replica.group().has_echoes_to_count() {
+            self.touch(chunk);
+        }
+    }
+
     /// Touches every replica that `wanted` picks, and applies `change` to it.
     pub fn touch_where(&mut self, wanted: impl Fn(&Replica) -> bool, mut change: impl FnMut(&mut Replica)) {
         for chunk in self.iter().filter(|replica| wanted(replica)).map(Replica::chunk).collect::<Vec<_>>() {
@@ -149,7 +161,7 @@ impl Replicas {
     /// Advances the replicas that were touched or are due. Returns whether there were any.
     ///
     /// Each may save its state. So once the journal's backlog is full the rest wait for a later step, in order,
-    /// unless `must_finish`.
+    /// unless `must_finish`. So do those that an urgent write [passes](crate::schedule::Precedence).
     pub fn advance(&mut self, turn: &mut Turn, must_finish: bool) -> bool {
         while let Some(&(due, chunk)) = self.wakeups.first().filter(|(due, _)| *due <= turn.context.now) {
             self.wakeups.pop_first();
@@ -162,9 +174,15 @@ impl Replicas {
         // An entry keeps its blocks in use after they have been overwritten.
         let NodeContext { space, store, .. } = &*turn.context;
         let is_short_of_room = any && self.retained_bytes > space.writable_bytes(store) / 2;
+        let mut deferred = Vec::new();
         while (must_finish || !turn.context.store.journal_backlog().is_full())
             && let Some(chunk) = self.touched.pop_front()
         {
+            let precedence = &mut turn.context.precedence;
+            if !must_finish && !precedence.has_news_for(chunk) && precedence.defer() {
+                deferred.push(chunk);
+                continue;
+            }
             let Some(slot) = self.slots.get_mut(&chunk) else { continue };
             (slot.is_touched, slot.advanced_at, slot.advanced_in) = (false, turn.context.now, self.reviews);
             if is_short_of_room {
@@ -178,6 +196,10 @@ impl Replicas {
             self.retained_bytes -= slot.retained_bytes;
             slot.retained_bytes = allowance::retained_bytes(slot.replica.group());
             self.retained_bytes += slot.retained_bytes;
+            if let Some(set) = slot.wakeup.take_if(|set| *set <= turn.context.now + TICK && Some(*set) != due)
+            {
+                self.wakeups.remove(&(set, chunk));
+            }
             if let Some(due) = due.filter(|&due| slot.wakeup.is_none_or(|set| due < set)) {
                 if let Some(set) = slot.wakeup.replace(due) {
                     self.wakeups.remove(&(set, chunk));
@@ -185,6 +207,7 @@ impl Replicas {
                 self.wakeups.insert((due, chunk));
             }
         }
+        deferred.into_iter().rev().for_each(|chunk| self.touched.push_front(chunk));
         any
     }
 

@@ -17,6 +17,7 @@ mod flow;
 mod flows;
 mod log;
 mod memory;
+mod precedence;
 mod reads;
 mod scrub;
 mod steering;
@@ -28,7 +29,7 @@ use std::time::Duration;
 
 use parvol_store::{ReadId, WriteQueue};
 use parvol_types::limits::{DISK_BACKLOG_BYTES, KIB, LONG_READ_BYTES, QUEUE_SHARE_BYTES, URGENT_WRITE_BYTES};
-use parvol_types::timing::{BEAT, HICCUP, TICK};
+use parvol_types::timing::{BEAT, HICCUP, POLL, TICK};
 use parvol_types::{ChunkId, NodeId, Time, TrafficClass, VolumeId};
 use parvol_wire::Payload;
 
@@ -36,6 +37,7 @@ pub(crate) use self::background::{BackgroundPace, BackgroundWork};
 pub(crate) use self::flow::Tenant;
 use self::flows::Flows;
 use self::memory::HeldMemory;
+pub(crate) use self::precedence::Precedence;
 pub(crate) use self::reads::{PendingRead, ReadPurpose};
 pub(crate) use self::scrub::{Scrub, ScrubProgress};
 use self::steering::{MOST_SLOWDOWN, Steering};
@@ -182,9 +184,12 @@ impl Scheduler {
         self.await_pace(due, now)?;
         // A log does not wait for the turn that its volume's pages have used up. They wait the longer for it.
         let may_overdraw = is_urgent && outstanding_bytes[queue as usize] + bytes < URGENT_WRITE_BYTES;
-        if !self.has_room(store, outstanding_bytes, queue, (window_bytes, least_bytes))
-            || !(self.write_flows.has_turn(tenant, now) || may_overdraw)
-            || is_growing(store, bytes)
+        let has_room = self.has_room(store, outstanding_bytes, queue, (window_bytes, least_bytes));
+        if !has_room {
+            // The disk has work for longer than that, so it loses nothing while the others wait for this tenant.
+            self.write_flows.flow(tenant, now).backlogged_until = now + POLL;
+        }
+        if !has_room || !(self.write_flows.has_turn(tenant, now) || may_overdraw) || is_growing(store, bytes)
         {
             self.write_flows.note_refused(tenant, now);
             return Err(Wait::Disk);

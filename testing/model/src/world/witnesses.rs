@@ -25,6 +25,11 @@ impl World {
         self.keeps_objections = true;
     }
 
+    /// From now on a leader asks the owner about a write only at a timeout, or if a voter is down, as a node does for pages.
+    pub fn take_writes_for_pages(&mut self) {
+        self.has_pages = true;
+    }
+
     /// The owners run on this host's machine. An image of it holds what they have heard and agreed to.
     pub fn put_owners_beside(&mut self, at: HostId) {
         self.owners_host = Some(at);

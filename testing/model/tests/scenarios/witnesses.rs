@@ -331,3 +331,32 @@ guards!(RepeatRoundTags, OneWriter, fn nor_does_a_reply_to_it_confirm_a_fenced_o
         then(world, &[Step::Submit(2, A)], &ALL)
     })?;
 });
+
+/// Bug 2880. C says that it has applied a write which it has yet to sync, and is resumed from before that.
+#[test]
+fn a_follower_that_forgets_what_it_had_only_applied_is_resynced() -> Run {
+    let mut world = attached(|setup| (setup.black_box, setup.settings.retain_entries) = (true, 0))?;
+    take_image(&mut world, C)?;
+    world.step(Step::Submit(0, A))?;
+    let mut held = world.run_if(|it| it.to != C)?;
+    for _ in 0..2 {
+        world.step(Step::Timeout(A))?;
+        held.extend(world.run_if(|it| it.to != C)?);
+    }
+    for envelope in held.into_iter().filter(|it| it.body().is_some()) {
+        world.post(envelope);
+        world.step(Step::Deliver(0))?;
+    }
+    let has_only_applied =
+        |it: &Envelope| matches!(it.body(), Some(Body::Ack(ack)) if ack.applied > ack.stored.prefix());
+    let ack = world.network().position(has_only_applied).expect("C has said so");
+    world.step(Step::Deliver(ack))?;
+    world.run_if(|_| false)?;
+    let lose_c =
+        [Step::ResumeUnnoticed(C), Step::Link(A, C, Link::Down), Step::BreakResyncs(A), Step::Submit(1, A)];
+    then(&mut world, &lose_c, &[A, B])?;
+    (0..3).try_for_each(|_| then(&mut world, &[Step::Timeout(A)], &[A, B]))?;
+    then(&mut world, &[Step::Link(A, C, Link::Up), Step::Timeout(A)], &ALL)?;
+    assert_eq!(world.blocks(C), world.blocks(A));
+    Ok(())
+}

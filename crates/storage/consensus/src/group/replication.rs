@@ -86,7 +86,9 @@ impl Group {
                     peer.keep_room_for_sent(log, peer.reserved);
                     peer.reserved = Index(0);
                 }
-                let since = peer.log_only_after.unwrap_or(peer.applied);
+                // One that is resumed unnoticed may have lost what it had applied and not stored, which no comparison shows.
+                let kept = if peer.stage == Stage::Joined { peer.stored.prefix() } else { peer.applied };
+                let since = peer.log_only_after.unwrap_or(peer.applied.min(kept));
                 // It applies and releases what it holds first, so that the copy does not store that twice.
                 self.effects.push(send(term, to, Body::Commit(commit_info(leader))));
                 self.effects.push(Effect::Resync { to, since });

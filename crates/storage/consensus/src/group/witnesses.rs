@@ -20,6 +20,7 @@ use parvol_types::witness::{Announcement, ChainEnd, Echo, OwnerEcho};
 use parvol_types::{Epoch, Index, NodeId, Prefetch, ReplicaId};
 
 use super::echoes::{chain_after, mix};
+use super::leadership::Leader;
 use super::{Group, Role, send};
 use crate::vouch::terms_of;
 use crate::{
@@ -88,6 +89,8 @@ pub(super) struct Witnesses {
     /// What the voters have been asked, and the owner.
     announced: Reach,
     announced_to_owner: Reach,
+    /// Whether the owner is not asked yet, since the voters are [expected to suffice](Links::can_await_echo).
+    is_owner_spared: bool,
     voters: Vec<(ReplicaId, Word)>,
     owner: Reach,
     stand_in: Reach,
@@ -135,7 +138,7 @@ impl Witnesses {
 
     /// Whether something that was announced still lacks witnesses.
     pub fn is_waiting(&self) -> bool {
-        !self.agreed.covers(self.announced_to_owner)
+        self.is_owner_spared || !self.agreed.covers(self.announced_to_owner)
     }
 
     /// Has those that owe an answer asked again.
@@ -245,6 +248,15 @@ impl Proposed {
     }
 }
 
+impl Leader {
+    /// What enough witnesses must agree to, and the round that every voter must agree to for a readmission.
+    fn wanted_of_witnesses(&self) -> (Reach, Round) {
+        let readmissions = self.followers.iter().filter_map(|peer| peer.readmission);
+        let wanted = Reach { slot: self.last, round: self.rounds.full.max(self.rounds.watched) };
+        (wanted, readmissions.map(|it| it.round).max().unwrap_or_default())
+    }
+}
+
 impl Group {
     /// Whether its level has witnesses. Otherwise the host has decisions [confirmed](Links::is_confirmed).
     pub fn uses_witnesses(&self) -> bool {
@@ -275,6 +287,23 @@ impl Group {
             .witnesses
             .as_ref()
             .is_some_and(|it| it.agreed.slot.max(it.word(voter).agreed.slot) < leader.last)
+    }
+
+    /// Whether its last poll has put off asking the owner, because it [can await](Links::can_await_echo) the voters.
+    pub fn spares_owner(&self) -> bool {
+        matches!(&self.role, Role::Leader(leader) if leader.witnesses.as_ref().is_some_and(|it| it.is_owner_spared))
+    }
+
+    /// Whether the echoes since the last poll need another. Most do not: they come too late, or before the one that decides.
+    pub fn has_echoes_to_count(&self) -> bool {
+        let Role::Leader(leader) = &self.role else { return matches!(self.role, Role::Candidate(_)) };
+        let (wanted, for_readmission) = leader.wanted_of_witnesses();
+        leader.witnesses.as_ref().is_none_or(|it| {
+            let lacks_one = it.is_owner_spared
+                && it.owner.or(it.stand_in).slot <= it.agreed.slot
+                && it.voters.iter().any(|(_, word)| word.agreed.slot <= it.agreed.slot);
+            for_readmission > Round(0) || !it.agreed.covers(wanted) && !lacks_one
+        })
     }
 
     fn witnesses_mut(&mut self) -> Option<&mut Witnesses> {
@@ -327,9 +356,7 @@ impl Group {
     pub(super) fn advance_witnesses(&mut self, links: &mut impl Links) {
         let has_witnesses = self.has_witnesses(links);
         let Role::Leader(leader) = &self.role else { return };
-        let readmissions = leader.followers.iter().filter_map(|peer| peer.readmission);
-        let for_readmission = readmissions.map(|it| it.round).max().unwrap_or_default();
-        let wanted = Reach { slot: leader.last, round: leader.rounds.full.max(leader.rounds.watched) };
+        let (wanted, for_readmission) = leader.wanted_of_witnesses();
         let is_idle = |it: &Witnesses| it.agreed.covers(wanted) && for_readmission == Round(0);
         if !has_witnesses || leader.witnesses.as_ref().is_some_and(is_idle) {
             return;
@@ -371,7 +398,14 @@ impl Group {
                 self.effects.push(send(self.term, to, body));
             }
         }
-        if !witnesses.announced_to_owner.covers(for_owner) {
+        let is_due = !witnesses.announced_to_owner.covers(for_owner);
+        witnesses.is_owner_spared = is_due
+            && witnesses.agreed.round >= wanted.round
+            && witnesses
+                .voters
+                .iter()
+                .all(|(id, word)| word.agreed.covers(wanted) || links.can_await_echo(id.node));
+        if is_due && !witnesses.is_owner_spared {
             witnesses.announced_to_owner = for_owner;
             let announcement =
                 Announcement::Entries(chain.clone(), leader.rounds.name(wanted.round).0, Default::default());

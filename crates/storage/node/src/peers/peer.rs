@@ -55,6 +55,8 @@ pub(super) struct Peer {
     was_asked_too_early: bool,
     may_reconnect_at: Time,
     next_keep_alives: Time,
+    /// Whether an echo of its has been late, and none has come in time since.
+    pub echoes_late: bool,
     /// The connection on which it last pinged this node, while that seems to be open.
     pub pinged_on: Option<Conn>,
 }
@@ -71,6 +73,7 @@ impl Peer {
             standby: Borrower::default(),
             round_trips: Default::default(),
             boot: None,
+            echoes_late: false,
             notices_resumes: false,
             has_claimed_waiver: false,
             is_local: false,

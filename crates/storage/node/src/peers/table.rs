@@ -171,6 +171,15 @@ impl PeerTable {
         self.health(node).is_up()
     }
 
+    /// Whether an echo that it owes is likely to come in time. So a slow follower delays only the first pages.
+    pub fn echoes_in_time(&self, node: NodeId) -> bool {
+        self.get(node).is_some_and(|peer| !peer.echoes_late)
+    }
+
+    pub fn note_echo(&mut self, node: NodeId, is_late: bool) {
+        self.get_mut(node).into_iter().for_each(|peer| peer.echoes_late = is_late);
+    }
+
     pub fn is_stalled(&self, node: NodeId) -> bool {
         self.health(node).is_stalled()
     }

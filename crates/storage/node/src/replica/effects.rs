@@ -1,6 +1,6 @@
 //! Carries out what a group asks for: messages, and changes to the store.
 
-use parvol_consensus::{Effect, Message};
+use parvol_consensus::{Body, Effect, Message};
 use parvol_types::{Index, Range, ReplicaId};
 use parvol_wire::Payload;
 
@@ -18,7 +18,11 @@ impl Replica {
         let catch_up = Some(self.resync_sender.catch_up());
         let fresh_bytes = self.fresh.iter().map(|(_, payload)| payload.len() as u64).sum::<u64>()
             + self.unconfirmed.unsent_bytes();
-        self.group.poll(&mut GroupLinks { catch_up, fresh_bytes, ..turn.links(self.chunk) }, &mut effects);
+        let echoes_due = self.unconfirmed.echoes_due().filter(|_| self.unconfirmed.are_pages());
+        self.group.poll(
+            &mut GroupLinks { catch_up, fresh_bytes, echoes_due, ..turn.links(self.chunk) },
+            &mut effects,
+        );
         self.note_debts(turn.context);
         self.unconfirmed.write_confirmed(turn.context, self.chunk, &self.group, &mut self.fresh);
         effects.drain(..).for_each(|effect| self.carry_out_own(turn, effect, &Payload::EMPTY));
@@ -70,6 +74,12 @@ impl Replica {
             Effect::Send { to, message } => self.send_message(turn, to, message),
             Effect::Append(entry) => {
                 turn.context.has_peers_entry = true;
+                if Channel::for_payload(payload) == Channel::Urgent
+                    && self.group.uses_witnesses()
+                    && !turn.context.waives_wait(&self.group)
+                {
+                    turn.context.precedence.note_news(chunk);
+                }
                 unconfirmed::append(turn.context, chunk, &entry, payload)
             }
             Effect::MarkApplied(id, is_applied) => store.mark_applied(chunk, id, is_applied),
@@ -151,7 +161,12 @@ impl Replica {
         let Some((id, bytes)) =
             message.entry().map(|entry| (entry.id, entry.payload_bytes())).filter(|&(_, bytes)| bytes > 0)
         else {
-            return self.send(turn, to, Channel::Control, message, &Payload::EMPTY);
+            // Its connection tells the follower that the entry is urgent. A repeat goes round that connection.
+            let is_urgent = matches!(message.body, Body::Announce(..))
+                && self.fresh.iter().any(|(_, payload)| Channel::for_payload(payload) == Channel::Urgent)
+                && turn.context.peers.is_clear(turn.net, to.node, Channel::Urgent);
+            let channel = if is_urgent { Channel::Urgent } else { Channel::Control };
+            return self.send(turn, to, channel, message, &Payload::EMPTY);
         };
         let fresh = self.fresh.binary_search_by_key(&id, |(id, _)| *id).ok().map(|at| &self.fresh[at].1);
         if let Some(payload) = fresh.or_else(|| self.unconfirmed.payload(id)) {

@@ -13,7 +13,7 @@ use parvol_types::{Epoch, NodeId, Term, VolumeId};
 use parvol_wire::{RequestBody, Response, ResponseBody};
 
 use super::Replica;
-use crate::context::Turn;
+use crate::context::{NodeContext, Turn};
 
 /// One connection of each owner, past or present, that has any to this node.
 #[derive(Default)]
@@ -68,6 +68,13 @@ impl Replica {
         }
     }
 
+    /// A witness has answered.
+    pub(super) fn note_echo(&self, context: &mut NodeContext) {
+        if self.unconfirmed.has_urgent() {
+            context.precedence.note_news(self.chunk);
+        }
+    }
+
     pub(super) fn on_owner_echo(
         &mut self,
         turn: &mut Turn,
@@ -75,6 +82,7 @@ impl Replica {
         expected: &Expected,
         freshness: Option<&Freshness>,
     ) {
+        self.note_echo(turn.context);
         let is_beside_a_voter = self.is_beside_a_voter(turn.context, freshness);
         let watermark = self.with_objection(turn.context, Some(echo.epoch), expected.watermark.as_deref());
         match watermark.map(Box::new) {

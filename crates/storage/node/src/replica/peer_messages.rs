@@ -181,6 +181,12 @@ impl Replica {
         if matches!(&message.body, Body::Announce(chain, _) if self.group.has_echoed(chain)) {
             context.peers.divert_acks(from.node, context.now);
         }
+        if let Body::Echo(voter) = &message.body {
+            self.note_echo(context);
+            if !voter.abstains && self.unconfirmed.is_in_time(voter.echo.edge.0, context.now) {
+                context.peers.table.note_echo(from.node, false);
+            }
+        }
         if matches!(message.body, Body::PreVote(_)) && !self.group.is_leader() {
             self.quorum.note_poller(context, from);
         } else if matches!(message.body, Body::Trusted) {

@@ -36,6 +36,8 @@ pub(super) struct Flow {
     pub round: i64,
     /// When it was last refused for want of room or of its turn, unless it has been admitted since.
     pub refused_at: Option<Time>,
+    /// Its window has just been full. Until then it counts as waiting, also if its next request has yet to arrive.
+    pub backlogged_until: Time,
     pub active_at: Time,
     /// The disk's time for what it has started in this period, as a leader or as a follower.
     pub used: Duration,

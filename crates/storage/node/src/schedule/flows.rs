@@ -62,7 +62,8 @@ impl Flows {
         }
         let Self { by_tenant, refused, round, round_began, steps, .. } = self;
         // One that waits asks again in every step.
-        let waits = |flow: &Flow| flow.refused_at.is_some_and(|at| at >= steps.0);
+        let waits =
+            |flow: &Flow| flow.refused_at.is_some_and(|at| at >= steps.0) || now < flow.backlogged_until;
         refused.retain(|other| by_tenant.get(other).is_some_and(waits));
         let rounds_to_wait = |&tenant: &Tenant| {
             (quantum(tenant) - deficit_in(*round, tenant, &by_tenant[&tenant])) / quantum(tenant)

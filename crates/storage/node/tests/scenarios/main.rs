@@ -54,6 +54,7 @@ mod untrusted_and_full;
 mod upgrades;
 mod vouches;
 mod watermarks;
+mod witnesses;
 mod written_zeroes;
 
 use std::time::Duration;

@@ -165,7 +165,9 @@ fn use_one_period_twice(earlier: usize, later: usize, later_writes: u64, tune: f
 fn or_if_both_trusts_have_begun_the_same_period() {
     for (earlier, later) in [(0, 0), (1, 0), (0, 1), (1, 1)] {
         [0, 4, 200].into_iter().for_each(|writes| {
-            use_one_period_twice(earlier, later, writes, |config| config.group.retain_entries = 64)
+            under_seeds(|| {
+                use_one_period_twice(earlier, later, writes, |config| config.group.retain_entries = 64)
+            })
         });
     }
 }
@@ -210,10 +212,13 @@ mod without_an_id_for_each_trust {
     #[test]
     #[should_panic(expected = "the loss goes unreported")]
     fn nothing_is_reported_after_one_period_was_begun_twice() {
-        use_one_period_twice(0, 1, 200, |config| {
-            plant(config);
-            // That check stands behind the ids.
-            config.group.also_planted = &[parvol_consensus::Fault::ResyncUnseen];
+        // Under about one seed in twelve the loss is noticed all the same.
+        under_seeds(|| {
+            use_one_period_twice(0, 1, 200, |config| {
+                plant(config);
+                // That check stands behind the ids.
+                config.group.also_planted = &[parvol_consensus::Fault::ResyncUnseen];
+            });
         });
     }
 }

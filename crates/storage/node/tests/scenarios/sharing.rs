@@ -202,8 +202,7 @@ fn urgent_writes_gain_nothing() {
 
 /// Bug 2040.
 #[test]
-#[should_panic(expected = "the shares are")]
-fn known_issue_urgent_writes_gain_in_the_waived_mode() {
+fn urgent_writes_gain_nothing_in_the_waived_mode() {
     assert_urgent_writes_gain_nothing(Some(Waiver::Vmclock));
 }
 
