@@ -6,6 +6,7 @@ use std::time::Duration;
 use parvol_client::{Reply, Request, State};
 use parvol_types::Range;
 use parvol_types::resumes::{ResumeWatch, Waiver};
+use parvol_types::timing::MEMORY;
 use parvol_types::version::Level;
 
 use crate::SECOND;
@@ -84,6 +85,12 @@ fn a_signalled_resume_is_a_restart_although_nothing_else_knows_of_the_last_write
         assert!(group(&cluster, resumed, 0).is_untrusted());
         cluster.boot(holder);
         assert!(cluster.reply_within(20 * SECOND) == Some(Reply::Data(cluster.page(0))));
+        let is_in_sync = |cluster: &Cluster, at| {
+            cluster.report(at).replicas[0].leading.as_ref().is_some_and(|it| it.in_sync.len() == 3)
+        };
+        cluster.run_until(|cluster| [A, B, C].into_iter().any(|at| is_in_sync(cluster, at)));
+        // A replica that the new owner has asked to lead keeps the lead for a minute.
+        cluster.run_within(MEMORY, |cluster| cluster.is_whole());
         cluster.check();
     }
 }
