@@ -278,7 +278,8 @@ fn recover(
     device.skips_bad_sectors = options.skips_bad_sectors;
     let mut replayed = replay(&superblock, &key, device)?;
     let mut salvage = salvage(&key, &replayed.last, margins::blocks_between(&device.disk), device)?;
-    if !planted!(NoSyncAtOpen) && !planted!(RecoveryTrustsCache) {
+    let (skips_sync, trusts_cache) = (planted!(NoSyncAtOpen), planted!(RecoveryTrustsCache));
+    if !skips_sync && !trusts_cache {
         write_again(&mut replayed, &mut salvage, device)?;
     }
     let checkpoints = Checkpoints::resume(superblock, replayed.progress);
