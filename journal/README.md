@@ -920,3 +920,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2844](bugs/2844-recovery-fences-the-live-owner.md): A recovery fenced the live owner.
 - [2845](bugs/2845-one-long-write-hides-a-slow-disk.md): One long write hid a slow disk.
 - [2880](bugs/2880-resync-refused-after-a-resume.md): A resumed follower refused every resync.
+- [2890](bugs/2890-gateway-waits-for-a-thread-that-never-started.md): A gateway that was short of descriptors waited for a thread that had never started.

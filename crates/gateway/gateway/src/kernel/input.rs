@@ -37,7 +37,7 @@ enum Reader<I: Intake> {
     Thread(Thread<I>),
 }
 
-/// The loop's side of the thread.
+/// The loop's side of a thread that has started. Dropping it waits for that thread.
 struct Thread<I: Intake> {
     reports: Receiver<Report<I>>,
     signals: Arc<Signals>,
@@ -116,14 +116,15 @@ impl<I: Intake> Input<I> {
 
     fn lend(&mut self) -> io::Result<()> {
         let ((sender, reports), (lend, lent)) = (mpsc::channel(), mpsc::channel());
-        let thread = Thread { reports, signals: Arc::default(), waker: Waker::new()? };
-        let (reactor, device) = (Reactor::for_thread(thread.waker.clone())?, self.device.get_ref().clone());
+        let (signals, waker) = (Arc::<Signals>::default(), Waker::new()?);
+        let (reactor, device) = (Reactor::for_thread(waker.clone())?, self.device.get_ref().clone());
         let reading =
-            Reading { reports: sender, signals: thread.signals.clone(), event_loop: self.event_loop.clone() };
+            Reading { reports: sender, signals: signals.clone(), event_loop: self.event_loop.clone() };
         // A thread that cannot start drops what it was given, so the intake follows afterwards.
         mailbox::spawn("kernel-reader", move || {
             reading.run(lent.recv().expect("the loop sends it at once"), reactor(), device)
         })?;
+        let thread = Thread { reports, signals, waker };
         if let Reader::Loop(intake) = std::mem::replace(&mut self.reader, Reader::Thread(thread)) {
             lend.send(intake).expect("the thread waits for it");
         }

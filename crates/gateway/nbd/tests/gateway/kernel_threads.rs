@@ -1,7 +1,7 @@
 //! The order of the kernel's requests holds while other threads read and answer them (C3, C23).
 
 use std::io::{self, Write};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::{Arc, Mutex};
 use std::thread;
 
@@ -11,6 +11,7 @@ use parvol_gateway::kernel::{Connection, Kind, Session, Slot};
 use parvol_nbd::kernel::Session as Nbd;
 use parvol_types::Range;
 use rustix::io::Errno;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::kernel_rig::Rig;
 use crate::rig::write;
@@ -112,6 +113,23 @@ fn rewrites_keep_their_order_while_the_reading_changes_hands() {
         writer.join().unwrap();
         assert_eq!(cookies, Vec::from_iter(0..WRITES));
         assert_eq!(rig.script.chunks[0].read(Range::new(0, 512)), [(WRITES - 1) as u8; 512].to_vec());
+    }
+}
+
+/// The limit is the whole process's, and nextest gives each test its own.
+#[test]
+fn the_loop_reads_on_if_a_thread_gets_too_few_descriptors() {
+    let mut rig = Rig::<Nbd>::holding(0, &[]);
+    rig.release();
+    let usual = getrlimit(Resource::Nofile);
+    let lowest_free = rig.driver.try_clone().unwrap().as_raw_fd() as u64;
+    for spare in 0..3 {
+        setrlimit(Resource::Nofile, Rlimit { current: Some(lowest_free + spare), ..usual }).unwrap();
+        rig.gateway.front_end.set_threaded(true);
+        setrlimit(Resource::Nofile, usual).unwrap();
+        rig.send(&[write(spare, 0, 512, 1)]);
+        assert_eq!(replies(&mut rig, 1), [spare]);
+        rig.gateway.front_end.set_threaded(false);
     }
 }
 
