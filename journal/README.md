@@ -156,6 +156,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [tests-and-luck.md](tests-and-luck.md): seeds for scenarios, and recorded stalls.
 - [finite-space.md](finite-space.md): nodes that fill up in the simulator and the model, and which stalls a checker may excuse.
 - [fault-tests.md](fault-tests.md): real faults on real processes, the judge of their histories, and the counts.
+- [overload.md](overload.md): a queue is not a loss. Where it should stand, what may be repeated, and what still causes elections.
 - [starved-gateways.md](starved-gateways.md): timeouts that stretch when every node is late, and a bound on path checks that gained nothing.
 - [separate-machines.md](separate-machines.md): the cluster on thirty machines, and through power cuts.
 - [checks-after-0.2.md](checks-after-0.2.md): the checks and the cost of the first fixes to 0.2.0.
@@ -919,5 +920,11 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2843](bugs/2843-leader-keeps-an-unwitnessed-write.md): A leader that lost one follower and the gateway kept the lead.
 - [2844](bugs/2844-recovery-fences-the-live-owner.md): A recovery fenced the live owner.
 - [2845](bugs/2845-one-long-write-hides-a-slow-disk.md): One long write hid a slow disk.
+- [2860](bugs/2860-gateway-takes-a-queue-for-a-loss.md): A gateway took a queue for a loss.
+- [2861](bugs/2861-new-work-starves-old.md): A node took on new work faster than it read the work that had begun.
+- [2862](bugs/2862-long-turns-fail-path-checks.md): A loop with long turns failed the checks of the path to it.
+- [2863](bugs/2863-overload-moves-leaders.md): Overload moved leaders, and three nodes never stretched their timeouts.
+- [2864](bugs/2864-vouch-for-a-queue.md): An owner vouched because a write had waited in a queue.
+- [2865](bugs/2865-vouches-postpone-an-election.md): Repeated vouches put an election off for ever.
 - [2880](bugs/2880-resync-refused-after-a-resume.md): A resumed follower refused every resync.
 - [2890](bugs/2890-gateway-waits-for-a-thread-that-never-started.md): A gateway that was short of descriptors waited for a thread that had never started.

@@ -217,3 +217,17 @@ fn a_quiet_wait_lasts_until_its_deadline() {
     Reactor::new().unwrap().wait(Some(deadline));
     assert!(now() >= deadline);
 }
+
+/// Bug 2862. A turn that takes longer than the one here only accepts more.
+#[test]
+fn a_loop_whose_turns_are_long_accepts_more_in_each() {
+    let mut reactor = reactor();
+    let address = reactor.net().listen_tcp("127.0.0.1:0".parse().unwrap()).unwrap();
+    reactor.wait(Some(now()));
+    std::thread::sleep(Duration::from_millis(120));
+    reactor.wait(Some(now()));
+    let _callers = Vec::from_iter((0..100).map(|_| TcpStream::connect(address).unwrap()));
+    wait(&mut reactor);
+    let accepted = std::iter::from_fn(|| reactor.net().poll()).count();
+    assert!((5..=32).contains(&accepted), "it accepted {accepted}");
+}

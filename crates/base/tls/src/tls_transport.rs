@@ -16,7 +16,9 @@ use parvol_io::{
     Blocks, Conn, DetachedSocket, Framing, Net, NetEvent, PeerIdentity, Reactor, Remote, Sockets, TcpProbe,
 };
 use parvol_types::access::Principal;
-use parvol_types::limits::{HANDSHAKES_PER_TURN, SEAL_BYTES, SHORT_TRANSFER_BYTES, SOCKET_TURN_BYTES};
+use parvol_types::limits::{
+    HANDSHAKES_PER_ACCEPT, SEAL_BYTES, SHORT_TRANSFER_BYTES, SOCKET_TURN_BYTES, accepts_per_turn,
+};
 use parvol_types::{NodeId, Time, TrafficClass};
 
 pub use self::admission::Callers;
@@ -51,6 +53,8 @@ pub struct TlsTransport {
     revokers: BTreeSet<NodeId>,
     blocks: Blocks,
     handshakes_this_turn: usize,
+    /// How long the last turn took.
+    turn_time: Duration,
     events: VecDeque<NetEvent>,
     quiet_until: Option<Time>,
 }
@@ -112,6 +116,7 @@ impl TlsTransport {
     pub fn wait(&mut self, reactor: &mut Reactor, deadline: Option<Time>) {
         let has_work = !self.sessions.is_empty() && self.end_turn(reactor.net());
         reactor.wait(if has_work { Some(parvol_io::now()) } else { deadline });
+        self.turn_time = reactor.turn_time();
     }
 
     /// The memory that it decrypts into.
@@ -451,7 +456,8 @@ impl<N: Net> Net for TlsNet<'_, N> {
                 tls_transport.unopened.iter().find(|conn| tls_transport.sessions[conn].has_room())
             {
                 self.open(conn)
-            } else if tls_transport.handshakes_this_turn < HANDSHAKES_PER_TURN
+            } else if tls_transport.handshakes_this_turn
+                < HANDSHAKES_PER_ACCEPT * accepts_per_turn(tls_transport.turn_time)
                 && let Some(conn) = tls_transport.queue.pop_front()
             {
                 if let Some(session) = tls_transport.sessions.get_mut(&conn) {

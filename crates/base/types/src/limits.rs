@@ -55,10 +55,13 @@ pub const DISK_WORKER_BYTES: usize = 96 << 10;
 
 // Unauthenticated callers
 
-/// The most connections that a loop accepts before those that it has get their turn.
-pub const ACCEPTS_PER_TURN: usize = 4;
-/// The most steps of callers' TLS handshakes in one turn. Each connection needs two or three.
-pub const HANDSHAKES_PER_TURN: usize = 4 * ACCEPTS_PER_TURN;
+/// The most connections that a loop accepts before those that it has get their turn. It grows with the time since the last
+/// turn, or a loop that is short of a processor would fail every check of the path to it.
+pub fn accepts_per_turn(since_last_turn: std::time::Duration) -> usize {
+    4 + (since_last_turn.as_millis() / 4).min(28) as usize
+}
+/// The most steps of callers' TLS handshakes for each of those. A connection needs two or three.
+pub const HANDSHAKES_PER_ACCEPT: usize = 4;
 /// The most callers of a node or a manager that have yet to say who they are. The oldest makes room.
 pub const UNAUTHENTICATED_CALLERS: usize = 1024;
 /// The same for a gateway's NBD clients that have yet to choose an export.
@@ -145,6 +148,16 @@ pub const NODE_HELD_BYTES: u64 = 256 * MIB;
 pub const TENANT_HELD_BYTES: u64 = MIB;
 /// The most payload that all its groups together keep for followers that lag.
 pub const NODE_RETAIN_BYTES: u64 = 2 * GIB;
+/// A node's step takes on this many of its clients' reads and writes. As short entries, they fit in what a follower reads
+/// from one connection in a turn.
+pub const STEP_REQUESTS: usize = 48;
+/// The same once it has [`NODE_COMMANDS`] in progress. Steps that have nothing else to do are short, so this holds nothing up
+/// beside a slow disk or a stalled chunk.
+pub const LEAST_STEP_REQUESTS: usize = 2;
+/// More commands in progress would only lengthen the queues between nodes.
+pub const NODE_COMMANDS: usize = 256;
+/// The most groups that try again in one step for something that causes no event.
+pub const STEP_RETRIES: usize = 64;
 /// The most parked requests of one replica, and the most reads in progress.
 pub const REPLICA_REQUESTS: usize = 4096;
 /// The longest window: what one flow of reads or writes may have waiting for a disk. It is less if the disk is slow or shared.

@@ -21,7 +21,7 @@ use parvol_wire::{
 };
 use tracing::{debug, warn};
 
-use crate::patience::{Lateness, Patience};
+use crate::patience::{Lateness, Patience, RecentWaits};
 
 /// The tag of requests whose answers say only that the node is there.
 pub(crate) const IGNORED_TAG: u64 = 0;
@@ -78,6 +78,7 @@ struct Link {
     /// Since when the node has owed an answer and said nothing.
     quiet_since: Option<Time>,
     lateness: Lateness,
+    waits: RecentWaits,
     pinged: Option<Time>,
     /// Present from the loss of its connections until it is heard again.
     outage: Option<Outage>,
@@ -110,7 +111,9 @@ pub(crate) struct Links {
     volume: VolumeId,
     links: BTreeMap<NodeId, Link>,
     nodes: BTreeMap<Conn, Connection>,
-    pub patience: Patience,
+    patience: Patience,
+    /// Of all nodes, since most of a large volume's have answered few calls of late.
+    waits: RecentWaits,
 }
 
 impl Links {
@@ -122,6 +125,7 @@ impl Links {
             links: BTreeMap::new(),
             nodes: BTreeMap::new(),
             patience: Patience::default(),
+            waits: RecentWaits::default(),
         };
         links.set_layout(layout);
         links
@@ -144,6 +148,7 @@ impl Links {
                 stands_in_until: Time::default(),
                 quiet_since: None,
                 lateness: Lateness::default(),
+                waits: RecentWaits::default(),
                 pinged: None,
                 outage: None,
                 path: PathCheck::default(),
@@ -163,9 +168,22 @@ impl Links {
     /// kept for a while, so that nothing has to be sent again if it was only short of a processor.
     pub fn is_reachable(&self, now: Time, node: NodeId) -> bool {
         self.links.get(&node).is_some_and(|link| {
-            link.outage.is_none()
-                && link.pinged.is_none_or(|pinged| now - pinged < self.patience.stretch(SILENCE))
+            let timeout = || link.pong_timeout(now, self.patience, SILENCE);
+            link.outage.is_none() && link.pinged.is_none_or(|pinged| now - pinged < timeout())
         })
+    }
+
+    /// A node has given its final answer to a call that it has had for this long.
+    pub fn note_wait(&mut self, now: Time, node: NodeId, wait: Duration) {
+        self.waits.note(now, wait);
+        self.links.get_mut(&node).into_iter().for_each(|link| link.waits.note(now, wait));
+    }
+
+    /// What a timeout for a call to this node comes to. Every remedy for a late call asks here.
+    pub fn call_timeout(&self, now: Time, node: Option<NodeId>, timeout: Duration) -> Duration {
+        let link = node.and_then(|node| self.links.get(&node));
+        self.patience
+            .stretch_for_call(timeout, link.map_or(Duration::ZERO, |it| it.usual_wait(now, &self.waits)))
     }
 
     /// Starts to check the path to a node, unless that has just been done.
@@ -346,8 +364,8 @@ impl Links {
                 let is_pong = frame
                     .as_ref()
                     .is_some_and(|it: &Frame<Response>| matches!(it.header.answer, Ok(ResponseBody::Pong)));
-                link.lateness.note_heard(now, link.quiet_since.take(), is_pong);
-                link.pinged = None;
+                link.lateness.note_heard(now, is_pong);
+                (link.quiet_since, link.pinged) = (None, None);
                 if frame.is_some() {
                     (link.outage, connection.new_since) = (None, None);
                 }
@@ -402,14 +420,14 @@ impl Links {
         for (&node, link) in &mut self.links {
             link.advance_path_check(now, net, node, (&self.hello, self.volume));
         }
-        let troubled = self
-            .links
-            .iter()
-            .filter(|(_, link)| link.moved || link.quiet_since.is_some_and(|since| now - since >= BEAT));
+        let is_quiet = |link: &Link| {
+            link.quiet_since.is_some_and(|since| now - since >= BEAT.max(link.usual_wait(now, &self.waits)))
+        };
+        let troubled = self.links.iter().filter(|(_, link)| link.moved || is_quiet(link));
         for node in troubled.map(|(node, _)| *node).collect::<Vec<_>>() {
             let link = self.links.get_mut(&node).expect("it was just listed");
-            if link.moved || link.pinged.is_some_and(|pinged| now - pinged >= self.patience.stretch(HANG_UP))
-            {
+            let timeout = link.pong_timeout(now, self.patience, HANG_UP);
+            if link.moved || link.pinged.is_some_and(|pinged| now - pinged >= timeout) {
                 self.hang_up(now, net, node);
             } else if link.pinged.is_none() {
                 link.pinged = Some(now);
@@ -421,6 +439,15 @@ impl Links {
 }
 
 impl Link {
+    /// A node that is short of a processor may be as late with a pong as with a call.
+    fn pong_timeout(&self, now: Time, patience: Patience, timeout: Duration) -> Duration {
+        patience.stretch(timeout).max(timeout - SILENCE + self.waits.usual(now))
+    }
+
+    fn usual_wait(&self, now: Time, of_all: &RecentWaits) -> Duration {
+        self.waits.usual(now).max(of_all.usual(now))
+    }
+
     /// One that the node has answered on. The one for pings is the last choice, since data would hold them up.
     fn working_conn(&self, connections: &BTreeMap<Conn, Connection>) -> Option<Conn> {
         let open = self.channels.into_iter().chain(self.spares).flatten();

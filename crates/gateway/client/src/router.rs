@@ -26,6 +26,7 @@ use parvol_wire::{Frame, Payload, Request, RequestBody, Response, ResponseBody, 
 use tracing::warn;
 
 use self::call::Call;
+use self::copy_budget::CopyBudget;
 pub(crate) use self::disks::KnownDisks;
 use self::held_reads::{HeldRead, HeldReads};
 use self::relays::{RELAY_TAG, Relays};
@@ -42,6 +43,7 @@ use crate::own_machine::OwnMachine;
 use crate::vouching::Vouching;
 
 mod call;
+mod copy_budget;
 mod disks;
 mod held_reads;
 mod relays;
@@ -107,6 +109,7 @@ pub(crate) struct Router {
     epoch: Epoch,
     pub view: View,
     links: Links,
+    copy_budget: CopyBudget,
     routes: Vec<Route>,
     issued: Vec<Issued>,
     /// Boxed, since a tree moves its values at each insertion and removal.
@@ -144,6 +147,7 @@ impl Router {
             epoch,
             view: View::Owned,
             links: Links::new(layout),
+            copy_budget: CopyBudget::default(),
             routes: Vec::new(),
             issued: Vec::new(),
             calls: BTreeMap::new(),
@@ -402,9 +406,9 @@ impl Router {
             (call.made, call.message.tag) = (now, id.tag(nonces.seed()));
             let route = &self.routes[call.chunk()];
             let again = match route.leader(now, &self.links) {
-                Some(leader) => {
-                    call.send(now, net, &mut self.links, leader, route, &self.vouching).min(now + BEAT)
-                }
+                Some(leader) => call
+                    .send(now, net, (&mut self.links, &self.copy_budget), leader, route, &self.vouching)
+                    .min(now + BEAT),
                 None => now,
             };
             due = Some(due.map_or(again, |due: Time| due.min(again)));
@@ -499,8 +503,8 @@ impl Router {
                 self.links.hang_up(now, net, node);
             }
             result => {
-                route.answered(now, call.small_latency(now));
                 let call = self.calls.remove(&id).expect("it was just found");
+                self.time_answer(now, node, &call);
                 let (request, chunk) = (call.request, call.chunk());
                 self.vouching.answered(chunk, &call.message.ask, result.as_ref().ok());
                 if result.is_ok() && call.message.freshness.is_some() {
@@ -522,6 +526,16 @@ impl Router {
                     self.deliver(now, (id, &call), answer);
                 }
             }
+        }
+    }
+
+    /// What a call has taken sets the timeouts of the next ones.
+    fn time_answer(&mut self, now: Time, node: NodeId, call: &Call) {
+        let wait = call.wait_at(now, node);
+        self.routes[call.chunk()].answered(now, wait.filter(|_| call.is_small()));
+        if let Some(wait) = wait {
+            self.links.note_wait(now, node, wait);
+            self.copy_budget.earn(wait);
         }
     }
 
@@ -679,27 +693,33 @@ impl Router {
         self.vouching.disks.advance(now);
         let mut next = now + BEAT;
         let (mut oldest, mut overdue) = (BTreeMap::new(), BTreeSet::new());
-        for (_, call) in self.calls.range_mut(..self.first_new) {
+        for (&id, call) in self.calls.range_mut(..self.first_new) {
             let fencing = matches!(call.message.ask, RequestBody::Fence(_));
-            oldest.entry(call.chunk()).or_insert((call.made, fencing));
-            let due =
-                call.retry_if_due(now, net, &mut self.links, &self.routes[call.chunk()], &self.vouching);
+            oldest.entry(call.chunk()).or_insert((id, call.made, fencing));
+            let due = call.retry_if_due(
+                now,
+                net,
+                (&mut self.links, &mut self.copy_budget),
+                &self.routes[call.chunk()],
+                &self.vouching,
+            );
             next = due.map_or(next, |due| next.min(due));
             overdue.extend(call.is_overdue(now, &self.links).then(|| call.chunk()));
         }
         self.sweep_at = (!oldest.is_empty()).then_some(next);
 
-        let (mut stalled, patience) = (BTreeSet::new(), self.links.patience);
-        for (&chunk, &(made, _)) in &oldest {
+        let mut stalled = BTreeSet::new();
+        for (&chunk, &(id, made, _)) in &oldest {
+            let route = &mut self.routes[chunk];
+            let waited = route.wait_as_oldest(now, id, made);
+            let stretch = |timeout| self.links.call_timeout(now, route.leader(now, &self.links), timeout);
             // A leader that can commit nothing may still answer reads.
-            if now - made >= patience.stretch(STUCK)
-                || self.routes[chunk].silence(now, made) >= patience.stretch(OVERDUE)
-            {
+            if waited >= stretch(STUCK) || route.silence(now, made) >= stretch(OVERDUE) {
                 stalled.insert(chunk);
             }
         }
         self.identify_replicas(now, net, &stalled);
-        for (chunk, (made, fencing)) in oldest {
+        for (chunk, (_, made, fencing)) in oldest {
             // Only a leader that a majority confirms answers this, so a deposed one is never chosen.
             let ask = if fencing { RequestBody::Fence(self.epoch) } else { self.ask_probe() };
             let expected = self.vouching.expected(chunk);

@@ -1,6 +1,7 @@
 //! Connections that others opened: who is calling, and how fast they may talk.
 
 mod admission;
+mod ration;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,6 +18,7 @@ use parvol_types::{
 };
 use parvol_wire::{Caller, DiskIdentity, Frame, FrameError, Request, RequestBody, ResponseBody, Transport};
 
+use self::ration::Ration;
 use crate::access::{self, Quotas};
 use crate::context::{NodeContext, Turn};
 use crate::disk_history;
@@ -82,6 +84,7 @@ pub(crate) struct Inbound {
     classes: BTreeMap<Conn, Option<TrafficClass>>,
     /// Those with pages that an urgent write has [passed](crate::schedule::Precedence).
     deferred: Vec<Conn>,
+    ration: Ration,
     fading_owners: FadingOwners,
     next_warning: Time,
     next_keep_alive: Time,
@@ -150,7 +153,7 @@ impl Inbound {
             }
             return;
         }
-        match inbound_state.listen(turn, replicas, cluster, (conn, class), &self.held) {
+        match inbound_state.listen(turn, replicas, cluster, (conn, class), &self.held, &mut self.ration) {
             Ok(Flow::Drained) => drop(self.held.remove(&conn)),
             Ok(Flow::Held { had_turn: false }) if self.held.contains_key(&conn) => {}
             Ok(Flow::Held { .. }) => {
@@ -202,6 +205,9 @@ impl Inbound {
             self.close(turn, conn);
         }
         self.close_overfull_readers(turn);
+        if self.ration.begin_step(turn.context.now, replicas.open_commands()) {
+            turn.context.health.note_overload(turn.context.now);
+        }
         let mut queue: Vec<_> = self.held.iter().map(|(&conn, held)| (held.since, conn)).collect();
         queue.sort_unstable();
         for (_, conn) in queue {
@@ -259,7 +265,8 @@ impl Inbound {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.unauthenticated_callers.first_key_value().map(|(_, &expires)| expires)
+        let hello_due = || self.unauthenticated_callers.first_key_value().map(|(_, &expires)| expires);
+        self.ration.has_put_off().then(Time::default).or_else(hello_due)
     }
 
     pub fn check_invariants(&self) {
@@ -289,6 +296,47 @@ enum Flow {
 }
 
 impl InboundState {
+    /// Takes the hello, if it has come.
+    fn greet(
+        &mut self,
+        turn: &mut Turn,
+        cluster: Option<ClusterId>,
+        conn: Conn,
+    ) -> Result<Flow, CloseReason> {
+        let Some(hello) = parvol_wire::receive_hello(turn.net, conn)? else {
+            return Ok(Flow::Drained);
+        };
+        // A duplicate of this node calls to learn that it runs, which it does before it has joined too.
+        let is_duplicate = matches!(hello.from, Caller::Node { node, .. } if node == turn.context.config.id);
+        if cluster.map_or(!is_duplicate, |own| own != hello.cluster) {
+            return Err(CloseReason::Cluster);
+        }
+        if !access::may_greet(turn.net.principal(conn), &hello) {
+            return Err(CloseReason::Impostor);
+        }
+        let own = Levels::own_from(turn.context.store.level());
+        let too_old = (!own.overlaps(hello.levels)).then_some(hello.levels);
+        let may_be_a_mount = matches!(hello.from, Caller::Client { .. })
+            && (Levels::OWN.oldest..own.oldest).contains(&hello.levels.newest);
+        if too_old.is_some() && !may_be_a_mount {
+            return Err(CloseReason::Level { caller: hello.levels, own });
+        }
+        *self = match hello.from {
+            Caller::Client { volume } | Caller::Reader { volume } => {
+                turn.context.peers.continuity.on_client_hello(conn);
+                Self::Client(volume, None, None, too_old)
+            }
+            Caller::Node { node, disk } => {
+                let caller = admit(turn, conn, node, &disk, None)?;
+                // This node may have missed an upgrade, and reach no manager (C12).
+                turn.context.store.raise_level(hello.levels.oldest);
+                turn.context.peers.on_hello(conn, node, turn.context.now);
+                Self::Peer(caller, None)
+            }
+        };
+        Ok(Flow::Introduced(Box::new(hello.from)))
+    }
+
     fn listen(
         &mut self,
         turn: &mut Turn,
@@ -296,45 +344,12 @@ impl InboundState {
         cluster: Option<ClusterId>,
         (conn, class): (Conn, &mut Option<TrafficClass>),
         all_held: &BTreeMap<Conn, Held>,
+        ration: &mut Ration,
     ) -> Result<Flow, CloseReason> {
-        let mut had_turn = false;
+        let (mut had_turn, mut transfers) = (false, 0);
         loop {
             match self {
-                Self::Unauthenticated => {
-                    let Some(hello) = parvol_wire::receive_hello(turn.net, conn)? else {
-                        return Ok(Flow::Drained);
-                    };
-                    // A duplicate of this node calls to learn that it runs, which it does before it has joined too.
-                    let is_duplicate =
-                        matches!(hello.from, Caller::Node { node, .. } if node == turn.context.config.id);
-                    if cluster.map_or(!is_duplicate, |own| own != hello.cluster) {
-                        return Err(CloseReason::Cluster);
-                    }
-                    if !access::may_greet(turn.net.principal(conn), &hello) {
-                        return Err(CloseReason::Impostor);
-                    }
-                    let own = Levels::own_from(turn.context.store.level());
-                    let too_old = (!own.overlaps(hello.levels)).then_some(hello.levels);
-                    let may_be_a_mount = matches!(hello.from, Caller::Client { .. })
-                        && (Levels::OWN.oldest..own.oldest).contains(&hello.levels.newest);
-                    if too_old.is_some() && !may_be_a_mount {
-                        return Err(CloseReason::Level { caller: hello.levels, own });
-                    }
-                    *self = match hello.from {
-                        Caller::Client { volume } | Caller::Reader { volume } => {
-                            turn.context.peers.continuity.on_client_hello(conn);
-                            Self::Client(volume, None, None, too_old)
-                        }
-                        Caller::Node { node, disk } => {
-                            let caller = admit(turn, conn, node, &disk, None)?;
-                            // This node may have missed an upgrade, and reach no manager (C12).
-                            turn.context.store.raise_level(hello.levels.oldest);
-                            turn.context.peers.on_hello(conn, node, turn.context.now);
-                            Self::Peer(caller, None)
-                        }
-                    };
-                    return Ok(Flow::Introduced(Box::new(hello.from)));
-                }
+                Self::Unauthenticated => return self.greet(turn, cluster, conn),
                 // What a frame makes the node save must be durable no earlier than the caller's trust id.
                 Self::Peer(..) if turn.context.stale_disk_detector.is_unsaved && cluster.is_some() => {
                     return Ok(Flow::Held { had_turn });
@@ -385,9 +400,18 @@ impl InboundState {
                     if let Some(epoch) = frame.header.ask.epoch() {
                         *checked = Some((turn.context.now, epoch));
                     }
-                    if !admission::admit_from_client(turn, replicas, (conn, *volume), &mut frame) {
+                    let ask = &frame.header.ask;
+                    let is_transfer = matches!(ask, RequestBody::Command(_)) || ask.data_range().is_some();
+                    if is_transfer
+                        && !ration.allows(turn.context.now, transfers, all_held.contains_key(&conn))
+                        || !admission::admit_from_client(turn, replicas, (conn, *volume), &mut frame)
+                    {
                         *held = Some(Box::new(frame));
                         return Ok(Flow::Held { had_turn });
+                    }
+                    if is_transfer {
+                        ration.take(turn.context.now, *volume);
+                        transfers += 1;
                     }
                     from_client(turn, replicas, conn, *volume, frame, all_held);
                 }

@@ -380,6 +380,10 @@ impl Replica {
             || self.is_repairing()
     }
 
+    pub fn open_commands(&self) -> usize {
+        self.requests.open_commands()
+    }
+
     pub fn is_repairing(&self) -> bool {
         self.repair.is_active()
     }

@@ -24,6 +24,7 @@ struct Slot {
     advanced_in: u64,
     /// As of then.
     retained_bytes: u64,
+    open_commands: usize,
     /// Its place in `wakeups`. Unless it is near it may be earlier than need be, which saves moving it at every step.
     wakeup: Option<Time>,
 }
@@ -38,6 +39,7 @@ pub(crate) struct Replicas {
     with_news: Vec<ChunkId>,
     reviews: u64,
     retained_bytes: u64,
+    open_commands: usize,
     wakeups: BTreeSet<(Time, ChunkId)>,
     /// Clients that waited for a replica that has been destroyed. They are answered in the next step.
     abandoned: Vec<Client>,
@@ -54,6 +56,7 @@ impl Replicas {
                 advanced_in: u64::MAX,
                 advanced_at: Time::default(),
                 retained_bytes: 0,
+                open_commands: 0,
                 wakeup: None,
             }),
         );
@@ -66,6 +69,7 @@ impl Replicas {
         if let Some(slot) = self.slots.remove(&chunk) {
             self.chunks.remove(&chunk);
             self.retained_bytes -= slot.retained_bytes;
+            self.open_commands -= slot.open_commands;
             slot.replica.destroy(context, &mut self.abandoned);
         }
     }
@@ -153,6 +157,11 @@ impl Replicas {
         self.retained_bytes
     }
 
+    /// The commands that they have admitted and not answered.
+    pub fn open_commands(&self) -> usize {
+        self.open_commands
+    }
+
     /// The first replica from `chunk` on.
     pub fn first_from(&self, chunk: ChunkId) -> Option<&Replica> {
         self.get(*self.chunks.range(chunk..).next()?)
@@ -200,6 +209,8 @@ impl Replicas {
             {
                 self.wakeups.remove(&(set, chunk));
             }
+            self.open_commands -= std::mem::replace(&mut slot.open_commands, slot.replica.open_commands());
+            self.open_commands += slot.open_commands;
             if let Some(due) = due.filter(|&due| slot.wakeup.is_none_or(|set| due < set)) {
                 if let Some(set) = slot.wakeup.replace(due) {
                     self.wakeups.remove(&(set, chunk));

@@ -25,10 +25,13 @@ mod unwritten;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use parvol_store::{ReadId, WriteQueue};
-use parvol_types::limits::{DISK_BACKLOG_BYTES, KIB, LONG_READ_BYTES, QUEUE_SHARE_BYTES, URGENT_WRITE_BYTES};
+use parvol_types::limits::{
+    DISK_BACKLOG_BYTES, KIB, LONG_READ_BYTES, QUEUE_SHARE_BYTES, STEP_RETRIES, URGENT_WRITE_BYTES,
+};
 use parvol_types::timing::{BEAT, HICCUP, POLL, TICK};
 use parvol_types::{ChunkId, NodeId, Time, TrafficClass, VolumeId};
 use parvol_wire::Payload;
@@ -75,6 +78,8 @@ pub(crate) struct Scheduler {
     pub memory: HeldMemory,
     /// Groups that have entries for a peer whose backlog is full, or that wait for credit.
     blocked: BTreeSet<ChunkId>,
+    /// The last of them to have tried again.
+    last_retried: ChunkId,
     retry_at: Option<Time>,
     /// When the first request that waits for its pace may start.
     paced_until: Option<Time>,
@@ -96,6 +101,7 @@ impl Scheduler {
             read_totals: (0, 0),
             memory: HeldMemory::default(),
             blocked: BTreeSet::new(),
+            last_retried: ChunkId::default(),
             retry_at: None,
             paced_until: None,
             last_awaited: Time::default(),
@@ -340,9 +346,16 @@ impl Scheduler {
         }
     }
 
-    /// The blocked groups, if it is time for them to try again.
-    pub fn take_due_retries(&mut self, now: Time) -> Option<BTreeSet<ChunkId>> {
-        self.retry_at.take_if(|due| *due <= now).map(|_| std::mem::take(&mut self.blocked))
+    /// The blocked groups that are to try again now. They take turns, since the first to try gets what room there is.
+    pub fn take_due_retries(&mut self, now: Time) -> Option<Vec<ChunkId>> {
+        self.retry_at.take_if(|due| *due <= now)?;
+        let in_turn = self.blocked.range((Excluded(self.last_retried), Unbounded)).chain(&self.blocked);
+        let due = Vec::from_iter(in_turn.copied().take(self.blocked.len().min(STEP_RETRIES)));
+        due.iter().for_each(|chunk| _ = self.blocked.remove(chunk));
+        if !self.blocked.is_empty() {
+            self.last_retried = due[STEP_RETRIES - 1];
+        }
+        Some(due)
     }
 
     pub fn deadline(&self) -> Option<Time> {
@@ -388,4 +401,28 @@ impl Scheduler {
 /// and reads behind the payload.
 fn is_growing(store: &Store, bytes: u64) -> bool {
     !store.has_room(bytes) && store.room_bytes() >= bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 2861.
+    #[test]
+    fn groups_that_stay_blocked_try_again_a_few_at_a_time_and_in_turn() {
+        let mut scheduler = Scheduler::new(NodeId(1), 1, Time::default());
+        let chunk = |index| ChunkId { volume: VolumeId(1), index };
+        (0..5 * STEP_RETRIES as u32 / 2).for_each(|index| scheduler.block(chunk(index)));
+        let mut tries = BTreeMap::new();
+        for now in (0..5).map(|ticks| Time::default() + ticks * TICK) {
+            scheduler.plan_retry(false, now);
+            let due = scheduler.take_due_retries(now + TICK).unwrap();
+            assert_eq!(due.len(), STEP_RETRIES);
+            for chunk in due {
+                *tries.entry(chunk).or_insert(0) += 1;
+                scheduler.block(chunk);
+            }
+        }
+        assert!(tries.values().all(|&count| count == 2), "{tries:?}");
+    }
 }

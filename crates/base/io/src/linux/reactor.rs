@@ -49,6 +49,8 @@ pub struct Reactor {
     waker: Waker,
     poller: Poller,
     idle: Duration,
+    turned_at: Time,
+    turn_time: Duration,
 }
 
 impl Reactor {
@@ -71,6 +73,8 @@ impl Reactor {
             waker,
             poller: Poller::new(),
             idle: Duration::ZERO,
+            turned_at: now(),
+            turn_time: Duration::ZERO,
         })
     }
 
@@ -122,6 +126,11 @@ impl Reactor {
         self.sockets.io_budget.turn_bytes()
     }
 
+    /// The time between its last two looks at its sockets.
+    pub fn turn_time(&self) -> Duration {
+        self.turn_time
+    }
+
     /// How long it has polled or slept since the last call.
     pub fn take_idle_time(&mut self) -> Duration {
         std::mem::take(&mut self.idle)
@@ -142,8 +151,10 @@ impl Reactor {
                 self.idle += now - std::mem::replace(since, now);
             }
             let has_long_writes = self.any_disk(Ring::has_long_writes);
-            let news = self.sockets.turn(has_long_writes) | self.turn_disks() | self.waker.take();
+            let news =
+                self.sockets.turn(has_long_writes, self.turn_time) | self.turn_disks() | self.waker.take();
             let now = now();
+            self.turn_time = now - std::mem::replace(&mut self.turned_at, now);
             self.sockets.abandon_dead_paths(now);
             if self.sockets.io_budget.has_urgent_input {
                 self.poller.note_urgent_input(now);

@@ -12,7 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use parvol_types::limits::ACCEPTS_PER_TURN;
+use parvol_types::limits::accepts_per_turn;
+use parvol_types::timing::BEAT;
 use parvol_types::{Time, TrafficClass};
 use rustix::event::epoll::{self, Event, EventData, EventFlags};
 use rustix::io::Errno;
@@ -186,8 +187,8 @@ impl Sockets {
     }
 
     /// Accepts, and receives what is short and a ration of what is not. True if there is news to poll.
-    pub(super) fn turn(&mut self, has_long_writes: bool) -> bool {
-        for _ in 0..ACCEPTS_PER_TURN {
+    pub(super) fn turn(&mut self, has_long_writes: bool, since_last_turn: Duration) -> bool {
+        for _ in 0..accepts_per_turn(since_last_turn) {
             let Some(socket) = self.listeners.iter_mut().find_map(Listener::accept) else { break };
             if let Ok(conn) = self.adopt(Some(socket)) {
                 self.events.push_back(NetEvent::Accepted(conn));
@@ -205,7 +206,11 @@ impl Sockets {
                 self.events.extend(it.receive(&mut self.blocks, &mut self.io_budget));
             }
         }
-        if bulk_waits && self.io_budget.may_receive(has_long_writes || !self.unflushed.is_empty()) {
+        // After so long a turn, short messages would gain nothing that counts, and bulk would wait for seconds.
+        let is_late = since_last_turn >= BEAT;
+        if bulk_waits
+            && (self.io_budget.may_receive(has_long_writes || !self.unflushed.is_empty()) || is_late)
+        {
             while served < self.active.len() && self.io_budget.has_more() {
                 let it = self.table.get_mut(self.active[served]).expect("retained");
                 if it.brings_bulk {

@@ -6,10 +6,11 @@ use parvol_io::Conn;
 use parvol_types::limits::{KIB, MAX_EXTENTS, SECTOR_BYTES};
 use parvol_types::reader::LiveQuery;
 use parvol_types::request::{Command, Op, Outcome};
-use parvol_types::timing::{Backoff, ELECTION, GIVE_UP, MEMORY, OVERDUE, SILENCE};
+use parvol_types::timing::{BEAT, Backoff, ELECTION, GIVE_UP, MEMORY, OVERDUE, SILENCE};
 use parvol_types::{NodeId, Range, Time};
 use parvol_wire::{Payload, Request, RequestBody, ResponseBody, SnapshotQuery, Transport};
 
+use super::copy_budget::CopyBudget;
 use super::route::Route;
 use crate::RequestId;
 use crate::links::{Channel, Links};
@@ -33,7 +34,8 @@ struct Sent {
     first: Time,
     last: Time,
     copies: u32,
-    again_at: Time,
+    /// When it is taken for a lost packet, if it may have a quick copy.
+    quick_copy_at: Option<Time>,
 }
 
 #[derive(Debug)]
@@ -105,7 +107,8 @@ impl Call {
     /// Whether no node has said anything about it for so long that the path to the leader is in doubt. A
     /// connection that loses packets may break sooner than that, so sending it again does not count.
     pub fn is_overdue(&self, now: Time, links: &Links) -> bool {
-        self.copies > 0 && now - self.made.max(self.last_refused) >= links.patience.stretch(OVERDUE)
+        self.copies > 0
+            && now - self.made.max(self.last_refused) >= links.call_timeout(now, self.node(), OVERDUE)
     }
 
     /// That node will not answer.
@@ -162,13 +165,13 @@ impl Call {
         self.message.ask.data_range().map_or(self.payload.len(), |range| range.len as usize)
     }
 
-    fn is_small(&self) -> bool {
+    pub fn is_small(&self) -> bool {
         self.channel.spare().is_some() && self.payload.len() as u64 <= SMALL_CALL_BYTES
     }
 
-    /// How long a small call has been with its node.
-    pub fn small_latency(&self, now: Time) -> Option<Duration> {
-        self.sent.filter(|_| self.is_small()).map(|sent| now - sent.first)
+    /// How long it has been with this node, if that owes the answer.
+    pub fn wait_at(&self, now: Time, node: NodeId) -> Option<Duration> {
+        self.sent.filter(|sent| sent.node == node).map(|sent| now - sent.first)
     }
 
     /// Sends a copy, and says when to think about another.
@@ -176,7 +179,7 @@ impl Call {
         &mut self,
         now: Time,
         net: &mut impl Transport,
-        links: &mut Links,
+        (links, budget): (&mut Links, &CopyBudget),
         node: NodeId,
         route: &Route,
         vouching: &Vouching,
@@ -192,18 +195,21 @@ impl Call {
         let conn = links.send(now, net, (node, self.channel), &self.message, &self.payload);
         (self.message.tag, self.message.expected) = (tag, Default::default());
         let (first, earlier) = self.sent.map_or((now, 0), |sent| (sent.first, sent.copies));
-        let wait = if self.is_small() && self.copies < QUICK_COPIES {
-            route.small_timeout() * self.copies.max(1)
-        } else {
-            // A node that keeps its connection owes an answer, however slow it is. But it answers only the last copy to
-            // arrive, and that can be an old one from a connection that we have closed. This covers that rare loss.
-            let is_long = matches!(self.channel, Channel::Bulk | Channel::LongReads);
-            let first = if is_long { GIVE_UP + OVERDUE } else { OVERDUE };
-            Backoff::doubling(first.max(links.patience.stretch(OVERDUE)), MOST_DOUBLINGS).after(earlier)
-        };
+        let quick_copy_at = (self.is_small() && self.copies < QUICK_COPIES && budget.has_any())
+            .then(|| now + route.small_timeout() * self.copies.max(1));
         self.copies += 1;
-        self.sent = Some(Sent { node, conn, first, last: now, copies: earlier + 1, again_at: now + wait });
-        now + wait
+        let sent = Sent { node, conn, first, last: now, copies: earlier + 1, quick_copy_at };
+        self.sent = Some(sent);
+        quick_copy_at.unwrap_or(now + BEAT)
+    }
+
+    /// A node that keeps its connection owes an answer, however slow it is. But it answers only the last copy to arrive,
+    /// and that can be an old one from a connection that we have closed. A late copy covers that rare loss.
+    fn late_copy_at(&self, now: Time, sent: Sent, links: &Links) -> Time {
+        let is_long = matches!(self.channel, Channel::Bulk | Channel::LongReads);
+        let least = if is_long { GIVE_UP + OVERDUE } else { OVERDUE };
+        let first = least.max(links.call_timeout(now, Some(sent.node), OVERDUE));
+        sent.last + Backoff::doubling(first, MOST_DOUBLINGS).after(sent.copies - 1)
     }
 
     /// Sends the call if it should be, and says when to look again, if that is a matter of time.
@@ -211,7 +217,7 @@ impl Call {
         &mut self,
         now: Time,
         net: &mut impl Transport,
-        links: &mut Links,
+        (links, budget): (&mut Links, &mut CopyBudget),
         route: &Route,
         vouching: &Vouching,
     ) -> Option<Time> {
@@ -223,7 +229,8 @@ impl Call {
             let leader = leader?;
             let resting_until = route.resting_until(now, self.payload.len());
             return Some(
-                resting_until.unwrap_or_else(|| self.send(now, net, links, leader, route, vouching)),
+                resting_until
+                    .unwrap_or_else(|| self.send(now, net, (links, budget), leader, route, vouching)),
             );
         };
         links.await_answer(now, sent.node);
@@ -245,8 +252,12 @@ impl Call {
             }
             links.check_path(now, net, leader);
         }
-        if now < sent.again_at {
-            return Some(sent.again_at);
+        let quick_copy_at = sent.quick_copy_at.filter(|_| budget.has_any());
+        let again_at = quick_copy_at.unwrap_or_else(|| self.late_copy_at(now, sent, links));
+        if now < again_at {
+            // Budget that comes later is for the calls that are late then.
+            self.sent = Some(Sent { quick_copy_at, ..sent });
+            return Some(again_at);
         }
         if net.unsent_bytes(sent.conn) > 0 {
             // The node is taking in less than we send, and a copy would make that worse.
@@ -255,8 +266,11 @@ impl Call {
             }
             return None;
         }
+        if quick_copy_at.is_some() {
+            budget.spend();
+        }
         links.avoid((sent.node, self.channel), sent.conn);
-        Some(self.send(now, net, links, leader, route, vouching))
+        Some(self.send(now, net, (links, budget), leader, route, vouching))
     }
 
     /// Whether this is an answer that the call can have.

@@ -16,6 +16,7 @@ use parvol_types::witness::OwnerEcho;
 use parvol_types::{NodeId, Time};
 use parvol_wire::{Payload, Request, Transport};
 
+use super::CallId;
 use crate::links::{Channel, Links};
 
 /// Holds the repeats of refused payloads to 100 MB/s.
@@ -31,6 +32,8 @@ pub(super) struct Route {
     /// The latest that a leader has sent.
     tick: Tick,
     last_answer: Time,
+    /// The chunk's oldest call, and since when it has been that.
+    oldest: Option<(CallId, Time)>,
     next_round: Time,
     /// The nodes that owe the answer to a probe, and when each was sent it.
     unanswered: Vec<(NodeId, Time)>,
@@ -57,6 +60,7 @@ impl Route {
             hint: None,
             tick: Tick::default(),
             last_answer: Time::default(),
+            oldest: None,
             next_round: Time::default(),
             unanswered: Vec::new(),
             cut_off_since: None,
@@ -92,6 +96,12 @@ impl Route {
     /// For how long the chunk has answered no call, if its oldest was made at that time.
     pub fn silence(&self, now: Time, oldest_made: Time) -> Duration {
         now - oldest_made.max(self.last_answer)
+    }
+
+    /// For how long this call has been the chunk's oldest. Until then it was only waiting for its turn.
+    pub fn wait_as_oldest(&mut self, now: Time, id: CallId, made: Time) -> Duration {
+        self.oldest.take_if(|oldest| oldest.0 != id);
+        now - self.oldest.get_or_insert((id, made.max(self.last_answer))).1
     }
 
     /// Says whether the chunk has an overdue call.
@@ -205,7 +215,7 @@ impl Route {
         let leader = self.leader(now, links);
         // Small calls may be answered while large ones are stuck.
         let waited = if self.is_stuck { waited } else { waited.min(now - self.last_answer) };
-        if leader.is_some() && waited < links.patience.stretch(SILENCE) {
+        if leader.is_some() && waited < links.call_timeout(now, leader, SILENCE) {
             return None;
         }
         // A round planned during a long stall must not delay the search after the next failure.

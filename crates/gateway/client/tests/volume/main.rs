@@ -7,6 +7,7 @@ mod limits;
 mod many_nodes;
 mod order;
 mod ownership;
+mod queues;
 mod resumes;
 mod rig;
 #[path = "../script/mod.rs"]

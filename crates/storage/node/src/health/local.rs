@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use parvol_types::control::Slowness;
-use parvol_types::timing::{Backoff, HICCUP, HOLD_DOWN, IDLE_PING, MEMORY, OVERDUE, SLOW};
+use parvol_types::timing::{Backoff, HICCUP, HOLD_DOWN, IDLE_PING, MEMORY, OVERDUE, SILENCE, SLOW};
 use parvol_types::{ChunkId, NodeId, Time};
 
 use super::disk::{DiskEstimate, Hang};
@@ -25,6 +25,7 @@ pub(crate) struct NodeHealth {
     /// A disk that keeps an operation waiting this long is stuck.
     disk_timeout: Duration,
     behind_until: Time,
+    overloaded_until: Time,
     /// What this node has its peers measure, and until when.
     comparison: Option<(Measurement, Time)>,
     /// Spaces out the comparisons that only a quiet link has started, which all nodes of a busy cluster would hold.
@@ -78,7 +79,11 @@ impl NodeHealth {
             let is_better = |peer: &&PeerHealth| peer.is_up() && by(peer);
             2 * peers.table.watched(now).filter(is_better).count() > peers.table.watched(now).count()
         };
-        let found = if self.comparison.is_some() && is_outdone(&|peer| peer.has_quicker_links(now)) {
+        // A full step takes time on any processor. Its successors would get the queue, and the elections on top.
+        let least_delay = if now < self.overloaded_until { SILENCE } else { SLOW };
+        let found = if self.comparison.is_some()
+            && is_outdone(&|peer| peer.has_quicker_links(least_delay, now))
+        {
             Some(Slowness::Answers)
         } else if hang.is_some_and(|hang| is_outdone(&|peer| peer.has_written_during(hang, now))) {
             Some(Slowness::Disk)
@@ -145,6 +150,11 @@ impl NodeHealth {
     /// A frame has had to wait for the disk.
     pub fn note_behind(&mut self, now: Time) {
         self.behind_until = now + OVERDUE;
+    }
+
+    /// Clients have long offered more than the loop takes on.
+    pub fn note_overload(&mut self, now: Time) {
+        self.overloaded_until = now + OVERDUE;
     }
 
     pub fn note_resignation(&mut self, now: Time) {

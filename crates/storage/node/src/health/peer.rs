@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use parvol_types::timing::{HANG_UP, HICCUP, HOLD_DOWN, IDLE_PING, SLOW, STUCK};
+use parvol_types::timing::{HANG_UP, HICCUP, HOLD_DOWN, IDLE_PING, STUCK};
 use parvol_types::{NodeId, Time};
 use parvol_wire::PathCheck;
 
@@ -90,9 +90,10 @@ impl PeerHealth {
     }
 
     /// Whether both ends find this link slow, and the peer has a much quicker one.
-    pub(super) fn has_quicker_links(&self, now: Time) -> bool {
+    pub(super) fn has_quicker_links(&self, least_delay: Duration, now: Time) -> bool {
         let delay = self.link.persistent_delay(now);
-        delay >= SLOW && self.condition.quickest_link.is_some_and(|quickest| quickest <= delay / SLOWER_BY)
+        delay >= least_delay
+            && self.condition.quickest_link.is_some_and(|quickest| quickest <= delay / SLOWER_BY)
     }
 
     /// Whether a hang of this node's disk is not one that they share.

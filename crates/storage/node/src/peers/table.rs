@@ -18,7 +18,7 @@ use crate::{OldCopies, ViewOfCopies};
 /// How many peers a node measures its links against, beside those that are busy anyway.
 const REFERENCE_PEERS: usize = 3;
 /// So many peers, and most of them, must share a delay before timeouts allow for it.
-const LEAST_DELAYED_PEERS: usize = 3;
+const LEAST_DELAYED_PEERS: usize = 2;
 /// Where processors are short, the longest round trips are many times the median.
 const ALLOWED_ROUND_TRIPS: u32 = 16;
 

@@ -569,6 +569,10 @@ impl Requests {
         self.parked.held_bytes() + self.reads.held_bytes()
     }
 
+    pub fn open_commands(&self) -> usize {
+        self.admitted.len()
+    }
+
     /// Whether any request waits for a commit or for a round.
     pub fn awaits_group(&self) -> bool {
         !self.admitted.is_empty() || self.reads.awaits_round()

@@ -125,7 +125,8 @@ impl GroupTimer {
         // It is capped because the save may have met a hang that is over.
         let for_a_save = (2 * self.save_time).min(STUCK);
         let wait = match timer {
-            Timer::Retransmit => RETRANSMIT,
+            // Several of these pass before an entry is sent again.
+            Timer::Retransmit => return RETRANSMIT.max(context.peers.table.allowance() / 4),
             Timer::Successor => STUCK + SUCCESSOR_WRITES * context.disk_wait(),
             Timer::IdleCheckpoint(_) => IDLE_CHECKPOINT,
             Timer::PreVote => backed_off(RETRANSMIT),
@@ -139,9 +140,10 @@ impl GroupTimer {
         wait.max(context.peers.table.allowance())
     }
 
-    /// What made the last attempts fail may have changed.
+    /// What made the last attempts fail may have changed. A wait that has not backed off runs on, or an owner that
+    /// repeats its vouch would start it again for ever.
     pub fn forget_failures(&mut self) {
-        if self.running.take_if(|(timer, ..)| *timer == Timer::PreVote).is_some() {
+        if self.failures > 0 && self.running.take_if(|(timer, ..)| *timer == Timer::PreVote).is_some() {
             self.failures = 0;
         }
     }

@@ -386,7 +386,7 @@ impl Cluster {
     }
 
     /// Lets time pass until the next event or `deadline`, then steps everything that runs.
-    fn turn(&mut self, deadline: Time) {
+    pub fn turn(&mut self, deadline: Time) {
         let deadlines = self
             .machines
             .iter()

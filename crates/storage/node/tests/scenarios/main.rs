@@ -21,6 +21,7 @@ mod old_copies;
 mod old_layouts;
 mod older_copies;
 mod outrun_copies;
+mod overload;
 mod partial_faults;
 mod relays;
 mod removed_replicas;

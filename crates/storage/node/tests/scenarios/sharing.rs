@@ -40,8 +40,8 @@ struct Service {
     p99: Duration,
 }
 
-struct SharedCluster {
-    cluster: Cluster,
+pub struct SharedCluster {
+    pub cluster: Cluster,
     tenants: Vec<Tenant>,
     streams: Vec<Stream>,
     every_millisecond: Box<dyn FnMut()>,
@@ -49,7 +49,7 @@ struct SharedCluster {
 
 impl SharedCluster {
     /// Machine 0 leads every volume's only chunk.
-    fn with_one_leader(tenants: u64, mib_per_second: u64) -> Self {
+    pub fn with_one_leader(tenants: u64, mib_per_second: u64) -> Self {
         Self::new(Cluster::with_capacities(1, [2048; 3]), tenants, mib_per_second)
     }
 
@@ -96,7 +96,7 @@ impl SharedCluster {
         shared
     }
 
-    fn pass(&mut self, time: Duration) {
+    pub fn pass(&mut self, time: Duration) {
         let Self { cluster, tenants, streams, every_millisecond } = self;
         let end = cluster.world.now() + time;
         while cluster.world.now() < end {
@@ -108,10 +108,20 @@ impl SharedCluster {
         }
     }
 
-    /// Runs clients, each on the volume of that number, and says what they got in a second once they had run for one.
-    fn run<const N: usize>(&mut self, clients: [(usize, Client); N]) -> [Service; N] {
+    /// Starts clients, each on the volume of that number.
+    pub fn start(&mut self, clients: impl IntoIterator<Item = (usize, Client)>) {
         let stream = |(tenant, client)| Stream { tenant, client, is_stopped: false, waits: Vec::new() };
-        self.streams = clients.map(stream).into();
+        self.streams = clients.into_iter().map(stream).collect();
+    }
+
+    /// How many answers each of them has had.
+    pub fn answers(&self) -> Vec<usize> {
+        self.streams.iter().map(|stream| stream.waits.len()).collect()
+    }
+
+    /// Runs such clients, and says what they got in a second once they had run for one.
+    fn run<const N: usize>(&mut self, clients: [(usize, Client); N]) -> [Service; N] {
+        self.start(clients);
         self.pass(SECOND);
         self.streams.iter_mut().for_each(|stream| stream.waits.clear());
         self.pass(SECOND);
