@@ -100,3 +100,11 @@ Not tried: a network that does not spend the nodes' own cores.
 6. Do stretched timeouts, and a bound on path checks, end the storm of a starved gateway? That needs over a hundred leaders for each volume, on cores of their own.
 
 [Where the time goes](where-the-time-goes.md) and [starved-gateways.md](starved-gateways.md) have the answers.
+
+## Questions for 0.5
+They need 600 servers and 400 volumes, or the nearest to that, on the code that no longer collapses under overload. One machine has neither the cores for that load nor separate hosts to starve.
+
+7. Does the main job run within twice the limit on all machines?
+8. Is the quiet volumes' p99 no worse than the busy ones'?
+9. Do all volumes attach in 10 s? If not, what does the manager do meanwhile?
+10. After a power cut of all servers, are all volumes back within 10 s of the servers?

@@ -5,14 +5,14 @@ The machines are numbered: first the hosts of busy volumes, then those of quiet 
 All that take part meet before each step, and each appends what it saw to OUT/steps. `report.py` sums those up.
 `parvol`, and if wanted `etcd` and `perf`, must be on the path. TLS holds what the step `credentials` made.
 """
-import argparse, json, mmap, os, shutil, signal, socket, statistics, subprocess, threading, time, traceback
+import argparse, contextlib, http.client, json, lzma, mmap, os, re, select, shutil, signal, socket, ssl, statistics, subprocess, threading, time, traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import usage
 
 K, M, G = 1 << 10, 1 << 20, 1 << 30
-SPANS, MEETING_PORT, ECHO_PORT = 190, 7001, 7002
+SPANS, MEETING_PORT, ECHO_PORT, DIAL_PORT = 190, 7001, 7002, 7003
 
 
 def arguments():
@@ -102,11 +102,37 @@ class Machine:
 
     def pids(self):
         """Of the node, the managers or the gateways. A mount's gateway is its child."""
-        found = {it.stem: int(it.read_text()) for it in self.state.glob("*.pid")}
-        if self.role == "busy" and found:
-            children = " ".join(it.read_text() for it in Path(f"/proc/{found['mount']}/task").glob("*/children")).split()
-            return {"gateway": int(it) for it in children if "mount-gateway" in Path(f"/proc/{it}/cmdline").read_text()}
-        return found
+        try:
+            found = {it.stem: int(it.read_text()) for it in self.state.glob("*.pid")}
+            if self.role == "busy" and found:
+                children = " ".join(it.read_text() for it in Path(f"/proc/{found['mount']}/task").glob("*/children")).split()
+                return {"gateway": int(it) for it in children if "mount-gateway" in Path(f"/proc/{it}/cmdline").read_text()}
+            return found
+        except (OSError, ValueError):  # One is starting or ending.
+            return {}
+
+    def manager_sample(self):
+        """A manager's counts of requests and decisions, how long it took to give them, and where its threads wait."""
+        if self.role != "managers" or "manager0" not in (pids := self.pids()):
+            return {}
+        found, began = {"futexes": usage.futexes(pids["manager0"]), "manager": usage.seconds_run(pids["manager0"])}, time.time()
+        context = ssl._create_unverified_context(certfile=self.tls / "admin/client-cert.pem", keyfile=self.tls / "admin/client-key.pem")
+        with contextlib.suppress(OSError), contextlib.closing(http.client.HTTPSConnection(self.host, 7100, timeout=3, context=context)) as connection:
+            connection.request("GET", "/metrics?relay=false")
+            text = connection.getresponse().read().decode()
+            found |= {name: float(value) for name, value in re.findall(r"^parvol_(manager_(?:active|requests_total|decision_seconds_(?:sum|count))|cluster_chunks_(?:leaderless|unknown|degraded)) (\S+)", text, re.M)}
+        return found | {"answered": round(time.time() - began, 2)}
+
+    def profile(self, after, seconds, *stacks):
+        threading.Timer(after, usage.profile, (Path(self.o.out) / f"profile-{time.time() + after:.0f}", seconds, *stacks)).start()
+
+    def logs(self):
+        """Keeps the start and the end of each log."""
+        room = 300 * K if self.role == "servers" else 600 * K
+        with lzma.open(Path(self.o.out) / f"logs-{time.time():.0f}.xz", "wt", preset=2) as file:
+            for it in self.state.glob("*.log"):
+                text = it.read_text(errors="replace")
+                file.writelines(f"{it.stem} {line}\n" for line in (text if len(text) < 2 * room else text[:room] + text[-room:]).splitlines())
 
     def credentials(self):
         issue = lambda out, *words: subprocess.run(["parvol", "tls", "issue", *words, "--authority", self.tls / "ca", "--out", self.tls / out], check=True, capture_output=True)
@@ -150,18 +176,26 @@ class Machine:
             wait_for(all_are_up)
         return seen
 
-    def attach(self):
+    def create(self):
+        return self.attach(opens=0)
+
+    def attach(self, creates=1, opens=1, profile=0):
+        """`profile` is for how many seconds the managers are sampled."""
         def one(name):
-            began, config = time.time(), self.state / "admin.toml"
-            said = self.ask("volume", "create", name, "--size", "2000G")
+            began, config, said, log = time.time(), self.state / "admin.toml", "", self.state / ("mount.log" if self.role == "busy" else f"{name}.log")
+            skip = log.stat().st_size if log.exists() else 0
+            while creates and time.time() < began + 100 and not re.search("Created|exists", said):
+                said += self.ask("volume", "create", name, "--size", "2000G")
             created = time.time()
-            if self.role == "busy":
+            if opens and self.role == "busy":
                 self.spawn("mount", "parvol", "mount", name, self.state / "mount", "--driver", "fuse", "--format", "--config", config)
-                wait_for(lambda: "is mounted at" in (self.state / "mount.log").read_text())
-            else:
+                wait_for(lambda: "is mounted at" in log.read_text()[skip:])
+            elif opens:
                 self.spawn(name, "parvol", "attach", name, "--shared", "--socket", self.target(name), "--config", config)
-                wait_for(self.target(name).exists)
-            return {"created": round(created - began, 2), "attached": round(time.time() - began, 2), "said": said[:80]}
+                wait_for(lambda: "is ready at" in log.read_text()[skip:])
+            return {"created": round(created - began, 2), "attached": round(time.time() - began, 2), "said": said[:400]}
+        if profile and self.role == "managers":
+            self.profile(0, profile)
         return each(one, self.volumes)
 
     def target(self, name):
@@ -196,8 +230,8 @@ class Machine:
     def rest(self, t):
         time.sleep(t)
 
-    def run(self, t=10, log=2000, pages=38000, depth=63, quiet=100, reads=0, busy=999, kib=16, trace=0):
-        """Rates are for each volume. A rate of 0 is flat out, and -1 is none."""
+    def run(self, t=10, log=2000, pages=38000, depth=63, quiet=100, reads=0, busy=999, kib=16, trace=0, profile=0):
+        """Rates are for each volume. A rate of 0 is flat out, and -1 is none. `profile` is the second from which quiet hosts are sampled, for ten."""
         streams, count = {}, len(self.volumes)
         if self.role == "busy" and self.n < busy:
             streams = {"log": dict(r=log), "pages": dict(r=pages, d=depth, R=reads, b=kib * K)}
@@ -206,6 +240,8 @@ class Machine:
             streams = {"log": dict(r=quiet * count // 10), "pages": dict(r=quiet * count * 9 // 10, d=32, R=reads)}
         running = {stream: self.load(stream, t=t, w=1, **options) for stream, options in streams.items() if options["r"] >= 0}
         logs = {it: it.stat().st_size for it in self.state.glob("*.log")}
+        if profile and self.role == "quiet":
+            self.profile(profile, 10, "fp")
         time.sleep(1.2)
         watched = usage.watch(self.pids(), t - 0.5)
         result = {stream: finish() for stream, finish in running.items()}
@@ -251,8 +287,32 @@ class Machine:
             trips = [timed(connect(it, 4 * K), 100) for it in servers]
             return {"trip": [statistics.median(it) for it in zip(*trips)], "mib": sum(each(stream, [connect(it, M) for it in servers]))}
 
+    def dial(self, t=12):
+        """The network alone: each host opens a bare connection to every server at once, round after round. Gives when each round ended."""
+        end, ends = time.time() + t, []
+        if self.role == "servers":
+            with socket.create_server((self.host, DIAL_PORT), backlog=4096) as listener:
+                while time.time() < end + 1:
+                    if select.select([listener], [], [], 0.2)[0]:
+                        listener.accept()[0].close()
+        elif self.volumes:
+            addresses, began = [socket.gethostbyname(it) for it in self.hosts["servers"]], time.time()
+            time.sleep(0.3)
+            while time.time() < end and len(ends) < 30:
+                sockets, poll = {}, select.poll()
+                for address in addresses:
+                    it = socket.socket(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+                    it.connect_ex((address, DIAL_PORT))
+                    poll.register(sockets.setdefault(it.fileno(), it), select.POLLOUT)
+                while sockets and time.time() < end:
+                    for number, _ in poll.poll(200):
+                        poll.unregister(number)
+                        sockets.pop(number).close()
+                ends += [] if sockets else [round(time.time() - began - 0.3, 2)]
+            return {"ends": ends}
+
     def stop(self, *roles):
-        for file in self.state.glob("*.pid") if self.role in roles else []:
+        def one(file):
             pid = int(file.read_text())
             file.unlink()
             try:
@@ -260,6 +320,7 @@ class Machine:
                 wait_for(lambda: ") Z" in Path(f"/proc/{pid}/stat").read_text(), 30)
             except (ProcessLookupError, FileNotFoundError):
                 pass
+        each(one, list(self.state.glob("*.pid")) if self.role in roles else [])
 
     def detach(self):
         self.stop("busy", "quiet")
@@ -272,6 +333,7 @@ class Machine:
 
 if __name__ == "__main__":
     machine = Machine(arguments())
+    timeline = usage.timeline(machine.pids, machine.manager_sample)
     for step in machine.o.steps:
         name, _, settings = step.partition(":")
         start = time.time() if machine.count == 1 else machine.meet(step)
@@ -284,6 +346,8 @@ if __name__ == "__main__":
         with open(Path(machine.o.out) / "steps", "a") as file:
             print(json.dumps(record, separators=(",", ":")), file=file)
         if machine.role == "busy" and machine.n == 0:
-            print(step, record["took"], {key: {k: v for k, v in it.items() if k not in ("waits", "ticks")} for key, it in result.items() if key in ("log", "pages")} or result if isinstance(result, dict) else result, flush=True)
+            print(step, record["took"], {key: {k: v for k, v in it.items() if k not in ("waits", "ticks", "seconds")} for key, it in result.items() if key in ("log", "pages")} or result if isinstance(result, dict) else result, flush=True)
     if machine.count > 1:
         machine.meet("end")
+    with lzma.open(Path(machine.o.out) / f"timeline-{time.time():.0f}.xz", "wt") as file:
+        json.dump({"role": machine.role, "host": machine.host, "cores": os.cpu_count()} | timeline(), file)

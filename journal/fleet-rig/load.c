@@ -26,7 +26,7 @@
 typedef uint64_t u64; typedef uint32_t u32;
 enum { BLOCK = 4096, POOL = 1 << 18, BUCKETS = 2048, TICKS = 6000 };
 typedef struct { u64 began, unit; int reads; char *data; } Slot;
-typedef struct { int fd, spares, *spare, blocked; Slot *slots; u32 *table; char *busy, *in, *out; size_t held, unsent, sent; u64 issued, salt; } Target;
+typedef struct { int fd, spares, *spare, blocked; Slot *slots; u32 *table; char *busy, *in, *out; size_t held, unsent, sent; u64 issued, salt; u32 slowest[TICKS / 10]; } Target;
 static char pool[POOL + BLOCK], zero[BLOCK], how = 'u'; static u32 hist[2][BUCKETS];
 static u64 bs = 16384, span = 256 << 20, spans = 1, stride, base, units, rng, count[2], longest, wrong, from, until, flying;
 static int depth = 64, percent, is_file, spins, epoll; static aio_context_t aio; static size_t in_room, out_room;
@@ -51,6 +51,7 @@ static void finish(Target *t, int slot, char *data, u64 at) {
   if (at < from) return;
   u64 tick = (at - from) / 100000000, us = (at - it->began) / 1000;
   if (tick < TICKS) ticks[tick]++, slowest[tick] = us > slowest[tick] ? us : slowest[tick];
+  if (tick < TICKS && us / 1000 >= t->slowest[tick / 10]) t->slowest[tick / 10] = us / 1000 + 1;
   if (waits) fprintf(waits, "%lu %lu\n", it->began / 1000, us);
   if (at > until && it->began < until && at - it->began > longest) longest = at - it->began;
   if (at > until) return;
@@ -135,6 +136,7 @@ int main(int argc, char **v) {
   for (u64 i = 0; i < sizeof pool / 8; i++) { u64 x = mix(i + 1); memcpy(pool + 8 * i, &x, 8); }
   for (int i = 0; i < n; i++) open_target(&all[i], i, v[optind + i], tables);
   if (is_file && syscall(SYS_io_setup, n * depth, &aio)) die("aio");
+  struct timespec wall; clock_gettime(CLOCK_REALTIME, &wall);
   u64 due = now(), t = due; from = due + warm * 1e9; until = from + seconds * 1e9;
   for (;;) {
     int has_more = 0;
@@ -176,5 +178,7 @@ int main(int argc, char **v) {
   for (int b = 0, any = 0; b < BUCKETS; b++) if (hist[0][b] + hist[1][b]) printf("%s[%d,%u]", any++ ? "," : "", b, hist[0][b] + hist[1][b]);
   printf("], \"ticks\": [");  // for each 100 ms, the answers and the longest wait among them in ms
   for (u64 i = 0; i < TICKS && from + i * 100000000 < (how == 'o' ? t : until); i++) printf("%s[%u,%u]", i ? "," : "", ticks[i], slowest[i] / 1000);
+  printf("], \"from\": %.2f, \"seconds\": [", wall.tv_sec + wall.tv_nsec / 1e9 + warm);  // for each target and second, the longest wait in ms, or 0 without an answer
+  for (int i = 0; i < n; i++, putchar(']')) for (u64 s = 0; !s || (s < TICKS / 10 && from + s * 1000000000 < t); s++) printf("%s%u", s ? "," : i ? ",[" : "[", all[i].slowest[s]);
   return puts("]}"), !!wrong;
 }

@@ -70,8 +70,10 @@ for (start, step), roles in sorted(steps.items()):
         for it in [it for it in records if "failed" in it["result"]][:2]:
             print("    FAILED", it["host"], it["result"]["failed"][-200:])
         records = [it for it in records if "failed" not in it["result"]]
-        if step == "attach":
+        if step.startswith(("attach", "create")):
             print("   ", *(f"{key} {spread(one[key] for it in records for one in it['result'])}" for key in ("created", "attached")))
+        elif step.startswith("dial"):
+            print("    the first round", spread((it["result"]["ends"] or [99])[0] for it in records), "s; rounds", spread((len(it["result"]["ends"]) for it in records), "{}", True), "in", spread((it["result"]["ends"] or [99])[-1] for it in records), "s")
         elif step == "probe":
             for key in records[0]["result"]:
                 columns = zip(*(value if isinstance(value := it["result"][key], list) else [value] for it in records))

@@ -1,5 +1,5 @@
 """What a machine does for a few seconds: the kernel's counters, and stack samples sorted by kind of work."""
-import collections, os, re, shutil, subprocess, tempfile, time
+import collections, contextlib, os, re, shutil, subprocess, tempfile, threading, time
 from pathlib import Path
 
 # The first pattern that matches a sample's stack names it.
@@ -39,7 +39,49 @@ def counters():
     for words in map(str.split, open("/proc/diskstats")):
         found |= {f"{words[2]}.{name}": int(words[at]) for name, at in (("writes", 7), ("sectors", 9), ("busy_ms", 12))}
     tcp = dict(zip(*(line.split() for line in open("/proc/net/snmp") if line.startswith("Tcp:"))))
-    return found | {"packets": int(tcp["OutSegs"]), "dialled": int(tcp["ActiveOpens"]), "resent": int(tcp["RetransSegs"])}
+    return found | {"packets": int(tcp["OutSegs"]), "dialled": int(tcp["ActiveOpens"]), "accepted": int(tcp["PassiveOpens"]), "resent": int(tcp["RetransSegs"])}
+
+
+def seconds_run(pid):
+    try:
+        return sum(map(int, Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13])) / 100
+    except OSError:
+        return 0
+
+
+def futexes(pid):
+    """How many threads wait at each address, for the three commonest. A lock's queue shows as many at one."""
+    found = collections.Counter()
+    for file in Path(f"/proc/{pid}/task").glob("*/syscall"):
+        with contextlib.suppress(OSError):
+            if (words := file.read_text().split())[0] in ("202", "running"):
+                found[words[:2][-1][-7:]] += 1
+    return dict(found.most_common(3))
+
+
+def timeline(pids, more=dict):
+    """Samples the machine each second, until the result is called. `pids` and `more` are asked each time."""
+    rows, ended = [], threading.Event()
+
+    def sample():
+        while True:
+            now, sockets = counters(), re.search(r"TCP: inuse (\d+)", open("/proc/net/sockstat").read())
+            row = {"at": round(time.time(), 2), "idle": round(now["idle"] + now["iowait"], 2), "own": round(sum(map(seconds_run, pids().values())), 2), "sockets": int(sockets[1])}
+            rows.append(row | {key: now[key] for key in ("steal", "dialled", "accepted", "resent", "packets")} | more())
+            if ended.wait(1):
+                return
+    threading.Thread(target=sample, daemon=True).start()
+    return lambda: ended.set() or {key: [it.get(key) for it in rows[:]] for key in {key for it in rows[:] for key in it}}
+
+
+def profile(file, seconds, stacks="dwarf,16384"):
+    """Samples the whole machine, since short-lived threads escape a sample of one process, and writes the commonest functions to `file`."""
+    data = tempfile.mktemp()
+    subprocess.run(["perf", "record", "-aqNB", "--call-graph", stacks, "-e", "cpu-clock", "-F", "49", "-o", data, "sleep", str(seconds)])
+    with open(file, "w") as out:
+        for how, kept in (("--no-children -s comm", "%"), ("--no-children -s comm,sym", "%"), ("--children -s sym", "parvol_|rustls::|aws_lc")):
+            subprocess.run(f"timeout 20 perf report -i {data} --stdio --no-inline -g none {how} | grep -E '{kept}' | tr -s ' ' | cut -c-170 | head -120; echo", shell=True, stdout=out)
+    os.remove(data)
 
 
 def sort_samples(file, pids, loops):
