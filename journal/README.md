@@ -914,6 +914,8 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2823](bugs/2823-the-list-of-readers-has-gaps.md): A rollback or a rename overlooked a reader that was reporting.
 - [2824](bugs/2824-salvage-undoes-a-rollback.md): A salvage had what a rollback undid.
 - [2825](bugs/2825-new-manager-skips-the-first-relays.md): A new manager did not wait for the first relays.
+- [2830](bugs/2830-old-reader-passes-the-fence.md): A reader of 0.4.0 passed a rollback's fence.
+- [2831](bugs/2831-salvage-from-a-replica-that-missed-a-rollback.md): A salvage undid a rollback that its replica had missed.
 - [2840](bugs/2840-balance-beside-a-mute-voter.md): A leader handed over for balance into an election that waited for a voter.
 - [2841](bugs/2841-resync-erases-a-branch.md): A resync erased the odd branch of a fork, unseen.
 - [2842](bugs/2842-answer-to-an-earlier-life.md): An answer to a leader's earlier life confirmed a read.

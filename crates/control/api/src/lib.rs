@@ -55,8 +55,8 @@ pub use self::overview::{
 pub use self::preconditions::{NodeSeen, Purpose, VolumeIdentity, VolumeSeen};
 pub use self::rejection::Rejection;
 pub use self::snapshots::{
-    CreateSnapshot, CreateSnapshots, ROLLBACK_OWNER, Rollback, RollbackTarget, SnapshotName, SnapshotSeen,
-    SnapshotState, SnapshotView, check_snapshot_name, rollback_target, split_snapshot_name,
+    CreateSnapshot, CreateSnapshots, LastRollback, ROLLBACK_OWNER, Rollback, RollbackTarget, SnapshotName,
+    SnapshotSeen, SnapshotState, SnapshotView, check_snapshot_name, rollback_target, split_snapshot_name,
 };
 pub use self::stop_check::{ControlMember, ForgetManager, LONGEST_MAINTENANCE, Maintenance, StopCheck};
 pub use self::versions::{
@@ -583,6 +583,9 @@ pub struct VolumeView {
     /// The `contents` that it was filled with, until it is first attached or rolled back. It needs level 3.
     #[serde(default)]
     pub filled_with: Option<u64>,
+    /// Its last rollback that has ended. It needs level 4.
+    #[serde(default)]
+    pub last_rollback: Option<LastRollback>,
     /// What its owner said of itself when it attached.
     pub owner_process: Option<OwnerProcess>,
     /// For how many seconds this manager has not heard from its owner, if no node hears from it either.

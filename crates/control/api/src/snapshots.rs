@@ -1,7 +1,7 @@
 //! Snapshots, as operators see them (C21).
 
 use parvol_types::limits::MAX_SNAPSHOT_NAME_BYTES;
-use parvol_types::{SnapshotId, VolumeId};
+use parvol_types::{Epoch, SnapshotId, VolumeId};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -10,6 +10,17 @@ use crate::{Rejection, VolumeSeen, check_name};
 /// Splits `VOLUME@SNAPSHOT`. No volume's name has an `@`.
 pub fn split_snapshot_name(name: &str) -> Option<(&str, &str)> {
     name.split_once('@')
+}
+
+/// What a volume last went back to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LastRollback {
+    /// The rollback's own epoch. It undid what earlier ones wrote after the snapshot.
+    pub epoch: Epoch,
+    /// The snapshot, which may have been deleted since.
+    pub snapshot: SnapshotId,
+    /// The size of that, in bytes.
+    pub size: u64,
 }
 
 /// The name of a volume's owner while that is being rolled back. The snapshot's name follows.

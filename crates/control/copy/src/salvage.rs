@@ -6,13 +6,13 @@
 use std::sync::Mutex;
 
 use bytes::Bytes;
-use parvol_api::VolumeView;
 use parvol_api::remote::Managers;
+use parvol_api::{LastRollback, VolumeView};
 use parvol_backup::{Error, Extents, Progress, Sink, Source, VolumeError};
 use parvol_types::control::{Layout, NodeAddress};
 use parvol_types::salvage::SalvageRequest;
 use parvol_types::version::Level;
-use parvol_types::{NodeId, Range, WrappedKey};
+use parvol_types::{Epoch, NodeId, Range, WrappedKey};
 use parvol_wire::ResponseBody;
 
 use self::nodes::{Nodes, Unserved};
@@ -76,9 +76,12 @@ impl Salvage {
             _ => None,
         };
         let may_be_mixed = target.is_some() && snapshot.is_none();
-        let snapshot = snapshot.map(|it| (it.id, it.size.div_ceil(layout.chunk_bytes)));
-        let nodes = Nodes::connect(&layout, snapshot, managers.credential().cloned())?;
-        let (name, chunks) = (volume.summary.name.clone(), survey::survey(&nodes, &layout)?);
+        // No replica is past one that has not ended.
+        let unfinished =
+            snapshot.map(|it| LastRollback { epoch: Epoch::new(u64::MAX), snapshot: it.id, size: it.size });
+        let mut nodes =
+            Nodes::connect(&layout, unfinished.or(volume.last_rollback), managers.credential().cloned())?;
+        let (name, chunks) = (volume.summary.name.clone(), survey::survey(&mut nodes, &layout)?);
         if chunks.iter().all(|chunk| chunk.replicas.is_empty()) {
             return Err(format!("no replica of {name} answers; start the nodes that are left").into());
         }
@@ -101,7 +104,7 @@ impl Salvage {
     fn origin(&self) -> Origin {
         let Layout { cluster, volume, size_bytes, chunk_bytes, .. } = self.layout;
         let versions = Vec::from_iter(self.chunks.iter().map(|it| it.replicas.first().map(Replica::version)));
-        let snapshot = self.nodes.snapshot.map(|(id, _)| format!(" {}", id.0)).unwrap_or_default();
+        let snapshot = self.nodes.rollback.map(|it| format!(" {}", it.snapshot.0)).unwrap_or_default();
         let contents = format!("{cluster} {volume} {versions:?}{snapshot}");
         let (description, wrapped_key) = (format!("the replicas of {}", self.name), self.wrapped_key.clone());
         Origin { description, contents, size_bytes, chunk_bytes, wrapped_key, data_key: None }

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use parvol_api::remote::CallError;
 use parvol_api::{Rejection, Rollback, RollbackTarget, SnapshotName};
 use serde_json::json;
@@ -57,6 +57,9 @@ impl Admin {
         loop {
             let reason = match self.managers.roll_back(request) {
                 Err(reason @ (CallError::TooEarly(_) | CallError::Unreachable(_))) => reason,
+                Err(CallError::Rejected(why, _)) if why.contains("unknown field `different_instants`") => {
+                    bail!("the manager is too old for --different-instants; upgrade it, or leave that out")
+                }
                 outcome => return Ok(outcome?),
             };
             has_begun |= reason.to_string() == under_way;

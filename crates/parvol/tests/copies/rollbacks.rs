@@ -181,6 +181,24 @@ fn a_salvage_has_a_rollback_that_is_only_in_the_log() {
     io(&cluster, "copy", &UNDONE);
 }
 
+/// Bug 2831.
+#[test]
+fn a_salvage_has_a_rollback_that_its_replica_missed_and_keeps_the_writes_after_it() {
+    let mut cluster = Cluster::start("");
+    with_writes_to_undo(&cluster);
+    cluster.run("volume verify db");
+    cluster.signal("node-3", Signal::KILL);
+    cluster.run(ROLL_BACK);
+    io(&cluster, "db", &["write -P 3 10M 1M"]);
+    cluster.run("volume salvage db later --yes");
+    io(&cluster, "later", &[&UNDONE[..], &["read -P 3 10M 1M"]].concat());
+
+    ["node-1", "node-2"].iter().for_each(|node| cluster.signal(node, Signal::KILL));
+    cluster.restart("node-3");
+    salvage_without(&mut cluster, ["node-1", "node-2"]);
+    io(&cluster, "copy", &UNDONE);
+}
+
 /// Bug 2824.
 #[test]
 fn a_salvage_beside_an_unfinished_one_has_the_snapshot_or_below_level_4_vouches_for_nothing() {

@@ -12,7 +12,7 @@ use parvol_types::limits::{NODE_CONNECTIONS, SMALL_WRITE_BYTES, UNAUTHENTICATED_
 use parvol_types::request::RequestError;
 use parvol_types::salvage::SalvageView;
 use parvol_types::timing::SILENCE;
-use parvol_types::version::Levels;
+use parvol_types::version::{Level, Levels};
 use parvol_types::{
     ChunkId, ClusterId, DiskId, Epoch, NodeId, ReplicaId, Term, Time, TrafficClass, TrustId, VolumeId,
 };
@@ -40,8 +40,8 @@ const WARN_EVERY: Duration = Duration::from_secs(60);
 enum InboundState {
     Unauthenticated,
     Peer((NodeId, DiskId, TrustId), Option<Box<Frame<PeerMessage>>>),
-    /// Also when it last checked the health of a chunk, and in which epoch; and its levels, if those are too old.
-    Client(VolumeId, Option<Box<Frame<Request>>>, Option<(Time, Epoch)>, Option<Levels>),
+    /// Also when it last checked the health of a chunk, and in which epoch; its levels; and whether those were too old at its hello.
+    Client(VolumeId, Option<Box<Frame<Request>>>, Option<(Time, Epoch)>, Levels, bool),
     /// A peer that has had its echo. No message is lost when it hangs up.
     Echoed,
 }
@@ -126,7 +126,7 @@ impl Inbound {
         turn.context.owners.on_closed(conn);
         match self.connections.remove(&conn) {
             Some(InboundState::Peer((node, ..), _)) => turn.context.peers.on_call_ended(conn, node),
-            Some(InboundState::Client(volume, _, Some((at, epoch)), _)) => {
+            Some(InboundState::Client(volume, _, Some((at, epoch)), ..)) => {
                 self.fading_owners.note_close(turn.context.now, (volume, epoch), at)
             }
             _ => {}
@@ -255,7 +255,7 @@ impl Inbound {
     /// The attachment on each open connection, and when it last showed that it runs.
     fn owners(&self) -> impl Iterator<Item = ((VolumeId, Epoch), Time)> {
         self.connections.values().filter_map(|state| match *state {
-            InboundState::Client(volume, _, Some((at, epoch)), _) => Some(((volume, epoch), at)),
+            InboundState::Client(volume, _, Some((at, epoch)), ..) => Some(((volume, epoch), at)),
             _ => None,
         })
     }
@@ -315,16 +315,16 @@ impl InboundState {
             return Err(CloseReason::Impostor);
         }
         let own = Levels::own_from(turn.context.store.level());
-        let too_old = (!own.overlaps(hello.levels)).then_some(hello.levels);
+        let too_old = !own.overlaps(hello.levels);
         let may_be_a_mount = matches!(hello.from, Caller::Client { .. })
             && (Levels::OWN.oldest..own.oldest).contains(&hello.levels.newest);
-        if too_old.is_some() && !may_be_a_mount {
+        if too_old && !may_be_a_mount {
             return Err(CloseReason::Level { caller: hello.levels, own });
         }
         *self = match hello.from {
             Caller::Client { volume } | Caller::Reader { volume } => {
                 turn.context.peers.continuity.on_client_hello(conn);
-                Self::Client(volume, None, None, too_old)
+                Self::Client(volume, None, None, hello.levels, too_old)
             }
             Caller::Node { node, disk } => {
                 let caller = admit(turn, conn, node, &disk, None)?;
@@ -385,17 +385,17 @@ impl InboundState {
                     }
                     from_peer(turn, replicas, conn, caller, frame)?;
                 }
-                Self::Client(volume, held, checked, too_old) => {
+                Self::Client(volume, held, checked, levels, too_old) => {
                     let Some(mut frame) = next_frame(turn, conn, held, class)? else {
                         return Ok(Flow::Drained);
                     };
                     frame.header.unpack();
                     // A mount's own process outlives a raise, and goes on asking whether its epoch is fenced (C6, C20).
-                    if let Some(caller) = *too_old
+                    if *too_old
                         && !matches!(frame.header.ask, RequestBody::Extents { .. } | RequestBody::Ping)
                     {
                         let own = Levels::own_from(turn.context.store.level());
-                        return Err(CloseReason::Level { caller, own });
+                        return Err(CloseReason::Level { caller: *levels, own });
                     }
                     if let Some(epoch) = frame.header.ask.epoch() {
                         *checked = Some((turn.context.now, epoch));
@@ -413,7 +413,7 @@ impl InboundState {
                         ration.take(turn.context.now, *volume);
                         transfers += 1;
                     }
-                    from_client(turn, replicas, conn, *volume, frame, all_held);
+                    from_client(turn, replicas, conn, (*volume, *levels), frame, all_held);
                 }
                 Self::Echoed => return Ok(Flow::Drained),
             }
@@ -625,13 +625,20 @@ fn from_client(
     turn: &mut Turn,
     replicas: &mut Replicas,
     conn: Conn,
-    volume: VolumeId,
+    (volume, levels): (VolumeId, Levels),
     frame: Frame<Request>,
     held: &BTreeMap<Conn, Held>,
 ) {
     let Request { tag, chunk, ask, expected, freshness } = frame.header;
-    let client =
-        Client { conn, tag, asked_at: turn.context.now, term: Term(0), ticks: None, is_untrusted: false };
+    let client = Client {
+        conn,
+        tag,
+        asked_at: turn.context.now,
+        term: Term(0),
+        ticks: None,
+        is_untrusted: false,
+        ignores_readers_fence: levels.newest < Level::FOURTH,
+    };
     if ask == RequestBody::Ping {
         let is_busy = !frame.payload.is_empty() && explains_silence(held, volume);
         let answer = if is_busy { Err(RequestError::Busy) } else { Ok(ResponseBody::Pong) };

@@ -1,9 +1,11 @@
 //! Blocking calls of particular replicas, over an event loop on a thread of its own.
 
+use std::collections::BTreeSet;
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::time::Duration;
 
 use bytes::Bytes;
+use parvol_api::LastRollback;
 use parvol_backup::VolumeError;
 use parvol_client::{CallResult, ReplicaCalls};
 use parvol_io::mailbox::{self, Mailbox};
@@ -11,7 +13,7 @@ use parvol_io::{Reactor, now};
 use parvol_tls::{Callers, Credential, TlsTransport};
 use parvol_types::control::Layout;
 use parvol_types::salvage::{SalvageRequest, SalvageView};
-use parvol_types::{ChunkId, NodeId, SnapshotId, VolumeId};
+use parvol_types::{ChunkId, NodeId, VolumeId};
 use parvol_wire::{Request, RequestBody, ResponseBody};
 
 /// For a node that answers pings and not the request, as with a hung disk.
@@ -40,15 +42,18 @@ struct Batch {
 
 pub(super) struct Nodes {
     volume: VolumeId,
-    /// The snapshot to read in place of the latest data, and how many chunks it has.
-    pub snapshot: Option<(SnapshotId, u64)>,
+    chunk_bytes: u64,
+    /// Its snapshot is read in place of the latest data, since a replica may have missed it.
+    pub rollback: Option<LastRollback>,
+    /// The replicas that have had a later owner, and are read as they are.
+    past_rollback: BTreeSet<(NodeId, u32)>,
     batches: Mailbox<Batch>,
 }
 
 impl Nodes {
     pub fn connect(
         layout: &Layout,
-        snapshot: Option<(SnapshotId, u64)>,
+        rollback: Option<LastRollback>,
         credential: Option<Credential>,
     ) -> Result<Self, VolumeError> {
         let (calls, (started, starting)) = (ReplicaCalls::new(layout), mpsc::channel());
@@ -60,7 +65,28 @@ impl Nodes {
             }
             Err(error) => _ = started.send(Err(error)),
         })?;
-        Ok(Self { volume: layout.volume, snapshot, batches: starting.recv()?? })
+        Ok(Self {
+            volume: layout.volume,
+            chunk_bytes: layout.chunk_bytes,
+            rollback,
+            past_rollback: BTreeSet::new(),
+            batches: starting.recv()??,
+        })
+    }
+
+    /// Asks replicas what they hold, and thereby settles which view of each is read.
+    pub fn ask_holdings(&mut self, replicas: &[(NodeId, u32)]) -> Vec<Result<Answer, Unserved>> {
+        let ask = |&(node, chunk): &(NodeId, u32)| (node, chunk, SalvageRequest::Holdings);
+        let mut answers = self.ask_all(replicas.iter().map(ask));
+        let Some(rollback) = self.rollback else { return answers };
+        let past = Vec::from_iter((0..replicas.len()).filter(
+            |&at| matches!(&answers[at], Ok((ResponseBody::Holdings(it), _)) if it.epoch > rollback.epoch),
+        ));
+        self.past_rollback.extend(past.iter().map(|&at| replicas[at]));
+        for (&at, latest) in past.iter().zip(self.ask_all(past.iter().map(|&at| ask(&replicas[at])))) {
+            answers[at] = latest;
+        }
+        answers
     }
 
     pub fn request(&self, chunk: u32, ask: RequestBody) -> Request {
@@ -81,15 +107,17 @@ impl Nodes {
         &self,
         asks: impl Iterator<Item = (NodeId, u32, SalvageRequest)>,
     ) -> Vec<Result<Answer, Unserved>> {
-        let body = |chunk, ask| match self.snapshot {
-            None => RequestBody::Salvage(ask),
-            Some((_, chunks)) if u64::from(chunk) >= chunks => {
-                RequestBody::SalvageOf(SalvageView::Empty, ask)
-            }
-            Some((id, _)) => RequestBody::SalvageOf(SalvageView::Snapshot(id), ask),
-        };
-        let requests =
-            Vec::from_iter(asks.map(|(node, chunk, ask)| (node, self.request(chunk, body(chunk, ask)))));
+        let body =
+            |node, chunk, ask| match self.rollback.filter(|_| !self.past_rollback.contains(&(node, chunk))) {
+                None => RequestBody::Salvage(ask),
+                Some(it) if u64::from(chunk) * self.chunk_bytes >= it.size => {
+                    RequestBody::SalvageOf(SalvageView::Empty, ask)
+                }
+                Some(it) => RequestBody::SalvageOf(SalvageView::Snapshot(it.snapshot), ask),
+            };
+        let requests = Vec::from_iter(
+            asks.map(|(node, chunk, ask)| (node, self.request(chunk, body(node, chunk, ask)))),
+        );
         let nodes = Vec::from_iter(requests.iter().map(|(node, _)| *node));
         let answer = |(node, result): (NodeId, CallResult)| {
             let (response, payload) = result.ok_or(Unserved(node))?;

@@ -75,11 +75,11 @@ pub(super) struct Chunk {
     pub is_current: bool,
 }
 
-pub(super) fn survey(nodes: &Nodes, layout: &Layout) -> Result<Vec<Chunk>, VolumeError> {
+pub(super) fn survey(nodes: &mut Nodes, layout: &Layout) -> Result<Vec<Chunk>, VolumeError> {
     let mut chunks = Vec::from_iter(layout.chunks.iter().map(|_| Chunk::default()));
     let members =
         (0..).zip(&layout.chunks).flat_map(|(chunk, nodes)| nodes.iter().map(move |&node| (node, chunk)));
-    let answers = nodes.ask_all(members.clone().map(|(node, chunk)| (node, chunk, SalvageRequest::Holdings)));
+    let answers = nodes.ask_holdings(&Vec::from_iter(members.clone()));
     for ((node, chunk), answer) in members.zip(answers) {
         if let Ok((ResponseBody::Holdings(holdings), _)) = answer {
             let patches = if holdings.has_patches {

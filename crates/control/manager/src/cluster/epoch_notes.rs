@@ -1,9 +1,9 @@
 //! What a volume's past epochs were for, and who waits for its next one.
 //!
 //! A request that outlasts a change of manager needs these notes to get the same answer. Losing them at worst makes it
-//! fail, or keeps a volume that could have been deleted, so nodes keep no copy.
+//! fail, keeps a volume that could have been deleted, or leaves a salvage with older data, so nodes keep no copy.
 
-use parvol_api::Rejection;
+use parvol_api::{LastRollback, Rejection};
 use parvol_types::version::Level;
 use parvol_types::{Epoch, VolumeId};
 
@@ -20,7 +20,12 @@ pub struct EpochNotes {
     pub(super) takeovers: Vec<u64>,
     pub(super) filled_with: FilledWith,
     pub(super) disposable_in: DisposableIn,
+    pub(super) rolled_back: RolledBack,
 }
+
+/// Since level 4: the last rollback that has ended. It is for a salvage from a replica that missed it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct RolledBack(pub Option<LastRollback>);
 
 /// Since level 4: the epoch of the rename that has marked it as [disposable](parvol_api::VolumeSummary::is_disposable).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use parvol_api::{
-    AdminState, AuditEvent, CredentialState, CredentialView, Location, Owner, OwnerProcess, Reserve,
+    AdminState, AuditEvent, CredentialState, CredentialView, LastRollback, Location, Owner, OwnerProcess,
+    Reserve,
 };
 use parvol_types::access::CredentialId;
 use parvol_types::control::{InitialConfig, IoLimits};
@@ -20,7 +21,7 @@ use parvol_types::{
     SnapshotId, Term, TimelineId, TrustId, VolumeId, layout,
 };
 
-use super::epoch_notes::{DisposableIn, FilledWith};
+use super::epoch_notes::{DisposableIn, FilledWith, RolledBack};
 use super::fills::Fill;
 use super::keys::Encryption;
 use super::older_disks::OlderCopy;
@@ -260,6 +261,17 @@ impl<F> Codec<F> for DisposableIn {
     }
 }
 
+impl<F> Codec<F> for RolledBack {
+    fn encode(&self, bytes: &mut Vec<u8>) {
+        encode_flagged_with::<F>(4, &self.0.map(|it| (it.epoch, (it.snapshot.0, it.size))), bytes);
+    }
+
+    fn decode(bytes: &mut &[u8]) -> Option<Self> {
+        let rollback = |(epoch, (id, size))| LastRollback { epoch, snapshot: SnapshotId(id), size };
+        Some(Self(decode_flagged_with::<F, _>(4, bytes)?.map(rollback)))
+    }
+}
+
 fn encode_flagged<F>(value: &Option<impl Codec<F>>, bytes: &mut Vec<u8>) {
     encode_flagged_with(2, value, bytes);
 }
@@ -345,7 +357,7 @@ layout!([V3, V4] {
 
     struct NodeCopy { cell: u32, admin_state: AdminState };
 
-    struct EpochNotes { snapshot: Option<(Epoch, Epoch)>, filled_with: FilledWith, disposable_in: DisposableIn, filled_in: Option<Epoch>, takeovers: Vec<u64> };
+    struct EpochNotes { snapshot: Option<(Epoch, Epoch)>, filled_with: FilledWith, disposable_in: DisposableIn, rolled_back: RolledBack, filled_in: Option<Epoch>, takeovers: Vec<u64> };
 
     struct WatermarkRecord { acked: BTreeMap<u32, (Epoch, IndexSet<Seq>)>, given_up: BTreeMap<u32, (Epoch, u32)> };
 

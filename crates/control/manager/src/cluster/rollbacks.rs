@@ -5,11 +5,12 @@
 //! are taken in one transaction, and released in another.
 
 use parvol_api::{
-    Owner, ROLLBACK_OWNER, Rejection, Rollback, RollbackTarget, SnapshotState, rollback_target,
+    LastRollback, Owner, ROLLBACK_OWNER, Rejection, Rollback, RollbackTarget, SnapshotState, rollback_target,
 };
 use parvol_types::version::Level;
 use parvol_types::{Epoch, SnapshotId, Time, VolumeId};
 
+use super::epoch_notes::RolledBack;
 use super::snapshots::{SnapshotRecord, Stage, no_such_snapshot};
 use super::{Change, Cluster, VolumeRecord};
 
@@ -119,13 +120,16 @@ impl Cluster {
     /// Releases the volumes, once every chunk of each has gone back.
     pub fn finish_rollbacks(&self, rollbacks: &[PendingRollback]) -> Result<Vec<Change>, Rejection> {
         let mut changes = Vec::new();
-        for rollback @ &PendingRollback { volume, epoch, .. } in rollbacks {
+        for rollback @ &PendingRollback { volume, epoch, snapshot, size_bytes: size, .. } in rollbacks {
             self.check_still_owned(rollback)?;
             changes.push(Change::Volume(
                 volume,
                 VolumeRecord { owner: None, ..self.with_reported_owner(volume) },
             ));
-            changes.push(self.edit_epoch_notes(volume, |notes| notes.filled_in = Some(epoch)));
+            let last = (self.level >= Level::FOURTH).then_some(LastRollback { epoch, snapshot, size });
+            changes.push(self.edit_epoch_notes(volume, |notes| {
+                (notes.filled_in, notes.rolled_back) = (Some(epoch), RolledBack(last))
+            }));
         }
         Ok(changes)
     }

@@ -54,6 +54,7 @@ impl Cluster {
             has_unstored_change: self.check_stored(now, id, self.revision_to_store(id)).is_err(),
             last_owned_epoch: Some(self.last_owned_epoch(id)),
             filled_with: self.untouched_contents(id),
+            last_rollback: self.volumes[&id].notes.rolled_back.0,
             gateway_pid: self.gateway_pid(id),
             owner_process: self.with_reported_owner(id).owner.and_then(|owner| owner.process),
             owner_silent_seconds: self.owner_silence(now, id).map(|silence| silence.as_secs()),

@@ -24,6 +24,8 @@ pub(crate) struct Client {
     pub ticks: Option<u64>,
     /// Whether the replica was untrusted then.
     pub is_untrusted: bool,
+    /// Whether its program is from before level 4, and so overlooks a rollback's fence for readers.
+    pub ignores_readers_fence: bool,
 }
 
 impl Client {

@@ -106,7 +106,7 @@ impl Replica {
         {
             return self.requests.parked.hold_or_refuse(turn, request);
         }
-        if let Err(refusal) = self.check_caller(turn.context, ask, expected) {
+        if let Err(refusal) = self.check_caller(turn.context, client, ask, expected) {
             return client.answer(turn, Err(refusal));
         }
         if awaits_witnesses {
@@ -260,9 +260,17 @@ impl Replica {
     fn check_caller(
         &mut self,
         context: &NodeContext,
+        client: Client,
         ask: &RequestBody,
         expected: &Expected,
     ) -> Result<(), RequestError> {
+        // Such a reader attached below level 4, and so before any fence (C26).
+        if client.ignores_readers_fence
+            && matches!(ask, RequestBody::Live(_))
+            && let Some(by) = self.group.chunk_state().readers_fenced_by
+        {
+            return Err(RequestError::Fenced { by, certain: true });
+        }
         self.check_watermark(context, ask, expected)?;
         if ask.is_readers() { self.check_reader(context, ask, expected) } else { Ok(()) }
     }

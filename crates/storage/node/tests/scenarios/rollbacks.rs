@@ -2,9 +2,14 @@
 
 use bytes::Bytes;
 use parvol_client::{Failure, Reply, Request, RollbackStage, Volume};
+use parvol_io::Net;
 use parvol_io::virt::VirtNet;
-use parvol_types::Range;
 use parvol_types::limits::MIN_CHUNK_BYTES;
+use parvol_types::reader::LiveQuery;
+use parvol_types::request::RequestError;
+use parvol_types::version::{Level, Levels};
+use parvol_types::{ChunkId, Range};
+use parvol_wire::{Caller, Hello, RequestBody, Response, ResponseBody};
 
 use crate::SECOND;
 use crate::cluster::{Cluster, PAGE};
@@ -174,6 +179,41 @@ fn a_reader_that_no_manager_knows_of_waits_until_it_has_ended_and_is_then_refuse
     assert_eq!(answer(&mut cluster, &mut idle), refusal);
     ask(&cluster, &mut later.0);
     assert_eq!(answer(&mut cluster, &mut later), Some(Ok(Reply::Data(cluster.page(0)))));
+}
+
+/// Bug 2830.
+#[test]
+fn a_reader_of_level_3_is_served_past_the_raise_and_refused_after_a_rollback() {
+    let mut cluster = Cluster::start_at(Level::THIRD, 1, |_| {});
+    cluster.write([0]);
+    let snapshot = take(&mut cluster, 1);
+    cluster.write([0]);
+    let (layout, mut net) = (cluster.layout(), cluster.world.host([10, 0, 2, 1]).start());
+    let (volume, levels) = (layout.volume, Levels { oldest: Level::THIRD, newest: Level::THIRD });
+    let conn = net.connect(layout.nodes[0].address);
+    parvol_wire::send(
+        &mut net,
+        conn,
+        &Hello { levels, ..Hello::new(layout.cluster, Caller::Reader { volume }) },
+    );
+    let mut read = |cluster: &mut Cluster| {
+        let ask = RequestBody::Live(LiveQuery::Read { range: Range::new(0, PAGE), committed: None });
+        let request = parvol_wire::Request::new(1, ChunkId { volume, index: 0 }, ask);
+        (0..100).find_map(|_| {
+            parvol_wire::send(&mut net, conn, &request);
+            net.flush();
+            cluster.run_within(SECOND, |_| false);
+            while net.poll().is_some() {}
+            let answer = parvol_wire::receive::<Response>(&mut net, conn).unwrap()?.header.answer;
+            (answer != Err(RequestError::Busy)).then_some(answer)
+        })
+    };
+    assert!(matches!(read(&mut cluster), Some(Ok(ResponseBody::LiveData(_)))));
+    cluster.upgrade();
+    assert!(matches!(read(&mut cluster), Some(Ok(ResponseBody::LiveData(_)))));
+    roll_back(&mut cluster, &snapshot);
+    let by = cluster.volume.epoch();
+    assert_eq!(read(&mut cluster), Some(Err(RequestError::Fenced { by, certain: true })));
 }
 
 #[test]

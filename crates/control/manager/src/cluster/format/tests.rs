@@ -69,11 +69,18 @@ fn records_of_the_cluster() {
     let notes = EpochNotes {
         filled_with: FilledWith(None),
         disposable_in: DisposableIn(None),
+        rolled_back: RolledBack(None),
         snapshot: Some((EPOCH, Epoch::default())),
         filled_in: Some(EPOCH),
         takeovers: vec![3, 4],
     };
     assert_golden(V4, Change::EpochNotes(VolumeId(2), notes.clone()), "0c0201ad02ae02000001ad02ae02020304");
+    let rolled_back = RolledBack(Some(LastRollback { epoch: EPOCH, snapshot: SnapshotId(5), size: 6 }));
+    assert_golden(
+        V4,
+        Change::EpochNotes(VolumeId(2), EpochNotes { rolled_back, ..notes.clone() }),
+        "0c0201ad02ae02000004ad02ae02050601ad02ae02020304",
+    );
     let marked = EpochNotes { disposable_in: DisposableIn(Some(EPOCH)), ..notes.clone() };
     assert_golden(
         V4,
