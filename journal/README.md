@@ -908,6 +908,9 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2803](bugs/2803-left-out-write-dropped-in-silence.md): A replica that returned with a write which a trust had left out dropped it in silence.
 - [2804](bugs/2804-store-beneath-its-mount-point.md): A node whose disk was not mounted made a new store on the root file system.
 - [2805](bugs/2805-loop-device-stays-write-through.md): A killed mount's loop device stays write-through if it is detached by hand. **Open.**
+- [2806](bugs/2806-torn-recovery-forgets-the-cut.md): A power cut during a recovery made it forget the cut that it had found.
+- [2807](bugs/2807-bad-free-sector-delays-each-start.md): A bad sector in free space delayed every start by 5 s.
+- [2808](bugs/2808-store-beneath-a-disguised-mount-point.md): A store was still made beneath some disks that were not mounted.
 - [2820](bugs/2820-growth-passes-a-groups-cut.md): A growth passed a group's cut.
 - [2821](bugs/2821-rollback-mixes-two-instants.md): A rollback mixed two instants.
 - [2822](bugs/2822-rollback-changes-a-readers-bytes.md): A rollback changed the bytes under a reader.

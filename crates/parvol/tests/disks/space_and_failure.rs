@@ -236,6 +236,33 @@ fn no_store_is_made_beneath_a_file_system_that_is_not_mounted() {
     wait_until("it serves", || node.log().contains("listens on"));
 }
 
+/// Bug 2808. The bind mount is what systemd makes of `ReadWritePaths`.
+#[test]
+fn nor_behind_a_link_an_escaped_name_or_a_directory_that_is_bound_over_itself() {
+    let cluster = without_node_3();
+    for directory in ["var/linked", "données", "bound"] {
+        fs::create_dir_all(cluster.path(directory)).unwrap();
+    }
+    std::os::unix::fs::symlink("var", cluster.path("mnt")).unwrap();
+    let cases = ["mnt/linked", "données", "bound"];
+    let made = cases.map(|name| {
+        let (point, table) = (cluster.path(name), cluster.path("fstab"));
+        fs::write(&table, format!("LABEL=small {} ext4 nofail 0 0\n", point.display())).unwrap();
+        cluster.reconfigure("node-3", "node-3", &[("data", name.into())]);
+        let mut command = Command::new("unshare");
+        command.args((!rustix::process::geteuid().is_root()).then_some("--map-root-user"));
+        command.args(["--mount", "sh", "-c", r#"mount --bind "$0" "$0" && exec "$@""#]);
+        command.arg(cluster.path("bound")).args([env!("CARGO_BIN_EXE_parvol"), "node", "run", "--config"]);
+        command.arg(cluster.path("node-3.toml")).env("LIBMOUNT_FSTAB", &table).env("LC_ALL", "C");
+        let mut node = Process::spawn(&mut command, point.with_extension("log"));
+        wait_until("it ends or makes a store", || !node.is_running() || point.join("store").exists());
+        let is_made = point.join("store").exists();
+        assert!(is_made || node.log().contains("which is not mounted"), "{}", node.log());
+        is_made
+    });
+    assert_eq!(made, [false; 3], "{cases:?}");
+}
+
 /// Bug 722.
 #[test]
 fn a_write_that_fails_while_a_node_starts_retires_the_disk() {

@@ -237,6 +237,18 @@ impl<D: Disk> Device<D> {
         buffers.collect()
     }
 
+    /// Retries a block whose read has failed. Gives `None` for a bad sector: it fails each time, and a superblock can be
+    /// read after each. Fails if the disk answers neither.
+    pub fn read_again(&mut self, block: u32) -> Outcome {
+        for _ in 0..BAD_SECTOR_RETRIES {
+            if let Some(read @ Ok(_)) = self.run_all([read_op(Run::block(block))]).pop() {
+                return read;
+            }
+            self.run(probe_op(0)).or_else(|_| self.run(probe_op(1)))?;
+        }
+        Ok(None)
+    }
+
     fn read_singly(&mut self, run: Run) -> Blocks {
         let mut found = Blocks::new(run, Buffer::zeroed(run.len_bytes()));
         let outcomes = self.run_all((run.start..run.end()).map(|block| read_op(Run::block(block))));

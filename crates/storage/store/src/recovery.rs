@@ -99,11 +99,12 @@ impl<D: Disk> Store<D> {
         let cut =
             if replayed.pages.is_empty() { None } else { cuts::find(&key, &replayed, &space, &mut device)? };
         salvage.journal_cut |= cut.is_some();
-        let cut = cut.unwrap_or_default();
+        let mut cut = cut.unwrap_or_default();
         cuts::erase(&cut.others, &mut device)?;
         cut.proof.iter().for_each(|&block| space.pin_written(block));
         let journal =
             Journal::resume(key.clone(), replayed.pages, replayed.tail, replayed.last.position, &mut space);
+        cut.shelter(&salvage, &mut space, &mut device)?;
         let mut store = Self {
             device,
             session,

@@ -33,6 +33,13 @@ pub struct Salvage {
     pub with_bad_payload: BTreeSet<ChunkId>,
 }
 
+impl Salvage {
+    pub fn uses(&self, block: u32) -> bool {
+        let mut runs = self.entries.iter().flat_map(|entry| &entry.pieces).map(|piece| piece.run());
+        self.header_blocks.contains(&block) || runs.any(|run| (run.start..run.end()).contains(&block))
+    }
+}
+
 pub fn salvage(
     key: &Key,
     last: &Summary,

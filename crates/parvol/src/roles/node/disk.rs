@@ -3,7 +3,6 @@
 use std::fs::{self, File};
 use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use parvol_io::{
@@ -15,6 +14,7 @@ use rustix::process::{Gid, Uid, geteuid};
 use rustix::thread::{set_thread_gid, set_thread_groups, set_thread_uid};
 use tracing::warn;
 
+use super::mount_table::check_mounted;
 use crate::config::{DiskConfig, ServerConfig};
 
 const STORE_FILE: &str = "store";
@@ -187,31 +187,6 @@ pub fn check_medium(server: &ServerConfig, data: &Path) -> Result<bool> {
         check_file_system(data, is_allowed).with_context(cannot)?;
     }
     Ok(is_volatile)
-}
-
-/// Fails if `data` belongs on a file system that fstab lists and that is not mounted. A new store would hide the loss of
-/// that disk's, and fill the one beneath.
-fn check_mounted(data: &Path) -> Result<()> {
-    // A machine without the tool, as in a container, has no such table either.
-    let targets = |table| {
-        let listed =
-            Command::new("findmnt").args([table, "--list", "--noheadings", "--output", "TARGET"]).output();
-        let text = String::from_utf8_lossy(&listed.map(|it| it.stdout).unwrap_or_default()).into_owned();
-        Vec::from_iter(text.lines().map(|line| PathBuf::from(line.trim_end())))
-    };
-    let (listed, mounted) = (targets("--fstab"), targets("--kernel"));
-    let data = std::path::absolute(data)?;
-    let existing = data.ancestors().find(|it| it.exists()).unwrap_or(&data);
-    let data = existing.canonicalize()?.join(data.strip_prefix(existing)?);
-    let mut above =
-        data.ancestors().take_while(|it| it.parent().is_some() && !mounted.iter().any(|point| point == it));
-    match above.find(|it| listed.iter().any(|point| point == it)) {
-        Some(point) => bail!(
-            "fstab lists {}, which is not mounted; mount it, or take it out of fstab to make a new store beneath it",
-            point.display()
-        ),
-        None => Ok(()),
-    }
 }
 
 /// Whether `data` is in memory. Fails if so, unless that is allowed: an acknowledged write must be durable (C1).

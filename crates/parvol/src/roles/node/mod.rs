@@ -7,6 +7,7 @@ mod device_lock;
 mod disk;
 mod format;
 mod handle;
+mod mount_table;
 mod own_address;
 mod plan;
 mod preflight;

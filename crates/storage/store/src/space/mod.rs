@@ -110,6 +110,10 @@ impl Space {
         self.pin(Run::block(block));
     }
 
+    pub fn is_free(&self, block: u32) -> bool {
+        self.pins.get(block) == 0
+    }
+
     pub fn unpin(&mut self, run: Run) {
         if self.pins.subtract(run) > 0 {
             self.note_change(run);

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use parvol_io::virt::Failure;
 use parvol_types::limits::MIB;
 use rand::{Rng, SeedableRng};
 
-use crate::rig::{BLOCK, CHUNK, Rig};
+use crate::rig::{BLOCK, CHUNK, PAGE, Rig};
 
 /// The offsets of the copies of each page, by its number.
 fn pages(rig: &Rig) -> BTreeMap<u64, Vec<u64>> {
@@ -131,6 +132,61 @@ fn a_crash_during_that_recovery_keeps_the_mark() {
             break;
         }
     }
+}
+
+/// Bug 2806. The journal lies in gaps between data, and the commit with the marks has several pages. The cut is at the
+/// first page of a commit, or at its second.
+#[test]
+fn so_does_one_that_tears_the_marks_of_an_aged_store() {
+    let mut marked = 0;
+    for (seed, depth) in (0..12).zip([0, 1].into_iter().cycle()) {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let mut rig = Rig::marking(seed, 16 * MIB);
+        for _ in 0..1500 {
+            rig.try_write(random.random_range(0..500) * PAGE, PAGE);
+            rig.settle();
+        }
+        let save = |rig: &mut Rig, byte| {
+            rig.store().save(CHUNK, vec![byte; 10_000].into(), true);
+            rig.settle();
+        };
+        save(&mut rig, b'a');
+        let first = next_page(&rig);
+        b"bcd".iter().for_each(|&byte| save(&mut rig, byte));
+        cut(&mut rig, first + depth, 1);
+        let image = rig.drive.snapshot();
+        for completions in 0.. {
+            rig.crash();
+            rig.drive.restore(&image);
+            rig.drive.lose_power_after(Some(completions));
+            let has_opened = rig.try_open().is_ok();
+            rig.drive.lose_power_after(None);
+            // A checkpoint may have made the damaged page needless.
+            let last = *rig.reopen().chunks[0].state.last().unwrap();
+            assert!(b"d!".contains(&last), "seed {seed}: power was lost after {completions} operations");
+            if has_opened {
+                marked += usize::from(last == b'!');
+                break;
+            }
+        }
+    }
+    assert!(marked > 6, "only {marked} journals were cut");
+}
+
+/// Bug 2807.
+#[test]
+fn a_bad_sector_in_free_space_delays_no_start_and_hides_no_cut() {
+    let mut rig = Rig::marking(1, 256 * MIB);
+    (0..60).for_each(|at| drop(rig.write(at * MIB, MIB)));
+    rig.settle();
+    let first = next_page(&rig);
+    commit(&mut rig, 5);
+    cut(&mut rig, first, 1);
+    let (free, errors) = (115 * MIB, rig.drive.counts().errors);
+    rig.drive.fail(Failure::BadSectors(free..free + BLOCK));
+    rig.options.skips_bad_sectors = false;
+    assert_eq!(marks(&mut rig), 1);
+    assert!(rig.drive.counts().errors > errors, "the bad sector was not read");
 }
 
 /// Each commit has several pages, so torn ones leave sound pages beyond the journal's end, also of several sessions.
