@@ -1122,3 +1122,4 @@ The audit's failed disk does the same, and now also demands that note.
 
 None of its 1,500 seeds caught `RetryOverSuccessor` in a tree in which fixed seed 224 no longer stalled. Any failure counts there, so it had probably been passing on that unrelated stall: two later checks hide the mistake's harm.
 For that mistake it now switches those two off, as the model's test does. Seed 86 then loses an acknowledged write.
+That mistake has its own test, `a_retry_over_its_successor_gives_a_wrong_answer`, in which a stall does not count, and the same seed must pass with only the two checks off.

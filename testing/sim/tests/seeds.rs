@@ -152,7 +152,6 @@ fn mistakes_planted_in_the_protocol_are_caught() {
         AckBeforeSync,
         SkipCheckpointed,
         ApplyDuplicate,
-        RetryOverSuccessor,
         UntrustedVotes,
         AdmitWithoutRoom,
         LogOnlyServes,
@@ -161,14 +160,37 @@ fn mistakes_planted_in_the_protocol_are_caught() {
         let is_wanted = |it: &Plan| it.is_short_of_space() == needs_full_disks;
         let plans = (0..1500).map(Plan::draw).filter(is_wanted).map(|mut plan| {
             plan.node.group.planted = Some(mistake);
-            // As in the model: two later checks stand behind this rule, and would hide its harm.
-            if mistake == RetryOverSuccessor {
-                plan.node.group.also_planted = &[MergeAnyBranches, TrustOrdinaryElections];
-            }
             plan
         });
         let soak = soak(plans, threads(), |soak| soak.failed.is_empty());
         println!("{mistake:?}: {}", soak.failed.first().unwrap_or_else(|| panic!("{mistake:?} was missed")));
+    }
+}
+
+/// As in the model, two later checks stand behind this rule and would hide its harm, so they are removed too. The same
+/// seed must pass without them alone.
+#[cfg(feature = "planted-faults")]
+#[test]
+fn a_retry_over_its_successor_gives_a_wrong_answer() {
+    use parvol_consensus::Fault::{MergeAnyBranches, RetryOverSuccessor, TrustOrdinaryElections};
+    use parvol_sim::{Soak, Violation};
+
+    let plan = |seed, mistake| {
+        let mut plan = Plan::draw(seed);
+        plan.node.group.planted = mistake;
+        plan.node.group.also_planted = &[MergeAnyBranches, TrustOrdinaryElections];
+        plan
+    };
+    let harmed = |soak: &Soak| {
+        let is_wrong = |it: &Violation| matches!(it, Violation::Missed { .. } | Violation::Premature { .. });
+        soak.failed.iter().find(|failed| is_wrong(&failed.1)).map(|failed| failed.0)
+    };
+    let plans =
+        (0..1500).map(|seed| plan(seed, Some(RetryOverSuccessor))).filter(|it| !it.is_short_of_space());
+    let seed = harmed(&soak(plans, threads(), |soak| harmed(soak).is_none())).expect("it was missed");
+    println!("seed {seed} gives a wrong answer");
+    if let Some(failed) = soak([plan(seed, None)].into_iter(), 1, |_| true).failed.first() {
+        panic!("it fails without the mistake too: {failed}");
     }
 }
 
