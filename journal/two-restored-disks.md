@@ -13,7 +13,7 @@ The model was left as it is. What stops two old disks is the positions that node
 
 ## What it found
 Nothing. In 408 seeds of both modes, 320 waited for the operator and 88 caught up. 669 seeds of an earlier form, in which both disks always went back together, passed too.
-With the fault `IgnorePositions` the 14 fixed seeds find a wrong answer, which a test demands.
+With the fault `IgnorePositions` some fixed seed must find a wrong answer. The first 14 did so only until the next change of timing, so both tests now draw 80 in each mode, of which 7 find one.
 
 A run that waits for the operator ends there, so what follows `--accept-loss` is not played. Nor are an empty disk beside an old one, and old metadata beside both.
 

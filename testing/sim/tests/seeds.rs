@@ -7,6 +7,8 @@ use parvol_sim::{Fault, PartialFailure, Plan, demand_promises, run, soak};
 
 const SEEDS: u64 = 400;
 const EDGE_SEEDS: u64 = 12;
+/// Few of them have two disks forget a write that nobody else knows of.
+const RESTORE_SEEDS: usize = 80;
 
 const MUST_REACH: &[&str] = &[
     "changes acknowledged",
@@ -99,7 +101,7 @@ fn so_do_seeds_whose_terms_are_at_the_end_of_an_era() {
 
 /// Both modes, with and without readers. Each seed plays nothing else.
 fn with_two_restores() -> impl Iterator<Item = Plan> + Send {
-    let seeds = (Plan::FIRST_WITH_READERS..).take(EDGE_SEEDS as usize);
+    let seeds = (Plan::FIRST_WITH_READERS..).take(RESTORE_SEEDS);
     let seeds = seeds.flat_map(|seed| [seed, Plan::FIRST_WAIVED + seed]);
     seeds.map(Plan::draw).filter(|it| !it.is_short_of_space()).map(|plan| Plan {
         restores_two_disks: true,
