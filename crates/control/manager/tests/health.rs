@@ -425,6 +425,26 @@ fn a_chunk_that_needs_a_promoted_member_on_another_node_says_what_it_waits_for()
 }
 
 #[test]
+fn a_chunk_whose_move_was_called_off_after_the_promotion_says_what_it_waits_for() {
+    for is_replacing in [true, false] {
+        let mut world = replacing_node_1(false);
+        world.decide(|cluster, _| cluster.set_admin_state(NodeId(1), AdminState::Serve)).unwrap();
+        world.node(4).full = true;
+        let is_called_off = |_| {
+            world.now = world.now + SECOND;
+            world.round();
+            world.chunks("db")[0].leaving == [NodeId(4)]
+        };
+        assert!((0..600).any(is_called_off));
+        world.node(4).full = false;
+        (world.node(2).up, world.node(4).untrusted) = (false, true);
+        report_promotion(&mut world, is_replacing);
+        assert_health(&world, Health::Unavailable, "start node 2, or run `parvol node trust --without 2`");
+        assert!(world.status().waiting.into_iter().flat_map(|it| it.untrusted).eq([NodeId(4)]));
+    }
+}
+
+#[test]
 fn a_chunk_needs_the_old_voter_only_until_it_is_removed() {
     for (is_replacing, words) in
         [(true, "start node 1, or run"), (false, "waiting for a leader to be elected")]

@@ -240,7 +240,7 @@ impl<'a> Assessment<'a> {
         oldest.sort_by_key(|member| member.replica.serial);
         oldest.truncate(REPLICAS);
         let (old, new) = (|| self.stall_among(chunk, &oldest), || self.stall_among(chunk, &record.target));
-        match cluster.voters(now, chunk, record) {
+        let fault = match cluster.voters(now, chunk, record) {
             Voters::Old => old(),
             Voters::New => new(),
             // What the new three lack is named first, since the old voter may be gone for good.
@@ -253,6 +253,10 @@ impl<'a> Assessment<'a> {
                 ) => old,
                 (fault, _) => fault,
             },
+        };
+        match (&fault, cluster.called_off_voters(now, chunk, record)) {
+            (Fault::Electing { .. }, Some(voters)) => fault.min(self.stall_among(chunk, &voters)),
+            _ => fault,
         }
     }
 

@@ -26,7 +26,7 @@ pub(super) enum Voters {
 impl Cluster {
     /// How far the chunk's replicas say that its move has come. This holds for moves to any node.
     pub(super) fn voters(&self, now: Time, chunk: ChunkId, record: &ChunkRecord) -> Voters {
-        let mut reports = self.promotion_reports(now, chunk, record).peekable();
+        let mut reports = self.promotion_reports(now, chunk, record, record.newest()).peekable();
         if record.vouched_successor == Some(record.newest().replica) {
             Voters::New
         } else if reports.peek().is_none() {
@@ -38,9 +38,25 @@ impl Cluster {
         }
     }
 
+    /// The voters that a move was to end with, if it was called off too late: a replica reports the promotion.
+    /// The chunk needs their majority until a leader has taken that back.
+    pub(super) fn called_off_voters(
+        &self,
+        now: Time,
+        chunk: ChunkId,
+        record: &ChunkRecord,
+    ) -> Option<Vec<Member>> {
+        let mut called_off =
+            record.leaving.iter().filter(|it| it.replica.serial > record.newest().replica.serial);
+        let promoted =
+            called_off.find(|it| self.promotion_reports(now, chunk, record, it).next().is_some())?;
+        let staying = record.target.iter().filter(|&it| it != record.newest());
+        Some(staying.chain([promoted]).copied().collect())
+    }
+
     /// The member on the same node whose place the newest has taken, if a replica reports that promotion.
     fn predecessor<'a>(&self, now: Time, chunk: ChunkId, record: &'a ChunkRecord) -> Option<&'a Member> {
-        self.promotion_reports(now, chunk, record).next()?;
+        self.promotion_reports(now, chunk, record, record.newest()).next()?;
         record.leaving.iter().find(|member| member.replica.node == record.newest().replica.node)
     }
 
@@ -128,6 +144,7 @@ impl Cluster {
         now: Time,
         chunk: ChunkId,
         record: &ChunkRecord,
+        promoted: &Member,
     ) -> impl Iterator<Item = Newest> {
         let reports = move || record.members().filter_map(move |member| self.word_of(now, chunk, member));
         // A later term may have dropped the promotion.
@@ -135,6 +152,6 @@ impl Cluster {
         reports()
             .filter(move |report| Some(report.term) == term)
             .map(|report| report.newest)
-            .filter(|it| it.voter_serial == record.newest().replica.serial)
+            .filter(|it| it.voter_serial == promoted.replica.serial)
     }
 }
