@@ -934,3 +934,4 @@ their fixes. Numbers 64 and 85 were duplicates.
 - [2880](bugs/2880-resync-refused-after-a-resume.md): A resumed follower refused every resync.
 - [2890](bugs/2890-gateway-waits-for-a-thread-that-never-started.md): A gateway that was short of descriptors waited for a thread that had never started.
 - [2891](bugs/2891-no-advice-after-a-move-is-called-off.md): `status` gave no advice for an untrusted voter whose move had been called off.
+- [2894](bugs/2894-damaged-leader-finds-its-broken-path-late.md): A new leader with damage was late to find that its large packets were lost.

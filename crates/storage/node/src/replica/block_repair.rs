@@ -152,8 +152,17 @@ impl BlockRepair {
     /// Asks another replica for the first damaged range, if that is due.
     pub fn advance(&mut self, turn: &mut Turn, group: &mut Group) {
         let (context, chunk) = (&mut *turn.context, self.replica.chunk);
-        if self.queue.as_ref().is_some_and(|queue| queue.due <= context.now && queue.attempts >= ATTEMPTS) {
-            self.give_way(group);
+        if let Some(queue) = self.queue.as_ref().filter(|queue| queue.due <= context.now) {
+            // The resyncs of a new leader wait for this repair, so no other large message may show that it is cut off.
+            let is_held_up = queue.asked.is_some() && group.is_leader() && !group.is_serving();
+            let (table, now) = (&mut context.peers.table, context.now);
+            if is_held_up {
+                group.peers().for_each(|peer| table.check_path(peer.node, now));
+            }
+            let is_cut_off = is_held_up && group.peers().all(|peer| table.health(peer.node).is_path_down());
+            if is_cut_off || queue.attempts >= ATTEMPTS {
+                self.give_way(group);
+            }
         }
         let Some(queue) = self.queue.as_mut().filter(|queue| queue.due <= context.now) else { return };
         if let Some(&(layer, range)) = queue.ranges.front().filter(|_| queue.attempts >= ATTEMPTS) {

@@ -1,6 +1,6 @@
 //! A leader that gets nothing done gives way to voters that can do without it, also if one of them is behind (C7).
 
-use parvol_client::Request;
+use parvol_client::{Reply, Request};
 use parvol_io::virt::Latency;
 use parvol_types::Range;
 use parvol_types::limits::{ECHO_BYTES, KIB, MIB};
@@ -61,6 +61,18 @@ fn an_untrusted_leader_that_cannot_copy_to_a_voter_gives_way() {
         idle(&mut cluster, 60);
         cluster.check();
     }
+}
+
+/// Bug 2894. Its successor has yet to make the copy, so little of the bound may go to finding the fault.
+#[test]
+fn an_untrusted_leader_that_can_get_no_repair_gives_way_before_its_attempts_run_out() {
+    let mut cluster = with_a_voter_behind(1);
+    (0..256).for_each(|page| cluster.damage(0, page));
+    elect_an_untrusted_replica(&mut cluster);
+    cut_large_packets_to_peers(&cluster);
+    cluster.machines[1..].iter().for_each(|peer| peer.host.cut_large_packets_to(&cluster.machines[0].host));
+    cluster.submit(Request::Read(Range::new(0, PAGE)));
+    assert_eq!(cluster.reply_within(15 * SECOND / 4), Some(Reply::Data(cluster.page(0))));
 }
 
 #[test]
