@@ -98,6 +98,7 @@ Figures here date from their decision, and many from a busy machine. [The docume
 - [baseline.md](baseline.md): the commit that later work is measured against.
 - [figures-of-0.1.md](figures-of-0.1.md): what was measured before 0.1.0, with Ceph, full nodes, slow replicas and lost packets.
 - [figures-of-0.2.md](figures-of-0.2.md): every run of 0.2, beside 0.1.0.
+- [figures-of-0.5.md](figures-of-0.5.md): a mount of 0.5 beside 0.4.0, in both modes, and what stands in the way of each goal.
 - [figures-of-0.4.md](figures-of-0.4.md): both modes of 0.4 beside 0.3.0, Ceph and the first version, and what encryption costs.
 - [six-hundred-nodes.md](six-hundred-nodes.md): fitting 600 nodes on one machine again, and killing one server of 4,000 replicas.
 - [figures-of-scale.md](figures-of-scale.md): 600 nodes on one machine, 160,000 simulated chunks, and thirty machines, all of earlier versions.

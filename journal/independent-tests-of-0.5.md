@@ -31,3 +31,23 @@ The simulator never resumes a manager, and never replays bytes on a connection, 
 - A log's mount in a PID namespace of its own probably cannot put back the stray processes of another mount's command.
 - Killing a whole container during writes through FUSE left its gateway unkillable, until the connection was aborted. Seen twice.
 - 0.4.0's pledges beside a real resume, and an upgrade of the CSI driver.
+
+## Checks of the later fixes
+
+Three checks of about 20 minutes each read a set of changes, and then tried them on real processes. They found six bugs.
+
+| What was checked | Found | What held |
+|---|---|---|
+| [The gateway's threads](kernel-threads.md) | A hang: 2890 | 2.8 million requests through `fuse` with 230 replaced gateways, and 51,000 through `nbd` with 84 faults |
+| Groups, rollbacks and salvages | Two wrong answers: 2830, 2831 | 44 groups beside growth, and 1,170 reads around rollbacks |
+| The store's recovery, and forks | A loss, a slow start and a missed guard: 2806 to 2808 | 231 power cuts and kills under load, and 1,059 during starts |
+
+**Not checked independently:** the fixes of those six; 2729, 2845, 2891 and 2894; the safe mode's witnesses; overload; real forks; and the tests that the changes for groups and for the safe mode altered.
+
+Leads:
+- A voter that is over 4,096 rounds behind may never confirm a reader's round (`MOST_TAGS`).
+- A seed that ends with two restores and a wait skips `demand_space_back`.
+- Some tests of forks now run only at level 3, and the sound run of one in `sim/tests/rollbacks.rs` has `ResyncUnseen` planted.
+- `the_recipes_for_a_first_postgresql_work_as_written` failed once, at `wait $db2`, while a loop device of the machine was left read-only. That was not traced.
+- The soak's seed 7612406000043 took over 5 GB, and was not played out.
+- `the_guard_of_a_killed_mount_spares_the_database_of_its_successor` hangs in its clean-up if it fails while its sentinel is frozen.

@@ -112,6 +112,8 @@ A cut keeps direct writes that have ended, so it [would not show a missing sync]
 **Not measured:** 600 servers, writes of 1 MiB, gateways or a power cut in the safe mode, full disks, and the code without the fixes for overload on these machines. So no gain over 0.4 can be credited to them.
 
 ## One machine
+These phases were not traced again on 0.5. [Its figures](figures-of-0.5.md) are much the same on three nodes, and [the saturated stage on six](kernel-threads.md#which-stage-was-saturated) was the gateway's loop.
+
 The benchmark machine has 32 virtual cores. Each of three nodes had a loop device in memory. Figures are medians of three runs, and times are in µs.
 
 | | Waived mode | Safe mode | Limit | How the limit was counted |
